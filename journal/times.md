@@ -60,7 +60,8 @@ job had seen, so a `make` outside the job that read the old content meanwhile ne
 | Watch each such file with inotify, and restamp a change that an outsider's open has overtaken | Chosen: `run/supervisor/output/outside_readers.h` |
 
 It is the sequencer's rule again, with the same exception for a rename. We count opens and not reads, or `tail -f` would
-overtake every line. The first change of an existing file waits until the watch is in place, about 0.1 ms, and a file
+overtake every line. The first change that replaces an existing file's bytes waits until the watch is in place. That is
+0.1 ms on an idle machine, but while every removal waited too it cost `npm` 6 s on a busy one. A file
 that cannot be watched is written directly. inotify does not name the opener, so the job counts its own opens. The kernel
 joins equal events that are next to each other in its queue, so an outsider's open within microseconds of the job's own
 open of the same file can go unnoticed. The kernel's own times are coarser than that.

@@ -47,6 +47,7 @@ struct Sink {
   // Of a regular file that outsiders can read. See run/supervisor/output/outside_readers.h.
   struct Readers {
     enum class Watch : uint8_t { none, asked, on, failed } watch{};
+    int number = -1;  // of the watch; the supervisor's
     std::atomic<uint32_t> own_opens_begun = 0, own_opens_done = 0;
     // The last held change that gave the file the present time, and whether the job has seen that.
     std::atomic<Position> stamped_at = 0;
@@ -87,6 +88,7 @@ class Sinks {
   }
 
   EventCount arrivals;
+  uint32_t watches_asked;  // and not yet answered
   // Rises just before a stream that is a regular file is forgotten, after which only the kernel
   // knows what was held for it.
   std::atomic<uint64_t> streams_dropped;

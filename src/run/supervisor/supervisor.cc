@@ -317,6 +317,7 @@ void Supervisor::receive_sinks() {
     if (Sink* file = delivery.watched) {
       const bool is_watched = outside_.readers().watch(*file, Fd(fd).get());
       const JobLock lock;
+      job().sinks.watches_asked--;
       file->readers.watch = is_watched ? Sink::Readers::Watch::on : Sink::Readers::Watch::failed;
       job().sinks.arrivals.notify();
       continue;

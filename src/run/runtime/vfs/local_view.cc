@@ -229,19 +229,32 @@ long LocalView::give_sink(File& file) {
   return is_ready ? 0 : need_progress("too many local files with held changes");
 }
 
-// See run/supervisor/output/outside_readers.h. A new file has no name until the supervisor, which
+// See run/supervisor/output/outside_readers.h. Only a change that replaces what an outsider could
+// read must wait until the watch is in place. A new file has no name until the supervisor, which
 // watches it by then, gives it one.
-long LocalView::await_watch(File& file) {
+long LocalView::await_watch(File& file, const Mutation& mutation) {
   using enum Sink::Readers::Watch;
   Sink& sink = *file.sink;
-  if (!S_ISREG(sink.status.st_mode)) return 0;
+  const bool touches = mutation.has(Mutation::kSetMtime) && mutation.has(Mutation::kTimesAreNow);
+  if (!S_ISREG(sink.status.st_mode) || mutation.verb == Verb::link ||
+      (mutation.verb == Verb::set_attributes && !touches))
+    return 0;
   if (sink.readers.watch == none && file.fd >= 0) {
     if (send_to_supervisor({.watched = &sink}, file.fd) < 0) return kMustWait;
     sink.readers.watch = asked;
+    job().sinks.watches_asked++;
     job().wakeups.supervisor = true;
   }
   const Overlay::Node* node = job().overlay.find(file.ino);
-  if (file.is_new || (node && node->created_at > job().journal.passed)) return 0;
+  // A file that is made anew replaces the one that was removed, whose watch is earlier in the
+  // queue.
+  const bool is_made_anew = file.is_new && job().overlay.find(mutation.folder, mutation.name);
+  if (is_made_anew && job().sinks.watches_asked > (sink.readers.watch == asked))
+    return sink.last_use = job().journal.tick(),
+           need_progress("a watch on a local file", job().sinks.arrivals);
+  const bool is_replaced =
+      mutation.changes_bytes() || (mutation.verb == Verb::rename && file.ino != mutation.ino);
+  if (!is_replaced || (node && node->created_at > job().journal.passed)) return 0;
   if (sink.readers.watch != asked) return sink.readers.watch == failed ? kMustWait : 0;
   sink.last_use = std::max(sink.last_use, job().journal.tick());
   job().journal.ask_to_close_batch(Journal::Urgency::due);
@@ -260,7 +273,7 @@ long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk ris
   AHEAD_PASS(admit_effect(risk));
   for (File& file : std::span(files_, file_count_)) AHEAD_PASS(give_sink(file));
   if (!mutation || risk == Risk::none) return 0;
-  for (File& file : std::span(files_, file_count_)) AHEAD_PASS(await_watch(file));
+  for (File& file : std::span(files_, file_count_)) AHEAD_PASS(await_watch(file, *mutation));
   return 0;
 }
 

@@ -102,7 +102,7 @@ class LocalView final : public View {
   long validate() REQUIRES_JOB_LOCK;
   File& file_of(Ino ino);
   static long give_sink(File& file) REQUIRES_JOB_LOCK;
-  static long await_watch(File& file) REQUIRES_JOB_LOCK;
+  static long await_watch(File& file, const Mutation& mutation) REQUIRES_JOB_LOCK;
 
   File files_[4];
   size_t file_count_ = 0;

@@ -14,16 +14,15 @@ bool OutsideReaders::watch(Sink& file, int fd) {
   events_fd_ = events_.get();
   const std::string path = "/proc/self/fd/" + std::to_string(fd);
   const int watch = ::inotify_add_watch(events_.get(), path.c_str(), kEvents);
-  if (watch >= 0) by_watch_[watch] = {&file, file.readers.own_opens_done};
+  if (watch >= 0) by_watch_[file.readers.number = watch] = {&file, file.readers.own_opens_done};
   return watch >= 0;
 }
 
 void OutsideReaders::forget(const Sink& file) {
   if (file.readers.watch != Sink::Readers::Watch::on) return;
   const std::lock_guard lock(mutex_);
-  std::erase_if(by_watch_, [&](const auto& one) {
-    return one.second.file == &file && (::inotify_rm_watch(events_.get(), one.first), true);
-  });
+  by_watch_.erase(file.readers.number);
+  ::inotify_rm_watch(events_.get(), file.readers.number);
 }
 
 void OutsideReaders::hear() {
@@ -65,9 +64,8 @@ bool OutsideReaders::judge(const LocalChange& change) {
   constexpr size_t kMostRemoved = 4096;
   const Mutation& mutation = change.mutation;
   const std::lock_guard lock(mutex_);
-  Watched* const subject =
-      change.action == Output::Action::change_local ? find(change.sink->id) : nullptr;
-  if (!subject) return true;
+  if (change.action != Output::Action::change_local || change.sink->readers.number < 0) return true;
+  Watched* const subject = &by_watch_.at(change.sink->readers.number);
   // Who has read the file that a name led to has read the old content of the one that it gets.
   const auto name = [&] {
     return std::tuple(change.folder->id.device, change.folder->id.inode,
@@ -81,7 +79,7 @@ bool OutsideReaders::judge(const LocalChange& change) {
     if (const auto before = removed_.extract(name())) subject->opened_at = before.mapped();
   }
   Sink::Readers& readers = change.sink->readers;
-  if (const Watched* replaced = mutation.verb == Verb::rename ? find(change.replaced) : nullptr) {
+  if (const Watched* replaced = change.replaced != FileId{} ? find(change.replaced) : nullptr) {
     subject->opened_at = std::max(subject->opened_at, replaced->opened_at);
     // An editor's new file has been written already, so failing the rename would not help.
     if (readers.stamped_at != 0 && replaced->opened_at >= readers.stamp)
