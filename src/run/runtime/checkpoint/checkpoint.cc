@@ -8,6 +8,7 @@
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 #include "run/runtime/mm/access.h"
@@ -191,6 +192,7 @@ void park() {
 long take_checkpoint() {
   AHEAD_PASS(await_verdict());
   if (await_checkpoint_from_parent()) return 0;
+  if (yield_to_outside_calls()) return kRestart;
   stop_lock_free_stats();
   if (close_for_checkpoint() && can_be_cloned()) {
     const Footprint memory = footprint();

@@ -148,6 +148,7 @@ struct Program : SpawnInheritedState {
   std::atomic<int> ending_signal;       // one that has come, and that is to end the process
   std::atomic<bool> forbids_lock_free_stats;  // until the lock is released
   uint32_t threads_made;
+  Time last_call_outside;  // when it began
   ForkHistory fork_history;
   struct {
     bool is_wanted;  // it has mapped memory that others may share

@@ -157,13 +157,31 @@ long stall(EventCount::Ticket ticket, const char* reason, bool is_brief) {
   state.may_yield = false;
   state.need = thread().need;
   state.need.ticket = ticket;
+  if (state.need.kind == Need::Kind::nothing) state.need.kind = Need::Kind::progress;
   state.need.reason = reason;
   return kRestart;
 }
 
-long end_yielded_call(const SyscallArgs& call) {
+bool yield_to_outside_calls() {
+  constexpr uint32_t kMostPauses = 50;
   Thread& me = thread();
-  if (!me.interrupted) finish_wait(me.stall.need);
+  const bool is_recent = read_clock() - program().last_call_outside < job().round_trip / 4;
+  if (program().calls_outside == 0 || !is_recent || !may_yield() || ++me.pauses > kMostPauses)
+    return false;
+  me.stall.has_yielded = true;
+  me.stall.may_yield = false;
+  me.stall.need.kind = Need::Kind::nothing;
+  return true;
+}
+
+long end_yielded_call(const SyscallArgs& call) {
+  constexpr timespec kPause = to_span(100 * kMicrosecond);
+  Thread& me = thread();
+  if (!me.interrupted && me.stall.need.kind == Need::Kind::nothing) {
+    sleep_in(syscall_args(SYS_nanosleep, &kPause, 0));
+  } else if (!me.interrupted) {
+    finish_wait(me.stall.need);
+  }
   return me.interrupted ? result_for_signal(call) : kRestart;
 }
 

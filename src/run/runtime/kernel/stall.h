@@ -37,9 +37,13 @@ inline long end_call(const SyscallArgs& call, long result) {
   Stall& state = thread().stall;
   state.since = 0;
   if (std::exchange(state.has_yielded, false) && result == kRestart) return end_yielded_call(call);
-  if (result != kRestart) state.lost_waits = 0, thread().recall_pauses = 0;
+  if (result != kRestart) state.lost_waits = 0, thread().pauses = 0;
   return result;
 }
+
+// Another thread is in a call that the world can see, which bars a checkpoint. Most such calls end
+// within microseconds, and only need the Program's lock for that. True if this call is to yield.
+bool yield_to_outside_calls();
 
 // In a process that has been rolled back for this signal, which is pending. It must act before the
 // process guesses again: it ends or stops it here, or makes the call end as if it had yielded.

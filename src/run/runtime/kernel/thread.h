@@ -104,7 +104,6 @@ struct Thread {
   bool pins_memory;
   bool blocks_segv;
   bool seems_to_block_segv;
-  uint32_t recall_pauses;
   greg_t faulted_at;             // the instruction for which it was last given a region
   bool may_block_faults_unseen;  // by returning from a handler
   bool waits_at_end;             // this call has a Checkpoint::Kind::call
@@ -126,6 +125,7 @@ struct Thread {
   Need need;
   uint64_t private_state;  // its digest, as `waits_at_end` was set: see await_verdict()
   Stall stall;
+  uint32_t pauses;  // how often this call has started over to let others finish something short
 
   uint64_t guesses;  // a count
   uint32_t number;   // picks its GuessBuffer

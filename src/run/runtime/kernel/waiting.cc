@@ -54,7 +54,7 @@ long await_recall(EventCount::Ticket ticket, const char* reason) {
   constexpr uint32_t kPausesBeforeStall = 100;
   if (await_verdict() < 0) return kRestart;
   heed_recalls();
-  uint32_t& pauses = thread().recall_pauses;
+  uint32_t& pauses = thread().pauses;
   if (++pauses % kPausesBeforeStall == 0) return stall(ticket, reason), kRestart;
   sys(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kPause);
   return kRestart;
@@ -263,6 +263,7 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
 
 long call_outside(const SyscallArgs& call) {
   program().calls_outside++;
+  if (program().is_threaded()) program().last_call_outside = read_clock();
   const long result = sleep_in(call);
   program().calls_outside--;
   return result == -EIO ? stop_if_in_background(call) : result;

@@ -273,7 +273,7 @@ bool handle_memory_fault(int signal, const siginfo_t& info) {
   if (found.empty() || !found[0].is_shared || !(found[0].protection & needed)) return false;
   const Region* const region = found[0].region;
   if (to_store && (!region || region->privacy == Privacy::exposed)) let_other_threads_run_ahead();
-  thread().recall_pauses = 0;
+  thread().pauses = 0;
   retry_on_restart([&] { return gain_access(static_cast<char*>(info.si_addr), to_store); });
   settle_shared_memory();
   thread().faulted_at = frame[REG_RIP];

@@ -198,7 +198,7 @@ bool is_being_filled(const Region& lease) { return program().mappings->filling =
 uint32_t note_transfer(Region& region) {
   const JobLock lock;
   if (std::exchange(program().mappings->has_made_call, false)) return region.idle_transfers = 0;
-  const bool is_first_try = thread().recall_pauses == 0;
+  const bool is_first_try = thread().pauses == 0;
   return region.idle_transfers += is_first_try;
 }
 

@@ -18,6 +18,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
@@ -54,6 +55,7 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
   return retry_until_ready([&]() -> long {
     // Until it calls execve a vfork child runs in our memory, where a wrong guess could leave its
     // mark. So its guesses are ours, and go back to our checkpoint.
+    if (wants_checkpoint && yield_to_outside_calls()) return kRestart;
     if (std::exchange(wants_checkpoint, false)) checkpoint_in_advance(false);
     const JobLock lock;
     AHEAD_PASS(admit_attempt());
