@@ -262,6 +262,10 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
 }
 
 long call_outside(const SyscallArgs& call) {
+  // The signal that recalls shared memory would cut a blocked write short.
+  if (program().shares_memory &&
+      (call.number == SYS_write || call.number == SYS_writev || call.number == SYS_sendto))
+    give_up_regions();
   program().calls_outside++;
   if (program().is_threaded()) program().last_call_outside = read_clock();
   const long result = sleep_in(call);

@@ -122,6 +122,7 @@ long map_real(Mapping& mapping, SyscallArgs call) {
   mapping.state = mapping.is_shared ? State::real : State::plain;
   const bool is_anonymous = call.arguments[3] & MAP_ANONYMOUS;
   if (!mapping.is_shared) return pass(call, "----f", "a very large mapping");
+  AHEAD_PASS(await_verdict());  // or a rollback could take the region from under its mapping
   if (is_anonymous) {
     const long made = map_anonymous(mapping, static_cast<int>(call.arguments[3]));
     if (made != kUseMount) return made;
