@@ -60,6 +60,15 @@ printed, which raised a barrier, which delayed all other lines by a round trip. 
 it last forked waits for room instead, while the job is changing the share. That halved the waiting, summed over all the
 makes, from 23 s to 12.
 
+## When waiting is cheaper
+
+"0.4 ms, against 60" holds for a small process. `npm install` took 33 s against 2 to 4 s on local disk, and hardly waited at all:
+node forked for each of the thousands of names that it makes in its cache. Nor did that end once its guesses were confirmed,
+since its own held effects kept it ahead. A process cannot know how soon it will next use the share, so this is the problem of
+renting or buying skis. It now waits once its checkpoints for effects have cost what the wait would, and the kernel makes its
+calls from then on. The same install took 5.5 s and 241 checkpoints (single runs on a busy machine). The cost is estimated from
+the size of the last checkpoint and not measured, so that a loaded machine does not change which calls wait.
+
 ## A job that dies with output in flight
 
 `tar --remove-files -cf - dir > backup` commits its removals a round trip before the archive is written.

@@ -465,6 +465,12 @@ def test_many_writes_to_a_local_file_share_a_checkpoint(lab):
     assert (lab.scratch / "copy").read_bytes() == (office.mount / "dir/1").read_bytes()
 
 
+def test_a_large_process_waits_once_rather_than_fork_for_each_local_name(lab):
+    job = lab.client("office", "20ms").run(f"""{PYTHON} -c "import os; heap = b'x' * (60 << 20); os.mkdir('guess')
+for n in range(500): os.mkdir(f'{lab.scratch}/{{n}}.made')" """)
+    assert job.stats["checkpoints"] < 50 and len(list(lab.scratch.glob("*.made"))) == 500
+
+
 @pytest.mark.parametrize("chaos", [0, 30])
 def test_a_write_that_the_server_refuses_fails_at_its_call_and_the_script_cleans_up(lab, chaos):
     """The file is out of reach once its folder has been closed."""

@@ -119,6 +119,7 @@ class Journal {
   }
 
   Position last_on_mount = 0;  // held write to an inherited file of the share
+  Position last_guess = 0;     // when a process last began to guess
   Position last_change = 0;    // of the share
   VolumeId last_changed_volume{};
   Position last_local = 0;  // of a local file

@@ -149,7 +149,7 @@ void Process::guess(uint32_t thread, const Guess& guess, bool from_overlay) {
   if (!guessing) {
     next_guessing = job().processes.guessing;
     job().processes.guessing = this;
-    guessing_since = last_record = journal.tick();
+    guessing_since = last_record = journal.last_guess = journal.tick();
     guessing = true;
     journal.ask_to_close_batch(Journal::Urgency::due);
   }

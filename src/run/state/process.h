@@ -209,6 +209,13 @@ struct Process {
   uint64_t group_stream_bytes = 0;     // how much that group writes to pipes, sockets and terminals
   uint64_t streamed_since_fork = 0;    // tells `cat`, whose output is bulk, from make
   bool wrote_output_to_share = false;  // see save_output_at_close
+  // About how long it has spent on checkpoints for local effects since it last guessed or changed
+  // anything on the share, and when that was.
+  struct {
+    Time spent = 0;
+    Position guessed_at = 0;
+    Time changed_at = 0;
+  } effect_checkpoints;
   // An effect has failed, so it makes the next few directly, and gets the kernel's own answer.
   uint32_t effects_to_wait_for = 0;
   std::atomic<int> sync_error = 0;  // of the fsync that it was rolled back for

@@ -12,6 +12,27 @@ bool is_another_process_running() REQUIRES_JOB_LOCK {
   return found;
 }
 
+// A process stays ahead for as long as its own effects are held, and takes a checkpoint for most of
+// them. npm makes thousands of names in its cache, and a fork of node takes 10 ms. Once it has
+// waited, though, the kernel makes its calls, until it next uses the share. Nobody knows how soon
+// that will be, so it waits when its checkpoints have cost as much as the wait would.
+bool had_better_wait(Process& me) REQUIRES_JOB_LOCK {
+  constexpr Time kTimePerMiB = 100 * kMicrosecond, kTimeForThreads = 3;
+  constexpr Time kWaitForSupervisor = 2 * kMillisecond, kLeastWaitForServers = 40 * kMillisecond;
+  auto& [spent, guessed_at, changed_at] = me.effect_checkpoints;
+  if (guessed_at != me.guessing_since || changed_at != me.changed)
+    me.effect_checkpoints = {0, me.guessing_since, me.changed};
+  const Journal& journal = job().journal;
+  const bool needs_servers = std::max(journal.last_change, journal.last_guess) > journal.confirmed;
+  if (spent >=
+      (needs_servers ? std::max<Time>(job().round_trip, kLeastWaitForServers) : kWaitForSupervisor))
+    return true;
+  if (const Checkpoint* last = me.checkpoint)
+    spent += static_cast<Time>(last->cost * kTimePerMiB / kMiB) *
+             (last->of_threads ? kTimeForThreads : 1);
+  return false;
+}
+
 }  // namespace
 
 long admit_effect(Risk risk) {
@@ -22,6 +43,7 @@ long admit_effect(Risk risk) {
     return kMustWait;
   }
   if (me.may_risk_effect() || (risk == Risk::testable && me.may_join_group())) return 0;
+  if (had_better_wait(me)) return kMustWait;
   me.expire_checkpoint();
   return need_checkpoint();
 }
