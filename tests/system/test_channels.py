@@ -129,3 +129,16 @@ os.wait(); open("later-flag", "w").close()'""")
             eventually(lambda: lab.on_server_disk("later-flag"))
             assert peer.recv(1, socket.MSG_DONTWAIT) == b""
     job.finish()
+
+
+def test_children_that_start_programs_leave_an_epoll_set_to_their_parent(lab):
+    """As in `go build`, they have the set too, and close or replace its members."""
+    (lab.scratch / "spawner.py").write_text("""import os, select
+watcher, (out, into) = select.epoll(), os.pipe()
+watcher.register(out); open("guess", "w").close(); os.mkfifo(gate := os.environ["TMPDIR"] + "/gate")
+actions = [(os.POSIX_SPAWN_DUP2, 0, out), (os.POSIX_SPAWN_OPEN, 0, gate, os.O_RDONLY, 0)]
+if os.fork() == 0: os.close(out); os.open(gate, os.O_WRONLY); os._exit(0)
+os.posix_spawn("/bin/true", ["true"], {}, file_actions=actions); os.wait(); os.wait()
+open("guess", "w").close(); os.write(into, b"x"); print(len(watcher.poll(60)))""")
+    job = lab.client("client", "100ms").run(f"{PYTHON} {lab.scratch}/spawner.py")
+    assert job.output == "1\n" and not {"epoll", "a pipe that the kernel must know"} & set(job.stats["waits"])

@@ -104,8 +104,9 @@ struct SpawnInheritedState : ExecPersistentState {
   size_t timer_count;
   size_t interest_count;
   uint32_t epoll_sets;
-  bool has_exclusive_epoll;  // it has used EPOLLEXCLUSIVE
-  uint64_t caught;           // signals that have a handler
+  uint32_t inherited_epoll_sets;  // the first so many of those
+  bool has_exclusive_epoll;       // it has used EPOLLEXCLUSIVE
+  uint64_t caught;                // signals that have a handler
   uint64_t endings_caught;
   struct {
     Key name;

@@ -71,12 +71,22 @@ long change_interest(uint32_t set, int operation, int fd, const epoll_event* eve
 long claim(int epoll) {
   Description* set = descriptor(epoll).epoll_set ? descriptor(epoll).shared : nullptr;
   if (!set) return 0;
-  // A child that is on its way through execve is about to let go.
+  // A child that vfork has made, or that is in execve, will not use it. `go build` nearly always
+  // has one.
+  const auto is_shared = [&]() REQUIRES_JOB_LOCK {
+    uint32_t users = set->holders;
+    for (const Process& child : process().children)
+      users -= !child.is_copy_of_parent && set->is_held_by(child);
+    return users > 1;
+  };
+  // A forked child that is on its way to execve is about to let go.
   constexpr timespec kMoment = to_span(kMillisecond / 4);
-  for (int tries = 0; tries < 80 && set->holders > 1 && !set->handed_over; tries++)
+  for (int tries = 0; tries < 80 && set->holders > 1 && !set->handed_over; tries++) {
+    if (const JobLock lock; !is_shared()) break;
     sys(SYS_nanosleep, &kMoment, 0);
+  }
   const long shared = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    if (set->holders > 1 || set->handed_over) return 1;
+    if (is_shared() || set->handed_over) return 1;
     return set->released.observe(actor()) ? 0 : need_checkpoint();
   });
   return shared == 1 ? hand_over_epoll(epoll) : shared;
@@ -196,7 +206,8 @@ long keep_in_epoll(int fd) {
   const std::span all(program().descriptors, program().descriptor_end);
   if (end->holders < 2 && std::ranges::count(all, end, &Descriptor::shared) < 2) return 0;
   for (const Descriptor& set : all) {
-    if (set.epoll_set && find_interest(set.epoll_set, fd))
+    // A child that tidies its descriptors before execve leaves its parent's interests as they are.
+    if (set.epoll_set > program().inherited_epoll_sets && find_interest(set.epoll_set, fd))
       AHEAD_PASS(hand_over_epoll(static_cast<int>(&set - all.data())));
   }
   return 0;
