@@ -1,3 +1,4 @@
+import os
 import re
 import signal
 import threading
@@ -22,9 +23,13 @@ def first_defect(logs):
 
 @pytest.fixture
 def lab(request):
-    """One server, unless the test is marked as in @pytest.mark.lab(servers=3)."""
-    marker = request.node.get_closest_marker("lab")
-    options = dict(marker.kwargs) if marker else {}
+    """One server, unless the test is marked as in @pytest.mark.lab(servers=3).
+
+    Most tests need a job to guess wrong, or count its guesses, so clients take no read leases unless the mark says
+    leases=True, or AHEAD_LEASES=on is in the environment."""
+    options = {"leases": os.environ.get("AHEAD_LEASES") == "on"}
+    for marker in reversed(list(request.node.iter_markers("lab"))):
+        options.update(marker.kwargs)
     seconds = options.pop("seconds", 240)
     with Lab(**options) as started:
         # Nothing else frees a test that hangs inside a call on the mount.

@@ -83,8 +83,17 @@ inline constexpr size_t kMaxKnownServers = 256;   // by a client
 inline constexpr size_t kMaxLeasesPerBatch = 64;  // ranges that its numbers come from
 inline constexpr uint64_t kLeaseInos = uint64_t{1} << 24;
 inline constexpr uint64_t kSmallContentBytes = 64 * kKiB;  // sent unasked with a changed inode
-inline constexpr int64_t kReadLeaseNanoseconds =
-    10 * kMillisecond;  // the longest that a writer waits
+
+// Read leases.
+inline constexpr int64_t kLeaseTermNanoseconds =
+    600 * kMillisecond;  // the most that a writer waits
+// What a client counts on, in case its clock runs slower than the sequencer's.
+inline constexpr int64_t kLeaseTrustNanoseconds = kLeaseTermNanoseconds * 9 / 10;
+inline constexpr size_t kMaxLeasedFolders = 16 * 1024;  // of one connection, with those above them
+inline constexpr size_t kMaxLeasedFoldersInAll = 4'000'000;
+inline constexpr uint32_t kMaxLeasedInodes = 256 * 1024;     // of one client
+inline constexpr uint64_t kMaxLeasedFilesInFolder = 20'000;  // of a larger one, only the names
+inline constexpr size_t kMaxFoldersWantedAtOnce = 2000;
 
 // What one batch may cost the sequencer: see docs/server.md, "Budgets". One that costs more gets
 // E2BIG. A client closes each batch at the targets, which are far enough below for that never to
@@ -143,8 +152,6 @@ inline constexpr size_t kReadTimeBuckets = 1 << 18;  // 32 MiB, for a million fa
 inline constexpr int64_t kClockMemoryNanoseconds = 15 * 60 * kSecond;
 inline constexpr int64_t kMaxSetbackNanoseconds = 86'400 * kSecond;
 inline constexpr size_t kMaxReadsPerReport = 1000;
-inline constexpr size_t kMaxLeasedInodes = 100'000;  // of one client
-inline constexpr size_t kMaxLeasedInodesInAll = 4'000'000;
 inline constexpr size_t kMaxLocksPerFile = 10'000;
 inline constexpr size_t kLocksPerFileOnAFullDisk = 64;
 inline constexpr size_t kMaxLockedFilesPerStream = 65'536;  // further locks get ENOLCK

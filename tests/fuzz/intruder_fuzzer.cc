@@ -287,9 +287,9 @@ class World {
 
   void let_the_intruder_look_around() {
     attack(Request{1, FetchTree{{Ino::root, in_slot(SnapshotSlot::first, Ino::root)}, kMiB, kMiB}});
-    RenewLeases leases;
-    for (const SignedHandle& handle : kept_) leases.inodes.push_back({handle.ino, handle.version});
-    attack(Request{1, leases});
+    KeepLeases leases{.asked_at = 1};
+    for (const SignedHandle& handle : kept_) leases.wanted.push_back(handle.ino);
+    attack(leases);
     present_kept_handles();
     claim(Ino::none, block_of("known"), {areas_[0].file, areas_[1].file, areas_[2].file});
   }
@@ -334,7 +334,7 @@ class World {
     if (user.caller->current && std::holds_alternative<Hello>(message)) return {};
     sequencer_.handle(user.caller, message,
                       [this](ToClient answer) { heard_ = std::move(answer); });
-    sequencer_.set_clock(now_ += std::chrono::nanoseconds(kReadLeaseNanoseconds));
+    sequencer_.set_clock(now_ += std::chrono::nanoseconds(kLeaseTermNanoseconds));
     sequencer_.close_entry();
     sequencer_.committed(share_.last);
     if (auto* judged = std::get_if<Judgement>(&heard_)) {

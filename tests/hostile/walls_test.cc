@@ -207,12 +207,19 @@ TEST_F(Walls, ANumberThatIsOutOfReachLooksJustLikeAnUnusedOne) {
 }
 
 TEST_F(Walls, ReadLeasesEndWhenAFolderAboveIsClosed) {
-  const Inode leased = eve->look_up("drop/k3j9x7q2/file");
-  EXPECT_TRUE(eve->ask(RenewLeases{{{leased.ino, leased.version}}}).renewal->broken.empty());
+  const auto hear = [&] { return std::get<LeaseNews>(eve->receive().value()); };
+  const Ino folder = eve->look_up("drop/k3j9x7q2").ino;
+  const auto take = [&] {
+    eve->send(KeepLeases{.asked_at = 1, .wanted = {folder}});
+    EXPECT_TRUE(hear().recalled.empty());
+    return hear().granted.at(0).cover;
+  };
+  EXPECT_EQ(take(), Cover::files);
   EXPECT_EQ(alice->run({change_mode(drop, 0700)}), 0);
-  EXPECT_TRUE(eve->ask(RenewLeases{}).renewal->afresh);
+  EXPECT_EQ(hear().recalled.at(0).cover, Cover::nothing);
   EXPECT_EQ(alice->run({write_to(file, "edit")}), 0);
-  EXPECT_TRUE(eve->ask(RenewLeases{}).renewal->broken.empty());
+  EXPECT_EQ(take(), Cover::nothing);
+  EXPECT_TRUE(eve->ask(FetchVersions{{{folder, Cover::files}}}).versions.empty());
 }
 
 TEST_F(Walls, ALockBelowAnUnlistedNameOutlastsAReconnect) {

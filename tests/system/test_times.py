@@ -34,6 +34,7 @@ def test_an_edit_that_is_saved_late_is_newer_than_what_was_built_meanwhile(lab, 
     assert build("make -s; cmp source object; tail -1 object; make -q").output == "new\n"
 
 
+@pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("reader", ["an empty cache", "a read lease"])
 def test_a_read_that_was_no_guess_counts_too(lab, reader):
     office, centre, built = lab.client("office"), lab.client("centre"), lab.scratch / "object"

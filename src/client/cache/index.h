@@ -24,6 +24,7 @@ class Index {
   ~Index();
 
   CacheView view() const { return CacheView(base_); }
+  LeaseTable& lease_table() { return *reinterpret_cast<LeaseTable*>(base_ + kLeaseTableOffset); }
   std::string path() const;  // by which this user's other processes open it
   uint64_t bytes() const { return end_ - start(); }
   uint64_t inode_count() const { return inode_count_; }

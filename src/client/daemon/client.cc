@@ -72,11 +72,7 @@ class Daemon final : public Client {
     });
   }
 
-  bool is_leased(std::span<const Guess> guesses) override {
-    if (!engine_.lease_holder().covers(guesses)) return false;
-    for (const Guess& guess : guesses) engine_.read_reporter().note(guess);
-    return true;
-  }
+  bool is_leased(std::span<const Guess> guesses) override { return engine_.leases().use(guesses); }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
   void hear_of_names(std::function<void(const Names&)> hear) override {
     call<bool>([&](auto done) {

@@ -22,6 +22,12 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   file->read_size("user_cache_size", config.user_cache_bytes);
   file->read_size("max_undo", config.max_undo);
   file->read("discover_servers", config.discover_servers);
+  file->read("read_leases", config.read_leases);
+  if (const char* const wish = std::getenv("AHEAD_LEASES"); wish && *wish) {
+    if (wish != std::string_view("on") && wish != std::string_view("off"))
+      return Error{EINVAL, "AHEAD_LEASES must be on or off"};
+    config.read_leases = wish == std::string_view("on");
+  }
   file->read("patience", config.patience);
   file->read("private_folders", config.private_folders);
   for (const std::string& path : config.private_folders) {

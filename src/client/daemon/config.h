@@ -23,6 +23,7 @@ struct ClientConfig {
   uint64_t max_undo = kDefaultClientMaxUndo;
   std::chrono::seconds patience{300};  // how long work waits for a server before it fails
   bool discover_servers = true;  // off where `servers` are tunnels, which must not be bypassed
+  bool read_leases = true;       // AHEAD_LEASES=off in the environment turns them off too
   // Names of programs that a job starts on the plain mount, besides those that it knows.
   std::vector<std::string> plain_programs;
   // Local folders that only jobs use: see run/supervisor/output/declared_folders.h.

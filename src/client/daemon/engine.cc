@@ -31,17 +31,20 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                Cache& cache, std::function<void()> on_news)
     : cache_(cache),
       on_news_(std::move(on_news)),
-      router_(io, {.tls = std::move(tls),
-                   .servers = config.servers,
-                   .patience = config.patience,
-                   .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
-                   .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
-                   .on_trouble = on_news_,
-                   .discover_servers = config.discover_servers,
+      router_(io,
+              {.tls = std::move(tls),
+               .servers = config.servers,
+               .patience = config.patience,
+               .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
+               .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
+               .on_leases = [this](VolumeId volume,
+                                   const LeaseNews& news) { read_leases_.receive(volume, news); },
+               .on_trouble = on_news_,
+               .discover_servers = config.discover_servers,
 
-                   .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
-                   .packer = &packer_,
-                   .wants_office_keys = !config.office_cache.empty()}),
+               .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
+               .packer = &packer_,
+               .wants_office_keys = !config.office_cache.empty()}),
       office_(io, config.office_cache),
       route_(router_, office_, cache),
       cache_filler_(cache),
@@ -52,8 +55,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                }),
       prefetcher_(fetcher_, user_),
       demand_fetcher_(fetcher_, prefetcher_),
-      lease_holder_(io, link_, fetcher_),
-      read_reporter_(io, router_, cache.view()),
+      read_leases_(io, config.read_leases, fetcher_, std::bind_front(&Router::link, &router_)),
       keep_open_timer_(io),
       save_timer_(io) {}
 
@@ -72,18 +74,20 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
     int open = 2, error = 0;
   };
   const auto both = std::make_shared<Both>(want, std::move(done));
-  const auto one_done = [this, both](int error) {
+  const auto one_done = [this, both, job](int error) {
     if (error) both->error = error;
     if (--both->open > 0) return;
     if (both->error) return both->done(both->error);
     // The sequencer may have told of a later version than the listing's.
     both->want.fresh = false;
-    if (const auto folder = cache_.index().last_known(both->want.ino))
-      both->want.version = folder->content_version;
+    if (const auto known = cache_.index().last_known(both->want.ino)) {
+      both->want.version = known->content_version;
+      read_leases_.note_activity();
+      read_leases_.note_miss(*known, job == StreamId{});
+    }
     demand_fetcher_.want(std::move(both->want), std::move(both->done));
   };
-  const ReportReads::Read read{want.ino, want.kind == Want::Kind::name ? want.name : "",
-                               ReportReads::kNow};
+  const PastRead read{want.ino, want.kind == Want::Kind::name ? want.name : "", ReportReads::kNow};
   fetcher_.fetch({ReportReads{{read}, job}},
                  [one_done](Fetcher::Outcome& outcome) { one_done(outcome.error); });
   demand_fetcher_.want(std::move(want), one_done);
@@ -115,6 +119,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
     // Every path starts there, so an empty cache need not wait for the first miss.
     prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
   }
+  read_leases_.welcomed(welcome);
   keep_open_every_ = std::chrono::nanoseconds(welcome.orphan_grace / 4);
   keep_open();
   observe_clock(welcome.clock);
@@ -148,19 +153,22 @@ void Engine::tell_of_names(const Facts& facts) const {
   }
 }
 
-void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done) {
+void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done,
+                    LeaseReader writer) {
+  Leases::Withheld withheld = read_leases_.withhold(batch, writer);
   // A removed file lasts for a grace period, and half of one leaves room for a slow link.
   const Time kept_since =
       (wall_time() - 2 * keep_open_every_).count() + link_.timing().clock_offset();
   BlockOrigins::Plan plan = origins_.plan(batch, usage != nullptr, kept_since);
-  auto judged = [=, this, done = std::move(done), hashes = plan.deduplication.hashes,
-                 changed = std::move(plan.changed)](const Batch& batch,
-                                                    Result<Judgement> judgement) {
+  auto judged = [=, this, done = std::move(done), withheld = std::move(withheld),
+                 hashes = plan.deduplication.hashes, changed = std::move(plan.changed)](
+                    const Batch& batch, Result<Judgement> judgement) {
     origins_.judged(changed);
+    if (judgement) cache_filler_.take(batch, *hashes, *judgement);
+    read_leases_.judged(withheld, judgement ? &*judgement : nullptr);
     if (!judgement) return done(judgement.error());
     rooms_.note(*judgement);
     observe_clock(judgement->verdict.clock);
-    cache_filler_.take(batch, *hashes, *judgement);
     if (usage) tell_of_names(judgement->facts);
     if (!judgement->facts.inodes.empty()) save_later();
     note_wrong(batch, judgement->verdict);
@@ -196,6 +204,7 @@ void Engine::note_use(Ino ino, Aspect aspect, Usage* usage) {
   Inode inode;
   if (!cache_.view().find_inode(ino, inode)) return;
   cache_.index().mark_used(ino);
+  read_leases_.note_miss(inode, !usage);
   // Opening a file guesses its access. Reading it may guess nothing more, as after an fstat.
   if (aspect == Aspect::access && !inode.is_file()) return;
   if (aspect == Aspect::access) aspect = Aspect::content;
@@ -304,6 +313,7 @@ void Engine::save(bool final) {
 
 void Engine::stop() {
   if (std::exchange(stopped_, true)) return;
+  read_leases_.stop();
   router_.stop({EIO, "the client is stopping"});
   if (!owner_.empty()) save(true);
 }

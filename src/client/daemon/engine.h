@@ -6,9 +6,8 @@
 #include "client/daemon/block_origins.h"
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
-#include "client/daemon/lease_holder.h"
+#include "client/daemon/leases.h"
 #include "client/daemon/quota_rooms.h"
-#include "client/daemon/read_reporter.h"
 #include "client/fetch/demand_fetcher.h"
 #include "client/fetch/office_route.h"
 
@@ -22,7 +21,8 @@ class Engine {
          std::function<void()> on_news);
 
   // A job's batch adds to its `usage`. The mount's has none.
-  void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done);
+  void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done,
+              LeaseReader writer = LeaseReader::mount);
   // Gets what a waiting program wants into the cache.
   void want(Want want, DemandFetcher::Done done, StreamId job = {});
   // Numbers for inodes and streams. `count` is far below kLeaseInos.
@@ -45,8 +45,7 @@ class Engine {
   Link& link() { return link_; }
   const Link& link() const { return link_; }
   Cache& cache() { return cache_; }
-  LeaseHolder& lease_holder() { return lease_holder_; }
-  ReadReporter& read_reporter() { return read_reporter_; }
+  Leases& leases() { return read_leases_; }
   HeldLocks& held_locks() { return held_locks_; }
   const QuotaRooms& rooms() const { return rooms_; }
   Fetcher& fetcher() { return fetcher_; }
@@ -89,8 +88,7 @@ class Engine {
   Fetcher fetcher_;
   Prefetcher prefetcher_;
   DemandFetcher demand_fetcher_;
-  LeaseHolder lease_holder_;
-  ReadReporter read_reporter_;
+  Leases read_leases_;
   HeldLocks held_locks_;
   QuotaRooms rooms_;
   std::function<void(const Names&)> hear_;

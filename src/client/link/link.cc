@@ -180,6 +180,10 @@ void Link::receive(Line& line, const std::string& bytes) {
   if (auto* changes = std::get_if<Changes>(&*message)) {
     return options_.on_changes(std::move(*changes));
   }
+  if (const auto* news = std::get_if<LeaseNews>(&*message)) {
+    if (options_.on_leases) options_.on_leases(options_.volume, *news);
+    return;
+  }
   last_contact_ = awaited_since_ = Clock::now();
   set_trouble("");
   const auto take = [this](auto& answer) {

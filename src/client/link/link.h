@@ -32,6 +32,8 @@ class Link {
     // Before the session sends anything on the new connection. An error stops the link.
     std::function<Status(const Welcome&)> on_welcome;
     std::function<void(Changes)> on_changes;
+    std::function<void(VolumeId, const LeaseNews&)>
+        on_leases;                     // needed by those who send KeepLeases
     std::function<void()> on_trouble;  // trouble() has changed
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
     HandlesFor handles_for;
@@ -58,10 +60,10 @@ class Link {
   void stop(Error why);
 
   const Session& session() const { return session_; }
+  SessionId session_id() const { return session_id_; }
   const Timing& timing() const { return timing_; }
   const std::string& trouble() const { return trouble_; }  // empty while the servers answer
   const Error& failure() const { return failure_; }        // why work last failed
-  SessionId session_id() const { return session_id_; }
   bool is_connected() const { return current_; }
   std::string sequencer() const;
   uint64_t bytes_sent() const;

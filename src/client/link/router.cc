@@ -42,7 +42,7 @@ std::map<VolumeId, Request::Question> split(const Request::Question& question) {
     return split(*inodes, &FetchInodes::inos, std::identity());
   }
   if (const auto* report = std::get_if<ReportReads>(&question)) {
-    return split(*report, &ReportReads::reads, &ReportReads::Read::ino);
+    return split(*report, &ReportReads::reads, &PastRead::ino);
   }
   const auto* tree = std::get_if<FetchTree>(&question);
   if (!tree) return {};

@@ -327,7 +327,8 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
     later(self, [answer = std::move(answer), ticket, arrived,
                  given = Clock::now()](ConnectionHandler& handler) mutable {
       note_stage(Stage::answer, given);
-      note_stage(Stage::whole, arrived);
+      // A recall comes this way too, long after the Hello.
+      if (!std::holds_alternative<LeaseNews>(answer)) note_stage(Stage::whole, arrived);
       handler.deliver(std::move(answer));
     });
   };

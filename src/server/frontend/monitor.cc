@@ -136,6 +136,11 @@ std::string Monitor::metrics() const {
   add("objections_total", +count.conflicts, "Wrong guesses and refused mutations.");
   add("content_jobs_total", +count.content_jobs,
       "Batches whose blocks were hashed on other threads.");
+  add("leased_folders", +count.leased_folders, "Read leases, with the folders above them.");
+  add("lease_renewals_total", +count.lease_renewals, "Terms granted for read leases.");
+  add("leases_recalled_total", +count.leases_recalled, "Read leases that were called back.");
+  add("recalls_unanswered_total", +count.recalls_unanswered, "Those whose term had to run out.");
+  add("batches_held_by_leases_total", +count.batches_held_by_leases, "Waits for recalls.");
   add("fetches_total", +count.requests, "Requests to read.");
   add("fetched_bytes_total", +count.reply_bytes, "Their answers, before compression.");
   add("changes_sent_total", +count.changes_sent, "Messages of the change stream.");

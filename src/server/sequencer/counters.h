@@ -13,6 +13,8 @@ struct Counters {
   Count guesses_confirmed{}, mutations_confirmed{}, conflicts{};
   Count content_jobs{};
   Count foreign_checks{}, read_lock_waits{};
+  Count lease_renewals{}, leases_recalled{}, recalls_unanswered{}, batches_held_by_leases{};
+  Count leased_folders{};  // this falls as well
   alignas(64) Count requests{}, reply_bytes{};
   Count changes_sent{}, changes_dropped{};
   Count sequencer_busy_nanoseconds{}, apply_nanoseconds{};

@@ -1,84 +1,377 @@
 #include "server/sequencer/read_leases.h"
 
+#include <unistd.h>
+
+#include "fs/snapshot.h"
 #include "server/store/access.h"
 
 namespace ahead::server {
 namespace {
 
-constexpr auto kForgetAfter = std::chrono::minutes(1);
+using namespace std::chrono_literals;
+
+constexpr std::chrono::nanoseconds kTerm(kLeaseTermNanoseconds);
+// This outlasts a term, so nobody can lease a folder between a recall and its writer's next turn.
+constexpr Clock::duration kLeastPause = 1s;
+constexpr int kMostStrikes = 6;  // each doubles the pause
+// An engineer who comes back from lunch gets them again folder by folder.
+constexpr auto kIdleHolderLifetime = 30min;
+// A change that has been on its way for longer than this counts as late.
+constexpr auto kUseLifetime = 15min;
+constexpr auto kExpireEvery = 5s;
+constexpr size_t kMostDepth = 256;
 
 }  // namespace
 
-LeaseRenewal ReadLeases::renew(const Caller& caller, const RenewLeases& question,
-                               Clock::time_point now) {
-  Holder& holder = holders_[&caller];
-  const size_t most = std::max(holder.inos.size(), holder.folders_above.size());
-  const bool same_groups = std::exchange(holder.user, caller.user) == caller.user;
-  if (!same_groups || most + question.inodes.size() > kMaxLeasedInodes) release(holder);
-  holder.until = now + std::chrono::nanoseconds(kReadLeaseNanoseconds);
-  LeaseRenewal answer{.afresh = std::exchange(holder.forgotten, false),
-                      .broken = std::exchange(holder.broken, {})};
-
-  Reach reach = reach_of(caller, state_);
-  for (const auto& [ino, version] : question.inodes) {
-    const bool has_room =
-        promises_.size() < kMaxLeasedInodesInAll && holder.inos.size() < kMaxLeasedInodes;
-    // Whether an inode in a snapshot may be read depends on other inodes' modes.
-    const InodeRow* const row =
-        has_room && !in_snapshot(ino) ? state_.find_within_budget(ino) : nullptr;
-    // One without a name is collected without a change.
-    if (row && row->inode.version == version && row->inode.links > 0 && reach.reaches(*row)) {
-      holder.inos.insert(ino);
-      promises_.emplace(ino, &holder);
-    } else {
-      answer.broken.push_back(ino);
-    }
+void LeasedChanges::add(const InodeRow& row, bool is_private, bool is_renamed) {
+  const Inode& inode = row.inode;
+  if (inode.is_folder() && (!is_private || is_renamed)) {
+    Change& change = folders_[inode.ino];
+    change.survives = Cover::nothing;
+    change.binds_writer |= is_renamed;
+  } else if (!is_private && inode.links == 1 && !row.homes.empty()) {
+    Cover& survives = folders_[row.homes.front().folder].survives;
+    survives = std::min(survives, Cover::names);
   }
-  reach.for_each_open_folder([&](Ino folder) {
-    if (holder.folders_above.insert(folder).second) walls_.emplace(folder, &holder);
+}
+
+void ReadLeases::LatestByParty::note(const Party& party, Moment time) {
+  if (party != party_) others_ = std::max(others_, std::min(latest_, time));
+  if (time <= latest_) return;
+  party_ = party;
+  latest_ = time;
+}
+
+ReadLeases::~ReadLeases() { counters_.leased_folders = 0; }
+
+Clock::time_point ReadLeases::take_office(Clock::time_point now) {
+  const ShareRow* const share = state_.find(share_key());
+  now_ = now;
+  if (share && share->may_be_leased) latest_term_ = inherited_until_ = now + kTerm;
+  return std::max(now, inherited_until_);
+}
+
+void ReadLeases::set_clock(Clock::time_point now) {
+  now_ = now;
+  if (waits_for_predecessor_ && now >= inherited_until_) {
+    waits_for_predecessor_ = false;
+    wake_(&inherited_until_);
+  }
+  for (; !deadlines_.empty() && deadlines_.top().first <= now; deadlines_.pop())
+    stop_waiting_for(deadlines_.top().second);
+}
+
+Clock::time_point ReadLeases::next_due() const {
+  return std::min(waits_for_predecessor_ ? inherited_until_ : Moment::max(),
+                  deadlines_.empty() ? Moment::max() : deadlines_.top().first);
+}
+
+void ReadLeases::expire() {
+  if (now_ < next_expiry_) return;
+  next_expiry_ = now_ + kExpireEvery;
+  std::vector<Ino> inos;
+  for (auto& [caller, holder] : holders_) {
+    const bool is_gone = !caller->current && holder.until < now_;
+    if (!is_gone && holder.until + kIdleHolderLifetime > now_) continue;
+    inos.clear();
+    for (const auto& [ino, lease] : holder.leases) inos.push_back(ino);
+    for (const Ino ino : inos) recall(holder, ino, Cover::nothing);
+  }
+  send_recalls();
+  absl::erase_if(holders_, [&](const auto& item) {
+    return item.second.leases.empty() && item.second.until < now_;
   });
-  return answer;
-}
 
-void ReadLeases::changed(Ino ino) {
-  auto promise = promises_.lower_bound({ino, nullptr});
-  for (; promise != promises_.end() && promise->first == ino; promise = promises_.erase(promise)) {
-    Holder& holder = *promise->second;
-    state_.hold_until(holder.until);
-    holder.inos.erase(ino);
-    holder.broken.push_back(ino);
-  }
-}
-
-void ReadLeases::wall_changed(Ino folder) {
-  for (;;) {
-    const auto wall = walls_.lower_bound({folder, nullptr});
-    if (wall == walls_.end() || wall->first != folder) return;
-    release(*wall->second);
-  }
-}
-
-void ReadLeases::expire(Clock::time_point now) {
-  absl::erase_if(holders_, [&](auto& item) {
-    const bool silent = item.second.until + kForgetAfter < now;
-    if (silent) release(item.second);
-    return silent;
+  absl::erase_if(folders_, [&](auto& item) {
+    Folder& folder = item.second;
+    const auto& [names, files] = folder.parts;
+    const Moment used = std::max(names.used_until.latest(), files.used_until.latest());
+    const Moment busy = std::max(names.busy_until.latest(), files.busy_until.latest());
+    const auto lifetime = folders_.size() > kMaxLeasedFoldersInAll ? 0min : kUseLifetime;
+    const bool matters = !names.holders.empty() || !folder.passers.empty() || busy > now_ ||
+                         (used != Moment{} && used + lifetime > now_);
+    if (!matters) forgotten_use_ = std::max(forgotten_use_, used);
+    return !matters;
   });
+
+  // So that a failover in a quiet hour holds nobody up.
+  const ShareRow* const share =
+      latest_term_ + kExpireEvery < now_ ? state_.find(share_key()) : nullptr;
+  if (!share || !share->may_be_leased) return;
+  state_.change(share_key())->may_be_leased = false;
+  state_.keep();
+}
+
+void ReadLeases::handle(const std::shared_ptr<Caller>& caller, const KeepLeases& request,
+                        const Respond& respond) {
+  if (caller->version < kLeasesVersion) return;
+  Holder& holder = holders_[caller.get()];
+  holder.caller = caller;
+  holder.party = party_of(*caller);
+  for (const auto& [ino, keeps] : request.given_back) give_back(holder, ino, keeps);
+  if (request.gives_back_all) give_back_all(holder);
+  if (request.asked_at == 0) return;
+
+  if (!state_.find(share_key())->may_be_leased) {
+    state_.change(share_key())->may_be_leased = true;
+    state_.keep();
+    marked_at_ = state_.open_position();
+  }
+  holder.until = now_ + kTerm;
+  latest_term_ = std::max(latest_term_, holder.until);
+  add_alone(counters_.lease_renewals, 1);
+  send_(marked_at_, respond, LeaseNews{.renewed = request.asked_at});
+  if (request.wanted.empty()) return;
+
+  LeaseNews answer{.answers = request.asked_at};
+  Reach reach = reach_of(*caller, state_);
+  for (const Ino ino : request.wanted) {
+    const bool has_time = answer.granted.size() < kMaxFoldersWantedAtOnce;
+    answer.granted.push_back({ino, has_time ? grant(holder, ino, reach) : Cover::nothing});
+  }
+  state_.keep();
+  // The FetchVersions that follows must see every change that has been judged without a recall.
+  const bool is_open = state_.open_bytes() > EntryWriter::kHeadBytes;
+  send_(state_.open_position() - !is_open, respond, std::move(answer));
 }
 
 void ReadLeases::disconnect(const Caller& caller) {
+  // Its client may not know yet, and goes on using its leases to the end of their term.
   const auto found = holders_.find(&caller);
-  if (found == holders_.end()) return;
-  release(found->second);
+  if (found == holders_.end() || found->second.until > now_) return;
+  give_back_all(found->second);
   holders_.erase(found);
 }
 
-// The client may count on them for a moment yet, and we no longer know which writes that concerns.
-void ReadLeases::release(Holder& holder) {
-  state_.hold_until(holder.until);
-  for (const Ino ino : std::exchange(holder.inos, {})) promises_.erase({ino, &holder});
-  for (const Ino folder : std::exchange(holder.folders_above, {})) walls_.erase({folder, &holder});
-  holder.forgotten = true;
+Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach) {
+  // Whether an inode in a snapshot may be read depends on other inodes' modes.
+  const InodeRow* const row = in_snapshot(ino) ? nullptr : state_.find_within_budget(ino);
+  if (!row || !row->inode.is_folder() || row->inode.links == 0 ||
+      !holder.caller->user.may(R_OK | X_OK, row->inode) || !reach.reaches(*row))
+    return Cover::nothing;
+  Cover cover = row->inode.size > kMaxLeasedFilesInFolder ? Cover::names : Cover::files;
+  if (const auto found = folders_.find(ino); found != folders_.end()) {
+    Folder& folder = found->second;
+    if (folder.unanswered > 0 || folder.part(Cover::names).busy_until.except(holder.party) > now_)
+      return Cover::nothing;
+    if (folder.part(Cover::files).busy_until.except(holder.party) > now_) cover = Cover::names;
+  }
+  if (!add_way_to(holder, ino)) return Cover::nothing;
+  // From now on its job is not the only one that may have read it.
+  if (const StreamId job = row->private_to; job != StreamId{} && sessions_.is_live(job)) {
+    const StreamRow* const stream = state_.find(stream_key(job));
+    if (!stream || Party(stream->uid, stream->session) != holder.party)
+      state_.change(inode_key(ino))->private_to = {};
+  }
+  set_cover(holder, ino, std::max(cover, holder.leases.at(ino).cover));
+  return cover;
+}
+
+// Makes records for the folder and for those above it.
+bool ReadLeases::add_way_to(Holder& holder, Ino ino) {
+  std::vector<std::pair<Ino, Ino>> way;  // each folder, with its parent
+  for (Ino at = ino; at != Ino::none && !holder.leases.contains(at); at = way.back().second) {
+    const InodeRow* const row = state_.find_within_budget(at);
+    if (!row || way.size() == kMostDepth) return false;
+    way.emplace_back(at, at == Ino::root ? Ino::none : row->inode.parent);
+  }
+  if (holder.leases.size() + way.size() > kMaxLeasedFolders ||
+      records_ + way.size() > kMaxLeasedFoldersInAll)
+    return way.empty();
+  for (const auto& [folder, parent] : way) holder.leases[folder].parent = parent;
+  for (const auto& [folder, parent] : way) {
+    if (parent != Ino::none && holder.leases.at(parent).below++ == 0)
+      folders_[parent].passers.insert(&holder);
+  }
+  counters_.leased_folders = records_ += way.size();
+  return true;
+}
+
+void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover) {
+  Lease& lease = holder.leases.at(ino);
+  Folder& folder = folders_[ino];
+  const bool was_recalled = lease.keeps < lease.cover;
+  for (const Cover part : {Cover::names, Cover::files}) {
+    if (part <= cover) {
+      folder.part(part).holders.insert(&holder);
+    } else if (folder.part(part).holders.erase(&holder)) {
+      folder.part(part).used_until.note(holder.party, std::min(now_, holder.until));
+    }
+  }
+  lease.keeps = was_recalled ? std::min(lease.keeps, cover) : cover;
+  lease.cover = cover;
+  if (was_recalled && lease.keeps == cover) note_answered(folder);
+}
+
+void ReadLeases::give_back(Holder& holder, Ino ino, Cover keeps) {
+  const auto lease = holder.leases.find(ino);
+  if (lease == holder.leases.end() || lease->second.cover <= keeps) return;
+  set_cover(holder, ino, keeps);
+  prune(holder, ino);
+}
+
+void ReadLeases::give_back_all(Holder& holder) {
+  std::vector<Ino> inos;
+  for (const auto& [ino, lease] : holder.leases) inos.push_back(ino);
+  for (const Ino ino : inos) give_back(holder, ino, Cover::nothing);
+}
+
+// Erases the records, from this one up, that neither cover anything nor lead to one that does.
+void ReadLeases::prune(Holder& holder, Ino ino) {
+  while (ino != Ino::none) {
+    const Lease lease = holder.leases.at(ino);
+    if (lease.cover != Cover::nothing || lease.below > 0) break;
+    holder.leases.erase(std::exchange(ino, lease.parent));
+    records_--;
+    if (ino != Ino::none && --holder.leases.at(ino).below == 0)
+      folders_.at(ino).passers.erase(&holder);
+  }
+  counters_.leased_folders = records_;
+}
+
+const void* ReadLeases::clear_way(const Caller& writer, const LeasedChanges& changes) {
+  if (changes.folders_.empty()) return nullptr;
+  if (now_ < inherited_until_) {
+    waits_for_predecessor_ = true;
+    return &inherited_until_;
+  }
+  if (holders_.empty()) return nullptr;
+
+  std::vector<Ino> recalled;
+  for (const auto& [ino, change] : changes.folders_) {
+    recall_for(party_of(writer), ino, change);
+    const Folder& folder = folders_.at(ino);
+    if (folder.unanswered > 0) recalled.push_back(ino);
+    if (change.wall != 0) recall_behind(ino, change.wall > 1, recalled);
+  }
+  send_recalls();
+  if (recalled.empty()) return nullptr;
+
+  add_alone(counters_.batches_held_by_leases, 1);
+  Wait& wait = waits_.emplace_front(Wait{recalled.size()});
+  wait.place = waits_.begin();
+  for (const Ino ino : recalled) folders_.at(ino).waits.push_back(&wait);
+  return &wait;
+}
+
+void ReadLeases::hold_log_for(Ino folder) {
+  recall_for({}, folder, {.survives = Cover::nothing, .binds_writer = true});
+  send_recalls();
+  state_.hold_until(std::max(inherited_until_, folders_.at(folder).deadline));
+}
+
+void ReadLeases::hold_log_for_wall(Ino folder) {
+  std::vector<Ino> recalled;
+  recall_behind(folder, false, recalled);
+  send_recalls();
+  state_.hold_until(inherited_until_);
+  for (const Ino ino : recalled) state_.hold_until(folders_.at(ino).deadline);
+}
+
+Clock::duration ReadLeases::pause_of(const Folder& folder) {
+  return kLeastPause * (1 << folder.strikes);
+}
+
+void ReadLeases::recall_for(const Party& writer, Ino ino, const LeasedChanges::Change& change) {
+  Folder& folder = folders_[ino];
+  if (change.survives == Cover::files) return;
+  Part& part = folder.part(change.survives == Cover::names ? Cover::files : Cover::names);
+  const bool was_waiting = folder.unanswered > 0;
+  std::vector<Holder*> holders;
+  for (Holder* const holder : part.holders) {
+    if (holder->party != writer || change.binds_writer) holders.push_back(holder);
+  }
+  for (Holder* const holder : holders) recall(*holder, ino, change.survives);
+
+  const bool is_recent = now_ < part.busy_until.latest() + 3 * pause_of(folder);
+  if (!was_waiting && folder.unanswered > 0) {
+    folder.strikes = is_recent ? std::min(folder.strikes + 1, kMostStrikes) : 0;
+  } else if (!is_recent) {
+    folder.strikes = 0;
+  }
+  // Not even the writer may lease again what it has just had to give back.
+  part.busy_until.note(change.binds_writer ? Party{} : writer, now_ + pause_of(folder));
+}
+
+void ReadLeases::recall_behind(Ino wall, bool has_moved, std::vector<Ino>& recalled) {
+  const auto& passers = folders_[wall].passers;
+  for (Holder* const holder : std::vector(passers.begin(), passers.end())) {
+    if (has_moved || !holder->caller->user.may(R_OK | X_OK, state_.find(wall)->inode))
+      recall_below(*holder, wall, recalled);
+  }
+}
+
+void ReadLeases::recall_below(Holder& holder, Ino top, std::vector<Ino>& recalled) {
+  std::vector<Ino> below;
+  for (const auto& [ino, lease] : holder.leases) {
+    Ino above = lease.cover == Cover::nothing ? Ino::none : lease.parent;
+    while (above != Ino::none && above != top) above = holder.leases.at(above).parent;
+    if (above == top) below.push_back(ino);
+  }
+  for (const Ino ino : below) {
+    recall(holder, ino, Cover::nothing);
+    Folder& folder = folders_.at(ino);
+    folder.part(Cover::names).busy_until.note({}, now_ + kLeastPause);
+    if (folder.unanswered > 0) recalled.push_back(ino);
+  }
+}
+
+void ReadLeases::recall(Holder& holder, Ino ino, Cover keeps) {
+  const auto found = holder.leases.find(ino);
+  if (found == holder.leases.end() || found->second.keeps <= keeps) return;
+  if (holder.news.recalled.empty()) to_tell_.push_back(&holder);
+  holder.news.recalled.push_back({ino, keeps});
+  add_alone(counters_.leases_recalled, 1);
+  if (holder.until <= now_) return give_back(holder, ino, keeps);
+
+  holder.news.awaits_answer = true;
+  Lease& lease = found->second;
+  Folder& folder = folders_.at(ino);
+  folder.unanswered += std::exchange(lease.keeps, keeps) == lease.cover;
+  if (holder.until <= folder.deadline) return;
+  folder.deadline = holder.until;
+  deadlines_.emplace(holder.until, ino);
+}
+
+void ReadLeases::send_recalls() {
+  for (Holder* const holder : std::exchange(to_tell_, {})) {
+    LeaseNews news = std::exchange(holder->news, {});
+    if (holder->caller->current) send_(0, holder->caller->tell, std::move(news));
+  }
+}
+
+// A holder that has renewed since cannot have heard of that without hearing of the recall.
+void ReadLeases::stop_waiting_for(Ino ino) {
+  const auto found = folders_.find(ino);
+  if (found == folders_.end() || found->second.unanswered == 0 || found->second.deadline > now_)
+    return;
+  add_alone(counters_.recalls_unanswered, found->second.unanswered);
+  const auto& holders = found->second.part(Cover::names).holders;
+  for (Holder* const holder : std::vector(holders.begin(), holders.end()))
+    give_back(*holder, ino, holder->leases.at(ino).keeps);
+  AHEAD_CHECK(found->second.unanswered == 0);
+}
+
+void ReadLeases::note_answered(Folder& folder) {
+  AHEAD_CHECK(folder.unanswered > 0);
+  if (--folder.unanswered > 0) return;
+  for (Wait* const wait : std::exchange(folder.waits, {})) {
+    if (--wait->folders > 0) continue;
+    wake_(wait);
+    waits_.erase(wait->place);
+  }
+}
+
+Clock::time_point ReadLeases::last_use(Ino ino, const Caller* except, StreamId stream) const {
+  if (folders_.empty() && forgotten_use_ == Moment{}) return {};
+  const InodeRow* const row = state_.find(ino);
+  if (!row || (stream != StreamId{} && row->private_to == stream)) return {};
+  const bool is_folder = row->inode.is_folder();
+  if (!is_folder && row->homes.empty()) return {};
+  const auto found = folders_.find(is_folder ? ino : row->homes.front().folder);
+  if (found == folders_.end()) return forgotten_use_;
+  const LatestByParty& used = found->second.parts[!is_folder].used_until;
+  return std::max(forgotten_use_, except ? used.except(party_of(*except)) : used.latest());
 }
 
 }  // namespace ahead::server

@@ -1,47 +1,184 @@
-// The sequencer's side of RenewLeases (wire/protocol/requests.h): who has been promised what, and
-// until when.
+// The sequencer's side of read leases (docs/leases.md), after Yin, Alvisi, Dahlin and Lin's volume
+// leases. A connection holds leases on many folders, and one short term that covers them all.
+//
+// A batch that would pass, and would change something that is leased, is undone and set aside. The
+// holders are told to give those leases back. When each has done so, or its term has run out, the
+// batch is judged again. Only its own stream waits meanwhile. A holder whose term is over, as that
+// of any idle client is, is told too, but nobody waits for it.
+//
+// Invariants:
+//  - No change to a leased fact is kept while a holder may still rely on it. The writer's own
+//    session is an exception: it stops relying on what its batch names before it sends that.
+//  - A holder passes through every folder above one that it leases, and loses the lease if one of
+//    those is moved or closed to its user. So recalls tell nobody of work behind a wall.
+//  - Before any term is granted, the share's row says so. A new sequencer that finds that mark
+//    changes nothing that could be leased for the length of one term.
+//  - A folder is not leased to others until it has been quiet for a while, and for longer each time
+//    that its leases have held up a writer.
+//
+// It has no thread or clock of its own.
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <list>
+#include <queue>
+
 #include "base/clock.h"
+#include "server/sequencer/counters.h"
 #include "server/sequencer/sessions.h"
 
 namespace ahead::server {
 
-class ReadLeases {
+// What one batch changes, in the terms in which it may be leased.
+class LeasedChanges {
  public:
-  explicit ReadLeases(StateCache& state) : state_(state) {}
-
-  // `now` is no earlier than the question's arrival.
-  LeaseRenewal renew(const Caller& caller, const RenewLeases& question, Clock::time_point now);
-  // Holds back the open entry until no promise about the inode is in force.
-  void changed(Ino ino);
-  // Ends every promise to those who reached something through this folder. Or a user whom it now
-  // shuts out would go on hearing which files behind it have changed.
-  void wall_changed(Ino folder);
-  // Forgets callers that have long stopped asking.
-  void expire(Clock::time_point now);
-  void disconnect(const Caller& caller);
+  // Before each change to an inode that exists. `is_private` says that it is the batch's own
+  // (timestamps.h), so that no other session can have it leased.
+  void add(const InodeRow& row, bool is_private, bool is_renamed);
+  // A folder's place, mode or owner has changed.
+  void add_wall(Ino folder, bool is_renamed) { folders_[folder].wall |= is_renamed ? 2 : 1; }
 
  private:
-  struct Holder {
-    Clock::time_point until;
-    absl::flat_hash_set<Ino> inos;
-    std::vector<Ino> broken;  // since its last question
-    absl::flat_hash_set<Ino> folders_above;
-    Identity user;          // as they were when those folders were checked
-    bool forgotten = true;  // and it has yet to be told so
+  friend class ReadLeases;
+
+  struct Change {
+    Cover survives = Cover::files;
+    bool binds_writer = false;  // its client cannot tell which folder a rename or rmdir will hit
+    uint8_t wall = 0;           // 1 if its rights have changed; more if it has moved
   };
 
-  void release(Holder& holder);
+  absl::btree_map<Ino, Change> folders_;
+};
+
+class ReadLeases {
+ public:
+  // Sends a message once the log has saved that entry; at once for 0.
+  using Send = std::function<void(Position after, const Respond& to, ToClient message)>;
+  using Wake = std::function<void(const void* obstacle)>;
+
+  ReadLeases(StateCache& state, const Sessions& sessions, Counters& counters, Send send, Wake wake)
+      : state_(state),
+        sessions_(sessions),
+        counters_(counters),
+        send_(std::move(send)),
+        wake_(std::move(wake)) {}
+  ~ReadLeases();
+
+  // Returns the time until which its predecessor's leases may be in use.
+  Clock::time_point take_office(Clock::time_point now);
+  // It must be given the time after each message has arrived, and again by next_due().
+  void set_clock(Clock::time_point now);
+  Clock::time_point next_due() const;
+  // Forgets what can no longer matter. It is called often, and seldom does any work.
+  void expire();
+
+  void handle(const std::shared_ptr<Caller>& caller, const KeepLeases& request,
+              const Respond& respond);
+  void disconnect(const Caller& caller);
+
+  // For a batch that would pass, while its changes are tentative. If it returns null, they may be
+  // kept. Otherwise the batch must be undone, and judged again once that obstacle is woken.
+  const void* clear_way(const Caller& writer, const LeasedChanges& changes);
+  // For a change to a folder that an administrator makes outside any batch, before it is kept. This
+  // holds up the whole log until the folder's leases have ended.
+  void hold_log_for(Ino folder);
+  // Likewise, once the copy of a folder above the volume has been given a new mode or owner.
+  void hold_log_for_wall(Ino folder);
+
+  // Until when anybody but that caller's session may have used a lease, now ended, on the inode.
+  Clock::time_point last_use(Ino ino, const Caller* except, StreamId stream) const;
+
+ private:
+  using Moment = Clock::time_point;
+  using Party = std::pair<uint32_t, SessionId>;  // with the uid, so that nobody can pose as another
+
+  // The latest of some times, and the latest that any party but that one's has had.
+  class LatestByParty {
+   public:
+    void note(const Party& party, Moment time);
+    Moment except(const Party& party) const { return party == party_ ? others_ : latest_; }
+    Moment latest() const { return latest_; }
+
+   private:
+    Party party_;
+    Moment latest_, others_;
+  };
+
+  struct Lease {
+    Ino parent{};
+    uint32_t below = 0;  // how many of the holder's other records have this one as their parent
+    Cover cover{};
+    Cover keeps{};  // less than `cover` while a recall awaits its answer
+  };
+  struct Holder {
+    std::shared_ptr<Caller> caller;
+    Party party;
+    Moment until;
+    absl::flat_hash_map<Ino, Lease> leases;
+    LeaseNews news;  // yet to be sent
+  };
+  // A batch that waits for so many folders.
+  struct Wait {
+    size_t folders = 0;
+    std::list<Wait>::iterator place;
+  };
+  // A folder's names, or its files.
+  struct Part {
+    absl::flat_hash_set<Holder*> holders;
+    LatestByParty busy_until, used_until;
+  };
+  struct Folder {
+    Part& part(Cover cover) { return parts[cover == Cover::files]; }
+
+    Part parts[2];
+    absl::flat_hash_set<Holder*> passers;  // those with leases further down
+    size_t unanswered = 0;                 // recalls
+    Moment deadline;                       // for all of those
+    std::vector<Wait*> waits;
+    int strikes = 0;  // how often it has held up a writer since it was last quiet for long
+  };
+
+  static Party party_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
+  static Clock::duration pause_of(const Folder& folder);
+
+  Cover grant(Holder& holder, Ino ino, Reach& reach);
+  bool add_way_to(Holder& holder, Ino ino);
+  void set_cover(Holder& holder, Ino ino, Cover cover);
+  void give_back(Holder& holder, Ino ino, Cover keeps);
+  void give_back_all(Holder& holder);
+  void prune(Holder& holder, Ino ino);
+
+  void recall(Holder& holder, Ino ino, Cover keeps);
+  void recall_for(const Party& writer, Ino ino, const LeasedChanges::Change& change);
+  void recall_behind(Ino wall, bool has_moved, std::vector<Ino>& recalled);
+  void recall_below(Holder& holder, Ino top, std::vector<Ino>& recalled);
+  void send_recalls();
+  void stop_waiting_for(Ino ino);
+  void note_answered(Folder& folder);
 
   StateCache& state_;
+  const Sessions& sessions_;
+  Counters& counters_;
+  const Send send_;
+  const Wake wake_;
+  Moment now_;
+  Moment inherited_until_;  // the predecessor's leases may be in use; it is also an obstacle
+  bool waits_for_predecessor_ = false;
+  Moment latest_term_;    // of any holder
+  Moment forgotten_use_;  // the latest in any Folder that has been erased
+  Moment next_expiry_;
+  Position marked_at_ = 0;  // the entry that says that leases are in use
+  size_t records_ = 0;      // of all holders
+
   absl::node_hash_map<const Caller*, Holder> holders_;
-  absl::btree_set<std::pair<Ino, Holder*>> promises_;
-  absl::btree_set<std::pair<Ino, Holder*>> walls_;  // each holder's `folders_above`
+  absl::node_hash_map<Ino, Folder> folders_;
+  std::vector<Holder*> to_tell_;
+  std::list<Wait> waits_;
+  std::priority_queue<std::pair<Moment, Ino>, std::vector<std::pair<Moment, Ino>>, std::greater<>>
+      deadlines_;
 };
 
 }  // namespace ahead::server

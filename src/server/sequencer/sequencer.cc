@@ -48,12 +48,21 @@ void Sequencer::found_share() {
   state_.keep();
 }
 
-// Its predecessor's read leases may still be in force.
 void Sequencer::take_office(Clock::time_point now) {
   set_clock(now);
   read_locks_.inherit();
-  state_.hold_until(now + std::chrono::nanoseconds(kReadLeaseNanoseconds));
-  backdating_.distrust_until(now + std::chrono::nanoseconds(kReadLeaseNanoseconds));
+  // A predecessor at version 6 may have granted the short read leases of that version.
+  const Clock::time_point soon = now + std::chrono::milliseconds(10);
+  state_.hold_until(soon);
+  const Clock::time_point inherited_until = read_leases_.take_office(now);
+  timestamps_.distrust_until(inherited_until);
+  backdating_.distrust_until(std::max(soon, inherited_until));
+}
+
+void Sequencer::set_clock(Clock::time_point now) {
+  state_.set_clock(clock_ = now);
+  read_leases_.set_clock(now);
+  neighbours_.set_clock(std::chrono::nanoseconds(now.time_since_epoch()).count());
 }
 
 bool Sequencer::answers(const Request& request) {
@@ -96,9 +105,12 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
   for (std::shared_ptr<ContentJob> job;;) {
     const Progress progress = try_handle(caller, message, respond, job);
     if (progress.kind == Progress::Kind::done) return;
-    AHEAD_CHECK(progress.kind != Progress::Kind::file_reserved &&
-                progress.kind != Progress::Kind::waiting);
+    AHEAD_CHECK(progress.kind != Progress::Kind::file_reserved);
     if (job) job->run();
+    if (progress.kind != Progress::Kind::waiting) continue;
+    AHEAD_CHECK(next_due() != Clock::time_point::max());
+    set_clock(next_due());
+    woken_.clear();
   }
 }
 
@@ -112,6 +124,7 @@ Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
   state_.take_seen();
   state_.reset_budget();
   if (const auto* hello = std::get_if<Hello>(&message)) {
+    caller->tell = respond;
     caller->dismiss = [this, respond](ToClient why) { options_.post({respond, std::move(why)}); };
     answer(*caller, std::move(respond), greet(caller, *hello));
     return {};
@@ -137,13 +150,9 @@ Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
     read_locks_.drop_claim({batch->stream, caller.get()});
     tell_successors(*caller, batch->stream);
   } else if (const auto* request = std::get_if<Request>(&message)) {
-    if (const auto* renew = std::get_if<RenewLeases>(&request->question)) {
-      // It tells of nothing that is yet to commit, so it waits for nothing.
-      Reply reply{.id = request->id, .renewal = read_leases_.renew(*caller, *renew, clock_)};
-      if (state_.store().sound()) options_.post({std::move(respond), std::move(reply)});
-    } else {
-      answer(*caller, std::move(respond), reply_to(*caller, *request));
-    }
+    answer(*caller, std::move(respond), reply_to(*caller, *request));
+  } else if (const auto* leases = std::get_if<KeepLeases>(&message)) {
+    read_leases_.handle(caller, *leases, respond);
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
     caller->streams.erase(end->stream);
     if (!sessions_.end_stream(*caller, end->stream))
@@ -273,6 +282,12 @@ Status Sequencer::try_when_admitted(Caller& caller, const Batch& batch, Judgemen
 
 Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement,
                             Attempt& attempt) {
+  if (!batch.leased_reads.empty()) {
+    Reach reach = reach_of(caller, state_);
+    for (const PastRead& read : batch.leased_reads) note_read(caller, reach, read, {}, nullptr);
+    state_.keep();
+    state_.reset_budget();
+  }
   BatchStamper stamper(timestamps_, caller, batch.stream);
   DateCheck date_check(backdating_, batch, attempt.admission.date);
   Transaction transaction(state_, stamper, date_check, long_writes_, caller, batch, disk_full_);
@@ -309,6 +324,15 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   if (conflicts.empty()) conflicts = std::move(date_check.conflicts());
 
   const auto may_pass = [&] { return conflicts.empty() && !is_wrong_elsewhere; };
+  if (const void* const obstacle =
+          may_pass() ? read_leases_.clear_way(caller, transaction.leased_changes()) : nullptr) {
+    // The wait may be long, so it keeps nobody else waiting meanwhile, here or in another volume.
+    state_.undo();
+    coordinator_.release_locks(waiter);
+    read_locks_.drop_claim(waiter);
+    attempt.progress = {Progress::Kind::waiting, obstacle};
+    return {};
+  }
   if (may_pass() && transaction.mutations() > 0 && read_locks_.any()) {
     if (const void* const obstacle = read_locks_.claim(
             waiter, transaction.facts_changed(), coordinator_.seniority_of(waiter, time_of_day_))) {
@@ -342,8 +366,6 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       judgement.floor = timestamps_.floor_of(batch.stream);
       if (first) sessions_.add_stream(caller, batch.stream);
       Change change = transaction.describe(judgement.verdict);
-      for (const Inode& inode : judgement.verdict.inodes) read_leases_.changed(inode.ino);
-      for (const Ino folder : transaction.changed_walls()) read_leases_.wall_changed(folder);
       change.author = caller.session;
       state_.announce(encode(change));
       judgement.facts.names = std::move(change.names);
@@ -427,6 +449,11 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   const Request::Question& question = request.question;
   if (const auto* test = std::get_if<TestLock>(&question)) return test_lock(caller, id, *test);
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
+  if (const auto* old = std::get_if<RenewLeases>(&question)) {
+    LeaseRenewal none{.afresh = true};
+    for (const InodeAt& inode : old->inodes) none.broken.push_back(inode.ino);
+    return {.id = id, .renewal = std::move(none)};
+  }
   if (const auto* report = std::get_if<ReportReads>(&question))
     return note_reads(caller, id, *report);
   if (is_roots_order(question))
@@ -437,7 +464,7 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
                       ? manage_volumes(state_, *order)
                       : Reply{.error = EACCES};
     if (const auto* update = std::get_if<UpdateGhost>(&order->order); update && !reply.error) {
-      read_leases_.wall_changed(update->folder.inode.ino);
+      read_leases_.hold_log_for_wall(update->folder.inode.ino);
     }
     reply.id = id;
     return reply;
@@ -460,31 +487,34 @@ int Sequencer::carry_out(const Request::Question& question) {
 
 // For a change that is no batch's.
 void Sequencer::announce(const Change& change) {
-  for (const Change::Touched& touched : change.inodes) read_leases_.changed(touched.ino);
+  for (const Change::Touched& touched : change.inodes) read_leases_.hold_log_for(touched.folder);
   state_.announce(encode(change));
 }
 
-// A read that is noted can cost its file's next writer a rollback, so it must have been possible.
 Reply Sequencer::note_reads(const Caller& caller, uint64_t id, const ReportReads& report) {
   if (report.reads.size() > kMaxReadsPerReport) return {.id = id, .error = EINVAL};
   Reach reach = reach_of(caller, state_);
   Reply reply{.id = id};
-  for (const auto& [ino, name, time] : report.reads) {
-    const InodeRow* const row = state_.find(ino);
-    if (!row || !reach.reaches(*row) || !(name.empty() || caller.user.may(X_OK, row->inode)))
-      continue;
-    timestamps_.note_reported_read(*row, name, time, report.reader);
-    if (time != ReportReads::kNow) continue;
-    const Aspect aspect = name.empty() ? Aspect::content : Aspect::name;
-    tell_of(state_, caller, {aspect, ino, name}, reply.facts);
-    const NameRow* const found =
-        name.empty() || name.size() > kMaxName ? nullptr : state_.find(name_key(ino, name));
-    const InodeRow* const child = found ? state_.find(found->ino) : nullptr;
-    if (child && !child->inode.is_folder())
-      timestamps_.note_reported_read(*child, {}, time, report.reader);
-  }
+  for (const PastRead& read : report.reads)
+    note_read(caller, reach, read, report.reader,
+              read.time == ReportReads::kNow ? &reply.facts : nullptr);
   state_.keep();
   return reply;
+}
+
+// A read that is noted can cost its file's next writer a rollback, so it must have been possible.
+void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& read, StreamId reader,
+                          Facts* facts) {
+  const auto& [ino, name, time] = read;
+  const InodeRow* const row = state_.find_within_budget(ino);
+  if (!row || !reach.reaches(*row) || !(name.empty() || caller.user.may(X_OK, row->inode))) return;
+  timestamps_.note_reported_read(*row, name, time, reader);
+  if (!facts) return;
+  tell_of(state_, caller, {name.empty() ? Aspect::content : Aspect::name, ino, name}, *facts);
+  const NameRow* const found =
+      name.empty() || name.size() > kMaxName ? nullptr : state_.find(name_key(ino, name));
+  const InodeRow* const child = found ? state_.find(found->ino) : nullptr;
+  if (child && !child->inode.is_folder()) timestamps_.note_reported_read(*child, {}, time, reader);
 }
 
 Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {
@@ -562,7 +592,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   snapshots_.tick();
   long_writes_.tick(now_);
   tick_spanning();
-  read_leases_.expire(clock_);
+  read_leases_.expire();
   timestamps_.expire();
 }
 

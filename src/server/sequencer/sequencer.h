@@ -59,13 +59,14 @@ class Sequencer {
 
   Sequencer(const Options& options, const State& store, Log& log, Counters& counters);
 
-  // Takes Hello, Batch, EndStream, KeepOpen, a Request for which answers(), and Ping as a sign of
-  // life. `respond` is called at most once, except that a Hello's may be given a Refusal later.
-  // A Welcome's `now` is left to it.
-  // `job` starts out null, and is kept with the message from one call to the next.
+  // Takes Hello, Batch, EndStream, KeepOpen, KeepLeases, a Request for which answers(), and Ping as
+  // a sign of life. `respond` is called at most once, except that a Hello's may be given a Refusal
+  // later. A Welcome's `now` is left to it. `job` starts out null, and is kept with the message
+  // from one call to the next.
   Progress try_handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
                       Respond& respond, std::shared_ptr<ContentJob>& job);
-  // For a driver that never uses try_handle(), and does not mind how long this takes.
+  // For a driver that never uses try_handle(), and does not mind how long this takes. It must have
+  // no real clients, since the clock is moved on past any read lease that is in the way.
   void handle(const std::shared_ptr<Caller>& caller, const ToServer& message, Respond respond);
   // Optional, and needs no confirmation: makes it quicker to handle these batches later. It returns
   // the keys of missing rows. The driver reads them from the store, at any time and on any thread,
@@ -104,20 +105,19 @@ class Sequencer {
     answer ? neighbours_.hear(volume, *std::move(answer)) : neighbours_.reset(volume);
   }
 
-  // Only a driver that passes on RenewLeases needs these. It gives the time after each arrival and
+  // Only a driver that passes on KeepLeases needs these. It gives the time after each arrival and
   // before handle(), and again by next_due().
   void take_office(Clock::time_point now);
-  void set_clock(Clock::time_point now) {
-    state_.set_clock(clock_ = now);
-    neighbours_.set_clock(std::chrono::nanoseconds(now.time_since_epoch()).count());
-  }
+  void set_clock(Clock::time_point now);
   // Just after set_clock(). Without it, mutations keep the times that their clients gave them.
   void set_time_of_day(Time now) {
     timestamps_.set_clock(clock_, time_of_day_ = now);
     snapshots_.set_time_of_day(now);
     backdating_.set_clock(clock_);
   }
-  Clock::time_point next_due() const { return state_.next_due(); }
+  Clock::time_point next_due() const {
+    return std::min(state_.next_due(), read_leases_.next_due());
+  }
 
   // Whether many callers wait for their turn, which verdicts then say.
   void set_busy(bool busy) { busy_ = busy; }
@@ -183,6 +183,8 @@ class Sequencer {
   Reply test_lock(const Caller& caller, uint64_t id, const TestLock& test);
   Reply note_reads(const Caller& caller, uint64_t id, const ReportReads& report);
   Reply revoke(const Caller& caller, uint64_t id, const Revoke& order);
+  void note_read(const Caller& caller, Reach& reach, const PastRead& read, StreamId reader,
+                 Facts* facts);
   // Returns the entry that the answer waits for.
   Position answer(Caller& caller, Respond respond, ToClient&& message);
   void post_after(Position position, Answer answer);
@@ -201,15 +203,19 @@ class Sequencer {
   StateCache state_;
   Sessions sessions_;
   Orphans orphans_;
-  ReadLeases read_leases_{state_};
-  Timestamps timestamps_{state_, sessions_, options_.last > 0};
+  std::vector<const void*> woken_;
+  ReadLeases read_leases_{state_, sessions_, counters_,
+                          [this](Position after, const Respond& to, ToClient message) {
+                            post_after(after, {to, std::move(message)});
+                          },
+                          [this](const void* obstacle) { woken_.push_back(obstacle); }};
+  Timestamps timestamps_{state_, sessions_, read_leases_, options_.last > 0};
   LongWrites long_writes_{state_};
   Backdating backdating_{timestamps_, options_.volume, static_cast<uint64_t>(options_.epoch)};
   NumberLeases number_leases_{state_};
   Snapshots snapshots_{state_, root_of(options_.volume),
                        std::bind_front(&Sequencer::announce, this)};
   absl::flat_hash_map<Ino, const ContentJob*> reserved_;  // the files of the jobs that are out
-  std::vector<const void*> woken_;
   const ReadLocks::Wake wake_ = [this](const void* obstacle) { woken_.push_back(obstacle); };
   Territory territory_{state_, options_.volume};
   Neighbours neighbours_{options_.volume, options_.send_to_volume};

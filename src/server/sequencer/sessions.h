@@ -41,6 +41,7 @@ struct Caller {
   bool current = false;  // it has been welcomed, and has been neither replaced nor refused
   Time heard = 0;
   Respond dismiss;
+  Respond tell;  // for a message that answers nothing; the sequencer must post it
   absl::flat_hash_map<StreamId, Latest> streams;
   Position waits_for = 0;  // the entry that all its later answers wait for
   // For the Scheduler: it had better wait until this time, and until this entry is saved.

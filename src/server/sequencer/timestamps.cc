@@ -16,6 +16,10 @@ constexpr FormatVersion kPrivateInodesVersion = 7;
 // No file has this name. As a fact, it stands for all the names in its folder.
 constexpr std::string_view kAnyName = "/";
 
+Time to_time(Clock::time_point time) {
+  return std::chrono::nanoseconds(time.time_since_epoch()).count();
+}
+
 }  // namespace
 
 bool Timestamps::Floor::comes_before(const Mutation& mutation) const {
@@ -25,12 +29,14 @@ bool Timestamps::Floor::comes_before(const Mutation& mutation) const {
 
 void Timestamps::set_clock(Clock::time_point steady, Time time_of_day) {
   now_ = time_of_day;
-  steady_ = std::chrono::nanoseconds(steady.time_since_epoch()).count();
+  steady_ = to_time(steady);
   setback_.note(now_ - steady_, steady_);
   if (reads_) return;
   reads_.emplace(kReadTimeBuckets, 0);
-  if (inherits_) took_office_ = steady_;
+  if (inherits_) took_office_ = std::max(took_office_, steady_);
 }
+
+void Timestamps::distrust_until(Clock::time_point end) { took_office_ = to_time(end); }
 
 void Timestamps::note_reported_read(const InodeRow& row, std::string_view name, Time time_of_day,
                                     StreamId reader) {
@@ -44,7 +50,9 @@ void Timestamps::note_reported_read(const InodeRow& row, std::string_view name, 
 }
 
 Time Timestamps::last_read(Ino ino, std::string_view name, StreamId except) const {
-  return reads_ ? reads_->last_read(ReadTimes::fact_of(ino, name), except) : 0;
+  if (!reads_) return 0;
+  return std::max(reads_->last_read(ReadTimes::fact_of(ino, name), except),
+                  to_time(leases_.last_use(ino, writer_, except)));
 }
 
 std::optional<TimeFloor> Timestamps::floor_of(StreamId stream) const {
@@ -77,6 +85,7 @@ BatchStamper::BatchStamper(Timestamps& timestamps, const Caller& caller, StreamI
       stream_(stream),
       expects_rewinds_(caller.own_version >= 7),
       setback_(all_.setback_.amount()) {
+  all_.writer_ = &caller;
   // Only the client knows what an earlier sequencer's clock said.
   if (all_.inherits_ && all_.steady_ - all_.took_office_ < kClockMemoryNanoseconds)
     setback_ += std::clamp<Time>(caller.setback, 0, kMaxSetbackNanoseconds);
@@ -87,6 +96,7 @@ BatchStamper::BatchStamper(Timestamps& timestamps, const Caller& caller, StreamI
 }
 
 BatchStamper::~BatchStamper() {
+  all_.writer_ = nullptr;
   if (all_.reads_) all_.reads_->flush();
 }
 
@@ -209,6 +219,8 @@ void BatchStamper::edit(InodeRow& row, const Touch& touch, const Mutation& stamp
   Inode& inode = row.inode;
   if (!all_.reads_) return fs::edit(inode, touch, stamped);
   row.private_to = stays_private(row, touch, stamped) ? stream_ : StreamId{};
+  // The leases on its old folder will no longer be found from it.
+  if (touch.role == Touch::Role::named && !inode.is_folder()) moved_.push_back(touch.ino);
   // The client expects the times to go back. But unless they do lie in the future, this mutation
   // has only been overtaken, or lies about its time.
   const bool is_behind = touch.role != Touch::Role::created && rewinds_times(inode, stamped);
@@ -232,6 +244,7 @@ void BatchStamper::edit(InodeRow& row, const Touch& touch, const Mutation& stamp
 }
 
 void BatchStamper::commit() {
+  for (const Ino file : moved_) all_.reads_->note(ReadTimes::fact_of(file), stream_, all_.steady_);
   if (floor_) {
     all_.floors_[stream_] = *std::move(floor_);
   } else {

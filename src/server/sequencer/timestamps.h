@@ -36,6 +36,7 @@
 #include "base/clock.h"
 #include "base/setback.h"
 #include "fs/rules.h"
+#include "server/sequencer/read_leases.h"
 #include "server/sequencer/read_times.h"
 #include "server/sequencer/sessions.h"
 #include "wire/protocol/batch.h"
@@ -46,9 +47,11 @@ namespace ahead::server {
 class Timestamps {
  public:
   // With `inherits`, an earlier sequencer may have answered reads.
-  Timestamps(StateCache& state, const Sessions& sessions, bool inherits)
-      : state_(state), sessions_(sessions), inherits_(inherits) {}
+  Timestamps(StateCache& state, const Sessions& sessions, const ReadLeases& leases, bool inherits)
+      : state_(state), sessions_(sessions), leases_(leases), inherits_(inherits) {}
 
+  // Its predecessor's read leases may be in use until then.
+  void distrust_until(Clock::time_point end);
   // Until the first call, every mutation keeps its time, as restoring a backup needs.
   void set_clock(Clock::time_point steady, Time time_of_day);
   // A read that was answered without a guess, at `time_of_day`. An empty name stands for the inode.
@@ -56,7 +59,8 @@ class Timestamps {
   void note_reported_read(const InodeRow& row, std::string_view name, Time time_of_day,
                           StreamId reader);
   // When, by the steady clock, a stream other than `except` may last have read the fact in this
-  // term. It errs only towards later times.
+  // term. It errs only towards later times. A read lease counts once it has ended, as it must
+  // before its facts can change, and not against its own session, which tells of its own reads.
   Time last_read(Ino ino, std::string_view name, StreamId except) const;
   // Whether the inode is marked as a job's own, and that job may still change it.
   bool is_private(const InodeRow& row) const {
@@ -86,6 +90,8 @@ class Timestamps {
 
   StateCache& state_;
   const Sessions& sessions_;
+  const ReadLeases& leases_;
+  const Caller* writer_ = nullptr;  // of the batch that is being judged
   const bool inherits_;
   std::optional<ReadTimes> reads_;
   Time now_ = 0;
@@ -103,6 +109,10 @@ class BatchStamper {
   BatchStamper(const BatchStamper&) = delete;
   ~BatchStamper();
 
+  // Whether the inode is private to the batch's stream.
+  bool is_own(const InodeRow& row) const {
+    return row.private_to == stream_ && all_.is_private(row);
+  }
   // The guess has held. `row` is its subject, or for a name its folder.
   void note_read(const Guess& guess, const InodeRow& row);
   // Before each mutation. `rest` has the steps that follow it.
@@ -130,6 +140,7 @@ class BatchStamper {
   const StreamId stream_;
   const bool expects_rewinds_;  // see rewinds_times() in fs/rules.h
   Time setback_;                // how far ahead this client's times may rightly be
+  std::vector<Ino> moved_;
   Ino searched_{};
   absl::flat_hash_set<Ino> private_reads_;
   std::optional<Timestamps::Floor> floor_;

@@ -309,15 +309,19 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
     touched.content = true;
     drafts_.try_emplace(touch.ino, inode.content, inode.size).first->second.apply(mutation);
   }
+  const bool renamed = touch.role == Touch::Role::named;
+  // No lease can cover an inode that the batch has made.
+  touched.is_new |= created;
+  if (!touched.is_new) leased_changes_.add(row, stamper_.is_own(row), renamed);
   if (inode.links == 0 && touch.links > 0) row.homes.clear();
   const Inode before = inode;
   stamper_.edit(row, touch, mutation);
   meter_.note(before, inode);
   if (mutation.is_append()) append_ends_.push_back(inode.size);
   row.changed_by = user_.uid;
-  const bool renamed = touch.role == Touch::Role::named;
   if (inode.is_folder() && inode.links > 0 && (renamed || touch.changes_access)) {
     changed_walls_.push_back(inode.ino);
+    leased_changes_.add_wall(inode.ino, renamed);
   }
   if (inode.links > 0) {
     if (renamed) row.named_at = inode.version;

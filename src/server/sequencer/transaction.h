@@ -52,8 +52,7 @@ class Transaction final : private View {
   Change describe(Verdict& verdict);
   // The file and the stream of the lock that refused one of the batch's, if any did.
   const std::optional<std::pair<Ino, StreamId>>& obstacle() const { return obstacle_; }
-  // Folders whose mode, owner or place the batch changed, which may put others out of reach.
-  const std::vector<Ino>& changed_walls() const { return changed_walls_; }
+  const LeasedChanges& leased_changes() const { return leased_changes_; }
   // Once its changes have been kept or undone: lets later batches and fetches use by number what
   // this one has named.
   void grant_handles(Handles& handles);
@@ -64,6 +63,7 @@ class Transaction final : private View {
     Version access_version = 0;
     bool only_its_names = true;
     bool content = false;
+    bool is_new = false;
   };
 
   int get(Ino ino, Aspect relied_on, Inode& inode) override;
@@ -109,7 +109,8 @@ class Transaction final : private View {
   absl::btree_map<std::pair<Ino, std::string_view>, NameRow> names_;
   absl::btree_map<Ino, bool> locked_;
   size_t newly_locked_ = 0;
-  std::vector<Ino> changed_walls_;
+  std::vector<Ino> changed_walls_;  // folders whose mode, owner or place has changed
+  LeasedChanges leased_changes_;
   std::optional<std::pair<Ino, StreamId>> obstacle_;
 };
 

@@ -58,9 +58,10 @@ struct ShareRow {
   uint64_t key_generation = 0;
   VolumeId volume{};              // which this store holds
   std::vector<VolumeId> readers;  // that have ever been granted a read lock here
+  bool may_be_leased = false;     // a client may hold read leases whose term is not over
 
   AHEAD_FIELDS(cluster, leases)
-  AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume, readers)
+  AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume, readers, may_be_leased)
 };
 
 // A folder that holds names of an inode.

@@ -36,10 +36,14 @@ Status check_new_name(const Lab& lab, const std::string& name) {
 }
 
 Status save_environment(const std::string& folder, std::chrono::seconds skew) {
-  if (skew.count() == 0) return {};
-  return replace_file(folder + "/environment",
-                      concat("LD_PRELOAD=", sibling_program("ahead-skewed-clock.so"),
-                             "\nAHEAD_SKEW=", skew.count(), "\n"));
+  // A daemon that is started again keeps the setting, whatever the environment is by then.
+  const char* const leases = std::getenv("AHEAD_LEASES");
+  std::string lines = concat("AHEAD_LEASES=", leases ? leases : "", "\n");
+  if (skew.count() != 0) {
+    lines += concat("LD_PRELOAD=", sibling_program("ahead-skewed-clock.so"),
+                    "\nAHEAD_SKEW=", skew.count(), "\n");
+  }
+  return replace_file(folder + "/environment", lines);
 }
 
 Status start(const Lab& lab, const std::string& name) {

@@ -13,12 +13,15 @@
 #include <atomic>
 
 #include "wire/local/cache_view.h"
+#include "wire/local/lease_table.h"
 
 namespace ahead::inline wire {
 
 inline constexpr uint64_t kSpaceBytes = 4 * kMaxIndexLiveBytes;
-// The last page keeps a record that rubbish puts at the very end inside the mapping.
-inline constexpr uint64_t kIndexBytes = 2 * kSpaceBytes + 4 * kKiB;
+// A spare page keeps a record that rubbish puts at the very end inside the mapping.
+inline constexpr uint64_t kLeaseTableOffset = 2 * kSpaceBytes + 4 * kKiB;
+inline constexpr uint64_t kIndexBytes =
+    kLeaseTableOffset + (sizeof(LeaseTable) / kPage + 1) * kPage;
 
 namespace layout {
 

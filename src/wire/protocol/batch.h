@@ -55,6 +55,15 @@ struct Crossing {
   AHEAD_FIELDS(attempt, follows, follows_in, guards, floor)
 };
 
+// A read that was no guess: see server/sequencer/timestamps.h.
+struct PastRead {
+  Ino ino{};
+  std::string name;  // in the folder `ino`; if empty, the file's content or the folder's listing
+  Time time = 0;
+
+  AHEAD_FIELDS(ino, name, time)
+};
+
 struct Batch {
   uint32_t attempt() const { return crossing ? crossing->attempt : 0; }
 
@@ -73,14 +82,17 @@ struct Batch {
   std::optional<Date> date;
   uint32_t dated_steps = 0;
   std::optional<Crossing> crossing;
+  // What it changes, and other programs on its client have lately read under a read lease.
+  std::vector<PastRead> leased_reads;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
-  AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing)
+  AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads)
 };
 
 inline Batch without_steps(const Batch& batch) {
-  return {batch.stream, batch.id,          batch.after,   {}, batch.guards, batch.leases,
-          batch.date,   batch.dated_steps, batch.crossing};
+  return {batch.stream,   batch.id,          batch.after, {},
+          batch.guards,   batch.leases,      batch.date,  batch.dated_steps,
+          batch.crossing, batch.leased_reads};
 }
 
 // A step that the server would not accept.

@@ -210,7 +210,8 @@ struct ToVolume {
 // Hello and Refusal keep their places and first fields in every version.
 using ToServer =
     std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch, DeduplicatedBatch,
-                 Subscribe, Unsubscribe, PresentHandles, FromVolume>;
-using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes, ToVolume>;
+                 Subscribe, Unsubscribe, PresentHandles, FromVolume, KeepLeases>;
+using ToClient =
+    std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes, ToVolume, LeaseNews>;
 
 }  // namespace ahead::inline wire

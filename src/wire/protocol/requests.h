@@ -9,6 +9,7 @@
 
 #include "wire/protocol/batch.h"
 #include "wire/protocol/facts.h"
+#include "wire/protocol/leases.h"
 #include "wire/protocol/quotas.h"
 #include "wire/protocol/snapshots.h"
 #include "wire/protocol/volumes.h"
@@ -209,8 +210,7 @@ struct InodeAt {
   AHEAD_FIELDS(ino, version)
 };
 
-// Asks for a promise that no change to these inodes, nor to those of this connection's earlier
-// questions, is logged within kReadLeaseNanoseconds. Answered at once, with Reply::renewal.
+// The 10 ms read leases of version 6. A client of that version is told that it has got none.
 struct RenewLeases {
   std::vector<InodeAt> inodes;
 
@@ -230,15 +230,7 @@ struct ReportReads {
   // the Reply has the facts that were noted, since an answer from before them must not be given.
   static constexpr Time kNow = INT64_MAX;
 
-  struct Read {
-    Ino ino{};
-    std::string name;  // in the folder `ino`; if empty, the file's content or the folder's listing
-    Time time = 0;
-
-    AHEAD_FIELDS(ino, name, time)
-  };
-
-  std::vector<Read> reads;
+  std::vector<PastRead> reads;
   StreamId reader{};  // a job's, whose own changes these do not make late
 
   AHEAD_FIELDS(reads)
@@ -253,7 +245,8 @@ struct Request {
       std::variant<FetchInodes, FetchPath, FetchListing, FetchTree, FetchContent, FetchXattrs,
                    TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases,
                    ListRevocations, ReportReads, ManageVolumes, ListQuotas, SetQuota, CountUsage,
-                   CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots>;
+                   CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots,
+                   FetchVersions>;
 
   uint64_t id = 0;
   Question question;
@@ -266,7 +259,8 @@ struct Request {
 
 // Such a request needs no Hello, and a follower answers it as the sequencer would.
 inline bool any_server_answers(const Request::Question& question) {
-  return question.index() <= Request::Question(FetchXattrs{}).index();
+  return question.index() <= Request::Question(FetchXattrs{}).index() ||
+         std::holds_alternative<FetchVersions>(question);
 }
 
 // A long answer comes as several, each of about kReplyTargetBytes.
@@ -293,10 +287,11 @@ struct Reply {
   std::optional<Inheritance> inheritance;
   std::optional<QuotaReport> quotas;
   std::optional<SnapshotReport> snapshots;
+  std::vector<FolderVersions> versions;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
-  AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots)
+  AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions)
 };
 
 }  // namespace ahead::inline wire

@@ -4,72 +4,179 @@ namespace ahead::server {
 namespace {
 
 using namespace std::chrono_literals;
-using Inos = std::vector<Ino>;
+using Kind = Sequencer::Progress::Kind;
 
+constexpr std::chrono::nanoseconds kTerm(kLeaseTermNanoseconds);
+
+// Ann reads Bob's files, which are in /top/below.
 struct ReadLeaseTest : Rig {
   ReadLeaseTest() {
-    run(bob, {create(Ino::root, "f", file, S_IFREG | 0666), create(Ino::root, "g", other)});
+    sequencer->raise_version(kNewestVersion);
+    connect(ann), connect(bob);
+    run(bob,
+        {create(Ino::root, "top", top, S_IFDIR | 0777), create(top, "below", below, S_IFDIR | 0777),
+         create(below, "f", file, S_IFREG | 0666), create(Ino::root, "g", other)});
+    wait(1h);
   }
 
-  LeaseRenewal renew(const Inos& inos) {
-    RenewLeases question;
-    for (const Ino ino : inos) question.inodes.push_back({ino, row(ino)->inode.version});
-    return *ask<Reply>(ann, Request{1, question}).renewal;
-  }
   void wait(Clock::duration time) {
     sequencer->set_clock(now += time);
-    commit();
+    sequencer->set_time_of_day(std::chrono::nanoseconds(now.time_since_epoch()).count());
+    pass_time(0);
   }
-  // Whether it was saved at once.
-  bool write(Ino ino) {
-    bob.heard.clear();
-    send(bob, batch(bob, {append(ino, "x")}));
-    commit();
-    return !bob.heard.empty();
+  Cover take(User& user, Ino folder) {
+    return ask<LeaseNews>(user, KeepLeases{.asked_at = 1, .wanted = {folder}}).granted.at(0).cover;
   }
+  // Tries Bob's batch, or the last one again. Returns whether it has been judged.
+  bool goes_through(const std::vector<Step>& steps = {}) {
+    if (!steps.empty()) pending = batch(bob, steps);
+    Respond respond = [](ToClient) {};
+    std::shared_ptr<ContentJob> job;
+    Kind kind{};
+    do {
+      if (job) job->run();
+      kind = sequencer->try_handle(bob.caller, pending, respond, job).kind;
+    } while (kind == Kind::needs_content);
+    commit();
+    return kind == Kind::done;
+  }
+  bool is_woken() { return !sequencer->take_woken().empty(); }
+  LeaseNews news(User& user) { return std::get<LeaseNews>(std::exchange(user.heard, {}).at(0)); }
 
-  Ino file = bob.new_ino(), other = bob.new_ino();
+  const Ino top = bob.new_ino(), below = bob.new_ino(), file = bob.new_ino(), other = bob.new_ino();
   Clock::time_point now;
+  ToServer pending;
 };
 
-TEST_F(ReadLeaseTest, AWriteWaitsOnlyForThePromiseThatWasInForceWhenItCame) {
-  EXPECT_TRUE(renew({file}).afresh);
-  EXPECT_TRUE(write(other));
-  EXPECT_FALSE(write(file));
-  wait(9ms);
-  const LeaseRenewal next = renew({});
-  EXPECT_EQ(std::pair(next.afresh, next.broken), std::pair(false, Inos{file}));
+TEST_F(ReadLeaseTest, AWriterWaitsForTheHoldersAnswerAndNothingElseDoes) {
+  EXPECT_EQ(take(ann, below), Cover::files);
+  EXPECT_TRUE(goes_through({append(other, "x")}));
+  EXPECT_FALSE(goes_through({append(file, "x")}));
+  const LeaseNews recall = news(ann);
+  EXPECT_TRUE(recall.awaits_answer);
+  EXPECT_EQ(recall.recalled.at(0).cover, Cover::names);
+  EXPECT_TRUE(passes(ann, {name_is(below, "f", file), create(Ino::root, "h", ann.new_ino())}));
   EXPECT_EQ(content(file), "");
-  EXPECT_EQ(renew({file}).broken, Inos{file});
-  wait(1ms);
+  EXPECT_FALSE(is_woken());
+  send(ann, KeepLeases{.given_back = recall.recalled});
+  EXPECT_TRUE(is_woken() && goes_through());
   EXPECT_EQ(content(file), "x");
-  EXPECT_TRUE(write(file));
 }
 
-TEST_F(ReadLeaseTest, AnAbsentClientHoldsUpNobodyAndHearsLater) {
-  renew({file});
-  wait(10ms);
-  EXPECT_TRUE(write(file));
-  EXPECT_EQ(renew({}).broken, Inos{file});
-}
-
-TEST_F(ReadLeaseTest, APromiseOutlastsItsConnectionAndItsSequencer) {
-  renew({file});
+TEST_F(ReadLeaseTest, ASilentHolderIsWaitedForToTheEndOfItsTermAndOnlyOnce) {
+  take(ann, below), take(ann, Ino::root);
   sequencer->disconnect(*ann.caller);
-  EXPECT_FALSE(write(file));
-  wait(10ms);
+  EXPECT_FALSE(goes_through({append(file, "x")}));
+  wait(kTerm - 1ms);
+  EXPECT_FALSE(is_woken());
+  wait(1ms);
+  EXPECT_TRUE(is_woken() && goes_through());
+  EXPECT_TRUE(goes_through({append(other, "x")}));
+}
+
+TEST_F(ReadLeaseTest, AnIdleHolderIsToldBeforeItsNextRenewal) {
+  take(ann, below);
+  wait(kTerm);
+  EXPECT_TRUE(goes_through({remove(below, "f")}));
+  send(ann, KeepLeases{.asked_at = 2});
+  const LeaseNews first = news(ann);
+  EXPECT_TRUE(!first.awaits_answer && first.recalled.at(0).cover == Cover::nothing);
+}
+
+TEST_F(ReadLeaseTest, ABatchThatFailsRecallsNothing) {
+  take(ann, below);
+  EXPECT_TRUE(goes_through({append(file, "x"), name_is(below, "f", other)}));
+  EXPECT_TRUE(ann.heard.empty());
+}
+
+TEST_F(ReadLeaseTest, AWritersOwnLeasesStayButForAFolderThatItMoves) {
+  take(bob, below);
+  EXPECT_TRUE(goes_through({append(file, "x"), remove(below, "f")}));
+  EXPECT_FALSE(goes_through({Mutation{
+      .verb = Verb::rename, .folder = top, .name = "below", .to_folder = top, .to_name = "new"}}));
+}
+
+TEST_F(ReadLeaseTest, ABusyFolderIsLeasedOnlyToItsWriterAndForLongerEachTime) {
+  for (const auto pause : {1s, 2s, 4s}) {
+    EXPECT_EQ(take(ann, below), Cover::files);
+    EXPECT_FALSE(goes_through({append(file, "x")}));
+    EXPECT_EQ(take(bob, below), Cover::nothing);
+    send(ann, KeepLeases{.given_back = {{below, Cover::names}}});
+    EXPECT_TRUE(goes_through());
+    EXPECT_EQ(take(bob, below), Cover::files);
+    wait(pause - 1ms);
+    EXPECT_EQ(take(ann, below), Cover::names);
+    wait(1ms);
+  }
+}
+
+TEST_F(ReadLeaseTest, ClosingAFolderAboveEndsALeaseAndLeavesNoWayToHearMore) {
+  take(ann, below);
+  EXPECT_TRUE(goes_through({chmod(top, 0755)}));
+  EXPECT_FALSE(goes_through({chmod(top, 0700)}));
+  send(ann, KeepLeases{.given_back = news(ann).recalled});
+  EXPECT_TRUE(goes_through());
+  wait(1min);
+  EXPECT_EQ(take(ann, below), Cover::nothing);
+  EXPECT_TRUE(goes_through({append(file, "x")}) && ann.heard.empty());
+  EXPECT_EQ(counters.leased_folders, 0);
+}
+
+TEST_F(ReadLeaseTest, ANewSequencerWaitsOutATermOnlyIfLeasesWereInUse) {
+  take(ann, below);
   take_over();
   sequencer->take_office(now);
-  EXPECT_FALSE(write(file));
-  wait(10ms);
-  EXPECT_EQ(content(file), "xx");
-  EXPECT_TRUE(renew({}).afresh);
+  wait(kTerm - 1ms);
+  EXPECT_FALSE(goes_through({append(file, "x")}));
+  wait(1ms);
+  EXPECT_TRUE(is_woken() && goes_through());
+  wait(1min);
+  take_over();
+  sequencer->take_office(now);
+  wait(20ms);
+  EXPECT_TRUE(goes_through({append(file, "x")}));
 }
 
-TEST_F(ReadLeaseTest, NothingIsPromisedOfWhatIsOutOfReach) {
-  const Ino closed = bob.new_ino(), secret = bob.new_ino();
-  run(bob, {create(Ino::root, "closed", closed, S_IFDIR | 0700), create(closed, "f", secret)});
-  EXPECT_EQ(renew({secret}).broken, Inos{secret});
+TEST_F(ReadLeaseTest, NoTermIsGrantedBeforeTheLogSaysSo) {
+  send(ann, KeepLeases{.asked_at = 1, .wanted = {below}});
+  EXPECT_TRUE(ann.heard.empty());
+}
+
+TEST_F(ReadLeaseTest, AHolderCountsAsReadingUntilItHasAnswered) {
+  take(ann, below);
+  Mutation edit = append(file, "x");
+  edit.time = std::chrono::nanoseconds(now.time_since_epoch()).count();
+  EXPECT_FALSE(goes_through({edit}));
+  wait(60ms);
+  send(ann, KeepLeases{.given_back = {{below, Cover::names}}});
+  EXPECT_TRUE(goes_through());
+  EXPECT_EQ(row(file)->inode.mtime, edit.time + 60 * kMillisecond);
+}
+
+TEST_F(ReadLeaseTest, AJobsPrivateFileIsNotLeasedToOthersAndItsWritesRecallNothing) {
+  Mutation edit = append(file, "x");
+  edit.flags |= Mutation::kHasAuthor;
+  edit.time = std::chrono::nanoseconds(now.time_since_epoch()).count();
+  EXPECT_TRUE(goes_through({edit}));
+  EXPECT_EQ(take(ann, below), Cover::files);
+  const FetchVersions question{{{below, Cover::files}}};
+  EXPECT_TRUE(fetch(ann, question).versions.at(0).files.empty());
+  EXPECT_EQ(fetch(bob, question).versions.at(0).files.size(), 1);
+  EXPECT_TRUE(goes_through({edit}));
+}
+
+TEST_F(ReadLeaseTest, ThousandsOfHoldersAreRecalledAtOnce) {
+  std::deque<User> readers;
+  for (uint32_t uid = 2000; uid < 4400; uid++) {
+    connect(readers.emplace_back(User{{.uid = uid}}));
+    take(readers.back(), below);
+  }
+  EXPECT_FALSE(goes_through({append(file, "x")}));
+  for (User& reader : readers) {
+    EXPECT_FALSE(is_woken());
+    send(reader, KeepLeases{.given_back = news(reader).recalled});
+  }
+  EXPECT_TRUE(is_woken() && goes_through());
 }
 
 }  // namespace

@@ -122,6 +122,12 @@ void Fetch::begin(const ListRevocations&) {
   });
 }
 
+void Fetch::begin(const FetchVersions& question) {
+  if (question.folders.size() > kMaxFoldersWantedAtOnce) return refuse(EINVAL);
+  leased_.assign(question.folders.begin(), question.folders.end());
+  session_ = question.session;
+}
+
 Reply Fetch::next() {
   bool more = true;
   // Only a listing that is whole within one Reply can become a Digest.
@@ -156,7 +162,43 @@ bool Fetch::step() {
     step_inodes();
     return true;
   }
+  if (!leased_.empty()) {
+    step_versions();
+    return true;
+  }
   return step_tree();
+}
+
+void Fetch::step_versions() {
+  constexpr size_t kVersionsBytes = 12;
+  const auto [ino, cover] = leased_.front();
+  leased_.pop_front();
+  count(kVersionsBytes);
+  const InodeRow* const row = folder_row(ino);
+  if (!row || !reach_.searches(*row) || !user_.may(R_OK, row->inode)) return;
+  FolderVersions& versions = reply_.versions.emplace_back(InodeVersions::of(row->inode));
+  if (cover != Cover::files || row->inode.size > kMaxLeasedFilesInFolder) return;
+  std::vector<Ino> files;
+  state_.scan(name_key(ino, ""), {}, [&](auto, auto value) {
+    const NameRow name = state_.parse<NameRow>(value).value_or(NameRow{});
+    if (name.type != DT_DIR) files.push_back(name.ino);
+    return true;
+  });
+  std::ranges::sort(files);  // so that they compress well
+  count(files.size() * kVersionsBytes);
+  for (const auto& file : load(files)) {
+    if (file && file->inode.links == 1 && !is_private_to_another(*file))
+      versions.files.push_back(InodeVersions::of(file->inode));
+  }
+}
+
+// Its job changes it without recalling anything.
+bool Fetch::is_private_to_another(const InodeRow& file) {
+  if (file.private_to == StreamId{}) return false;
+  const auto [known, is_new] = is_anothers_.try_emplace(file.private_to);
+  if (const auto stream = is_new ? state_.get(stream_key(file.private_to)) : std::nullopt)
+    known->second = stream->uid != user_.uid || stream->session != session_;
+  return known->second;
 }
 
 void Fetch::step_walk() {

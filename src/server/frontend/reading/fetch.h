@@ -41,6 +41,7 @@ class Fetch {
   void begin(const FetchXattrs& question);
   void begin(const FetchBackup& question);
   void begin(const ListRevocations& question);
+  void begin(const FetchVersions& question);
   void begin(const auto&) { refuse(EINVAL); }
   void refuse(int error) { reply_.error = error; }
 
@@ -50,6 +51,8 @@ class Fetch {
   void step_walk();
   void step_listing();
   void step_inodes();
+  void step_versions();
+  bool is_private_to_another(const InodeRow& file);
   bool step_tree();
 
   const InodeRow* folder_row(Ino ino);
@@ -74,6 +77,9 @@ class Fetch {
   std::optional<Audiences> audiences_;
   absl::flat_hash_map<Ino, size_t> office_key_of_;  // its place in the present Reply
 
+  SessionId session_{};
+  absl::flat_hash_map<StreamId, bool> is_anothers_;
+
   uint64_t content_up_to_ = 0;
   uint64_t budget_ = UINT64_MAX;
   uint64_t spent_ = 0;
@@ -86,6 +92,7 @@ class Fetch {
   std::deque<Walk> walks_;
   std::optional<Listing> listing_;
   std::deque<Ino> inos_;
+  std::deque<FolderLease> leased_;
   std::deque<Ino> unvisited_;
 
   absl::flat_hash_set<Hash, std::hash<Hash>> sent_;

@@ -1,0 +1,95 @@
+// The client's read leases (docs/leases.md): the tables that the mount and jobs read, a LeaseHolder
+// for each volume, and the choice of what to lease and for how long.
+//
+// Whatever has to be guessed shows what is in use, so its folder is asked for. A program on the
+// mount waits for each guess, and `git status` would so learn of a tree one folder at a time. So
+// while such misses keep coming, more and more of the folders around them are asked for too. The
+// term is renewed only while programs have lately been using the share.
+#pragma once
+
+#include <asio/steady_timer.hpp>
+#include <map>
+
+#include "client/fetch/fetcher.h"
+#include "client/link/lease_holder.h"
+#include "client/link/link.h"
+#include "wire/local/lease_table.h"
+
+namespace ahead::client {
+
+// Lives on the engine's thread, but for use().
+class Leases {
+ public:
+  using LinkOf = std::function<Link&(VolumeId)>;
+  // What one batch withholds, in each volume that it changes.
+  using Withheld = std::map<VolumeId, LeaseHolder::Withheld>;
+
+  Leases(asio::io_context& io, bool enabled, Fetcher& fetcher, LinkOf link_of);
+  ~Leases();
+
+  // Whether the guesses are sure to be right at this moment. The mount then relies on them.
+  bool use(std::span<const Guess> guesses);
+  // The shared LeaseUses, for jobs to map; -1 if leases are off.
+  int uses_fd() const { return uses_file_.get(); }
+  LeaseReader new_reader();
+
+  void welcomed(const Welcome& welcome);
+  void receive(VolumeId volume, const LeaseNews& news);
+  // A program is about to use the share, or is using it.
+  void note_activity();
+  // A program has had to ask the servers about the inode, or about a name in it.
+  void note_miss(const Inode& inode, bool is_waiting);
+
+  // Before a batch is sent. It adds the reads that others on this machine have made of what the
+  // batch changes.
+  Withheld withhold(Batch& batch, LeaseReader writer);
+  // Once the cache shows the verdict. `judgement` is null if the batch's fate is unknown.
+  void judged(const Withheld& withheld, const Judgement* judgement);
+  // So that no writer waits for a client that has stopped.
+  void stop();
+
+  uint64_t folder_count() const;
+
+ private:
+  class Volume;
+
+  Volume& volume(VolumeId id);
+  void publish(const InodeVersions& versions);
+  void withdraw(Ino ino);
+  void start_afresh();
+  void fill_cache(const FolderVersions& versions);
+  void add_reads(Batch& batch, LeaseReader writer) const;
+  void give_back_moved_folders(const Batch& batch);
+
+  void wake_at(Time time);
+  void tick();
+  void take_wanted(Time now);
+  bool is_worth_asking(Ino folder, Time now);
+  void add_neighbours(std::vector<Ino>& folders, Time now);
+  void mark_used();
+
+  Fetcher& fetcher_;
+  Index& index_;
+  const LinkOf link_of_;
+  LeaseTable& table_;
+  const LeaseView view_;
+  Fd uses_file_;
+  LeaseUses* uses_ = nullptr;
+  uint32_t slots_taken_ = 0;
+  Time emptied_at_ = 0;  // the table, so that earlier uses are no longer known
+  uint16_t last_reader_ = static_cast<uint16_t>(LeaseReader::mount);
+  std::map<VolumeId, std::unique_ptr<Volume>> volumes_;
+
+  absl::flat_hash_set<Ino> wanted_;
+  absl::flat_hash_map<Ino, Time> asked_at_;  // lately
+  bool someone_waits_ = false;               // for one of `wanted_`
+  Time last_wait_ = 0;
+  size_t rounds_ = 0;  // of asking, for a program that has kept waiting
+  Time marked_at_ = 0;
+
+  asio::steady_timer timer_;
+  Time due_ = 0;  // 0 while the timer is idle
+  bool stopped_ = false;
+};
+
+}  // namespace ahead::client

@@ -1,0 +1,250 @@
+#include "client/link/lease_holder.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "wire/protocol/steps.h"
+
+namespace ahead::client {
+
+void LeaseHolder::welcomed(SessionId session, const Welcome& welcome) {
+  forget_all();
+  session_ = session;
+  user_ = welcome.user;
+  is_available_ = welcome.version >= kLeasesVersion;
+  welcomed_at_ = last_renewed_ = next_asking_time();
+  open_takes_ = 0;
+}
+
+// No two requests have the same, since it also tells their answers apart.
+Time LeaseHolder::next_asking_time() {
+  return last_asked_ = std::max(driver_.now(), last_asked_ + 1);
+}
+
+void LeaseHolder::forget_all() {
+  driver_.extend(until_ = 0);
+  for (const auto& [ino, held] : std::exchange(inodes_, {})) driver_.withdraw(ino);
+  folders_.clear();
+  newest_.clear();
+}
+
+void LeaseHolder::receive(const LeaseNews& news) {
+  for (const auto& [folder, keeps] : news.recalled) lower(folder, keeps);
+  if (news.awaits_answer) driver_.send({.given_back = news.recalled});
+  if (news.renewed > welcomed_at_) {
+    last_renewed_ = std::max(last_renewed_, news.renewed);
+    driver_.extend(until_ = last_renewed_ + kLeaseTrustNanoseconds);
+  }
+  if (news.answers > welcomed_at_) fetch_versions(news);
+}
+
+bool LeaseHolder::is_pending(Ino folder) const {
+  const auto found = folders_.find(folder);
+  return withheld_.contains(folder) ||
+         (found != folders_.end() && found->second.coming != Cover::nothing);
+}
+
+void LeaseHolder::take(const std::vector<Ino>& folders) {
+  if (!is_available_) return;
+  KeepLeases request;
+  std::ranges::remove_copy_if(folders, std::back_inserter(request.wanted),
+                              [this](Ino folder) { return is_pending(folder); });
+  if (request.wanted.empty()) return;
+  request.asked_at = next_asking_time();
+  for (const Ino ino : request.wanted) {
+    Folder& folder = folders_[ino];
+    folder.coming = Cover::files;
+    folder.asked_at = request.asked_at;
+  }
+  open_takes_++;
+  driver_.send(std::move(request));
+}
+
+// Behind a link that is cut one way, further requests would keep writers waiting for nothing.
+void LeaseHolder::renew() {
+  if (!is_available_ || folders_.empty() || last_renewed_ < last_asked_) return;
+  driver_.send({.asked_at = next_asking_time()});
+}
+
+void LeaseHolder::give_back(Ino folder) {
+  if (!folders_.contains(folder)) return;
+  lower(folder, Cover::nothing);
+  driver_.send({.given_back = {{folder, Cover::nothing}}});
+}
+
+void LeaseHolder::give_back_all() {
+  const bool has_asked = last_asked_ > welcomed_at_;
+  forget_all();
+  if (has_asked) driver_.send({.gives_back_all = true});
+}
+
+void LeaseHolder::fetch_versions(const LeaseNews& news) {
+  open_takes_ -= open_takes_ > 0;
+  FetchVersions question{.session = session_};
+  for (const auto& [ino, cover] : news.granted) {
+    const auto found = folders_.find(ino);
+    if (found == folders_.end() || found->second.asked_at != news.answers) continue;
+    Folder& folder = found->second;
+    folder.coming = std::min(folder.coming, cover);
+    if (folder.coming != Cover::nothing) question.folders.push_back({ino, folder.coming});
+    if (folder.coming == Cover::nothing && folder.cover == Cover::nothing) folders_.erase(found);
+  }
+  if (question.folders.empty()) return;
+  open_fetches_++;
+  driver_.ask(question, [this, question, asked_at = news.answers, after = verdicts_](Reply reply) {
+    for (const FolderVersions& versions : reply.versions) install(versions, asked_at, after);
+    if (reply.more) return;
+    KeepLeases useless;
+    for (const auto& [ino, cover] : question.folders) {
+      const auto found = folders_.find(ino);
+      if (found == folders_.end() || found->second.asked_at != asked_at) continue;
+      found->second.coming = Cover::nothing;
+      if (found->second.cover != Cover::nothing) continue;
+      folders_.erase(found);
+      useless.given_back.push_back({ino, Cover::nothing});
+    }
+    if (!useless.given_back.empty()) driver_.send(std::move(useless));
+    if (--open_fetches_ == 0) changed_at_.clear();
+  });
+}
+
+void LeaseHolder::install(const FolderVersions& versions, Time asked_at, uint64_t fetched_after) {
+  // The answer may be from before or after a batch of ours that was open meanwhile.
+  const auto is_in_doubt = [&](Ino ino) {
+    const auto changed = changed_at_.find(ino);
+    return withheld_.contains(ino) ||
+           (changed != changed_at_.end() && changed->second > fetched_after);
+  };
+  const Ino ino = versions.folder.ino;
+  const auto found = folders_.find(ino);
+  if (found == folders_.end() || found->second.asked_at != asked_at) return;
+  const Cover coming = found->second.coming;
+  if (coming == Cover::nothing || is_in_doubt(ino)) return;
+  found->second.cover = std::max(found->second.cover, coming);
+  hold(versions.folder, Ino::none);
+  for (const InodeVersions& file : versions.files) {
+    if (coming == Cover::files && !is_in_doubt(file.ino)) hold(file, ino);
+  }
+  driver_.leased(versions);
+}
+
+void LeaseHolder::lower(Ino ino, Cover keeps) {
+  const auto found = folders_.find(ino);
+  if (found == folders_.end() || keeps >= Cover::files) return;
+  Folder& folder = found->second;
+  for (const Ino file : std::exchange(folder.files, {})) drop(file);
+  folder.cover = std::min(folder.cover, keeps);
+  folder.coming = std::min(folder.coming, keeps);
+  if (keeps != Cover::nothing) return;
+  drop(ino);
+  folders_.erase(found);
+}
+
+void LeaseHolder::hold(const InodeVersions& versions, Ino home) {
+  if (const auto old = inodes_.find(versions.ino); old != inodes_.end()) {
+    if (old->second.versions.version > versions.version) return;
+    if (old->second.home != home) drop(versions.ino);
+  }
+  inodes_[versions.ino] = {versions, home};
+  if (home != Ino::none) folders_.at(home).files.insert(versions.ino);
+  refresh(versions.ino);
+}
+
+void LeaseHolder::drop(Ino ino) {
+  const auto held = inodes_.extract(ino);
+  if (!held) return;
+  driver_.withdraw(ino);
+  if (held.mapped().home != Ino::none) folders_.at(held.mapped().home).files.erase(ino);
+}
+
+void LeaseHolder::refresh(Ino ino) {
+  const auto held = inodes_.find(ino);
+  if (held == inodes_.end()) return;
+  if (withheld_.contains(ino) || withheld_files_of_.contains(held->second.home))
+    return driver_.withdraw(ino);
+  driver_.publish(held->second.versions);
+}
+
+void LeaseHolder::refresh_files_of(Ino folder) {
+  const auto found = folders_.find(folder);
+  if (found == folders_.end()) return;
+  for (const Ino file : found->second.files) refresh(file);
+}
+
+LeaseHolder::Withheld LeaseHolder::withhold(std::string_view steps) {
+  Withheld withheld;
+  const auto add = [](std::vector<Ino>& list, Ino ino) {
+    if (ino != Ino::none && (list.empty() || list.back() != ino)) list.push_back(ino);
+  };
+  for (StepReader reader(steps); const Step* step = reader.next();) {
+    const auto* mutation = std::get_if<Mutation>(step);
+    if (!mutation || mutation->verb == Verb::lock) continue;
+    for (const Ino ino : {mutation->folder, mutation->to_folder, mutation->ino})
+      add(withheld.inodes, ino);
+    if (mutation->verb != Verb::remove && mutation->verb != Verb::rename) continue;
+    for (const Ino ino : {mutation->folder, mutation->to_folder}) add(withheld.files_of, ino);
+  }
+  for (const Ino ino : withheld.inodes) {
+    if (withheld_[ino]++ == 0) refresh(ino);
+  }
+  for (const Ino folder : withheld.files_of) {
+    if (withheld_files_of_[folder]++ == 0) refresh_files_of(folder);
+  }
+  return withheld;
+}
+
+void LeaseHolder::judged(const Withheld& withheld, const Judgement* judgement) {
+  if (withheld.inodes.empty()) return;
+  verdicts_++;
+  if (!judgement || newest_.size() > kMaxLeasedInodes) give_back_all();
+  if (judgement && !folders_.empty()) take_verdict(withheld, *judgement);
+  for (const Ino ino : withheld.inodes) {
+    if (open_fetches_ > 0) changed_at_[ino] = verdicts_;
+    if (--withheld_.at(ino) > 0) continue;
+    withheld_.erase(ino);
+    refresh(ino);
+  }
+  for (const Ino folder : withheld.files_of) {
+    if (--withheld_files_of_.at(folder) > 0) continue;
+    withheld_files_of_.erase(folder);
+    refresh_files_of(folder);
+  }
+  if (withheld_.empty()) newest_.clear();
+}
+
+// A lease that is still held has been since before the batch was sent, as nothing that is withheld
+// is installed. So nobody else can have changed these inodes since the batch did.
+void LeaseHolder::take_verdict(const Withheld& withheld, const Judgement& judgement) {
+  absl::flat_hash_map<Ino, Ino> named_in;
+  for (const Names& names : judgement.facts.names) {
+    if (names.kind != Names::Kind::changes) continue;
+    for (const Name& name : names.names) named_in[name.ino] = names.folder;
+  }
+  const absl::flat_hash_set<Ino> may_have_left(withheld.files_of.begin(), withheld.files_of.end());
+  for (const Inode& inode : judgement.verdict.inodes) {
+    Version& newest = newest_[inode.ino];
+    if (inode.version < newest) continue;
+    newest = inode.version;
+    const auto held = inodes_.find(inode.ino);
+    if (inode.is_folder()) {
+      if (inode.links == 0 || !user_.may(R_OK | X_OK, inode)) {
+        give_back(inode.ino);
+      } else if (held != inodes_.end()) {
+        hold(InodeVersions::of(inode), Ino::none);
+      }
+      continue;
+    }
+    Ino home = held == inodes_.end() ? Ino::none : held->second.home;
+    if (may_have_left.contains(home)) home = Ino::none;
+    if (const auto named = named_in.find(inode.ino); named != named_in.end()) home = named->second;
+    const auto folder = folders_.find(home);
+    if (inode.links == 1 && folder != folders_.end() && folder->second.cover == Cover::files) {
+      hold(InodeVersions::of(inode), home);
+    } else {
+      drop(inode.ino);
+    }
+  }
+}
+
+}  // namespace ahead::client

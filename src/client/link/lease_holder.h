@@ -1,0 +1,114 @@
+// The client's side of read leases with one sequencer (docs/leases.md): which folders it holds, and
+// the true versions of their inodes. Like a Session it has no socket or clock, so that the
+// simulator and the load generator run the real thing.
+//
+// A folder is wanted, then granted, then its versions are fetched, and only then does it count. A
+// recall at any point on that way cancels the rest.
+//
+// The sequencer does not recall what a session changes itself, or every build would pay a round
+// trip for its own output folders. So whatever a batch may change is *withheld* from the moment
+// before it is sent until its verdict has brought the new versions.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "client/link/session.h"
+
+namespace ahead::client {
+
+class LeaseHolder {
+ public:
+  // Its surroundings. A reader may rely on what has been published until the latest extend().
+  class Driver {
+   public:
+    virtual Time now() const = 0;  // by a clock that never stops
+    virtual void send(KeepLeases message) = 0;
+    virtual void ask(FetchVersions question, Session::OnReply on_reply) = 0;
+    virtual void publish(const InodeVersions& versions) = 0;
+    virtual void withdraw(Ino ino) = 0;
+    virtual void extend(Time until) = 0;
+    virtual void leased(const FolderVersions&) {}
+
+   protected:
+    ~Driver() = default;
+  };
+
+  // What one batch withholds.
+  struct Withheld {
+    std::vector<Ino> inodes;
+    std::vector<Ino> files_of;  // folders, since only the sequencer knows where a name will lead
+  };
+
+  explicit LeaseHolder(Driver& driver) : driver_(driver) {}
+
+  // Leases belong to a connection, so this forgets them all.
+  void welcomed(SessionId session, const Welcome& welcome);
+  void receive(const LeaseNews& news);
+
+  // Asks for these folders, and for a new term.
+  void take(const std::vector<Ino>& folders);
+  // Asks for a new term, unless the last such request is unanswered.
+  void renew();
+  void give_back(Ino folder);
+  void give_back_all();
+
+  Withheld withhold(std::string_view steps);
+  // `judgement` is null if the batch's fate is unknown.
+  void judged(const Withheld& withheld, const Judgement* judgement);
+
+  Time until() const { return until_; }
+  size_t folder_count() const { return folders_.size(); }
+  size_t open_requests() const { return open_takes_ + open_fetches_; }
+  bool holds(Ino ino) const { return inodes_.contains(ino); }
+  void for_each_inode(const auto& visit) const {
+    for (const auto& [ino, held] : inodes_) visit(ino);
+  }
+  bool is_withheld(Ino ino) const { return withheld_.contains(ino); }
+  // Whether take() would pass over the folder just now.
+  bool is_pending(Ino folder) const;
+
+ private:
+  struct Folder {
+    Cover cover{};   // that counts
+    Cover coming{};  // the most that the request which is under way may still bring
+    Time asked_at = 0;
+    absl::flat_hash_set<Ino> files;
+  };
+  struct Held {
+    InodeVersions versions;
+    Ino home{};  // none for a folder
+  };
+
+  Time next_asking_time();
+  void fetch_versions(const LeaseNews& news);
+  void install(const FolderVersions& versions, Time asked_at, uint64_t fetched_after);
+  void lower(Ino folder, Cover keeps);
+  void forget_all();
+  void hold(const InodeVersions& versions, Ino home);
+  void drop(Ino ino);
+  void take_verdict(const Withheld& withheld, const Judgement& judgement);
+  void refresh(Ino ino);
+  void refresh_files_of(Ino folder);
+
+  Driver& driver_;
+  SessionId session_{};
+  Identity user_;
+  bool is_available_ = false;
+  Time until_ = 0;
+  Time last_asked_ = 0, last_renewed_ = 0, welcomed_at_ = 0;
+  size_t open_takes_ = 0, open_fetches_ = 0;
+  absl::flat_hash_map<Ino, Folder> folders_;
+  absl::flat_hash_map<Ino, Held> inodes_;
+
+  // How many open batches withhold each.
+  absl::flat_hash_map<Ino, uint32_t> withheld_, withheld_files_of_;
+  // While versions are being fetched: the count of verdicts when each inode was last let go.
+  absl::flat_hash_map<Ino, uint64_t> changed_at_;
+  uint64_t verdicts_ = 0;
+  // While any batch is open: the newest version that a verdict has brought. One stream's verdict
+  // can overtake another's, which may be waiting behind a batch in another volume.
+  absl::flat_hash_map<Ino, Version> newest_;
+};
+
+}  // namespace ahead::client

@@ -1,0 +1,148 @@
+// What a client holds read leases on, as its mount and every process of its jobs see it.
+// Freestanding, and free of locks and system calls. See docs/leases.md.
+//
+// There are two tables in shared memory, with the same slots. LeaseTable is at the end of the
+// cache's index, and only the daemon writes it. It gives the true versions of each leased inode, so
+// whether a fact is leased does not depend on what the cache happens to hold.
+//
+// LeaseUses is written by readers. The sequencer must know when facts were read, to give late
+// changes the right times (server/sequencer/timestamps.h). It counts another client's lease as one
+// long read. But a client keeps its leases on what it changes itself, so its daemon has to tell
+// whether one of its other programs has read those facts meanwhile.
+#pragma once
+
+#include <atomic>
+
+#include "fs/volume.h"
+#include "wire/local/cache_view.h"
+
+namespace ahead::inline wire {
+
+inline constexpr uint32_t kLeaseSlots = 2 * kMaxLeasedInodes;
+
+struct LeaseTable {
+  // A slot keeps its inode until the whole table is emptied.
+  struct Entry {
+    std::atomic<Ino> ino;
+    std::atomic<Version> versions[3];  // 1 + that of each Aspect but `name`; 0 while not leased
+
+    std::atomic<Version>& of(Aspect aspect) { return versions[static_cast<int>(aspect) - 1]; }
+    bool has(Aspect aspect, Version version) const {
+      return versions[static_cast<int>(aspect) - 1].load() == version + 1;
+    }
+  };
+
+  // Where the inode is or belongs. Files that were made together have consecutive numbers, and stay
+  // together here, since a short process pays for each page that it touches.
+  uint32_t slot_of(Ino ino) const {
+    constexpr uint64_t kRun = 64;
+    const auto number = static_cast<uint64_t>(ino);
+    const uint64_t hash = number / kRun * 0x9e3779b97f4a7c15;
+    uint32_t slot = ((hash >> 40) * kRun + number) % kLeaseSlots;
+    for (uint32_t step = 0; step < kLeaseSlots; step++) {
+      const Ino found = entries[slot].ino.load();
+      if (found == ino || found == Ino::none) break;
+      slot = (slot + (hash >> 20 | 1) % kLeaseSlots) % kLeaseSlots;
+    }
+    return slot;
+  }
+
+  // When each volume's leases end, by CLOCK_BOOTTIME, which goes on while a laptop is suspended.
+  std::atomic<Time> until[kMaxVolumes];
+  Entry entries[kLeaseSlots];
+};
+
+// The mount, or one job.
+enum class LeaseReader : uint16_t { mount = 1 };
+
+struct LeaseUses {
+  // The latest use, and the latest by anybody other than that one's reader.
+  class Stamp {
+   public:
+    void note(LeaseReader reader, Time now) {
+      // It is rounded up, so that a compiler's next look at the same folder need write nothing.
+      constexpr uint64_t kSlack = 200;
+      const uint64_t at = now / kMicrosecond + 1;
+      const uint64_t mine = (at + kSlack) << 16 | static_cast<uint16_t>(reader);
+      for (uint64_t latest = latest_;;) {
+        const bool is_mine = LeaseReader(latest) == reader;
+        if (is_mine && latest >> 16 >= at) return;
+        if (!is_mine) raise_others(latest >> 16);
+        if (latest_.compare_exchange_weak(latest, mine)) return;
+      }
+    }
+    // Errs only towards later times.
+    Time last(LeaseReader except) const {
+      const uint64_t latest = latest_, others = others_;
+      const bool counts = LeaseReader(latest) != except && latest >> 16 > others;
+      return static_cast<Time>(counts ? latest >> 16 : others) * kMicrosecond;
+    }
+
+   private:
+    void raise_others(uint64_t at) {
+      for (uint64_t known = others_; known < at && !others_.compare_exchange_weak(known, at);) {
+      }
+    }
+
+    std::atomic<uint64_t> latest_;  // microseconds, above the reader
+    std::atomic<uint64_t> others_;
+  };
+  struct Use {
+    // They are apart so that a new name in a folder is not late for every path that leads through.
+    Stamp read;    // its content or listing, or that a name is absent from it
+    Stamp passed;  // its attributes, or a name that is in it
+  };
+
+  std::atomic<Time> last_use;  // roughly; the daemon renews its leases for a while after that
+  alignas(64) Use uses[kLeaseSlots];
+};
+
+class LeaseView {
+ public:
+  LeaseView(const LeaseTable& table, CacheView cache) : table_(table), cache_(cache) {}
+
+  // Whether the guess is true at `now`, which must have been read since the program's call began.
+  bool covers(const Guess& guess, Time now) const { return covers(guess, now, slot_of(guess)); }
+
+  // The same, for a reader that is going to rely on it.
+  bool use(const Guess& guess, Time now, LeaseUses& uses, LeaseReader reader) const {
+    const uint32_t slot = slot_of(guess);
+    if (!covers(guess, now, slot)) return false;
+    const bool passes =
+        guess.aspect == Aspect::name ? guess.value != 0 : guess.aspect != Aspect::content;
+    (passes ? uses.uses[slot].passed : uses.uses[slot].read).note(reader, now);
+    if (now - uses.last_use.load(std::memory_order_relaxed) > kSecond / 10) uses.last_use = now;
+    // The daemon withdraws an entry before it looks at the stamps, so one of us sees the other.
+    const LeaseTable::Entry& entry = table_.entries[slot];
+    if (guess.aspect != Aspect::name) return entry.has(guess.aspect, guess.value);
+    return covers(guess, now, slot);
+  }
+
+ private:
+  uint32_t slot_of(const Guess& guess) const { return table_.slot_of(guess.ino); }
+
+  // A recall is dealt with before the renewal that follows it, so the end is read first.
+  bool covers(const Guess& guess, Time now, uint32_t slot) const {
+    if (now >= table_.until[static_cast<uint32_t>(volume_of(guess.ino))]) return false;
+    const LeaseTable::Entry& entry = table_.entries[slot];
+    return entry.ino == guess.ino && agrees(entry, guess) && entry.ino == guess.ino;
+  }
+
+  bool agrees(const LeaseTable::Entry& entry, const Guess& guess) const {
+    if (guess.aspect != Aspect::name) return entry.has(guess.aspect, guess.value);
+    if (Inode folder; guess.name == "..") {
+      return cache_.find_inode(guess.ino, folder) && folder.parent == Ino{guess.value} &&
+             entry.has(Aspect::attributes, folder.version);
+    }
+    // A listing that is exact before and after was so in between.
+    const std::optional<Version> listed = cache_.listed_version(guess.ino);
+    return listed && entry.has(Aspect::content, *listed) &&
+           cache_.find_name(guess.ino, guess.name) == Ino{guess.value} &&
+           cache_.listed_version(guess.ino) == listed;
+  }
+
+  const LeaseTable& table_;
+  const CacheView cache_;
+};
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,81 @@
+// The messages of read leases, with which a client answers reads without asking anybody. See
+// docs/leases.md for the rules, server/sequencer/read_leases.h for the sequencer's side, and
+// client/link/lease_holder.h for the client's.
+#pragma once
+
+#include <vector>
+
+#include "wire/protocol/batch.h"
+#include "wire/protocol/version.h"
+
+namespace ahead::inline wire {
+
+inline constexpr FormatVersion kLeasesVersion = 7;
+
+// How much of a folder is leased. Each includes the one before.
+enum class Cover : uint8_t {
+  nothing,
+  names,  // the folder's own inode, and all its names
+  files,  // and the inodes that those lead to, but for subfolders and files with several names
+};
+
+struct FolderLease {
+  Ino folder{};
+  Cover cover{};
+
+  AHEAD_FIELDS(folder, cover)
+};
+
+// Only for the sequencer. It takes the parts in this order, and answers the last two with
+// LeaseNews.
+struct KeepLeases {
+  std::vector<FolderLease> given_back;  // each with what the client still keeps
+  bool gives_back_all = false;
+  // If not 0, all the connection's leases are to last for kLeaseTermNanoseconds from now. It is the
+  // time of sending by the client's own clock, and comes back in the answers.
+  Time asked_at = 0;
+  std::vector<Ino> wanted;
+
+  AHEAD_FIELDS(given_back, gives_back_all, asked_at, wanted)
+};
+
+// A recall always arrives before any renewal that was granted after it.
+struct LeaseNews {
+  std::vector<FolderLease> recalled;  // each with what the client may keep
+  bool awaits_answer = false;         // a writer is waiting until those are given back
+  Time renewed = 0;                   // the `asked_at` of a request whose term has been granted
+  // For each folder that was wanted at `answers`, what it has got. That is of no use until a
+  // FetchVersions, sent after this has arrived, has told what the folder holds.
+  Time answers = 0;
+  std::vector<FolderLease> granted;
+
+  AHEAD_FIELDS(recalled, awaits_answer, renewed, answers, granted)
+};
+
+struct InodeVersions {
+  static InodeVersions of(const Inode& inode) {
+    return {inode.ino, inode.version, inode.access_version, inode.content_version};
+  }
+
+  Ino ino{};
+  Version version = 0, access_version = 0, content_version = 0;
+
+  AHEAD_FIELDS(ino, version, access_version, content_version)
+};
+
+// Any server answers it, with Reply::versions for each folder that the user may list and search.
+struct FetchVersions {
+  std::vector<FolderLease> folders;
+  SessionId session{};  // files that are private to another session's job are left out
+
+  AHEAD_FIELDS(folders, session)
+};
+
+struct FolderVersions {
+  InodeVersions folder;
+  std::vector<InodeVersions> files;  // those that Cover::files covers
+
+  AHEAD_FIELDS(folder, files)
+};
+
+}  // namespace ahead::inline wire

@@ -1,0 +1,184 @@
+"""Read leases answer without the servers, and yet never stale (docs/leases.md)."""
+import os
+import re
+import signal
+import subprocess
+import time
+import urllib.request
+
+import pytest
+from harness import PYTHON, eventually
+
+pytestmark = pytest.mark.lab(leases=True)
+
+TREE = "mkdir -p top/below; echo old > top/below/file; echo calm > top/other; ln -s below/file top/link"
+LOOKS = "cat top/link; ls -l top top/below; stat -c %s top/below/file; test -e top/below/new || echo absent; cd top/below; cat ../other"
+# Each change, and a look that tells whether it has been made.
+CHANGES = {"a write": ("echo new > top/below/file", "grep -q new top/link"),
+           "an append": ("echo new >> top/below/file", "test $(stat -c %s top/below/file) = 8"),
+           "a new name": (": > top/below/new", "test -e top/below/new"),
+           "a listing": ("mkdir top/below/new", "ls top/below | grep -q new"),
+           "a removal": ("rm top/below/file", "! test -e top/below/file"),
+           "a replacement": ("echo new > draft; mv draft top/below/file", "grep -q new top/below/file"),
+           "a hard link": ("ln top/below/file twin; echo new > twin", "grep -q new top/below/file"),
+           "a mode": ("chmod 755 top/below/file", "test -x top/below/file"),
+           "a moved folder": ("mv top/below top/beside", "! test -e top/below/file")}
+
+
+def metric(lab, name):
+    text = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+        f"http://{lab.server_config(lab.leader())['metrics']}/metrics").read().decode()
+    return int(re.search(rf"^ahead_{name} (\d+)", text, re.M)[1])
+
+
+def await_leases(client, script=LOOKS):
+    """Returns once the script runs on the mount without a word to the servers."""
+    def asks_nothing():
+        before = [metric(client.lab, name) for name in ("batches_passed_total", "fetches_total")]
+        client.plain(script)
+        return before == [metric(client.lab, name) for name in ("batches_passed_total", "fetches_total")]
+    eventually(asks_nothing)
+
+
+def holder(lab, script=LOOKS, **options):
+    """A client that holds leases on the tree, and the colleague who has made it."""
+    office, centre = lab.client("office", "20ms", **options), lab.client("centre")
+    centre.plain(TREE)
+    await_leases(office, script)
+    return office, centre
+
+
+def test_each_kind_of_change_is_seen_as_soon_as_it_is_saved(lab):
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    for number in range(len(CHANGES)):
+        centre.plain(f"mkdir {number}; cd {number}; {TREE}")
+    for number, (change, look) in enumerate(CHANGES.values()):
+        await_leases(office, f"cd {number}; {LOOKS}")
+        recalled = metric(lab, "leases_recalled_total")
+        (centre.run if number % 2 else centre.plain)(change, cwd=str(number))
+        office.plain(look, cwd=str(number))
+        assert metric(lab, "leases_recalled_total") > recalled
+
+
+@pytest.mark.parametrize("writer", ["plain", "run"])
+def test_a_clients_own_changes_are_seen_and_recall_nothing(lab, writer):
+    office = lab.client("office", "20ms")
+    changes = {name: both for name, both in CHANGES.items() if name != "a moved folder"}
+    for number in range(len(changes)):
+        office.run(f"mkdir {number}; cd {number}; {TREE}")
+    for number, (change, look) in enumerate(changes.values()):
+        await_leases(office, f"cd {number}; {LOOKS}")
+        getattr(office, writer)(change, cwd=str(number))
+        office.plain(look, cwd=str(number)), office.run(look, cwd=str(number))
+    office.plain("rm -r 0")
+    assert metric(lab, "leases_recalled_total") == 0
+
+
+@pytest.mark.parametrize("fault", ["a cut link", "a stopped daemon", "a failover", "a skewed clock"])
+def test_a_silent_holder_lets_the_writer_go_and_is_never_stale(lab, fault):
+    office, centre = holder(lab, skew="-5m" if fault == "a skewed clock" else None)
+    # It reads all the time, and says of each answer whether the change had been saved when it asked.
+    saved = lab.scratch / "saved"
+    reader = office.start_plain(f"""{PYTHON} -c 'import os
+print(flush=True)
+while True:
+    was_saved = os.path.exists("{saved}")
+    text = open("top/below/file").read()
+    if was_saved:
+        exit(print(text, end=""))'""")
+    reader.read_line()
+    office.daemon("pause") if fault == "a stopped daemon" else office.link("--cut")
+    if fault == "a failover":
+        lab.server(1, "kill"), lab.server(1, "start")
+    centre.plain(f"echo new > top/below/file; : > {saved}; sleep 0.2")
+    office.daemon("resume") if fault == "a stopped daemon" else office.link("--heal")
+    assert reader.finish().output == "new\n"
+
+
+def test_a_silent_holder_is_waited_for_once(lab):
+    office, centre = holder(lab)
+    office.link("--cut")
+    centre.plain("echo new > top/below/file; echo new > top/other; : > new")
+    assert metric(lab, "batches_held_by_leases_total") <= 1
+
+
+def test_a_folder_that_is_closed_takes_the_leases_below_it_along(lab):
+    office, centre = lab.client("office", "20ms", user="1234:1234"), lab.client("centre")
+    centre.plain(TREE)
+    shell = office.start_plain("cd top/below; echo ready; read; cat file", stdin=subprocess.PIPE)
+    shell.read_line(), await_leases(office)
+    centre.plain("chmod 700 top")
+    shell.tell()
+    assert shell.finish(1).output == ""
+
+
+def test_a_busy_folder_is_not_leased(lab):
+    office, centre = holder(lab)
+    reader = office.start_plain("while true; do cat top/below/file; done > /dev/null")
+    centre.plain("for i in $(seq 40); do echo $i > top/below/file; sleep 0.02; done")
+    reader.process.send_signal(signal.SIGKILL)
+    assert metric(lab, "batches_held_by_leases_total") <= 3
+
+
+def test_an_idle_client_stops_renewing_and_gets_its_leases_back_with_one_request(lab):
+    office, centre = holder(lab)
+
+    def is_silent():
+        before = metric(lab, "lease_renewals_total")
+        time.sleep(1.5)
+        return metric(lab, "lease_renewals_total") == before
+    eventually(is_silent)
+    centre.plain("echo new > top/other")
+    assert metric(lab, "batches_held_by_leases_total") == 0
+    assert office.plain("cat top/other").output == "new\n"
+    fetches = metric(lab, "fetches_total")
+    await_leases(office, "cat top/below/file")
+    assert metric(lab, "fetches_total") - fetches <= 2  # for the folder that was recalled
+
+
+def test_a_job_that_reads_only_what_is_leased_makes_no_guess(lab):
+    office, centre = holder(lab)
+    eventually(lambda: office.run(LOOKS).stats["guesses"] == 0)
+    centre.plain("echo new > top/below/file")
+    assert office.run("cat top/link").output == "new\n"
+
+
+def test_a_job_guesses_what_it_reads_after_a_write_of_its_own(lab):
+    """Two jobs each raise a flag and then look for the other's. They must not both miss."""
+    clients = lab.client("office", "20ms"), lab.client("centre", "20ms")
+    clients[0].plain("mkdir 0 1")
+    jobs = [client.start(f"echo ready; read; : > {number}/flag; test -e {1 - number}/flag || echo missed", stdin=subprocess.PIPE)
+            for number, client in enumerate(clients)]
+    for job, client in zip(jobs, clients):
+        job.read_line(), await_leases(client, "ls 0 1")
+    for job, client in zip(jobs, clients):
+        client.plain("ls 0 1"), job.tell()
+    assert [job.finish().output for job in jobs].count("missed\n") < 2
+
+
+def test_a_leased_read_does_not_overtake_a_name_that_was_guessed_before_it(lab):
+    office, centre = lab.client("office", "20ms", user="1234:1234"), lab.client("centre")
+    centre.plain(f"{TREE}; mkdir -m 711 locks")  # which cannot be leased, as it cannot be listed
+    await_leases(office)
+
+    def guesses(script):
+        return office.run(script).stats["guesses"]
+    eventually(lambda: guesses("read < top/other") == 0)
+    guesses("test -e locks/lock; true")
+    assert eventually(lambda: guesses("test -e locks/lock; read < top/other") > guesses("read < top/other; test -e locks/lock; true"))
+
+
+@pytest.mark.parametrize("reader", ["plain", "run"])
+def test_an_edit_is_newer_than_what_its_own_machine_built_under_a_lease_meanwhile(lab, reader):
+    office, centre = holder(lab)
+    built = lab.scratch / "object"
+    job = office.start("echo ready; read; echo new > top/below/file", stdin=subprocess.PIPE)
+    job.read_line()
+    eventually(lambda: office.run("cat top/below/file").stats["guesses"] == 0)
+    supervisor = int(open(f"/proc/{job.process.pid}/task/{job.process.pid}/children").read().split()[0])
+    os.kill(supervisor, signal.SIGSTOP)
+    job.tell(), time.sleep(0.3)
+    getattr(office, reader)(f"cat top/below/file > {built}")
+    os.kill(supervisor, signal.SIGCONT), job.finish()
+    assert built.read_text() == "old\n"
+    assert (centre.mount / "top/below/file").stat().st_mtime_ns > built.stat().st_mtime_ns
