@@ -18,11 +18,11 @@ CHANGES = {"a write": ("echo new > top/below/file", "grep -q new top/link"),
            "an append": ("echo new >> top/below/file", "test $(stat -c %s top/below/file) = 8"),
            "a new name": (": > top/below/new", "test -e top/below/new"),
            "a listing": ("mkdir top/below/new", "ls top/below | grep -q new"),
-           "a removal": ("rm top/below/file", "! test -e top/below/file"),
+           "a removal": ("rm top/below/file", "test ! -e top/below/file"),
            "a replacement": ("echo new > draft; mv draft top/below/file", "grep -q new top/below/file"),
            "a hard link": ("ln top/below/file twin; echo new > twin", "grep -q new top/below/file"),
            "a mode": ("chmod 755 top/below/file", "test -x top/below/file"),
-           "a moved folder": ("mv top/below top/beside", "! test -e top/below/file")}
+           "a moved folder": ("mv top/below top/beside", "test ! -e top/below/file")}
 
 
 def metric(lab, name):
@@ -85,7 +85,7 @@ while True:
     was_saved = os.path.exists("{saved}")
     text = open("top/below/file").read()
     if was_saved:
-        exit(print(text, end=""))'""")
+        raise SystemExit(print(text, end=""))'""")
     reader.read_line()
     office.daemon("pause") if fault == "a stopped daemon" else office.link("--cut")
     if fault == "a failover":
@@ -164,8 +164,8 @@ def test_a_leased_read_does_not_overtake_a_name_that_was_guessed_before_it(lab):
     def guesses(script):
         return office.run(script).stats["guesses"]
     eventually(lambda: guesses("read < top/other") == 0)
-    guesses("test -e locks/lock; true")
-    assert eventually(lambda: guesses("test -e locks/lock; read < top/other") > guesses("read < top/other; test -e locks/lock; true"))
+    guesses("test ! -e locks/lock")
+    assert eventually(lambda: guesses("test ! -e locks/lock; read < top/other") > guesses("read < top/other; test ! -e locks/lock"))
 
 
 @pytest.mark.parametrize("reader", ["plain", "run"])

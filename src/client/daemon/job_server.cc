@@ -107,6 +107,10 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   const Result<Fd> index = open_file(engine_.cache().index().path(), O_RDONLY);
   if (!index || !job->socket->send_descriptor(index->get()))
     return job->send(JobRefused{"the client has too many files open to start a job"});
+  Leases& leases = engine_.leases();
+  if (leases.uses_fd() >= 0 && job->socket->send_descriptor(leases.uses_fd()))
+    job->lease_reader = leases.new_reader();
+  leases.note_activity();
   job->hello = std::move(hello);
   job->guards = engine_.held_locks().guards_of(job->status.pid);
   Link& link = engine_.link();
@@ -124,7 +128,9 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                          .private_folders = private_folders_,
                          .plain_programs = plain_programs_,
                          .user_namespace = own_user_namespace(),
-                         .clock = engine_.sequencer_clock()});
+                         .clock = engine_.sequencer_clock(),
+                         .lease_reader = static_cast<uint16_t>(job->lease_reader),
+                         .boot_time = boot_time()});
     share_undo();
     job->send(InoRange{numbers->first + 1, numbers->count - 1});
     if (!engine_.router().trouble().empty()) handle(job, AskLink{});
@@ -153,11 +159,14 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
     }
   }
   batch.guards = job->guards = locks.still_held(std::move(job->guards));
-  engine_.submit(std::move(batch), &job->usage, [job](Result<Verdict> verdict) {
-    job->status.open_batches--;
-    if (!verdict) return job->send(JobRefused{verdict.error().message});
-    job->send(std::move(*verdict));
-  });
+  engine_.submit(
+      std::move(batch), &job->usage,
+      [job](Result<Verdict> verdict) {
+        job->status.open_batches--;
+        if (!verdict) return job->send(JobRefused{verdict.error().message});
+        job->send(std::move(*verdict));
+      },
+      job->lease_reader);
   refresh_space();
 }
 

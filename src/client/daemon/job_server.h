@@ -35,6 +35,7 @@ class JobServer {
     JobStatus status;
     Clock::time_point started = Clock::now();
     Usage usage;
+    LeaseReader lease_reader{};
     std::shared_ptr<Warmer> warmer;
     bool greeted = false;
     std::optional<StreamId> stream;

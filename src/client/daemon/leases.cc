@@ -22,17 +22,17 @@ constexpr Time kAskAgainAfter = kSecond, kPollEvery = 10 * kMillisecond;
 constexpr uint64_t kMostNamesFetched = 5000, kMostNeighboursNames = 500;
 constexpr size_t kMostNamedReads = 2000;  // in a batch; further ones stand for their whole folder
 
-Time boot_time() {
-  timespec now;
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  return now.tv_sec * kSecond + now.tv_nsec;
-}
-
 bool takes_a_name_away(const Mutation& mutation) {
   return mutation.verb == Verb::remove || mutation.verb == Verb::rename;
 }
 
 }  // namespace
+
+Time boot_time() {
+  timespec now;
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return now.tv_sec * kSecond + now.tv_nsec;
+}
 
 class Leases::Volume final : LeaseHolder::Driver {
  public:
@@ -149,6 +149,7 @@ void Leases::withdraw(Ino ino) {
   LeaseTable::Entry& entry = table_.entries[table_.slot_of(ino)];
   if (entry.ino != ino) return;
   for (std::atomic<Version>& version : entry.versions) version = 0;
+  table_.withdrawals++;
 }
 
 // Each build leaves slots behind with the numbers of files that are gone.

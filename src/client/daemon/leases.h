@@ -17,6 +17,9 @@
 
 namespace ahead::client {
 
+// The clock of leases. Unlike the steady one, it goes on while a laptop is suspended.
+Time boot_time();
+
 // Lives on the engine's thread, but for use().
 class Leases {
  public:

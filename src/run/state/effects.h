@@ -53,6 +53,8 @@ struct Antecedents {
     effect = std::max(effect, more.effect);
     in_flight = std::max(in_flight, more.in_flight);
     risk = std::max(risk, more.risk);
+    change = std::max(change, more.change);
+    doubtful_name = std::max(doubtful_name, more.doubtful_name);
     undated = std::max(undated, more.undated);
     undated_write = std::max(undated_write, more.undated_write);
   }
@@ -67,6 +69,10 @@ struct Antecedents {
   // that are open already are not checked for it, which would take a fork for each. Close-to-open
   // consistency does not promise that anybody sees the write before its file is closed.
   Position undated_write = 0;
+  // Until these are confirmed, reads are guessed though they are leased:
+  // runtime/vfs/leased_reads.h.
+  Position change = 0;  // to the share, or the close of something that an outsider can see
+  Position doubtful_name = 0;
 };
 
 }  // namespace ahead::run

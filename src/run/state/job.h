@@ -19,6 +19,7 @@
 #include "run/state/records.h"
 #include "run/state/statistics.h"
 #include "run/state/streams.h"
+#include "wire/local/lease_table.h"
 
 namespace ahead::run {
 
@@ -28,7 +29,8 @@ inline constexpr size_t kJobBytes = 2 * kGiB;
 inline constexpr uintptr_t kIndexAddress = kJobAddress + kJobBytes;
 
 // Descriptors that every process has and the program cannot touch.
-inline constexpr int kFirstHiddenFd = 1014;
+inline constexpr int kFirstHiddenFd = 1013;
+inline constexpr int kLeaseUsesFd = 1013;
 inline constexpr int kJobFd = 1014, kIndexFd = 1015, kNotesFd = 1016, kRuntimeFd = 1017;
 inline constexpr int kSinksFd = 1018;
 inline constexpr int kPlaceholderFd = 1019;  // duplicated for each open file of the share
@@ -99,10 +101,11 @@ struct Settings {
   bool patches_code;
   bool checks_invariants;  // the dear ones, under --chaos: see supervisor/undo/invariants.h
   uint64_t index_bytes;
-  uint64_t cookie_seed;  // see runtime/vfs/listing.h
-  uint64_t signal_mask;  // for the first program
-  dev_t device;          // of the mount
-  Path temp_folder;      // private to the job, with a final slash
+  LeaseReader lease_reader;  // 0 if the job may not use read leases
+  uint64_t cookie_seed;      // see runtime/vfs/listing.h
+  uint64_t signal_mask;      // for the first program
+  dev_t device;              // of the mount
+  Path temp_folder;          // private to the job, with a final slash
   FileId temp_folder_id;
   // The folders below which only the job makes names: its temporary one, and those that the user
   // has declared private. Each path is free of links and dots, and ends in a zero byte.
@@ -217,6 +220,8 @@ struct Job {
     struct statfs answer;
   } space, asked_space;  // of the root volume, and of the last that a process asked the mount about
   Time writes_refused_until;  // the servers have refused a write, so until then each one waits
+  // By CLOCK_BOOTTIME. The daemon learns from guesses what a job with a cold cache will need next.
+  std::atomic<Time> leases_paused_until;
   bool is_near_quota;  // in some volume that the job has changed, which `space` need not describe
   PatchedCode patched_code[256];
   uint64_t patched_bytes;

@@ -58,7 +58,7 @@ Result<uint32_t> DaemonSocket::receive_length() {
     do {
       got = receive_with_descriptor(socket_.get(), bytes, passed, 0);
     } while (got == -EINTR);
-    if (passed >= 0) index_ = Fd(passed);
+    if (passed >= 0) (index_ ? lease_uses_ : index_) = Fd(passed);
     if (got <= 0 || !read_exactly(socket_.get(), bytes.subspan(got))) return daemon_gone();
   }
   return length;
@@ -67,6 +67,12 @@ Result<uint32_t> DaemonSocket::receive_length() {
 Result<Fd> DaemonSocket::open_index() const {
   if (!index_) return Error{EMFILE, "the client daemon could not pass its cache to this process"};
   return open_file("/proc/self/fd/" + std::to_string(index_.get()), O_RDONLY);
+}
+
+Result<Fd> DaemonSocket::open_lease_uses() const {
+  Fd copy(::fcntl(lease_uses_.get(), F_DUPFD_CLOEXEC, 0));
+  if (!copy) return system_error("the client's table of read leases");
+  return copy;
 }
 
 Result<ToJob> DaemonSocket::receive() {

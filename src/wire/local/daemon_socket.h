@@ -15,6 +15,8 @@ class DaemonSocket {
   Result<ToJob> receive();
   // The file to map for a CacheView, as a new description. Needs a JobWelcome to have come.
   Result<Fd> open_index() const;
+  // The same for the LeaseUses, if JobWelcome::lease_reader is set.
+  Result<Fd> open_lease_uses() const;
   int fd() const { return socket_.get(); }
 
  private:
@@ -23,7 +25,7 @@ class DaemonSocket {
   Result<uint32_t> receive_length();
 
   Fd socket_;
-  Fd index_;
+  Fd index_, lease_uses_;
 };
 
 }  // namespace ahead::inline wire

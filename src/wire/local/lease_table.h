@@ -49,7 +49,8 @@ struct LeaseTable {
 
   // When each volume's leases end, by CLOCK_BOOTTIME, which goes on while a laptop is suspended.
   std::atomic<Time> until[kMaxVolumes];
-  Entry entries[kLeaseSlots];
+  std::atomic<uint64_t> withdrawals;  // rises after each
+  alignas(64) Entry entries[kLeaseSlots];
 };
 
 // The mount, or one job.

@@ -56,9 +56,12 @@ struct JobWelcome {
   std::vector<std::string> plain_programs;   // from the client's configuration
   uint64_t user_namespace = 0;               // the daemon's, whose numbers the share's owners have
   std::optional<Date> clock;                 // the sequencer's shows at least this
+  // If not 0, a second descriptor has come, of the LeaseUses, and this is the job's LeaseReader.
+  uint16_t lease_reader = 0;
+  Time boot_time = 0;  // the daemon's, which a job in another time namespace does not share
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
-               plain_programs, user_namespace, clock)
+               plain_programs, user_namespace, clock, lease_reader, boot_time)
 };
 
 // A process found nothing in the cache, and waits until Supplied says that it is there.

@@ -147,7 +147,8 @@ void forget(int fd, Descriptor becomes) {
       actor().horizon = remark.at;
       const bool real = closed.kind == Descriptor::Kind::pipe &&
                         closed.shared->pipe->nature != Pipe::Nature::ours;
-      if (real || closed.kind == Descriptor::Kind::outside) job().journal.last_sent = remark.at;
+      if (real || closed.kind == Descriptor::Kind::outside)
+        actor().antecedents.change = job().journal.last_sent = remark.at;
     }
   }
   closed = becomes;

@@ -85,6 +85,7 @@ struct SpawnInheritedState : ExecPersistentState {
   pid_t real_pid;
   pid_t supervisor;  // spares a clone that parks from mapping the job's memory
   CacheView cache;
+  bool has_lease_uses;  // it has mapped them
   uint64_t real_pipes_noticed;
   uint64_t handed_over_files_noticed;  // or kCouldNotAdopt
   struct {

@@ -130,6 +130,12 @@ struct Thread {
   uint64_t guesses;  // a count
   uint32_t number;   // picks its GuessBuffer
   std::atomic<bool> in_lock_free_stat;
+  // See vfs/leased_reads.h.
+  struct {
+    bool are_allowed;
+    Time now;           // 0 until this call has read the clock
+    Position progress;  // of the job, when it did
+  } leases;
   // See vfs/memo.h.
   GuessBuffer::Place recent_guesses[128];
   struct RecentFolders {

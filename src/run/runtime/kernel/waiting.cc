@@ -85,6 +85,8 @@ void JobLock::sleep_for_lock() {
 }
 
 long need_cached(const Miss& miss, std::string_view path) {
+  if (job().settings.lease_reader != LeaseReader{} && !miss.fresh)
+    job().leases_paused_until = read_clock(CLOCK_BOOTTIME) + kSecond;
   Miss& kept = thread().need.miss = miss;
   if (path.size() > sizeof kept.path) path = path.substr(0, path.rfind('/', sizeof kept.path));
   kept.path_length = path.copy(kept.path, sizeof kept.path);

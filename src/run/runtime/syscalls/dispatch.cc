@@ -15,6 +15,7 @@
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
+#include "run/runtime/vfs/leased_reads.h"
 #include "run/runtime/vfs/lock_free_stat.h"
 
 extern "C" const char __executable_start[];
@@ -113,6 +114,7 @@ static long run_call(const SyscallArgs& call) {
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
   if (program().mappings) mappings_before_call(call);
   begin_call();
+  const LeasedReads leased_reads(call);
   const long result =
       program().shares_memory ? call_with_shared_memory(call, follow_rule) : follow_rule(call);
   thread().stall.may_yield = false;

@@ -12,7 +12,8 @@ namespace {
 // What the runtime maps in every process comes on top of the program's limit.
 rlim_t allowance_for(int resource) {
   constexpr rlim_t kPrivateBytes = 64 * kMiB;
-  if (resource == RLIMIT_AS) return kJobBytes + job().settings.index_bytes + kPrivateBytes;
+  if (resource == RLIMIT_AS)
+    return kJobBytes + job().settings.index_bytes + sizeof(LeaseUses) + kPrivateBytes;
   return resource == RLIMIT_DATA ? kPrivateBytes : 0;
 }
 

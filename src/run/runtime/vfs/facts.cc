@@ -56,7 +56,8 @@ bool overlay_might_have(Ino folder, std::string_view name, Key key) {
 bool guess_quickly(const Guess& guess, Key key, Position after) {
   thread().guesses++;
   GuessMemo memo(key);
-  if (memo.has(guess)) return true;
+  if (memo.has(guess) || read_under_lease(guess)) return true;
+  if (casts_doubt(guess)) return false;
   GuessBuffer* guesses = own_guesses();
   return guesses && actor().may_guess() && guesses->try_to_add(guess, after) && (memo.note(), true);
 }
@@ -64,12 +65,15 @@ bool guess_quickly(const Guess& guess, Key key, Position after) {
 long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   Process& me = actor();
   const Key key = key_of(guess);
-  if (!overlay_stamp && GuessMemo(key).has(guess)) return 0;
+  if (!overlay_stamp && (GuessMemo(key).has(guess) || read_under_lease(guess))) return 0;
   if (!me.may_guess()) return need_checkpoint();
   thread().guesses +=
       overlay_stamp != nullptr;  // any other has been counted as it was tried quickly
+  const bool is_doubtful = casts_doubt(guess);
   me.guess(thread().number, guess, overlay_stamp != nullptr);
+  if (is_doubtful) me.antecedents.doubtful_name = me.horizon;
   if (overlay_stamp) {
+    me.antecedents.change = me.horizon;
     overlay_stamp->expire_makers_checkpoint(me);
   } else {
     GuessMemo(key).note();

@@ -86,6 +86,7 @@ std::optional<long> try_lock_free_stat(const SyscallArgs& call) {
       thread().number >= Process::kOwnBuffers)
     return std::nullopt;
   const auto path = readable_text(reinterpret_cast<const char*>(arguments[1]));
+  const LeasedReads leased_reads(call);
   Inode inode;
   if (!path || path->size() >= kMaxPath ||
       !look_up(static_cast<int>(arguments[0]), *path, flags == 0, inode))

@@ -6,7 +6,7 @@
 // anybody who can create files can choose names whose hashes collide.
 #pragma once
 
-#include "run/runtime/kernel/program.h"
+#include "run/runtime/vfs/leased_reads.h"
 
 namespace ahead::run {
 
@@ -38,7 +38,7 @@ class GuessMemo {
 class FolderMemo {
  public:
   FolderMemo(Ino start, std::string_view path)
-      : since_(guessing_since()),
+      : since_(guessing_since() ?: lease_generation()),
         folders_changed_(job().overlay.folders_changed()),
         start_(start),
         path_(path),
@@ -51,8 +51,9 @@ class FolderMemo {
     return matches ? slot_.folder : Ino::none;
   }
 
-  // Every name on the way must have been guessed since this was made.
+  // Every name on the way must have been guessed, or read under a lease, since this was made.
   void note(Ino folder) {
+    if (since_ != (guessing_since() ?: lease_generation())) return;
     if (since_ == 0 || path_.size() > sizeof table_.text || recall() == folder) return;
     if (!is_current() || path_.size() > sizeof table_.text - table_.used) {
       std::ranges::fill(table_.slots, Thread::RecentFolders::Slot{});

@@ -94,6 +94,11 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.supervisor = ::getpid();
   settings.user = client.welcome.user;
   settings.clock_offset = client.welcome.clock_offset;
+  if (client.welcome.lease_reader) {
+    const Time since_welcome = read_clock(CLOCK_BOOTTIME) - client.welcome.boot_time;
+    if (since_welcome >= 0 && since_welcome < 5 * kSecond)
+      settings.lease_reader = LeaseReader{client.welcome.lease_reader};
+  }
   settings.max_undo = options.max_undo;
   settings.checks_invariants = options.chaos > 0 || probe::kIsSimulated;
   settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
@@ -179,6 +184,9 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   const RaisedLimit limits[] = {RaisedLimit(RLIMIT_NOFILE), RaisedLimit(RLIMIT_FSIZE)};
   AHEAD_TRY(hide(create_job_memory(), kJobFd));
   AHEAD_TRY(hide(client.socket.open_index(), kIndexFd));
+  AHEAD_TRY(hide(
+      client.welcome.lease_reader ? client.socket.open_lease_uses() : client.socket.open_index(),
+      kLeaseUsesFd));
   AHEAD_TRY(hide(open_file(sibling_program("ahead-runtime"), O_PATH), kRuntimeFd));
 
   auto notes = open_socket(kNotesFd), sinks = open_socket(kSinksFd);
