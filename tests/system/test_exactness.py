@@ -240,7 +240,7 @@ for place in ".", "{lab.scratch}":
 
 
 def test_a_new_local_file_is_renamed_and_given_a_mode_and_times_without_waiting(lab):
-    script = f"""ln -s $PWD/header {lab.scratch}/header; cd {lab.scratch}; mkdir place; echo old >place/kept; {PAUSE}
+    script = f"""cd {lab.scratch}; ln -s $OLDPWD/header header; mkdir place; echo old >place/kept; {PAUSE}
         read v <header; cd place; echo "echo $v" >new; chmod +x new; touch -d @${{#v}} new
         perl -e 'rename "new", "kept"'; [ -x kept -a ! -e new ]; stat -c '%a %X %Y %h' kept; ./kept
         [ $v = {NEW} ] || chmod 700 kept; exec -a done cat"""
