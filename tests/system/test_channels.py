@@ -37,6 +37,9 @@ def receive(): return open(path, "rb").read()""",
     "tcp": """listener = socket.create_server(("127.0.0.1", 0))""" + TALK.replace("near.connect", "near = socket.socket(); near.connect"),
     "messages": """near, far = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
 send, receive = near.send, lambda: far.recv(99)""",
+    "terminal": """master, slave = os.openpty()
+def send(data): os.write(slave, data)
+def receive(): return os.read(master, 99).replace(b"\\r", b"")""",
     "splice": """out, into = os.pipe(); second = os.pipe()
 def send(data): os.splice(os.open("header", 0), into, 99)
 def receive(): return os.read(second[0], os.splice(out, second[1], 99))""",
@@ -69,6 +72,21 @@ print(listener.accept()[0].recv(9)); os.wait(); listener.setblocking(False)
 try: listener.accept()
 except BlockingIOError: print("no more")'""")
     assert stale.heal().output == "b'right'\nno more\n"
+
+
+def test_the_leader_of_a_session_goes_back_and_keeps_its_terminal(lab):
+    stale = Stale(lab, f"""{PAUSE}; script -qec 'v=$(<header); echo $v >/dev/tty; touch $v; exit 3' /dev/null </dev/null || echo $?""",
+                  env={"SHELL": "/bin/bash"})
+    assert stale.heal().output.split() == [NEW, "3"] and not (stale.centre.mount / OLD).exists()
+    assert "a process that cannot be checkpointed" not in stale.job.stats["waits"]
+
+
+def test_a_session_that_a_wrong_guess_started_leaves_its_terminal_to_the_next(lab):
+    stale = Stale(lab, f"""{PYTHON} -uc 'import os, time
+master, slave = os.openpty(); print("ready"); input(); value = open("header").read()
+if os.fork() == 0: os.login_tty(slave); open("/dev/tty", "w").write(value); time.sleep(600 * ("{OLD}" in value)); os._exit(0)
+print(os.read(master, 99).decode().strip(), os.wait()[1])'""")
+    assert stale.heal().output == f"{NEW} 0\n"
 
 
 def test_an_outsider_cannot_tell_that_a_wrong_guess_opened_a_fifo(lab):

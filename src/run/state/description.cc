@@ -153,8 +153,6 @@ void sweep_descriptions() {
     if (description.holders > 0) continue;
     if (description.pipe && description.kernel_fd >= 0)
       sys(SYS_close, description.kernel_fd.load());
-    if (description.pipe && description.pipe->partner)
-      description.pipe->partner->forget(description);
     if (description.pipe) description.pipe->forget(description);
     if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
     if (description.copy) job().regions.end(*description.copy);

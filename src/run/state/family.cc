@@ -262,6 +262,7 @@ Process* Processes::adopter_above(const Process& process) {
 
 void Processes::leave_orphans(Process& process) {
   AHEAD_CHECK(process.state != State::running);
+  if (process.forget_session_keeper()) sys(SYS_kill, process.pid, SIGKILL);
   process.adopts_orphans = false;
   Process* adopter = adopter_above(process);
   for (const State state : {State::running, State::exited}) {

@@ -18,7 +18,7 @@ namespace {
 bool has(const Description* end, uint64_t bits) { return end && end->state.offset & bits; }
 
 bool is_on_side(const Description& end, bool writes) {
-  return (end.state.flags & O_ACCMODE) != (writes ? O_RDONLY : O_WRONLY);
+  return end.pipe->terminal || (end.state.flags & O_ACCMODE) != (writes ? O_RDONLY : O_WRONLY);
 }
 
 // Until a connection is accepted, its listener holds it open.
@@ -58,6 +58,17 @@ void Pipe::join(Description& one, const Socket& ones, Description& other, const 
   there.capacity = back.capacity = kind == Kind::stream ? kSocketPairBytes : kPipeBytes;
 }
 
+void Pipe::make_terminal(Description& master, const Terminal& terminal) {
+  Pipe &input = make(Kind::terminal), &output = make(Kind::terminal);
+  input.partner = master.pipe = &output;
+  output.partner = &input;
+  input.writer_ = output.reader_ = &master;
+  input.terminal = output.terminal = &(job().heap.make<Terminal>() = terminal);
+  input.terminal->input = &input;
+  output.capacity = Terminal::kOutputBytes;
+  input.publish();
+}
+
 void Pipe::add_end(Description& end) {
   Description** place = &more_ends_;
   while (*place) place = &(*place)->next_end;
@@ -86,14 +97,21 @@ uint32_t Pipe::count_queued() const {
   return count;
 }
 
+std::optional<Description*> Pipe::many_ends(bool writes) const {
+  if (kind == Kind::fifo) return more_ends_;
+  if (terminal && writes == (this != terminal->input)) return terminal->input->more_ends_;
+  return std::nullopt;
+}
+
 // Of a FIFO's, the oldest, whose opening is the likeliest to have been confirmed.
 Description* Pipe::open_end(bool writes) const {
-  if (kind != Kind::fifo) {
+  const std::optional<Description*> ends = many_ends(writes);
+  if (!ends) {
     Description* end = writes ? writer_ : reader_;
     const Description* listener = listener_of(end);
     return end && (listener ? listener : end)->holders > 0 ? end : nullptr;
   }
-  Description* end = more_ends_;
+  Description* end = *ends;
   while (end && !(end->holders > 0 && is_on_side(*end, writes))) end = end->next_end;
   return end;
 }
@@ -109,7 +127,7 @@ bool Pipe::is_broken() const {
 }
 
 bool Pipe::is_reset() const {
-  if (!partner || has_writers() || socket->type == SOCK_DGRAM) return false;
+  if (!socket || !partner || has_writers() || socket->type == SOCK_DGRAM) return false;
   return partner->unread() > 0 || socket->was_refused || has(writer_, kQueued);
 }
 
@@ -152,9 +170,9 @@ bool Pipe::observe_writes(Process& observer, uint64_t bytes) {
 
 bool Pipe::observe_side(Process& observer, bool writes) {
   Description* open = open_end(writes);
-  if (kind == Kind::fifo) {
+  if (const std::optional<Description*> ends = many_ends(writes)) {
     if (open) return open->moved.observe(observer);  // which stands for its opening
-    for (Description* end = more_ends_; end; end = end->next_end) {
+    for (Description* end = *ends; end; end = end->next_end) {
       if (is_on_side(*end, writes) && !end->released.observe(observer)) return false;
     }
     return true;
@@ -165,7 +183,7 @@ bool Pipe::observe_side(Process& observer, bool writes) {
   if (open || !end) return true;
   Description* listener = listener_of(end);
   // Whether its close was a reset depends on what it had read.
-  if (partner && !(writes ? partner : this)->reads_.observe(observer)) return false;
+  if (socket && partner && !(writes ? partner : this)->reads_.observe(observer)) return false;
   return (listener ? listener : end)->released.observe(observer);
 }
 
@@ -333,14 +351,15 @@ void Pipe::begin_turning_real() {
     each->nature = Nature::turning_real;
     each->frozen_at_ = job().journal.tail();
   }
-  if (!is_replaced()) return;
+  if (!is_made_real_by_supervisor()) return;
   if (kind == Kind::fifo) job().fifos.has_been_real(fifo.id) = true;
   // The supervisor will have a copy of each end until it is closed.
-  for (Description* end = more_ends_; end; end = end->next_end) end->has_outside_peer = true;
+  for (Description* end = (terminal ? terminal->input : this)->more_ends_; end; end = end->next_end)
+    end->has_outside_peer = true;
   for (Description* end : {reader_, writer_}) {
     if (end) end->has_outside_peer = kind != Kind::process;
   }
-  publish();
+  (terminal ? terminal->input : this)->publish();
   job().journal.ask_to_close_batch(Journal::Urgency::urgent);
 }
 
@@ -356,6 +375,18 @@ void Pipe::finish_turning_real() {
 bool Pipe::may_turn_real() const { return frozen_at_ <= job().journal.released; }
 
 void Pipe::forget(const Description& end) {
+  if (terminal) {
+    Pipe &input = *terminal->input, &output = *input.partner;
+    if (input.writer_ == &end) {
+      input.writer_ = output.reader_ = nullptr;
+    } else {
+      input.remove_end(end);
+    }
+    if (input.writer_ || input.more_ends_) return;
+    job().heap.destroy(*terminal);
+    return input.discard(), output.discard();
+  }
+  if (partner && end.pipe == this) partner->forget(end);
   if (kind == Kind::fifo) remove_end(end);
   if (reader_ == &end && socket && socket->listener) socket->listener->remove_end(end);
   if (reader_ == &end && writer_ && has(&end, kQueued)) partner->socket->was_refused = true;

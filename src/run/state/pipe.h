@@ -7,7 +7,8 @@
 // real for good. It is frozen until all that was done to it has been released. Then:
 //
 //   in place   The descriptors of a pipe, an eventfd or a socket that is not connected have been
-//              the kernel's own all along. The process moves what is unread into them.
+//              the kernel's own all along. The process moves what is unread into them. For a
+//              pseudo-terminal the supervisor does that, through its copy of the master.
 //   replaced   Those of the other kinds are placeholders. The supervisor makes the real thing, and
 //              each holder fetches its end at its next call: see supervisor/output/channels.h.
 #pragma once
@@ -16,6 +17,7 @@
 
 #include "run/state/description.h"
 #include "run/state/socket.h"
+#include "run/state/terminal.h"
 
 namespace ahead::run {
 
@@ -44,6 +46,7 @@ class Pipe {
     counter,      // an eventfd: each write is a number, and a read sums them
     unconnected,  // a socket
     listener,     // its ends, besides its own, are the connections that have been made to it
+    terminal,     // the input or the output of a pseudo-terminal
     // These are replaced as they turn real.
     fifo,
     stream,    // one direction of a connected socket
@@ -75,7 +78,8 @@ class Pipe {
   // The two ends of a connection. Each end's `pipe` is the one that it reads.
   static void join(Description& one, const Socket& ones, Description& other,
                    const Socket& others) REQUIRES_JOB_LOCK;
-  // To a FIFO or a listener.
+  static void make_terminal(Description& master, const Terminal& terminal) REQUIRES_JOB_LOCK;
+  // To a FIFO, a listener, or a terminal's input.
   void add_end(Description& end);
   // Puts it among Job::channels, for others to find and for the supervisor to look after.
   void publish() REQUIRES_JOB_LOCK;
@@ -83,6 +87,7 @@ class Pipe {
   // For the end that reads this one: the pipe that it writes.
   Pipe& outgoing() { return partner ? *partner : *this; }
   bool is_replaced() const { return kind >= Kind::fifo; }
+  bool is_made_real_by_supervisor() const { return kind >= Kind::terminal; }
   // Null once it has been forgotten. A FIFO has more_ends() instead.
   Description* reader() const { return reader_; }
   Description* writer() const { return writer_; }
@@ -165,6 +170,7 @@ class Pipe {
   uint64_t capacity = kPipeBytes;  // changed by Description::edit()
   Pipe* partner = nullptr;         // the other direction of a connection
   Socket* socket = nullptr;        // of the end that reads this one
+  Terminal* terminal = nullptr;
   // The supervisor's O_PATH descriptor for a local FIFO, or for the file of a listener.
   int path_fd = -1;
   pid_t watched = 0;           // by a pidfd
@@ -181,6 +187,8 @@ class Pipe {
  private:
   bool may_add_to_newest(const Process& actor) const;
   Description* open_end(bool writes) const;
+  // The list of the ends on that side, if there can be several.
+  std::optional<Description*> many_ends(bool writes) const;
   bool observe_side(Process& observer, bool writes) REQUIRES_JOB_LOCK;
   void remove_end(const Description& end);
   void advance(uint64_t bytes);

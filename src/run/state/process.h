@@ -4,6 +4,7 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <utility>
 
 #include "run/state/guess_buffer.h"
 #include "run/state/looks.h"
@@ -101,6 +102,10 @@ struct Process {
   void expire_checkpoint(const Process& seer, Position effect) REQUIRES_JOB_LOCK;
   // Whether its first real process is the present one, and should stay if it is replaced.
   bool could_be_relay() const { return real_pid == pid; }
+  // True if it had one, which the caller must then kill.
+  bool forget_session_keeper() {
+    return std::exchange(has_session_keeper, false) && std::exchange(has_relay, false);
+  }
   void depend_through(Position position) REQUIRES_JOB_LOCK;
   void note_effect(const Record& record) REQUIRES_JOB_LOCK;
   void note_outside_effect(Output& output, Risk risk) REQUIRES_JOB_LOCK;
@@ -139,7 +144,9 @@ struct Process {
   // It runs a plain program, which has no runtime: see runtime/loader/plain_program.h.
   bool is_outside = false;
   bool has_relay = false;  // at `pid`; see state/relay.h
-  pid_t relay_pid = 0;     // the real process that it had when it left the job
+  // That relay is the real leader of its session: see runtime/syscalls/sessions.h.
+  bool has_session_keeper = false;
+  pid_t relay_pid = 0;  // the real process that it had when it left the job
   pid_t group = 0;
   bool is_in_own_group = false;  // the job has made that group, so no outsider is in it
   pid_t assigned_group = 0;      // by its parent, in a session that the job has made

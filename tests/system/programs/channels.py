@@ -206,6 +206,65 @@ def a_pidfd_follows_its_process():
     print(os.waitid(os.P_PIDFD, pidfd, os.WEXITED).si_status, attempt(signal.pidfd_send_signal, pidfd, 0))
 
 
+def drain(end):
+    """The kernel passes a terminal's bytes on in the background, but a poll waits for that."""
+    got = []
+    while events(end) & select.POLLIN:
+        got.append(attempt(os.read, end, 5))
+    return got
+
+
+def change_modes(end, field, off=0, on=0, when=termios.TCSANOW):
+    modes = termios.tcgetattr(end)
+    modes[field] = modes[field] & ~off | on
+    termios.tcsetattr(end, when, modes)
+
+
+def a_terminal_has_a_line_discipline():
+    for changes in [], [(3, termios.ECHO, termios.ECHONL)], [(3, termios.ICANON)], [(0, termios.ICRNL), (1, termios.OPOST)]:
+        master, slave = os.openpty()
+        for change in changes:
+            change_modes(slave, *change)
+        os.write(slave, b"out\n"), os.write(master, b"a\tb\x01\x85\rlong line\npush\x04\x04\npart")
+        perhaps_turn_real(master)
+        print(termios.tcgetattr(master), events(slave), fcntl.ioctl(slave, termios.FIONREAD, bytes(4)))
+        print(drain(slave), b"".join(drain(master)), events(master))
+        change_modes(slave, 3, when=termios.TCSAFLUSH), os.write(master, b"\n"), print(drain(slave), drain(master))
+        second = os.open(os.ttyname(slave), O_RDONLY | O_NONBLOCK | os.O_NOCTTY)
+        print(attempt(os.read, second, 9), oct(fcntl.fcntl(second, fcntl.F_GETFL)), oct(fcntl.fcntl(slave, fcntl.F_GETFL)))
+        os.close(slave), print(events(master)), os.close(second), print(events(master), attempt(os.read, master, 9))
+        os.close(master)
+
+
+def read_to_end(master):
+    return b"".join(iter(lambda: attempt(os.read, master, 9999), "EIO"))
+
+
+def a_session_has_its_terminal():
+    child, master = os.forkpty()
+    if child == 0:
+        guess(), fcntl.ioctl(0, termios.TIOCSWINSZ, bytes(range(8)))
+        with open("/dev/tty", "wb", 0) as terminal:
+            terminal.write(b"%r\n" % [os.tcgetpgrp(0) == os.getpid() == os.getsid(0), input(), os.get_terminal_size()])
+        guess(), os.write(1, b"line\n" * 9000), os._exit(3)
+    os.write(master, b"typed\n"), perhaps_turn_real(master)
+    shown = read_to_end(master)
+    print(shown[:99], len(shown), os.waitpid(child, 0)[1]), os.close(master)
+
+
+def a_terminal_sends_signals():
+    for act in lambda: os.write(master, b"\x03"), lambda: os.close(master):
+        child, master = os.forkpty()
+        if child == 0:
+            signal.signal(signal.SIGINT, signal.SIG_DFL), guess(), os.write(1, b"ready"), time.sleep(600)
+        os.read(master, 9), act(), print(os.waitpid(child, 0)[1])
+    ended, held = os.pipe()
+    child, master = os.forkpty()
+    if child == 0:
+        in_child(lambda: time.sleep(600)), guess(), os._exit(0)
+    os.close(held), print(os.read(ended, 1), os.waitpid(child, 0)[1])
+
+
 def only_the_kernel_knows():
     """A reset, a write over TCP to a peer that has gone, and a connection that is never accepted."""
     for near, far in connections():
@@ -223,6 +282,7 @@ def only_the_kernel_knows():
 
 
 CASES = [a_fifo_has_the_kernels_rules, the_opens_of_a_fifo_wait_for_each_other, both_ends_have_names,
-         options_and_nonblocking_calls, shutting_down, closing, streams_and_messages, splicing, a_pidfd_follows_its_process]
-for case in CASES + [only_the_kernel_knows] * TURNS_REAL:
+         options_and_nonblocking_calls, shutting_down, closing, streams_and_messages, splicing, a_pidfd_follows_its_process,
+         a_terminal_has_a_line_discipline, a_session_has_its_terminal]
+for case in CASES + [a_terminal_sends_signals, only_the_kernel_knows] * TURNS_REAL:
     print(case.__name__), guess(), case()

@@ -6,6 +6,7 @@
 #include "run/runtime/checkpoint/child_checkpoint.h"
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
@@ -29,7 +30,7 @@ bool holds_local_locks() {
 
 // The kernel hangs up a terminal when the leader of its session dies.
 bool controls_a_terminal() {
-  return program().leads_session &&
+  return program().leads_session && !process().has_session_keeper &&
          OwnedFd(sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)).get() >= 0;
 }
 
@@ -251,6 +252,32 @@ void checkpoint_before_growing(uint64_t bytes) {
     actor().expire_checkpoint();
   }
   checkpoint_in_advance(false);
+}
+
+void leave_session_keeper() {
+  Process& me = process();
+  me.has_session_keeper = true;  // without which it could not be cloned
+  Checkpoint* clone = nullptr;
+  if (!program().is_threaded() && can_be_cloned() && close_for_checkpoint()) {
+    const Footprint memory = footprint();
+    const JobLock lock;
+    if (is_worth_cloning(memory)) clone = reserve_clone(memory);
+  }
+  const pid_t leader = program().real_pid;
+  const bool is_cloned = clone && complete(*clone);
+  if (program().real_pid != leader) return;
+  {
+    const JobLock lock;
+    me.has_session_keeper = me.has_relay = is_cloned && me.checkpoint == clone && clone->pid > 0;
+    if (!me.has_session_keeper) return;
+    const pid_t successor = clone->pid;
+    me.remove_checkpoint(*clone);
+    job().processes.set_real_pid(me, successor);
+    me.reminded = false;
+    if (me.needs_attention) call_attention(me);
+    job().wakeups.wake_thread({successor, successor});
+  }
+  relay_entry(RelayStart::exited, program().supervisor);
 }
 
 void checkpoint_in_advance(bool before_loading) {

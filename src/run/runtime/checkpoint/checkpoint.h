@@ -24,4 +24,8 @@ void report_key(const siginfo_t& info);
 // Returns only if the supervisor makes this clone the process.
 void park();
 
+// The program goes on in a clone, and this real process becomes its relay: see syscalls/sessions.h.
+// If it cannot be cloned, nothing happens.
+void leave_session_keeper();
+
 }  // namespace ahead::run

@@ -40,19 +40,19 @@ struct Descriptor {
   Kind kind{};
   bool cloexec = false;
   bool is_folder = false;
-  bool was_created = false;   // by the open() that it came from
-  bool holds_output = false;  // inherited, and output may be held for it
-  bool is_standard = false;   // the same, as the job's standard output or error
-  uint16_t stream_type = 0;   // S_IFMT, if it holds output
-  bool reads_signals = false;
-  Zone zone = Zone::outside;  // of a local file
-  uint32_t found_at = 0;      // when `zone` was true: see Exposures
-  ShareMount::Id mount{};     // through which a file of the share was opened
-  bool is_stand_in = false;   // for a local file that the supervisor opens: see vfs/local.h
-  bool in_epoll = false;      // its Interests still stand
-  uint32_t epoll_set = 0;     // it is one that may have Interests
-  uint32_t locked_below = 0;  // its fcntl locks on local disk end by here; the largest is endless
-  bool was_mapped = false;    // of a local file, whose flock a mapping keeps
+  bool was_created = false;    // by the open() that it came from
+  bool holds_output = false;   // inherited, and output may be held for it
+  bool is_standard = false;    // the same, as the job's standard output or error
+  uint16_t stream_type = 0;    // S_IFMT, if it holds output
+  bool reads_signals = false;  // a signalfd, whose mask is in `own.offset`
+  Zone zone = Zone::outside;   // of a local file
+  uint32_t found_at = 0;       // when `zone` was true: see Exposures
+  ShareMount::Id mount{};      // through which a file of the share was opened
+  bool is_stand_in = false;    // for a local file that the supervisor opens: see vfs/local.h
+  bool in_epoll = false;       // its Interests still stand
+  uint32_t epoll_set = 0;      // it is one that may have Interests
+  uint32_t locked_below = 0;   // its fcntl locks on local disk end by here; the largest is endless
+  bool was_mapped = false;     // of a local file, whose flock a mapping keeps
   bool is_listed_by_us = false;   // a local folder whose offsets are vfs/listing.h's cookies
   bool met_end = false;           // the last read was at the end of the file
   Description* shared = nullptr;  // once it has been inherited, locked or appended to

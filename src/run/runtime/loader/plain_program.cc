@@ -13,6 +13,7 @@
 #include "run/runtime/loader/attributes.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/open.h"
+#include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/vfs/cwd.h"
 
 namespace ahead::run {
@@ -108,6 +109,7 @@ bool send_terminal(int socket) {
   if (!program().leads_session) return true;
   const OwnedFd terminal(sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (terminal.get() < 0 || sys(SYS_ioctl, terminal.get(), TIOCNOTTY) < 0) return true;
+  end_kept_session();
   // Giving up a terminal hangs up its foreground group, which is ours.
   const uint64_t hang_up = bit_of(SIGHUP) | bit_of(SIGCONT);
   const timespec at_once{};

@@ -13,6 +13,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/process_ids.h"
+#include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/streams.h"
@@ -206,6 +207,11 @@ long FileOps::control(int fd, unsigned request, long argument) const {
   if (request == TIOCSPGRP && readable(number)) {
     const pid_t group = real_group(*number);
     return pass(syscall_args(SYS_ioctl, fd, request, &group), "", "changing the process group");
+  }
+  if (request == TIOCSCTTY) return wait_until_committed("ioctl") ?: acquire_terminal(fd, argument);
+  if (request == TIOCNOTTY && process().has_session_keeper) {
+    AHEAD_PASS(pass(call, "", "ioctl"));
+    return end_kept_session(), 0;
   }
   if (request == FIONREAD) AHEAD_PASS(await_held_streams());
   if (only_asks(request)) return call_now(call);

@@ -14,6 +14,7 @@
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/direct_write.h"
 #include "run/runtime/vfs/holes.h"
@@ -75,6 +76,10 @@ class PipeOps final : public OwnOps {
 
   long control(int fd, unsigned request, long argument) const override {
     const Pipe& pipe = *own_pipe(fd);
+    if (pipe.terminal) {
+      const long own = control_terminal(fd, request, argument);
+      return own == kUseMount ? FileOps::control(fd, request, argument) : own;
+    }
     const bool is_for_terminals =
         (request >> 8 & 0xff) == 'T' && request != FIONREAD && request != TIOCOUTQ;
     const bool holds_bytes =

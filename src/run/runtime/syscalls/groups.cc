@@ -3,6 +3,7 @@
 #include "run/runtime/kernel/job_control.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/process_ids.h"
+#include "run/runtime/syscalls/sessions.h"
 
 namespace ahead::run {
 namespace {
@@ -15,6 +16,17 @@ long change_group(const SyscallArgs& call) {
   process().assigned_group = 0;
   job().processes.note_group(process());
   return result > 0 ? process().pid : 0;
+}
+
+// Whether any rollback that takes back what we do to this child now also takes back its birth, as
+// when a shell puts the commands of a pipeline in one group.
+bool dies_if_undone(pid_t pid) {
+  const JobLock lock;
+  const Process* child = job().processes.find(pid);
+  if (!child || child->parent != &actor() || actor().horizon > child->horizon_at_birth)
+    return false;
+  actor().expire_checkpoint();
+  return true;
 }
 
 }  // namespace
@@ -38,8 +50,11 @@ long sys_setpgid(pid_t pid, pid_t group) {
                ? 0
                : change_group(syscall_args(SYS_setpgid, 0, 0));
   }
-  AHEAD_PASS(wait_until_committed("changing the process group"));
-  if (own) return change_group(syscall_args(SYS_setpgid, 0, real_group(group)));
+  if (own)
+    return wait_unless_newborn("changing the process group")
+               ?: change_group(syscall_args(SYS_setpgid, 0, real_group(group)));
+  AHEAD_PASS(await_verdict());
+  if (!dies_if_undone(pid)) AHEAD_PASS(wait_until_committed("changing the process group"));
   AHEAD_PASS(ask_supervisor(
       {.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
       "changing the process group"));
@@ -56,13 +71,6 @@ long sys_getpgid(pid_t pid) {
   AHEAD_PASS(translate_pid(real));
   const long group = sys(SYS_getpgid, real);
   return group < 0 ? group : known_group(static_cast<pid_t>(group));
-}
-
-long sys_setsid() {
-  AHEAD_PASS(wait_until_committed("changing the process group"));
-  const long session = change_group(syscall_args(SYS_setsid));
-  program().leads_session |= session > 0;
-  return session;
 }
 
 }  // namespace ahead::run

@@ -7,7 +7,6 @@ namespace ahead::run {
 
 long sys_setpgid(pid_t pid, pid_t group);
 long sys_getpgid(pid_t pid);
-long sys_setsid();
 
 // See Processes::groups.
 pid_t real_group(pid_t group);

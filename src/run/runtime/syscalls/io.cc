@@ -203,7 +203,7 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   const long got = read_at(from, buffer, offset);
   if (got <= 0) return got;
   // A pipe takes as much as it has room for, and the call then returns.
-  const bool is_to_pipe = own_pipe(to) && !own_pipe(to)->socket;
+  const bool is_to_pipe = own_pipe(to) && !own_pipe(to)->partner && !own_pipe(to)->socket;
   const long written =
       is_to_pipe ? write_pipe(to, buffer.first(got), pipe_flags | kWriteSome)
                  : sys_write(syscall_args(to_offset ? SYS_pwrite64 : SYS_write, to, buffer.data(),

@@ -6,6 +6,7 @@
 #include "run/runtime/syscalls/fifos.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/proc_view.h"
@@ -141,6 +142,9 @@ long open_on_disk(Target& target, int flags, mode_t mode) {
   if (kind == Kind::local && !(writes(flags) && is_control_file(target)))
     return open_local_file(target, flags, mode);
 
+  if (const long own = kind == Kind::outside ? open_own_terminal(target, flags) : kUseMount;
+      own != kUseMount)
+    return own;
   const bool is_terminal = S_ISCHR(target.status.st_mode) && target.status.st_rdev == device(5, 0);
   if (kind != Kind::harmless && !is_terminal) return open_outside(target, flags, mode);
   AHEAD_PASS(await_verdict());

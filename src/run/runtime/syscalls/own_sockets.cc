@@ -21,7 +21,7 @@ constexpr socklen_t kPathAt = offsetof(sockaddr_un, sun_path);
 constexpr SocketAddress kUnnamed{.local = {AF_UNIX}, .length = kPathAt};
 
 bool is_own(int fd, Kind kind) { return own_pipe(fd) && own_pipe(fd)->kind == kind; }
-bool is_connected(int fd) { return own_pipe(fd) && own_pipe(fd)->partner; }
+bool is_connected(int fd) { return own_socket(fd) && own_pipe(fd)->partner; }
 
 Description& open_end(int type) REQUIRES_JOB_LOCK {
   return Description::open(actor(), process(), {.flags = O_RDWR | (type & SOCK_NONBLOCK)});

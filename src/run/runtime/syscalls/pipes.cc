@@ -13,6 +13,7 @@
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/path.h"
 
@@ -124,7 +125,8 @@ void note_real_ends(const Pipe& pipe) REQUIRES_JOB_LOCK {
   for (Checkpoint& checkpoint : job().checkpoints) checkpoint.holds_outside = true;
   job().processes.for_each([&](Process& holder) {
     for (const Hold& hold : holder.holds) {
-      holder.has_real_pipes |= hold.description->pipe == &pipe;
+      holder.has_real_pipes |=
+          hold.description->pipe == &pipe || hold.description->pipe == (pipe.partner ?: &pipe);
     }
   });
 }
@@ -168,8 +170,8 @@ long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
     if (!pipe.is_replaced()) outlast_checkpoints(pipe);
     pipe.begin_turning_real();
   }
-  if (pipe.is_replaced()) return need_progress(kReason);
-  note_real_ends(pipe);
+  if (!pipe.is_replaced()) note_real_ends(pipe);
+  if (pipe.is_made_real_by_supervisor()) return need_progress(kReason);
   if (!pipe.may_turn_real() || !reconnect_queued(pipe)) return need_progress(kReason);
   AHEAD_PASS(move_into_kernel(fd, pipe));
   return pipe.finish_turning_real(), 0;
@@ -272,6 +274,8 @@ long all_events(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
     case Kind::counter:
       if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
       return POLLOUT | (pipe.unread() > 0 ? POLLIN : 0);
+    case Kind::terminal:
+      return terminal_events(fd, pipe);
     case Kind::unconnected:
       return kWritable | POLLHUP;
     case Kind::listener: {
@@ -346,6 +350,7 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   if (kind == Kind::counter) return read_count(fd, bytes);
   if (kind == Kind::process) return -EINVAL;
   if (bytes.empty() && kind != Kind::messages) return 0;
+  if (kind == Kind::terminal) return read_terminal(fd, bytes);
   if (program().forked_lately) checkpoint_while_idle();
   EventCount::Ticket hang_back;
   int hang_backs = 0;
@@ -395,18 +400,20 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
   size_t done = 0;
   long result;
   do {
-    result = with_pipe(fd, [&](Pipe& incoming, Description& end) REQUIRES_JOB_LOCK -> long {
-      Pipe& pipe = incoming.outgoing();
-      if (!carries_bytes(pipe)) return kTurningReal;
-      if (!pipe.observe_readers(actor())) return need_checkpoint();
-      if (pipe.is_broken()) return refuse_write(pipe, end);
-      if (kind == Kind::messages) return write_message(pipe, end, bytes);
-      if (pipe.room() < least)
-        return is_nonblocking(end, flags) ? -EAGAIN : need_event(pipe.event_count);
-      const size_t size = std::min<uint64_t>(bytes.size() - done, pipe.room());
-      pipe.write(actor(), end, bytes.subspan(done, size));
-      return size;
-    });
+    result = kind == Kind::terminal
+                 ? write_terminal(fd, bytes.subspan(done))
+                 : with_pipe(fd, [&](Pipe& incoming, Description& end) REQUIRES_JOB_LOCK -> long {
+                     Pipe& pipe = incoming.outgoing();
+                     if (!carries_bytes(pipe)) return kTurningReal;
+                     if (!pipe.observe_readers(actor())) return need_checkpoint();
+                     if (pipe.is_broken()) return refuse_write(pipe, end);
+                     if (kind == Kind::messages) return write_message(pipe, end, bytes);
+                     if (pipe.room() < least)
+                       return is_nonblocking(end, flags) ? -EAGAIN : need_event(pipe.event_count);
+                     const size_t size = std::min<uint64_t>(bytes.size() - done, pipe.room());
+                     pipe.write(actor(), end, bytes.subspan(done, size));
+                     return size;
+                   });
     if (await_verdict() < 0) result = kRestart;
     if (result > 0) done += result;
     // A part has been written, so the call cannot start over, and only a signal may end it early.
@@ -416,6 +423,7 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
       result = 0;
     }
   } while (done < bytes.size() && result >= 0 && !(flags & kWriteSome));
+  if (kind == Kind::terminal) end_terminal_write(fd);
   if (result == -EPIPE && !(flags & MSG_NOSIGNAL) && kind != Kind::messages) {
     AHEAD_PASS(await_verdict());
     process().raised |= bit_of(SIGPIPE);

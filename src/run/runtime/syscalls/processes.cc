@@ -22,6 +22,7 @@
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/sessions.h"
 
 namespace ahead::run {
 namespace {
@@ -226,6 +227,7 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
 }
 
 void end_process(int status) {
+  hang_up_foreground();
   stop_lock_free_stats();
   if (process().speculative()) keep_pending_signals();
   release_all_robust_mutexes();

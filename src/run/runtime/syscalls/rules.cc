@@ -27,6 +27,7 @@
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pidfds.h"
 #include "run/runtime/syscalls/process_ids.h"
+#include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/syscalls/splice.h"
 
 namespace ahead::run {
@@ -144,7 +145,7 @@ constexpr Rule kRules[] = {
     OWN(undoable, execve), OWN(undoable, execveat), OWN(undoable, exit), OWN(undoable, exit_group),
     OWN(undoable, wait4), OWN(undoable, waitid), OWN(harmless, getpid), OWN(harmless, gettid),
     OWN(undoable, getppid), OWN(harmless, getpgid), OWN(harmless, getpgrp), OWN(harmless, getsid),
-    OWN(waits, setpgid), OWN(waits, setsid), OWN(harmless, set_tid_address), OWN(harmless, prctl),
+    OWN(undoable, setpgid), OWN(undoable, setsid), OWN(harmless, set_tid_address), OWN(harmless, prctl),
     OWN(harmless, arch_prctl), OWN(harmless, getrusage), OWN(harmless, times),
     OWN(harmless, futex), UNTRAPPED(set_robust_list), UNTRAPPED(sched_yield), STORES(getcpu),
     OWN(harmless, getrlimit), OWN(harmless, setrlimit), OWN(harmless, prlimit64),

@@ -39,6 +39,39 @@ long take_pending(uint64_t wanted, siginfo_t& got) {
   return signal;
 }
 
+uint64_t kernel_mask_of(int signalfd) {
+  Path path;
+  path.assign("/proc/thread-self/fdinfo/"), path.append(Decimal(signalfd));
+  const OwnedFd file(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
+  const std::string_view text(
+      path.bytes, std::max(0L, sys(SYS_read, file.get(), path.bytes, sizeof path.bytes)));
+  constexpr std::string_view kLabel = "sigmask:\t";
+  const size_t at = text.find(kLabel);
+  uint64_t mask = 0;
+  if (at == text.npos) return mask;
+  for (const char digit : text.substr(at + kLabel.size(), 16))
+    mask = mask << 4 | (digit <= '9' ? digit - '0' : digit - 'a' + 10);
+  return mask;
+}
+
+signalfd_siginfo to_record(const siginfo_t& info) {
+  signalfd_siginfo record{.ssi_signo = static_cast<uint32_t>(info.si_signo),
+                          .ssi_errno = info.si_errno,
+                          .ssi_code = info.si_code};
+  const bool is_kernels = info.si_code > 0 && info.si_code < SI_KERNEL;
+  if (info.si_code == SI_TIMER) {
+    record.ssi_tid = info.si_timerid, record.ssi_overrun = info.si_overrun;
+  } else if (info.si_code == SI_SIGIO || (is_kernels && info.si_signo != SIGCHLD)) {
+    record.ssi_band = info.si_band, record.ssi_fd = info.si_fd;
+    return record;
+  } else {
+    record.ssi_pid = info.si_pid, record.ssi_uid = info.si_uid;
+  }
+  if (is_kernels) record.ssi_status = info.si_status;
+  if (info.si_code < 0) record.ssi_int = info.si_int, record.ssi_ptr = as_word(info.si_ptr);
+  return record;
+}
+
 // SIGCONT withdraws a stop that has not been waited for, before the reaper hears of it. A stopped
 // process that is rolled back stops a second time, which must not look like a new stop after `fg`.
 void withdraw_stop(Process& process) REQUIRES_JOB_LOCK {
@@ -198,28 +231,38 @@ long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags) {
   if (!readable(set)) return -EFAULT;
   const uint64_t wanted = *set & ~kReservedSignals;
   const SyscallArgs call = syscall_args(SYS_signalfd4, fd, &wanted, size, flags);
-  if (fd != -1) return pass(call, "", "signalfd");
+  if (fd != -1) {
+    AHEAD_PASS(pass(call, "", "signalfd"));
+    // Others may have the description too, so from now on the kernel is asked.
+    job().has_changed_signalfd = true;
+    return fd;
+  }
   OwnedFd made(call_now(call));
-  return install(made, {.cloexec = (flags & SFD_CLOEXEC) != 0, .reads_signals = true});
+  return install(
+      made,
+      {.cloexec = (flags & SFD_CLOEXEC) != 0, .reads_signals = true, .own = {.offset = wanted}});
 }
 
+// It takes them as sigtimedwait does, which a rollback can make good, and so does not wait.
 long read_signals(const SyscallArgs& call) {
-  const long bytes = take_input(call, "signalfd");
-  AHEAD_PASS(bytes);
-  auto* records = reinterpret_cast<signalfd_siginfo*>(call.arguments[1]);
-  for (signalfd_siginfo& record : std::span(records, bytes / sizeof *records)) {
-    siginfo_t info{.si_signo = static_cast<int>(record.ssi_signo),
-                   .si_errno = std::exchange(record.ssi_errno, 0),
-                   .si_code = record.ssi_code};
-    info.si_pid = record.ssi_pid;
-    info.si_uid = record.ssi_uid;
-    receive_signal(record.ssi_signo, info);
-    record.ssi_code = info.si_code;
-    record.ssi_pid = info.si_pid;
-    record.ssi_uid = info.si_uid;
-    if (record.ssi_signo == SIGCHLD) record.ssi_status = info.si_status;
+  const int fd = static_cast<int>(call.arguments[0]);
+  const std::span records(reinterpret_cast<signalfd_siginfo*>(call.arguments[1]),
+                          static_cast<size_t>(call.arguments[2]) / sizeof(signalfd_siginfo));
+  if (records.empty()) return -EINVAL;
+  const uint64_t wanted =
+      job().has_changed_signalfd ? kernel_mask_of(fd) : descriptor(fd).own.offset;
+  const bool blocks = !(sys(SYS_fcntl, fd, F_GETFL) & O_NONBLOCK);
+  size_t count = 0;
+  while (count < records.size() && writable(&records[count])) {
+    const timespec at_once{};
+    siginfo_t info;
+    const long signal =
+        sys_rt_sigtimedwait(&wanted, &info, blocks && count == 0 ? nullptr : &at_once);
+    if (signal < 0 && count == 0) return signal == -EINTR && thread().restarts ? kRestart : signal;
+    if (signal < 0) break;
+    records[count++] = to_record(info);
   }
-  return bytes;
+  return count > 0 ? static_cast<long>(count * sizeof(signalfd_siginfo)) : -EFAULT;
 }
 
 long sys_sigaltstack(const stack_t* stack, stack_t* old) {

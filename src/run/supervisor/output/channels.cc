@@ -8,6 +8,7 @@
 #include <sys/ioctl.h>
 #include <sys/timerfd.h>
 
+#include <asm/termbits.h>
 #include <string>
 #include <vector>
 
@@ -158,6 +159,39 @@ void replace_connection(Pipe& one) REQUIRES_JOB_LOCK {
   refill(ones, other);
   finish_end(std::move(ones), one);
   finish_end(std::move(others), other);
+}
+
+// ---- Pseudo-terminals.
+
+// The bytes have been through the line discipline already, so it is switched off while they go in.
+void refill_terminal(Pipe& input) REQUIRES_JOB_LOCK {
+  if (!input.writer()) return;  // it has been hung up, and its bytes are lost
+  const int master = input.writer()->kernel_fd;
+  const Terminal& terminal = *input.terminal;
+  const std::string keys = drain(input), shown = drain(*input.partner);
+  if (!keys.empty() || !shown.empty()) {
+    const Fd slave =
+        required(Fd(::ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_NONBLOCK | O_CLOEXEC)));
+    termios given;
+    std::memcpy(&given, terminal.modes, sizeof given);
+    termios bare{.c_cflag = given.c_cflag, .c_lflag = given.c_lflag & ICANON};
+    std::string typed;
+    for (size_t at = 0; at < keys.size(); at += sizeof(Terminal::Keystroke)) {
+      const auto& key = reinterpret_cast<const Terminal::Keystroke&>(keys[at]);
+      if (key.role == Terminal::Keystroke::Role::ends_file) bare.c_cc[VEOF] = key.byte;
+      typed += key.byte;
+    }
+    ::ioctl(master, TCSETS, &bare);
+    if (::write(slave.get(), shown.data(), shown.size()) != std::ssize(shown) ||
+        ::write(master, typed.data(), typed.size()) != std::ssize(typed))
+      required({});
+    // The kernel takes them in by a thread of its own, and a poll waits for that.
+    pollfd taken{.fd = slave.get(), .events = POLLIN};
+    for (int look = 0; look < 2 && !typed.empty(); look++) ::poll(&taken, 1, 0), ::usleep(500);
+  }
+  ::ioctl(master, TCSETS, terminal.modes);
+  // The foreground has been told of the size already, and now hears of it once more.
+  ::ioctl(master, TIOCSWINSZ, &terminal.window);
 }
 
 // ---- Pidfds. The kernel's own would be readable as soon as a rollback replaced the process.
@@ -340,10 +374,12 @@ void Channels::tend(Position through) {
     for (Pipe& pipe : job().channels) {
       if (pipe.kind == Pipe::Kind::fifo && pipe.nature != Pipe::Nature::real)
         fifos.push_back(&pipe);
-      const bool turns = is_ready_to_turn(pipe) && pipe.kind > Pipe::Kind::fifo;
+      const bool turns = is_ready_to_turn(pipe) && pipe.is_made_real_by_supervisor() &&
+                         pipe.kind != Pipe::Kind::fifo;
       if (pipe.kind == Pipe::Kind::process && (turns || pipe.nature == Pipe::Nature::real))
         tend_pidfd(pipe);
-      if (turns && pipe.partner) replace_connection(pipe);
+      if (turns && pipe.socket) replace_connection(pipe);
+      if (turns && pipe.terminal) refill_terminal(pipe);
       if (turns) pipe.finish_turning_real();
     }
   }

@@ -141,6 +141,11 @@ class Rollback {
     std::unordered_map<Process*, SignalHarvest> harvests;
     std::vector<Process*> alive;
     for (auto& [process, rewind] : rewinds_) {
+      // The terminal must be free for the child that takes its place.
+      if (!rewind.checkpoint && process->forget_session_keeper()) {
+        ::kill(process->pid, SIGKILL);
+        await_death(process->pid);
+      }
       if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
       alive.push_back(process);
       if (rewind.checkpoint) harvests.emplace(process, *process);

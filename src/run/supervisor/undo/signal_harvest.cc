@@ -243,11 +243,15 @@ void pass_on_relayed(pid_t relay, siginfo_t info) {
   // What the kernel sends comes from the relay's old timers or its terminal, unless it is SIGIO.
   const bool is_for_owner = info.si_code > 0 && (signal == SIGIO || signal == SIGURG);
   const bool has_sender = names_sender(info) && info.si_pid != job().settings.supervisor;
-  if (!(has_sender || is_for_owner) || bit_of(signal) & kReservedSignals || signal == SIGCHLD)
-    return;
+  if (bit_of(signal) & kReservedSignals || signal == SIGCHLD) return;
+
   const JobLock lock;
   Process* process = job().processes.find(relay);
-  if (!process || has_own_copy(*process, info)) return;
+  if (!process) return;
+  // When a terminal is hung up, only the leader of its session is told.
+  const bool is_for_leader = process->has_session_keeper && info.si_code == SI_KERNEL &&
+                             (signal == SIGHUP || signal == SIGCONT);
+  if (!(has_sender || is_for_owner || is_for_leader) || has_own_copy(*process, info)) return;
   if (!process->real_pid || process->is_ending() || process->is_outside || !has_sender)
     return process->send(signal);
   if (info.si_code == SI_USER || info.si_code == SI_TKILL) info.si_code = kRelayedUserCode;

@@ -1,0 +1,31 @@
+// What a pseudo-terminal of the job's own has, beside its two Pipes. See
+// run/runtime/syscalls/terminals.h.
+#pragma once
+
+#include "run/state/lock.h"
+
+namespace ahead::run {
+
+class Pipe;
+
+struct Terminal {
+  // The input is made of these.
+  struct Keystroke {
+    char byte;
+    enum class Role : uint8_t { plain, ends_line, ends_file } role;
+  };
+  // No more than the kernel's terminal is sure to take, should it turn real.
+  static constexpr size_t kOutputBytes = 8 * kKiB;
+  // In the `state.offset` of the master. Until then a read waits, and afterwards it may give EIO.
+  static constexpr uint64_t kHasHadSlave = 32;
+
+  Pipe* input = nullptr;  // the master writes it, and its more_ends() are the slaves
+  uint64_t device = 0;    // of the slave
+  // The kernel's termios and winsize. They are changed by the master's Description::edit().
+  uint64_t modes[5] = {};
+  uint64_t window = 0;
+  bool has_had_session = false;
+  Wakeups::Thread writer{};  // that is in the middle of a long write
+};
+
+}  // namespace ahead::run
