@@ -1,6 +1,8 @@
-"""What snapshots and clones cost."""
+"""What snapshots, clones and backups cost."""
+import re
 import statistics
 import time
+import urllib.request
 
 from builds import workspace
 from measure import PATIENCE, RTT, Figure, benchmark, milliseconds
@@ -23,6 +25,11 @@ while not os.path.exists("{stop}"):
     os.write(file, b"line"), os.fsync(file)
     longest = max(longest, time.monotonic() - start)
 print(longest * 1000)'"""
+
+
+def logged_bytes(lab):
+    metrics = urllib.request.urlopen(f"http://{lab.server_config(1)['metrics']}/metrics").read().decode()
+    return int(re.search(r"^ahead_applied_bytes_total (\d+)", metrics, re.M)[1])
 
 
 def longest_write_during(lab, client, action):
@@ -53,7 +60,9 @@ def snapshots(lab, options):
     some = " ".join(map(str, range(max(folders // 10, 1))))
     client.run(f"find {some} -type f -size +1", timeout=PATIENCE)
     for when in "first", "second":
+        logged = logged_bytes(lab)
         took = client.run(f"find {some} -type f -exec chmod g+w {{}} +", timeout=PATIENCE).seconds
+        yield Figure(f"Logged for a file's {when} change", (logged_bytes(lab) - logged) / (len(some.split()) * 1000), "bytes", "", True)
         yield Figure(f"Changing a tenth of the files, the {when} time since a snapshot", took, "s", "", True)
     for where in ".", ".snapshot/s0":
         cold = lab.client(f"cold{len(where)}")
@@ -62,12 +71,22 @@ def snapshots(lab, options):
     stall, _ = longest_write_during(lab, client, lambda: ahead(f"snapshot delete {lab.folder} / s0"))
     yield Figure("The longest write while one is deleted", stall, "ms", "1000", stall < 1000)
 
+    # A snapshot that copied its rows would have to do what a clone does.
+    logged, copier = logged_bytes(lab), lab.client("copier")
+    stall, done = longest_write_during(lab, client, lambda: copier.plain(f"{BIN}/ahead clone . all", timeout=PATIENCE))
+    yield Figure("Copying every row instead, by a clone", done.seconds, "s", "", True)
+    yield Figure("What that adds to the log and the store", (logged_bytes(lab) - logged) / 1e6, "MB", "", True)
+    yield Figure("The longest write meanwhile", stall, "ms", "", True)
+
 
 @benchmark
 def clones(lab, options):
-    """Cloning the built workspace into an empty cache"""
+    """Backing the built workspace up, and cloning it into an empty cache"""
     twin, near = workspace(lab, options.size), lab.client("bystander")
     near.run(options.make, cwd=twin.name, timeout=PATIENCE)
+    for name, since in ("full", ""), ("incremental", "--since full"):
+        took = ahead(f"backup {lab.folder} {name} {since}", lab.scratch).seconds
+        yield Figure(f"Backing up, {name}: {(lab.scratch / name).stat().st_size / 1e6:.0f} MB", took, "s", "", True)
     ahead(f"snapshot create {lab.folder} / built")
     for label, source in ("the workspace", twin.name), ("a snapshot of it", f".snapshot/built/{twin.name}"):
         seconds, stalls, megabytes = [], [], []
