@@ -64,6 +64,10 @@ class Inventor {
     items.resize(below(5));
     for (T& item : items) invent(item);
   }
+  template <class T, size_t N>
+  void invent(std::array<T, N>& items) {
+    for (T& item : items) invent(item);
+  }
   template <class T>
   void invent(std::optional<T>& item) {
     if (below(2)) invent(item.emplace());
