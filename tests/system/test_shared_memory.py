@@ -68,6 +68,10 @@ def test_no_update_is_lost_or_made_twice(lab, kind, how):
     assert job.output == "120 True\n"
 
 
+def test_an_owner_that_can_no_longer_fault_gets_all_its_memory(lab):
+    assert lab.client("client", "300ms").run(f"{REGIONS} is_pinned_as_an_owner").output == "2 3\n"
+
+
 def test_a_wake_up_is_not_lost_in_a_rollback(lab):
     assert lab.client("client", "4ms").run(f"{REGIONS} wakes_without_a_store", "--chaos", "20", timeout=100).output == "0\n"
 

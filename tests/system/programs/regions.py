@@ -75,6 +75,19 @@ def writes_and_tells(memory):
     flag[0] = b"!"
 
 
+def is_pinned_as_an_owner():
+    """It owns one region, and has yet to guess for another, when it stops being able to fault."""
+    own, leased = memory_of("anonymous"), memory_of("share")
+    own[0] = 1
+    leased[0] = 2
+    with open("mapped", "r+b", 0) as file:
+        file.write(b"\3")
+    guess()
+    own[0] += 1
+    time.sleep(0.05)  # its batch closes, and so its next guess needs a checkpoint
+    signal.signal(signal.SIGSEGV, signal.SIG_IGN), print(own[0], leased[0])
+
+
 def counts(kind, how):
     """Workers add to one counter under a lock, with a guess between any two steps."""
     pages, lock = memory_of(kind), multiprocessing.Lock()

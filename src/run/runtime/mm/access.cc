@@ -184,6 +184,15 @@ long gain_memory(Mapping& mapping, char* address, bool to_store) {
   return set_access(memory, granted), 0;
 }
 
+// For a pinned process, which cannot give up what it owns: it waits until no store needs undoing.
+void commit_owned_memory() {
+  for (Mapping& mapping : all_mappings()) {
+    if (mapping.state != Mapping::State::real || mapping.access != Access::own) continue;
+    retry_on_restart([&] { return gain_when_committed(*mapping.region, Access::write); });
+    set_access(*mapping.region, Access::write);
+  }
+}
+
 // One step of opening everything. Leases come first, since they take guesses.
 long open_next_mapping() {
   for (Mapping& mapping : all_mappings()) {
@@ -319,7 +328,7 @@ void heed_recalls() {
     // Most pins end with their call. The asker repeats its recall.
     if (region->is_lease() && read_clock() - grant.wanted_since > kLongestPin) break_own_leases();
     if (region->is_lease()) continue;
-    if (grant.access == Access::own) open_shared_memory();
+    commit_owned_memory();
     const JobLock lock;
     if (Grant* mine = region->grant_of(me)) mine->is_refused = true, mine->wanted_since = 0;
     job().regions.changes.notify();
@@ -350,10 +359,7 @@ bool close_for_checkpoint() {
            (program().is_threaded() && !is_being_filled(*one.region));
   });
   // Other threads must make no store that the rollback of this one call would undo.
-  const auto is_owned = [](const Mapping& one) {
-    return one.state == Mapping::State::real && one.access == Access::own;
-  };
-  if (std::ranges::any_of(all_mappings(), is_owned)) open_shared_memory();
+  commit_owned_memory();
   write_stores();
   return is_closed && !mapping_summary().has_real_share_files && !thread().pins_memory;
 }

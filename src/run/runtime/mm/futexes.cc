@@ -164,6 +164,10 @@ long futex_in_shared_memory(const SyscallArgs& call, long (*by_kernel)(const Sys
   }();
   if (is_ours && (command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET)) return wait(futex, call);
   if (is_ours) {
+    // The kernel fails on a word that cannot be read, as when its file has been cut short.
+    if (region->is_lease()) AHEAD_PASS(gain_access(word, false));
+    if (!guarded_at(word)) return kRestart;
+    if (guarded_at(word)->protection == PROT_NONE) return -EFAULT;
     const int most = std::max(static_cast<int>(call.arguments[2]), 1);
     const long woken = wake(futex, most);
     if (woken < 0 || woken == most || region->kernel_waiters == 0) return woken;
