@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import PYTHON, eventually
+from harness import PYTHON, eventually, local
 from harness.stale import NEW, OLD, Stale, await_rest, proc_file, processes
 
 REGIONS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/regions.py"
@@ -72,6 +72,13 @@ def test_an_owner_that_can_no_longer_fault_gets_all_its_memory(lab):
     assert lab.client("client", "300ms").run(f"{REGIONS} is_pinned_as_an_owner").output == "2 3\n"
 
 
+@pytest.mark.parametrize("robust", [0, 1])
+def test_threads_that_pin_their_processes_lose_no_update(lab, robust):
+    local(f"gcc -w -pthread {Path(__file__).with_name('programs')}/sharers.c -o sharers", lab.scratch)
+    job = lab.client("client", "2ms").run(f"{lab.scratch}/sharers {robust}", "--chaos", "20", timeout=100)
+    assert job.output == "144 144 36\n"
+
+
 def test_a_wake_up_is_not_lost_in_a_rollback(lab):
     assert lab.client("client", "4ms").run(f"{REGIONS} wakes_without_a_store", "--chaos", "20", timeout=100).output == "0\n"
 
@@ -87,7 +94,8 @@ def test_a_stopped_owner_keeps_nobody_from_the_memory(lab, kind):
 
 
 @pytest.mark.parametrize("chaos", ["0", "20"])
-@pytest.mark.parametrize("what, answer", [("pool", "820\n"), ("writes_database", "76 75\n")])
+@pytest.mark.parametrize("what, answer", [("pool", "820\n"), ("writes_database", "76 75\n"),
+                                          ("grows_under_a_mapping", "SIGBUS\n")])
 def test_workers_finish_while_the_link_is_cut(lab, what, answer, chaos):
     client = lab.client("client", "4ms")
     client.run("for n in $(seq 40); do echo $n >$n; done; ls")

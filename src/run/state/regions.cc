@@ -110,7 +110,7 @@ void Region::lower(Grant& grant, Access access) {
   AHEAD_CHECK(access <= Access::read);
   Process& process = *grant.process;
   if (grant.access == Access::own && is_lease()) {
-    for (size_t at = 0; (at = next_dirty_page(at)) < length; at += kPage) write_page(process, at);
+    for (size_t at = 0; (at = next_dirty_page(at)) < backed; at += kPage) write_page(process, at);
   } else if (grant.access == Access::own) {
     // Its last stores may come of anything that it has learned since its first.
     stores.supersede(add_step(process, RegionStep::What::touch));
@@ -148,7 +148,7 @@ RegionStep& Region::add_step(Process& actor, RegionStep::What what) {
 
 size_t Region::next_dirty_page(size_t start) const {
   using Word [[gnu::may_alias]] = uint64_t;
-  for (; has_content && start < length; start += kPage) {
+  for (; has_content && start < backed; start += kPage) {
     const auto* stored = reinterpret_cast<const Word*>(pages + start);
     const auto* saved = reinterpret_cast<const Word*>(shadow() + start);
     Word difference = 0;
@@ -156,7 +156,7 @@ size_t Region::next_dirty_page(size_t start) const {
     for (size_t i = 0; i < kPage / sizeof(Word); i++) difference |= stored[i] ^ saved[i];
     if (difference != 0) return start;
   }
-  return length;
+  return backed;
 }
 
 // The bytes between two stores are written too, as the kernel would.
@@ -170,6 +170,24 @@ void Region::write_page(Process& owner, size_t start) {
   const std::string_view changed(page + first, end - first);
   write_to_file(*this, owner, offset + start + first, changed);
   changed.copy(saved + first, changed.size());
+}
+
+void Region::show_write(const Mutation& write, const Inode& before) {
+  if (!has_content || version != before.content_version || write.is_append())
+    return version.reset();
+  const Inode& now = job().overlay.find(file.ino)->now;
+  const auto place_of = [&](uint64_t at) {
+    return std::clamp<uint64_t>(at, offset, offset + length) - offset;
+  };
+  const size_t start = place_of(write.offset), end = place_of(write.offset + write.data.size());
+  const size_t old_end = place_of(before.size), new_backed = backed_by(now.size);
+  for (char* const bytes : {pages, shadow()}) {
+    if (new_backed > backed) __builtin_memset(bytes + backed, 0, new_backed - backed);
+    if (start > old_end) __builtin_memset(bytes + old_end, 0, start - old_end);
+    if (end > start) write.data.copy(bytes + start, end - start, offset + start - write.offset);
+  }
+  backed = new_backed;
+  version = now.content_version;
 }
 
 Region* Regions::find(FileId id) const {

@@ -123,13 +123,22 @@ struct Region {
 
   // Of a lease.
   char* shadow() const { return pages + length; }
-  // The first page from `start` on that differs from its shadow, or `length`. Needs no lock.
+  // The first page from `start` on that differs from its shadow, or `backed`. Needs no lock.
   size_t next_dirty_page(size_t start) const;
   // Turns the stores to that page into a write, as the kernel's write-back would. Other threads may
   // go on storing.
   void write_page(Process& owner, size_t start) REQUIRES_JOB_LOCK;
 
-  Inode file;  // as it was at the start, in case the cache should lose it
+  // How much of it a file of this size has pages for. The kernel gives SIGBUS beyond those.
+  size_t backed_by(uint64_t file_size) const {
+    const uint64_t end = (file_size + kPage - 1) / kPage * kPage;
+    return std::min<uint64_t>(length, end - std::min(end, offset));
+  }
+  // Copies a write that has just been made to `before` into the pages, or marks them out of date.
+  void show_write(const Mutation& write, const Inode& before) REQUIRES_JOB_LOCK;
+
+  size_t backed = 0;  // the pages beyond hold nothing, and are never opened
+  Inode file;         // as it was at the start, in case the cache should lose it
   char* pages = nullptr;
   std::optional<Version> version;  // of the content that the shadow has, if that is known
   Position last_write = 0;

@@ -142,6 +142,22 @@ def owner_is_stopped(kind):
     print(pages[0]), os.waitpid(child, 0), print(pages[3])
 
 
+def grows_under_a_mapping():
+    """As LMDB does: the file is written by calls, and read through one large mapping."""
+    file = os.open("grown", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+    libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+    view = libc.mmap(None, 8 << 20, mmap.PROT_READ, mmap.MAP_SHARED, os.open("grown", os.O_RDONLY), 0)
+    print("ready"), os.read(0, 1)
+    for number in range(1, 200):
+        os.pwrite(file, b"%d" % number, number * 3000), guess(number)
+        if number % 50 == 0:
+            os.ftruncate(file, number * 1500), os.ftruncate(file, number * 3000 + 9)
+            assert os.waitpid(in_child(lambda: os.pwrite(file, b"child", number) and 0), 0)[1] == 0
+        assert view[:number * 3000 + 1] == os.pread(file, number * 3000 + 1, 0)
+    libc.prctl(15, b"finished"), os.read(0, 1)
+    print(signal.Signals(os.waitpid(in_child(lambda: view[7 << 20]), 0)[1] & 127).name)
+
+
 def read(number):
     return int(open(str(number)).read())
 

@@ -223,7 +223,12 @@ void protect(Mapping& mapping, Access access) {
   const int protection = access == Access::none ? PROT_NONE
                          : stores               ? mapping.protection
                                                 : read_only;
-  if (sys(SYS_mprotect, mapping.start, mapping.length, protection) < 0)
+  const bool is_leased = mapping.state == Mapping::State::leased;
+  const size_t open = mapping.open_bytes =
+      is_leased && access != Access::none ? backed_bytes(mapping) : mapping.length;
+  if (sys(SYS_mprotect, mapping.start, open, protection) < 0 ||
+      (open < mapping.length &&
+       sys(SYS_mprotect, mapping.start + open, mapping.length - open, PROT_NONE) < 0))
     die("cannot change the protection of shared memory");
   mapping.access = access;
 }
@@ -259,7 +264,13 @@ long gain_access(char* address, bool to_store) {
   if (!mapping) return 0;
   if (mapping->state == Mapping::State::leased) {
     const bool has_it = mapping->access >= (to_store ? Access::own : Access::read);
-    return has_it ? 0 : gain_lease(*mapping->region, to_store ? Access::own : Access::read);
+    if (has_it && address < mapping->start + mapping->open_bytes) return 0;
+    Region& lease = *mapping->region;
+    const Access wanted = std::max(mapping->access, to_store ? Access::own : Access::read);
+    AHEAD_PASS(gain_lease(lease, wanted));
+    // Only the kernel can give the SIGBUS for a page beyond the end of the file.
+    const bool is_beyond = mapping->region && address >= mapping->start + mapping->open_bytes;
+    return is_beyond ? map_lease_for_real(lease) : 0;
   }
   if (mapping->access == Access::write || (!to_store && mapping->access != Access::none)) return 0;
   if (mapping->region) return gain_memory(*mapping, address, to_store);

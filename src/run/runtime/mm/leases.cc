@@ -16,16 +16,11 @@ constexpr long kNotWorthKeeping = -1100;
 // A broken lease is slow for good, so it is given more rope than memory is.
 constexpr uint32_t kMostIdleTransfersOfLease = 8 * kMostIdleTransfers;
 
-// The kernel would give SIGBUS for a page that lies wholly beyond the file.
-bool fits_in(uint64_t offset, size_t length, const Inode& file) {
-  return offset + length <= whole_pages(file.size);
-}
-
 bool may_lease(const Mapping& wanted, const Inode& file) {
   // Breaking the lease takes a descriptor.
   rlimit files;
   return !mapping_summary().has_real_share_files && !program().unclonable &&
-         !program().borrows_memory && fits_in(wanted.offset, wanted.length, file) &&
+         !program().borrows_memory &&
          wanted.length <= std::min(kMaxLeasedBytes, job().settings.max_undo / 8) &&
          job().settings.user.may(wanted.may_write ? R_OK | W_OK : R_OK, file) &&
          sys(SYS_getrlimit, RLIMIT_NOFILE, &files) == 0 && files.rlim_cur >= kHiddenFdEnd;
@@ -63,17 +58,19 @@ Region* find_or_add(const Mapping& mapping, const Inode& file) REQUIRES_JOB_LOCK
 
 // Brings in the bytes of the file that differ from the shadow, and only those: other threads may be
 // storing beside them. The caller owns the lease.
-long read_changes(Region& lease) {
+long read_changes(Region& lease, const Inode& file) {
+  const size_t backed = lease.backed_by(file.size);
   ValidatedVersion validated;
-  std::optional<Version> first_version;
-  const bool had_content = lease.has_content;
-  for (size_t done = 0; done < lease.length;) {
-    const std::span<char> part = scratch<char>(std::min(lease.length - done, 256 * kKiB));
+  const size_t kept = lease.has_content ? std::min(lease.backed, backed) : 0;
+  for (size_t done = 0; done < backed;) {
+    const bool had_content = done < kept;
+    const std::span<char> part =
+        scratch<char>(std::min((had_content ? kept : backed) - done, 256 * kKiB));
     const long got = read_share(lease.file.ino, validated, part, lease.offset + done);
     AHEAD_PASS(got);
     AHEAD_PASS(await_verdict());
     memset(part.data() + got, 0, part.size() - got);
-    if (done == 0) first_version = validated.version;
+    if (validated.version != file.content_version) return kRestart;  // another client has written
     char *const pages = lease.pages + done, *const shadow = lease.shadow() + done;
     if (!had_content) {
       memcpy(pages, part.data(), part.size());
@@ -89,19 +86,20 @@ long read_changes(Region& lease) {
   }
   const JobLock lock;
   lease.has_content = true;
-  lease.version = validated.version == first_version ? first_version : std::nullopt;
+  lease.backed = backed;
+  lease.version = file.content_version;
   return 0;
 }
 
 // Writers wait meanwhile. After a rollback to the middle of this, the grant is gone.
-long fill(Region& lease) {
+long fill(Region& lease, const Inode& file) {
   const auto note_filling = [&](bool is_filling) {
     const JobLock lock;
     if (Grant* mine = lease.grant_of(actor())) mine->is_filling = is_filling;
     program().mappings->filling = is_filling ? &lease : nullptr;
   };
   note_filling(true);
-  const long result = read_changes(lease);
+  const long result = read_changes(lease, file);
   note_filling(false);
   return result;
 }
@@ -115,14 +113,12 @@ bool recall(Region& lease, Access least) REQUIRES_JOB_LOCK {
   return must_wait;
 }
 
-long grant_lease(Region& lease, Access access, bool& is_stale) REQUIRES_JOB_LOCK {
+long grant_lease(Region& lease, Access access, Inode& file, bool& is_stale) REQUIRES_JOB_LOCK {
   const Ino ino = lease.file.ino;
   if (lease.is_breaking || job().contended.has(key_of(ino, Aspect::content)))
     return kNotWorthKeeping;
   if (recall(lease, Access::own)) return need_recall();
-  Inode file;
   AHEAD_PASS(read_unguessed_locked(ino, file));
-  if (!fits_in(lease.offset, lease.length, file)) return kNotWorthKeeping;
   is_stale = !lease.has_content || lease.version != file.content_version;
   if (is_stale) access = Access::own;
   if (access == Access::own) {
@@ -136,8 +132,8 @@ long grant_lease(Region& lease, Access access, bool& is_stale) REQUIRES_JOB_LOCK
 }
 
 void write_stores_of(Region& lease) {
-  const Time start = lease.length > kMiB ? read_clock() : 0;
-  for (size_t at = 0; (at = lease.next_dirty_page(at)) < lease.length; at += kPage) {
+  const Time start = lease.backed > kMiB ? read_clock() : 0;
+  for (size_t at = 0; (at = lease.next_dirty_page(at)) < lease.backed; at += kPage) {
     const long result = retry_on_restart([&] {
       return await_verdict() ?: with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
         AHEAD_PASS(admit_change(volume_of(lease.file.ino)));
@@ -206,11 +202,13 @@ long gain_lease(Region& lease, Access access) {
   // Nobody else could want it, so the first store need not fault again.
   if (lease.description->holders == 1) access = Access::own;
   bool is_stale = false;
-  long result =
-      note_transfer(lease) > kMostIdleTransfersOfLease
-          ? kNotWorthKeeping
-          : with_job_lock([&]() REQUIRES_JOB_LOCK { return grant_lease(lease, access, is_stale); });
-  if (result == 0) result = await_verdict() ?: is_stale ? fill(lease) : 0;
+  Inode file;
+  long result = note_transfer(lease) > kMostIdleTransfersOfLease
+                    ? kNotWorthKeeping
+                    : with_job_lock([&]() REQUIRES_JOB_LOCK {
+                        return grant_lease(lease, access, file, is_stale);
+                      });
+  if (result == 0) result = await_verdict() ?: is_stale ? fill(lease, file) : 0;
   if (result == kRestart || result == kNotWorthKeeping) {
     // It keeps no more than its mappings show.
     const auto mapping = std::ranges::find(all_mappings(), &lease, &Mapping::region);
@@ -243,7 +241,12 @@ long follow_leased_file(Mapping& mapping, bool confirm) {
   const long known = confirm ? read_and_guess(mapping.ino, Aspect::content, file)
                              : read_unguessed(mapping.ino, file);
   AHEAD_PASS(known == kRestart ? known : await_verdict());
-  if (const JobLock lock; known == 0 && lease.version == file.content_version) return 0;
+  const bool is_current = [&] {
+    const JobLock lock;
+    return known == 0 && lease.version == file.content_version;
+  }();
+  if (is_current && mapping.open_bytes != backed_bytes(mapping)) set_access(lease, mapping.access);
+  if (is_current) return 0;
   // The next access brings the pages up to date, if there is one.
   if (mapping.access == Access::none || close_region(lease)) return 0;
   return gain_lease(lease, Access::own);
@@ -260,16 +263,23 @@ long before_reading(Ino ino) {
   });
 }
 
-// The writer's own mappings follow as its call returns.
 long before_writing(Ino ino) {
   if (!job().regions.might_have(ino)) return 0;
   bool must_wait = job().regions.break_copies(ino, actor());
   job().regions.for_each_lease(ino, [&](Region& lease) REQUIRES_JOB_LOCK {
     must_wait |= lease.recall(&actor(), Access::read);
-    lease.version.reset();
+  });
+  return must_wait ? need_recall() : 0;
+}
+
+// The writer's own mappings follow the rest as its call returns. Its other threads must not see a
+// write that is undone without them.
+void after_writing(const Inode& before, const Mutation* write) {
+  if (!job().regions.might_have(before.ino)) return;
+  job().regions.for_each_lease(before.ino, [&](Region& lease) REQUIRES_JOB_LOCK {
+    write && !thread().waits_at_end ? lease.show_write(*write, before) : lease.version.reset();
   });
   job().unseen_writes++;  // one that is merged with the last leaves no record
-  return must_wait ? need_recall() : 0;
 }
 
 long break_leases(Ino ino) {

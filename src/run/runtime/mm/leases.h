@@ -21,6 +21,10 @@ inline constexpr Time kLongestPin = 50 * kMillisecond;
 long map_leased(Mapping& mapping, const Inode& file);
 bool has_lease_on(Ino ino);
 long gain_lease(Region& lease, Access access);
+inline size_t backed_bytes(const Mapping& leased) {
+  const uint64_t end = leased.region->offset + leased.region->backed;
+  return std::min<uint64_t>(leased.length, end - std::min(end, leased.offset));
+}
 bool is_being_filled(const Region& lease);
 // As a process is about to take a region. Returns Region::idle_transfers.
 uint32_t note_transfer(Region& region);

@@ -42,6 +42,8 @@ void MappingTable::split_at(char* address) {
   found[0].length = address - rest.start;
   rest.start = address;
   rest.length -= found[0].length;
+  found[0].open_bytes = std::min(rest.open_bytes, found[0].length);
+  rest.open_bytes -= found[0].open_bytes;
   rest.offset += found[0].length;
   insert(rest);
 }

@@ -56,6 +56,7 @@ struct Mapping {
   uint64_t offset = 0;
   ValidatedVersion validated;  // of the content that a copy shows
   Region* region = nullptr;
+  size_t open_bytes = 0;  // how much of a lease has that access; the rest lies beyond the file
   // A mapping keeps its open file description, and so a flock, after the last close. This has the
   // descriptor until it is closed, and the description afterwards.
   int fd = -1;

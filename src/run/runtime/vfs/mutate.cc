@@ -141,6 +141,7 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     AHEAD_PASS(take_refusal(mutation));
     if (mutation.changes_bytes()) AHEAD_PASS(await_long_write(mutation.ino));
     if (mutation.changes_bytes()) AHEAD_PASS(before_writing(mutation.ino));
+    if (mutation.changes_bytes()) after_writing({.ino = mutation.ino}, nullptr);
     if (mutation.verb == Verb::create) {
       mutation.ino = job().inos.peek();
       if (mutation.ino == Ino::none) return need_progress("inode numbers");
@@ -226,7 +227,10 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     const bool is_guess = actor().may_guess();
     actor().bytes_written += bytes.size();
     write.time = share_time();
-    if (!piece && merge_write(actor(), write, through)) return 0;
+    const Mutation whole = write;
+    Inode before{.ino = file.ino};
+    if (job().regions.might_have(file.ino)) AHEAD_PASS(read_unguessed_locked(file.ino, before));
+    if (!piece && merge_write(actor(), write, through)) return after_writing(before, &whole), 0;
     const bool comparable = file.validated.in_overlay || !job().overlay.find(file.ino);
     AHEAD_PASS(adopt_inodes(planned));
     const Inode& inode = job().overlay.find(file.ino)->now;
@@ -243,6 +247,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
       if (is_guess) actor().depend_through(change.at);
     }
     if (up_to_date && !thread().waits_at_end) file.validated = {inode.content_version, true};
+    after_writing(before, &whole);
     return 0;
   };
   long result = with_job_lock(attempt);
