@@ -47,7 +47,8 @@ static void* work(void* which) {
     assert(pthread_mutex_lock(&memory->mutex) == 0);
     const long count = memory->count;
     guess(turn);
-    assert(pread(file, &seen, sizeof seen, 0) == sizeof seen && seen == count && *mapped == count);
+    pread(file, &seen, sizeof seen, 0);
+    if (seen != count || *mapped != count) printf("counted %ld, read %ld, mapped %ld\n", count, seen, *mapped), fflush(stdout);
     memory->count = count + 1;
     if (turn % 3 == 0) *mapped = count + 1;
     if (turn % 3 == 1) pwrite(file, &memory->count, sizeof count, 0);

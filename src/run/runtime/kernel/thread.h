@@ -107,6 +107,7 @@ struct Thread {
   greg_t faulted_at;             // the instruction for which it was last given a region
   bool may_block_faults_unseen;  // by returning from a handler
   bool waits_at_end;             // this call has a Checkpoint::Kind::call
+  bool awaits_verdict;           // and has come to that wait
   bool awaits_events;            // in epoll_wait
   bool cautious;                 // this call must not run ahead
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend

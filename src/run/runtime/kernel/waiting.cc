@@ -168,13 +168,16 @@ long await_verdict() {
   if (job().settings.checks_invariants)
     AHEAD_CHECK(thread().private_state == digest_private_state());
   thread().waits_at_end = thread().stall.may_yield = false;
-  return retry_until_ready([]() -> long {
+  thread().awaits_verdict = true;
+  const long verdict = retry_until_ready([]() -> long {
     const JobLock lock;
     Process& me = actor();
     me.expire_checkpoint();
     if (me.call_failed.exchange(false)) return kRestart;
     return me.speculative() ? need_progress("a process that cannot be checkpointed") : 0;
   });
+  thread().awaits_verdict = false;
+  return verdict;
 }
 
 long wait_until_committed(const char* reason, Position also) {

@@ -348,7 +348,9 @@ void heed_recalls() {
 }
 
 void give_up_regions() {
-  if (!program().mappings || thread().waits_at_end || program().mappings->is_writing_stores) return;
+  // A call without a clone may be undone, and would take the record of earlier stores with it.
+  if (thread().waits_at_end || thread().awaits_verdict) return;
+  if (!program().mappings || program().mappings->is_writing_stores) return;
   const bool is_done = lower_access(Access::none, [](const Mapping& one) {
     return one.region && one.region->description->holders > 1 && !is_being_filled(*one.region);
   });

@@ -95,10 +95,12 @@ long read_changes(Region& lease, const Inode& file) {
 long fill(Region& lease, const Inode& file) {
   const auto note_filling = [&](bool is_filling) {
     const JobLock lock;
-    if (Grant* mine = lease.grant_of(actor())) mine->is_filling = is_filling;
-    program().mappings->filling = is_filling ? &lease : nullptr;
+    Grant* const mine = lease.grant_of(actor());
+    if (mine) mine->is_filling = is_filling;
+    program().mappings->filling = mine && is_filling ? &lease : nullptr;
+    return mine != nullptr;
   };
-  note_filling(true);
+  if (!note_filling(true)) return kRestart;  // the process has been stopped
   const long result = read_changes(lease, file);
   note_filling(false);
   return result;
