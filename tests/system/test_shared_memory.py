@@ -79,6 +79,13 @@ def test_threads_that_pin_their_processes_lose_no_update(lab, robust):
     assert job.output == "144 144 36\n"
 
 
+def test_a_file_that_a_vfork_child_maps_for_its_parent_agrees_with_the_parents_reads(lab):
+    client = lab.client("client", "4ms")
+    job = client.start(f"{REGIONS} lease_breaks_in_a_vfork_child", stdin=subprocess.PIPE)
+    job.read_line(), os.close(os.open(client.mount / "mapped", os.O_RDWR)), job.tell()
+    assert job.finish().output == "!bin\n"
+
+
 def test_a_wake_up_is_not_lost_in_a_rollback(lab):
     assert lab.client("client", "4ms").run(f"{REGIONS} wakes_without_a_store", "--chaos", "20", timeout=100).output == "0\n"
 

@@ -158,6 +158,17 @@ def grows_under_a_mapping():
     print(signal.Signals(os.waitpid(in_child(lambda: view[7 << 20]), 0)[1] & 127).name)
 
 
+def lease_breaks_in_a_vfork_child():
+    pages, file = memory_of("share"), os.open("mapped", os.O_RDWR)
+    pages[:10] = b"/bin/true\0"
+    print("ready"), os.read(0, 1)
+    pid, path = ctypes.c_int(), (ctypes.c_char * 10).from_buffer(pages)
+    libc.posix_spawn(ctypes.byref(pid), path, None, None, (ctypes.c_char_p * 2)(b"true", None), None)
+    os.waitpid(pid.value, 0), time.sleep(0.2)
+    pages[0] = ord("!")
+    print(os.pread(file, 4, 0).decode())
+
+
 def read(number):
     return int(open(str(number)).read())
 

@@ -27,9 +27,16 @@ bool only_looks(const SyscallArgs& call) {
   return is_file(fd) && !has_lease_on(descriptor(fd).ino);
 }
 
+// Whose table is in use. A vfork child that touches shared memory acts for its parent, which keeps
+// whatever the child maps.
+Process& mapper() {
+  return program().mappings && program().mappings == program().parents_mappings ? actor()
+                                                                                : process();
+}
+
 // The journal's record that this process has the file mapped through the mount.
 Description* find_real_file(Ino ino) {
-  for (const Hold& hold : process().holds) {
+  for (const Hold& hold : mapper().holds) {
     if (hold.description->mapped == ino) return hold.description;
   }
   return nullptr;
@@ -227,7 +234,7 @@ bool is_held_by_mapping(const Description& description) {
 long hold_real_file_locked(Ino ino) {
   if (find_real_file(ino)) return 0;
   if (!job().overlay.map(ino)) return -ENFILE;
-  Description& hold = Description::open(actor(), process(), {});
+  Description& hold = Description::open(actor(), mapper(), {});
   hold.role = Description::Role::shared_mapping;
   hold.mapped = ino;
   return 0;
@@ -285,7 +292,7 @@ void replace_breaking_copies() {
 
 void release_unmapped_files() {
   const JobLock lock;
-  for (const Hold& hold : process().holds) {
+  for (const Hold& hold : mapper().holds) {
     Description& held = *hold.description;
     const Ino ino = held.copy ? held.copy->ino : held.mapped;
     const auto maps_it = [&](const Mapping& one) {
@@ -295,10 +302,10 @@ void release_unmapped_files() {
     };
     if ((ino == Ino::none && !held.region) || std::ranges::any_of(all_mappings(), maps_it))
       continue;
-    if (Grant* mine = held.region ? held.region->grant_of(process()) : nullptr)
+    if (Grant* mine = held.region ? held.region->grant_of(mapper()) : nullptr)
       held.region->lower(*mine, Access::none);
     if (held.copy) job().regions.changes.notify();
-    held.release(actor(), process());
+    held.release(actor(), mapper());
   }
 }
 

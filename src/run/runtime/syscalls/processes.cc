@@ -169,6 +169,7 @@ long spawn_child(void* stack) {
   borrower.program->process = child;
   const long pid = start_thread(borrower, frame_for(borrower, stack),
                                 kAsSibling | CLONE_VM | CLONE_VFORK, &child->real_pid, nullptr, 0);
+  if (mapping_summary().has_real_share_files) note_real_mapping();  // the child may have made it so
   return finish_birth(*child, pid);
 }
 
