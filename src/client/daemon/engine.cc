@@ -111,6 +111,9 @@ Status Engine::on_welcome(const Welcome& welcome) {
     on_news_();
   }
   std::vector<Ino> folders = cache_.index().folders_with_names();
+  if (volume == VolumeId::root) {
+    for (const Ino folder : folders) router_.expect_use_of(volume_of(folder));
+  }
   std::erase_if(folders, [&](Ino folder) { return volume_of(folder) != volume; });
   in_pieces(folders, [&](auto piece) { link.watch(std::move(piece)); });
   if (!folders.empty()) note_gap();

@@ -102,6 +102,11 @@ void OfficeRoute::ask(Fetcher::Order order, Session::OnReply on_reply) {
 
 void OfficeRoute::ask_server(Request::Question question, Lane lane, Session::OnReply on_reply) {
   router_.ask(std::move(question), lane, [this, on_reply = std::move(on_reply)](Reply reply) {
+    for (const Names& names : reply.facts.names) {
+      for (const Name& name : names.names) {
+        if (is_volume_root(name.ino)) router_.expect_use_of(volume_of(name.ino));
+      }
+    }
     if (keys_.size() > kMostKeys) keys_.clear();
     for (const OfficeKey& key : reply.office_keys) {
       keys_[key.folder] = {key.folder, key.key, key.is_private, key.groups};

@@ -18,6 +18,12 @@ class Router {
   // It is made at first use, and lasts as long as the router.
   Link& link(VolumeId volume);
 
+  // Makes its link now, unless there are many already. That takes four round trips, which a build
+  // would otherwise wait for when it first starts a tool from there.
+  void expect_use_of(VolumeId volume) {
+    if (links_.size() < kMostIdleLinks) link(volume);
+  }
+
   // These are as in Link. A question about inodes of several volumes is split, and is answered as
   // one would be. A FetchPath carries on into the volumes on its way.
   void ask(Request::Question question, Lane lane, Session::OnReply on_reply);
@@ -38,6 +44,8 @@ class Router {
   size_t open_requests() const;
 
  private:
+  static constexpr size_t kMostIdleLinks = 8;
+
   // The name of a volume's root, as this client was told it.
   struct Junction {
     SignedHandle handle;
