@@ -81,6 +81,7 @@ struct Rig : testing::Test {
                                          .cache_bytes = 0,
                                          .lock_lease = 60 * kSecond,
                                          .orphan_grace = 600 * kSecond,
+                                         .volume = volume,
                                          .root = root,
                                          .secret = hash_chunk("secret of the share")},
                       store->latest(), log, counters);
@@ -158,6 +159,7 @@ struct Rig : testing::Test {
 
   std::string folder = mkdtemp((testing::TempDir() + "store-XXXXXX").data());
   std::unique_ptr<Store> store = std::move(*Store::open(folder));
+  VolumeId volume{};
   ManualLog log;
   Counters counters;
   User ann{{.uid = 1000, .gid = 1000}}, bob{{.uid = 1001, .gid = 1001}};
