@@ -95,6 +95,16 @@ def test_the_folders_above_a_volume_are_its_walls_too(lab):
 
 
 @TWO_SINGLE_SERVERS
+def test_a_group_that_was_down_hears_of_a_revocation(lab):
+    lab.volume("create", "v", group=2)
+    lab.client("alice", user=ALICE).plain("touch v/f")
+    lab.server(2, "kill")
+    assert "group 2 will hear" in ahead(f"user revoke {lab.folder} alice --patience 1s", status=1).errors
+    lab.server(2, "start")
+    eventually(lambda: "refused alice" in lab.logs()["server-2"], 30)
+
+
+@TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("run", ["plain", "run"])
 def test_a_wall_above_a_volume_has_changed_everywhere_when_the_call_returns(lab, run):
     root = lab.client("root", user="0:0")

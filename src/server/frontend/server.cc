@@ -160,7 +160,7 @@ class RunningServer final : public Server, private LogListener {
     return sequencer ? sequencer->epoch() : Epoch::none;
   }
 
-  Result<Reply> manage(ManageVolumes order) override {
+  Result<Reply> manage(Request::Question order) override {
     const auto sequencer = standing().sequencer;
     if (!sequencer) return Error{EAGAIN, "it is not the sequencer"};
     const auto answer = std::make_shared<std::promise<Reply>>();
@@ -328,6 +328,7 @@ class RunningServer final : public Server, private LogListener {
                                .lock_lease = config_.lock_lease.count(),
                                .orphan_grace = config_.orphan_grace.count(),
                                .volume = config_.volume,
+                               .generation = config_.generation,
                                .cluster = random_cluster_id(),
                                .root = new_root(config_),
                                .secret = random_secret()};

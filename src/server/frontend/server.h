@@ -33,7 +33,7 @@ class Server {
   virtual VolumeStatus status() = 0;
   virtual Epoch office() = 0;  // none unless it is the sequencer
   // Has its own sequencer carry out the order, and waits a moment for that.
-  virtual Result<Reply> manage(ManageVolumes order) = 0;
+  virtual Result<Reply> manage(Request::Question order) = 0;
 
   // For moving the volume: see volumes/mover.h. The first must be called whenever the directory's
   // table has changed. The others answer the requests of the same names.

@@ -13,6 +13,11 @@
 
 namespace ahead::server {
 
+// An epoch is a revision in one group's etcd, and clients must see it rise across a move too.
+constexpr uint64_t epoch_for_clients(uint32_t generation, Epoch epoch) {
+  return uint64_t{generation} << 44 | static_cast<uint64_t>(epoch);
+}
+
 // One term of office: judges batches in one order, and appends what passes to the log. It has no
 // thread, socket or clock. Its driver must have the log confirm the epoch after a message arrived
 // and before handle(); no answer then leaves until the entries that it depends on have committed.
@@ -46,6 +51,7 @@ class Sequencer {
     Time lock_lease = 0;
     Time orphan_grace = 0;
     VolumeId volume{};
+    uint32_t generation = 0;  // see VolumeEntry
     // For a share that is new.
     ClusterId cluster{};
     Inode root;
@@ -211,7 +217,8 @@ class Sequencer {
                           [this](const void* obstacle) { woken_.push_back(obstacle); }};
   Timestamps timestamps_{state_, sessions_, read_leases_, options_.last > 0};
   LongWrites long_writes_{state_};
-  Backdating backdating_{timestamps_, options_.volume, static_cast<uint64_t>(options_.epoch)};
+  Backdating backdating_{timestamps_, options_.volume,
+                         epoch_for_clients(options_.generation, options_.epoch)};
   NumberLeases number_leases_{state_};
   Snapshots snapshots_{state_, root_of(options_.volume),
                        std::bind_front(&Sequencer::announce, this)};

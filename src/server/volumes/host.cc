@@ -43,6 +43,9 @@ Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
       volume.with_server([&](Server& server, Store&) { return server.entries_after(get.after); }));
 }
 Result<std::string> serve(Resident& volume, const cluster::LendSnapshot& ask) {
+  // The borrower has just given this server the table, and will want the entries from here on.
+  AHEAD_TRY(
+      volume.with_server([](Server& server, Store&) { return server.note_table(), Status(); }));
   return encoded(volume.lender().lend(ask.borrower));
 }
 Result<std::string> serve(Resident& volume, const cluster::ReadSnapshot& read) {
@@ -212,7 +215,10 @@ void Host::keep_walls(std::stop_token stop) {
   WallKeeper keeper(premises_);
   for (bool is_busy = false; rest(stop, is_busy ? 10ms : table()->version > 0 ? 100ms : 1s);) {
     is_busy = table()->version > 0 && keeper.turn(*base_);
-    for (const auto& [name, resident] : residents()) is_busy |= keeper.turn(*resident);
+    for (const auto& [name, resident] : residents()) {
+      keeper.catch_up_with_revocations(*resident);
+      is_busy |= keeper.turn(*resident);
+    }
   }
 }
 

@@ -113,8 +113,9 @@ bool Mover::write(const VolumeEntry& before, VolumeEntry after) {
   if (entry != before) return false;
   entry = std::move(after);
   table.version++;
-  const auto reply = root_.with_server(
-      [&](Server& server, Store&) { return server.manage({WriteVolumeTable{table}}); });
+  const auto reply = root_.with_server([&](Server& server, Store&) {
+    return server.manage(ManageVolumes{WriteVolumeTable{table}});
+  });
   if (!reply || reply->error) return false;
   // They would hear of it within a second, but the volume's users are waiting.
   for (const GroupEntry& group : table.groups) {

@@ -147,6 +147,9 @@ Status Resident::copy_store(cluster::Caller& caller, const std::string& source,
                             std::stop_token stop) {
   const std::string folder = folder_ + "/store", incoming = folder_ + "/incoming",
                     outdated = folder_ + "/outdated";
+  const auto table = premises_.directory.table();
+  AHEAD_TRY(
+      std::move(caller.ask_all({source}, cluster::ExchangeTables{table->version, *table}, 2s)[0]));
   const cluster::Loan loan{
       .lender = caller.link_to(source),
       .borrower =

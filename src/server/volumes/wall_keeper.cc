@@ -40,9 +40,22 @@ bool WallKeeper::turn(const Resident& volume) {
   }
   if (next == change.stage) return true;
   std::ignore = volume.with_server([&](Server& server, Store&) {
-    return server.manage({AdvanceWallChange{change.number, change.stage, next}});
+    return server.manage(ManageVolumes{AdvanceWallChange{change.number, change.stage, next}});
   });
   return true;
+}
+
+void WallKeeper::catch_up_with_revocations(const Resident& volume) {
+  const auto table = premises_.directory.table();
+  size_t& found = revocations_found_[volume.volume()];
+  std::ignore = volume.with_server([&](Server& server, Store& store) -> Status {
+    for (; found < table->revocations.size(); found++) {
+      const Revoke& order = table->revocations[found];
+      const std::optional<RevokedRow> row = store.latest().get(revoked_key(order));
+      if (!row || row->generation < order.generation) AHEAD_TRY(server.manage(order));
+    }
+    return {};
+  });
 }
 
 bool WallKeeper::tell_volumes_below(const InodeRow& folder, const UpdateGhost& update) {

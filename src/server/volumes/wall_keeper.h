@@ -1,5 +1,6 @@
 // Takes the servers' steps of each WallChange (wire/protocol/volumes.h), for the volumes whose
-// sequencer this server is. Every step can be repeated, so a successor just carries on.
+// sequencer this server is. Every step can be repeated, so a successor just carries on. It also
+// logs in those volumes the revocations that they have missed.
 #pragma once
 
 #include <map>
@@ -15,6 +16,8 @@ class WallKeeper {
   // Returns whether the volume has a change under way.
   bool turn(const Resident& volume);
 
+  void catch_up_with_revocations(const Resident& volume);
+
  private:
   // Returns whether every volume below the folder has taken it.
   bool tell_volumes_below(const InodeRow& folder, const UpdateGhost& update);
@@ -27,6 +30,7 @@ class WallKeeper {
   const Premises& premises_;
   std::optional<cluster::Caller> caller_;
   std::map<VolumeId, Seen> seen_;
+  std::map<VolumeId, size_t> revocations_found_;  // how many of the table's, which only grow
 };
 
 }  // namespace ahead::server::volumes

@@ -175,7 +175,7 @@ Status revoke(const Arguments& arguments) {
     AHEAD_TRY(write_to_register(authority, one));
   }
   if (const Status told = revoke_in_other_volumes(arguments, **servers, *order); !told) {
-    return Error{EIO, "it is not revoked everywhere; try again: " + told.error().message};
+    return Error{EIO, "it is not yet revoked everywhere: " + told.error().message};
   }
   if (order->name.empty()) {
     std::cout << "Revoked certificate " << word << ".\n";

@@ -146,7 +146,12 @@ std::string joined(std::span<const std::string> names) {
 
 Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& root,
                                const Revoke& order) {
-  const auto table = read_volume_table(arguments, root);
+  if (root.welcome().version < kVolumesVersion) return {};
+  const auto table = change_volume_table(arguments, root, [&](VolumeTable& now) {
+    if (now.version > 0 && std::ranges::count(now.revocations, order) == 0)
+      now.revocations.push_back(order);
+    return Status();
+  });
   AHEAD_TRY(table);
   std::map<GroupId, Error> silent;
   for (const VolumeEntry& volume : table->volumes) {
@@ -157,7 +162,8 @@ Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& r
   }
   if (silent.empty()) return {};
   const auto& [group, why] = *silent.begin();
-  return Error{why.code, concat("group ", group, " has not heard of it: ", why.message)};
+  return Error{why.code,
+               concat("group ", group, " will hear of it only once it is back: ", why.message)};
 }
 
 Result<VolumeSurvey> VolumeSurvey::take(const Arguments& arguments, bool measures_load) {

@@ -11,6 +11,7 @@
 #include "wire/protocol/facts.h"
 #include "wire/protocol/leases.h"
 #include "wire/protocol/quotas.h"
+#include "wire/protocol/revoke.h"
 #include "wire/protocol/snapshots.h"
 #include "wire/protocol/volumes.h"
 
@@ -155,17 +156,6 @@ struct Space {
 // user's for ever.
 struct LeaseInos {
   AHEAD_FIELDS()
-};
-
-// Only with a server's credentials, or else EACCES. Once answered it is in the log, from which
-// every server learns to refuse these certificates, for good: the one with this serial number or,
-// if there is a name, all of that user's from before `generation`.
-struct Revoke {
-  uint64_t serial = 0;
-  std::string name;
-  uint32_t generation = 0;
-
-  AHEAD_FIELDS(serial, name, generation)
 };
 
 // Only for root. Answered with Reply::revocations.

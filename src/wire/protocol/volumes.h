@@ -9,6 +9,7 @@
 
 #include "fs/volume.h"
 #include "wire/protocol/codec.h"
+#include "wire/protocol/revoke.h"
 #include "wire/protocol/version.h"
 
 namespace ahead::inline wire {
@@ -80,9 +81,12 @@ struct VolumeTable {
   GroupId last_group = kFirstGroup;
   std::vector<GroupEntry> groups;
   std::vector<VolumeEntry> volumes;  // each at the index of its id
+  // Those that the root volume has logged since there has been a table. They are here for the sake
+  // of a group that was down at the time.
+  std::vector<Revoke> revocations;
 
   AHEAD_FIELDS(version, groups, volumes)
-  AHEAD_ADDED_FIELDS(last_group)
+  AHEAD_ADDED_FIELDS(last_group, revocations)
 };
 
 // What to dial to reach a volume on the server at "host:port": see wire/net/connection.h.
