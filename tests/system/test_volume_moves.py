@@ -52,6 +52,22 @@ def test_a_volume_moves_there_and_back_under_load(lab):
     check(lab, writers)
 
 
+@pytest.mark.lab(servers=6, groups=2)
+def test_a_move_rolls_nobody_back(lab):
+    """The new group's etcd has seen fewer writes, so its first epoch is the lower one."""
+    lab.volume("create", "busy", group=1)
+    ann = lab.client("ann", rtt="2ms")
+    ann.plain("for i in $(seq 50); do touch $i; done", cwd="busy")
+    lab.volume("create", "work", group=1)
+    job = ann.start(f"for ((i = 0; ; i++)); do [ -e {lab.scratch}/stop ] && break; touch $i; echo $i; sleep 0.02; done", cwd="work")
+    job.read_line()
+    lab.volume("move", "work", group=2)
+    while int(job.read_line()) < 100:
+        pass
+    (lab.scratch / "stop").touch()
+    assert job.finish().stats["processes_rolled_back"] == 0
+
+
 # What some server logs as each step of a move begins.
 STEPS = ["it is copying the store", "freezing volume", "has moved to group"]
 

@@ -24,11 +24,6 @@ std::string why_not(const Guidance& guidance) {
   return guidance.trouble.empty() ? "it is not the sequencer" : guidance.trouble;
 }
 
-// An epoch is a revision in one group's etcd, and a client must see it rise across a move too.
-uint64_t epoch_for_clients(const ServerConfig& config, Epoch epoch) {
-  return uint64_t{config.generation} << 44 | static_cast<uint64_t>(epoch);
-}
-
 constexpr char kBarredVolume[] = "this host's certificate does not let it use the volume";
 
 bool may_use(const Principal& peer, VolumeId volume) {
@@ -280,7 +275,7 @@ void ConnectionHandler::pong(const Ping& ping) {
   static const std::string congestion_control = available_congestion_control();
   if (!tolerates_loss(congestion_control)) pong.slow_congestion_control = congestion_control;
   if (standing.sequencer) {
-    pong.epoch = epoch_for_clients(services_.config, standing.sequencer->epoch());
+    pong.epoch = epoch_for_clients(services_.config.generation, standing.sequencer->epoch());
   } else if (standing.is_frozen) {
     pong.reason = kVolumeIsMoving;
     const auto table = services_.directory.table();
@@ -383,7 +378,6 @@ void ConnectionHandler::deliver(ToClient message) {
   }
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_time().count();
-    welcome->epoch = epoch_for_clients(services_.config, Epoch{welcome->epoch});
     // An older client then refuses itself what the other groups allow, which is the safe error.
     if (welcome->version < 7)
       welcome->user.group_count =

@@ -189,7 +189,7 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   caller->own_version = hello.version;
   caller->version = std::min(hello.version, share->cluster_version());
   return Welcome{.cluster = share->cluster,
-                 .epoch = static_cast<uint64_t>(options_.epoch),
+                 .epoch = epoch_for_clients(options_.generation, options_.epoch),
                  .user = caller->user,
                  .root = shows_root ? root->inode : Inode{.ino = root_of(options_.volume)},
                  .lock_lease = options_.lock_lease,
