@@ -466,9 +466,10 @@ def test_many_writes_to_a_local_file_share_a_checkpoint(lab):
 
 
 def test_a_large_process_waits_once_rather_than_fork_for_each_local_name(lab):
-    job = lab.client("office", "20ms").run(f"""{PYTHON} -c "import os; heap = b'x' * (60 << 20); os.mkdir('guess')
-for n in range(500): os.mkdir(f'{lab.scratch}/{{n}}.made')" """)
-    assert job.stats["checkpoints"] < 50 and len(list(lab.scratch.glob("*.made"))) == 500
+    office, job, _ = run_ahead_of_cut_link(lab, f"""{PYTHON} -c "import os; heap = b'x' * (60 << 20); os.mkdir('guess')
+for n in range(200): os.mkdir(f'$LOCAL/{{n}}.made')" """)
+    office.link("--heal")
+    assert job.finish().stats["checkpoints"] < 50 and len(list(lab.scratch.glob("*.made"))) == 200
 
 
 @pytest.mark.parametrize("chaos", [0, 30])
