@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from harness import PYTHON, eventually
-from harness.stale import proc_file
+from harness.stale import Stale, proc_file, processes
 
 SERVER = """
 import os, socket, sys
@@ -54,3 +54,13 @@ def test_a_server_outlives_its_command_and_its_writes_are_saved_before_its_answe
         for pid in pids:
             os.kill(pid, signal.SIGTERM)
     eventually(lambda: not proc_file(pid, "cmdline"))
+
+
+def test_a_wrapper_that_adopts_orphans_does_not_wait_to_hear_that_there_are_none(lab):
+    """Bazel runs each action under one."""
+    stale = Stale(lab, f"""{PYTHON} -uc "import ctypes, os
+ctypes.CDLL(None).prctl(36, 1), print('ready'), input(), open('calm').read()
+os.fork() or os._exit(0)
+try: os.wait(), os.wait()
+except ChildProcessError: os.execvp('sleep', ['reached-the-end', '100'])" """)
+    eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(stale.job)), seconds=20)

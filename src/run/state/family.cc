@@ -218,6 +218,7 @@ void Processes::exit(Process& process, int status) {
   if (process.wrote_output_to_share && WIFSIGNALED(status)) record_visible_close(process);
   Exit& record = job().journal.append<Exit>(&process);
   process.note_effect(record);
+  if (!process.children.empty() || !process.zombies.empty()) last_orphaning = record.at;
   process.life.affect(record);
   process.status = status;
   process.is_stopped = false;

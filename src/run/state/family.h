@@ -90,6 +90,8 @@ class Processes {
   bool boundary_waits;
   EventCount batch_closed;
 
+  Position last_orphaning;  // the last exit of a process that had children
+
  private:
   struct Newborn {
     Link<Newborn> link;

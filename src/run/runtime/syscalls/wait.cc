@@ -62,7 +62,8 @@ long wait_for(const Wanted& wanted, Report& report) {
     bool any;
     Process* child = find_report(wanted, any);
     // An orphan may be on its way.
-    if (!any && job().journal.released < began) return need_progress("adopting orphans");
+    if (!any && job().journal.released < std::min(began, job().processes.last_orphaning))
+      return need_progress("adopting orphans");
     if (!child && any) return wanted.options & WNOHANG ? 0 : need_event(me.child_events);
     if (!child)
       return !me.reaps_automatically || me.child_exits.observe(actor()) ? -ECHILD
