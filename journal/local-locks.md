@@ -32,3 +32,36 @@ Barriers used to be counted by the batch, and any process could raise one. But t
 that each alternate between ccache's folder and the share made eight times the turns that their causal order needs. Now a
 barrier for an effect of an earlier turn is free, and a process that would begin a new turn, while two are queued already,
 first lets the other running processes catch up. `--stats` counts the turns, as `barriers`.
+
+| 61 hits in ccache's cache, over 60 ms | Turns | Seconds, on a very busy machine |
+|---|---|---|
+| `make -j1` | 63 | 4.5 |
+| `make -j8`, whose floor is about 10: eight waves, and the same two more | 12 | 1.3 to 1.5 |
+| `make -j8` with the cache declared private | 0 | 0.6 |
+| `make -j8` on local disk | | 0.25 to 0.3 |
+
+The floor is the speed of light: each compile's object may be saved only after its entry in the cache has been touched, and
+that only after the objects that make had waited for. Sorting the journal by causal depth would reach it without any process
+waiting. We did not build that, since positions are compared in some fifty places.
+
+## Folders that the user declares private
+
+Only the user can say that nothing else uses a cache. But two jobs of one user with one configuration would each take the
+folder for their own, and the second to make a name would be ended.
+
+| Option | Outcome |
+|---|---|
+| A job locks the folder for as long as it lives | Not built: a shell that is left open would keep every other job from having it |
+| The second job waits for the first | Not built: two builds side by side would take turns |
+| A job claims the folder when it comes to it, and lets go when it is idle. Two that meet both treat it as outside | Chosen (`output/declared_folders.h`) |
+
+## What is left of Gradle and Bazel
+
+`ahead run bazel build` never ended: the client restarts its server unless `/proc/PID/cwd` is the workspace, and a job's working
+folder on the share is not the kernel's. A session leader that listens on a socket now enters it for real. Doing so at `setsid`
+would have cost every terminal and sandbox a round trip.
+
+With their locks guessed, both tools still took 9 to 14 times local disk's time after an edit (single runs on a very busy
+machine). Nearly all of their waiting was then for stores to the JVM's counters, a shared mapping in `/tmp/hsperfdata_USER` that
+`jstat` can read. With `-XX:-UsePerfData` a first Gradle build waited 3 s in all, where it had waited 108 s, and took 13 turns.
+Running ahead of that file needs a lease on a local file, as there is on one of the share.
