@@ -21,6 +21,13 @@ bool is_on_side(const Description& end, bool writes) {
   return end.pipe->terminal || (end.state.flags & O_ACCMODE) != (writes ? O_RDONLY : O_WRONLY);
 }
 
+// A program that has asked for small buffers may count on its writes blocking early.
+uint64_t buffered_by(Socket& sender, Socket& receiver) {
+  const auto sent = static_cast<uint32_t>(*sender.find_option(SOL_SOCKET, SO_SNDBUF));
+  const auto received = static_cast<uint32_t>(*receiver.find_option(SOL_SOCKET, SO_RCVBUF));
+  return sent == 0 ? kSocketPairBytes : sent + (sender.is_tcp() ? received ?: kPipeBytes : 0);
+}
+
 // Until a connection is accepted, its listener holds it open.
 Description* listener_of(const Description* end) {
   const Pipe* listener = has(end, Pipe::kQueued) ? end->pipe->socket->listener : nullptr;
@@ -137,7 +144,9 @@ uint64_t Pipe::room() const {
   const uint64_t most = job().bulk.is_half_full() ? kAtomicWrite
                         : stretched_              ? std::max(capacity, kStretchedPipeBytes)
                                                   : capacity;
-  return most - std::min(most, unread_);
+  const uint64_t allowed =
+      kind == Kind::stream ? std::min(most, buffered_by(*partner->socket, *socket)) : most;
+  return allowed - std::min(allowed, unread_);
 }
 
 const WriterStamp* Pipe::next_write() const {

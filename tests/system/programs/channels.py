@@ -272,6 +272,8 @@ def only_the_kernel_knows():
         print(events(far), [attempt(far.recv, 9) for _ in range(3)])
     for near, far in connections((SOCK_STREAM, SOCK_DGRAM)):
         near.close(), print([attempt(far.send, b"x") for _ in range(2)])
+    near, far = socket.socketpair(AF_UNIX, SOCK_DGRAM | socket.SOCK_NONBLOCK)
+    print(len(list(iter(lambda: attempt(os.write, near.fileno(), b"x"), "EAGAIN"))))
     os.mkfifo(path := os.environ["TMPDIR"] + "/unread"), print(attempt(os.open, path, O_WRONLY | O_NONBLOCK))
     while LISTENERS:
         with LISTENERS.pop() as listener:

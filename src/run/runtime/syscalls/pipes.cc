@@ -208,7 +208,8 @@ long take_unread(Pipe& pipe, Description& end, std::span<char> bytes, UserBuffer
 long write_message(Pipe& pipe, Description& end, std::span<const char> bytes) REQUIRES_JOB_LOCK {
   const Pipe::MessageHeader header{bytes.size()};
   // When the kernel would block depends on how it rounds each message up.
-  if (sizeof header + bytes.size() > pipe.room()) return kTurningReal;
+  const bool has_own_buffer = *end.pipe->socket->find_option(SOL_SOCKET, SO_SNDBUF) != 0;
+  if (has_own_buffer || sizeof header + bytes.size() > pipe.room()) return kTurningReal;
   pipe.write(actor(), end, {reinterpret_cast<const char*>(&header), sizeof header});
   pipe.write(actor(), end, bytes);
   return std::ssize(bytes);

@@ -100,20 +100,28 @@ std::pair<Fd, Fd> make_pair(const Socket& one, const Socket& other) {
 // Writes what is unread in `pipe` through the real socket that now writes there.
 void refill(const Fd& writer, Pipe& pipe) REQUIRES_JOB_LOCK {
   const std::string bytes = drain(pipe);
-  if (bytes.size() > kAtomicWrite) {
-    const int room = kSocketPairBytes;
-    ::setsockopt(writer.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
-  }
+  int usual = 0;
+  socklen_t length = sizeof usual;
+  ::getsockopt(writer.get(), SOL_SOCKET, SO_SNDBUF, &usual, &length);
+  const auto set_buffer = [&](int size) {
+    ::setsockopt(writer.get(), SOL_SOCKET, SO_SNDBUF, &size, sizeof size);
+  };
+  bool is_enlarged = false;
   for (std::string_view rest = bytes; !rest.empty();) {
     uint64_t size = rest.size();
     if (pipe.kind == Pipe::Kind::messages) {
       std::memcpy(&size, rest.data(), sizeof size);
       rest.remove_prefix(sizeof(Pipe::MessageHeader));
     }
-    const ssize_t sent = ::send(writer.get(), rest.data(), size, MSG_DONTWAIT | MSG_NOSIGNAL);
+    const auto send = [&] {
+      return ::send(writer.get(), rest.data(), size, MSG_DONTWAIT | MSG_NOSIGNAL);
+    };
+    ssize_t sent = send();
+    if (sent < 0 && !std::exchange(is_enlarged, true)) set_buffer(kSocketPairBytes), sent = send();
     if (sent < 0) required({});
     rest.remove_prefix(sent);
   }
+  if (is_enlarged) set_buffer(usual / 2);  // the kernel doubles it
 }
 
 // `pipe` is the one that this end reads.
