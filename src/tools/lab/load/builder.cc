@@ -1,6 +1,7 @@
 #include "tools/lab/load/builder.h"
 
 #include <algorithm>
+#include <asio/post.hpp>
 
 #include "fs/content/chunk.h"
 
@@ -25,6 +26,12 @@ std::string name_of(Ino ino) { return std::to_string(static_cast<uint64_t>(ino))
 }  // namespace
 
 void Builder::prepare() {
+  // A real client keeps an idle connection to each of the first group's servers. Those of ten
+  // thousand would need more descriptors there than a usual limit of 20,000 leaves.
+  if (home_.volume() != VolumeId::root && other_.volume() != VolumeId::root)
+    asio::post(context_.io, [this] {
+      link_.link(VolumeId::root).stop({ECANCELED, "it has its lease"});
+    });
   folder_ = home_.outputs();
   // It is ready only once it has connected to both volumes.
   const auto reach_other = [this] {

@@ -47,7 +47,7 @@ class LoadStatistics {
   Period total();
   std::string first_mistake();
 
-  std::atomic<uint64_t> ready = 0, offered = 0, confirmed = 0, files_made = 0;
+  std::atomic<uint64_t> started = 0, ready = 0, offered = 0, confirmed = 0, files_made = 0;
   std::atomic<uint64_t> fetches_asked = 0, fetches_answered = 0;
   std::array<std::atomic<Clock::duration>, kMaxVolumes> longest_waits{};
   std::atomic<uint64_t> workers_done = 0, finished = 0;

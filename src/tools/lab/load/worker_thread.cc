@@ -12,21 +12,35 @@ WorkerThread::WorkerThread(const LoadPlan& plan, std::span<const Sources> volume
                            LoadStatistics& statistics, uint64_t number,
                            const std::vector<std::shared_ptr<Line>>& offices)
     : context_{plan, volumes, statistics, io_} {
-  std::vector<std::vector<std::string>> addresses;
-  for (const auto& office : offices) addresses.push_back(addresses_over(office));
-  for (uint64_t client = number; client < plan.clients; client += plan.threads) {
-    const size_t home = client % volumes.size();
+  for (const auto& office : offices) addresses_.push_back(addresses_over(office));
+  add_builders(number);
+  for (const Sources& volume : volumes.first(number == 0 ? volumes.size() : 0))
+    header_writers_.emplace_back(context_, addresses_.front(), volume);
+  if (number == 0 && plan.stream_bytes > 0)
+    streamer_.emplace(context_, addresses_.back(), volumes.front());
+  thread_ = std::thread([this] { io_.run(); });
+}
+
+// A firm's clients do not all start in the same second. Ten thousand that do keep dialling again
+// before the servers have got round to their handshakes.
+void WorkerThread::add_builders(uint64_t next) {
+  constexpr uint64_t kConnectingAtOnce = 64;
+  const LoadPlan& plan = context_.plan;
+  LoadStatistics& statistics = context_.statistics;
+  const std::span<const Sources> volumes = context_.volumes;
+  for (; next < plan.clients && statistics.started < statistics.ready + kConnectingAtOnce;
+       next += plan.threads) {
+    const size_t home = next % volumes.size();
     const bool spans = volumes.size() > 1 && context_.random() % 100 < plan.spanning_percent;
     const size_t other =
         spans ? (home + 1 + context_.random() % (volumes.size() - 1)) % volumes.size() : home;
-    builders_.emplace_back(context_, addresses[client % offices.size()], volumes[home],
+    statistics.started++;
+    builders_.emplace_back(context_, addresses_[next % addresses_.size()], volumes[home],
                            volumes[other]);
   }
-  for (const Sources& volume : volumes.first(number == 0 ? volumes.size() : 0))
-    header_writers_.emplace_back(context_, addresses.front(), volume);
-  if (number == 0 && plan.stream_bytes > 0)
-    streamer_.emplace(context_, addresses.back(), volumes.front());
-  thread_ = std::thread([this] { io_.run(); });
+  if (next >= plan.clients) return;
+  timer_.expires_after(5ms);
+  timer_.async_wait([this, next](std::error_code) { add_builders(next); });
 }
 
 WorkerThread::~WorkerThread() {

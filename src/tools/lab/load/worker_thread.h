@@ -32,12 +32,14 @@ class WorkerThread {
 
   std::vector<std::string> addresses_over(const std::shared_ptr<Line>& line);
   void accept(Door& door);
+  void add_builders(uint64_t next);
   void offer_due();
 
   asio::io_context io_{1};
   WorkerContext context_;
   std::list<Link> links_;
   std::list<Door> doors_;
+  std::vector<std::vector<std::string>> addresses_;  // of the servers, from each office
   std::deque<Builder> builders_;
   std::deque<HeaderWriter> header_writers_;
   std::optional<Streamer> streamer_;
