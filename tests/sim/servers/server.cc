@@ -215,7 +215,8 @@ void Server::work() {
   sequencer_->set_busy(percent(busy_percent_));
   scheduler_->begin_group();
   for (Scheduler::Queue* const queue : group) visit(*queue);
-  for (const void* const obstacle : sequencer_->take_woken()) scheduler_->wake_followers(obstacle);
+  for (const void* const obstacle : sequencer_->take_woken())
+    scheduler_->wake_followers(obstacle, true);
   sequencer_->close_entry();
   if (scheduler_->ready() > 0) wake();
 }

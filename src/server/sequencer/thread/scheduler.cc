@@ -28,7 +28,7 @@ void Scheduler::add(std::list<Work>& arrived, Clock::time_point now) {
     }
     const size_t known = queues_.size();
     Queue& queue = queue_for(work.caller, stream);
-    if (queues_.size() > known) line_up(queue);
+    if (queues_.size() > known) line_up(queue, work.caller->check.asker != nullptr);
     if (!work.is_ping()) {
       active_callers_.note(work.caller.get(), now);
       active_users_.note(queue.user_, now);
@@ -50,10 +50,11 @@ Scheduler::Queue& Scheduler::queue_for(const std::shared_ptr<Caller>& caller,
   return queue;
 }
 
-void Scheduler::line_up(Queue& queue) {
+void Scheduler::line_up(Queue& queue, bool goes_first) {
+  ready_++;
+  if (goes_first) return express_.push_back(&queue);
   if (queue.user_->line.empty()) line_.push_back(queue.user_);
   queue.user_->line.push_back(&queue);
-  ready_++;
 }
 
 void Scheduler::advance(Clock::time_point now, Position saved, Position committed) {
@@ -105,15 +106,24 @@ const Scheduler::Queue* Scheduler::stream_to_end(const Queue& queue) const {
   return found == queues_.end() ? nullptr : &found->second;
 }
 
-Scheduler::Queue* Scheduler::take() {
-  while (!line_.empty()) {
-    User& user = *line_.front();
-    line_.pop_front();
-    Queue& queue = *user.line.front();
-    user.line.pop_front();
-    ready_--;
-    if (!user.line.empty()) line_.push_back(&user);
+Scheduler::Queue& Scheduler::next_in_line() {
+  ready_--;
+  if (!express_.empty()) {
+    Queue& queue = *express_.front();
+    express_.pop_front();
+    return queue;
+  }
+  User& user = *line_.front();
+  line_.pop_front();
+  Queue& queue = *user.line.front();
+  user.line.pop_front();
+  if (!user.line.empty()) line_.push_back(&user);
+  return queue;
+}
 
+Scheduler::Queue* Scheduler::take() {
+  while (ready_ > 0) {
+    Queue& queue = next_in_line();
     AHEAD_CHECK(!queue.work.empty());
     if (const Clock::time_point end = rest_ends(queue); end > now_) {
       resting_.emplace(end, &queue);
@@ -216,10 +226,10 @@ bool Scheduler::release_job(Queue& queue, const ContentJob* job) {
   return wake_followers(job);
 }
 
-bool Scheduler::wake_followers(const void* obstacle) {
+bool Scheduler::wake_followers(const void* obstacle, bool goes_first) {
   const auto followers = followers_.extract(obstacle);
   if (followers.empty()) return false;
-  for (Queue* const queue : followers.mapped()) line_up(*queue);
+  for (Queue* const queue : followers.mapped()) line_up(*queue, goes_first);
   return true;
 }
 

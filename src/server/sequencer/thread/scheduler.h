@@ -14,6 +14,11 @@
 //            way to the store waits, and in a crowd so does a connection with one large entry.
 //   content  A user has only a few content jobs on the threads at once.
 //
+// A batch that spans volumes waits for one turn only, at its home. Its checks elsewhere, and the
+// batch itself once they are answered, go ahead of the line. Or it would hold its read locks for as
+// long as the line takes, and in an overload its stream would get a third of the turns that others
+// get.
+//
 // Rests only serve to spare others, so they do not apply while nobody else is active. Nothing is
 // refused here: a sender that waits stops being read, and TCP slows it.
 //
@@ -86,7 +91,7 @@ class Scheduler {
   void wait_for_own_job(Queue& queue);
   void wait_for(Queue& queue, const void* obstacle);
   // Returns whether anybody was waiting for it.
-  bool wake_followers(const void* obstacle);
+  bool wake_followers(const void* obstacle, bool goes_first = false);
   void job_done(Queue& queue);
   // The job's batch has been handled again. Returns whether anybody was waiting for that.
   bool release_job(Queue& queue, const ContentJob* job);
@@ -123,7 +128,8 @@ class Scheduler {
   };
 
   Queue& queue_for(const std::shared_ptr<Caller>& caller, std::optional<StreamId> stream);
-  void line_up(Queue& queue);
+  void line_up(Queue& queue, bool goes_first = false);
+  Queue& next_in_line();
   Clock::time_point rest_ends(const Queue& queue) const;
   bool waits_for_log(const Queue& queue) const;
   // The queue of the stream that its first message would end, if that stream has one.
@@ -141,6 +147,7 @@ class Scheduler {
   size_t stream_queues_ = 0;
   absl::node_hash_map<uint32_t, User> users_;  // an administrator issues each, so they are few
   std::deque<User*> line_;                     // those whose own line is not empty
+  std::deque<Queue*> express_;
   size_t ready_ = 0;
   Activity active_callers_, active_users_;
   std::deque<Logged> logged_;

@@ -73,7 +73,8 @@ class SequencerThread::Loop {
   std::list<Group>::iterator next_to_handle();
   void tick();
   void wake_waiters() {
-    for (const void* const obstacle : sequencer_.take_woken()) scheduler_.wake_followers(obstacle);
+    for (const void* const obstacle : sequencer_.take_woken())
+      scheduler_.wake_followers(obstacle, true);
   }
 
   void gather_group();
