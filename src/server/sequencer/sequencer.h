@@ -202,8 +202,6 @@ class Sequencer {
   // False if it is too early to tell.
   bool tell_successor(const Successor& successor, const Caller& caller);
   void tell_successors(const Caller& caller, StreamId stream);
-  void hand_out_position(const std::shared_ptr<Asker>& asker, uint64_t question,
-                         AwaitBatch awaited);
   void tick_spanning();
 
   const Options options_;
@@ -235,7 +233,6 @@ class Sequencer {
   std::multimap<StreamId, Successor> successors_;
   Clock::time_point clock_;
   Time time_of_day_ = 0;
-  uint64_t last_position_ = 0;
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;
   bool busy_ = false;

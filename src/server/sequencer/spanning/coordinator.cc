@@ -8,15 +8,6 @@ namespace {
 // A writer is usually through after one of these. If not, it is waiting for a recall.
 constexpr uint32_t kQuickRetries = 8;
 
-// For comparison: the root volume's sequencer serves as the one service that orders all batches
-// that span volumes. It gives each a position, once its predecessor has passed, and of two that are
-// in each other's way the lower position goes first. No sequencer then needs to ask another for a
-// verdict, and no clocks are compared.
-bool uses_position_service() {
-  static const char* const order = std::getenv("AHEAD_ORDER");
-  return order && std::string_view(order) == "positions";
-}
-
 bool has_passed(const std::optional<Judgement>& answer) {
   return answer && answer->verdict.outcome == Verdict::Outcome::passed;
 }
@@ -48,11 +39,8 @@ Coordinator::Admission Coordinator::admit(const Caller& caller, const Batch& bat
 
   Waiter& waiter = waiter_for(caller, batch, time_of_day);
   if (waiter.asked == 0) waiter.asked = neighbours_.now();
-  const bool asks = follows || (uses_position_service() && !waiter.parts.empty());
-  if (asks && !waiter.predecessor) return await_predecessor(waiter, caller, batch);
-  if (asks && uses_position_service())
-    waiter.since = static_cast<Time>(waiter.predecessor->verdict.id);
-  if (asks && !has_passed(waiter.predecessor)) return {.is_skipped = true};
+  if (follows && !waiter.predecessor) return await_predecessor(waiter, caller, batch);
+  if (follows && !has_passed(waiter.predecessor)) return {.is_skipped = true};
   if (has_foreign_date && !waiter.has_tried_to_convert) {
     // A date that cannot be converted is refused, and the job takes another. So it is not held up
     // by a volume that it has merely heard from.
@@ -75,24 +63,18 @@ Coordinator::Admission Coordinator::admit(const Caller& caller, const Batch& bat
 
 Coordinator::Admission Coordinator::await_predecessor(Waiter& waiter, const Caller& caller,
                                                       const Batch& batch) {
-  Crossing crossing = batch.crossing.value_or(Crossing{});
-  if (crossing.follows != 0 && !territory_.is_another(crossing.follows_in))
-    return {.is_skipped = true};
-  // The service is told where the predecessor is by the volume bits of the stream's number.
-  StreamId stream = batch.stream;
-  if (uses_position_service())
-    stream = StreamId{
-        uint64_t(in_volume(std::exchange(crossing.follows_in, VolumeId::root), uint64_t(stream)))};
+  const Crossing& crossing = *batch.crossing;
+  if (!territory_.is_another(crossing.follows_in)) return {.is_skipped = true};
   if (waiter.question == 0) {
-    waiter.question = neighbours_.ask(
-        crossing.follows_in,
-        AwaitBatch{caller.user.uid, caller.session, stream, crossing.follows, crossing.attempt},
-        [this, &waiter](std::optional<Judgement> answer) {
-          neighbours_.forget(waiter.question);
-          if (answer) waiter.asked = 0;
-          waiter.predecessor = std::move(answer);
-          wake_(&waiter);
-        });
+    waiter.question = neighbours_.ask(crossing.follows_in,
+                                      AwaitBatch{caller.user.uid, caller.session, batch.stream,
+                                                 crossing.follows, crossing.attempt},
+                                      [this, &waiter](std::optional<Judgement> answer) {
+                                        neighbours_.forget(waiter.question);
+                                        if (answer) waiter.asked = 0;
+                                        waiter.predecessor = std::move(answer);
+                                        wake_(&waiter);
+                                      });
   }
   // It may be in the middle of a long upload, so its volume is not to blame.
   return {.obstacle = wait_or_give_up(waiter, crossing.follows_in).obstacle,

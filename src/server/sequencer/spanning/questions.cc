@@ -26,10 +26,6 @@ void Sequencer::hear(const std::shared_ptr<Asker>& asker, const FromVolume& mess
   asker->sent = message.sent;
   for (const auto& [id, body] : message.questions) {
     if (const auto* awaited = std::get_if<AwaitBatch>(&body)) {
-      if (awaited->id == 0 || volume_of(Ino{uint64_t(awaited->stream)}) != VolumeId::root) {
-        hand_out_position(asker, id, *awaited);
-        continue;
-      }
       const Successor successor{asker, id, *awaited, neighbours_.now()};
       const Caller* const caller = sessions_.caller_of(awaited->uid, awaited->session);
       if (!caller || !tell_successor(successor, *caller))
@@ -41,23 +37,6 @@ void Sequencer::hear(const std::shared_ptr<Asker>& asker, const FromVolume& mess
       post_after(0, {asker->respond, answer_for(*asker, id)});
     }
   }
-}
-
-void Sequencer::hand_out_position(const std::shared_ptr<Asker>& asker, uint64_t question,
-                                  AwaitBatch awaited) {
-  const auto give = [this, asker, question](Judgement predecessor) {
-    predecessor.verdict.id = ++last_position_;
-    post_after(0, {asker->respond, answer_for(*asker, question, std::move(predecessor))});
-  };
-  if (awaited.id == 0) return give({});
-  const Ino named{uint64_t(awaited.stream)};
-  awaited.stream = StreamId{number_within_volume(named)};
-  const auto asked = std::make_shared<uint64_t>();
-  *asked = neighbours_.ask(
-      volume_of(named), awaited, [this, asked, give](std::optional<Judgement> answer) {
-        neighbours_.forget(*asked);
-        give(answer.value_or(Judgement{{.outcome = Verdict::Outcome::skipped}}));
-      });
 }
 
 // Only the connection remembers a batch without mutations. That is enough: until the client has
