@@ -336,13 +336,13 @@ class RunningServer final : public Server, private LogListener {
     auto sequencer = std::make_shared<SequencerThread>(options, store_, log_, counters_);
     links->start([this, epoch, weak = std::weak_ptr(sequencer)](VolumeId volume,
                                                                 std::optional<ToVolume> news) {
-      log_.confirm(epoch, [weak, volume, news = std::move(news)]() mutable {
-        const auto thread = weak.lock();
-        if (thread)
-          thread->run([volume, news = std::move(news)](Sequencer& own) mutable {
-            own.hear(volume, std::move(news));
-          });
+      const auto run = [weak](SequencerThread::Errand errand) {
+        if (const auto thread = weak.lock()) thread->run(std::move(errand));
+      };
+      run([volume, news = std::move(news)](Sequencer& own) mutable {
+        own.hear(volume, std::move(news));
       });
+      log_.confirm(epoch, [run] { run(&Sequencer::confirm_news); });
     });
     std::lock_guard lock(mutex_);
     volume_links_ = links;

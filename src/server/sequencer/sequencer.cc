@@ -129,11 +129,7 @@ Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
     answer(*caller, std::move(respond), greet(caller, *hello));
     return {};
   }
-  if (const std::shared_ptr<Asker>& asker = caller->check.asker) {
-    if (!asker->dismissed)
-      answer(*caller, asker->respond, check_guesses(*caller, std::get<Batch>(message), attempt));
-    return {};
-  }
+  if (caller->check.asker) return try_check(*caller, std::get<Batch>(message), attempt);
   if (!caller->current) {
     coordinator_.disconnect(*caller);
     read_locks_.disconnect(*caller);
@@ -148,7 +144,7 @@ Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
     const Position position = answer(*caller, std::move(respond), std::move(judgement));
     coordinator_.finish({batch->stream, caller.get()}, passed ? position : 0);
     read_locks_.drop_claim({batch->stream, caller.get()});
-    tell_successors(*caller, batch->stream);
+    tell_successors(batch->stream);
   } else if (const auto* request = std::get_if<Request>(&message)) {
     answer(*caller, std::move(respond), reply_to(*caller, *request));
   } else if (const auto* leases = std::get_if<KeepLeases>(&message)) {

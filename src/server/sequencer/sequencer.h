@@ -97,8 +97,7 @@ class Sequencer {
   std::vector<const void*> take_woken() { return std::exchange(woken_, {}); }
 
   // For volumes that batches span, whose driver also gives the time. The log must have confirmed
-  // the epoch after each of these messages arrived, answers included: a sequencer that has been
-  // deposed would put another volume's new state beside its own old one.
+  // the epoch after a FromVolume arrived, as for any message.
   //
   // hear() takes all of a message but its CheckGuesses. Each of those follows as a Batch, from a
   // caller of its own.
@@ -108,8 +107,12 @@ class Sequencer {
   void disconnect(const std::shared_ptr<Asker>& asker) { read_locks_.lose(asker); }
   // Nothing, if the connection to that volume's sequencer has been made or lost.
   void hear(VolumeId volume, std::optional<ToVolume> answer) {
+    coordinator_.note_news();
     answer ? neighbours_.hear(volume, *std::move(answer)) : neighbours_.reset(volume);
   }
+  // Once for each such call, when the log has confirmed the epoch after it. A sequencer that has
+  // been deposed must not put another volume's new state beside its own old one.
+  void confirm_news() { coordinator_.note_confirmation(); }
 
   // Only a driver that passes on KeepLeases needs these. It gives the time after each arrival and
   // before handle(), and again by next_due().
@@ -168,6 +171,7 @@ class Sequencer {
     uint64_t question = 0;
     AwaitBatch awaited;
     Time since = 0;
+    const Caller* check = nullptr;  // that waits in place of an AwaitBatch, and is only to be woken
   };
 
   void found_share();
@@ -196,12 +200,14 @@ class Sequencer {
   void post_after(Position position, Answer answer);
 
   // These are in spanning/questions.cc.
+  Progress try_check(Caller& caller, const Batch& batch, Attempt& attempt);
   ToClient check_guesses(Caller& caller, const Batch& batch, Attempt& attempt);
   ToVolume answer_for(const Asker& asker, uint64_t question, Judgement judgement = {}) const;
   bool lock_facts(const Caller& caller, const Batch& batch, const Transaction& transaction);
-  // False if it is too early to tell.
-  bool tell_successor(const Successor& successor, const Caller& caller);
-  void tell_successors(const Caller& caller, StreamId stream);
+  // Nothing if it is too early to tell. Otherwise the entry to wait for, and whether it passed.
+  std::optional<std::pair<Position, bool>> fate_of(const AwaitBatch& awaited) const;
+  bool tell_successor(const Successor& successor);
+  void tell_successors(StreamId stream);
   void tick_spanning();
 
   const Options options_;

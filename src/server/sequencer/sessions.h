@@ -52,6 +52,7 @@ struct Caller {
     std::shared_ptr<Asker> asker;
     uint64_t question = 0;
     Time waiting_since = 0;
+    bool has_waited = false;  // for its batch's predecessor
   } check;
 };
 

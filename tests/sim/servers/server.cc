@@ -133,9 +133,12 @@ void Server::receive(Guest& guest, FromVolume message) {
 }
 
 void Server::hear(VolumeId volume, std::optional<ToVolume> news) {
-  log_.confirm(epoch_, [this, epoch = epoch_, volume, news = std::move(news)] {
+  if (!leads()) return;
+  errands_.emplace_back([this, volume, news = std::move(news)] { sequencer_->hear(volume, news); });
+  wake();
+  log_.confirm(epoch_, [this, epoch = epoch_] {
     if (!leads() || epoch != epoch_) return;
-    errands_.emplace_back([this, volume, news] { sequencer_->hear(volume, news); });
+    errands_.emplace_back([this] { sequencer_->confirm_news(); });
     wake();
   });
 }

@@ -31,16 +31,14 @@ Coordinator::Admission Coordinator::admit(const Caller& caller, const Batch& bat
   const bool is_dated = batch.date && batch.dated_steps > 0;
   const bool has_foreign_date = is_dated && territory_.is_another(batch.date->volume);
   const bool is_known = !waiters_.empty() && waiters_.contains({batch.stream, &caller});
-  if (!is_known && crossing && !crossing->guards.empty()) {
+  if (!is_known && crossing && (follows || !crossing->guards.empty())) {
     split(caller, batch, time_of_day);
-  } else if (!is_known && !follows && !has_foreign_date) {
+  } else if (!is_known && !has_foreign_date) {
     return {};
   }
 
   Waiter& waiter = waiter_for(caller, batch, time_of_day);
   if (waiter.asked == 0) waiter.asked = neighbours_.now();
-  if (follows && !waiter.predecessor) return await_predecessor(waiter, caller, batch);
-  if (follows && !has_passed(waiter.predecessor)) return {.is_skipped = true};
   if (has_foreign_date && !waiter.has_tried_to_convert) {
     // A date that cannot be converted is refused, and the job takes another. So it is not held up
     // by a volume that it has merely heard from.
@@ -52,8 +50,11 @@ Coordinator::Admission Coordinator::admit(const Caller& caller, const Batch& bat
     neighbours_.forget(waiter.question);
     waiter.has_tried_to_convert = true;
   }
-  Admission admission = check_parts(
-      waiter, caller, is_dated && !has_foreign_date ? batch.date->time : waiter.converted_date);
+  const std::optional<Time> date =
+      is_dated && !has_foreign_date ? batch.date->time : waiter.converted_date;
+  if (follows && !waiter.predecessor) return await_predecessor(waiter, caller, batch, date);
+  if (follows && !has_passed(waiter.predecessor)) return {.is_skipped = true};
+  Admission admission = check_parts(waiter, caller, date);
   if (admission.obstacle) return admission;
   admission.date = waiter.converted_date;
   waiter.asked = 0;
@@ -62,10 +63,18 @@ Coordinator::Admission Coordinator::admit(const Caller& caller, const Batch& bat
 }
 
 Coordinator::Admission Coordinator::await_predecessor(Waiter& waiter, const Caller& caller,
-                                                      const Batch& batch) {
+                                                      const Batch& batch,
+                                                      std::optional<Time> date) {
   const Crossing& crossing = *batch.crossing;
   if (!territory_.is_another(crossing.follows_in)) return {.is_skipped = true};
-  if (waiter.question == 0) {
+  // A job that turns to another volume has usually just looked at the one before. That one can
+  // check those guesses as soon as it has judged the predecessor, which saves an exchange.
+  const auto part = std::ranges::find(waiter.parts, crossing.follows_in, &Part::volume);
+  const bool is_asked = waiter.question != 0 || (part != waiter.parts.end() && part->question != 0);
+  if (!is_asked && part != waiter.parts.end() && add_date(*part, date)) {
+    part->batch.crossing = Crossing{.attempt = crossing.attempt, .follows = crossing.follows};
+    ask_to_check(waiter, *part, caller);
+  } else if (!is_asked) {
     waiter.question = neighbours_.ask(crossing.follows_in,
                                       AwaitBatch{caller.user.uid, caller.session, batch.stream,
                                                  crossing.follows, crossing.attempt},
@@ -87,10 +96,12 @@ void Coordinator::split(const Caller& caller, const Batch& batch, Time time_of_d
     Part part;
   };
   std::map<VolumeId, Gathered> by_volume;
+  bool mutates = false;
   StepReader reader(batch.steps);
   for (uint32_t index = 0;
        const Step* const step = index < kMaxBatchSteps ? reader.next() : nullptr; index++) {
     const auto* const guess = std::get_if<Guess>(step);
+    mutates |= !guess;
     if (!guess || territory_.owner_of(*guess, caller.user) != Territory::Owner::elsewhere) continue;
     Gathered& gathered = by_volume[volume_of(*guess)];
     gathered.writer.add(*guess);
@@ -104,6 +115,7 @@ void Coordinator::split(const Caller& caller, const Batch& batch, Time time_of_d
 
   Waiter& waiter = waiter_for(caller, batch, time_of_day);
   AHEAD_CHECK(waiter.parts.empty());
+  waiter.mutates = mutates;
   for (auto& [volume, gathered] : by_volume) {
     Part& part = waiter.parts.emplace_back(std::move(gathered.part));
     part.volume = volume;
@@ -132,10 +144,7 @@ Coordinator::Admission Coordinator::check_parts(Waiter& waiter, const Caller& ca
 
   for (Part& part : waiter.parts) {
     if (part.question != 0) continue;
-    if (date && part.batch.dated_steps > 0) {
-      if (!neighbours_.knows_clock_of(part.volume)) return probe(waiter, part.volume);
-      part.batch.date = neighbours_.to_clock_of(part.volume, *date);
-    }
+    if (!add_date(part, date)) return probe(waiter, part.volume);
     ask_to_check(waiter, part, caller);
   }
   for (const Part& part : waiter.parts) {
@@ -147,23 +156,44 @@ Coordinator::Admission Coordinator::check_parts(Waiter& waiter, const Caller& ca
     if (has_passed(part.answer) && !neighbours_.keeps_our_locks(part.volume))
       return probe(waiter, part.volume);
   }
+  // A batch that changes something shows by its commit that this is still the sequencer.
+  if (!waiter.mutates && confirmed_ < waiter.heard)
+    return {.obstacle = unconfirmed_.emplace_back(&waiter)};
   uint32_t checked = 0;
   for (const Part& part : waiter.parts) checked += part.steps.size();
   return {.checked = checked};
 }
 
+bool Coordinator::add_date(Part& part, std::optional<Time> date) {
+  if (!date || part.batch.dated_steps == 0) return true;
+  if (!neighbours_.knows_clock_of(part.volume)) return false;
+  part.batch.date = neighbours_.to_clock_of(part.volume, *date);
+  return true;
+}
+
 void Coordinator::ask_to_check(Waiter& waiter, Part& part, const Caller& caller) {
-  part.question =
-      neighbours_.ask(part.volume,
-                      CheckGuesses{caller.user, caller.session, part.batch,
-                                   caller.handles->in_volume(part.volume), waiter.since},
-                      [this, &waiter, &part](std::optional<Judgement> answer) {
-                        if (!answer) part.question = 0;
-                        part.answer = std::move(answer);
-                        const bool is_complete = std::ranges::all_of(
-                            waiter.parts, [](const Part& one) { return bool(one.answer); });
-                        if (is_complete || !has_passed(part.answer)) wake_(&waiter);
-                      });
+  part.question = neighbours_.ask(
+      part.volume,
+      CheckGuesses{caller.user, caller.session, part.batch, caller.handles->in_volume(part.volume),
+                   waiter.since},
+      [this, &waiter, &part](std::optional<Judgement> answer) {
+        if (!answer) part.question = 0;
+        if (std::exchange(part.batch.crossing, std::nullopt) && answer) {
+          const bool is_skipped =
+              answer->verdict.outcome == Verdict::Outcome::skipped && !answer->deferred;
+          waiter.predecessor =
+              Judgement{.verdict = {.outcome = is_skipped ? Verdict::Outcome::skipped
+                                                          : Verdict::Outcome::passed},
+                        .floor = answer->floor};
+          waiter.asked = 0;
+          wake_(&waiter);
+        }
+        waiter.heard = heard_;
+        part.answer = std::move(answer);
+        const bool is_complete =
+            std::ranges::all_of(waiter.parts, [](const Part& one) { return bool(one.answer); });
+        if (is_complete || !has_passed(part.answer)) wake_(&waiter);
+      });
 }
 
 Coordinator::Admission Coordinator::probe(Waiter& waiter, VolumeId volume) {
@@ -245,6 +275,11 @@ void Coordinator::disconnect(const Caller& caller) {
     wake_(&waiter);
   }
   for (const WaiterId& batch : own) finish(batch, 0);
+}
+
+void Coordinator::note_confirmation() {
+  confirmed_++;
+  for (const void* const waiter : std::exchange(unconfirmed_, {})) wake_(waiter);
 }
 
 void Coordinator::tick() {

@@ -3,7 +3,7 @@
 // right.
 //
 // Invariants:
-//  - Guesses are checked only once the predecessor has been saved, since they may be about what it
+//  - Guesses are checked only once the predecessor has been judged, since they may be about what it
 //    wrote.
 //  - When admit() says that a batch is ready, and its foreign guesses were all right, it holds read
 //    locks on all of them. They are released once whatever its verdict depends on has been saved.
@@ -49,6 +49,10 @@ class Coordinator {
   // Its verdict leaves once that entry has been saved.
   void finish(WaiterId batch, Position position);
   void disconnect(const Caller& caller);
+  // Before each piece of news from another volume, and once the log has confirmed the epoch after
+  // it.
+  void note_news() { heard_++; }
+  void note_confirmation();
   void tick();
 
  private:
@@ -68,13 +72,18 @@ class Coordinator {
     std::optional<Judgement> predecessor;
     std::optional<Time> converted_date;
     bool has_tried_to_convert = false;
+    bool mutates = false;
+    uint64_t heard = 0;  // the number of its latest answer among all the news
     std::vector<Part> parts;
     uint32_t refusals = 0;  // for the sake of older writers, since the last tick
   };
 
   Waiter& waiter_for(const Caller& caller, const Batch& batch, Time time_of_day);
-  Admission await_predecessor(Waiter& waiter, const Caller& caller, const Batch& batch);
+  Admission await_predecessor(Waiter& waiter, const Caller& caller, const Batch& batch,
+                              std::optional<Time> date);
   Admission check_parts(Waiter& waiter, const Caller& caller, std::optional<Time> date);
+  // False if that volume's clock has to be read first.
+  bool add_date(Part& part, std::optional<Time> date);
   void ask_to_check(Waiter& waiter, Part& part, const Caller& caller);
   Admission probe(Waiter& waiter, VolumeId volume);
   Admission wait_or_give_up(Waiter& waiter, VolumeId volume);
@@ -84,6 +93,8 @@ class Coordinator {
   Territory& territory_;
   const ReadLocks::Wake wake_;
   std::map<WaiterId, Waiter> waiters_;
+  uint64_t heard_ = 0, confirmed_ = 0;
+  std::vector<const void*> unconfirmed_;
 };
 
 }  // namespace ahead::server

@@ -27,9 +27,7 @@ void Sequencer::hear(const std::shared_ptr<Asker>& asker, const FromVolume& mess
   for (const auto& [id, body] : message.questions) {
     if (const auto* awaited = std::get_if<AwaitBatch>(&body)) {
       const Successor successor{asker, id, *awaited, neighbours_.now()};
-      const Caller* const caller = sessions_.caller_of(awaited->uid, awaited->session);
-      if (!caller || !tell_successor(successor, *caller))
-        successors_.emplace(awaited->stream, successor);
+      if (!tell_successor(successor)) successors_.emplace(awaited->stream, successor);
     } else if (std::holds_alternative<RecallLocks>(body)) {
       neighbours_.give_up_locks(message.volume);
       post_after(last_written(), {asker->respond, answer_for(*asker, id)});
@@ -41,26 +39,55 @@ void Sequencer::hear(const std::shared_ptr<Asker>& asker, const FromVolume& mess
 
 // Only the connection remembers a batch without mutations. That is enough: until the client has
 // heard a batch's verdict it sends the batch again, and once it has, the successor need not ask.
-bool Sequencer::tell_successor(const Successor& successor, const Caller& caller) {
-  const AwaitBatch& awaited = successor.awaited;
-  const auto found = caller.streams.find(awaited.stream);
-  if (caller.user.uid != awaited.uid || caller.session != awaited.session ||
-      found == caller.streams.end())
-    return false;
-  const Caller::Latest& latest = found->second;
-  const bool has_passed = latest.passed == awaited.id && latest.passed_attempt == awaited.attempt;
-  if (!has_passed && latest.judged < std::pair(awaited.attempt, awaited.id)) return false;
+std::optional<std::pair<Position, bool>> Sequencer::fate_of(const AwaitBatch& awaited) const {
+  const Caller* const caller = sessions_.caller_of(awaited.uid, awaited.session);
+  if (!caller || !caller->streams.contains(awaited.stream)) return std::nullopt;
+  const Caller::Latest& latest = caller->streams.at(awaited.stream);
+  if (latest.passed == awaited.id && latest.passed_attempt == awaited.attempt)
+    return {{latest.waits_for, true}};
+  if (latest.judged < std::pair(awaited.attempt, awaited.id)) return std::nullopt;
+  return {{0, false}};
+}
+
+bool Sequencer::tell_successor(const Successor& successor) {
+  const auto fate = fate_of(successor.awaited);
+  if (!fate) return false;
+  if (successor.check) return wake_(successor.check), true;
+  const auto [position, has_passed] = *fate;
   ToVolume answer = answer_for(*successor.asker, successor.question);
   answer.judgement.verdict.outcome =
       has_passed ? Verdict::Outcome::passed : Verdict::Outcome::skipped;
-  if (has_passed) answer.judgement.floor = timestamps_.floor_of(awaited.stream);
-  post_after(has_passed ? latest.waits_for : 0, {successor.asker->respond, std::move(answer)});
+  if (has_passed) answer.judgement.floor = timestamps_.floor_of(successor.awaited.stream);
+  post_after(position, {successor.asker->respond, std::move(answer)});
   return true;
 }
 
-void Sequencer::tell_successors(const Caller& caller, StreamId stream) {
+void Sequencer::tell_successors(StreamId stream) {
   for (auto [at, end] = successors_.equal_range(stream); at != end;)
-    at = tell_successor(at->second, caller) ? successors_.erase(at) : std::next(at);
+    at = tell_successor(at->second) ? successors_.erase(at) : std::next(at);
+}
+
+Sequencer::Progress Sequencer::try_check(Caller& caller, const Batch& batch, Attempt& attempt) {
+  const std::shared_ptr<Asker>& asker = caller.check.asker;
+  if (asker->dismissed) return {};
+  if (batch.crossing) {
+    const AwaitBatch awaited{caller.user.uid, caller.session, batch.stream, batch.crossing->follows,
+                             batch.attempt()};
+    const auto fate = fate_of(awaited);
+    if (!fate && !std::exchange(caller.check.has_waited, true)) {
+      successors_.emplace(batch.stream, Successor{asker, caller.check.question, awaited,
+                                                  neighbours_.now(), &caller});
+      return {Progress::Kind::waiting, &caller};
+    }
+    if (!fate || !fate->second) {
+      post_after(0, {asker->respond, answer_for(*asker, caller.check.question,
+                                                {{.outcome = Verdict::Outcome::skipped}})});
+      return {};
+    }
+    caller.waits_for = fate->first;
+  }
+  answer(caller, asker->respond, check_guesses(caller, batch, attempt));
+  return {};
 }
 
 ToClient Sequencer::check_guesses(Caller& caller, const Batch& batch, Attempt& attempt) {
@@ -72,6 +99,7 @@ ToClient Sequencer::check_guesses(Caller& caller, const Batch& batch, Attempt& a
     state_.undo();
     return Refusal{.reason = tried.error().message};
   }
+  if (batch.crossing) judgement.floor = timestamps_.floor_of(batch.stream);
   add_alone(counters_.foreign_checks, 1);
   return answer_for(*caller.check.asker, caller.check.question, std::move(judgement));
 }
@@ -92,7 +120,9 @@ void Sequencer::tick_spanning() {
   read_locks_.tick();
   coordinator_.tick();
   std::erase_if(successors_, [this](const auto& item) {
-    return neighbours_.now() - item.second.since > 2 * kNeighbourPatienceNanoseconds;
+    const bool is_over = neighbours_.now() - item.second.since > 2 * kNeighbourPatienceNanoseconds;
+    if (is_over && item.second.check) wake_(item.second.check);
+    return is_over;
   });
 }
 
