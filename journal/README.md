@@ -38,6 +38,7 @@ three entries below are the place to start.
 | [interrupts](interrupts.md) | What should Ctrl-C do to a command that has run ahead, and how does a waiting thread let the others in? |
 | [process-identity](process-identity.md) | How does a process keep its pid, for its job and for outsiders, when a rollback replaces it? |
 | [borrowed-mappings](borrowed-mappings.md) | How can a process with a writable shared mapping run ahead? |
+| [large-processes](large-processes.md) | How does a process that is larger than the cap run ahead? |
 | [shared-memory](shared-memory.md) | How do processes that share memory run ahead, and go back, together? |
 | [mappings](mappings.md) | How do those lose no store and keep no outsider waiting, and who knows what is mapped? |
 | [build-speed](build-speed.md) | Where does the main job's time go, and what won some of it back? |

@@ -1,5 +1,7 @@
 # One table of mappings
 
+Leases and write protection have since become [regions](shared-memory.md), which several processes can share.
+
 **The problem.** Mappings had five mechanisms: [borrowed](borrowed-mappings.md) files of the share, borrowed local files,
 guarded semaphores, watched copies, and mappings that keep a lock. Since `munmap` was not trapped, each guessed what was
 still mapped, by parsing `/proc/self/maps` or probing with `msync`, and one wrong guess had lost an update. Several

@@ -35,3 +35,39 @@ become writes before anybody else can look, so its pages are only a cache of the
 
 **What we got wrong.** Two workers of a pool asked that question at the same moment. The second took "being asked" for "no",
 and went to sleep in the kernel's queue, which kept the semaphore from ever counting as private.
+
+Three more came out under forced rollbacks, after the first version had passed its tests and the differential audit. The
+Linux Test Project's `mmap05` overflowed the runtime's stack: opening a lease took a guess, whose checkpoint tried to open
+everything again. `tests/system/programs/sharers.c`, which does all that can pin a process, lost an update in one run of
+fifty: a `vfork` child had broken a lease for its parent, and taken the hold on the file with it into `execve`. Looking for
+that, we found that a call without a clone could give a region up while it awaited its verdict.
+
+## What it gained
+
+Round trips beyond local disk's time, by `stalls.py` at 200 ms, on a machine with twice as much to run as it had cores:
+
+| 20 repeats of | Before | After |
+|---|---|---|
+| A task for a Python process pool | 56.5 | 5.3 to 6.5 |
+| Two children that store to anonymous memory | 128.5 | 2.8 to 3.1 |
+| Two SQLite writers in WAL mode | not run | 4.1 to 5.0 |
+
+Two `sqlite3` processes insert 1,500 rows each in 0.37 s over 60 ms. A pool no longer waits, but takes about six
+checkpoints for each `map`, since each message is an effect that another process sees. Letting the members of a pool keep
+their checkpoints through each other's messages would spare most of those. It was not built: it would roll back a worker
+for a guess that it had not heard of.
+
+## What it did not gain: a JVM's counters
+
+Every JVM maps `/tmp/hsperfdata_USER/PID`, which `jstat` and every other JVM open by name. Its main thread stores there
+between any two class files that it writes. An outsider must not see the store before the first file is saved, nor the
+second file before the store. That is the alternation which no design can hide, at a round trip for each turn: javac takes
+5 s for 40 classes against 2.8 s with `-XX:-UsePerfData`, and Ant 39 s for 200, where local disk takes 1.6 s. Ant pays about
+three round trips for each class, of which we can show only one to be forced.
+
+| Option | Why not |
+|---|---|
+| Hold the stores as outside effects | The process would not wait, but each class file would go behind a barrier, which takes as long to save |
+| The same with no barrier, while inotify shows that nobody has opened the file | Whoever opens it just after a commit sees the file and not the store before it |
+| The kernel's lease, to hold up whoever opens it | It fails an `open` with `O_NONBLOCK`: see [mappings](mappings.md) |
+| Let the job own mapped files in folders that the user declares private | A job that is killed would leave guesses in them, and the JVM's own option is no more trouble |
