@@ -282,9 +282,18 @@ void Link::on_close(Line& line, const Error& why) {
   closed_sent_ += line.connection->bytes_sent();
   closed_received_ += line.connection->bytes_received();
   lines_.remove_if([&](const Line& other) { return &other == &line; });
-  if (std::ranges::all_of(servers_, &Server::refuses_us) && epoch_ == 0) {
+  if (is_shut_out() && epoch_ == 0) {
     stop({EACCES, server.address + ": " + server.problem});
   }
+}
+
+// The servers of other groups have no say: they let in a host that is barred from this volume.
+bool Link::is_shut_out() const {
+  const auto is_no_use = [](const Server& one) {
+    return one.refuses_us || one.holds_volume == false;
+  };
+  return std::ranges::any_of(servers_, &Server::refuses_us) &&
+         std::ranges::all_of(servers_, is_no_use);
 }
 
 void Link::note_elsewhere(Line& line, const Pong& pong, bool is_news) {

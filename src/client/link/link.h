@@ -113,6 +113,7 @@ class Link {
   void on_welcome(Line& line, const Welcome& welcome);
   void on_refusal(Line& line, const Refusal& refusal);
   void on_close(Line& line, const Error& why);
+  bool is_shut_out() const;
   void note_hint(const std::string& address);
   void note_elsewhere(Line& line, const Pong& pong, bool is_news);
   std::vector<std::string> addresses_for_reading() const;

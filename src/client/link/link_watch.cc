@@ -61,7 +61,7 @@ void Link::tick() {
     report(now);
   }
   const bool outlasted = now - last_contact_ > options_.patience + kShortPatience;
-  const bool shut_out = !current_ && std::ranges::all_of(servers_, &Server::refuses_us);
+  const bool shut_out = !current_ && is_shut_out();
   if (waited > options_.patience || ((outlasted || shut_out) && waited > kShortPatience)) {
     report(now);                     // even if patience is shorter than the wait for a report
     if (current_) close(*current_);  // the next Hello then keeps its late batches from applying
