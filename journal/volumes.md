@@ -61,6 +61,17 @@ The command only writes its wish in the table. Had it driven the steps, killing 
 When a volume has left, the old group erases its log records but keeps its other keys in etcd. Erasing them all looked
 tidier, but a server that had slept through the move would then have founded the log afresh, and served an old store.
 
+**The pause.** A job over 60 ms wrote all the time in a volume of 300 MiB, beside another client's 50 MB/s of writes, on one very
+busy machine. In four moves the volume was frozen for 139 to 340 ms, the job's output paused for 0.52 to 0.94 s, and the whole
+move took 2.5 to 4.9 s. `./dev bench moves` repeats this.
+
+The first measurement gave 6 s in every other move, although the client had reconnected within 0.6 s and every test passed. A job
+dates its batches by a sequencer's clock, and keeps the clock of the higher epoch. Epochs are revisions in one group's etcd, and
+we had made them rise across a move in the Welcome but not in the dates. Only the benchmark could see it.
+
+We planted a move that does not freeze the volume, to try the audit on it. The new group's servers noticed that their stores were
+ahead of their log, and stopped. So the audit has yet to be shown to catch a bad move by itself.
+
 ## Sweeps
 
 A Bloom filter would have bounded the marks in three lines. But a false positive can make a dead patch look live after its base

@@ -86,11 +86,6 @@ BUGS = {
     "read-lease-not-kept": Bug([
         ("server/sequencer/read_leases.cc", "    state_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
         ("stale",), "--servers 1 --cases 0 --only"),
-    "moved-without-its-last-entries": Bug([
-        ("server/frontend/server.cc", "    if (frozen_by_ < number && !std::exchange(is_freezing_, true)) {",
-         "    if (number > 0) return store_.applied();\n    if (frozen_by_ < number && !std::exchange(is_freezing_, true)) {"),
-        ("server/volumes/mover.cc", "copy->durable == last", "copy->applied >= last")],
-        ("lost", "order", "stale"), "--groups 2 --only move_volume --gap 0.5"),
     "restart-takes-other-limits": Bug([
         ("run/runtime/checkpoint/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
         ("differs",), "differential --gap 99 --only settings shell execute"),
