@@ -268,6 +268,10 @@ long FileOps::write(const SyscallArgs& call) const {
   AHEAD_PASS(transfer.decode(call));
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, true, bytes));
+  // node passes on what each child wrote to its standard error, which is usually nothing.
+  if (bytes.empty() && to.holds_output && to.may_write() && !S_ISSOCK(to.stream_type) &&
+      !transfer.offset)
+    return 0;
   const bool holdable =
       !transfer.offset && !transfer.syncs && bytes.size() <= kLargestWrite && !program().size_limit;
   if (holdable && is_inherited_from_share(to)) {
