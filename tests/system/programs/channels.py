@@ -67,7 +67,7 @@ def a_fifo_has_the_kernels_rules():
         print(events(reader), os.read(reader, 9), oct(fcntl.fcntl(reader, fcntl.F_GETFL)))
         writers = [os.open(path, O_WRONLY), os.open(path, O_WRONLY | O_NONBLOCK)]
         print(attempt(os.read, reader, 9), os.write(writers[0], b"one"), os.write(writers[1], b"two"))
-        perhaps_turn_real(reader)
+        print(os.readlink(f"/proc/self/fd/{reader}") == os.path.realpath(path)), perhaps_turn_real(reader)
         status = os.fstat(reader)
         print(stat.S_ISFIFO(status.st_mode), status.st_ino == os.stat(path).st_ino, attempt(os.lseek, reader, 0, 0),
               attempt(os.fsync, reader), attempt(os.write, reader, b"x"), fcntl.fcntl(reader, fcntl.F_GETPIPE_SZ),

@@ -139,7 +139,7 @@ long open_own_fifo(Target& target, int flags) {
   if (target.in_share) {
     opened.mount = target.mount, opened.ino = target.inode.ino, opened.folder = target.folder;
   } else {
-    opened.zone = target.zone, opened.found_at = target.found_at;
+    opened.zone = target.zone, opened.found_at = target.found_at, opened.id = id;
   }
   AHEAD_PASS(install(placeholder, opened));
 

@@ -20,7 +20,8 @@ const Pipe* own_pidfd(int fd) {
 
 long sys_pidfd_open(pid_t pid, unsigned flags) {
   if (pid != process().pid && find_thread(pid)) return -EINVAL;
-  OwnedFd placeholder(sys(SYS_pidfd_open, program().real_pid, 0));
+  // The kernel's own would name a real process, which a rollback replaces.
+  OwnedFd placeholder(sys(SYS_eventfd2, 0, EFD_CLOEXEC));
   AHEAD_PASS(placeholder.get());
   Descriptor pidfd{.kind = Descriptor::Kind::pipe, .cloexec = true};
   const long found = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {

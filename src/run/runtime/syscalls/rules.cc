@@ -152,7 +152,7 @@ constexpr Rule kRules[] = {
     UNTRAPPED(personality), BY(harmless, getpriority, sys_priority), BY(harmless, setpriority, sys_priority),
     BY(harmless, ioprio_get, sys_priority), BY(harmless, ioprio_set, sys_priority),
     HARMLESS(get_robust_list, "i"), HARMLESS(sched_rr_get_interval, "i"), WAITS(sched_setattr, "i"),
-    WAITS(migrate_pages, "i"), WAITS(move_pages, "i"), REFUSED(kcmp),
+    WAITS(migrate_pages, "i"), WAITS(move_pages, "i"), REFUSED(kcmp), REFUSED(pidfd_getfd), REFUSED(process_madvise), REFUSED(process_mrelease),
     UNTRAPPED(sched_get_priority_max), UNTRAPPED(sched_get_priority_min),
     HARMLESS(sched_getaffinity, "i"), HARMLESS(sched_getparam, "i"), HARMLESS(sched_getscheduler, "i"),
     HARMLESS(sched_getattr, "i"), BY(harmless, sched_setaffinity, sys_set_own),

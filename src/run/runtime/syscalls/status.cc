@@ -95,8 +95,7 @@ long read_own_link(const Target& link, Path& text) {
   if (link.own_link == Target::OwnLink::cwd) return get_cwd(text);
   if (link.own_link == Target::OwnLink::descriptor) {
     const Descriptor& file = descriptor(link.fd);
-    if (file.kind == Descriptor::Kind::share)
-      return path_of({file.ino, file.folder, file.mount}, text);
+    if (file.ino != Ino::none) return path_of({file.ino, file.folder, file.mount}, text);
     return link_text_of_local(link.fd, text);
   }
   if (mine.executable.ino != Ino::none) return path_of(mine.executable, text);

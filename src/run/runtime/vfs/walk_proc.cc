@@ -25,7 +25,7 @@ long Walk::in_own_proc(std::string_view path) {
   if (path.empty() && !follow_) {
     if (name == "cwd") target_.own_link = OwnLink::cwd;
     if (name == "exe") target_.own_link = OwnLink::executable;
-    if (is_file(fd)) {
+    if (is_file(fd) || (own_pipe(fd) && own_pipe(fd)->kind == Pipe::Kind::fifo)) {
       target_.own_link = OwnLink::descriptor;
       target_.fd = fd;
     }

@@ -72,7 +72,9 @@ int set_attributes(const Sink& file, const Mutation& mutation) {
 // Both ways fail if the name has been taken.
 int give_name(const LocalChange& change, const std::string& name) {
   Sink& file = *change.sink;
-  if (change.mutation.verb == Verb::create && S_ISDIR(change.mutation.mode)) {
+  // A FIFO is moved too, so that those who have it open find its name in /proc.
+  const bool is_moved = S_ISDIR(change.mutation.mode) || S_ISFIFO(change.mutation.mode);
+  if (change.mutation.verb == Verb::create && is_moved) {
     const int error = error_of(::renameat2(AT_FDCWD, path_of(file.staged).c_str(),
                                            change.folder->fd, name.c_str(), RENAME_NOREPLACE));
     if (error == 0) file.staged = {};
