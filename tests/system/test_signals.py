@@ -32,6 +32,15 @@ os.write(witness, b"ready"); time.sleep(600)' &
     assert "a signal" not in stale.job.stats["waits"]
 
 
+def test_a_process_that_is_killed_in_poll_leaves_nothing_behind(lab):
+    """Under --chaos the rollback that follows checks the job's records."""
+    Stale(lab, f"""{PYTHON} -uc 'import os, select, time
+print("ready"); input()
+if not (child := os.fork()): select.select([os.pipe()[0]], [], [])
+time.sleep(0.2); open("flag", "w").close(); os.kill(child, 9); os.wait()
+os.wait() if os.fork() else print(open("header").read())'""", "--chaos", "0.001").heal()
+
+
 def test_one_arrives_again_if_its_target_goes_back(lab):
     """The sender's own guess is right, and it does not hear from its child until it has sent the signal."""
     stale = Stale(lab, f"""{PYTHON} -uc 'import os, signal, time

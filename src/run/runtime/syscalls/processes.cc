@@ -256,11 +256,8 @@ void end_process(int status) {
   {
     const JobLock lock;
     process().usage = usage;
-    if (program().is_threaded()) {
-      process().drop_pollers();
-    } else {
-      process().give_up_buffer();
-    }
+    process().drop_pollers();  // a signal may have found this very thread in poll
+    if (!program().is_threaded()) process().give_up_buffer();
     is_relay = stays && process().checkpoint;
     process().has_relay |= is_relay;
     job().processes.exit(process(), status);
