@@ -485,3 +485,16 @@ def test_a_write_that_the_server_refuses_fails_at_its_call_and_the_script_cleans
     job.tell()
     assert job.finish().output == "handled\n" and "echo: write error" in job.errors
     assert centre.plain("ls; cat dir/file").output == "dir\nold\n"
+
+
+def test_a_colleagues_file_is_put_back_as_a_new_one(lab):
+    """Only its owner may link a removed file again."""
+    centre, office = lab.client("centre"), lab.client("office", user="4321:4321")
+    centre.plain(f"chmod 777 .; {MAKE}; chmod 777 dir; chmod 666 dir/*")
+    sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
+    job = office.start(f"{PAUSE}; [ -d dir ]; cp -r dir $TMPDIR; : >dir/2; rm -r dir", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), job.tell(), await_rest(job)
+    fail_local_writes(job)
+    office.link("--heal")
+    assert "has been put back" in job.finish(status=125).errors
+    assert centre.plain(SUMS).output == sums
