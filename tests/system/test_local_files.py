@@ -152,6 +152,17 @@ times = lambda: (os.fstat(folder).st_mtime_ns, os.fstat(folder).st_ctime_ns)
 before = times(); time.sleep(0.3); print(times() == before); os.rmdir('{folder}/new'); print(times() == before)" """).output == "True\nFalse\n"
 
 
+def test_setting_a_mode_does_not_wait_for_what_other_processes_hold(lab, folder):
+    (folder / "file").touch(0o644)
+    stale = Stale(lab, f"""cd {folder}; exec 3<&0; (read -r _ <&3; : >$OLDPWD/new; exec sleep 100) &
+        exec {PYTHON} -uc "import os, time; print('ready')
+while not os.path.exists('go'): time.sleep(0.01)
+os.chmod('file', 0o600)" """)
+    (folder / "go").touch()
+    eventually(lambda: (folder / "file").stat().st_mode & 0o777 == 0o600, seconds=20)
+    assert not (stale.centre.mount / "new").exists()
+
+
 def test_a_lock_on_a_new_file_has_one_holder(lab, folder):
     script = f"flock {folder}/lock sh -c 'mkdir {folder}/held && sleep 0.2 && rmdir {folder}/held && echo alone'"
     assert behind_a_cut_link(lab, script, script) == ["alone\n"] * 2

@@ -36,7 +36,13 @@ long change(Mutation mutation, std::initializer_list<Target*> targets, const cha
     return held == kMustWait ? change_names_now(targets, by_kernel(), reason) : held;
   }
   for (Target* target : targets) target->use_mount();
-  AHEAD_PASS(wait_until_files_committed(reason));
+  // Bazel sets the mode of each output, which has nothing to do with what its other actions hold.
+  const Target& first = **targets.begin();
+  const bool concerns_no_held_change = !first.in_share && !first.held &&
+                                       first.status.st_dev != job().settings.device &&
+                                       !job().sinks.might_have(FileId::of(first.status));
+  AHEAD_PASS(concerns_no_held_change ? wait_until_committed(reason)
+                                     : wait_until_files_committed(reason));
   const long result = mutation.verb == Verb::rename ? rename_on_mount(targets, by_kernel())
                                                     : call_outside(by_kernel());
 
