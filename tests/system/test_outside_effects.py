@@ -159,9 +159,12 @@ def test_nothing_is_destroyed_if_a_temporary_copy_can_be_neither_written_nor_kep
 def test_a_job_whose_spool_cannot_be_written_waits_instead(lab, chaos):
     """Its output goes to a pipe, so that only the spool meets the fault."""
     office = lab.client("office")
-    office.run("for n in {1..6}; do seq $n 1000 >$n; done")
-    expected = office.run("ls -l >/dev/null; cat [1-6]").output
-    job = office.start("echo ready; read; for n in {1..6}; do cat $n; rm $n; done", "--chaos", chaos, stdin=subprocess.PIPE)
+    office.run("for n in {1..6} {a..h}; do seq ${n/[a-h]/1} 1000 >$n; done")
+    expected = office.run("ls -l >/dev/null; cat [1-6] [a-h]").output
+    # On a busy machine a batch ends between each cat and its rm, and the spool is not needed. The builtins leave no such gap.
+    job = office.start("""echo ready; read; for n in {1..6}; do cat $n; rm $n; done
+        for n in {a..h}; do mapfile <$n; echo >>$n; printf %s "${MAPFILE[@]}"; : >$n; done; rm [a-h]""",
+                       "--chaos", chaos, stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n", job.errors
     fail_local_writes(job)
     job.tell()
