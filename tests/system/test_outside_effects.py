@@ -172,6 +172,19 @@ def test_a_job_whose_spool_cannot_be_written_waits_instead(lab, chaos):
     assert os.listdir(lab.client("centre").mount) == [] and not list(office.folder.rglob("cache/unwritten-*"))
 
 
+def test_deleting_the_cache_does_not_end_a_job_that_needs_its_spool(lab):
+    """The process is too large to fork for a write, so its overwrites could not be rolled back."""
+    office = lab.client("office", "20ms")
+    office.run("echo old >file")
+    job = office.start(f"""{PYTHON} -uc "import os; heap = b'x' * (200 << 20); file = os.open('file', os.O_WRONLY)
+os.statvfs('.'), print('ready'), input()
+for n in range(20): os.pwrite(file, b'new', 0), print(n)" """, stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    local(f"find {office.folder} -xdev -name cache -prune -exec rm -r {{}} +")
+    job.tell()
+    assert job.finish().stats["processes_rolled_back"] == 0 and lab.client("centre").plain("cat file").output == "new\n"
+
+
 def test_a_failing_spool_rolls_back_no_bystander(lab):
     """The two share a batch, and the one that removes a file has not heard of the other's output."""
     office = lab.client("office", "60ms")

@@ -74,8 +74,14 @@ int Spool::write(Position boundary, Part& part) {
   const std::string path =
       folder_ + "/" +
       (part.is_stream ? name : "temporary-" + name + ".at-" + std::to_string(start));
-  if (files_ == 0) ::mkdir(folder_.c_str(), 0700);
-  Fd file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  // The user may delete the client's cache at any time, even between these calls.
+  constexpr int kMostTries = 10;
+  Fd file;
+  for (int tries = 0; !file && tries < kMostTries && (tries == 0 || errno == ENOENT); tries++) {
+    if (tries > 0) ::mkdir(folder_.substr(0, folder_.rfind('/')).c_str(), 0700);
+    if (tries > 0 || files_ == 0) ::mkdir(folder_.c_str(), 0700);
+    file = Fd(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  }
   const auto is_written = [&](const Part::Extent& extent) {
     return ::lseek(file.get(), static_cast<off_t>(extent.offset - start), SEEK_SET) >= 0 &&
            write_all(file.get(), extent.bytes);
