@@ -5,6 +5,7 @@
 #include <csignal>
 #include <utility>
 
+#include "run/policy/cuts.h"
 #include "run/state/handoff.h"
 #include "run/state/job.h"
 #include "run/state/pipe.h"
@@ -229,8 +230,7 @@ void Processes::exit(Process& process, int status) {
   enter_state(process, parent && parent->reaps_automatically ? State::reaped : State::exited);
   if (parent) parent->child_exits.affect(record);
   tell_parent(process, status);
-  // A large output, such as a linker's, takes a while to save, and the job's end may be near.
-  const bool wrote_much = process.bytes_written >= kLargeOutputBytes;
+  const bool wrote_much = exit_closes_batch(job().settings.policies, process.bytes_written);
   if (&process == job().first_process || (wrote_much && job().journal.scratch_file == Ino::none))
     job().journal.ask_to_close_batch(Journal::Urgency::urgent);
 }

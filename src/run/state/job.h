@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "fs/volume.h"
+#include "run/policy/switches.h"
 #include "run/state/failure.h"
 #include "run/state/family.h"
 #include "run/state/heap.h"
@@ -98,6 +99,7 @@ struct Settings {
   Identity user;
   std::atomic<Time> clock_offset;  // and this follows the daemon's estimate
   uint64_t max_undo;               // but this follows the client's other jobs
+  Policies policies;
   bool patches_code;
   bool checks_invariants;  // the dear ones, under --chaos: see supervisor/undo/invariants.h
   uint64_t index_bytes;
@@ -242,6 +244,7 @@ struct Job {
 };
 
 inline Job& job() { return *reinterpret_cast<Job*>(kJobAddress); }
+inline bool has_policy(Policy policy) { return job().settings.policies.has(policy); }
 
 // Fails if nobody holds the job's lock. That somebody else does is possible, but too rare to hide a
 // caller who never takes it. A macro, so that the failure names the caller's file and line.

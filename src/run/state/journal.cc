@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "run/policy/cuts.h"
 #include "run/state/job.h"
 
 namespace ahead::run {
@@ -52,17 +53,13 @@ bool Journal::extend(Record& record, const char* end, size_t bytes) {
   return true;
 }
 
-// A batch of nothing but guesses is closed sooner. That costs no checkpoints, and lets the server
-// check one part while the next is made. So is one of plain writes, unless they queue anyway. One
-// that is being rewritten stays open to take in more, but never more than the server's budget
-// allows.
 bool Journal::batch_is_full() const {
-  if (open_guess_bytes_ == open_bytes_) return open_bytes_ >= kMaxOpenGuessBytes;
-  if (cost.is_full() || open_guess_bytes_ >= kMaxOpenMixedGuessBytes) return true;
-  if (batch_is_being_rewritten()) return open_bytes_ >= kMaxOpenRewrittenBytes;
-  const bool streams =
-      job().open_checkpoint_bytes == 0 && bytes_ < kMaxJournalBytes / 4 && !batch_may_linger();
-  return open_bytes_ >= (streams ? kBatchTargetBytes : kMaxOpenBytes);
+  if (open_guess_bytes_ != open_bytes_ && cost.is_full()) return true;  // for the server's budget
+  return is_full({.bytes = open_bytes_,
+                  .guess_bytes = open_guess_bytes_,
+                  .is_being_rewritten = batch_is_being_rewritten(),
+                  .is_plain_stream = job().open_checkpoint_bytes == 0 &&
+                                     bytes_ < kMaxJournalBytes / 4 && !batch_may_linger()});
 }
 
 void Journal::charge(Record& record, uint32_t bytes) {

@@ -339,6 +339,7 @@ void wake_pollers(uint64_t bits) {
 
 void Pipe::keep_for(const Process& reader, Time time) {
   // An open race now and then, or one that spins on a token would starve the rest.
+  if (!has_policy(Policy::keep_place)) return;
   if (kept_from(reader) > 0 || ++times_kept_ % kKeptInARow == 0) return;
   first_in_line_ = &reader;
   kept_until_ = read_clock() + time;

@@ -56,7 +56,7 @@ const Process* Process::may_hear_from() const {
   if (!checkpoint || checkpoint->kind != Checkpoint::Kind::clone || checkpoint->awaits_fork())
     return nullptr;
   // A child that is born again forgets why it went back, and could do the same for ever.
-  if (rollback_count > 0) return nullptr;
+  if (rollback_count > 0 || !has_policy(Policy::only_child)) return nullptr;
   const bool in_open_batch = first_effect > job().journal.last_boundary();
   if (!in_open_batch || others_saw >= checkpoint->at || seer_saw < checkpoint->at) return nullptr;
   const bool newborn = seer->parent == this && seer->born_at > checkpoint->at;

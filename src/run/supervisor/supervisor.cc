@@ -17,11 +17,7 @@ namespace {
 using Urgency = Journal::Urgency;
 
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
-constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
-constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
-constexpr Time kLongestLinger = kSecond, kLingerStep = 10 * kMillisecond;
 constexpr Time kLongestWakeup = 5 * kMillisecond;
-constexpr Time kCalmAfterRollback = 5 * kSecond;
 
 // Of the whole machine, whatever else runs there.
 bool has_spare_cores() {
@@ -110,62 +106,33 @@ void Supervisor::run() {
   }
 }
 
-// Every batch boundary costs each process that writes and then guesses a new checkpoint, and the
-// servers a commit. So unless somebody waits, boundaries are as far apart as is small beside the
-// round trip, or beside the time for which the job has been spawning without a break; and further
-// if that keeps a large process from spending more than a twentieth of its time on them.
-Time Supervisor::lazy_gap() const {
-  constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
-  const Time for_link = std::clamp(round_trip_ / 3, 5 * kMillisecond, 20 * kMillisecond);
-  const Time for_stride = (last_boundary_ - stride_since_) / 4;
-  const Time for_large = 20 * kCheckpointTimePerMiB * static_cast<Time>(dearest_checkpoint_ / kMiB);
-  return std::max(for_link, std::min(std::max(for_stride, for_large), kLongestGap));
-}
-
-// What is rewritten or removed meanwhile need not be sent. Even with output held, a batch that is
-// being rewritten waits for the one before. But guesses that have been failing are checked soon.
-bool Supervisor::lingers(Time now) const {
-  const Journal& journal = job().journal;
-  if (now >= due_since_ + kLongestLinger) return false;
-  if (journal.batch_is_being_rewritten() && journal.confirmed < journal.last_boundary())
-    return true;
-  return journal.batch_may_linger() && now >= rolled_back_at_ + kCalmAfterRollback;
-}
-
 Time Supervisor::next_deadline() const {
   const Urgency urgency = job().journal.urgency();
   if (urgency == Urgency::idle) return next_housekeeping_;
-  if (put_off_since_) return put_off_since_ + kLongestPutOff;
-  return std::min(boundary_due(urgency), next_housekeeping_);
-}
-
-Time Supervisor::boundary_due(Urgency urgency) const {
-  if (urgency == Urgency::urgent) return last_boundary_ + kUrgentGap;
-  return std::max(due_since_ + lazy_gap(), lingers_until_);
+  return std::min(cuts_.deadline(round_trip_, urgency == Urgency::urgent), next_housekeeping_);
 }
 
 void Supervisor::close_batch_if_due(Time now) {
-  const Urgency urgency = job().journal.urgency();
-  if (urgency == Urgency::idle) {
-    due_since_ = put_off_since_ = 0;
+  const Journal& journal = job().journal;
+  const Urgency urgency = journal.urgency();
+  if (urgency == Urgency::idle) return cuts_.note_empty();
+  const bool follows_another = journal.confirmed < journal.last_boundary();
+  if (!cuts_.is_due(
+          now, round_trip_,
+          {.is_urgent = urgency == Urgency::urgent,
+           .is_rewritten_behind_another = journal.batch_is_being_rewritten() && follows_another,
+           .may_shrink = journal.batch_may_linger()}))
     return;
-  }
-  if (due_since_ == 0) due_since_ = now;
-  lingers_until_ = lingers(now) ? now + kLingerStep : 0;
-  if (!put_off_since_ && now < boundary_due(urgency)) return;
   Position boundary;
-  bool short_of_room;
+  CutTimer::Cut cut;
   {
     const JobLock lock;
-    if (put_off_since_ == 0) put_off_since_ = now;
-    job().processes.boundary_waits =
-        job().processes.holding_up_boundary > 0 && now < put_off_since_ + kLongestPutOff;
+    job().processes.boundary_waits = cuts_.puts_off(now, job().processes.holding_up_boundary > 0);
     if (job().processes.boundary_waits) return;
     boundary = job().journal.close_batch().at;
-    dearest_checkpoint_ =
-        std::max(std::exchange(job().dearest_checkpoint, 0), dearest_checkpoint_ / 2);
+    cut.dearest_checkpoint = std::exchange(job().dearest_checkpoint, 0);
     checkpoints_.collect(now);
-    short_of_room = job().undo_bytes() > job().settings.max_undo / 2;
+    cut.is_short_of_room = job().undo_bytes() > job().settings.max_undo / 2;
     const Process* first = job().first_process;
     if (first && first->state == Process::State::running) account_.command_end = 0;
     if (first && first->state != Process::State::running && !account_.command_end)
@@ -178,12 +145,9 @@ void Supervisor::close_batch_if_due(Time now) {
   const uint64_t born_before = account_.processes;
   pipeline_.admit(boundary);
   job().has_spare_cores = options_.chaos > 0 ? boundary % 2 : has_spare_cores();
-  const bool spawns_fast =
-      account_.processes - born_before >= static_cast<uint64_t>(now - last_boundary_) / kSpawnGap;
-  if (!spawns_fast || rolled_back_at_ > last_boundary_ || short_of_room) stride_since_ = now;
-  last_boundary_ = now;
-  due_since_ = put_off_since_ = 0;
-  huge_pages_.keep_up(account_.processes);
+  cut.processes_born = account_.processes - born_before;
+  cuts_.note_cut(now, cut);
+  if (has_policy(Policy::huge_pages)) huge_pages_.keep_up(account_.processes);
 }
 
 // A process that fills a batch closes it itself.
@@ -247,7 +211,7 @@ void Supervisor::hear_daemon() {
   const auto message = client_.socket.receive();
   if (!message) abandon_job(message.error().message);
   if (const auto* verdict = std::get_if<Verdict>(&*message)) {
-    if (verdict->outcome != Verdict::Outcome::passed) rolled_back_at_ = read_clock();
+    if (verdict->outcome != Verdict::Outcome::passed) cuts_.note_failure(read_clock());
     pipeline_.judge(*verdict, round_trip_);
   } else if (const auto* supplied = std::get_if<Supplied>(&*message)) {
     questions_.pass_back(*supplied);

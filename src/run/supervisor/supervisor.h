@@ -5,6 +5,7 @@
 
 #include <poll.h>
 
+#include "run/policy/cuts.h"
 #include "run/supervisor/batches/pipeline.h"
 #include "run/supervisor/interrupts.h"
 #include "run/supervisor/output/declared_folders.h"
@@ -31,9 +32,6 @@ class Supervisor {
   [[noreturn]] void run();
 
  private:
-  Time lazy_gap() const;
-  bool lingers(Time now) const;
-  Time boundary_due(Journal::Urgency urgency) const;
   Time next_deadline() const;
   void close_batch_if_due(Time now);
   void send_full_batches();
@@ -68,13 +66,7 @@ class Supervisor {
   Interrupts interrupts_{pipeline_};
 
   Time round_trip_;
-  Time last_boundary_ = 0;
-  Time stride_since_ = 0;  // the last lull in spawning, rollback or want of room
-  Time rolled_back_at_ = 0;
-  Time lingers_until_ = 0;  // when it is looked at again
-  uint64_t dearest_checkpoint_ = 0;
-  Time due_since_ = 0;      // 0 if nothing awaits a batch boundary
-  Time put_off_since_ = 0;  // for the sake of vfork children
+  CutTimer cuts_{options_.policies};
   Time next_housekeeping_;
   Time next_reminder_ = 0;
   bool asked_for_inos_ = true;

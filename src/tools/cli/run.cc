@@ -56,6 +56,8 @@ Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
     AHEAD_TRY(set_option(name, value, options));
     if (!joined) words = words.subspan(1);
   }
+  if (const auto unknown = options.policies.turn_off(std::getenv("AHEAD_POLICY_OFF") ?: ""))
+    return Error{EINVAL, "AHEAD_POLICY_OFF names no such policy as " + std::string(*unknown)};
   options.command.assign(words.begin(), words.end());
   // `ahead shell tcsh` names the shell, and `ahead shell -- -l` has options for the usual one.
   if (command == "shell" && (options.command.empty() || options.command[0].starts_with('-'))) {

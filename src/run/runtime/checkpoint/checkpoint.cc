@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
+#include "run/policy/checkpoints.h"
 #include "run/runtime/checkpoint/child_checkpoint.h"
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
@@ -16,9 +17,6 @@
 
 namespace ahead::run {
 namespace {
-
-// How many times as long a checkpoint takes them, for their memory's size.
-constexpr uint64_t kCostOfThreads = 4;
 
 // A clone would not have them.
 bool holds_local_locks() {
@@ -155,7 +153,7 @@ Checkpoint* reserve_checkpoint(Process& owner, uint64_t cost) {
   checkpoint.holds_outside = touches_outside();
   checkpoint.of_threads = program().is_threaded();
   if (checkpoint.of_threads)
-    job().dearest_checkpoint = std::max(job().dearest_checkpoint, kCostOfThreads * cost);
+    job().dearest_checkpoint = std::max(job().dearest_checkpoint, checkpoint_weight(cost, true));
   job().statistics.checkpoints++;
   return &checkpoint;
 }
@@ -227,8 +225,7 @@ void keep_to_the_cap() {
 }
 
 bool checkpoint_is_cheap() {
-  const uint64_t weight = program().is_threaded() ? kCostOfThreads : 1;
-  return can_be_cloned() && footprint().bytes * weight <= kCheapCheckpointBytes;
+  return can_be_cloned() && is_cheap_to_checkpoint(footprint().bytes, program().is_threaded());
 }
 
 bool checkpoint_beats_waiting() { return can_be_cloned() && is_worth_cloning(footprint()); }
@@ -236,17 +233,21 @@ bool checkpoint_beats_waiting() { return can_be_cloned() && is_worth_cloning(foo
 void checkpoint_while_idle() {
   program().forked_lately = false;
   if (!actor().speculative() || program().is_threaded() || thread().waits_at_end) return;
-  // It can hear from an only child as it is, but most go on to guess or spawn again.
-  const bool prepares = job().has_spare_cores || program().spawns > 2;
   if (const JobLock lock;
-      actor().may_guess() || process().children.empty() || (actor().may_hear_from() && !prepares))
+      actor().may_guess() || process().children.empty() ||
+      !checkpoints_while_idle(job().settings.policies,
+                              {.can_hear_from_child = actor().may_hear_from() != nullptr,
+                               .has_spare_cores = job().has_spare_cores,
+                               .spawns = program().spawns}))
     return;
   checkpoint_in_advance(false);
 }
 
 void checkpoint_before_growing(uint64_t bytes) {
-  if (bytes < kMiB || actor().first_effect == 0 || thread().waits_at_end) return;
-  if (bytes < 2 * footprint().bytes || !can_be_cloned()) return;
+  if (actor().first_effect == 0 || thread().waits_at_end) return;
+  const auto measure = [] { return footprint().bytes; };
+  if (!checkpoints_before_growing(job().settings.policies, bytes, measure) || !can_be_cloned())
+    return;
   {
     const JobLock lock;
     actor().expire_checkpoint();

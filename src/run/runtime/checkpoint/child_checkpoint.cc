@@ -1,13 +1,12 @@
 #include "run/runtime/checkpoint/child_checkpoint.h"
 
+#include "run/policy/checkpoints.h"
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
 namespace {
 
-// A larger parent would be kept too long from its next child.
-constexpr uint64_t kLargestParent = 16 * kMiB;
 constexpr Time kLongestWait = kMillisecond;
 
 // A bare fork copies all that matters of it, and outsiders cannot tell that a clone lives.
@@ -22,11 +21,11 @@ Checkpoint* reserve_child_checkpoint(Process& child, uint64_t bytes) {
   uint8_t& due = process().child_checkpoints_due;
   child.is_copy_of_parent = true;
   child.child_checkpoints_due = due;
-  if (due == 0 || !job().has_spare_cores || !is_plain()) return nullptr;
+  if (due == 0 || !is_plain() ||
+      !parent_makes_checkpoint(job().settings.policies, job().has_spare_cores, bytes))
+    return nullptr;
   due--;
-
-  Checkpoint* checkpoint =
-      bytes <= kLargestParent ? reserve_checkpoint(child, bytes + kProcessCost) : nullptr;
+  Checkpoint* checkpoint = reserve_checkpoint(child, bytes + kProcessCost);
   if (checkpoint) checkpoint->made_by_parent = true;
   return checkpoint;
 }

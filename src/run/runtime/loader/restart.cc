@@ -38,7 +38,8 @@ void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   const std::string_view strings = stack.strings();
   const bool copyable = !pending && !strings.empty() && strings.size() <= kMostStringBytes;
   KernelState state;
-  if (!copyable || !state.read(launch.program_fd)) return checkpoint_in_advance(true);
+  if (!copyable || !has_policy(Policy::zygotes) || !state.read(launch.program_fd))
+    return checkpoint_in_advance(true);
 
   launch.again = {own_usage(), process().raised, process().reaps_automatically};
   Checkpoint* checkpoint;

@@ -40,7 +40,7 @@ Process* busy_writer(const Pipe& pipe) {
   const bool busy = writer && writer != &actor() && writer->state == Process::State::running &&
                     !writer->asleep && writer->checkpoints_taken > 1 && writer->may_guess() &&
                     writer->guessing && write->at() > writer->checkpoint->at;
-  return busy ? writer : nullptr;
+  return busy && has_policy(Policy::hang_back) ? writer : nullptr;
 }
 
 // An outsider can open the real pipe through /proc and write to it. The pipe then turns real, so

@@ -101,6 +101,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   }
   settings.max_undo = options.max_undo;
   settings.checks_invariants = options.chaos > 0 || probe::kIsSimulated;
+  settings.policies = options.policies;
   settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
   settings.device = client.mount.device;
   std::ignore = ::getentropy(&settings.cookie_seed, sizeof settings.cookie_seed);

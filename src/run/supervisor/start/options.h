@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/limits.h"
+#include "run/policy/switches.h"
 
 namespace ahead::run {
 
@@ -15,6 +16,7 @@ struct JobOptions {
   uint64_t max_undo = kDefaultMaxUndo;
   double chaos = 0;  // the chance that a process's guesses in one batch include a wrong one
   std::vector<std::string> private_folders;
+  Policies policies;
   std::string stats_file;
   std::string trace_file;
 };

@@ -3,14 +3,12 @@
 #include <bit>
 #include <csignal>
 
+#include "run/policy/checkpoints.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
 namespace {
-
-// Going back further than this would redo too much, and the clone's pages diverge meanwhile.
-constexpr Time kLongestService = 2 * kSecond, kServiceWhenShortOfRoom = 20 * kMillisecond;
 
 struct Usage {
   uint64_t faults = 0, bytes = 0;
@@ -51,7 +49,6 @@ void Checkpoints::read_meters(Time now) {
 
 void Checkpoints::collect(Time now) {
   const bool short_of_room = job().undo_bytes() > job().settings.max_undo / 2;
-  const Time service = short_of_room ? kServiceWhenShortOfRoom : kLongestService;
   const uint64_t bytes_before = job().checkpoint_bytes;
   for (Checkpoint& checkpoint : job().checkpoints) {
     Process& process = *checkpoint.process;
@@ -60,8 +57,7 @@ void Checkpoints::collect(Time now) {
     if (checkpoint.noticed == 0) checkpoint.noticed = now;
     if (&checkpoint == process.checkpoint) {
       if (process.guessing) continue;
-      // One that keeps going back keeps its progress in ever smaller steps.
-      if (now - checkpoint.noticed >= service >> 4 * process.rollback_count ||
+      if (now - checkpoint.noticed >= longest_service(short_of_room, process.rollback_count) ||
           process.state != Process::State::running)
         process.expire_checkpoint();
       if (process.may_guess() || process.may_hear_from()) continue;

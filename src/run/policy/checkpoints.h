@@ -1,0 +1,56 @@
+// When to take a checkpoint before it is needed, and how long to keep one.
+//
+// Process::may_guess() says when one is needed. A fork and the death of its clone cost about 0.4 ms
+// for even the smallest process, so what matters is how many there are, and whether anybody waits
+// meanwhile. A checkpoint that is taken early may turn out to be one too many.
+#pragma once
+
+#include "base/limits.h"
+#include "fs/inode.h"
+#include "run/policy/switches.h"
+
+namespace ahead::run {
+
+// A process with threads has them all interrupted for each page that is copied after a fork.
+constexpr uint64_t checkpoint_weight(uint64_t bytes, bool has_threads) {
+  return has_threads ? 4 * bytes : bytes;
+}
+
+// Whether it is worth a fork just so that a write to the share can fail at its own call.
+constexpr bool is_cheap_to_checkpoint(uint64_t bytes, bool has_threads) {
+  return checkpoint_weight(bytes, has_threads) <= kCheapCheckpointBytes;
+}
+
+// A shell's child looks at its folder before execve, and would fork on the critical path while its
+// parent has nothing to do. A larger parent would be kept too long from its next child.
+inline bool parent_makes_checkpoint(Policies policies, bool has_spare_cores, uint64_t bytes) {
+  return policies.has(Policy::made_by_parent) && has_spare_cores && bytes <= 16 * kMiB;
+}
+
+struct IdleParent {
+  bool can_hear_from_child = false;  // on its old checkpoint
+  bool has_spare_cores = false;
+  uint32_t spawns = 0;  // by vfork, so far
+};
+
+// A parent that is about to sleep will need a checkpoint to hear from its children. One that could
+// do without mostly goes on to guess or spawn again.
+inline bool checkpoints_while_idle(Policies policies, const IdleParent& parent) {
+  return policies.has(Policy::while_idle) &&
+         (!parent.can_hear_from_child || parent.has_spare_cores || parent.spawns > 2);
+}
+
+// A linker that has begun its output maps its inputs, and a fork after that would cost far more.
+// `footprint()` takes system calls, so it is asked only if need be.
+inline bool checkpoints_before_growing(Policies policies, uint64_t more_bytes, auto footprint) {
+  return policies.has(Policy::before_growing) && more_bytes >= kMiB &&
+         more_bytes >= 2 * footprint();
+}
+
+// How long a process's newest checkpoint may serve. Going back further would redo too much, and the
+// clone's pages diverge meanwhile. One that keeps going back keeps its progress in smaller steps.
+constexpr Time longest_service(bool is_short_of_room, uint32_t rollbacks) {
+  return (is_short_of_room ? 20 * kMillisecond : 2 * kSecond) >> 4 * rollbacks;
+}
+
+}  // namespace ahead::run
