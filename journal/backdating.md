@@ -49,9 +49,25 @@ is refused, which costs each running job one round trip.
   or tested, a refused `rmdir`. They have a second table.
 - **A read through an open descriptor** usually needs no entry, since the one from `open` is repeated anyway.
 
+## The mirror image
+
+A job raises a flag on local disk and then reads one on the share. The guess is checked half a round trip before the flag is
+made, so an outsider who does the reverse in between is missed, and misses. We found this only while proving the first case
+right; release 0.1 has it too. Local disk has no sequencer to backdate the effect.
+
+| Option | Outcome |
+|---|---|
+| A barrier for such guesses, as for changes | Not built. Each turn of `cp share/x /local/cache` would take a round trip. |
+| Count on read leases | Not built. Busy folders have none, and the job would have to pin each lease until its effects are made. |
+| **The sequencer holds the batch's guesses true for a round trip** | Chosen: `server/sequencer/holds.h`. A writer of those very facts waits up to 0.35 s, and so does the first write after a failover. |
+
+The job reads its clock *after* it has made the effect, so no pause can make it rely on a hold that has ended. If it was too
+late, it sends the guesses again by themselves, and rolls back only if one is wrong by then. That needs a checkpoint after the
+effect, so each turn costs a fork.
+
 ## What remains
 
-Three things are not ordered, and [the deviations](../docs/system-calls.md#local-files) list them: `/proc` and `/sys`, which
-we count as measurements like the clock; loads from a shared mapping, which make no call; and a guess about the share that
-follows a held effect on local disk, which is the mirror image of this problem. Local disk has no sequencer to backdate the
-effect, so the guess would have to be checked again after it, at a round trip for each alternation, or be held true by a lease.
+`/proc` and `/sys`, which we count as measurements like the clock, and loads from a shared mapping, which make no call, are not
+ordered. [The deviations](../docs/system-calls.md#local-files) list them. Nor have we closed a cycle that needs a third party
+inside the job: one process guesses a fact after a step that has no date, a second that has not heard of the first changes that
+very fact, and an outsider sees that change before the step.

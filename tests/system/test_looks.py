@@ -1,9 +1,12 @@
 """A job's looks at local disk keep their order with its changes: see src/run/state/looks.h."""
+import os
+import signal
 import subprocess
+import time
 
 import pytest
 from harness import PYTHON, eventually
-from harness.stale import PAUSE, await_rest, proc_file, processes
+from harness.stale import PAUSE, await_rest, proc_file, processes, supervisor_of
 
 # Each is what the job opens beforehand, its look, and what an outsider does to make that look print "seen".
 LOOKS = {
@@ -96,3 +99,35 @@ def test_a_job_gets_through_while_its_folder_is_listed_without_a_pause(lab):
     job = client.run("for i in 1 2 3 4 5 done; do /bin/cp /etc/passwd out/$i; done; ls out | wc -l")
     assert job.output == "6\n" and job.stats["late_batches"] > 0
     watcher.finish()
+
+
+@pytest.mark.parametrize("look, change", [("[ -e theirs ]", ": >theirs"), ("[ -s old ]", "echo up >>old"), ("[ ! -e busy ]", "rm busy")],
+                         ids=["create", "write", "remove"])
+def test_a_guess_must_still_hold_when_the_local_effect_before_it_is_made(lab, look, change):
+    """The verdict waits for a stopped supervisor, so the outsider comes between the guess's check and the job's flag."""
+    scene = Scene(lab, f"{look} || :;", f"{look} || :; : >$L/mine; if {look}; then echo seen; fi")
+    supervisor = supervisor_of(scene.job)
+    os.kill(supervisor, signal.SIGSTOP)
+    before = scene.client.wire_bytes()[1]
+    scene.client.link("--heal")
+    eventually(lambda: scene.client.wire_bytes()[1] > before)
+    time.sleep(0.1)
+    theirs = scene.colleague(f"{change}; [ -e $L/mine ] || echo first")
+    os.kill(supervisor, signal.SIGCONT)
+    assert (theirs, scene.job.finish().output) == ("first\n", "seen\n")
+
+
+def test_the_servers_hold_such_a_guess_true_while_the_verdict_is_on_its_way(lab):
+    """The outsider starts as soon as it can see that the job's batch has passed, which is 100 ms before the job can."""
+    client, other = lab.client("client", "200ms"), lab.client("other")
+    client.run("ls; [ ! -e theirs ]; [ ! -e passed ]")
+    outsider = other.start_plain(f"until [ -e passed ]; do :; done; : >theirs; [ -e {lab.scratch}/mine ] || echo first")
+    job = client.run(f": >passed & [ ! -e theirs ]; : >{lab.scratch}/mine; if [ -e theirs ]; then echo seen; fi")
+    assert job.output == "seen\n" or outsider.finish().output == ""
+
+
+def test_local_effects_and_guesses_by_turns_take_no_round_trip_each(lab):
+    client = lab.client("client", "200ms")
+    client.run("echo x >header; cat header")
+    stats = client.run(f"for i in $(seq 30); do read x <header; : >{lab.scratch}/$i; done").stats
+    assert stats["rechecks"] < 15 and stats["processes_rolled_back"] == 0

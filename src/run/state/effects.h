@@ -55,6 +55,7 @@ struct Antecedents {
     risk = std::max(risk, more.risk);
     change = std::max(change, more.change);
     doubtful_name = std::max(doubtful_name, more.doubtful_name);
+    local = std::max(local, more.local);
     undated = std::max(undated, more.undated);
     undated_write = std::max(undated_write, more.undated_write);
   }
@@ -62,6 +63,7 @@ struct Antecedents {
   Position effect = 0;     // an effect that changes to the share must wait for
   Position in_flight = 0;  // output that they may overtake, such as a line of the log
   Position risk = 0;       // the first of a group of effects that may cause a rollback
+  Position local = 0;      // an effect on local disk that outsiders can see
   // An effect that is more than a check, or a change to the share that has no checkpoint. Neither
   // can be backdated, so looks at local disk are checked until it is confirmed (run/state/looks.h).
   Position undated = 0;

@@ -87,6 +87,7 @@ class Journal {
   bool close_batch_unless_it_may_change(VolumeId volume) REQUIRES_JOB_LOCK;
   // The open batch is not to be sent until this effect, of an earlier batch, has been made.
   void raise_barrier(Position effect) REQUIRES_JOB_LOCK;
+  Position open_barrier() const { return open_barrier_; }
   bool has_barriers() const { return last_barrier_ > confirmed; }
   // A turn is a run of batches that can all be on their way at once. A barrier for an effect of the
   // present turn begins the next, which is sent a round trip later.

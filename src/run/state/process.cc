@@ -75,6 +75,12 @@ Position Process::last_undated(bool counts_writes) const {
   return last > job().journal.confirmed ? last : 0;
 }
 
+bool Process::must_check_guesses() const {
+  const Journal& journal = job().journal;
+  return antecedents.local != 0 && antecedents.local > journal.confirmed &&
+         last_guess_check <= std::max(antecedents.local, journal.last_boundary());
+}
+
 Position Process::merges_after() const {
   return std::max(job().journal.last_boundary(), checkpoint ? checkpoint->at : 0);
 }
@@ -160,6 +166,10 @@ void Process::guess(uint32_t thread, const Guess& guess, bool from_overlay) {
 
 void Process::stop_guessing() {
   guessing = false;
+  flush_guesses();
+}
+
+void Process::flush_guesses() {
   first_buffer_.close(*this);
   if (!more_buffers_) return;
   for (GuessBuffer& buffer : more_buffers_->each) buffer.close(*this);

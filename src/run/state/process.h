@@ -92,6 +92,9 @@ struct Process {
   // The last thing in its past that has no date, if that is unconfirmed, and otherwise 0: see
   // run/state/looks.h. Needs no lock.
   Position last_undated(bool counts_writes = true) const;
+  // Whether it must open a check before it next guesses, since it has heard of an effect on local
+  // disk that has not been made: see run/supervisor/batches/rechecks.h. Needs no lock.
+  bool must_check_guesses() const;
   // What it has done since this position is sent, and undone, exactly when a new effect would be.
   Position merges_after() const;
   bool has_metered_checkpoint() const REQUIRES_JOB_LOCK;
@@ -115,6 +118,8 @@ struct Process {
   // Needs no lock. Null until the thread first guesses.
   GuessBuffer* guesses_of(uint32_t thread);
   void stop_guessing() REQUIRES_JOB_LOCK;
+  // Its threads forget which guesses they have made in this batch.
+  void flush_guesses() REQUIRES_JOB_LOCK;
   // When it exits and has no other thread, so that the next process gets memory that is still in
   // the cache.
   void give_up_buffer() REQUIRES_JOB_LOCK;
@@ -202,6 +207,7 @@ struct Process {
   Anchor anchor;
   LookBlock* looks = nullptr;
   Position last_check = 0;
+  Position last_guess_check = 0;
   uint32_t checks_for_reads = 0;  // since it last had none that was unconfirmed
   // The times of its own last change to the share, and of the last that it has heard of from
   // others. If the sequencer gives such a change a later time, its own must follow: see

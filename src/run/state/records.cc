@@ -129,6 +129,7 @@ LocalChange& append_local_change(Process& actor, Output::Action action, const Mu
   // The kernel has a new link's text already, and the other actions change no bytes.
   if (action != Output::Action::change_local || !mutation.changes_bytes()) change.patch = {};
   actor.note_outside_effect(change, risk);
+  if (risk == Risk::testable || risk == Risk::decisive) actor.antecedents.local = change.at;
   if (action != Output::Action::check_local) job().journal.last_local = change.at;
   return change;
 }

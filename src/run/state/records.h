@@ -116,6 +116,9 @@ struct Output : Writing {
   bool may_be_overtaken;  // by changes to the share that follow from it
   Position group;         // the first effect of its group, if it is a guess
   Sink* sink;             // null for a check or a close
+  // For a check of the guesses that its process goes on to make: the effect after which they must
+  // still be true. See run/supervisor/batches/rechecks.h.
+  Position guesses_follow;
   const Change* appended;
 
   char* data() { return reinterpret_cast<char*>(this + 1); }

@@ -40,6 +40,7 @@ Json stats(const Account& account) {
           {"rollbacks", account.rollback_count},
           {"batches", account.batches},
           {"barriers", account.barriers},
+          {"rechecks", account.rechecks},
           {"late_batches", account.late_batches},
           {"peak_undo_bytes", account.peak_undo_bytes},
           {"bytes_sent", account.bytes_sent},

@@ -48,6 +48,7 @@ struct Account {
   uint64_t rollback_count = 0;
   uint64_t batches = 0;
   uint64_t barriers = 0;      // that began a turn: see Journal
+  uint64_t rechecks = 0;      // of guesses whose hold had run out
   uint64_t late_batches = 0;  // sent again with a later date
   uint64_t peak_undo_bytes = 0;
   uint64_t bytes_sent = 0, bytes_received = 0;

@@ -17,7 +17,7 @@ namespace {
 using Urgency = Journal::Urgency;
 
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
-constexpr Time kLongestWakeup = 5 * kMillisecond;
+constexpr Time kLongestWakeup = 5 * kMillisecond, kLookAgainSoon = 10 * kMillisecond;
 
 // Of the whole machine, whatever else runs there.
 bool has_spare_cores() {
@@ -50,7 +50,8 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                  .progressed = [this] { ::eventfd_write(wake_.get(), 1); }}),
       pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
                  outside_.spool(), outside_.names(), account_,
-                 [this](Batch batch) { send(std::move(batch)); }, [this] { receive_sinks(); }},
+                 [this](Batch batch) { send(std::move(batch)); }, [this] { receive_sinks(); },
+                 client_.welcome.round_trip},
                 *launched.first_boundary),
       round_trip_(client_.welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
@@ -65,7 +66,7 @@ void Supervisor::run() {
                               ? std::min(next_deadline(), next_reminder_)
                               : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
-    const Time longest = declared_.is_changing() ? kLingerStep : kHousekeeping;
+    const Time longest = declared_.is_changing() ? kLookAgainSoon : kHousekeeping;
     const timespec timeout = to_span(std::clamp<Time>(soonest - read_clock(), 0, longest));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},

@@ -51,6 +51,7 @@ void Sequencer::found_share() {
 void Sequencer::take_office(Clock::time_point now) {
   set_clock(now);
   read_locks_.inherit();
+  if (options_.last > 0) state_.hold_until(now + std::chrono::nanoseconds(Holds::kLongestHold));
   // A predecessor at version 6 may have granted the short read leases of that version.
   const Clock::time_point soon = now + std::chrono::milliseconds(10);
   state_.hold_until(soon);
@@ -62,6 +63,7 @@ void Sequencer::take_office(Clock::time_point now) {
 void Sequencer::set_clock(Clock::time_point now) {
   state_.set_clock(clock_ = now);
   read_leases_.set_clock(now);
+  holds_.set_clock(now);
   neighbours_.set_clock(std::chrono::nanoseconds(now.time_since_epoch()).count());
 }
 
@@ -329,6 +331,15 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     attempt.progress = {Progress::Kind::waiting, obstacle};
     return {};
   }
+  if (may_pass() && transaction.mutations() > 0 && holds_.any()) {
+    if (const void* const obstacle = holds_.admit(batch.stream, transaction.facts_changed())) {
+      state_.undo();
+      coordinator_.release_locks(waiter);
+      read_locks_.drop_claim(waiter);
+      attempt.progress = {Progress::Kind::waiting, obstacle};
+      return {};
+    }
+  }
   if (may_pass() && transaction.mutations() > 0 && read_locks_.any()) {
     if (const void* const obstacle = read_locks_.claim(
             waiter, transaction.facts_changed(), coordinator_.seniority_of(waiter, time_of_day_))) {
@@ -378,6 +389,9 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     return {};
   }
   if (may_pass()) {
+    // Guesses about other volumes are not this sequencer's to hold.
+    if (backdating_.now() && transaction.foreign_guesses() == 0)
+      judgement.verdict.held = holds_.grant(batch);
     add_alone(counters_.batches_passed, 1);
     add_alone(counters_.guesses_confirmed, transaction.guesses());
     add_alone(counters_.mutations_confirmed, transaction.mutations());

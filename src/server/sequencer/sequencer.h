@@ -3,6 +3,7 @@
 #include <map>
 
 #include "server/sequencer/counters.h"
+#include "server/sequencer/holds.h"
 #include "server/sequencer/number_leases.h"
 #include "server/sequencer/orphans.h"
 #include "server/sequencer/read_leases.h"
@@ -125,7 +126,7 @@ class Sequencer {
     backdating_.set_clock(clock_);
   }
   Clock::time_point next_due() const {
-    return std::min(state_.next_due(), read_leases_.next_due());
+    return std::min({state_.next_due(), read_leases_.next_due(), holds_.next_due()});
   }
 
   // Whether many callers wait for their turn, which verdicts then say.
@@ -233,6 +234,7 @@ class Sequencer {
   Territory territory_{state_, options_.volume};
   Neighbours neighbours_{options_.volume, options_.send_to_volume};
   Coordinator coordinator_{neighbours_, territory_, wake_};
+  Holds holds_{state_, wake_};
   ReadLocks read_locks_{state_, neighbours_, wake_, [this](Asker& asker) {
                           post_after(0, {asker.respond, Refusal{.reason = "it fell silent"}});
                         }};

@@ -84,15 +84,17 @@ struct Batch {
   std::optional<Crossing> crossing;
   // What it changes, and other programs on its client have lately read under a read lease.
   std::vector<PastRead> leased_reads;
+  // If it passes, please keep its guesses true for this long: see server/sequencer/holds.h.
+  Time hold = 0;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
-  AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads)
+  AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold)
 };
 
 inline Batch without_steps(const Batch& batch) {
-  return {batch.stream,   batch.id,          batch.after, {},
-          batch.guards,   batch.leases,      batch.date,  batch.dated_steps,
-          batch.crossing, batch.leased_reads};
+  return {batch.stream,   batch.id,           batch.after, {},
+          batch.guards,   batch.leases,       batch.date,  batch.dated_steps,
+          batch.crossing, batch.leased_reads, batch.hold};
 }
 
 // A step that the server would not accept.
@@ -127,8 +129,9 @@ struct Verdict {
   // which a client knows when a write may fail.
   std::optional<uint64_t> room;
   std::optional<Date> clock;  // the sequencer's, if it can backdate
+  Time held = 0;              // passed: how much of Batch::hold was granted
 
-  AHEAD_ADDED_FIELDS(room, clock)
+  AHEAD_ADDED_FIELDS(room, clock, held)
 };
 
 void fields_of(MaybeConst<Verdict> auto& v, auto& visit) {

@@ -73,6 +73,23 @@ long admit_change(VolumeId volume) {
   return has_closed ? need_nothing() : 0;
 }
 
+long open_guess_check() {
+  Process& me = actor();
+  Journal& journal = job().journal;
+  // This batch is not even sent until the effect has been made.
+  if (journal.open_barrier() >= me.antecedents.local)
+    return me.last_guess_check = journal.tick(), 0;
+  // Once the effect has been made, the guess needs no check.
+  const long admitted = me.effects_to_wait_for > 0 ? kMustWait : admit_effect(Risk::check);
+  if (admitted == kMustWait) return need_progress("a guess after an effect on local disk");
+  AHEAD_PASS(admitted);
+  me.flush_guesses();
+  LocalChange& check = append_local_change(me, Output::Action::check_local, {}, Risk::check);
+  check.guesses_follow = me.antecedents.local;
+  me.last_guess_check = check.at;
+  return 0;
+}
+
 long reserve_room(FileId file, uint64_t bytes, Risk& risk) {
   DiskReserves& reserves = job().reserves;
   const bool is_certain = file.device == reserves.memory_device ||

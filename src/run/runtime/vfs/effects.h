@@ -13,6 +13,9 @@ inline constexpr long kMustWait = kUseMount;
 // rollback for an effect that failed it gives kMustWait, so that the program learns the truth.
 long admit_effect(Risk risk) REQUIRES_JOB_LOCK;
 
+// Comes before a guess if Process::must_check_guesses(), in the same attempt.
+long open_guess_check() REQUIRES_JOB_LOCK;
+
 // Comes before a change to the share is journaled. If the change follows from an effect in the open
 // batch, or that batch has changed another volume, it is closed and the attempt starts again.
 long admit_change(VolumeId volume) REQUIRES_JOB_LOCK;

@@ -1,5 +1,6 @@
 #include "run/runtime/vfs/facts.h"
 
+#include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/memo.h"
 
 namespace ahead::run {
@@ -55,6 +56,7 @@ bool overlay_might_have(Ino folder, std::string_view name, Key key) {
 // worst that can come of that is its being rolled back with us.
 bool guess_quickly(const Guess& guess, Key key, Position after) {
   thread().guesses++;
+  if (actor().must_check_guesses()) return false;
   GuessMemo memo(key);
   if (memo.has(guess) || read_under_lease(guess)) return true;
   if (casts_doubt(guess)) return false;
@@ -65,6 +67,7 @@ bool guess_quickly(const Guess& guess, Key key, Position after) {
 long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   Process& me = actor();
   const Key key = key_of(guess);
+  if (me.must_check_guesses()) AHEAD_PASS(open_guess_check());
   if (!overlay_stamp && (GuessMemo(key).has(guess) || read_under_lease(guess))) return 0;
   if (!me.may_guess()) return need_checkpoint();
   thread().guesses +=

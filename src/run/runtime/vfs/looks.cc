@@ -27,9 +27,11 @@ long open_check(bool is_by_descriptor) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Process& me = actor();
     if (me.last_check <= job().journal.confirmed) me.checks_for_reads = 0;
-    if (is_by_descriptor && me.checks_for_reads >= kMostChecksForReads) return kMustWait;
+    // One that only a batch boundary has made necessary takes no checkpoint.
+    const bool counts = is_by_descriptor && me.last_check < me.last_undated(false);
+    if (counts && me.checks_for_reads >= kMostChecksForReads) return kMustWait;
     AHEAD_PASS(admit_effect(Risk::check));
-    me.checks_for_reads += is_by_descriptor;
+    me.checks_for_reads += counts;
     me.last_check = append_local_change(me, Output::Action::check_local, {}, Risk::check).at;
     return 0;
   });

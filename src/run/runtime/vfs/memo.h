@@ -46,7 +46,7 @@ class FolderMemo {
         slot_(table_.slots[key_of(start, path) % std::size(table_.slots)]) {}
 
   Ino recall() const {
-    const bool matches = is_current() && slot_.start == start_ &&
+    const bool matches = is_current() && !actor().must_check_guesses() && slot_.start == start_ &&
                          std::string_view(table_.text + slot_.offset, slot_.length) == path_;
     return matches ? slot_.folder : Ino::none;
   }

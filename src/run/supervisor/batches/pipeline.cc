@@ -73,16 +73,49 @@ bool Pipeline::advance_oldest() {
 // True once all of the batch's effects that could fail have been made.
 bool Pipeline::attempt_effects(const Pending& batch) {
   if (end_of(batch.range).last_effect <= batch.range.after->at) return true;
-  if (!std::exchange(is_attempting_, true)) parts_.releaser.attempt(batch.range);
+  if (recheck_ && send_recheck()) return false;
+  if (!std::exchange(is_attempting_, true)) parts_.releaser.attempt(batch.range, batch.held_until);
   const std::optional<Releaser::Outcome> outcome = parts_.releaser.take_outcome();
   if (!outcome) return false;
   is_attempting_ = false;
+  if (outcome->needs_recheck) {
+    recheck_.emplace(batch.range, *outcome->failed);
+    return attempt_effects(batch);
+  }
   if (outcome->failed) failed_effect_ = outcome;
   return !outcome->failed;
 }
 
+// False if there is nothing to ask. It follows from no other batch, so it waits for their verdicts.
+bool Pipeline::send_recheck() {
+  if (recheck_->steps().empty()) {
+    recheck_->check().guesses_follow = 0;
+    recheck_.reset();
+    return false;
+  }
+  if (recheck_->id != 0 || (unanswered_id_ != 0 && !has_failed_batch_)) return true;
+  Batch message{parts_.stream, recheck_->id = ++last_id_, 0, recheck_->steps()};
+  message.hold = hold_for(round_trip_);
+  recheck_->sent = hold_clock();
+  parts_.account.rechecks++;
+  probe::batch_sending(message.id, pending_.front().range.boundary->at);
+  parts_.send(std::move(message));
+  return true;
+}
+
+void Pipeline::judge_recheck(const Verdict& verdict) {
+  if (recheck_->is_failed_by(verdict)) {
+    failed_effect_ = {&recheck_->check(), ESTALE, 1, "a file read after an effect on local disk"};
+  } else {
+    recheck_->check().guesses_follow = 0;
+    pending_.front().held_until = end_of_hold(recheck_->sent, verdict);
+  }
+  recheck_.reset();
+  advance();
+}
+
 void Pipeline::send_ready() {
-  if (last_close_ > job().journal.released) return;
+  if (recheck_ || last_close_ > job().journal.released) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
     if (end_of(pending_[sent_].range).barrier > job().journal.confirmed) return;
     if (is_held_back_ && !steps_in(pending_[sent_].range).empty()) return probe_link();
@@ -171,6 +204,8 @@ void Pipeline::send(Pending& batch) {
   const std::vector<JournalStep> steps = without_repeats(std::move(all_steps), batch.spoiled);
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id)};
   add_date(batch, steps, message);
+  if (settle_guess_checks(batch.range)) message.hold = hold_for(round_trip_);
+  batch.hold_asked_at = hold_clock();
   message.steps = encode_steps(steps, batch.spoiled, dead, message.date.has_value());
   batch.flight = {.sent = read_clock(), .steps = steps.size(), .bytes = message.steps.size()};
   probe::batch_sending(batch.id, batch.range.boundary->at);
@@ -200,6 +235,7 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
     job().is_near_quota |= *verdict.room < kShareRoomMargin;
     job().asked_space.asked = 0;
   }
+  if (recheck_ && verdict.id == recheck_->id) return judge_recheck(verdict);
   // One that was sent before a rollback is no longer known.
   const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);
   if (batch == pending_.end()) return;
@@ -211,6 +247,7 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   batch->flight.answered = read_clock();
   batch->flight.passed = verdict.outcome == Verdict::Outcome::passed;
   parts_.account.add(batch->flight);
+  batch->held_until = end_of_hold(batch->hold_asked_at, verdict);
   batch->verdict = verdict;
   batch->state = batch->flight.passed ? Pending::State::passed : Pending::State::failed;
   has_failed_batch_ |= !batch->flight.passed;

@@ -19,6 +19,7 @@
 #include "run/supervisor/batches/blame.h"
 #include "run/supervisor/batches/contention.h"
 #include "run/supervisor/batches/dates.h"
+#include "run/supervisor/batches/rechecks.h"
 #include "run/supervisor/batches/restorer.h"
 #include "run/supervisor/output/releaser.h"
 #include "run/supervisor/record_rules.h"
@@ -42,6 +43,7 @@ class Pipeline {
     std::function<void(Batch)> send;
     // Takes in the descriptors that processes have sent for their held output.
     std::function<void()> receive_sinks;
+    Time round_trip = 0;  // as the job starts
   };
 
   // `first_boundary` opens the journal.
@@ -85,6 +87,7 @@ class Pipeline {
     int spool_error = 0;  // why the output that it would overtake could not be kept
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
+    Time hold_asked_at = 0, held_until = 0;  // see rechecks.h
     Verdict verdict;
     Account::Flight flight;
   };
@@ -98,6 +101,8 @@ class Pipeline {
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);
   bool advance_oldest();
   bool attempt_effects(const Pending& batch);
+  bool send_recheck();
+  void judge_recheck(const Verdict& verdict);
   void confirm(Pending& batch);
   void undo_failed_batch(const Pending& batch);
   void redate_late_batch(const Pending& batch);
@@ -123,7 +128,8 @@ class Pipeline {
   bool has_failed_batch_ = false;
   bool is_attempting_ = false;  // the oldest batch's effects
   std::optional<Releaser::Outcome> failed_effect_;
-  Time round_trip_ = 0;
+  std::optional<Recheck> recheck_;  // in the oldest batch; nothing else is sent meanwhile
+  Time round_trip_ = parts_.round_trip;
   // How long the job does without a spool that has failed. It doubles each time.
   Time spool_pause_ = 2 * kSecond;
   Time spool_paused_until_ = 0;

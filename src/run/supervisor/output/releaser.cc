@@ -3,14 +3,15 @@
 #include <unordered_map>
 
 #include "run/supervisor/batches/dates.h"
+#include "run/supervisor/batches/rechecks.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
 
-void Releaser::attempt(BatchRange range) {
-  worker_.post([this, range] {
-    const Outcome outcome = make_effects(range);
+void Releaser::attempt(BatchRange range, Time held_until) {
+  worker_.post([this, range, held_until] {
+    const Outcome outcome = make_effects(range, held_until);
     {
       const std::lock_guard lock(mutex_);
       AHEAD_CHECK(!outcome_);
@@ -46,7 +47,7 @@ void Releaser::tend_channels() {
   });
 }
 
-Releaser::Outcome Releaser::make_effects(const BatchRange& range) {
+Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_until) {
   // Whoever hears that the job has opened a FIFO must find it open.
   channels_.tend(range.boundary->at);
   std::vector<Output*> outputs;
@@ -70,6 +71,9 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range) {
     if (error == 0) error = outside_.make(*output);
     if (output->risk != Risk::check) {
       if (output->risk != Risk::none) repeater.forget_answers();
+    } else if (output->guesses_follow && hold_clock() >= held_until) {
+      outcome = {.failed = output, .needs_recheck = true};
+      break;
     } else if (const LookRepeater::Entry* changed = repeater.repeat(output->at)) {
       outcome = {output, ESTALE, 1, changed->path};
       break;

@@ -30,14 +30,15 @@ class Releaser {
     Output* failed = nullptr;  // the first effect of its group; none of that has been made
     int error = 0;
     size_t group_size = 0;
-    std::string path;  // of the look that came out otherwise, if it was a check
+    std::string path;            // of the look that came out otherwise, if it was a check
+    bool needs_recheck = false;  // it has not failed yet, but its hold has run out
   };
 
   Releaser(Outside& outside, Events events) : outside_(outside), events_(std::move(events)) {}
 
   // Makes the batch's effects up to the first that fails. After the rollback, another attempt goes
-  // on from there. There is one at a time.
-  void attempt(BatchRange range);
+  // on from there. There is one at a time. The servers keep its guesses true until `held_until`.
+  void attempt(BatchRange range, Time held_until);
   std::optional<Outcome> take_outcome();
 
   // `lingering` are killed checkpoints that must be gone first. If the batch `closes` something
@@ -49,7 +50,7 @@ class Releaser {
   void tend_channels();
 
  private:
-  Outcome make_effects(const BatchRange& range);
+  Outcome make_effects(const BatchRange& range, Time held_until = 0);
   void retire(const BatchRange& range);
 
   Outside& outside_;

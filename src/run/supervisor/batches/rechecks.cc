@@ -1,0 +1,49 @@
+#include "run/supervisor/batches/rechecks.h"
+
+#include <unordered_map>
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+
+bool settle_guess_checks(const BatchRange& range) {
+  if (range.boundary->as<Boundary>()->last_effect <= range.after->at) return false;
+  bool any = false;
+  for_each_record(*range.after, *range.boundary, [&](Record& record) {
+    Output* const check = record.as<Output>();
+    if (!check || check->guesses_follow == 0) return;
+    if (check->guesses_follow <= job().journal.confirmed) check->guesses_follow = 0;
+    any |= check->guesses_follow != 0;
+  });
+  return any;
+}
+
+Recheck::Recheck(const BatchRange& range, Output& check) : check_(check) {
+  std::unordered_map<const Process*, Position> first_checks;
+  for_each_record(*range.after, *range.boundary, [&](Record& record) {
+    const Output* const output = record.as<Output>();
+    if (output && output->guesses_follow && record.at >= check.at)
+      first_checks.emplace(record.process, record.at);
+  });
+  std::vector<JournalStep> steps = steps_in(range);
+  std::erase_if(steps, [&](const JournalStep& step) {
+    const auto first = first_checks.find(step.process);
+    return !step.guess || first == first_checks.end() || step.at < first->second;
+  });
+  const auto is_own = [&](const JournalStep& step) { return step.process == check.process; };
+  std::ranges::stable_partition(steps, is_own);
+  steps = without_repeats(std::move(steps), nullptr);
+  own_steps_ = std::ranges::count_if(steps, is_own);
+  if (own_steps_ > 0) steps_ = encode_steps(steps, nullptr, {}, false);
+}
+
+bool Recheck::is_failed_by(const Verdict& verdict) const {
+  if (verdict.outcome == Verdict::Outcome::passed) return false;
+  // A refusal of the whole batch says nothing of the steps that it does not name.
+  return verdict.conflicts.empty() ||
+         std::ranges::any_of(verdict.conflicts, [&](const Conflict& one) {
+           return one.step < own_steps_ || one.error != 0;
+         });
+}
+
+}  // namespace ahead::run

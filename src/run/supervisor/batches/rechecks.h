@@ -1,0 +1,51 @@
+// Guesses that follow a held effect on local disk must still be true when that effect is made.
+//
+// The servers check them with the rest of their batch, before any of its effects. A job that raises
+// a flag on local disk and then reads one on the share could so miss an outsider who does the
+// reverse. Therefore a process opens a check (run/state/effects.h) before such guesses, and their
+// batch asks the servers to hold them true for a moment (server/sequencer/holds.h).
+//
+// When the releaser comes to the check, the effect has been made. If the hold is still in force,
+// the check passes. Otherwise, as after a cut link or when a writer is waiting, the guesses are
+// sent again in a batch of their own, and the check fails only if one of them is wrong by now.
+#pragma once
+
+#include "run/supervisor/batches/draft.h"
+#include "wire/protocol/batch.h"
+
+namespace ahead::run {
+
+// Unlike the steady clock, it goes on while a laptop is suspended.
+inline Time hold_clock() { return read_clock(CLOCK_BOOTTIME); }
+// The client's estimate of what a batch needs: the verdict's way back, and time for the effects.
+inline Time hold_for(Time round_trip) { return round_trip + round_trip / 4 + 60 * kMillisecond; }
+// Until when a hold is sure to last, by hold_clock(), if its batch was sent at `sent`.
+inline Time end_of_hold(Time sent, const Verdict& verdict) {
+  return sent + verdict.held - verdict.held / 1000;
+}
+
+// For a batch that is about to be sent. Checks whose effects have been made by now are done with.
+// Returns whether there are others.
+bool settle_guess_checks(const BatchRange& range);
+
+// One check whose hold has run out.
+class Recheck {
+ public:
+  // The batch also takes the guesses of later checks, so that one new hold serves them all.
+  Recheck(const BatchRange& range, Output& check);
+
+  Output& check() const { return check_; }
+  // Empty if the check's own guesses have all been undone.
+  const std::string& steps() const { return steps_; }
+  bool is_failed_by(const Verdict& verdict) const;
+
+  uint64_t id = 0;  // of its batch, once that has been sent
+  Time sent = 0;
+
+ private:
+  Output& check_;
+  size_t own_steps_ = 0;  // they come first
+  std::string steps_;
+};
+
+}  // namespace ahead::run
