@@ -18,9 +18,8 @@ bool OutsideReaders::watch(Sink& file, int fd) {
   return watch >= 0;
 }
 
-void OutsideReaders::forget(const Sink& file) {
+void OutsideReaders::forget(const Sink& file, const Pause&) {
   if (file.readers.watch != Sink::Readers::Watch::on) return;
-  const std::lock_guard lock(mutex_);
   by_watch_.erase(file.readers.number);
   ::inotify_rm_watch(events_.get(), file.readers.number);
 }

@@ -23,7 +23,11 @@ class OutsideReaders {
  public:
   // False if the kernel refuses, as when the user has run out of watches.
   bool watch(Sink& file, int fd);
-  void forget(const Sink& file);
+  // Sinks are freed under the job's lock, whose holder must never wait for a thread that is reading
+  // events. So it takes one of these first.
+  using Pause = std::unique_lock<std::mutex>;
+  Pause pause() { return Pause(mutex_); }
+  void forget(const Sink& file, const Pause&);
   // Readable when hear() has something to do. -1 until a file is watched.
   int fd() const { return events_fd_; }
   void hear();

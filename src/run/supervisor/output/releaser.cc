@@ -97,11 +97,12 @@ void Releaser::retire(const BatchRange& range) {
   std::vector<Sink::Staged> abandoned;
   bool all_ended, closes_share_file = false;
   {
+    const OutsideReaders::Pause pause = outside_.readers().pause();
     const JobLock lock;
     Retirement retirement;
     for (Record* record : records) run::retire(*record, retirement);
     job().sinks.sweep(range.boundary->at, [&](const Sink& sink) {
-      outside_.readers().forget(sink);
+      outside_.readers().forget(sink, pause);
       if (sink.staged.number) abandoned.push_back(sink.staged);
       if (sink.writer_fd >= 0) closing.emplace_back(sink.writer_fd);
       closes_share_file |= sink.id.device == job().settings.device;
