@@ -12,14 +12,6 @@ namespace {
 
 using Outcome = Verdict::Outcome;
 
-bool is_roots_order(const Request::Question& question) {
-  return std::holds_alternative<SetQuota>(question) ||
-         std::holds_alternative<CorrectUsage>(question) ||
-         std::holds_alternative<CreateSnapshot>(question) ||
-         std::holds_alternative<DeleteSnapshot>(question) ||
-         std::holds_alternative<ScheduleSnapshots>(question);
-}
-
 }  // namespace
 
 Sequencer::Sequencer(const Options& options, const State& store, Log& log, Counters& counters)
@@ -65,15 +57,6 @@ void Sequencer::set_clock(Clock::time_point now) {
   read_leases_.set_clock(now);
   holds_.set_clock(now);
   neighbours_.set_clock(std::chrono::nanoseconds(now.time_since_epoch()).count());
-}
-
-bool Sequencer::answers(const Request& request) {
-  return std::holds_alternative<TestLock>(request.question) ||
-         std::holds_alternative<RenewLeases>(request.question) ||
-         std::holds_alternative<ReportReads>(request.question) ||
-         std::holds_alternative<LeaseInos>(request.question) ||
-         std::holds_alternative<ManageVolumes>(request.question) ||
-         std::holds_alternative<Revoke>(request.question) || is_roots_order(request.question);
 }
 
 bool Sequencer::is_doomed(const Caller& caller, const Batch& batch) {
@@ -452,104 +435,6 @@ void Sequencer::record(const Caller& caller, const Batch& batch, const Transacti
   for (const auto& [ino, held] : transaction.locked()) {
     if (held) stream->locked.push_back(ino);
   }
-}
-
-Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
-  const uint64_t id = request.id;
-  const Request::Question& question = request.question;
-  if (const auto* test = std::get_if<TestLock>(&question)) return test_lock(caller, id, *test);
-  if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
-  if (const auto* old = std::get_if<RenewLeases>(&question)) {
-    LeaseRenewal none{.afresh = true};
-    for (const InodeAt& inode : old->inodes) none.broken.push_back(inode.ino);
-    return {.id = id, .renewal = std::move(none)};
-  }
-  if (const auto* report = std::get_if<ReportReads>(&question))
-    return note_reads(caller, id, *report);
-  if (is_roots_order(question))
-    return {.id = id, .error = caller.user.is_root() ? carry_out(question) : EACCES};
-  if (const auto* order = std::get_if<ManageVolumes>(&question)) {
-    const bool only_reads = std::holds_alternative<ReadVolumeTable>(order->order);
-    Reply reply = caller.is_server || (caller.backs_up && only_reads)
-                      ? manage_volumes(state_, *order)
-                      : Reply{.error = EACCES};
-    if (const auto* update = std::get_if<UpdateGhost>(&order->order); update && !reply.error) {
-      read_leases_.hold_log_for_wall(update->folder.inode.ino);
-    }
-    reply.id = id;
-    return reply;
-  }
-  if (options_.volume != VolumeId::root) return {.id = id, .error = EINVAL};
-  const std::optional<Ino> lease = number_leases_.grant(caller.user.uid);
-  if (!lease) return {.id = id, .error = ENOSPC};
-  const uint64_t signature = number_leases_.signature_of(uint64_t(*lease), caller.user.uid);
-  return {.id = id, .lease = lease, .lease_signature = signature};
-}
-
-int Sequencer::carry_out(const Request::Question& question) {
-  if (const auto* order = std::get_if<SetQuota>(&question)) return set_quota(state_, *order);
-  if (const auto* order = std::get_if<CorrectUsage>(&question))
-    return correct_usage(state_, *order);
-  if (const auto* order = std::get_if<CreateSnapshot>(&question)) return snapshots_.create(*order);
-  if (const auto* order = std::get_if<DeleteSnapshot>(&question)) return snapshots_.remove(*order);
-  return snapshots_.set_schedule(std::get<ScheduleSnapshots>(question));
-}
-
-// For a change that is no batch's.
-void Sequencer::announce(const Change& change) {
-  for (const Change::Touched& touched : change.inodes) read_leases_.hold_log_for(touched.folder);
-  state_.announce(encode(change));
-}
-
-Reply Sequencer::note_reads(const Caller& caller, uint64_t id, const ReportReads& report) {
-  if (report.reads.size() > kMaxReadsPerReport) return {.id = id, .error = EINVAL};
-  Reach reach = reach_of(caller, state_);
-  Reply reply{.id = id};
-  for (const PastRead& read : report.reads)
-    note_read(caller, reach, read, report.reader,
-              read.time == ReportReads::kNow ? &reply.facts : nullptr);
-  state_.keep();
-  return reply;
-}
-
-// A read that is noted can cost its file's next writer a rollback, so it must have been possible.
-void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& read, StreamId reader,
-                          Facts* facts) {
-  const auto& [ino, name, time] = read;
-  const InodeRow* const row = state_.find_within_budget(ino);
-  if (!row || !reach.reaches(*row) || !(name.empty() || caller.user.may(X_OK, row->inode))) return;
-  timestamps_.note_reported_read(*row, name, time, reader);
-  if (!facts) return;
-  tell_of(state_, caller, {name.empty() ? Aspect::content : Aspect::name, ino, name}, *facts);
-  const NameRow* const found =
-      name.empty() || name.size() > kMaxName ? nullptr : state_.find(name_key(ino, name));
-  const InodeRow* const child = found ? state_.find(found->ino) : nullptr;
-  if (child && !child->inode.is_folder()) timestamps_.note_reported_read(*child, {}, time, reader);
-}
-
-Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {
-  const InodeRow* const row = state_.find(test.ino);
-  if (!row || !reach_of(caller, state_).reaches(*row)) {
-    return {.id = id, .error = ESTALE, .facts = {.gone = {test.ino}}};
-  }
-  if (!may_read_content(caller.user, row->inode) && !caller.user.may(W_OK, row->inode)) {
-    return {.id = id, .error = EACCES};
-  }
-  backdating_.note_lock(test.ino);
-  const LocksRow* const held = state_.find(locks_key(test.ino));
-  return {.id = id,
-          .conflict = held ? find_lowest_conflict(held->locks, test.wanted) : std::nullopt};
-}
-
-Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) {
-  if (!caller.is_server) return {.id = id, .error = EACCES};
-  if (order.name.size() > kMaxName) return {.id = id, .error = EINVAL};
-  auto& row = state_.change(revoked_key(order));
-  if (!row || row->generation < order.generation) state_.change(share_key())->key_generation++;
-  row = RevokedRow{std::max(order.generation, row ? row->generation : 0)};
-  state_.keep();
-  last_revocation_ = state_.open_position();
-  return {.id = id};
 }
 
 Position Sequencer::answer(Caller& caller, Respond respond, ToClient&& message) {
