@@ -27,6 +27,7 @@ three entries below are the place to start.
 | [one-file-layer](one-file-layer.md) | How do the share, private folders and local disk come to share one overlay? |
 | [backdating](backdating.md) | How can every look at local disk be exact without a round trip? |
 | [checkpoints](checkpoints.md) | When must a process be cloned, and when can an old clone serve? |
+| [policies](policies.md) | What is each choice of batches and checkpoints worth? |
 | [cheaper-checkpoints](cheaper-checkpoints.md) | Which forks can be spared without rolling back a bystander? |
 | [offsets](offsets.md) | How can an append guess nothing, and still know where it ended? |
 | [copies](copies.md) | How is a file kept until its copy has left, without a round trip for each `rm` of a build? |

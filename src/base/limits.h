@@ -209,7 +209,6 @@ inline constexpr uint64_t kMaxOpenGuessBytes = 128 * kKiB;
 // Beside mutations. These are at most 40,000 guesses, which fit in the rest of kMaxBatchWork.
 inline constexpr uint64_t kMaxOpenMixedGuessBytes = 1280 * kKiB;
 inline constexpr uint64_t kMaxOpenRewrittenBytes = kMaxMessageBytes * 3 / 4;
-inline constexpr uint64_t kLargeOutputBytes = 512 * kKiB;  // its writer's exit closes the batch
 // One attempt writes this much at most, since it copies the bytes under the job's lock.
 inline constexpr size_t kLargestWrite = 1 * kMiB;
 inline constexpr uint64_t kMaxRecordData = 64 * kKiB;

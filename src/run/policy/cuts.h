@@ -28,11 +28,6 @@ constexpr bool is_full(const OpenBatchSize& batch) {
   return batch.bytes >= (batch.is_plain_stream ? kBatchTargetBytes : kMaxOpenBytes);
 }
 
-// A large output, such as a linker's, takes a while to save, and the job's end may be near.
-inline bool exit_closes_batch(Policies policies, uint64_t bytes_written) {
-  return policies.has(Policy::large_output) && bytes_written >= kLargeOutputBytes;
-}
-
 // The supervisor's timing of boundaries. All times are by the steady clock.
 class CutTimer {
  public:

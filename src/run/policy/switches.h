@@ -21,7 +21,6 @@ enum class Policy : uint8_t {
   large_gap,     // seldom, if that spares a large process its checkpoints
   linger,        // late, while the batch is being rewritten or has a temporary file
   spare_spawns,  // not between a vfork and its execve, where no checkpoint can be taken
-  large_output,  // at once, when a process that has written much exits
   // When to take a checkpoint, and how.
   zygotes,         // programs that start alike share their first
   only_child,      // a parent hears from its only new child without a new one
@@ -35,9 +34,8 @@ enum class Policy : uint8_t {
 };
 
 inline constexpr std::string_view kPolicyNames[] = {
-    "stride",    "large-gap",  "linger",         "spare-spawns", "large-output",
-    "zygotes",   "only-child", "made-by-parent", "while-idle",   "before-growing",
-    "hang-back", "keep-place", "huge-pages"};
+    "stride",         "large-gap",  "linger",         "spare-spawns", "zygotes",    "only-child",
+    "made-by-parent", "while-idle", "before-growing", "hang-back",    "keep-place", "huge-pages"};
 static_assert(std::size(kPolicyNames) == static_cast<size_t>(Policy::kCount));
 
 // All zeros has every policy on.

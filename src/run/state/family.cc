@@ -5,7 +5,6 @@
 #include <csignal>
 #include <utility>
 
-#include "run/policy/cuts.h"
 #include "run/state/handoff.h"
 #include "run/state/job.h"
 #include "run/state/pipe.h"
@@ -230,9 +229,7 @@ void Processes::exit(Process& process, int status) {
   enter_state(process, parent && parent->reaps_automatically ? State::reaped : State::exited);
   if (parent) parent->child_exits.affect(record);
   tell_parent(process, status);
-  const bool wrote_much = exit_closes_batch(job().settings.policies, process.bytes_written);
-  if (&process == job().first_process || (wrote_much && job().journal.scratch_file == Ino::none))
-    job().journal.ask_to_close_batch(Journal::Urgency::urgent);
+  if (&process == job().first_process) job().journal.ask_to_close_batch(Journal::Urgency::urgent);
 }
 
 void Processes::stop_or_continue(Process& process, int status) {

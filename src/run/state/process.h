@@ -241,7 +241,6 @@ struct Process {
   Position others_saw = 0;
   Position born_at = 0;
   Position horizon_at_birth = 0;
-  uint64_t bytes_written = 0;   // to the share
   bool start_was_seen = false;  // what came before its checkpoint, by any but its parent
   bool has_own_dependencies = false;
   Checkpoint* checkpoint = nullptr;  // the newest

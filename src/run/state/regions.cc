@@ -51,7 +51,6 @@ void write_to_file(Region& lease, Process& owner, uint64_t offset,
   Plan planned;
   if (plan(file, job().settings.user, write, planned) != 0)
     planned = {.touches = {{.ino = write.ino, .role = Touch::Role::subject}}, .touch_count = 1};
-  owner.bytes_written += write.data.size();
   if (!merge_write(owner, write, nullptr)) {
     if (!job().overlay.find(write.ino)) job().overlay.adopt(file.inode);
     record_change(owner, write, planned);

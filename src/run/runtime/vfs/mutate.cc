@@ -225,7 +225,6 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     if (!would_fork && !actor().may_guess()) return kIsForkCheap;
     AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
     const bool is_guess = actor().may_guess();
-    actor().bytes_written += bytes.size();
     write.time = share_time();
     const Mutation whole = write;
     Inode before{.ino = file.ino};
