@@ -67,7 +67,9 @@ Under `script -c make` the leader of the session is make, and a rollback that ki
 | The program moves to a clone as soon as it has the terminal | Chosen: one fork, and it is an ordinary process from then on |
 
 `setsid` and `setpgid` cannot be undone either, but are nearly always made by a child that has not guessed yet. Any rollback
-that reaches them then also takes back its birth, so they need not wait.
+that reaches them then also takes back its birth, so they need not wait. A shell on such a terminal also sets the
+foreground group twice for each command. The kernel is told at once, since only the job can tell, and whichever process a
+rollback resumes puts the group back. A later command of a pipeline may still wait to join its group.
 
 ## Go
 

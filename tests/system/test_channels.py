@@ -89,6 +89,19 @@ print(os.read(master, 99).decode().strip(), os.wait()[1])'""")
     assert stale.heal().output == f"{NEW} 0\n"
 
 
+def test_the_foreground_group_goes_back_with_a_wrong_guess(lab):
+    stale = Stale(lab, f"""{PYTHON} -uc 'import os, signal, time
+print("ready"); input(); leader, master = os.forkpty()
+if leader: print(os.read(master, 99).decode().strip()); os.wait(); os._exit(0)
+signal.signal(signal.SIGTTOU, signal.SIG_IGN)
+if "{OLD}" in open("header").read():
+    if os.fork() == 0: os.setpgid(0, 0); os.tcsetpgrp(0, os.getpid())
+    time.sleep(600)
+os.write(1, b"%r" % (os.tcgetpgrp(0) == os.getpid()))'""")
+    job = stale.heal()
+    assert job.output == "True\n" and "changing the process group" not in job.stats["waits"]
+
+
 def test_an_outsider_cannot_tell_that_a_wrong_guess_opened_a_fifo(lab):
     stale = Stale(lab, f"""mkfifo $TMPDIR/fifo; echo $TMPDIR/fifo >{lab.scratch}/path; {PAUSE}
         if [ $(<header) = {OLD} ]; then exec 3<>$TMPDIR/fifo; echo wrong >&3; fi; read || :""")

@@ -201,7 +201,8 @@ struct Job {
   List<Poller> pollers;
   List<Pipe> channels;  // FIFOs, listeners, and whatever the supervisor has been asked to turn real
   FifoHistory fifos;
-  std::atomic<bool> has_changed_signalfd;  // so the mask in its Descriptor may be out of date
+  std::atomic<bool> has_guessed_foreground;  // of one of its own terminals
+  std::atomic<bool> has_changed_signalfd;    // so the mask in its Descriptor may be out of date
   InoSupply inos;
   std::atomic<uint64_t> questions;
   std::atomic<uint64_t> untracked_state_tags;  // see ExecPersistentState

@@ -415,6 +415,14 @@ void Pipe::discard() {
   job().heap.destroy(*this);
 }
 
+// A number is used again only once the supervisor has closed its master.
+Pipe* find_terminal(uint64_t device) {
+  for (Pipe& pipe : job().channels) {
+    if (pipe.terminal && pipe.terminal->device == device && pipe.writer()) return &pipe;
+  }
+  return nullptr;
+}
+
 Process* find_watched(const Pipe& pidfd) {
   Process* process = job().processes.find(pidfd.watched);
   return process && process->born_at == pidfd.watched_birth ? process : nullptr;

@@ -214,6 +214,8 @@ class Pipe {
 
 // Wakes the threads that poll any of the pipes with these bits.
 void wake_pollers(uint64_t bits) REQUIRES_JOB_LOCK;
+// The input of the terminal whose slave has this device number, or null.
+Pipe* find_terminal(uint64_t device) REQUIRES_JOB_LOCK;
 // The process that a pidfd names, or null if it has been forgotten.
 Process* find_watched(const Pipe& pidfd) REQUIRES_JOB_LOCK;
 // Whether some thread that is still alive is the pipe's `splicer`.

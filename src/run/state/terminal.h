@@ -21,9 +21,10 @@ struct Terminal {
 
   Pipe* input = nullptr;  // the master writes it, and its more_ends() are the slaves
   uint64_t device = 0;    // of the slave
-  // The kernel's termios and winsize. They are changed by the master's Description::edit().
+  // The kernel's termios and winsize. These three are changed by the master's Description::edit().
   uint64_t modes[5] = {};
   uint64_t window = 0;
+  uint64_t foreground = 0;  // the group, as the job knows it; 0 for that of the session's leader
   bool has_had_session = false;
   Wakeups::Thread writer{};  // that is in the middle of a long write
 };

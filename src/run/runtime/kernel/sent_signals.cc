@@ -1,4 +1,5 @@
 #include "run/runtime/kernel/sent_signals.h"
+#include <asm/ioctls.h>
 
 #include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/signal_log.h"
@@ -50,12 +51,29 @@ void join_assigned_group() {
   job().journal.progress.notify();
 }
 
+// A rollback may have undone a change of its terminal's foreground group, which the kernel has
+// made. Whoever made it has been resumed, or else the process that forked that one has.
+void restore_foreground() {
+  if (!job().has_guessed_foreground) return;
+  const OwnedFd real(sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  unsigned device = 0;
+  if (sys(SYS_ioctl, real.get(), TIOCGDEV, &device) < 0) return;
+  const JobLock lock;
+  const Pipe* input = find_terminal(device);
+  if (!input || input->nature == Pipe::Nature::real) return;
+  const auto known = static_cast<pid_t>(input->terminal->foreground);
+  const pid_t group =
+      known ? job().processes.groups.real(known) : static_cast<pid_t>(sys(SYS_getsid, 0));
+  sys(SYS_ioctl, real.get(), TIOCSPGRP, &group);
+}
+
 }  // namespace
 
 void attend_now() {
   if (program().borrows_memory) return;
   block_signals();
   join_assigned_group();
+  restore_foreground();
   for (pid_t sender = 0;;) {
     const long signal = retry_on_restart([&] { return take_next(sender); });
     if (signal <= 0) return;

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/signals.h"
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/sessions.h"
@@ -254,6 +255,25 @@ long set_window(int fd, const char* given) {
   return 0;
 }
 
+// A shell does this twice for each command. Only the job can tell, so the kernel is told at once,
+// and is told again after a rollback: see restore_foreground().
+long set_foreground(int fd, const pid_t* given) {
+  const bool may_be_stopped =
+      !((program_mask() | program().ignored) & bit_of(SIGTTOU)) && is_in_background(fd);
+  if (may_be_stopped) return make_pipe_real(fd) ?: kRestart;
+  if (!readable(given) || *given <= 0) return kUseMount;
+  const pid_t group = *given;
+  return with_pipe(fd, [&](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(observe_terminal(pipe));
+    // Nobody would be resumed, to put it back.
+    if (thread().waits_at_end) return kTurningReal;
+    const pid_t real = job().processes.groups.real(group);
+    AHEAD_PASS(sys(SYS_ioctl, fd, TIOCSPGRP, &real));
+    job().has_guessed_foreground = true;
+    return master_of(pipe)->edit(actor(), pipe.terminal->foreground, group), 0;
+  });
+}
+
 // Gives the program a copy of something that is read under the job's lock.
 template <class T>
 long report(int fd, long place, auto read) {
@@ -305,27 +325,30 @@ long open_master(const Target& target, int flags) {
   return install_end(real, *master, flags);
 }
 
-// The input of the terminal whose slave has this device number.
-long find_terminal(dev_t device, Pipe*& found) REQUIRES_JOB_LOCK {
-  // A number is used again only once the supervisor has closed its master.
-  for (Pipe& pipe : job().channels) {
-    if (!pipe.terminal || pipe.terminal->device != device || !master_of(pipe)) continue;
-    if (pipe.nature == Pipe::Nature::turning_real)
-      return need_progress("a pipe that the kernel must know");
-    if (pipe.nature == Pipe::Nature::real) return kUseMount;
-    found = &input_of(pipe);
-    const long seen = observe_terminal(pipe);
-    return seen == kTurningReal ? kUseMount : seen;
-  }
-  return kUseMount;
+long find_own(dev_t device, Pipe*& found) REQUIRES_JOB_LOCK {
+  found = find_terminal(device);
+  if (found && found->nature == Pipe::Nature::turning_real)
+    return need_progress("a pipe that the kernel must know");
+  return found && found->nature == Pipe::Nature::ours ? 0 : kUseMount;
+}
+
+long take_terminal(int fd, dev_t device, long steals) {
+  if (const JobLock lock; Pipe* input = find_terminal(device))
+    input->terminal->has_had_session = true;
+  return acquire_terminal(fd, steals);
 }
 
 // `real` has been opened with O_NOCTTY.
 long adopt_slave(OwnedFd& real, dev_t device, int flags) {
+  // This comes first, while the process depends on nothing of the terminal's and so need not wait.
+  if (!(flags & O_NOCTTY) && (flags & O_ACCMODE) != O_WRONLY && program().leads_session)
+    retry_on_restart([&] { return take_terminal(static_cast<int>(real.get()), device, 0); });
   Description* slave = nullptr;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Pipe* input;
-    AHEAD_PASS(find_terminal(device, input));
+    AHEAD_PASS(find_own(device, input));
+    if (const long seen = observe_terminal(*input); seen < 0)
+      return seen == kTurningReal ? kUseMount : seen;
     Description& master = *master_of(*input);
     if (!(master.state.offset & Terminal::kHasHadSlave))
       master.move(actor(), {Terminal::kHasHadSlave, master.state.flags});
@@ -335,12 +358,7 @@ long adopt_slave(OwnedFd& real, dev_t device, int flags) {
     input->add_end(*slave);
     return 0;
   }));
-  const long fd = install_end(real, *slave, flags);
-  const bool becomes_controlling =
-      !(flags & O_NOCTTY) && (flags & O_ACCMODE) != O_WRONLY && program().leads_session;
-  if (fd >= 0 && becomes_controlling)
-    retry_on_restart([&] { return control_terminal(static_cast<int>(fd), TIOCSCTTY, 0); });
-  return fd;
+  return install_end(real, *slave, flags);
 }
 
 }  // namespace
@@ -353,7 +371,7 @@ long open_own_terminal(Target& target, int flags) {
   if (job().channels.empty()) return kUseMount;
   Pipe* input;
   if (device != kControlling)
-    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return find_terminal(device, input); }));
+    AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return find_own(device, input); }));
   OwnedFd real(sys(SYS_openat, target.base, target.path, flags | O_NOCTTY));
   unsigned opened = 0;
   AHEAD_PASS(real.get() < 0 ? real.get() : sys(SYS_ioctl, real.get(), TIOCGDEV, &opened));
@@ -429,8 +447,7 @@ long control_terminal(int fd, unsigned request, long argument) {
       return slave == kUseMount ? make_pipe_real(fd) ?: kRestart : slave;
     }
     case TIOCSCTTY:
-      own_pipe(fd)->terminal->has_had_session = true;
-      return acquire_terminal(fd, argument);
+      return take_terminal(fd, own_pipe(fd)->terminal->device, argument);
     // Unlocking a new slave is all that the first is used for, and a rollback need not lock it
     // again.
     case TIOCSPTLCK:
@@ -440,8 +457,12 @@ long control_terminal(int fd, unsigned request, long argument) {
       return sys(SYS_ioctl, fd, request, argument);
     case TCSBRK:  // nothing is ever on its way out
       return 0;
-    case TIOCGPGRP:
     case TIOCSPGRP:
+      return set_foreground(fd, reinterpret_cast<const pid_t*>(argument));
+    case TIOCGPGRP:
+      AHEAD_PASS(with_pipe(
+          fd, [](Pipe& pipe, Description&) REQUIRES_JOB_LOCK { return observe_terminal(pipe); }));
+      return await_verdict() ?: kUseMount;
     case TIOCGSID:
     case TIOCNOTTY:
       return kUseMount;

@@ -1,7 +1,7 @@
 // Pseudo-terminals that the job opens itself, as `script` and expect do.
 //
-// The kernel's pseudo-terminal is real from the start, and keeps its name, its session and its
-// foreground group. Only the bytes and the modes are the job's: one Pipe for the input, which the
+// The kernel's pseudo-terminal is real from the start, and keeps its name and its session.
+// The bytes and the modes are the job's: one Pipe for the input, which the
 // master writes, and one for the output. The runtime plays the line discipline for what programs
 // usually send, which is lines, an end of file, and their echo. A key that edits a line or sends a
 // signal, or a rare mode, makes the terminal turn real (run/state/pipe.h).

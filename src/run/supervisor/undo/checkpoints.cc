@@ -114,7 +114,8 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   process.stops_again = process.is_stopped && signals & bit_of(SIGSTOP);
   if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);
   for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
-  if (process.needs_attention || process.assigned_group) call_attention(process);
+  if (process.needs_attention || process.assigned_group || job().has_guessed_foreground)
+    call_attention(process);
   job().wakeups.wake_thread({pid, pid});
 }
 
