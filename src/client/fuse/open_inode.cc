@@ -146,6 +146,7 @@ Status OpenInode::write(Write write, const Guards& guards) {
   writes_++;
   if (unfinished_ || call_.left > 0) await_the_rest();
   write.time = share_.client().now();
+  const bool continues_call = write.flags & Mutation::kContinues;
   // Other clients may be waiting for this.
   const bool finishes_call = write.flags == Mutation::kContinues && write.append;
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
@@ -171,7 +172,15 @@ Status OpenInode::write(Write write, const Guards& guards) {
     const uint64_t losses = losses_;
     drain(lock);
     if (losses_ != losses) return Error{loss_error_};
-    if (std::exchange(was_over_quota_, false)) return call_ = {}, Error{EDQUOT};
+    if (std::exchange(was_over_quota_, false)) {
+      call_ = {};
+      // The server keeps the file for us until the call's last part, which will now never come.
+      if (continues_call && stream_) {
+        unsent_.writes.push_back({.time = share_.client().now()});
+        drain(lock);
+      }
+      return Error{EDQUOT};
+    }
   } else if (is_full || finishes_call || (sent_.empty() && call_.left == 0)) {
     send_unsent();
   }
