@@ -1,5 +1,6 @@
 """A program over its quota gets EDQUOT from its own call, and can delete files and carry on."""
 import json
+import subprocess
 
 import pytest
 from harness import ahead, eventually
@@ -22,6 +23,17 @@ os.unlink("ballast")
 os.write(file, b"x" * (1 << 16))
 os.close(file)
 print(os.stat("file").st_size >> 16)
+'"""
+
+
+LARGE = """/usr/bin/python3 -BIS -c '
+import os
+heap, file = bytearray(b"1") * (600 << 20), os.open("file", os.O_WRONLY | os.O_CREAT)
+try:
+    for blocks in range(100):
+        os.write(file, b"x" * (1 << 17))
+except OSError as error:
+    print(blocks, os.strerror(error.errno))
 '"""
 
 
@@ -117,3 +129,32 @@ def test_usage_stays_exact_and_within_the_limit_through_failovers(lab):
     for writer in writers:
         writer.finish()
     ahead(f"fsck {lab.folder}")
+
+
+def test_a_large_process_gets_the_error_from_its_first_writes(lab):
+    """It spares itself checkpoints while there is plenty of room, which it cannot know before its first verdict."""
+    client = lab.client("client", rtt="100ms")
+    lab.volume("create", "project", group=1)
+    ahead(f"quota set {lab.folder} project 8MiB")
+    client.run("sleep 0.3")  # so that the next job starts by knowing that the root volume has plenty
+    assert client.run(LARGE, cwd="project").output == "64 Disk quota exceeded\n"
+
+
+def test_a_long_write_that_is_cut_short_lets_go_of_its_file(lab):
+    """Were the file still kept for the writer, the colleague would wait, and then take it by force."""
+    client, colleague = lab.client("client"), lab.client("colleague")
+    ahead(f"quota set {lab.folder} / 3MiB")
+    writer = client.start_plain("""python3 -uc 'import os
+print(os.write(os.open("file", os.O_WRONLY | os.O_CREAT), bytes(5 << 20))), input()'""", stdin=subprocess.PIPE)
+    assert 0 < int(writer.read_line()) <= 3 * MIB
+    before = colleague.wire_bytes()[0]
+    colleague.plain("truncate -s 0 file")
+    assert colleague.wire_bytes()[0] - before < 5000  # a deferred batch is sent again and again
+
+
+def test_a_refused_name_in_a_folder_that_the_job_has_just_made(lab):
+    """The rollback makes the folder anew, with another number, and the job once went round for ever."""
+    client = lab.client("client", rtt="20ms")
+    ahead(f"quota set {lab.folder} / 4KiB")
+    job = client.run("""perl -e 'mkdir "d"; for (1 .. 12) { mkdir "d/$_" or print "$_ $!\\n" and last }'; ls d | wc -l""", timeout=60)
+    assert job.output == "8 Disk quota exceeded\n7\n"

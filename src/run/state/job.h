@@ -227,6 +227,7 @@ struct Job {
   // By CLOCK_BOOTTIME. The daemon learns from guesses what a job with a cold cache will need next.
   std::atomic<Time> leases_paused_until;
   bool is_near_quota;  // in some volume that the job has changed, which `space` need not describe
+  bool has_changed_volume[kMaxVolumes];  // and had the verdict, which tells of any quota there
   PatchedCode patched_code[256];
   uint64_t patched_bytes;
   ContendedFacts contended;

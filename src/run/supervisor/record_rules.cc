@@ -80,6 +80,7 @@ struct Rules<Change> {
   }
   static void confirm(Change& change, Confirmation& batch) REQUIRES_JOB_LOCK {
     if (std::exchange(change.is_saved, true)) return;
+    job().has_changed_volume[static_cast<size_t>(volume_of(change.mutation))] = true;
     if (change.mutation.is_append()) {
       std::span<const uint64_t>& ends = batch.append_ends;
       change.append_end = ends.empty() ? Description::kEndLost : ends.front();

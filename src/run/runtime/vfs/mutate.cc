@@ -71,18 +71,32 @@ long take_refusal(const Mutation& mutation) REQUIRES_JOB_LOCK {
   return 0;
 }
 
+// After the servers have refused something for want of room, whatever takes room waits for its own
+// verdict. take_refusal() is not enough: `cp -r` makes its folders anew after the rollback, with
+// other numbers, so it never repeats the very change that was refused, and would fail for ever.
+long wait_if_short_of_room() REQUIRES_JOB_LOCK {
+  if (thread().cautious || read_clock() >= job().writes_refused_until) return 0;
+  if (actor().speculative()) return need_progress("a change that was refused");
+  thread().cautious = true;
+  actor().expire_checkpoint();
+  return 0;
+}
+
+bool may_take_room(const Mutation& mutation) {
+  return mutation.changes_bytes() || mutation.verb == Verb::create || mutation.verb == Verb::link ||
+         mutation.verb == Verb::set_xattrs;
+}
+
 // A write is a guess too, that the servers will have room for it, and so needs a checkpoint. But a
 // simulator of 20 GB cannot fork at every batch of its trace, nor wait for each write. So a process
 // for which `would_fork` is false goes without while the servers have plenty of room.
 long guard_write(const Mutation& write, bool would_fork) REQUIRES_JOB_LOCK {
   AHEAD_PASS(take_refusal(write));
   Process& me = actor();
-  if (read_clock() < job().writes_refused_until && !thread().cautious) {
-    if (me.speculative()) return need_progress("a change that was refused");
-    thread().cautious = true;
-    me.expire_checkpoint();
-  }
-  const bool needs_checkpoint = would_fork || thread().cautious || !share_has_room();
+  AHEAD_PASS(wait_if_short_of_room());
+  const bool knows_quota = job().has_changed_volume[static_cast<size_t>(volume_of(write))];
+  const bool needs_checkpoint =
+      would_fork || thread().cautious || !knows_quota || !share_has_room();
   return me.may_guess() || !needs_checkpoint ? 0 : need_checkpoint();
 }
 
@@ -139,6 +153,7 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
       return held->stamp.observe(actor()) ? -EAGAIN : need_checkpoint();
     AHEAD_PASS(take_refusal(mutation));
+    if (job().writes_refused_until && may_take_room(mutation)) AHEAD_PASS(wait_if_short_of_room());
     if (mutation.changes_bytes()) AHEAD_PASS(await_long_write(mutation.ino));
     if (mutation.changes_bytes()) AHEAD_PASS(before_writing(mutation.ino));
     if (mutation.changes_bytes()) after_writing({.ino = mutation.ino}, nullptr);

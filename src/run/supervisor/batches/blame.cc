@@ -70,7 +70,8 @@ void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier
   blame.causes.push_back(
       {file, mutation.verb == Verb::lock ? "was locked" : "was refused: " + reason});
   if (mutation.verb == Verb::lock) blame.stale_facts.push_back(key_of_locks(mutation.ino));
-  if (mutation.verb == Verb::write) job().writes_refused_until = read_clock() + kRefusalsLast;
+  if (mutation.verb == Verb::write || error == EDQUOT || error == ENOSPC)
+    job().writes_refused_until = read_clock() + kRefusalsLast;
   // The lock in its way may be one of this batch, which can still be undone.
   const auto locks_it = [&](const JournalStep& other) {
     return other.change && other.change->mutation.verb == Verb::lock &&
