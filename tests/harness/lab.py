@@ -70,7 +70,7 @@ class Lab:
 
     def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None, leases=None):
         """`leases` says whether its clients take read leases. By default AHEAD_LEASES does."""
-        self._environment = os.environ if leases is None else {**os.environ, "AHEAD_LEASES": "on" if leases else "off"}
+        self._environment = {} if leases is None else {"AHEAD_LEASES": "on" if leases else "off"}
         self.servers, self.groups, self._jobs = servers, groups or 1, []
         self.launcher = []  # words before each ahead-lab command, as to start servers in a namespace
         self._up = _options(servers=servers, groups=groups, peer_rtt=peer_rtt, set=settings, owner=os.getpid())
@@ -96,7 +96,7 @@ class Lab:
         self.command("down")
 
     def command(self, verb, *words):
-        done = subprocess.run([*self.launcher, BIN / "ahead-lab", verb, self.folder, *map(str, words)], env=self._environment,
+        done = subprocess.run([*self.launcher, BIN / "ahead-lab", verb, self.folder, *map(str, words)], env=os.environ | self._environment,
                               stdin=subprocess.DEVNULL, capture_output=True, errors="replace")
         assert done.returncode == 0, done.stderr
         return done.stdout
