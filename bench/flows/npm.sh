@@ -1,4 +1,5 @@
 # npm, installing packed modules and running a test
+export npm_config_update_notifier=false # it would ask the network
 pack() {
   mkdir package
   echo "{\"name\": \"p$1\", \"version\": \"1.0.$2\"}" >package/package.json
