@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, local
-from harness.stale import await_rest
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
 
 SOURCE = Path(__file__).with_name("programs") / "like_linux.c"
 PROBES = re.findall(r'\{"(\w+)", \1\}', SOURCE.read_text())
@@ -23,6 +23,15 @@ def test_a_probe_prints_the_same_as_on_local_disk(lab, probe):
         seen = client.run(f"cd {folder}; {program} {probe}").output.splitlines()
         differences = [f"{one} | {other}" for one, other in zip_longest(expected, seen) if one != other]
         assert not differences, "\n".join(differences)
+
+
+def test_the_old_getdents_runs_ahead_and_shows_no_stale_name(lab):
+    local(f"gcc -w -pthread {SOURCE} -o like_linux", lab.scratch)
+    stale = Stale(lab, f"""{PAUSE}; read name <header; mkdir place; cd place; : >$name
+        {lab.scratch}/like_linux old_listing; exec -a listed cat""")
+    assert any("listed\0" in proc_file(pid, "cmdline") for pid in processes(stale.job))
+    output = stale.heal().output
+    assert f"{NEW}: type 8" in output and OLD not in output
 
 
 @pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")

@@ -231,12 +231,37 @@ static void growing_stack(void) {
   show("joined", pthread_create(&thread, &attributes, use_stack, 0) ?: pthread_join(thread, 0));
 }
 
+static int compare_lines(const void* one, const void* other) { return strcmp(one, other); }
+
+// The names have every length modulo 8, and the buffer holds only two at a time.
+static void old_listing(void) {
+  for (int length = 1; length <= 9; length++) close(creat(strndup("abcdefghi", length), 0644));
+  mkdir("folder", 0755), symlink("a", "link");
+  const int folder = open(".", O_RDONLY);
+  CALL(getdents, folder, buffer, 8);
+  CALL(getdents, folder, 1L, 64);
+  CALL(getdents, open("a", O_RDONLY), buffer, 64);
+  CALL(getdents, open(".", O_PATH), buffer, 64);
+  CALL(getdents, 700, buffer, 64);
+  char lines[32][64];
+  size_t count = 0;
+  for (long got; (got = syscall(SYS_getdents, folder, buffer, 64)) > 0;) {
+    for (unsigned short at = 0, length; at < got; at += length) {
+      memcpy(&length, buffer + at + 16, sizeof length);
+      sprintf(lines[count++], "%s: type %d, length %d", buffer + at + 18, buffer[at + length - 1], length);
+    }
+  }
+  qsort(lines, count, sizeof *lines, compare_lines);
+  for (size_t i = 0; i < count; i++) puts(lines[i]);
+}
+
 int main(int count, char** arguments) {
   static const struct {
     const char* name;
     void (*run)(void);
   } probes[] = {{"bad_descriptors", bad_descriptors},
                 {"bad_flags", bad_flags},
+                {"old_listing", old_listing},
                 {"remapped_pages", remapped_pages},
                 {"resident_pages", resident_pages},
                 {"growing_stack", growing_stack},

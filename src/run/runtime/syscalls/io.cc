@@ -1,7 +1,10 @@
 #include "run/runtime/syscalls/io.h"
 
+#include <dirent.h>
 #include <linux/fs.h>
 #include <sys/uio.h>
+
+#include <cstring>
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/file_ops.h"
@@ -383,6 +386,23 @@ long SeekableOps::list(int fd, std::span<char> buffer) const {
 
 long sys_getdents64(int fd, char* buffer, unsigned size) {
   return ops_of(fd).list(fd, {buffer, size});
+}
+
+// Programs that were linked statically against glibc before 2.28 use this. Its records are as long
+// as those of getdents64, but have the type in their last byte, and not before the name.
+long sys_getdents(int fd, char* buffer, unsigned size) {
+  constexpr size_t kTypeAt = offsetof(dirent64, d_type);
+  const long used = sys_getdents64(fd, buffer, size);
+  for (long at = 0; at < used;) {
+    const size_t length = reinterpret_cast<const dirent64*>(buffer + at)->d_reclen;
+    if (length <= kTypeAt || at + static_cast<long>(length) > used)
+      break;  // another thread's doing
+    const char type = buffer[at + kTypeAt];
+    std::memmove(buffer + at + kTypeAt, buffer + at + kTypeAt + 1, length - kTypeAt - 1);
+    at += static_cast<long>(length);
+    buffer[at - 1] = type;
+  }
+  return used;
 }
 
 }  // namespace ahead::run

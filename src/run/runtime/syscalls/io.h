@@ -18,6 +18,7 @@ void scatter(std::span<const char> bytes, std::span<const iovec> parts);
 long sys_read(const SyscallArgs& call);
 long sys_write(const SyscallArgs& call);
 long sys_getdents64(int fd, char* buffer, unsigned size);
+long sys_getdents(int fd, char* buffer, unsigned size);
 long sys_sendfile(int to, int from, int64_t* offset, size_t count);
 // `pipe_flags` are for write_pipe().
 long splice_from_file(int from, int64_t* offset, int pipe, size_t count, int pipe_flags);

@@ -88,13 +88,13 @@ constexpr Rule kRules[] = {
     BY(undoable, preadv, sys_read), BY(undoable, preadv2, sys_read),
     OWN(undoable, write), BY(undoable, pwrite64, sys_write), BY(undoable, writev, sys_write),
     BY(undoable, pwritev, sys_write), BY(undoable, pwritev2, sys_write),
-    OWN(undoable, lseek), OWN(undoable, getdents64), OWN(undoable, sendfile),
+    OWN(undoable, lseek), OWN(undoable, getdents), OWN(undoable, getdents64), OWN(undoable, sendfile),
     OWN(undoable, copy_file_range), OWN(undoable, ftruncate), OWN(undoable, truncate),
     OWN(undoable, fallocate), OWN(undoable, fsync), BY(undoable, fdatasync, sys_fsync),
     BY(harmless, fadvise64, take_advice), BY(harmless, readahead, take_advice),
     BY(harmless, sync_file_range, take_advice),
     OWN(undoable, splice), OWN(undoable, tee), OWN(undoable, vmsplice), WAITS(syncfs, "f"),
-    WAITS(getdents, "f"), REFUSED(io_setup), REFUSED(io_uring_setup),
+    REFUSED(io_setup), REFUSED(io_uring_setup),
 
     // Descriptors.
     OWN(undoable, open), OWN(undoable, openat), OWN(undoable, creat), REFUSED(openat2),
