@@ -41,6 +41,7 @@ def misses(client):
 
 
 @pytest.mark.parametrize("ending", ["stop", "kill"])
+@pytest.mark.lab(leases=True)
 def test_the_cache_outlasts_a_restart_and_gives_nothing_stale(lab, ending):
     centre, _ = share_tree(lab)
     office = lab.client("office")

@@ -231,6 +231,13 @@ def test_a_guess_is_not_stored_in_memory_that_is_really_shared(lab, how):
     assert stale.heal().output == f"{NEW}\n"
 
 
+def test_a_pool_of_workers_that_read_many_files_for_each_task_survives_wrong_guesses(lab):
+    job = lab.client("client", "4ms").run(f"""for n in $(seq 200); do echo $n >$n; done; {PYTHON} -c 'import multiprocessing
+def read(n): return int(open(str(n)).read())
+print(sum(multiprocessing.Pool(2).map(read, range(1, 201))))'""", "--chaos", "20")
+    assert job.output == "20100\n"
+
+
 def test_a_process_that_cannot_be_checkpointed_gets_through_a_long_chain_of_links(lab):
     job = lab.client("client").run(f"""ln -s loop loop; {PYTHON} -c 'import ctypes, os
 libc = ctypes.CDLL(None)

@@ -16,6 +16,8 @@ from pathlib import Path
 import pytest
 from harness import BIN, PYTHON, eventually
 
+pytestmark = pytest.mark.lab(leases=True)  # as by default: a lease is what could make the mount stale
+
 SLOW = "200ms"
 
 
@@ -367,6 +369,7 @@ def test_a_holder_that_was_cut_off_changes_no_other_file_either(clients):
     assert near.plain("ls; cat data log").output.split() == "data lock log made next bystander unlocked".split()
 
 
+@pytest.mark.lab(leases=False)  # under a lease, the first reads are rightly answered at once
 def test_an_outage_can_be_interrupted_or_sat_out(clients):
     far = clients[1]
     far.plain("echo safe > f")

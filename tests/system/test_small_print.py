@@ -6,6 +6,7 @@ from harness import BIN, PYTHON, local
 from harness.stale import PAUSE, await_rest
 
 
+@pytest.mark.lab(leases=True)
 def test_the_mount_is_never_stale_for_a_caller_that_it_cannot_inspect(lab):
     office, centre = lab.client("office", "100ms"), lab.client("centre")
     centre.plain("mkdir -p d/e; : >d/e/f")
