@@ -44,13 +44,17 @@ that, we found that a call without a clone could give a region up while it await
 
 ## What it gained
 
-Round trips beyond local disk's time, by `stalls.py` at 200 ms, on a machine with twice as much to run as it had cores:
+Round trips beyond local disk's time, by `stalls.py` at 200 ms, whose limit is 5. The busy machine had twice as
+much to run as it had cores. The quiet one had 32 cores, and made six runs:
 
-| 20 repeats of | Before | After |
-|---|---|---|
-| A task for a Python process pool | 56.5 | 5.3 to 6.5 |
-| Two children that store to anonymous memory | 128.5 | 2.8 to 3.1 |
-| Two SQLite writers in WAL mode | not run | 4.1 to 5.0 |
+| 20 repeats of | Before, busy | After, busy | After, quiet |
+|---|---|---|---|
+| A task for a Python process pool | 56.5 | 5.3 to 6.5 | 3.7 to 4.1 |
+| Two children that store to anonymous memory | 128.5 | 2.8 to 3.1 | 1.0 to 1.3 |
+| Two SQLite writers in WAL mode | not run | 4.1 to 5.0 | 9.3 to 22.3 |
+
+So the SQLite writers miss the limit where they really run at once. Their waits are named "local effects before a change"
+and "testing a lock". We suspect that what a lease writes back is undated, but have not shown it.
 
 Two `sqlite3` processes insert 1,500 rows each in 0.37 s over 60 ms. A pool no longer waits, but takes about six
 checkpoints for each `map`, since each message is an effect that another process sees. Letting the members of a pool keep

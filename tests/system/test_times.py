@@ -175,3 +175,14 @@ def test_a_job_that_writes_only_its_own_files_is_not_rolled_back_by(lab, fault):
         lab.server(1, "kill"), lab.server(1, "start")
     office.link("--heal"), job.read_line(), job.tell()
     assert job.finish().output.endswith(office.plain("stat -c %y own/*").output) and job.stats["wrong_guesses"] == 0
+
+
+def test_an_fsync_does_not_fail_because_the_edit_after_it_was_late(lab):
+    office = lab.client("office")
+    office.run("echo x > shared; cat shared"), local(PROJECT, lab.scratch)
+    job = edit_behind_a_cut_link(office, f"""{PYTHON} -c 'import os
+file = os.open("{lab.scratch}/source", os.O_WRONLY)
+open("shared").read(), os.fsync(file), os.write(file, b"new"), print(os.fstat(file).st_mtime_ns)'""")
+    assert local("make -s; cat object", lab.scratch).output == "old\n"
+    time.sleep(0.02), office.link("--heal")
+    assert int(job.finish().output) == (lab.scratch / "source").stat().st_mtime_ns

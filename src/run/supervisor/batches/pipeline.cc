@@ -349,7 +349,7 @@ void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
                              round_trip_);
   const JobLock lock;
   failed.process->effects_to_wait_for = std::min(outcome.group_size, kMostEffectsToWaitFor);
-  if (failed.is_sync) failed.process->sync_error = outcome.error;
+  if (failed.is_sync && outcome.was_attempted) failed.process->sync_error = outcome.error;
   save_passed_changes();
   parts_.account.wrong_guesses++;
   undo(close_unconfirmed(), std::move(blame), start);

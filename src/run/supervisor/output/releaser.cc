@@ -68,7 +68,8 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
   for (Output* output : outputs) {
     const bool is_first_of_group = output->group == output->at;
     int error = is_first_of_group ? outside_.test(groups[output->group]) : 0;
-    if (error == 0) error = outside_.make(*output);
+    const bool was_attempted = error == 0;
+    if (was_attempted) error = outside_.make(*output);
     if (output->risk != Risk::check) {
       if (output->risk != Risk::none) repeater.forget_answers();
     } else if (output->guesses_follow && hold_clock() >= held_until) {
@@ -80,6 +81,7 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     }
     if (error != 0 && is_first_of_group) {
       outcome = {output, error, groups[output->group].size()};
+      outcome.was_attempted = was_attempted;
       break;
     }
     if (error != 0) outside_.lose(*output, error);

@@ -32,6 +32,7 @@ class Releaser {
     size_t group_size = 0;
     std::string path;            // of the look that came out otherwise, if it was a check
     bool needs_recheck = false;  // it has not failed yet, but its hold has run out
+    bool was_attempted = false;  // the error is its own, not that of the test of its group
   };
 
   Releaser(Outside& outside, Events events) : outside_(outside), events_(std::move(events)) {}
