@@ -92,8 +92,24 @@ A log on the share that is the job's standard output was written through the mou
 
 ## The result
 
-Round trips for 20 repeats over 200 ms, one run each. The control pays 2.4 to 3.0.
+Round trips beyond local disk's time, for 20 repeats over 200 ms, in every run that was made. The machine's load was
+between 70 and 150 on 32 cores, and the control paid 2.4 to 4.1. The slow runs of `script` had no wait for the server: it
+passes through several processes for each line, and each waited for a core.
 
 | FIFO | FIFO on the share | Signal | Unix socket | Loopback | `splice` | Terminal |
 |---|---|---|---|---|---|---|
-| 3.0 | 3.4 | 2.5 | 3.5 | 3.8 | 2.3 | 2.8 |
+| 3.0, 6.5, 3.5 | 3.4, 4.0, 3.4 | 2.5, 2.5, 3.1 | 3.5, 4.3, 2.7 | 3.8, 2.8, 2.2 | 2.3, 1.0, 1.4 | 5.0, 2.8, 6.8, 8.5 |
+
+Real flows after an edit over 60 ms, as times local, one run each. Other work changed between the two.
+
+| | Before | After | What is left |
+|---|---|---|---|
+| Icarus Verilog under `tcsh` | 3.3 | 1.6 | No wait of note |
+| expect typing at a shell | 1.8 | 1.4 | No wait of note |
+| `go build` | 12.8 | 5.5 | Its cache on local disk |
+
+## Not built
+
+A descriptor that is sent over a socket still makes both the socket and its own channel real, so Python's `forkserver` pays
+for each process that it starts. Named datagram sockets and UDP wait. The simulator has signals but no sockets, FIFOs or
+terminals; the audit's differential test has pairs and FIFOs.
