@@ -83,6 +83,7 @@ three entries below are the place to start.
 | [hung-disks](hung-disks.md) | How is a hung disk told from a slow one, and what else delayed a failover? |
 | [cluster-old-disks](cluster-old-disks.md) | What stops a server that has forgotten writes from erasing them? |
 | [volumes](volumes.md) | How is one tree spread over groups of servers, and a part of it moved while in use? |
+| [ordering](ordering.md) | How does one job use several volumes, with no trip to the client and no two-phase commit? |
 | [connections](connections.md) | How do TLS, priorities and compression fit on one connection? |
 | [formats](formats.md) | How can a message or a row change while the firm keeps working? |
 | [administration](administration.md) | What could a slip of an administrator's lose or open, and what stops it? |
