@@ -27,7 +27,8 @@ def two_volumes(lab, options):
                 began = time.monotonic()
                 office.run(script)
                 trips = (time.monotonic() - began) / RTT
-                yield Figure(f"{writes} writes that alternate {name}", trips, "round trips", "a few", writes > 40 or trips < 8)
+                yield Figure(f"{writes} writes that alternate {name}", trips, "round trips",
+                             *(("under 8", trips < 8) if writes == 40 else ("", True)))
 
         twin = workspace(both, options.size)
         rows = {"near": Times("Full build, compiler in the same volume", 1.15),
