@@ -66,6 +66,10 @@ std::optional<TimeFloor> Timestamps::floor_of(StreamId stream) const {
 void Timestamps::adopt_floor(StreamId stream, const TimeFloor& floor) {
   if (!reads_ || floor.last_given > now_ + kFutureTolerance) return;
   Floor& own = floors_.try_emplace(stream, Floor{floor.first_proposed}).first->second;
+  // A floor is spent once the stream's own times have passed it, but only the volume that got such
+  // a mutation knows. Joined to a later one, it would move processes that have heard only of it.
+  if (floor.last_given < own.first_proposed) return;
+  if (own.last_given < floor.first_proposed) own = {floor.first_proposed};
   own.first_proposed = std::min(own.first_proposed, floor.first_proposed);
   own.last_given = std::max(own.last_given, floor.last_given);
   for (const uint32_t author : floor.authors) {
