@@ -84,7 +84,7 @@ BUGS = {
         ("run/runtime/vfs/mutate.cc", "write.data = {bytes.data() + done,", "write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
         ("lost", "differs"), "--servers 1 --cases 0 --workloads 6 --only"),
     "read-lease-not-kept": Bug([
-        ("server/sequencer/read_leases.cc", "    state_.hold_until(holder.until);\n    holder.inos", "    holder.inos")],
+        ("server/sequencer/read_leases.cc", "  if (recalled.empty()) return nullptr;\n", "  return nullptr;\n")],
         ("stale",), "--servers 1 --cases 0 --only"),
     "restart-takes-other-limits": Bug([
         ("run/runtime/checkpoint/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],

@@ -58,7 +58,8 @@ class Site:
         self.office = OfficeCache(scratch)
         self.steady_mount = self._client("steady", 0, []).mount
         settings = [[], [self.office.setting], ['cache_size = "4MiB"']]
-        self.clients = {f"c{n}": self._client(f"c{n}", SKEWS[n % len(SKEWS)], settings[n % len(settings)])
+        guessing = [[], ["read_leases = false"]]  # a client without leases guesses wrong more often
+        self.clients = {f"c{n}": self._client(f"c{n}", SKEWS[n % len(SKEWS)], settings[n % len(settings)] + guessing[n % 2])
                         for n in range(clients)}
 
     def make_folder(self, name):

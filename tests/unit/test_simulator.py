@@ -1,5 +1,6 @@
 """The deterministic simulators: see docs/simulator.md."""
 import os
+import os
 import subprocess
 
 import pytest
@@ -8,15 +9,16 @@ from harness import BIN
 pytestmark = pytest.mark.unsanitized
 
 
-def simulate(name, *arguments):
+def simulate(name, *arguments, leases="off"):
     done = subprocess.run([BIN.parent / "tests" / f"simulate-{name}", *map(str, arguments)],
+                          env={**os.environ, "AHEAD_LEASES": leases},
                           stdout=subprocess.PIPE, stderr=subprocess.STDOUT, errors="replace")
-    assert done.returncode == 0, f"replay with: build/tests/simulate-{name} SEED\n{done.stdout[-6000:]}"
+    assert done.returncode == 0, f"replay with: AHEAD_LEASES={leases} build/tests/simulate-{name} SEED\n{done.stdout[-6000:]}"
     return done.stdout
 
 
 def totals(output):
-    return {name: int(amount) for amount, name in (line.split(maxsplit=1) for line in output.splitlines())}
+    return {name: int(amount) for amount, name in (line.split(maxsplit=1) for line in output.splitlines() if " info: " not in line)}
 
 
 @pytest.mark.parametrize("name, seeds, exercised", [
@@ -49,3 +51,9 @@ def test_a_planted_ordering_bug_is_caught(bug, finding):
     done = subprocess.run([BIN.parent / "tests/simulate-volumes", "1", "30"], env={**os.environ, "SIMULATE": bug},
                           capture_output=True, text=True)
     assert done.returncode == 1 and finding in done.stdout
+
+
+def test_no_seed_lets_a_client_read_stale_under_a_lease():
+    counts = totals(simulate("servers", 1, 200, leases="on"))
+    exercised = ["inodes leased", "leases recalled", "recalls unanswered", "elections", "batches given up"]
+    assert [what for what in exercised if not counts.get(what)] == []

@@ -31,7 +31,13 @@ Client::Client(SessionId id, std::deque<Server>& servers, History& history)
           },
           {}, handles_for) {
   keep_doing(150 * kMillisecond, [this] { keep_alive(); });
-  keep_doing(one_of({20 * kMillisecond, 80 * kMillisecond}), [this] { work(); });
+  const Time pace = with_leases() ? 40 : 1;
+  keep_doing(pace * one_of({20 * kMillisecond, 80 * kMillisecond}), [this] { work(); });
+  if (!with_leases()) return;
+  reader_.emplace(Identity{.uid = uint32_t(id), .gid = 100}, history,
+                  [this](const ToServer& message) {
+                    if (welcomed_) wires_.back().up.send(encode(message));
+                  });
 }
 
 void Client::connect() {
@@ -63,10 +69,13 @@ void Client::receive(ToClient message) {
     expect(refusal->reason == "deposed" || refusal->reason == "not the sequencer",
            "a client was refused: ", refusal->reason);
     hang_up();
-  } else if (std::holds_alternative<Welcome>(message)) {
+  } else if (const auto* news = std::get_if<LeaseNews>(&message)) {
+    reader_->holder.receive(*news);
+  } else if (const auto* welcome = std::get_if<Welcome>(&message)) {
     trace("client ", uint64_t(id_), " is welcomed");
     count("connections welcomed");
     welcomed_ = true;
+    if (reader_) reader_->holder.welcomed(id_, *welcome);
     session_.connected();
   } else if (auto* judgement = std::get_if<Judgement>(&message)) {
     session_.receive(std::move(*judgement));
@@ -116,6 +125,7 @@ void Client::work() {
     streams_.push_back({.id = StreamId{next_number_++}, .batches_left = 1 + below(20)});
   }
   if (streams_.empty()) return;
+  if (winding_down_ && reader_) after(20 * kMillisecond, [this] { work(); });
   Stream& stream = one_of(streams_);
   for (int burst = 1 + below(3); burst > 0 && stream.open < 5; burst--) submit(stream);
 }
@@ -129,10 +139,13 @@ void Client::submit(Stream& stream) {
   stream.open++;
   const bool last = --stream.batches_left == 0;
   history_.submitted(batch);
-  session_.submit(
-      std::move(batch),
-      [this, &stream](const Batch& sent, Result<Judgement> answer) { hear(stream, sent, answer); },
-      {.find_origin = [this](const Hash& hash) { return guess_origin(hash); }});
+  const auto withheld = reader_ ? reader_->holder.withhold(batch.steps) : LeaseHolder::Withheld{};
+  session_.submit(std::move(batch),
+                  [this, &stream, withheld](const Batch& sent, Result<Judgement> answer) {
+                    if (reader_) reader_->holder.judged(withheld, answer ? &*answer : nullptr);
+                    hear(stream, sent, answer);
+                  },
+                  {.find_origin = [this](const Hash& hash) { return guess_origin(hash); }});
   if (!last) return;
   history_.ending(stream.id);
   session_.end_stream(stream.id);

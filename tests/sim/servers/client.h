@@ -3,6 +3,7 @@
 #include <list>
 
 #include "client/link/session.h"
+#include "sim/servers/lease_reader.h"
 #include "sim/servers/server.h"
 
 namespace ahead::sim {
@@ -46,6 +47,7 @@ class Client {
   History& history_;
   const Time latency_ = one_of({kMillisecond / 4, 5 * kMillisecond, 30 * kMillisecond});
   Session session_;
+  std::optional<LeaseReader> reader_;
 
   std::deque<Wire> wires_;  // the last is the current one
   bool connected_ = false;

@@ -54,6 +54,7 @@ void History::committed(std::string_view encoded) {
     find_state(first, has_it, "the log holds bytes that no passed batch wrote");
   }
   check_store();
+  for (const Event& check : checks_) check();
   count("log entries");
 }
 

@@ -32,6 +32,8 @@ class History final : public LogWitness {
   void elected(Epoch epoch) override;
   void heard(Epoch epoch, SessionId session) override;
 
+  void after_each_entry(Event check) { checks_.push_back(std::move(check)); }
+
   // The newest state, or one a little older.
   const Model& recent() const;
   const MemoryStore& store() const { return store_; }
@@ -74,6 +76,7 @@ class History final : public LogWitness {
   Epoch epoch_{};
   Time elected_ = 0;
   std::map<StreamId, Stream> streams_;
+  std::vector<Event> checks_;
   std::set<Ino> leases_;
   std::map<SessionId, Silence> silences_;
 };

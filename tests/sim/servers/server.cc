@@ -2,6 +2,7 @@
 
 #include "server/frontend/duplicates.h"
 #include "server/sequencer/corrections.h"
+#include "sim/servers/lease_reader.h"
 
 namespace ahead::sim {
 namespace {
@@ -60,7 +61,8 @@ void Server::lead(Epoch epoch, Position last) {
                          .secret = kShareSecret,
                          .send_to_volume = std::bind_front(place_.send_to_volume, std::ref(*this))},
       store_, log_, counters_);
-  if (place_.send_to_volume) sequencer_->take_office(moment(now()));
+  if (with_leases()) sequencer_->raise_version(kNewestVersion);
+  if (place_.send_to_volume || with_leases()) sequencer_->take_office(moment(now()));
   scheduler_.emplace(std::bind_front(&Server::run_job, this));
 }
 
@@ -197,7 +199,7 @@ void Server::enqueue(Guest& guest, std::optional<ToServer> message) {
 }
 
 void Server::work() {
-  if (place_.send_to_volume) sequencer_->set_clock(moment(now()));
+  if (place_.send_to_volume || with_leases()) sequencer_->set_clock(moment(now()));
   for (const Event& errand : std::exchange(errands_, {})) errand();
   sequencer_->saved(store_.applied());
   if (percent(applying_percent_)) sequencer_->committed(store_.applied());

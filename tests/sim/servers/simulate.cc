@@ -13,11 +13,11 @@ void simulate() {
   for (uint64_t id = 2 + below(3); id > 0; id--)
     clients.emplace_back(SessionId{id}, servers, history);
 
-  const Time calm = now() + 4 * kSecond;
+  const Time calm = now() + (with_leases() ? 30 : 4) * kSecond;
   // Each seed has its own mixture, so that no kind of fault always hides another.
   const auto add_fault = [&](Time gap, Event fault) {
     if (percent(25)) return;
-    keep_doing(gap * one_of({1, 2, 8}), [calm, fault = std::move(fault)] {
+    keep_doing(gap * (with_leases() ? 6 : 1) * one_of({1, 2, 8}), [calm, fault = std::move(fault)] {
       if (now() < calm) fault();
     });
   };
@@ -42,6 +42,8 @@ void simulate() {
   history.check_the_end();
   expect(all_agree(), "the servers' stores differ");
   for (const Server& server : servers) {
+    count("leases recalled", server.counters().leases_recalled);
+    count("recalls unanswered", server.counters().recalls_unanswered);
     count("batches recognised as repeats", server.counters().batches_repeated);
   }
 }
