@@ -7,7 +7,7 @@ import time
 import urllib.request
 
 import pytest
-from harness import PYTHON, eventually
+from harness import PYTHON, ahead, eventually
 
 pytestmark = pytest.mark.lab(leases=True)
 
@@ -74,12 +74,13 @@ def test_a_clients_own_changes_are_seen_and_recall_nothing(lab, writer):
     assert metric(lab, "leases_recalled_total") == 0
 
 
-@pytest.mark.parametrize("fault", ["a cut link", "a stopped daemon", "a failover", "a skewed clock"])
-def test_a_silent_holder_lets_the_writer_go_and_is_never_stale(lab, fault):
+@pytest.mark.parametrize("fault, start", [("a cut link", "start_plain"), ("a stopped daemon", "start_plain"), ("a stopped daemon", "start"),
+                                          ("a failover", "start_plain"), ("a skewed clock", "start")])
+def test_a_silent_holder_lets_the_writer_go_and_is_never_stale(lab, fault, start):
     office, centre = holder(lab, skew="-5m" if fault == "a skewed clock" else None)
     # It reads all the time, and says of each answer whether the change had been saved when it asked.
     saved = lab.scratch / "saved"
-    reader = office.start_plain(f"""{PYTHON} -c 'import os
+    reader = getattr(office, start)(f"""{PYTHON} -c 'import os
 print(flush=True)
 while True:
     was_saved = os.path.exists("{saved}")
@@ -110,6 +111,13 @@ def test_a_folder_that_is_closed_takes_the_leases_below_it_along(lab):
     centre.plain("chmod 700 top")
     shell.tell()
     assert shell.finish(1).output == ""
+
+
+def test_a_revoked_user_reads_nothing_more(lab):
+    office, centre = holder(lab, user="1234:1234", settings=['patience = "1s"'])
+    office.link("--cut")
+    ahead(f"user revoke {lab.folder} office")
+    assert office.plain("cat top/other", status=1).output == ""
 
 
 def test_a_busy_folder_is_not_leased(lab):

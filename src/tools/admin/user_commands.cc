@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <iomanip>
 #include <iostream>
+#include <thread>
 
 #include "base/durable.h"
 #include "base/fd.h"
@@ -177,6 +178,9 @@ Status revoke(const Arguments& arguments) {
   if (const Status told = revoke_in_other_volumes(arguments, **servers, *order); !told) {
     return Error{EIO, "it is not yet revoked everywhere: " + told.error().message};
   }
+  // A client that is cut off has not heard, and goes on using its read leases until their term
+  // ends.
+  std::this_thread::sleep_for(std::chrono::nanoseconds(kLeaseTermNanoseconds));
   if (order->name.empty()) {
     std::cout << "Revoked certificate " << word << ".\n";
   } else {
