@@ -16,7 +16,7 @@ Status read_servers(const Arguments& arguments, LoadPlan& plan) {
   const auto authority = Authority::load(arguments.text("DIR") + "/authority");
   AHEAD_TRY(authority);
   AHEAD_TRY(assign(plan.owner, Tls::create(*authority->issue_user("librarian", {}))));
-  for (uint32_t user = 0; user * kClientsPerUser < plan.clients; user++) {
+  for (uint32_t user = 0; user * kClientsPerUser < std::max(plan.clients, plan.engineers); user++) {
     const Identity engineer = {.uid = kEngineers + user, .gid = kEngineers};
     AHEAD_TRY(assign(plan.users.emplace_back(),
                      Tls::create(*authority->issue_user("engineer", {engineer}))));
@@ -35,6 +35,8 @@ Status read_servers(const Arguments& arguments, LoadPlan& plan) {
 Status load(const Arguments& arguments) {
   LoadPlan plan{.one_folder = arguments.has("--one-folder")};
   AHEAD_TRY(assign(plan.clients, arguments.number("--clients", 1, 100'000)));
+  AHEAD_TRY(assign(plan.engineers, arguments.number("--engineers", 0, 100'000)));
+  plan.takes_leases = !arguments.has("--no-leases");
   AHEAD_TRY(read_servers(arguments, plan));
   AHEAD_TRY(assign(plan.offices, arguments.number("--offices", 1, 1000)));
   AHEAD_TRY(assign(plan.threads, arguments.number("--threads", 1, 256)));
@@ -79,6 +81,8 @@ Command load_command() {
        {"--begin SECONDS", "Since 1970: begin no sooner, so that several machines start together",
         "0"},
        {"--clients N", "Each has its own connections and emulated link", "2400"},
+       {"--engineers N", "Further clients, which give short commands and edit files", "0"},
+       {"--no-leases", "The engineers guess all that they read"},
        {"--offices N", "The clients of each share 1 Gbit/s", "9"},
        {"--rtt TIME", "The round trip to emulate; 0 connects directly", "60ms"},
        {"--rate N", "Operations offered a second, by all clients together", "200000"},

@@ -27,6 +27,8 @@ struct LoadPlan {
   uint64_t files = 0;
   uint64_t stale_percent = 0;
   uint64_t stream_bytes = 0;
+  uint64_t engineers = 0;  // besides the clients
+  bool takes_leases = true;
   bool one_folder = false;
   std::chrono::system_clock::time_point begin;  // at the earliest
   std::chrono::nanoseconds time{};

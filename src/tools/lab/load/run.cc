@@ -17,31 +17,43 @@ constexpr uint64_t kOfficeMbit = 1000;
 double seconds(Clock::duration time) { return std::round(time.count() / 1e6) / 1e3; }
 
 Json describe(const LoadStatistics::Period& period, Clock::duration length) {
-  return {{"confirmed_per_s", std::llround(period.all.count() / seconds(length))},
-          {"direct_p50_ms", period.direct.percentile(50)},
-          {"direct_p99_ms", period.direct.percentile(99)},
-          {"all_p99_ms", period.all.percentile(99)},
-          {"fetch_p50_ms", period.fetch.percentile(50)},
-          {"fetch_p99_ms", period.fetch.percentile(99)},
-          {"header_p50_ms", period.header.percentile(50)},
-          {"stall_s", seconds(period.longest_stall)}};
+  Json figures = {{"confirmed_per_s", std::llround(period.all.count() / seconds(length))},
+                  {"direct_p50_ms", period.direct.percentile(50)},
+                  {"direct_p99_ms", period.direct.percentile(99)},
+                  {"all_p99_ms", period.all.percentile(99)},
+                  {"fetch_p50_ms", period.fetch.percentile(50)},
+                  {"fetch_p99_ms", period.fetch.percentile(99)},
+                  {"header_p50_ms", period.header.percentile(50)},
+                  {"stall_s", seconds(period.longest_stall)}};
+  if (period.command.count() == 0) return figures;
+  figures.update({{"commands", period.command.count()},
+                  {"commands_under_leases", period.leased_commands},
+                  {"command_p50_ms", period.command.percentile(50)},
+                  {"command_p99_ms", period.command.percentile(99)},
+                  {"own_edit_p50_ms", period.own_edit.percentile(50)},
+                  {"own_edit_p99_ms", period.own_edit.percentile(99)},
+                  {"shared_edit_p50_ms", period.shared_edit.percentile(50)},
+                  {"shared_edit_p99_ms", period.shared_edit.percentile(99)}});
+  return figures;
 }
 
 class Run {
  public:
-  Run(const LoadPlan& plan, std::span<const Sources> volumes) : plan_(plan), volumes_(volumes) {
+  Run(const LoadPlan& plan, std::span<const Sources> volumes, Library* library)
+      : plan_(plan), volumes_(volumes) {
     std::vector<std::shared_ptr<Line>> offices;
     for (uint64_t i = 0; i < plan.offices; i++) {
       offices.emplace_back(std::make_shared<Line>())->set_mbit(kOfficeMbit);
     }
     for (uint64_t i = 0; i < plan.threads; i++) {
-      workers_.emplace_back(plan, volumes, statistics_, i, offices);
+      workers_.emplace_back(plan, volumes, library, statistics_, i, offices);
     }
   }
 
   Result<Json> measure() {
     const Clock::time_point dialled = Clock::now();
-    const uint64_t clients = plan_.clients + volumes_.size() + (plan_.stream_bytes > 0);
+    const uint64_t clients =
+        plan_.clients + plan_.engineers + volumes_.size() + (plan_.stream_bytes > 0);
     AHEAD_TRY(wait_until([&] { return statistics_.ready == clients; }));
     const Clock::duration connecting = Clock::now() - dialled;
     std::this_thread::sleep_until(plan_.begin);
@@ -139,9 +151,16 @@ Status run_load(const LoadPlan& plan) {
   const Clock::time_point start = Clock::now();
   const auto sources = create_sources(plan);
   AHEAD_TRY(sources);
+  std::optional<Library> library;
+  if (plan.engineers > 0) {
+    const uint64_t files = (Library::kSharedFolders + plan.engineers) * Sources::kFanOut;
+    auto editable = Sources::create(**link, {.volumes = {""}, .files = files}, "", 0666);
+    AHEAD_TRY(editable);
+    library.emplace(std::move(*editable), files);
+  }
   const double setup = seconds(Clock::now() - start);
 
-  auto whole = Run(plan, *sources).measure();
+  auto whole = Run(plan, *sources, library ? &*library : nullptr).measure();
   AHEAD_TRY(whole);
   if (plan.one_folder) {
     const auto reply = (*link)->ask(FetchInodes{{sources->front().outputs()}});

@@ -23,7 +23,7 @@ Result<VolumeId> find_volume(client::DirectLink& link, const std::string& path) 
 }  // namespace
 
 Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan,
-                                const std::string& volume) {
+                                const std::string& volume, uint32_t mode) {
   Sources made;
   const Result<VolumeId> id = find_volume(link, volume);
   AHEAD_TRY(id);
@@ -35,9 +35,9 @@ Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan,
     AHEAD_TRY(lease);
     made.leases_.push_back(*lease);
   }
-  const auto create = [&](Ino folder, const std::string& name, Ino ino, uint32_t mode) {
+  const auto create = [&](Ino folder, const std::string& name, Ino ino, uint32_t bits) {
     return link.make(
-        {.verb = Verb::create, .ino = ino, .folder = folder, .name = name, .mode = mode});
+        {.verb = Verb::create, .ino = ino, .folder = folder, .name = name, .mode = bits});
   };
   const Ino top = made.ino(0);
   const std::string run = "load-" + std::to_string(number_within_volume(top) / kLeaseInos);
@@ -52,7 +52,7 @@ Result<Sources> Sources::create(client::DirectLink& link, const LoadPlan& plan,
   }
   for (uint64_t i = 0; i < made.files_; i++) {
     const File file = made.file(i);
-    AHEAD_TRY(create(file.folder, file.name, file.ino, S_IFREG | 0644));
+    AHEAD_TRY(create(file.folder, file.name, file.ino, S_IFREG | mode));
     AHEAD_TRY(link.make({.verb = Verb::write, .ino = file.ino, .data = content(file)}));
   }
   AHEAD_TRY(link.save());

@@ -12,6 +12,7 @@ namespace ahead::tools::lab {
 class Sources {
  public:
   static constexpr Version kContentVersion = 1;
+  static constexpr uint64_t kFanOut = 100;  // files in a folder, and folders in a group
 
   struct File {
     Ino folder{};
@@ -20,11 +21,13 @@ class Sources {
   };
 
   static Result<Sources> create(client::DirectLink& link, const LoadPlan& plan,
-                                const std::string& volume);
+                                const std::string& volume, uint32_t mode = 0644);
 
   static std::string content(const File& file);
   // By Zipf's law.
   File pick(std::mt19937_64& random) const;
+  Ino folder(uint64_t number) const { return ino(4 + folders() + number); }
+  File file(uint64_t number) const;
   Ino outputs() const { return ino(1); }  // anyone may write here
   Ino includes() const { return ino(2); }
   Ino header() const { return ino(3); }  // in includes()
@@ -33,13 +36,9 @@ class Sources {
   std::atomic<Version>& header_version() const { return *header_version_; }
 
  private:
-  static constexpr uint64_t kFanOut = 100;  // files in a folder, and folders in a group
-
   Ino ino(uint64_t number) const;
   uint64_t folders() const { return one_folder_ ? 0 : (files_ + kFanOut - 1) / kFanOut; }
   Ino group(uint64_t number) const { return ino(4 + number); }
-  Ino folder(uint64_t number) const { return ino(4 + folders() + number); }
-  File file(uint64_t number) const;
 
   VolumeId volume_{};
   std::unique_ptr<std::atomic<Version>> header_version_ = std::make_unique<std::atomic<Version>>();

@@ -50,6 +50,20 @@ void LoadStatistics::note_fetch(Clock::duration time) {
   fetches_answered++;
 }
 
+void LoadStatistics::note_command(Clock::duration time, bool was_leased) {
+  std::lock_guard lock(mutex_);
+  for (Period* period : {&period_, &total_}) {
+    period->command.add(time);
+    period->leased_commands += was_leased;
+  }
+}
+
+void LoadStatistics::note_edit(Clock::duration time, bool is_shared) {
+  std::lock_guard lock(mutex_);
+  for (Period* period : {&period_, &total_})
+    (is_shared ? period->shared_edit : period->own_edit).add(time);
+}
+
 void LoadStatistics::note_mistake(const std::string& what) {
   std::lock_guard lock(mutex_);
   if (first_mistake_.empty()) first_mistake_ = what;

@@ -31,6 +31,8 @@ class LoadStatistics {
     Latencies direct;  // those not behind a wrong guess
     Latencies header;  // of rewriting the header that every client watches
     Latencies fetch;
+    Latencies command, own_edit, shared_edit;  // of engineers
+    uint64_t leased_commands = 0;
     Clock::duration longest_stall{};  // in which nobody had anything confirmed
   };
 
@@ -41,6 +43,8 @@ class LoadStatistics {
   }
   void note_header(Clock::duration time);
   void note_fetch(Clock::duration time);
+  void note_command(Clock::duration time, bool was_leased);
+  void note_edit(Clock::duration time, bool is_shared);
   void note_mistake(const std::string& what);
 
   Period take_period();

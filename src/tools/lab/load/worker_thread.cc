@@ -8,12 +8,16 @@ namespace ahead::tools::lab {
 using asio::ip::tcp;
 using namespace std::chrono_literals;
 
-WorkerThread::WorkerThread(const LoadPlan& plan, std::span<const Sources> volumes,
+WorkerThread::WorkerThread(const LoadPlan& plan, std::span<const Sources> volumes, Library* library,
                            LoadStatistics& statistics, uint64_t number,
                            const std::vector<std::shared_ptr<Line>>& offices)
     : context_{plan, volumes, statistics, io_} {
   for (const auto& office : offices) addresses_.push_back(addresses_over(office));
   add_builders(number);
+  for (uint64_t engineer = number; engineer < plan.engineers; engineer += plan.threads) {
+    statistics.started++;
+    engineers_.emplace_back(context_, *library, engineer, addresses_[engineer % addresses_.size()]);
+  }
   for (const Sources& volume : volumes.first(number == 0 ? volumes.size() : 0))
     header_writers_.emplace_back(context_, addresses_.front(), volume);
   if (number == 0 && plan.stream_bytes > 0)
@@ -47,6 +51,7 @@ WorkerThread::~WorkerThread() {
   asio::post(io_, [this] {
     for (Builder& builder : builders_) builder.stop();
     for (HeaderWriter& writer : header_writers_) writer.stop();
+    for (Engineer& engineer : engineers_) engineer.stop();
     if (streamer_) streamer_->stop();
     asio::post(io_, [this] { io_.stop(); });
   });
@@ -77,7 +82,7 @@ void WorkerThread::accept(Door& door) {
 
 void WorkerThread::start(Clock::time_point start) {
   asio::post(io_, [this, start] {
-    next_batch_ = next_fetch_ = next_header_ = start;
+    next_batch_ = next_fetch_ = next_header_ = next_command_ = start;
     end_ = start + context_.plan.time;
     if (streamer_) streamer_->start();
     offer_due();
@@ -101,12 +106,27 @@ void WorkerThread::offer_due() {
   }
   for (; next_header_ < now; next_header_ += 1s)
     std::ranges::for_each(header_writers_, &HeaderWriter::rewrite);
+  offer_to_engineers(now);
   if (now == end_) {
     context_.statistics.workers_done++;
     return;
   }
   timer_.expires_after(1ms);
   timer_.async_wait([this](std::error_code) { offer_due(); });
+}
+
+// Each gives a command every two seconds, and saves a file every two minutes.
+void WorkerThread::offer_to_engineers(Clock::time_point now) {
+  constexpr double kCommandsPerSecond = 0.5;
+  constexpr uint64_t kCommandsPerEdit = 60;
+  if (engineers_.empty()) return;
+  std::exponential_distribution gap(kCommandsPerSecond * engineers_.size());
+  for (; next_command_ < now;
+       next_command_ += Clock::duration(int64_t(1e9 * gap(context_.random)))) {
+    Engineer& engineer = engineers_[context_.random() % engineers_.size()];
+    const bool edits = context_.random() % kCommandsPerEdit == 0;
+    edits ? engineer.edit(next_command_) : engineer.read(next_command_);
+  }
 }
 
 void WorkerThread::verify() {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "tools/lab/load/builder.h"
+#include "tools/lab/load/engineer.h"
 
 namespace ahead::tools::lab {
 
@@ -12,8 +13,9 @@ namespace ahead::tools::lab {
 class WorkerThread {
  public:
   // The first worker also has the headers' writers, and the streamer if there is one.
-  WorkerThread(const LoadPlan& plan, std::span<const Sources> volumes, LoadStatistics& statistics,
-               uint64_t number, const std::vector<std::shared_ptr<Line>>& offices);
+  WorkerThread(const LoadPlan& plan, std::span<const Sources> volumes, Library* library,
+               LoadStatistics& statistics, uint64_t number,
+               const std::vector<std::shared_ptr<Line>>& offices);
   ~WorkerThread();
 
   // Open loop: batches fall due at random moments, however the servers are doing.
@@ -34,6 +36,7 @@ class WorkerThread {
   void accept(Door& door);
   void add_builders(uint64_t next);
   void offer_due();
+  void offer_to_engineers(Clock::time_point now);
 
   asio::io_context io_{1};
   WorkerContext context_;
@@ -41,10 +44,11 @@ class WorkerThread {
   std::list<Door> doors_;
   std::vector<std::vector<std::string>> addresses_;  // of the servers, from each office
   std::deque<Builder> builders_;
+  std::deque<Engineer> engineers_;
   std::deque<HeaderWriter> header_writers_;
   std::optional<Streamer> streamer_;
   asio::steady_timer timer_{io_};
-  Clock::time_point next_batch_, next_fetch_, next_header_, end_;
+  Clock::time_point next_batch_, next_fetch_, next_header_, next_command_, end_;
   std::thread thread_;
 };
 
