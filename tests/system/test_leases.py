@@ -151,6 +151,14 @@ def test_a_job_that_reads_only_what_is_leased_makes_no_guess(lab):
     assert office.run("cat top/link").output == "new\n"
 
 
+def test_a_colleagues_lease_that_is_not_being_used_rolls_nobody_back(lab):
+    office, centre = holder(lab)
+    script = "echo ready; read; sleep 0.1; echo new > top/below/file; : > top/new; stat top/below/file top/new"
+    job = centre.start(f"ls -lR > /dev/null; {script}", stdin=subprocess.PIPE)
+    job.read_line(), await_leases(office), job.tell()
+    assert job.finish().stats["wrong_guesses"] == 0 and metric(lab, "batches_held_by_leases_total") > 0
+
+
 def test_a_job_guesses_what_it_reads_after_a_write_of_its_own(lab):
     """Two jobs each raise a flag and then look for the other's. They must not both miss."""
     clients = lab.client("office", "20ms"), lab.client("centre", "20ms")

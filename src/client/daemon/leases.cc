@@ -54,6 +54,7 @@ class Leases::Volume final : LeaseHolder::Driver {
   void publish(const InodeVersions& versions) override { all_.publish(versions); }
   void withdraw(Ino ino) override { all_.withdraw(ino); }
   void extend(Time until) override { all_.table_.until[static_cast<uint32_t>(id_)] = until; }
+  Time last_use(Ino ino) const override { return all_.last_use(ino); }
   void leased(const FolderVersions& versions) override { all_.fill_cache(versions); }
 
   Leases& all_;
@@ -150,6 +151,11 @@ void Leases::withdraw(Ino ino) {
   if (entry.ino != ino) return;
   for (std::atomic<Version>& version : entry.versions) version = 0;
   table_.withdrawals++;
+}
+
+Time Leases::last_use(Ino ino) const {
+  const LeaseUses::Use& use = uses_->uses[table_.slot_of(ino)];
+  return std::max(use.read.last({}), use.passed.last({}));
 }
 
 // Each build leaves slots behind with the numbers of files that are gone.
@@ -365,8 +371,7 @@ void Leases::mark_used() {
   const Time since = std::exchange(marked_at_, boot_time());
   for (const auto& [id, volume] : volumes_) {
     volume->holder.for_each_inode([&](Ino ino) {
-      const LeaseUses::Use& use = uses_->uses[table_.slot_of(ino)];
-      if (std::max(use.read.last({}), use.passed.last({})) <= since) return;
+      if (last_use(ino) <= since) return;
       index_.mark_used(ino);
       const std::optional<Inode> inode = index_.last_known(ino);
       const auto root = inode ? index_.view().find_chunk(inode->content, ino) : std::nullopt;

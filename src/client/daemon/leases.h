@@ -59,6 +59,7 @@ class Leases {
   Volume& volume(VolumeId id);
   void publish(const InodeVersions& versions);
   void withdraw(Ino ino);
+  Time last_use(Ino ino) const;
   void start_afresh();
   void fill_cache(const FolderVersions& versions);
   void add_reads(Batch& batch, LeaseReader writer) const;

@@ -30,8 +30,10 @@ void LeaseHolder::forget_all() {
 }
 
 void LeaseHolder::receive(const LeaseNews& news) {
-  for (const auto& [folder, keeps] : news.recalled) lower(folder, keeps);
-  if (news.awaits_answer) driver_.send({.given_back = news.recalled});
+  KeepLeases answer{.given_back = news.recalled};
+  for (const auto& [folder, keeps] : news.recalled)
+    answer.unused_for.push_back(lower(folder, keeps));
+  if (news.awaits_answer) driver_.send(std::move(answer));
   if (news.renewed > welcomed_at_) {
     last_renewed_ = std::max(last_renewed_, news.renewed);
     driver_.extend(until_ = last_renewed_ + kLeaseTrustNanoseconds);
@@ -69,8 +71,8 @@ void LeaseHolder::renew() {
 
 void LeaseHolder::give_back(Ino folder) {
   if (!folders_.contains(folder)) return;
-  lower(folder, Cover::nothing);
-  driver_.send({.given_back = {{folder, Cover::nothing}}});
+  driver_.send(
+      {.given_back = {{folder, Cover::nothing}}, .unused_for = {lower(folder, Cover::nothing)}});
 }
 
 void LeaseHolder::give_back_all() {
@@ -129,16 +131,18 @@ void LeaseHolder::install(const FolderVersions& versions, Time asked_at, uint64_
   driver_.leased(versions);
 }
 
-void LeaseHolder::lower(Ino ino, Cover keeps) {
+Time LeaseHolder::lower(Ino ino, Cover keeps) {
   const auto found = folders_.find(ino);
-  if (found == folders_.end() || keeps >= Cover::files) return;
+  if (found == folders_.end() || keeps >= Cover::files) return 0;
   Folder& folder = found->second;
   for (const Ino file : std::exchange(folder.files, {})) drop(file);
   folder.cover = std::min(folder.cover, keeps);
   folder.coming = std::min(folder.coming, keeps);
-  if (keeps != Cover::nothing) return;
-  drop(ino);
-  folders_.erase(found);
+  if (keeps == Cover::nothing) drop(ino);
+  // Our clock may run fast, too.
+  const Time unused_for = std::max<Time>(driver_.now() - folder.last_use, 0) / 10 * 9;
+  if (keeps == Cover::nothing) folders_.erase(found);
+  return unused_for;
 }
 
 void LeaseHolder::hold(const InodeVersions& versions, Ino home) {
@@ -155,7 +159,9 @@ void LeaseHolder::drop(Ino ino) {
   const auto held = inodes_.extract(ino);
   if (!held) return;
   driver_.withdraw(ino);
-  if (held.mapped().home != Ino::none) folders_.at(held.mapped().home).files.erase(ino);
+  Folder& folder = folders_.at(held.mapped().home == Ino::none ? ino : held.mapped().home);
+  folder.files.erase(ino);
+  folder.last_use = std::max(folder.last_use, driver_.last_use(ino));
 }
 
 void LeaseHolder::refresh(Ino ino) {

@@ -28,6 +28,8 @@ class LeaseHolder {
     virtual void publish(const InodeVersions& versions) = 0;
     virtual void withdraw(Ino ino) = 0;
     virtual void extend(Time until) = 0;
+    // No earlier than the last read of an inode that has just been withdrawn.
+    virtual Time last_use(Ino) const { return now(); }
     virtual void leased(const FolderVersions&) {}
 
    protected:
@@ -73,6 +75,7 @@ class LeaseHolder {
     Cover cover{};   // that counts
     Cover coming{};  // the most that the request which is under way may still bring
     Time asked_at = 0;
+    Time last_use = 0;  // of the inodes that it has ceased to cover
     absl::flat_hash_set<Ino> files;
   };
   struct Held {
@@ -83,7 +86,8 @@ class LeaseHolder {
   Time next_asking_time();
   void fetch_versions(const LeaseNews& news);
   void install(const FolderVersions& versions, Time asked_at, uint64_t fetched_after);
-  void lower(Ino folder, Cover keeps);
+  // Returns KeepLeases::unused_for.
+  Time lower(Ino folder, Cover keeps);
   void forget_all();
   void hold(const InodeVersions& versions, Ino home);
   void drop(Ino ino);

@@ -108,7 +108,11 @@ void ReadLeases::handle(const std::shared_ptr<Caller>& caller, const KeepLeases&
   Holder& holder = holders_[caller.get()];
   holder.caller = caller;
   holder.party = party_of(*caller);
-  for (const auto& [ino, keeps] : request.given_back) give_back(holder, ino, keeps);
+  for (size_t i = 0; const auto& [ino, keeps] : request.given_back) {
+    const std::chrono::nanoseconds unused(i < request.unused_for.size() ? request.unused_for[i++]
+                                                                        : 0);
+    give_back(holder, ino, keeps, std::clamp<Clock::duration>(unused, 0s, kUseLifetime));
+  }
   if (request.gives_back_all) give_back_all(holder);
   if (request.asked_at == 0) return;
 
@@ -187,7 +191,7 @@ bool ReadLeases::add_way_to(Holder& holder, Ino ino) {
   return true;
 }
 
-void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover) {
+void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover, Clock::duration unused_for) {
   Lease& lease = holder.leases.at(ino);
   Folder& folder = folders_[ino];
   const bool was_recalled = lease.keeps < lease.cover;
@@ -195,7 +199,7 @@ void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover) {
     if (part <= cover) {
       folder.part(part).holders.insert(&holder);
     } else if (folder.part(part).holders.erase(&holder)) {
-      folder.part(part).used_until.note(holder.party, std::min(now_, holder.until));
+      folder.part(part).used_until.note(holder.party, std::min(now_ - unused_for, holder.until));
     }
   }
   lease.keeps = was_recalled ? std::min(lease.keeps, cover) : cover;
@@ -203,10 +207,10 @@ void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover) {
   if (was_recalled && lease.keeps == cover) note_answered(folder);
 }
 
-void ReadLeases::give_back(Holder& holder, Ino ino, Cover keeps) {
+void ReadLeases::give_back(Holder& holder, Ino ino, Cover keeps, Clock::duration unused_for) {
   const auto lease = holder.leases.find(ino);
   if (lease == holder.leases.end() || lease->second.cover <= keeps) return;
-  set_cover(holder, ino, keeps);
+  set_cover(holder, ino, keeps, unused_for);
   prune(holder, ino);
 }
 

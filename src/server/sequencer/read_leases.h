@@ -146,8 +146,8 @@ class ReadLeases {
 
   Cover grant(Holder& holder, Ino ino, Reach& reach);
   bool add_way_to(Holder& holder, Ino ino);
-  void set_cover(Holder& holder, Ino ino, Cover cover);
-  void give_back(Holder& holder, Ino ino, Cover keeps);
+  void set_cover(Holder& holder, Ino ino, Cover cover, Clock::duration unused_for = {});
+  void give_back(Holder& holder, Ino ino, Cover keeps, Clock::duration unused_for = {});
   void give_back_all(Holder& holder);
   void prune(Holder& holder, Ino ino);
 

@@ -35,8 +35,13 @@ struct KeepLeases {
   // time of sending by the client's own clock, and comes back in the answers.
   Time asked_at = 0;
   std::vector<Ino> wanted;
+  // For each of `given_back`: for at least how long nothing has been read under it. Without this, a
+  // colleague who had once listed a build's output would seem to be reading it all the time, and
+  // the build's next change in each folder would get a new time and be rolled back.
+  std::vector<Time> unused_for;
 
   AHEAD_FIELDS(given_back, gives_back_all, asked_at, wanted)
+  AHEAD_ADDED_FIELDS(unused_for)
 };
 
 // A recall always arrives before any renewal that was granted after it.
