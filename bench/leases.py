@@ -29,9 +29,8 @@ def leases(_, options):
     for design, flags in ("guesses", ["--no-leases"]), ("leases", []):
         await_free_ports()
         with Lab(options.servers) as lab:
-            # One process has all the engineers, so that they share the same folders.
-            engineers = [f"--engineers={CLIENTS * options.size // FULL_SIZE}", *flags]
-            load = Load(lab, options, SECONDS + 5, "--every=5s", clients=BUILDS, first=engineers)
+            engineers = f"--engineers={CLIENTS * options.size // FULL_SIZE // PROCESSES}"
+            load = Load(lab, options, SECONDS + 5, "--every=5s", engineers, *flags, clients=BUILDS)
             load.await_steady()
             before = sequencer_seconds(lab), server_seconds(lab)
             periods = [load.next_period() for _ in range(2)]

@@ -46,7 +46,7 @@ class Load:
         outputs = [process.communicate()[0] for process in self._processes]
         assert not any(process.returncode for process in self._processes), self._log.read_text()[-500:]
         wholes = [json.loads(output.splitlines()[-1]) for output in outputs]
-        return {key: (sum if key == "confirmed_per_s" else max)(whole.get(key, 0) for whole in wholes) for key in wholes[0]}
+        return {key: (sum if key == "confirmed_per_s" else max)(whole[key] for whole in wholes) for key in wholes[0]}
 
     def rows(self, name):
         whole = self.finish()

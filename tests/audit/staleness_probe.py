@@ -1,6 +1,7 @@
 """A busy mount beside the servers may answer from its cache. It must still show a change the moment that is saved."""
 import itertools
 import os
+import threading
 import time
 
 FOLDERS, AHEAD = 300, 20  # enough that each is left alone for over a second, and is looked at well before its turn
@@ -45,6 +46,9 @@ class StalenessProbe:
                 states.append((0, 0, False))
                 continue
             _look(self.read / str((number + AHEAD) % FOLDERS), (number + AHEAD) % 2)
+            if turn % 20 == 0:  # for this very change, since the reader's other looks wait while it is deaf
+                self.site.deafen(self.reader, True)
+                threading.Timer(0.1, self.site.deafen, (self.reader, False)).start()
             states[number] = _change(folder, states[number], lap + number)
             looks += 1
             if (seen := _look(self.read / str(number), number % 2)) != states[number]:

@@ -1,6 +1,5 @@
 """The deterministic simulators: see docs/simulator.md."""
 import os
-import os
 import subprocess
 
 import pytest
