@@ -4,11 +4,6 @@
 
 namespace ahead::sim {
 
-bool with_leases() {
-  const char* const wish = std::getenv("AHEAD_LEASES");
-  return wish && wish == std::string_view("on");
-}
-
 LeaseReader::LeaseReader(Identity user, History& history, std::function<void(ToServer)> send)
     : user_(user), history_(history), send_(std::move(send)) {
   history_.after_each_entry([this] { check(); });

@@ -10,7 +10,10 @@ using namespace client;
 
 // Whether this run has read leases: AHEAD_LEASES=on. Writes are then rare enough for some to be
 // held.
-bool with_leases();
+inline bool with_leases() {
+  const char* const wish = std::getenv("AHEAD_LEASES");
+  return wish && wish == std::string_view("on");
+}
 
 // A real LeaseHolder, and a program that could read under its leases at any instant. So whatever
 // the holder has published must be what the log says, for as long as its term lasts by its own
