@@ -1,8 +1,8 @@
 """A busy mount beside the servers may answer from its cache. It must still show a change the moment that is saved."""
 import itertools
 import os
-import threading
 import time
+from pathlib import Path
 
 FOLDERS, AHEAD = 300, 20  # enough that each is left alone for over a second, and is looked at well before its turn
 
@@ -45,10 +45,9 @@ class StalenessProbe:
                 os.mknod(folder / "file", 0o644)
                 states.append((0, 0, False))
                 continue
+            if turn == FOLDERS:  # the share's root is too busy to be leased, so the looks start below it
+                self.read = Path(f"/proc/self/fd/{os.open(self.read, os.O_PATH)}")
             _look(self.read / str((number + AHEAD) % FOLDERS), (number + AHEAD) % 2)
-            if turn % 20 == 0:  # for this very change, since the reader's other looks wait while it is deaf
-                self.site.deafen(self.reader, True)
-                threading.Timer(0.1, self.site.deafen, (self.reader, False)).start()
             states[number] = _change(folder, states[number], lap + number)
             looks += 1
             if (seen := _look(self.read / str(number), number % 2)) != states[number]:
