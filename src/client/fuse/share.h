@@ -3,10 +3,13 @@
 
 #include <functional>
 #include <future>
+#include <map>
 #include <mutex>
 #include <vector>
 
+#include "base/clock.h"
 #include "client/daemon/client.h"
+#include "fs/volume.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client::mount {
@@ -52,6 +55,9 @@ class Share {
   // ListedNames, as of `folder` or later.
   Result<std::vector<char>> listing(const Inode& folder);
 
+  // Of the inode's volume. With `recent_will_do`, perhaps as of some seconds ago.
+  Result<Space> space(Ino ino, bool recent_will_do);
+
   // Sends one batch, in no order with any other.
   std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {});
 
@@ -69,6 +75,7 @@ class Share {
   const Identity& user_;
   std::mutex mutex_;
   std::vector<Stream> idle_streams_;
+  std::map<VolumeId, std::pair<Clock::time_point, Space>> spaces_;
 };
 
 }  // namespace ahead::client::mount
