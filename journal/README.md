@@ -69,6 +69,7 @@ three entries below are the place to start.
 | Entry | The question |
 |---|---|
 | [server-validation](server-validation.md) | How are guesses checked, on more data than fits in memory? |
+| [read-leases](read-leases.md) | Leases or guesses for reads, and what do leases cost writers, builds and servers? |
 | [times](times.md) | How is an edit that is saved late kept newer than what was built meanwhile? |
 | [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
 | [snapshots](snapshots.md) | How does a snapshot come to cost nothing, and a clone need no rules of its own? |
