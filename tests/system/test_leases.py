@@ -7,7 +7,7 @@ import time
 import urllib.request
 
 import pytest
-from harness import PYTHON, ahead, eventually
+from harness import PYTHON, ahead, eventually, local
 
 pytestmark = pytest.mark.lab(leases=True)
 
@@ -117,7 +117,7 @@ def test_a_revoked_user_reads_nothing_more(lab):
     office, centre = holder(lab, user="1234:1234", settings=['patience = "1s"'])
     office.link("--cut")
     ahead(f"user revoke {lab.folder} office")
-    assert office.plain("cat top/other", status=1).output == ""
+    assert local(f"cat {office.mount}/top/other", status=1).output == ""
 
 
 def test_a_busy_folder_is_not_leased(lab):
