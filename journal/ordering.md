@@ -67,6 +67,9 @@ saved in another volume, and the client then gave up on that volume. The first b
 have rolled back what was saved. It now gets the successor's error. The other failed the same check and did not replay, because waiters were kept in
 a table keyed by addresses, which is now ordered. After both changes 20,000 seeds passed, and 2,000 after the later change to the protocol.
 
+A last run of 10,000 seeds then failed six. Meanwhile a new sequencer had begun to hold its first entries back in memory. One that
+was paused just then appended them after its read locks had lapsed. A batch with read locks is no longer judged while entries are held.
+
 ## Under load
 
 See [docs/scale.md](../docs/scale.md) for the figures.

@@ -254,6 +254,12 @@ Status Sequencer::try_when_admitted(Caller& caller, const Batch& batch, Judgemen
     add_alone(counters_.batches_skipped, 1);
     return {};
   }
+  // Read locks are sure to last only for an entry that goes to the log at once. One that a new
+  // sequencer holds back could follow after a pause of any length.
+  if (admission.checked && state_.is_holding()) {
+    attempt.progress = {Progress::Kind::waiting, coordinator_.rest({batch.stream, &caller})};
+    return {};
+  }
   if (admission.floor) timestamps_.adopt_floor(batch.stream, *admission.floor);
   if (batch.crossing && batch.crossing->floor)
     timestamps_.adopt_floor(batch.stream, *batch.crossing->floor);

@@ -258,6 +258,13 @@ void Coordinator::release_locks(WaiterId batch) {
   if (const auto found = waiters_.find(batch); found != waiters_.end()) release(found->second);
 }
 
+const void* Coordinator::rest(WaiterId batch) {
+  Waiter& waiter = waiters_.at(batch);
+  release(waiter);
+  waiter.refusals = kQuickRetries + 1;
+  return &waiter;
+}
+
 void Coordinator::finish(WaiterId batch, Position position) {
   if (waiters_.empty()) return;
   const auto found = waiters_.find(batch);

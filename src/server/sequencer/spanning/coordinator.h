@@ -46,6 +46,8 @@ class Coordinator {
   Seniority seniority_of(WaiterId batch, Time time_of_day) const;
   // For a batch that has to wait here, and will be checked afresh.
   void release_locks(WaiterId batch);
+  // The same, until the next tick. Returns the obstacle to wait for.
+  const void* rest(WaiterId batch);
   // Its verdict leaves once that entry has been saved.
   void finish(WaiterId batch, Position position);
   void disconnect(const Caller& caller);

@@ -80,6 +80,7 @@ class StateCache {
   void close_entry();
   // The open entry, and so all later ones, go to the log no sooner than this.
   void hold_until(Clock::time_point time) { hold_until_ = std::max(hold_until_, time); }
+  bool is_holding() const { return hold_until_ > now_ || !held_.empty(); }
   // Appends the entries that have been held for long enough.
   void set_clock(Clock::time_point now);
   Clock::time_point next_due() const {
