@@ -71,3 +71,10 @@ effect, so each turn costs a fork.
 ordered. [The deviations](../docs/system-calls.md#local-files) list them. Nor have we closed a cycle that needs a third party
 inside the job: one process guesses a fact after a step that has no date, a second that has not heard of the first changes that
 very fact, and an outsider sees that change before the step.
+
+## A convoy of rechecks
+
+Holds first made a cold build with ccache five times slower, with no colleague in sight: 416 of its 527 batches were checked again.
+Batches are pipelined, so while the oldest paid a round trip for its recheck, the holds of all those behind it ran out, and the queue never
+drained. A recheck now takes the guesses of every batch that has passed. Forty compiles went from 31 s to 14, in one run each on a
+busy machine. That is still slower than before there were holds; declaring the cache `--private` avoids them.

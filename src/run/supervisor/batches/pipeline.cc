@@ -79,7 +79,12 @@ bool Pipeline::attempt_effects(const Pending& batch) {
   if (!outcome) return false;
   is_attempting_ = false;
   if (outcome->needs_recheck) {
-    recheck_.emplace(batch.range, *outcome->failed);
+    Record* last = batch.range.boundary;
+    for (const Pending& later : pending_) {
+      if (later.state != Pending::State::passed || batch.rechecks_alone) break;
+      last = later.range.boundary;
+    }
+    recheck_.emplace(batch.range, *last, *outcome->failed);
     return attempt_effects(batch);
   }
   if (outcome->failed) failed_effect_ = outcome;
@@ -95,7 +100,7 @@ bool Pipeline::send_recheck() {
   }
   if (recheck_->id != 0 || (unanswered_id_ != 0 && !has_failed_batch_)) return true;
   Batch message{parts_.stream, recheck_->id = ++last_id_, 0, recheck_->steps()};
-  message.hold = hold_for(round_trip_);
+  message.hold = 2 * hold_for(round_trip_);  // many batches' effects are waiting
   recheck_->sent = hold_clock();
   parts_.account.rechecks++;
   probe::batch_sending(message.id, pending_.front().range.boundary->at);
@@ -108,7 +113,12 @@ void Pipeline::judge_recheck(const Verdict& verdict) {
     failed_effect_ = {&recheck_->check(), ESTALE, 1, "a file read after an effect on local disk"};
   } else {
     recheck_->check().guesses_follow = 0;
-    pending_.front().held_until = end_of_hold(recheck_->sent, verdict);
+    // There is no hold if a later guess is wrong by now, and that must not spoil every try.
+    pending_.front().rechecks_alone |= verdict.held == 0;
+    for (Pending& batch : pending_) {
+      if (batch.range.boundary->at > recheck_->covers_through()) break;
+      batch.held_until = std::max(batch.held_until, end_of_hold(recheck_->sent, verdict));
+    }
   }
   recheck_.reset();
   advance();

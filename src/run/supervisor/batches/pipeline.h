@@ -88,6 +88,7 @@ class Pipeline {
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
     Time hold_asked_at = 0, held_until = 0;  // see rechecks.h
+    bool rechecks_alone = false;
     Verdict verdict;
     Account::Flight flight;
   };

@@ -18,7 +18,9 @@ bool settle_guess_checks(const BatchRange& range) {
   return any;
 }
 
-Recheck::Recheck(const BatchRange& range, Output& check) : check_(check) {
+Recheck::Recheck(const BatchRange& own_batch, Record& last, Output& check)
+    : check_(check), covers_through_(last.at) {
+  const BatchRange range{own_batch.after, &last};
   std::unordered_map<const Process*, Position> first_checks;
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
     const Output* const output = record.as<Output>();
@@ -30,7 +32,9 @@ Recheck::Recheck(const BatchRange& range, Output& check) : check_(check) {
     const auto first = first_checks.find(step.process);
     return !step.guess || first == first_checks.end() || step.at < first->second;
   });
-  const auto is_own = [&](const JournalStep& step) { return step.process == check.process; };
+  const auto is_own = [&](const JournalStep& step) {
+    return step.process == check.process && step.at < own_batch.boundary->at;
+  };
   std::ranges::stable_partition(steps, is_own);
   steps = without_repeats(std::move(steps), nullptr);
   own_steps_ = std::ranges::count_if(steps, is_own);

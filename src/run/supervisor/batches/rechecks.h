@@ -31,10 +31,14 @@ bool settle_guess_checks(const BatchRange& range);
 // One check whose hold has run out.
 class Recheck {
  public:
-  // The batch also takes the guesses of later checks, so that one new hold serves them all.
-  Recheck(const BatchRange& range, Output& check);
+  // The batch also takes the guesses of later checks, up to the boundary `last`, so that one new
+  // hold serves them all. The holds of the batches behind this one run out while it waits. If each
+  // then paid a round trip of its own, so would all that followed, and ccache did for a whole
+  // build.
+  Recheck(const BatchRange& own_batch, Record& last, Output& check);
 
   Output& check() const { return check_; }
+  Position covers_through() const { return covers_through_; }
   // Empty if the check's own guesses have all been undone.
   const std::string& steps() const { return steps_; }
   bool is_failed_by(const Verdict& verdict) const;
@@ -44,6 +48,7 @@ class Recheck {
 
  private:
   Output& check_;
+  Position covers_through_;
   size_t own_steps_ = 0;  // they come first
   std::string steps_;
 };
