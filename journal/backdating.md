@@ -65,6 +65,10 @@ The job reads its clock *after* it has made the effect, so no pause can make it 
 late, it sends the guesses again by themselves, and rolls back only if one is wrong by then. That needs a checkpoint after the
 effect, so each turn costs a fork.
 
+We first asked for little more than one round trip. A cold build under ccache then took over 45 s, against 12 s without these
+checks, probably because one recheck delays the batches behind it past their own holds. With four round trips it took 10 s, but 14 s
+after an edit against 5 s without (single runs on a very busy machine). That cost remains.
+
 ## What remains
 
 `/proc` and `/sys`, which we count as measurements like the clock, and loads from a shared mapping, which make no call, are not

@@ -17,8 +17,9 @@ namespace ahead::run {
 
 // Unlike the steady clock, it goes on while a laptop is suspended.
 inline Time hold_clock() { return read_clock(CLOCK_BOOTTIME); }
-// The client's estimate of what a batch needs: the verdict's way back, and time for the effects.
-inline Time hold_for(Time round_trip) { return round_trip + round_trip / 4 + 60 * kMillisecond; }
+// What a batch asks for. Its effects wait for those of all the batches before it, and one recheck
+// delays those behind it past their own holds, so it is generous. The servers cut it short.
+inline Time hold_for(Time round_trip) { return 4 * round_trip + 100 * kMillisecond; }
 // Until when a hold is sure to last, by hold_clock(), if its batch was sent at `sent`.
 inline Time end_of_hold(Time sent, const Verdict& verdict) {
   return sent + verdict.held - verdict.held / 1000;
