@@ -148,8 +148,8 @@ Status Resident::copy_store(cluster::Caller& caller, const std::string& source,
   const std::string folder = folder_ + "/store", incoming = folder_ + "/incoming",
                     outdated = folder_ + "/outdated";
   const auto table = premises_.directory.table();
-  AHEAD_TRY(
-      std::move(caller.ask_all({source}, cluster::ExchangeTables{table->version, *table}, 2s)[0]));
+  const auto told = caller.ask_all({source}, cluster::ExchangeTables{table->version, *table}, 2s);
+  AHEAD_TRY(told[0]);
   const cluster::Loan loan{
       .lender = caller.link_to(source),
       .borrower =
