@@ -36,7 +36,8 @@ struct Volumes : Rig {
   }
 
   Reply manage(const ManageVolumes& order) {
-    User administrator{.caller = std::make_shared<Caller>()};
+    // The sequencer tells a connection that it has been replaced, so each must outlive its call.
+    User& administrator = connections.emplace_back(User{.caller = std::make_shared<Caller>()});
     administrator.caller->is_server = true;
     ask<Welcome>(administrator, Hello{.connection = ++administrators});
     return ask<Reply>(administrator, Request{1, order});
@@ -62,6 +63,7 @@ struct Volumes : Rig {
   std::map<User*, SignedLease> leases;
   Ancestor pinned;
   uint64_t administrators = 0;
+  std::deque<User> connections;
 };
 
 TEST_F(Volumes, TakeALeaseOnlyFromItsOwnUser) {
