@@ -174,12 +174,23 @@ Result<VolumeSurvey> VolumeSurvey::take(const Arguments& arguments, bool measure
   Caller caller(*tls);
   VolumeSurvey survey;
   std::vector<std::string> answering;
-  const auto tables =
-      caller.ask_all(control_addresses(*servers), server::cluster::ExchangeTables{}, 2s);
-  for (size_t i = 0; i < tables.size(); i++) {
-    if (tables[i]) answering.push_back((*servers)[i]);
-    if (tables[i] && tables[i]->version > survey.table.version) survey.table = *tables[i];
+  const auto ask_for_tables = [&](const std::vector<std::string>& asked) {
+    auto tables = caller.ask_all(control_addresses(asked), server::cluster::ExchangeTables{}, 2s);
+    for (size_t i = 0; i < tables.size(); i++) {
+      if (tables[i]) answering.push_back(asked[i]);
+      if (tables[i] && tables[i]->version > survey.table.version) survey.table = *tables[i];
+    }
+    return tables;
+  };
+  const auto tables = ask_for_tables(*servers);
+  // This copy of the cluster's folder may be from before a group was added.
+  std::vector<std::string> others;
+  for (const GroupEntry& group : survey.table.groups) {
+    std::ranges::copy_if(group.servers, std::back_inserter(others), [&](const std::string& one) {
+      return std::ranges::count(*servers, one) == 0;
+    });
   }
+  ask_for_tables(others);
   if (answering.empty()) {
     return Error{EHOSTDOWN,
                  "no server answers" + (tables.empty() ? "" : ": " + tables[0].error().message)};
