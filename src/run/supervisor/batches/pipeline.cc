@@ -100,7 +100,7 @@ bool Pipeline::send_recheck() {
   }
   if (recheck_->id != 0 || (unanswered_id_ != 0 && !has_failed_batch_)) return true;
   Batch message{parts_.stream, recheck_->id = ++last_id_, 0, recheck_->steps()};
-  message.hold = 2 * hold_for(round_trip_);  // many batches' effects are waiting
+  message.hold = hold_for(round_trip_);
   recheck_->sent = hold_clock();
   parts_.account.rechecks++;
   probe::batch_sending(message.id, pending_.front().range.boundary->at);
