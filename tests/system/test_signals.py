@@ -2,8 +2,8 @@
 from pathlib import Path
 
 import pytest
-from harness import PYTHON, local
-from harness.stale import NEW, OLD, PAUSE, Stale
+from harness import PYTHON, eventually, local
+from harness.stale import NEW, OLD, PAUSE, Stale, proc_file, processes
 
 OWN_SIGNALS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/own_signals.py"
 
@@ -34,11 +34,14 @@ os.write(witness, b"ready"); time.sleep(600)' &
 
 def test_a_process_that_is_killed_in_poll_leaves_nothing_behind(lab):
     """Under --chaos the rollback that follows checks the job's records."""
-    Stale(lab, f"""{PYTHON} -uc 'import os, select, time
+    stale = Stale(lab, f"""{PYTHON} -uc 'import os, select, time
 print("ready"); input()
 if not (child := os.fork()): select.select([os.pipe()[0]], [], [])
 time.sleep(0.2); open("flag", "w").close(); os.kill(child, 9); os.wait()
-os.wait() if os.fork() else print(open("header").read())'""", "--chaos", "0.001").heal()
+os.wait() if os.fork() else (print(open("header").read()), os.execv("/bin/cat", ["done"]))'""", "--chaos", "0.001")
+    # It is at rest in its sleep too, and must not hear of the change before it has read the header.
+    eventually(lambda: "done\0" in [proc_file(pid, "cmdline") for pid in processes(stale.job)])
+    stale.heal()
 
 
 def test_one_arrives_again_if_its_target_goes_back(lab):
