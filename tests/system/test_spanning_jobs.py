@@ -82,10 +82,14 @@ def test_a_build_across_volumes_is_right_under_chaos(lab):
     (ann.mount / "two/Makefile").write_text("all: $(patsubst ../one/%.c,%.o,$(wildcard ../one/*.c))\n"
                                             "%.o: ../one/%.c\n\t../one/cat $< >$@\n\tflock ../one/lock cp $@ ../one/$*.cached\n"
                                             "\techo $* >>../log\n")
-    job = ann.run("make -s -j4", "--chaos", "10", cwd="two")
-    assert job.stats["wrong_guesses"] > 0
-    lab.client("bob").plain("for i in $(seq 12); do cmp one/$i.c two/$i.o; cmp one/$i.c one/$i.cached; done;"
-                            "test \"$(sort -n log)\" = \"$(seq 12)\"; make -q -C two")
+    bob, wrong_guesses = lab.client("bob"), 0
+    # One build in two hundred is spared by chance. Every build must be right.
+    for _ in range(4):
+        wrong_guesses += ann.run("make -s -j4", "--chaos", "10", cwd="two").stats["wrong_guesses"]
+        bob.plain("for i in $(seq 12); do cmp one/$i.c two/$i.o; cmp one/$i.c one/$i.cached; done;"
+                  "test \"$(sort -n log)\" = \"$(seq 12)\"; make -q -C two")
+        ann.plain("rm log one/*.cached two/*.o")
+    assert wrong_guesses > 0
 
 
 @TWO_SINGLE_SERVERS
