@@ -52,7 +52,7 @@ def main():
         options = {name: getattr(given, name) for name in ("cases", "workloads", "gap", "only", "seed")}
         if given.cluster:
             with tempfile.TemporaryDirectory() as scratch:
-                site = RemoteSite(record, Path(scratch), given.cluster, given.user, given.clients, given.first_case)
+                site = RemoteSite(record, Path(scratch), given.cluster, given.user, given.clients, given.first_case, given.groups)
                 audit(site, given.seconds, **options)
         else:
             audit_in_lab(record, given.seconds, given.servers, given.clients, given.crowded, given.groups, **options)

@@ -47,7 +47,7 @@ class Case:
         self.faults = _overlapping(faults, self.jobs[0]["started"], max(job["ended"] for job in self.jobs))
         self.workers = [(f"{name}{'abcd'[number]}", job, worker)
                       for name, job in enumerate(self.jobs) for number, worker in enumerate(job["workers"])]
-        self.counts = Counter(cases=1, jobs=len(self.jobs))
+        self.counts = Counter({"cases": 1, "jobs": len(self.jobs), "cases that span volumes": case.get("spans", 0)})
 
     def findings(self):
         if self.final is None:
@@ -174,6 +174,7 @@ def check_record(record, processes=4):
     findings = [("trouble", text) for text in record.all("troubles")] + [("stale", text) for text in record.all("stale")]
     counts = Counter(f"faults, {fault['kind']}" for fault in faults) + Counter(faults=len(faults))
     counts["looks just after a change"] += sum(record.all("looks"))
+    counts["snapshots cloned and compared"] += len(record.all("snapshots"))
     for job in record.all("workloads"):
         counts.update(_work_of(job), jobs=1, chores=job["chores"])
         findings += map(tuple, job["findings"])

@@ -235,9 +235,9 @@ class MoveFaults(Faults):
     target = "servers"
 
     def _begin(self):
-        lab, path = self.site.lab, self.random.choice(list(self.site.volumes))
-        group = self.random.choice([group for group in range(1, lab.groups + 1) if group != self.site.volumes[path]])
-        return path, group, f"exec {BIN}/ahead volume move {lab.folder} {path} --patience 10m --group"
+        site, path = self.site, self.random.choice(list(self.site.volumes))
+        group = self.random.choice([group for group in range(1, site.groups + 1) if group != site.volumes[path]])
+        return path, group, f"exec {BIN}/ahead volume move {site.cluster} {path} --patience 10m --group"
 
     def move_volume(self):
         path, group, command = self._begin()

@@ -23,9 +23,12 @@ FOLDERS = ["names", "made", "notes", "work"]
 LARGE, LARGE_LINES = "swap1", 20_000  # more than one block
 FIRST_VALUE, EMPTY = "000", "255"  # a value fits in an exit status
 WORKER_LENGTH = 24
+# Parts of a case that may lie in another volume, behind symlinks. A hard link keeps `alias` with `work`.
+PARTS = [["names"], ["made"], ["notes"], ["over0"], ["over1"], ["count"], ["ward"], ["log"], ["work", "alias"]]
 
 CHANNELS = {"bash": ["pipe", "pipe", "status", "file", "fifo", "tcp"],
-            "python": ["pipe", "status", "file", "thread", "socketpair", "mapping", "udp", "eventfd", "signal", "name"]}
+            "python": ["pipe", "status", "file", "thread", "socketpair", "mapping", "udp", "eventfd", "signal", "name",
+                       "fifo", "unix", "loopback", "terminal", "splice", "memfd", "xattr", "temporary", "private", "screen"]}
 PROFILES = {
     "mixed": dict(get=6, log=1, size=1, probe=3, list=1, put=2, clobber=1, swap=2, set=3, append=2, create=2, remove=2,
                   place=1, move=1, count=1, tally=0.3, ward=0.3, stock=0.3, derive=4, haul=0.5),

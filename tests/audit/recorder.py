@@ -7,6 +7,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +23,8 @@ from .record import tokens_in
 PROGRAMS = Path(__file__).with_name("programs")
 PYTHON = f"{sys.executable} -ISB"
 HANG_SECONDS = 150
+SETTLED = 1.2  # seconds: a folder that has been left alone for so long can be leased
+COPY = "cp -dr --preserve=timestamps,mode,links"
 
 
 def contents(folder, pattern):
@@ -55,7 +58,9 @@ class Recorder:
     def __init__(self, site, record, seed):
         self.site, self.record, self.seed = site, record, seed
         self.running = {}  # Job: what is known of it
-        site.make_folder(site.wing)
+        self._wings = [site.wing] + [f"{site.wing}-annex"] * (site.groups > 1)
+        for wing in self._wings:
+            site.make_folder(wing)
         self._numbers = itertools.count(site.first_case)
         self._template = site.scratch / "case"
         plan.furnish(self._template)
@@ -67,8 +72,9 @@ class Recorder:
 
     def read_finals(self):
         """A client with an empty cache copies everything out."""
-        copy = self.site.scratch / "copy"
-        local(f"{BIN}/ahead export {self.site.fresh_mount() / self.site.wing} {copy}", timeout=1200)
+        mount, copy = self.site.fresh_mount(), self.site.scratch / self.site.wing
+        for wing in self._wings:
+            local(f"{BIN}/ahead export {mount / wing} {self.site.scratch / wing}", timeout=1200)
         recorded = {copy / str(case["case"]) for case in self.record.all("cases")}
         for case in recorded & set(copy.iterdir()):
             with contextlib.chdir(case):
@@ -79,14 +85,28 @@ class Recorder:
                 "made": contents(case, "made/*"), "notes": contents(case, "notes/*"),
                 "cargo": contents(case, "work/cargo*")})
 
+    def _furnish(self, number, random):
+        """Returns whether the case spans two volumes."""
+        away = [name for part in plan.PARTS if random.random() < 0.4 for name in part] * (len(self._wings) - 1)
+        with tempfile.TemporaryDirectory(dir=self.site.scratch) as draft:
+            home, annex = Path(draft, "home"), Path(draft, "annex")
+            local(f"{COPY} {self._template} {home}; mkdir {annex}")
+            for name in away:
+                (home / name).rename(annex / name)
+                (home / name).symlink_to(f"../../{self._wings[1]}/{number}/{name}")
+            for part, wing in zip((home, annex), self._wings):
+                local(f"{COPY} {part} {self.site.steady_mount / wing}/{number}", timeout=HANG_SECONDS)
+        return bool(away)
+
     def _run_case(self, number):
         random, clients = Random(f"{self.seed} {number}"), list(self.site.clients)
         outside, seen = self.site.scratch / f"outside{number}", set()
         outside.mkdir()
         (outside / plan.SLATE).write_text(plan.FIRST_VALUE)
-        local(f"cp -dr --preserve=timestamps,mode,links {self._template} {self.site.steady_mount / self.site.wing}/{number}",
-              timeout=HANG_SECONDS)
         jobs = plan.plan_case(random, clients)
+        spans = self._furnish(number, random)
+        if random.random() < 0.3:
+            time.sleep(SETTLED)
         together = threading.Barrier(len(jobs))
         with ThreadPoolExecutor(len(jobs)) as pool:
             runs = [pool.submit(self._run_job, job, name, number, outside, together) for name, job in enumerate(jobs)]
@@ -97,7 +117,9 @@ class Recorder:
             run.result()
         jobs.append(plan.plan_survey(random, clients))
         self._run_job(jobs[-1], len(jobs) - 1, number, outside, threading.Barrier(1))
+        seen |= tokens_in(" ".join(path.read_text() for path in outside.glob("private*/relay*")))
         self.record.add("cases", {"case": number, "jobs": jobs, "glimpsed": sorted(seen), "ledger": self._ledger(outside),
+                                  "spans": spans,
                                   "left": sorted(tokens_in(" ".join(os.listdir(outside)))),
                                   "cargo": contents(outside, "cargo*")})
         shutil.rmtree(outside, ignore_errors=True)
@@ -105,12 +127,16 @@ class Recorder:
     def _run_job(self, job, name, case, outside, together):
         stats, flags = self.site.scratch / f"stats{case}-{name}", plan.MODES[job["mode"]]
         launcher = ["env", "-C", self.site.clients[job["client"]].mount / self.site.wing / str(case)]
-        launcher += [] if flags is None else [BIN / "ahead", "run", "--stats", stats, *flags, "--"]
+        private, temporary = outside / f"private{name}", outside / f"temporary{name}"
+        private.mkdir()
+        temporary.mkdir()
+        launcher += [] if flags is None else [BIN / "ahead", "run", "--stats", stats, "--private", private, *flags, "--"]
         job.update(started=time.time(), other_lines=[], hung=False, killed=False)
         for worker in job["workers"]:
             worker["reports"] = []
         process = Job(script_of(job, name), "/", launcher, stdin=subprocess.PIPE,
-                      env={"CASE": str(case), "OUTSIDE": str(outside), "PORT": str(self._port)})
+                      env={"CASE": str(case), "OUTSIDE": str(outside), "PORT": str(self._port),
+                           "PRIVATE": str(private), "TMPDIR": str(temporary), "SCREEN": self._screen})
         self.running[process] = job
 
         def give_up():
@@ -151,7 +177,9 @@ class Recorder:
         return tokens_in(" ".join(os.listdir(outside) + self._ledger(outside)))
 
     def _listen(self):
-        """Plays a network peer, by TCP and by UDP."""
+        """Plays a network peer, by TCP and by UDP, and somebody who watches a terminal."""
+        master, slave = os.openpty()
+        self._screen, screen = os.ttyname(slave), open(master)
         stream = socket.create_server(("127.0.0.1", 0), backlog=256)
         datagrams, self._port = socket.socket(type=socket.SOCK_DGRAM), stream.getsockname()[1]
         datagrams.bind(stream.getsockname())
@@ -166,5 +194,5 @@ class Recorder:
             while True:
                 call()
 
-        for call in (accept, lambda: hear(datagrams)):
+        for call in (accept, lambda: hear(datagrams), lambda: self.record.add("peer", *tokens_in(screen.readline()))):
             threading.Thread(target=repeat, args=[call], daemon=True).start()

@@ -13,7 +13,7 @@ from harness import BIN, Job, eventually, local
 from . import faults
 from .record import tokens_on_disk
 from .snapshot_probe import SnapshotProbe
-from .staleness_probe import StalenessProbe
+from .staleness_probe import JobStalenessProbe, StalenessProbe
 
 DEFECT = re.compile(r"internal error at|terminate called|Sanitizer|runtime error:")
 SKEWS = [0, 300, 0, -420]  # seconds, for each client in turn
@@ -52,7 +52,9 @@ class OfficeCache:
 class Site:
     """Clients have skewed clocks, some use the office cache, and some have little room."""
 
-    def __init__(self, record, scratch, cluster, clients, first_case=0):
+    def __init__(self, record, scratch, cluster, clients, first_case=0, groups=1):
+        self.groups, self.volumes = groups, {}  # besides the root volume: the group that each was last seen on, by path
+        self.faults = self.faults + [faults.MoveFaults] * (groups > 1)
         self.record, self.scratch, self.cluster = record, scratch, cluster
         self.first_case, self.wing = first_case, f"cases-from-{first_case}"  # other machines have other wings
         self.office = OfficeCache(scratch)
@@ -63,8 +65,13 @@ class Site:
                         for n in range(clients)}
 
     def make_folder(self, name):
-        """For one kind of work, at the top of the share."""
-        (self.steady_mount / name).mkdir()
+        """For one kind of work, at the top of the share. A volume gets a quota, so that `ahead fsck` checks its usage."""
+        if self.groups == 1:
+            return (self.steady_mount / name).mkdir()
+        group = self.groups - len(self.volumes) % self.groups
+        local(f"""{BIN}/ahead volume create {self.cluster} {name} --group {group} --mode 777
+                  {BIN}/ahead quota set {self.cluster} {name} 1TiB""")
+        self.volumes[name] = group
 
     def fresh_mount(self):
         return self._client("fresh", 0, []).mount
@@ -72,7 +79,8 @@ class Site:
     def side_loads(self):
         staleness_probe = StalenessProbe(self, self._client("staleness_probe", 0, []))
         snapshot_probe = SnapshotProbe(self, self._client("snapshot_probe", 0, ['cache_size = "4MiB"']))
-        return [staleness_probe.keep, staleness_probe.deafen, snapshot_probe.write, snapshot_probe.keep]
+        job_probe = JobStalenessProbe(self, self._client("job_probe", 0, []))
+        return [staleness_probe.keep, staleness_probe.deafen, job_probe.keep, snapshot_probe.write, snapshot_probe.keep]
 
     def inspect(self):
         fsck = _ahead("fsck", self.cluster)
@@ -91,22 +99,12 @@ class LabSite(Site):
         self.round_trips = {f"c{n}": ["60ms", "20ms", "2ms", "120ms"][n % 4] for n in range(clients)}
         self.faults = [faults.ClientFaults, faults.LinkFaults,
                        faults.ClusterFaults if lab.servers > 1 else faults.LoneServerFaults]
-        self.volumes = {}  # besides the root volume: the group that each was last seen on, by path
-        if lab.groups > 1:
-            self.faults.append(faults.MoveFaults)
         if lab.servers == 1:
             self._watch_syncs()
-        super().__init__(record, lab.scratch, lab.folder, clients)
+        super().__init__(record, lab.scratch, lab.folder, clients, groups=lab.groups)
 
     def _client(self, name, skew, settings):
         return self.lab.client(name, self.round_trips.get(name, "0ms"), skew=f"{skew}s", settings=settings)
-
-    def make_folder(self, name):
-        if self.lab.groups == 1:
-            return super().make_folder(name)
-        group = self.lab.groups - len(self.volumes) % self.lab.groups
-        self.lab.volume("create", name, group)
-        self.volumes[name] = group
 
     def _logs(self):
         return self.lab.logs()
@@ -178,9 +176,9 @@ class RemoteSite(Site):
     """Somebody else harms the servers and the network, and scans the servers' disks."""
     faults = [faults.ClientFaults]
 
-    def __init__(self, record, scratch, cluster, user, clients, first_case):
+    def __init__(self, record, scratch, cluster, user, clients, first_case, groups):
         self._user, self._daemons = user, []
-        super().__init__(record, scratch, cluster, clients, first_case)
+        super().__init__(record, scratch, cluster, clients, first_case, groups)
 
     def _client(self, name, skew, settings):
         self._daemons.append(Daemon(self.scratch / name, self._user, skew, settings))

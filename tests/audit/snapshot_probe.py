@@ -15,7 +15,9 @@ def _picture(folder):
 class SnapshotProbe:
     def __init__(self, site, reader):
         self.site, self.record, self.reader, self.name = site, site.record, reader, f"snapshot_probe-{site.first_case}"
-        self.folder, self.begun, self.saved = site.steady_mount / self.name, 0, 0
+        site.make_folder(self.name)
+        self.volume, self.inside = (self.name, "work") if self.name in site.volumes else ("", f"{self.name}/work")
+        self.folder, self.begun, self.saved = site.steady_mount / self.volume / self.inside, 0, 0
         self.folder.mkdir()
         self._write_round()
         # The first gives the root a new name, which is a true change that a bystander may have guessed about.
@@ -23,8 +25,8 @@ class SnapshotProbe:
         self._snapshot("delete", self.name)
 
     def _snapshot(self, verb, name):
-        subprocess.run([BIN / "ahead", "snapshot", verb, self.site.cluster, "/", name, "--patience", "10m"], check=True,
-                       stdout=subprocess.DEVNULL)
+        subprocess.run([BIN / "ahead", "snapshot", verb, self.site.cluster, self.volume or "/", name, "--patience", "10m"],
+                       check=True, stdout=subprocess.DEVNULL)
 
     def _write_round(self):
         """The log grows by small writes, which the store keeps as patches and frees early."""
@@ -48,7 +50,7 @@ class SnapshotProbe:
             name, least = f"{self.name}.{turn}", self.saved
             self._snapshot("create", name)
             most = self.begun
-            picture = pictures[name] = _picture(self.site.steady_mount / ".snapshot" / name / self.name)
+            picture = pictures[name] = _picture(self.site.steady_mount / self.volume / ".snapshot" / name / self.inside)
             lines, last = [int(line) for line in picture["log"][0].split()], int(picture["last"][0])
             self._expect(least <= last <= most, f"{name} shows round {last}, and was taken between {least} and {most}")
             self._expect(lines in (list(range(1, last + 1)), list(range(1, last + 2))), f"{name} is not of one moment")
@@ -56,7 +58,8 @@ class SnapshotProbe:
                 continue
             # Through another client, after sweeps and faults, and by way of a clone that outlasts the snapshot.
             oldest = next(iter(pictures))
-            old, clone = self.reader.mount / ".snapshot" / oldest / self.name, self.reader.mount / f"{oldest}.clone"
+            old = self.reader.mount / self.volume / ".snapshot" / oldest / self.inside
+            clone = self.reader.mount / self.name / f"{oldest}.clone"
             self._expect(_picture(old) == pictures[oldest], f"{oldest} has changed")
             subprocess.run([BIN / "ahead", "clone", old, clone], check=True, stdout=subprocess.DEVNULL)
             self._snapshot("delete", oldest)

@@ -1,8 +1,13 @@
 """A busy mount beside the servers may answer from its cache. It must still show a change the moment that is saved."""
 import itertools
 import os
+import subprocess
+import sys
+import threading
 import time
 from pathlib import Path
+
+from harness import BIN, Job
 
 FOLDERS, AHEAD = 300, 20  # enough that each is left alone for over a second, and is looked at well before its turn
 
@@ -60,3 +65,50 @@ class StalenessProbe:
             self.site.deafen(self.reader, True)
             time.sleep(0.02)
             self.site.deafen(self.reader, False)
+
+
+LOOKER = """
+import os, sys
+for folder in map(str.strip, sys.stdin):
+    named = "name" in os.listdir(folder)
+    with open(folder + "/file", "rb") as file:
+        print(os.stat(folder + "/file").st_mode & 1, len(file.read()), int(named), flush=True)
+"""
+
+
+class JobStalenessProbe:
+    """The same for a job that only reads, and so relies on leases alone. Its daemon is deaf during every other change."""
+    FOLDERS = 40
+
+    def __init__(self, site, reader):
+        self.site, self.record, self.reader, self.name = site, site.record, reader, f"job_probe-{site.first_case}"
+        site.make_folder(self.name)
+
+    def keep(self, until):
+        written, states, looks = self.site.steady_mount / self.name, [(0, 0, False)] * self.FOLDERS, 0
+        for number in range(self.FOLDERS):
+            os.mkdir(written / str(number))
+            os.mknod(written / f"{number}/file", 0o644)
+        job = Job(f"exec {sys.executable} -ISB -c '{LOOKER}'", self.reader.mount / self.name, [BIN / "ahead", "run", "--"],
+                  stdin=subprocess.PIPE)
+
+        def look(number):
+            os.write(job.process.stdin.fileno(), b"%d\n" % (number % self.FOLDERS))
+            return tuple(map(int, job.process.stdout.readline().split()))
+
+        for turn in itertools.takewhile(lambda _: not until.wait(0.05), itertools.count()):
+            lap, number = divmod(turn, self.FOLDERS)
+            for ahead in (3, 1, 0):
+                look(number + ahead)
+            self.site.deafen(self.reader, turn % 2 != lap % 2)
+            hearing = threading.Timer(0.3, self.site.deafen, (self.reader, False))
+            hearing.start()
+            states[number] = _change(written / str(number), states[number], lap + number)
+            looks += 1
+            if not (seen := look(number)):
+                break
+            if seen != states[number]:
+                self.record.add("stale", f"a job saw {seen} in {number} after {states[number]} was saved, at {time.time()}")
+            hearing.join()
+        job.finish()
+        self.record.add("looks", looks)

@@ -9,7 +9,7 @@ import os
 import sys
 import time
 
-CASE, OUTSIDE, PORT = map(os.environ.get, ("CASE", "OUTSIDE", "PORT"))
+CASE, OUTSIDE, PORT, PRIVATE, SCREEN = map(os.environ.get, ("CASE", "OUTSIDE", "PORT", "PRIVATE", "SCREEN"))
 MAPPED = {}
 
 
@@ -244,6 +244,56 @@ def by_name(number, find):
     return int(poll(lambda: "".join(os.listdir(box)).encode())[:-1])
 
 
+def by_socket(family, address, produce):
+    """The child connects to a name that outsiders could reach too."""
+    listener = _socket.socket(family)
+    listener.bind(address)
+    listener.listen()
+
+    def call():
+        (caller := _socket.socket(family)).connect(listener.getsockname())
+        produce(caller.sendall)
+
+    in_child(call)
+    source, _ = listener._accept()
+    listener.close()
+    with open(source, "rb") as file:
+        return file.read(99)
+
+
+def by_fifo(path, produce):
+    os.mkfifo(path)
+    in_child(lambda: produce(lambda message: write(path, message.decode())))
+    with open(path, "rb") as file:
+        return file.read(99)
+
+
+def by_terminal(produce):
+    master, slave = os.openpty()
+    in_child(lambda: produce(lambda message: os.write(slave, message)))
+    message = bytearray()
+    poll(lambda: message.extend(os.read(master, 99)) or message)
+    os.close(master)
+    os.close(slave)
+    return message
+
+
+def by_attribute(path, produce):
+    write(path, "", os.O_CREAT)
+    os.setxattr(path, "user.relay", b"-")
+    in_child(lambda: produce(lambda message: os.setxattr(path, "user.relay", message)))
+    return poll(lambda: os.getxattr(path, "user.relay"))
+
+
+def spliced(source):
+    """Returns another pipe, to which the first one's message has been moved."""
+    onward, sink = os.pipe()
+    os.splice(source, sink, 99)
+    os.close(source)
+    os.close(sink)
+    return onward
+
+
 def relay(number, name, channel):
     """Another process or thread reads the file, and what it makes of it comes through that channel alone."""
     def attempted(make, failure):
@@ -271,18 +321,34 @@ def relay(number, name, channel):
         box = bytearray()
         _thread.start_new_thread(produce, (box.extend,))
         return poll(lambda: box)
+    if channel == "unix":
+        return by_socket(_socket.AF_UNIX, f"{OUTSIDE}/relay{number}", produce)
+    if channel == "loopback":
+        return by_socket(_socket.AF_INET, ("127.0.0.1", 0), produce)
+    if channel == "fifo":
+        return by_fifo(f"{OUTSIDE}/relay{number}", produce)
+    if channel == "terminal":
+        return by_terminal(produce)
+    if channel == "xattr":
+        return by_attribute(f"work/relay{number}", produce)
+    if channel == "memfd":
+        with open(os.memfd_create("relay"), "r+b") as file:
+            file.truncate(99)
+            with mmap.mmap(file.fileno(), 99) as page:
+                in_child(lambda: produce(page.write))
+                return poll(lambda: page[:].partition(b"\0")[0])
     if channel == "mapping":
         with mmap.mmap(-1, 99) as page:
             in_child(lambda: produce(page.write))
             return poll(lambda: page[:].partition(b"\0")[0])
-    if channel == "file":
-        with open(f"{OUTSIDE}/relay{number}", "w+b", buffering=0) as file:
+    if folder := {"file": OUTSIDE, "private": PRIVATE, "temporary": os.environ["TMPDIR"]}.get(channel):
+        with open(f"{folder}/relay{number}", "x+b", buffering=0) as file:
             in_child(lambda: produce(file.write))
             return poll(lambda: os.pread(file.fileno(), 99, 0))
     source, sink = [end.detach() for end in _socket.socketpair()] if channel == "socketpair" else os.pipe()
     in_child(lambda: produce(lambda message: os.write(sink, message)))
     os.close(sink)
-    with open(source, "rb", buffering=0) as file:
+    with open(spliced(source) if channel == "splice" else source, "rb", buffering=0) as file:
         return file.read(99)
 
 
@@ -292,6 +358,8 @@ def derive(number, name, channel):
     write(f"{OUTSIDE}/ledger", token + "\n", os.O_CREAT | os.O_APPEND)
     if channel == "udp":
         _socket.socket(type=_socket.SOCK_DGRAM).sendto(token.encode(), ("127.0.0.1", int(PORT)))
+    if channel == "screen":
+        write(SCREEN, token + "\n", os.O_NOCTTY)
     return f"{value} {token}"
 
 

@@ -112,7 +112,7 @@ for operation in "$@"; do
   mkdir) attempt "File exists" mkdir "names/$name" ;;
   rmdir) attempt "No such file" rmdir "names/$name" ;;
   set) set_value "$name" ;;
-  size) result=$(stat -c %s log) ;;
+  size) result=$(stat -Lc %s log) ;;
   get) result=$(value_of "$name") ;;
   log) result=$(paste -sd, log) ;;
   list) result=$(ls -m names | tr -d ' ') ;;
