@@ -174,6 +174,7 @@ def check_record(record, processes=4):
     findings = [("trouble", text) for text in record.all("troubles")] + [("stale", text) for text in record.all("stale")]
     counts = Counter(f"faults, {fault['kind']}" for fault in faults) + Counter(faults=len(faults))
     counts["looks just after a change"] += sum(record.all("looks"))
+    counts["races for a quota"] += len(record.all("quotas"))
     counts["snapshots cloned and compared"] += len(record.all("snapshots"))
     for job in record.all("workloads"):
         counts.update(_work_of(job), jobs=1, chores=job["chores"])

@@ -11,6 +11,7 @@ from pathlib import Path
 from harness import BIN, Job, eventually, local
 
 from . import faults
+from .quota_probe import QuotaProbe
 from .record import tokens_on_disk
 from .snapshot_probe import SnapshotProbe
 from .staleness_probe import JobStalenessProbe, StalenessProbe
@@ -80,7 +81,10 @@ class Site:
         staleness_probe = StalenessProbe(self, self._client("staleness_probe", 0, []))
         snapshot_probe = SnapshotProbe(self, self._client("snapshot_probe", 0, ['cache_size = "4MiB"']))
         job_probe = JobStalenessProbe(self, self._client("job_probe", 0, []))
-        return [staleness_probe.keep, staleness_probe.deafen, job_probe.keep, snapshot_probe.write, snapshot_probe.keep]
+        loads = [staleness_probe.keep, staleness_probe.deafen, job_probe.keep, snapshot_probe.write, snapshot_probe.keep]
+        if self.groups > 1:  # it needs a volume of its own
+            loads.append(QuotaProbe(self, [job_probe.reader, snapshot_probe.reader]).keep)
+        return loads
 
     def inspect(self):
         fsck = _ahead("fsck", self.cluster)
