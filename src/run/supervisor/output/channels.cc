@@ -274,7 +274,16 @@ bool Channels::follow(Mirror& mirror, Sides sides) {
   if (mirror.has_news && mirror.writer) return true;
   mirror.has_news = false;
   if (mirror.reader && !mirror.writer && has_met_writer(mirror.reader)) return true;
-  if (!sides.writes) mirror.writer = {};
+  if (!sides.writes && mirror.writer) {
+    mirror.writer = {};
+    // Our reader would report that close for good, as if an outsider had written and gone, and the
+    // job's reader would get an early end of file. A new one has met no writer yet.
+    if (mirror.reader) {
+      mirror.reader = reopen(mirror.path, O_RDONLY);
+      read_news(&mirror);
+      mirror.has_news |= mirror.reader && has_met_writer(mirror.reader);
+    }
+  }
 
   if (sides.writes && !mirror.writer) {
     mirror.reader = {};
