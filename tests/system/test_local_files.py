@@ -324,3 +324,14 @@ def test_standard_output_is_opened_again_as_linux_does_it(lab, folder, outer, in
     for log, launcher in ("plain", ""), ("ahead", f"{BIN}/ahead run --"):
         local(f"{launcher} bash -c '{script}' {outer}{folder}/{log}", client.mount)
     assert (folder / "ahead").read_bytes() == (folder / "plain").read_bytes()
+
+
+def test_a_dangling_link_that_comes_to_lead_to_a_held_file_is_no_folder(lab):
+    """The path through the link was once remembered as one that the kernel resolves just as the job would."""
+    script = f"""{PYTHON} -c 'import os, time
+temporary = os.environ["TMPDIR"]
+os.symlink("t", temporary + "/d"); time.sleep(0.5); open("guess", "w").close()
+os.path.exists(temporary + "/d/a"); open(temporary + "/t", "w").close()
+try: os.stat(temporary + "/d/a")
+except OSError as error: print(error.strerror)'"""
+    assert lab.client("client", rtt="50ms").run(script).output == "Not a directory\n"

@@ -105,8 +105,9 @@ class Walk::Cursor {
   // Not in a removed folder, whose inode number the next new one may get.
   bool knows_place() const { return knows_place_; }
   Zone zone() const { return knows_place_ ? zone_of(place.text()) : Zone::outside; }
-  // Whether the path is still in the text of a link, where no name of the call's own shows.
-  bool is_in_link() const { return rest.size() > after_links_; }
+  // Whether the name just taken is from the text of a link, and so does not show in the call's
+  // path.
+  bool is_in_link() const { return rest.size() >= after_links_; }
 
   Path place;  // the job's absolute path to here, without a final slash
   Path route;  // the kernel's, from the base
