@@ -57,7 +57,9 @@ def test_a_flipped_bit_stops_a_lone_server_and_is_never_served(lab):
     # A client that starts later prefetches the file, and so stops the server before it has mounted.
     reader = lab.client("reader", settings=PATIENCE)
     reader.link("--cut")
-    lab.client("writer").plain(f"mkdir unwatched; head -c 50000 /dev/urandom | tee {lab.scratch}/file >unwatched/file")
+    # In one write, since a block that grows by a little is stored as a patch, and would not be found whole.
+    lab.client("writer").plain(f"""mkdir unwatched; head -c 50000 /dev/urandom >{lab.scratch}/file
+                                   dd if={lab.scratch}/file of=unwatched/file bs=50000 status=none""")
     lab.server(1, "stop")
     blob, = (lab.folder / "server-1/data").glob("**/*.blob")
     flipped = bytearray(blob.read_bytes())
