@@ -44,6 +44,18 @@ def lab(request):
         pytest.fail(": ".join(defect), pytrace=False)
 
 
+def pytest_collection_modifyitems(items):
+    """A test that is marked as in @pytest.mark.known_bug("k20") shows a bug of the README's known issues, and must fail.
+
+    `controls` names the cases, by their ids, that pass in spite of the bug. With `race=True` the others may pass by chance."""
+    for item in items:
+        case = item.callspec.id if hasattr(item, "callspec") else None
+        for marker in item.iter_markers("known_bug"):
+            if case not in marker.kwargs.get("controls", ()):
+                item.add_marker(pytest.mark.xfail(reason=f"known bug {marker.args[0]}", strict=not marker.kwargs.get("race")))
+                break
+
+
 def gist(text, most=15):
     """The last lines, where those that differ only in their numbers count as one."""
     alike = {}

@@ -6,14 +6,18 @@ import pytest
 from .lab import BIN
 
 
-def cases_of(part):
-    """The parameters `program` and `case` for each case of the program PART_test."""
+def cases_of(part, known_bugs=()):
+    """The parameters `program` and `case` for each case of the program PART_test.
+
+    `known_bugs` gives the ids of the open bugs that cases show, by the cases' names."""
     program = BIN.parent / "tests" / f"{part}_test"
     suite = None
     for line in subprocess.check_output([program, "--gtest_list_tests"], text=True).splitlines():
         name = line.split("#")[0].strip()
         if line.startswith(" "):
-            yield pytest.param(program, suite + name, id=f"{part}:{suite}{name}")
+            case = suite + name
+            marks = [pytest.mark.known_bug(known_bugs[case])] if case in known_bugs else []
+            yield pytest.param(program, case, id=f"{part}:{case}", marks=marks)
         else:
             suite = name
 

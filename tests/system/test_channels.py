@@ -3,11 +3,12 @@ import errno
 import os
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from harness import PYTHON, eventually, local
-from harness.stale import NEW, OLD, PAUSE, Stale
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest
 
 CHANNELS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/channels.py"
 
@@ -173,3 +174,23 @@ os.posix_spawn("/bin/true", ["true"], {}, file_actions=actions); os.wait(); os.w
 open("guess", "w").close(); os.write(into, b"x"); print(len(watcher.poll(60)))""")
     job = lab.client("client", "100ms").run(f"{PYTHON} {lab.scratch}/spawner.py")
     assert job.output == "1\n" and not {"epoll", "a pipe that the kernel must know"} & set(job.stats["waits"])
+
+
+def test_a_reader_gets_no_end_of_file_from_a_writer_that_was_rolled_back(lab):
+    """The child's open of the FIFO follows a creation on local disk that an outsider wins, so it is undone after the
+    supervisor has opened the real FIFO in its stead. The parent must go on waiting for the child's second open."""
+    client, lock = lab.client("client"), lab.scratch / "lock"
+    client.run(": >old; ls -l")
+    job = client.start(f"""{PYTHON} -uc 'import os, time
+os.mkfifo(fifo := os.environ["TMPDIR"] + "/fifo")
+if os.fork(): print(repr(open(fifo).read())), os.wait(), os._exit(0)
+time.sleep(0.2), print("ready"), input(), os.stat("old")
+try: os.mkdir("{lock}")
+except FileExistsError: time.sleep(0.5)
+writer = os.open(fifo, os.O_WRONLY)
+input(), os.write(writer, b"word")'""", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    client.link("--cut"), job.tell(), await_rest(job)
+    lock.mkdir()
+    client.link("--heal"), time.sleep(1), job.tell()
+    assert job.finish(timeout=20).output == "'word'\n"

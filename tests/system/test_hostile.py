@@ -2,7 +2,24 @@
 import pytest
 from harness.googletest import cases_of, run_case
 
+KNOWN_BUGS = {
+    "OneAgainstAll.ALargeBatchOfForeignGuessesStopsNoServer": "s1",
+    "OneAgainstAll.ARenameOutOfAGhostInASnapshotStopsNoServer": "s2",
+    "OneAgainstAll.OneUserCannotUseUpTheSharesNumbers": "s3",
+    "OneAgainstAll.LeasesBelowAFolderCannotKeepItsOwnerFromClosingIt": "s4",
+    "OneAgainstAll.AProposalOfAWallCannotKeepTheOwnerFromClosingTheFolder": "s5",
+    "OneAgainstAll.RepeatedGuardsTakeNoGreatMemory": "s6",
+    "OneAgainstAll.FloorsOfEndedStreamsTakeNoGreatMemory": "s7",
+    "OneAgainstAll.HandlesPassedOnTakeNoGreatMemory": "s8",
+    "OneAgainstAll.QueuedContentJobsHoldUpNoWriterInAnotherVolume": "s9",
+    "OneAgainstAll.UsingANumberAgainReopensNothingInASnapshot": "s10",
+    "OneAgainstAll.UsingANumberAgainGivesNoColleagueAWrongAnswer": "s10",
+    "OneAgainstAll.CostlyFetchesHoldUpNoOtherUser": "s13",
+    "OneAgainstAll.AUserWhoIsShutOutKeepsNoLockByStayingAway": "s17",
+    "OneAgainstAll.TheRowCacheKeepsToItsSize": "s18",
+}
 
-@pytest.mark.parametrize("program, case", cases_of("hostile"))
+
+@pytest.mark.parametrize("program, case", cases_of("hostile", KNOWN_BUGS))
 def test_hostile(program, case):
     run_case(program, case)

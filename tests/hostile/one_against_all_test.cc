@@ -1,0 +1,466 @@
+// What one ordinary user might do to a server and to other users: stop it, use up its numbers or
+// its memory, or keep others waiting.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <deque>
+#include <fstream>
+#include <list>
+#include <random>
+#include <thread>
+
+#include "base/log.h"
+#include "fs/blocks.h"
+#include "hostile/lab.h"
+
+namespace ahead::hostile {
+namespace {
+
+constexpr Ino kRoot = Ino::root;
+constexpr VolumeId kOther{1};
+constexpr Ino kVolumeRoot = root_of(kOther);
+
+void administer(const Lab& lab, const std::string& command, const std::string& words) {
+  const Output done = shell(concat("ahead ", command, " ", lab.folder(), " ", words));
+  ASSERT_EQ(done.status, 0) << done.text;
+}
+
+// "VmRSS:" now, or "VmHWM:" at most so far.
+uint64_t server_bytes(const Lab& lab, const std::string& label) {
+  uint64_t pid = 0, kilobytes = 0;
+  std::ifstream(lab.folder() + "/server-1/pid") >> pid;
+  std::ifstream status(concat("/proc/", pid, "/status"));
+  for (std::string word; status >> word && word != label;) continue;
+  status >> kilobytes;
+  return kilobytes * kKiB;
+}
+
+double seconds_since(Clock::time_point then) {
+  return std::chrono::duration<double>(Clock::now() - then).count();
+}
+
+Mutation chmod_of(Ino ino, uint32_t mode) {
+  return {.verb = Verb::set_attributes,
+          .flags = Mutation::kSetMode,
+          .time = wall_time().count(),
+          .ino = ino,
+          .mode = mode};
+}
+
+// One user's session with the root volume and with volume 1.
+class TwoVolumes {
+ public:
+  TwoVolumes(Lab& lab, const std::string& name, const std::string& ids)
+      : root(lab.session(name, ids)),
+        other(std::make_unique<RawClient>(lab.credentials(name), lab.address(1) + "/1")) {
+    const Reply lease = root->ask(LeaseInos{});
+    lease_ = {uint64_t(lease.lease.value()), lease.lease_signature};
+    next_ = lease_.first;
+    stream = StreamId{next_++};
+    other->send(Hello{.session = root->session(), .connection = 1});
+    EXPECT_TRUE(std::holds_alternative<Welcome>(other->receive().value()));
+  }
+
+  Ino new_ino() { return in_volume(kOther, next_++); }
+  Batch next_batch(const std::vector<Step>& steps) {
+    return {
+        .stream = stream, .id = ++last_batch_, .steps = encode_steps(steps), .leases = {lease_}};
+  }
+  // In volume 1.
+  int run(const std::vector<Step>& steps) {
+    other->send(next_batch(steps));
+    return other->outcome();
+  }
+  Ino create(Ino folder, std::string_view name, uint32_t mode) {
+    const Ino ino = new_ino();
+    EXPECT_EQ(run({Mutation{.verb = Verb::create,
+                            .time = wall_time().count(),
+                            .ino = ino,
+                            .folder = folder,
+                            .name = name,
+                            .mode = mode}}),
+              0);
+    return ino;
+  }
+
+  const std::unique_ptr<RawClient> root, other;
+  StreamId stream{};
+
+ private:
+  SignedLease lease_;
+  uint64_t next_ = 0, last_batch_ = 0;
+};
+
+// A guess that volume 1 must check, and finds right.
+constexpr Guess kAboutTheOtherVolume{Aspect::name, kVolumeRoot, "absent", 0};
+
+// A batch just under the largest message holds guesses about another volume. Its home wraps them in
+// a FromVolume, which is a little larger, and sends that without looking at its size
+// (frontend/volume_links.cc:48), so the server aborts at wire/net/message.cc:82.
+TEST(OneAgainstAll, ALargeBatchOfForeignGuessesStopsNoServer) {
+  Lab lab;
+  administer(lab, "volume create", "tools --mode 1777");
+  const auto eve = lab.session("eve", "1003:1003");
+  ASSERT_EQ(eve->run({kAboutTheOtherVolume}), 0);
+  const std::string name(kMaxMessageBytes - 40, 'x');
+  eve->run({Guess{Aspect::name, kVolumeRoot, name, 0}});
+  std::this_thread::sleep_for(1s);
+  EXPECT_TRUE(lab.connect("eve", 1)->begin_session()) << "the server is gone";
+}
+
+// Before it judges a batch, the sequencer looks up the source of each late rename, with no check of
+// the folder (sequencer/timestamps.cc:170). In a snapshot of a volume at depth two, a ghost's name
+// is found but the ghost is not, and sequencer/transaction.cc:145 follows the null pointer.
+TEST(OneAgainstAll, ARenameOutOfAGhostInASnapshotStopsNoServer) {
+  Lab lab;
+  lab.session("root")->create(kRoot, "projects", S_IFDIR | 0755);
+  administer(lab, "volume create", "projects/chip --mode 1777");
+  administer(lab, "snapshot create", "projects/chip nightly");
+  TwoVolumes eve(lab, "eve", "1003:1003");
+  eve.create(kVolumeRoot, "mine", S_IFREG | 0644);
+  EXPECT_NE(eve.run({Mutation{.verb = Verb::rename,
+                              .time = 1,
+                              .folder = in_slot(SnapshotSlot::first, kRoot),
+                              .name = "projects",
+                              .to_folder = kVolumeRoot,
+                              .to_name = "x"}}),
+            0);
+  std::this_thread::sleep_for(1s);
+  EXPECT_TRUE(lab.connect("eve", 1)->begin_session()) << "the server is gone";
+}
+
+// A share has 2^23 leases of numbers, each somebody's for ever, and one user may take them all
+// (sequencer/number_leases.cc:11-28). After that no client can start, restart or not.
+TEST(OneAgainstAll, OneUserCannotUseUpTheSharesNumbers) {
+  Lab lab;
+  lab.add_user("alice", "1001:1001");
+  lab.add_user("eve", "1003:1003");
+  const Clock::time_point began = Clock::now();
+  {
+    std::list<std::jthread> connections;
+    for (int count = 0; count < 2; count++) {
+      connections.emplace_back([eve = std::shared_ptr(lab.session("eve"))] {
+        constexpr int kAtOnce = 3000;
+        const Message request(encode(ToServer{Request{1, LeaseInos{}}}));
+        for (uint64_t asked = 0; asked < uint64_t{1} << 23; asked += kAtOnce) {
+          for (int i = 0; i < kAtOnce; i++) eve->connection().send(request);
+          for (int i = 0; i < kAtOnce; i++) {
+            const std::optional<ToClient> answer = eve->receive();
+            const Reply* const reply = answer ? std::get_if<Reply>(&*answer) : nullptr;
+            if (!reply || reply->error) return;
+          }
+        }
+      });
+    }
+  }
+  const double took = seconds_since(began);
+  lab.command("server", "1 stop");
+  lab.command("server", "1 start");
+  EXPECT_TRUE(lab.connect("alice", 1)->begin_session())
+      << "after " << took << " s of Eve's requests, Alice gets no numbers";
+}
+
+// Closing or moving a folder waits until the leases below it have been recalled, but meanwhile a
+// folder below it that was not leased can be (sequencer/read_leases.cc:150-163 looks only at the
+// folder itself). Eve takes a few in turn and answers no recall, so the chmod never passes.
+TEST(OneAgainstAll, LeasesBelowAFolderCannotKeepItsOwnerFromClosingIt) {
+  Lab lab;
+  const auto ann = lab.session("ann", "1001:1001"), eve = lab.session("eve", "1003:1003");
+  const Ino project = ann->create(kRoot, "project", S_IFDIR | 0755);
+  std::vector<Ino> below;
+  for (int n = 0; n < 20; n++) below.push_back(ann->create(project, concat(n), S_IFDIR | 0755));
+  std::this_thread::sleep_for(1500ms);
+
+  size_t next = 0;
+  const auto take_the_next = [&] {
+    eve->send(KeepLeases{.asked_at = 1, .wanted = {below[next++ % below.size()]}});
+    while (eve->receive(20ms)) continue;
+  };
+  take_the_next();
+  ann->send(ann->next_batch({chmod_of(project, 0700)}));
+  bool is_closed = false;
+  for (const auto end = Clock::now() + 30s; !is_closed && Clock::now() < end;) {
+    take_the_next();
+    is_closed = ann->receive(150ms).has_value();
+  }
+  EXPECT_TRUE(is_closed) << "Ann's chmod has waited for 30 s; docs/leases.md says 0.6 s, once";
+}
+
+// A volume has one WallChange at a time, and anybody who may set an attribute of any folder above
+// another volume can propose one and never make it (sequencer/volume_orders.cc:22-28). Eve does so
+// again whenever the last has lapsed, so the owner cannot take her rights away.
+TEST(OneAgainstAll, AProposalOfAWallCannotKeepTheOwnerFromClosingTheFolder) {
+  Lab lab;
+  lab.mount("admin", "0:0");
+  ASSERT_EQ(lab.on_mount("admin", "mkdir -m 770 projects && chgrp 2000 projects").status, 0);
+  administer(lab, "volume create", "projects/chip");
+  const auto eve = lab.session("eve", "1003:1003:2000");
+  const Ino projects = eve->look_up("projects").ino;
+  const Mutation proposal{.verb = Verb::set_xattrs, .flags = Mutation::kOnlyTests, .ino = projects};
+  eve->run({proposal});
+  const std::jthread proposing([&](std::stop_token stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(200us)) eve->run({proposal});
+  });
+  const Output closing = lab.on_mount("admin", "chmod 700 projects");
+  EXPECT_EQ(closing.status, 0) << closing.text;
+}
+
+// A check locks one fact for each locked file of each of its guards, outside any budget, and the
+// same guard may be named 100,000 times (sequencer/spanning/questions.cc:111-113). This batch of
+// 20 KB names it 3,000 times; the largest would take 52 GB.
+TEST(OneAgainstAll, RepeatedGuardsTakeNoGreatMemory) {
+  Lab lab;
+  administer(lab, "volume create", "tools --mode 1777");
+  TwoVolumes eve(lab, "eve", "1003:1003");
+  for (int round = 0; round < 8; round++) {
+    std::vector<Step> steps;
+    for (int n = 0; n < 5000; n++) {
+      const Ino file = eve.new_ino();
+      steps.emplace_back(Mutation{
+          .verb = Verb::create, .ino = file, .folder = kVolumeRoot, .mode = S_IFREG | 0600});
+      steps.emplace_back(Mutation{.verb = Verb::lock, .ino = file, .mode = F_RDLCK});
+    }
+    ASSERT_EQ(eve.run(steps), 0);
+  }
+  const uint64_t before = server_bytes(lab, "VmHWM:");
+  Batch batch = eve.root->next_batch({});
+  batch.crossing = Crossing{.guards = std::vector(3000, ForeignGuard{kOther, eve.stream})};
+  eve.root->send(batch);
+  eve.root->outcome();
+  eve.run({kAboutTheOtherVolume});  // waits until that sequencer is through
+  EXPECT_LT((server_bytes(lab, "VmHWM:") - before) / kMiB, 256);
+}
+
+// A batch may bring a floor of times with 1,024 authors, which the sequencer keeps for a day under
+// its stream's number, even after EndStream or a disconnect (sequencer/timestamps.cc:66-84).
+// Nothing counts them, so a user's empty batches fill the server's memory, 10 KB each.
+TEST(OneAgainstAll, FloorsOfEndedStreamsTakeNoGreatMemory) {
+  Lab lab;
+  lab.add_user("eve", "1003:1003");
+  const uint64_t before = server_bytes(lab, "VmRSS:");
+  TimeFloor floor{wall_time().count(), wall_time().count()};
+  for (uint32_t author = 0; author < 1024; author++) floor.authors.push_back(author);
+  for (int session = 0; session < 10; session++) {
+    const auto eve = lab.session("eve");
+    for (int round = 0; round < 100; round++) {
+      for (int n = 0; n < 100; n++) {
+        eve->begin_stream();
+        Batch batch = eve->next_batch({});
+        batch.crossing = Crossing{.floor = floor};
+        eve->send(batch);
+        eve->send(EndStream{batch.stream});
+      }
+      for (int n = 0; n < 100; n++) eve->outcome();
+    }
+  }
+  std::this_thread::sleep_for(2s);
+  EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 256) << "and Eve has disconnected";
+}
+
+// Each check of foreign guesses carries all the connection's handles for that volume, up to 32,768
+// (sequencer/spanning/coordinator.cc:177), and takes no ticket
+// (frontend/connection_handler.cc:337). So a batch of 30 bytes costs the servers over a megabyte,
+// outside every budget.
+TEST(OneAgainstAll, HandlesPassedOnTakeNoGreatMemory) {
+  Lab lab;
+  administer(lab, "volume create", "tools --mode 1777");
+  TwoVolumes eve(lab, "eve", "1003:1003");
+  for (int round = 0; round < 4; round++) {
+    std::vector<Step> steps;
+    for (int n = 0; n < 8000; n++) {
+      steps.emplace_back(Mutation{.verb = Verb::create,
+                                  .ino = eve.new_ino(),
+                                  .folder = kVolumeRoot,
+                                  .mode = S_IFREG | 0600});
+    }
+    ASSERT_EQ(eve.run(steps), 0);
+    PresentHandles presented;
+    for (const Inode& inode : eve.other->judgement().verdict.inodes)
+      presented.handles.push_back({inode.ino, inode.version, inode.signature});
+    eve.root->send(presented);
+  }
+  ASSERT_EQ(eve.root->run({kAboutTheOtherVolume}), 0);
+  const uint64_t before = server_bytes(lab, "VmHWM:");
+  constexpr int kBatches = 1500;
+  for (int n = 0; n < kBatches; n++) {
+    eve.root->begin_stream();
+    eve.root->send(eve.root->next_batch({kAboutTheOtherVolume}));
+  }
+  for (int n = 0; n < kBatches && eve.root->outcome() != kNoAnswer; n++) continue;
+  EXPECT_LT((server_bytes(lab, "VmHWM:") - before) / kMiB, 256);
+}
+
+// A batch keeps its read locks in other volumes while it waits for a content job, and a user's jobs
+// run two at a time (sequencer/sequencer.cc:346-354 releases nothing). Eve queues many slow ones
+// that guess the attributes of Ann's file, which she cannot even read, and Ann's write waits for
+// them all.
+TEST(OneAgainstAll, QueuedContentJobsHoldUpNoWriterInAnotherVolume) {
+  Lab lab;
+  administer(lab, "volume create", "tools --mode 1777");
+  TwoVolumes ann(lab, "ann", "1001:1001");
+  const Ino diary = ann.create(kVolumeRoot, "diary", S_IFREG | 0600);
+  const Guess unchanged{
+      Aspect::attributes, diary, {}, ann.other->judgement().verdict.inodes[1].version};
+  ASSERT_EQ(ann.other->judgement().verdict.inodes[1].ino, diary);
+
+  const auto eve = lab.session("eve", "1003:1003");
+  constexpr int kBatches = 150, kBlocks = 3500;
+  std::vector<Ino> files;
+  for (int n = 0; n < kBatches; n++) files.push_back(eve->create(kRoot, concat(n), S_IFREG | 0600));
+  for (const Ino file : files) {
+    std::vector<Step> steps = {unchanged};
+    for (uint64_t block = 1; block <= kBlocks; block++) {
+      steps.emplace_back(Mutation{
+          .verb = Verb::write, .ino = file, .offset = block * kBlockBytes - 1, .data = "x"});
+    }
+    eve->begin_stream();
+    eve->send(eve->next_batch(steps));
+  }
+  std::atomic<int> answered = 0;
+  const std::jthread hearing([&] {
+    while (answered < kBatches && eve->outcome() != kNoAnswer) answered++;
+  });
+  while (answered < 4) std::this_thread::sleep_for(10ms);
+  const int before = answered;
+  const Clock::time_point began = Clock::now();
+  EXPECT_EQ(ann.run({Mutation{.verb = Verb::write, .ino = diary, .data = "dear diary"}}), 0);
+  EXPECT_FALSE(answered - before > kBatches / 2 && seconds_since(began) > 5)
+      << "Ann's write waited " << seconds_since(began) << " s, for " << answered - before
+      << " of Eve's batches";
+}
+
+// A removed folder's last place keeps it closed in the snapshots, but only until a live inode has
+// its number again (store/access.cc:106-109), and whoever made it may use that number once more
+// (sequencer/transaction.cc:233). Eve makes a new folder with it, and the snapshot opens.
+TEST(OneAgainstAll, UsingANumberAgainReopensNothingInASnapshot) {
+  Lab lab(1, "--set 'orphan_grace = \"1s\"'");
+  const auto ann = lab.session("ann", "1001:1001"), eve = lab.session("eve", "1003:1003");
+  const Ino team = ann->create(kRoot, "team", S_IFDIR | 0777);
+  const Ino vault = ann->create(kRoot, "vault", S_IFDIR | 0700);
+  const Ino work = eve->create(team, "work", S_IFDIR | 0777);
+  const Ino plan = ann->create(work, "plan", S_IFREG | 0644, "the secret design");
+  administer(lab, "snapshot create", "/ then");
+  const FetchInodes look{{in_slot(SnapshotSlot::first, plan)}, kMiB};
+  ASSERT_EQ(ann->run({Mutation{.verb = Verb::rename,
+                               .folder = team,
+                               .name = "work",
+                               .to_folder = vault,
+                               .to_name = "work"}}),
+            0);
+  ASSERT_EQ(
+      ann->run(
+          {Mutation{.verb = Verb::remove, .folder = work, .name = "plan"},
+           Mutation{
+               .verb = Verb::remove, .flags = Mutation::kFolder, .folder = vault, .name = "work"}}),
+      0);
+  std::this_thread::sleep_for(3s);
+  eve->ask(look);
+  ASSERT_FALSE(eve->has_heard("secret design"));
+
+  eve->run({Mutation{
+      .verb = Verb::create, .ino = work, .folder = team, .name = "new", .mode = S_IFDIR | 0777}});
+  eve->ask(look);
+  EXPECT_FALSE(eve->has_heard("secret design"));
+}
+
+// The same cause as above. A client takes an inode that has a version it knows for the one that it
+// has (client/cache/index.cc:125-128), and the new file with the old number starts again at 0. So
+// Ann reads the removed file's bytes under the new name, and the sequencer confirms her guess.
+TEST(OneAgainstAll, UsingANumberAgainGivesNoColleagueAWrongAnswer) {
+  Lab lab(1, "--set 'orphan_grace = \"1s\"'");
+  lab.mount("ann", "1001:1001");
+  const auto eve = lab.session("eve", "1003:1003");
+  const Ino team = eve->create(kRoot, "team", S_IFDIR | 0777);
+  const Ino file = eve->create(team, "notes", S_IFREG | 0644, "first");
+  ASSERT_EQ(lab.on_mount("ann", "cat team/notes").text, "first");
+  ASSERT_EQ(eve->run({Mutation{.verb = Verb::remove, .folder = team, .name = "notes"}}), 0);
+  std::this_thread::sleep_for(3s);
+  const Mutation again{
+      .verb = Verb::create, .ino = file, .folder = team, .name = "new", .mode = S_IFREG | 0644};
+  if (eve->run({again, Mutation{.verb = Verb::write, .ino = file, .data = "other"}}) != 0) return;
+  EXPECT_EQ(lab.on_mount("ann", "timeout -s KILL 20 cat team/new").text, "other");
+}
+
+// Fetches share one pool of threads in the order of their arrival, 16 for each connection, and
+// nothing bounds what one costs (frontend/connection_handler_reads.cc:30-41, reading/fetch.cc:23).
+// To reach the bottom of a deep tree, each reads every folder above it. Ann's look-up waits for all
+// of Eve's.
+TEST(OneAgainstAll, CostlyFetchesHoldUpNoOtherUser) {
+  Lab lab(1, "--set 'threads = 1'");
+  const auto ann = lab.session("ann", "1001:1001"), eve = lab.session("eve", "1003:1003");
+  Ino bottom = kRoot;
+  for (int round = 0; round < 40; round++) {
+    std::vector<Step> steps;
+    while (steps.size() < 5000) {
+      const Ino above = std::exchange(bottom, eve->new_ino());
+      steps.emplace_back(Mutation{.verb = Verb::create,
+                                  .ino = bottom,
+                                  .folder = above,
+                                  .name = "d",
+                                  .mode = S_IFDIR | 0755});
+    }
+    if (eve->run(steps) != 0) return;  // a limit on depth would be a cure
+  }
+  constexpr int kConnections = 8, kEach = 2 * kMaxFetchesAtOnce;
+  std::atomic<int> answered = 0;
+  std::list<std::jthread> fetchers;
+  for (int n = 0; n < kConnections; n++) {
+    fetchers.emplace_back([&, client = std::shared_ptr(lab.connect("eve", 1))] {
+      for (uint64_t id = 1; id <= kEach; id++)
+        client->send(Request{id, FetchInodes{{bottom}}, id % 2 == 0});
+      for (int left = kEach; left > 0 && client->receive(); left--) answered++;
+    });
+  }
+  for (int tries = 0; answered < 4 && tries < 3000; tries++) std::this_thread::sleep_for(10ms);
+  const int before = answered;
+  const Clock::time_point began = Clock::now();
+  EXPECT_EQ(ann->ask(FetchInodes{{kRoot}}).error, 0);
+  EXPECT_FALSE(answered - before > kConnections * kEach / 2 && seconds_since(began) > 5)
+      << "Ann's fetch waited " << seconds_since(began) << " s, for " << answered - before
+      << " of Eve's";
+}
+
+// A holder who has been shut out is fenced only if her session has a connection just when somebody
+// wants the lock (sequencer/sessions.cc:69-71). A Hello now and then keeps the lock from lapsing.
+TEST(OneAgainstAll, AUserWhoIsShutOutKeepsNoLockByStayingAway) {
+  Lab lab(1, "--set 'lock_lease = \"3s\"'");
+  const auto ann = lab.session("ann", "1001:1001");
+  auto eve = lab.session("eve", "1003:1003");
+  const Ino project = ann->create(kRoot, "project", S_IFDIR | 0755);
+  const Ino database = ann->create(project, "database", S_IFREG | 0644);
+  ASSERT_EQ(eve->run({Mutation{.verb = Verb::lock, .ino = database, .mode = F_RDLCK}}), 0);
+  ASSERT_EQ(ann->run({chmod_of(project, 0700)}), 0);
+  const SessionId session = std::exchange(eve, nullptr)->session();
+
+  int outcome = EAGAIN;
+  for (uint64_t connection = 2; connection < 30 && outcome != 0; connection++) {
+    ASSERT_TRUE(
+        lab.connect("eve", 1)->begin_session(Hello{.session = session, .connection = connection}));
+    std::this_thread::sleep_for(400ms);
+    outcome = ann->run({Mutation{.verb = Verb::lock, .ino = database, .mode = F_WRLCK}});
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_EQ(outcome, 0) << "after 14 s, with a lock_lease of 3 s";
+}
+
+// Each of a batch's `leased_reads` puts a row in the sequencer's cache, 40,000 at a time and with
+// no prefetch (sequencer/sequencer.cc:272-277), but a pass of the loop frees at most 16,384
+// (sequencer/state/row_cache.h:116-118). So the cache outgrows `cache_size` without end.
+TEST(OneAgainstAll, TheRowCacheKeepsToItsSize) {
+  Lab lab(1, "--set 'cache_size = \"16MiB\"'");
+  const auto eve = lab.session("eve", "1003:1003");
+  const uint64_t before = server_bytes(lab, "VmRSS:");
+  uint64_t number = uint64_t{1} << 40;
+  constexpr int kBatches = 120, kAhead = 4;
+  for (int n = 0; n < kBatches + kAhead; n++) {
+    Batch batch = eve->next_batch({});
+    while (batch.leased_reads.size() < 42'000) batch.leased_reads.push_back({Ino{number++}});
+    if (n < kBatches) eve->send(batch);
+    if (n >= kAhead && eve->outcome() == kNoAnswer) break;
+  }
+  EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 256);
+}
+
+}  // namespace
+}  // namespace ahead::hostile

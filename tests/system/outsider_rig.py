@@ -1,0 +1,35 @@
+"""What the tests of jobs that outsiders watch share."""
+import subprocess
+import time
+
+from harness import PYTHON
+from harness.stale import await_rest
+
+
+class Scene:
+    """A job that has gone as far as it can behind a cut link, and a colleague who shares its local disk, $L."""
+
+    def __init__(self, lab, script, before=":"):
+        self.local = lab.scratch / "local"
+        self.client, self.other = lab.client("client"), lab.client("other")
+        self.env = {"L": str(self.local)}
+        self.colleague(f"mkdir -p $L out; : >old; : >lock; {before}; sleep 0.05")
+        self.client.run("ls -lR >/dev/null; cat old")
+        self.job = self.client.start(script, stdin=subprocess.PIPE, env=self.env)
+        self.ready = self.job.read_line()
+        assert self.ready.startswith("ready"), self.job.errors
+        self.client.link("--cut")
+        self.job.tell()
+        time.sleep(0.5)
+        await_rest(self.job)
+
+    def colleague(self, script):
+        return self.other.plain(script, env=self.env).output
+
+    def heal(self):
+        self.client.link("--heal")
+        return self.job.finish(timeout=60)
+
+
+def python(text):
+    return f"{PYTHON} -uc '{text}'"

@@ -1,0 +1,92 @@
+"""Outages and colleagues' work neither roll back nor starve a job that guessed right."""
+import time
+
+import pytest
+from harness import PYTHON, eventually
+from harness.stale import await_rest
+from order_rig import BYSTANDER, go_as_far_as_it_can, metric, paused_job
+
+
+@pytest.mark.parametrize("outages", [1, 2])
+@pytest.mark.known_bug("o4", controls=["1"])
+def test_a_job_that_waits_out_two_outages_is_not_rolled_back(lab, outages):
+    """This is the audit's finding 6: nobody else uses the share, and yet every process with a guess in the batch is rolled back.
+
+    Each new sequencer, after a failover or a move, refuses its predecessor's dates as too early. The supervisor gives up if a second
+    such verdict comes over 5 s after the first, though that time was an outage, and then blames all of the batch's steps
+    (src/run/supervisor/batches/dates.cc:96-98 and :136)."""
+    office = lab.client("office", "400ms")
+    job = paused_job(office, f"{PYTHON} {BYSTANDER} notes; /bin/true", before="echo calm >calm; : >notes")
+    office.link("--cut"), job.tell(), time.sleep(1.5), await_rest(job)
+    lab.server(1, "kill"), time.sleep(8 if outages == 1 else 0), lab.server(1, "start")
+    office.link("--heal")
+    if outages == 2:
+        eventually(lambda: metric(lab, "batches_failed_total") > 0)
+        office.link("--cut-up"), time.sleep(0.5)  # the job hears that its date is the old sequencer's
+        lab.server(1, "kill"), time.sleep(8), lab.server(1, "start")
+        office.link("--heal")
+    job.finish()
+    assert (job.output, job.stats["processes_rolled_back"]) == ("bystander started\nbystander calm\n", 0), job.stats
+
+
+@pytest.mark.parametrize("looks", [1000, 3_000_000])
+@pytest.mark.known_bug("o10", controls=["1000"])
+def test_a_colleagues_looks_at_other_names_roll_nobody_back(lab, looks):
+    """A job has looked at the times of files in a folder that only it has used, and is rolled back for a colleague's reads elsewhere.
+
+    The table of read times holds a million facts, and one without an entry counts as read when the last one in its bucket was evicted
+    (src/server/sequencer/read_times.cc:70-75). That is applied even to an inode that is private to the job (timestamps.cc:131)."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.run("mkdir elsewhere; ls elsewhere")
+    job = paused_job(office, "for i in $(seq 20); do echo $i >own/$i; done; stat own/* >/dev/null", before="mkdir own")
+    office.link("--cut"), go_as_far_as_it_can(job)
+    centre.run(f"""cd elsewhere; {PYTHON} -c 'import os\nfor i in range({looks}): os.access(str(i), 0)'""")
+    office.link("--heal")
+    assert job.finish().stats["processes_rolled_back"] == 0
+
+
+@pytest.mark.parametrize("fault", ["a cut link", "a restart"])
+@pytest.mark.known_bug("o12", controls=["a cut link"])
+def test_a_failover_does_not_roll_back_a_reader_of_a_removed_local_file(lab, fault):
+    """Nothing has changed, on the share or on local disk, and yet the process is rolled back.
+
+    A new sequencer refuses the batch's date, so the supervisor repeats the job's looks at local disk. One at a file that has no
+    name, or was under 10 ms old, cannot be repeated (src/run/runtime/vfs/looks.cc:99 and :130), and counts as changed
+    (src/run/state/looks.cc:27)."""
+    office, file = lab.client("office"), lab.scratch / "file"
+    file.write_text("text\n")
+    job = paused_job(office, "read x <calm; read text <&3; echo $text", before=f"echo calm >calm; exec 3<{file}; rm {file}; sleep 0.2")
+    office.link("--cut"), go_as_far_as_it_can(job)
+    if fault == "a restart":
+        lab.server(1, "kill"), lab.server(1, "start")
+    office.link("--heal")
+    assert (job.finish().output, job.stats["processes_rolled_back"]) == ("text\n", 0)
+
+
+TAKES_TURNS = """import fcntl, os, sys, time
+lock = open("lock")
+fcntl.flock(lock, fcntl.LOCK_EX)
+print(flush=True)
+for turn in range(300):
+    time.sleep(0.1)
+    if os.path.exists("waiter-was-here"):
+        sys.exit(print("let in"))
+    fcntl.flock(lock, fcntl.LOCK_UN)
+    time.sleep(0.001)
+    fcntl.flock(lock, fcntl.LOCK_EX)"""
+
+
+@pytest.mark.parametrize("place", ["local disk", "the share"])
+@pytest.mark.known_bug("o13", controls=["local disk"])
+def test_a_waiter_gets_a_lock_that_a_job_gives_up_three_hundred_times(lab, place):
+    """On local disk a blocked waiter gets the lock as soon as it is free. On the share it waits for as long as the job goes on.
+
+    The sequencer keeps no waiters, who can only ask again now and then (src/server/sequencer/transaction.cc:279-281). A job's unlock and
+    its next lock travel in one batch, or in two that follow at once, so the lock is hardly ever free when they ask."""
+    ann, bob = lab.client("ann", "60ms"), lab.client("bob", "60ms")
+    enter = f"cd {lab.scratch}" if place == "local disk" else ":"
+    holder = (ann.start_plain if place == "local disk" else ann.start)(f"{enter}; : >lock; {PYTHON} -c '{TAKES_TURNS}'")
+    holder.read_line()
+    waiter = bob.start_plain(f"{enter}; flock lock touch waiter-was-here")
+    assert holder.finish().output == "let in\n"
+    waiter.finish()

@@ -1,0 +1,135 @@
+"""A cache, and a job that reads from it, never take what is old for what is new."""
+import contextlib
+import os
+import signal
+import textwrap
+import time
+from pathlib import Path
+
+import pytest
+from harness import PYTHON, eventually, local
+from test_directory import ALICE, PROJECT, Directory
+
+pytestmark = pytest.mark.lab(leases=True)  # as by default
+PROGRAMS = Path(__file__).with_name("programs")
+
+
+def python(lab, source):
+    path = lab.scratch / f"program{len(list(lab.scratch.glob('program*')))}.py"
+    path.write_text("import mmap, os, signal, sys, time\n" + textwrap.dedent(source))
+    return f"{PYTHON} -u {path}"
+
+
+@pytest.mark.known_bug("x1")
+def test_a_cache_does_not_outlast_the_history_that_it_came_from(lab):
+    """A single server comes back with an older copy of its disk. What was saved since is gone, as it must be. But it keeps its
+    cluster id and hands out the same versions again, and that id is all that a cache checks (src/client/daemon/engine.cc:100-105).
+    So Alice's cache holds Tuesday's bytes and names under the versions that Bob's later, saved changes get. The server confirms
+    her guesses, so she never sees his. A file whose version has only gone back gives ENOENT or ESTALE
+    (src/client/cache/index.cc:125). Restarting her client cures neither."""
+    alice = lab.client("alice")
+    alice.plain("mkdir d; echo monday >d/file; echo monday >other")
+    data, copy = lab.folder / "server-1/data", lab.scratch / "copy"
+    lab.server("all", "stop"), local(f"cp -a {data} {copy}"), lab.server("all", "start")
+    alice.plain("echo tuesday >d/file; echo tuesday >other; touch d/lost; ls d; cat d/file other")
+    lab.server("all", "stop"), local(f"rm -r {data}; mv {copy} {data}")
+    try:
+        lab.server("all", "start")
+    except AssertionError:
+        return  # refusing the old disk is right too
+    bob = lab.client("bob")
+    truth = bob.plain("echo wednesday >d/file; touch d/new; cat d/file; ls d").output
+    assert truth == "wednesday\nfile\nnew\n"
+    for run in alice.plain, alice.run:
+        with contextlib.suppress(OSError):  # so is an error, as after a restore
+            seen = run("cat d/file; ls d", status=None)
+            assert seen.status != 0 or seen.output == truth
+    alice.daemon("stop"), alice.daemon("start")
+    assert alice.plain("cat d/file; ls d; cat other").output == truth + "monday\n"
+
+
+@pytest.mark.lab(servers=2, groups=2, settings=['directory_refresh = "6s"'])
+@pytest.mark.known_bug("x3")
+def test_joining_a_group_opens_its_files_in_every_volume(lab):
+    """Each server asks the directory in its own time. Alice joins a group, and reads a file in a volume whose server has not heard
+    yet, so its inode is cached with hidden content. The client forgets such inodes only at the first Welcome with the new groups
+    (src/client/daemon/engine.cc:106-110), which was the other server's, and refuses hidden content without asking
+    (src/client/fetch/demand_fetcher.cc:30). The file gives EACCES until somebody changes it, even after her client restarts.
+    The control is the same client with its cache emptied."""
+    lab.volume("create", "tools", group=2)
+    lab.client("root", user="0:0").plain(f"""chmod 755 tools; echo notes | tee first tools/file
+        chmod 640 first tools/*; chgrp {PROJECT} first tools/*""")
+    directory = Directory(lab)
+    alice = lab.client("alice", user=f"{ALICE}:{ALICE}+directory")
+    alice.plain("ls -l . tools")
+    time.sleep(2)  # so that the second server's turn to ask comes later
+    lab.server(2, "stop")
+    lab.launcher = ["nsenter", "-t", str(lab.pid("server-1")), "-m"]
+    lab.server(2, "start")
+    lab.launcher = []
+    alice.plain("touch tools/refused", status=1)
+    directory.project("add")
+    eventually(lambda: alice.plain("cat first", status=None).status == 0)
+    alice.plain("cat tools/file", status=None)
+    eventually(lambda: "is now in other groups" in lab.logs()["server-2"])
+    time.sleep(7)
+    alice.plain("echo new >>tools/file", status=1)  # any answer shows that she is connected again
+    seen = [run("cat tools/file 2>&1", status=None).output for run in (alice.plain, alice.run)]
+    alice.daemon("stop"), local(f"rm -r {alice.folder}/state/cache"), alice.daemon("start")
+    assert alice.plain("cat tools/file").output == "notes\n"
+    assert seen == ["notes\n"] * 2
+
+
+@pytest.mark.known_bug("x4")
+def test_a_job_reads_the_rest_of_a_file_that_it_has_written_to_while_local_disk_is_slow(lab):
+    """A job changes the header of a file that is not cached, syncs a local journal, and reads the file's end: EIO.
+    The batch has passed, so the server has only the new tree. But the overlay keeps the old root until the batch's local effects
+    are made (src/run/supervisor/batches/pipeline.cc:59-60, 277). Each want for that root is answered "it has changed", and
+    after 1000 of them src/run/runtime/vfs/content.cc:215 gives EIO to the program, which is never rolled back.
+    The controls are the same under --wait, and with a quick disk."""
+    lab.client("near").plain("for way in waiting quick ahead; do mkdir $way; head -c 3145800 /dev/urandom >$way/file; done")
+    local(f"cc -shared -fPIC -o {lab.scratch}/slow.so {PROGRAMS}/slow_fsync.c")
+    program = python(lab, f"""
+        file, journal = os.open("file", os.O_RDWR), os.open("{lab.scratch}/journal", os.O_WRONLY | os.O_CREAT)
+        time.sleep(0.3); os.write(journal, b"begun"); time.sleep(0.3)
+        os.pwrite(file, b"header", 0)
+        os.write(journal, b"written"); os.fsync(journal)
+        time.sleep(0.2)
+        print(len(os.pread(file, 100, 3 << 20)))""")
+    slow = {"LD_PRELOAD": f"{lab.scratch}/slow.so"}
+    for way, flags, environment in ("waiting", ["--wait"], slow), ("quick", [], {}), ("ahead", [], slow):
+        job = lab.client(way).run(f"unset LD_PRELOAD; {program}", *flags, cwd=way, env=environment, status=None)
+        assert job.output == "72\n", f"{way}: {job.errors}"
+
+
+def family_of(pid):
+    children = [int(child) for task in Path(f"/proc/{pid}/task").iterdir() for child in (task / "children").read_text().split()]
+    return [pid, *(one for child in children for one in family_of(child))]
+
+
+@pytest.mark.known_bug("x5")
+def test_a_job_that_was_suspended_while_its_client_restarted_prints_no_other_files_bytes(lab):
+    """All processes of a job are stopped, as a batch system does, and the client is killed and starts again. Having no saved index, it
+    numbers its segments from 1 again (src/client/cache/segments.cc:36, 80). The job still maps the old index, and opens segments
+    by path (src/run/runtime/vfs/content.cc:23-26). So when it is continued it reads another file's bytes, and prints them, until
+    its supervisor runs and ends it."""
+    lab.client("near").plain('for i in a b; do mkdir $i; seq -f "$i%09.0f" 400000 >$i/file; done')
+    far = lab.client("far", settings=['cache_size = "16MiB"'])
+    far.plain("cat a/file >/dev/null")
+    job = far.start("exec " + python(lab, """
+        file = os.open("a/file", os.O_RDONLY)
+        os.read(file, 11); time.sleep(0.5); print(os.getpid()); time.sleep(2)
+        os.write(1, os.pread(file, 44, 11 * 200000))"""))
+    job.read_line()
+    time.sleep(0.3)
+    everybody = family_of(job.process.pid)
+    for pid in everybody:
+        os.kill(pid, signal.SIGSTOP)
+    far.daemon("kill"), far.daemon("start")
+    far.plain("cat b/file >/dev/null")
+    time.sleep(2)
+    for pid in reversed(everybody):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
+        time.sleep(0.2)
+    assert job.finish(None).output in ("", "".join(f"a{number:09}\n" for number in range(200001, 200005)))

@@ -1,0 +1,101 @@
+"""The client's cache when it is too small, or its disk is full or forbids programs."""
+import contextlib
+import subprocess
+import textwrap
+import time
+from pathlib import Path
+
+import pytest
+from harness import BIN, PYTHON, Job, eventually
+
+pytestmark = pytest.mark.lab(leases=True)  # as by default
+
+
+def python(lab, source):
+    path = lab.scratch / f"program{len(list(lab.scratch.glob('program*')))}.py"
+    path.write_text("import mmap, os, signal, sys, time\n" + textwrap.dedent(source))
+    return f"{PYTHON} -u {path}"
+
+
+@pytest.mark.parametrize("way, cache, readers, mebibytes", [("job", 64, 12, 20), ("job maps", 64, 12, 20), ("mount", 4, 12, 4)])
+@pytest.mark.known_bug("x2")
+def test_readers_that_together_want_more_than_the_cache_holds_make_progress(lab, way, cache, readers, mebibytes):
+    """Twelve processes each read, or map, a file of their own in one call. None ever gets a byte, while the client downloads at
+    the link's full speed. A want is for up to a quarter of the cache (src/client/fetch/demand_fetcher.cc:33), any number
+    are served at once, and the reader is told only when the last block has come (:136-140). By then the other readers' blocks
+    have evicted its first, so it starts again (src/run/runtime/vfs/content.cc:105, src/client/daemon/client.cc:213).
+    The control, the same readers one after another, downloads each file about once."""
+    lab.client("near").plain(f"for i in $(seq {readers}); do mkdir $i; head -c {mebibytes}M /dev/urandom >$i/file; done")
+    read = python(lab, f"""
+        file = os.open(sys.argv[1], os.O_RDONLY)
+        whole = mmap.mmap(file, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)[:] if {way == "job maps"} else os.read(file, {mebibytes} << 20)
+        print(len(whole) >> 20)""")
+    for name, separator in ("control", ";"), ("together", "&"):
+        far = lab.client(name, "10ms", mbit=400, settings=[f'cache_size = "{cache}MiB"'])
+        script = f"for i in $(seq {readers}); do {read} $i/file {separator} done; wait"
+        job = far.start_plain(script) if way == "mount" else far.start(script)
+        most = max(6 * readers * mebibytes, 600) << 20
+        eventually(lambda: job.process.poll() is not None or far.wire_bytes()[1] > most or time.sleep(0.3), 100)
+        assert job.process.poll() is not None, f"{name}: {most >> 20} MiB have come for {readers * mebibytes} MiB of files"
+        assert job.finish().output == f"{mebibytes}\n" * readers
+
+
+@contextlib.contextmanager
+def cache_on_tmpfs(lab, client, options, then=":"):
+    """Restarts the client in a mount namespace of its own. Gives a function that runs a script there, on its mount."""
+    client.daemon("stop")
+    keeper = lab.adopt(Job(f"mount -t tmpfs -o mode=700,{options} cache cache; {then}; echo; read", client.folder / "state",
+                           ["unshare", "-m", "--propagation", "slave"], stdin=subprocess.PIPE))
+    keeper.read_line()
+    lab.launcher = enter = ["nsenter", "-t", str(keeper.process.pid), "-m"]
+    client.daemon("start")
+    try:
+        yield lambda script, *launcher: Job(script, "/", [*enter, "env", "-C", client.mount, *launcher]).finish(None)
+    finally:
+        client.daemon("stop")
+        lab.launcher = []
+
+
+AHEAD_RUN = BIN / "ahead", "run", "--"
+
+
+@pytest.mark.parametrize("launcher, script, output", [((), "ls many | wc -l", "20001\n"), (AHEAD_RUN, "echo more >>many/7; echo done", "done\n")],
+                         ids=["listing", "append"])
+@pytest.mark.known_bug("x6", race=True)
+def test_names_and_writes_go_on_while_the_caches_disk_is_full(lab, launcher, script, output):
+    """client.md: "With no room at all, reads fail with ENOSPC, and writes go on." But a look-up brings the file's small content unasked,
+    and a listing its links' targets. When those cannot be stored, the whole fetch counts as failed
+    (src/client/fetch/fetcher.cc:31-35, demand_fetcher.cc:97), though its names and inodes are in the index. So the first open
+    or readdir of each such name gives ENOSPC."""
+    near = lab.client("near")
+    with cache_on_tmpfs(lab, lab.client("far"), "size=4k", "head -c 4096 /dev/zero >cache/other") as run:
+        near.run("mkdir many; ln -s 1 many/link; for i in $(seq 20000); do echo $i >many/$i; done")
+        done = run(script, *launcher)
+    assert done.output == output, done.errors
+
+
+@pytest.mark.known_bug("x7")
+def test_a_job_runs_the_shares_programs_though_its_cache_is_on_a_noexec_disk(lab):
+    """The client's folder is on a file system that is mounted noexec, as hardened machines have /var or /home. A job maps the share's
+    programs and libraries straight from the cache's segments (src/run/runtime/vfs/content.cc:139-141), so the kernel refuses
+    PROT_EXEC: "cannot load", and dlopen fails. No document says so. The control, the plain mount, runs them."""
+    lab.client("near").plain("cp /bin/ls .")
+    with cache_on_tmpfs(lab, lab.client("far"), "noexec") as run:
+        control, job = run("./ls"), run("./ls", *AHEAD_RUN)
+    assert control.output == "ls\n"
+    assert job.output == "ls\n", job.errors
+
+
+@pytest.mark.known_bug("x8")
+def test_a_job_maps_five_gibibytes_of_files_whose_blocks_lie_apart(lab):
+    """A job maps each run of blocks that lie together in a segment by itself (src/run/runtime/vfs/content.cc:119-135). Blocks that
+    repeat, or are short, or came out of order, thus take one of the process's 65,530 mappings for each 64 KiB, and mmap gives
+    ENOMEM at about 4 GiB. The control, the plain mount, takes one for each file."""
+    if int(Path("/proc/sys/vm/max_map_count").read_text()) > 65530:
+        pytest.skip("this machine allows more mappings than the kernel's default")
+    client = lab.client("far")
+    client.run(python(lab, """open("image", "wb").write(b"\\xff" * (256 << 20))"""))
+    program = python(lab, """
+        file = os.open("image", os.O_RDONLY)
+        print(sum(view[-1] for view in [mmap.mmap(file, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) for _ in range(20)]))""")
+    assert client.plain(program).output == client.run(program).output == "5100\n"

@@ -1,0 +1,105 @@
+"""What a job's own pipes, sockets and terminals answer, negative answers included."""
+import os
+import select
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import BIN, Job, eventually, local
+from harness.stale import await_rest, supervisor_of
+from process_rig import CASES, check_a_wrong_guess, check_against_local_disk
+
+
+@pytest.mark.parametrize("case", ["poll_after_taken pipe", "poll_after_taken socket", "poll_after_taken eventfd", "write_after_filled",
+                                  "read_after_unblocked"])
+@pytest.mark.known_bug("r3")
+def test_who_finds_a_channel_empty_or_full_because_of_a_wrong_guess_goes_back(lab, case):
+    """Under a wrong guess a child takes a pipe's only token, fills the pipe, or sets O_NONBLOCK. Its parent is told "not readable" or
+    EAGAIN, prints that, and is never rolled back. poll observes the reads only if bytes are left (runtime/syscalls/pipes.cc:242, 264,
+    276), a write observes nothing of what its room rests on (412), and is_nonblocking() (54) does not observe `flagged`."""
+    check_a_wrong_guess(lab, case)
+
+
+@pytest.mark.parametrize("case", ["close_under_reader", "close_under_acceptor", "close_under_terminal_reader"])
+@pytest.mark.known_bug("r8")
+def test_a_blocked_call_keeps_its_description_when_another_thread_closes_the_number(lab, case):
+    """A thread is blocked on a pipe or a listener, another closes the descriptor, and the number is used again. Linux goes on with the
+    old description. Here the call starts over by number (runtime/syscalls/pipes.h:36, own_sockets.cc:259), so the thread takes the
+    bytes of an unrelated file, whose own reader then finds it empty, or accepts another listener's client. One that was reading a
+    terminal meets a null `terminal` under the job's lock (runtime/syscalls/terminals.cc:28), and the whole job ends."""
+    check_against_local_disk(lab, f"{CASES} {case}")
+
+
+@pytest.mark.parametrize("case", ["queued_then_real", "backlog_then_real"])
+@pytest.mark.known_bug("r9")
+def test_a_listener_that_turns_real_keeps_its_queued_connections(lab, case):
+    """connect and send succeed, but the connection is never accepted, and its client waits for ever. reconnect_queued() skips one that
+    has turned real already, as by SO_RCVTIMEO (runtime/syscalls/pipes.cc:147). And if the kernel's queue is full, the supervisor quietly
+    makes a pair that nobody can accept (supervisor/output/channels.cc:159)."""
+    check_against_local_disk(lab, f"{CASES} {case}")
+
+
+@pytest.mark.known_bug("r14", race=True)
+def test_a_writer_that_is_told_eagain_gets_an_edge(lab):
+    """While the supervisor has a backlog for a stream, a write that must not block gives EAGAIN although the pipe has room
+    (runtime/vfs/streams.cc:154). No edge follows when the backlog ends, so a writer that uses EPOLLET, as Go and tokio do, hangs.
+    The supervisor is paused here only to make the race certain."""
+    client = lab.client("client")
+    client.run("ls")
+    job = client.start(f"{CASES} edge_on_output", stdin=subprocess.PIPE)
+    eventually(lambda: job.errors == "ready\n")
+    client.link("--cut")
+    job.tell()
+    await_rest(job)
+    output = job.process.stdout.fileno()
+    other_writer = os.open(f"/proc/self/fd/{output}", os.O_WRONLY | os.O_NONBLOCK)
+    assert os.write(other_writer, bytes(65536)) == 65536
+    os.close(other_writer)
+    client.link("--heal")
+    time.sleep(2)
+    job.tell()
+    await_rest(job)
+    os.kill(supervisor := supervisor_of(job), signal.SIGSTOP)
+    assert len(os.read(output, 65536)) == 65536
+    time.sleep(1)
+    os.kill(supervisor, signal.SIGCONT)
+    assert job.finish(timeout=20).output == "firstsecond"
+
+
+@pytest.mark.parametrize("case", ["edge_on_fifo", "member_after_child"])
+@pytest.mark.known_bug("r14")
+def test_epoll_misses_no_event_of_the_jobs_own_channels(lab, case):
+    """arrivals() adds the end of a FIFO to the count of its bytes (state/pipe.h:109), so one byte from the next writer looks like no change.
+    And a process that hands a set over second drops the members that have turned real, even if the first had closed them and so never
+    gave them to the kernel (runtime/syscalls/epoll.cc:226)."""
+    check_against_local_disk(lab, f"{CASES} {case}")
+
+
+@pytest.mark.known_bug("r15")
+def test_an_outsider_who_opens_a_terminal_of_the_jobs_can_read_it(lab):
+    """A simulator prints the name of its serial port, and the user reads that from outside. What the job writes to the master stays in the
+    job's memory for good: a terminal turns real only if an outsider writes to it (runtime/syscalls/terminals.cc:54)."""
+    def shown(job):
+        with open(os.open(job.read_line().strip(), os.O_RDONLY | os.O_NOCTTY), "rb", 0) as port:
+            job.tell()
+            assert job.read_line() == "written\n"
+            got = port.read(99) if select.select([port], [], [], 10)[0] else b""
+        job.finish()
+        return got
+    assert shown(lab.adopt(Job(f"{CASES} serial_port", lab.scratch, stdin=subprocess.PIPE))) == b"booted\n"
+    assert shown(lab.client("client").start(f"{CASES} serial_port", stdin=subprocess.PIPE)) == b"booted\n"
+
+
+@pytest.mark.known_bug("r20")
+def test_the_limit_on_open_files_is_each_processs_own(lab):
+    """Twelve processes have a hundred sockets each, under the hard limit of 1,024 that `ahead run` asks for. The supervisor keeps both ends
+    of every connection that has turned real, runs out, and ends the job (supervisor/output/channels.cc:31)."""
+    assert local(f"ulimit -n 1024; {CASES} many_real_sockets", lab.scratch).output == "12\n"
+    assert lab.client("client").plain(f"ulimit -n 1024; {BIN}/ahead run -- bash -c '{CASES} many_real_sockets'").output == "12\n"
+
+
+@pytest.mark.known_bug("r20")
+def test_a_terminal_that_is_still_locked_can_turn_real(lab):
+    """refill_terminal() cannot open the slave before unlockpt, and that ends the whole job (supervisor/output/channels.cc:182)."""
+    check_against_local_disk(lab, f"{CASES} type_at_locked_terminal")

@@ -1,0 +1,151 @@
+"""Servers come back, and moves end, whatever has run out or was away."""
+import contextlib
+import os
+import shutil
+import time
+
+import pytest
+from cluster_rig import await_spare, data, log, server, spare_host, state
+from harness import Job, ahead, eventually
+from replica_rig import HASTY, is_running, last_words, start_move, within
+
+
+@pytest.mark.lab(servers=3, seconds=115)
+@pytest.mark.known_bug("c5")
+def test_an_empty_disk_rejoins_after_its_first_peers_have_been_replaced(lab):
+    """A server with an empty disk knows only the peers in its server.toml (src/server/cluster/node.cc:224), and learns of others only
+    from the answers to its own polls (peers.cc:209), never from the members that poll it. Once both of its first peers have been
+    replaced, "start the server on an empty data folder" leaves it waiting for the two removed servers for ever."""
+    with contextlib.ExitStack() as added:
+        for old, new in (2, 4), (3, 5):
+            ahead(f"cluster remove {lab.folder} {old}")
+            ahead(f"cluster add {lab.folder} {spare_host(lab, new)}")
+            added.enter_context(server(lab.folder, new))
+            await_spare(lab.folder, 1)
+        lab.server(1, "wipe")
+        with server(lab.folder, 1):
+            assert within(40, lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output), state(lab.folder, 1)
+
+
+class SmallDisks:
+    """Gives some servers empty disks of that size, in a mount namespace that only they are started in."""
+
+    def __init__(self, lab, numbers, size):
+        mounts = "".join(f"mount -t tmpfs -o size={size} tmpfs {data(lab, number)}; " for number in numbers)
+        holder = lab.adopt(Job(f"exec unshare --mount --propagation private sh -ec '{mounts} echo ready; exec sleep 1000'", lab.scratch))
+        assert holder.read_line() == "ready\n", holder.errors
+        self._lab, self._holder = lab, holder.process.pid
+        for number in numbers:
+            lab.server(number, "kill")
+            self.start(number)
+
+    def start(self, which):
+        self._lab.launcher = ["nsenter", f"--target={self._holder}", "--mount"]
+        try:
+            self._lab.server(which, "start")
+        finally:
+            self._lab.launcher = []
+
+    def free_bytes(self, number):
+        return shutil.disk_usage(f"/proc/{self._holder}/root{data(self._lab, number)}").free
+
+
+@pytest.mark.lab(servers=6, groups=2, settings=["threads = 2"], seconds=115)
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a small file system")
+@pytest.mark.known_bug("c8")
+def test_a_move_to_a_group_with_too_little_room_does_not_stop_that_group(lab):
+    """A copy for a move heeds neither the room on the disk nor the reserve that clients' writes must leave (src/server/cluster/snapshots.cc:61,
+    src/server/volumes/resident.cc:162), and the mover does not look either. Here the copy only just fits, on all three servers. The next
+    flush of another volume's store then fails with ENOSPC, which ends each of them. One that does not fit does the same now and then."""
+    targets = 4, 5, 6
+    disks = SmallDisks(lab, targets, "300m")
+    lab.volume("create", "large", group=1)
+    ann = lab.client("ann")
+    room = min(disks.free_bytes(number) for number in targets) >> 20
+    ann.plain(f"head -c {room - 50}M /dev/urandom >large/f")
+    lab.volume("create", "small", group=2)
+    saved = ann.plain("head -c 30M /dev/urandom | tee small/f | cksum").output  # the log has it; the stores are flushed within 10 s
+    start_move(lab, "large", 2)
+    assert not within(20, lambda: not any(is_running(lab, number) for number in targets)), last_words(lab, *targets)
+    assert all(is_running(lab, number) for number in targets), last_words(lab, *targets)
+    assert lab.client("bob").plain("cksum <small/f").output == saved
+
+
+@pytest.mark.lab(servers=6, groups=2, peer_rtt="0ms", settings=["threads = 2"], seconds=115)
+@pytest.mark.known_bug("c10")
+def test_a_move_ends_though_one_server_of_each_group_is_out(lab):
+    """A server of the old group that is cut off from its peers still answers GetEntries, with "no more" (src/server/frontend/server.cc:208).
+    The new server that follows it takes that for being close behind, and never turns to another (src/server/volumes/resident.cc:195).
+    So the mover freezes the volume again and again, each time for longer, without limit (mover.cc:96), and the move never ends."""
+    lab.volume("create", "work", group=1)
+    ann = lab.client("ann")
+    ann.plain("echo kept >work/f")
+    # Server 4 copies from server 2 and then follows server 3.
+    lab.server(6, "kill")
+    lab.partition(3)
+    eventually(lambda: lab.leader("work") != 3 and lab.leader() != 3)
+    move = start_move(lab, "work", 2)
+    has_ended = within(60, lambda: move.process.poll() is not None)
+    freezes = sum(text.count("stays where it is") for text in lab.logs().values())
+    assert has_ended, f"it was frozen and thawed {freezes} times"
+    move.finish()
+
+
+SMALL_ETCD = """#!/bin/sh
+exec {etcd} "$@" --quota-backend-bytes=8000000
+"""
+
+
+@pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'"], seconds=115)
+@pytest.mark.known_bug("c14")
+def test_a_cluster_whose_etcd_has_filled_up_works_again_once_every_server_is_back(lab):
+    """While one server is down and another copies a store, writes go on but nothing is trimmed (src/server/cluster/trimming.cc:20), and
+    nothing slows them. At its quota, here 8 MB instead of 8 GiB, etcd raises its NOSPACE alarm and refuses every put. Claiming the office and
+    trimming are both puts, and nothing ever disarms the alarm, so the group serves neither writes nor reads again, even after restarts."""
+    program = lab.scratch / "etcd"
+    program.write_text(SMALL_ETCD.format(etcd=shutil.which("etcd")))
+    program.chmod(0o755)
+    for number in 1, 2, 3:
+        with open(lab.folder / f"server-{number}/server.toml", "a") as config:
+            config.write(f"cluster.etcd_program = '{program}'\n")
+    lab.server("all", "kill")
+    lab.server("all", "start")
+    ann = lab.client("ann", settings=HASTY)
+    lab.server(3, "kill")
+    ann.plain("echo kept >f; head -c 70M /dev/urandom >big")
+    eventually(lambda: not any(list(data(lab, number).glob("cluster/parcels/*")) for number in (1, 2)))
+    # Nobody can lend a store while a file is in the place where it would freeze one. That stands for a copy that takes long.
+    lending = [data(lab, number) / "cluster/passing" for number in (1, 2)]
+    for folder in lending:
+        folder.rmdir()
+        folder.touch()
+    with server(lab.folder, 3):
+        eventually(lambda: state(lab.folder, 3) in ("copying a store", "follower; behind"))
+        time.sleep(2)
+        away = 3 - lab.leader()
+        lab.server(away, "kill")
+        ann.plain("for i in $(seq 400); do head -c 30K /dev/urandom >small; done", status=None)
+        for folder in lending:
+            folder.unlink()
+            folder.mkdir()
+        with server(lab.folder, away):
+            works = within(40, lambda: ahead(f"cluster status {lab.folder}", status=None).status == 0 and ann.plain("echo more >>f", status=None).status == 0)
+            assert works, ahead(f"cluster status {lab.folder}", status=None).output + log(lab, 3 - away)[-300:]
+
+
+@pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'"], seconds=115)
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a small file system")
+@pytest.mark.known_bug("c15")
+def test_a_server_that_was_away_rejoins_though_its_disk_is_half_full(lab):
+    """A server that is further behind than the log reaches keeps its useless store while it copies another (src/server/cluster/node.cc:312),
+    and ends when the two do not fit (serve.cc:83). So once a share fills half the disk, a server that was merely away never returns by itself."""
+    disks = SmallDisks(lab, [3], "500m")
+    ann = lab.client("ann")
+    ann.plain("for i in $(seq 20); do head -c 10M /dev/urandom >f$i; sleep 0.3; done")
+    await_spare(lab.folder, 1)
+    lab.server(3, "stop")
+    ann.plain("head -c 2M /dev/urandom >h")
+    eventually(lambda: not any(list(data(lab, number).glob("cluster/parcels/*")) for number in (1, 2)))
+    with contextlib.suppress(AssertionError):
+        disks.start(3)
+    assert within(30, lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output), last_words(lab, 3)

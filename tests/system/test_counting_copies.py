@@ -1,0 +1,156 @@
+"""Commands and votes count every volume, and only its real copies."""
+import contextlib
+import shutil
+import socket
+import ssl
+
+import pytest
+from cluster_rig import await_spare, data, fresh_client, server, state
+from harness import BIN, Job, ahead, eventually
+from harness.faulty_disks import FaultyDisks
+from replica_rig import HASTY, SAVE, address_of, is_running, within
+
+
+def half_made_volume(lab):
+    """Kills `ahead volume create` while its last step but one is being saved. Users find a volume that works."""
+    disks = FaultyDisks(lab)
+    disks.slow(1, 500, "/log/")
+
+    def mentions():
+        return sum(path.read_bytes().count(b"project") for path in data(lab, 1).glob("log/*.log"))
+    command = lab.adopt(Job(f"exec {BIN}/ahead volume create {lab.folder} project --group 2", lab.folder))
+    eventually(lambda: mentions() >= 2)  # in the table of volumes, and then as a name in the root
+    command.kill()
+    disks.heal(1)
+    ann = lab.client("ann")
+    eventually(lambda: ann.plain("ls", status=None).output == "project\n")
+    return ann.plain(SAVE.format("project/design")).output
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=2, groups=2, seconds=110)
+@pytest.mark.known_bug("c3")
+def test_a_group_is_not_removed_with_a_volume_that_users_have_written_to(lab):
+    """`ahead volume create` gives the volume its name, and only then sets `is_attached` (src/tools/admin/volume_commands.cc:199-203).
+    If it is interrupted in between, the volume works for users. But `group drain` passes over it (volume_commands.cc:275) and says
+    that the group holds no volume, and `group remove` agrees (cluster_commands.cc:368). The saved files go with the servers."""
+    saved = half_made_volume(lab)
+    ahead(f"group drain {lab.folder} 2", status=None)
+    removal = ahead(f"group remove {lab.folder} 2 --patience 10s", status=None)
+    if "Group 2" not in ahead(f"group list {lab.folder}").output:
+        lab.server(2, "stop")
+    read = lab.client("bob", settings=HASTY).plain("cksum <project/design", status=None)
+    assert read.output == saved, removal.output + removal.errors + read.errors
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=2, groups=2, seconds=110)
+@pytest.mark.known_bug("c4")
+def test_a_backup_holds_a_volume_that_users_have_written_to_or_fails(lab):
+    """As in c3. all_volumes() (src/tools/admin/volumes.cc:110) leaves the volume out, so `ahead backup` succeeds without a word,
+    and without any of its files."""
+    half_made_volume(lab)
+    lab.client("bob").plain("echo in-the-root-volume >control; echo in-the-new-volume >project/notes")
+    backup = ahead(f"backup {lab.folder} {lab.scratch}/backup", status=None)
+    if backup.status == 0:
+        assert b"in-the-root-volume" in (lab.scratch / "backup").read_bytes()
+        holds_it = b"in-the-new-volume" in (lab.scratch / "backup").read_bytes()
+        assert holds_it, backup.output + backup.errors
+
+
+@pytest.mark.lab(servers=3, seconds=115)
+@pytest.mark.known_bug("c6")
+def test_a_server_with_an_empty_disk_does_not_vote_before_it_has_every_volume(lab):
+    """In the first group, `has_asked_for_table_` is set as soon as the root's store is open, even an empty one that has no table
+    (src/server/volumes/host.cc:132). The server so reports that it lacks no volume, and looks again only every 100 ms. When the
+    copy of the root's store ends, it takes its vote within 20 ms, before it has begun to copy any other volume."""
+    lab.volume("create", "work")
+    client = fresh_client(lab)
+    lab.server(3, "kill")
+    client.plain("head -c 1M /dev/urandom | tee big >work/big")
+    lab.server(3, "start")
+    lending = [data(lab, number) / "cluster/passing" for number in (1, 2)]
+    lending_volume = [data(lab, number) / "volumes/volume-1-0/cluster/passing" for number in (1, 2)]
+    # Once the logs have been trimmed, an empty disk can only be filled by copying the stores.
+    eventually(lambda: not any(list(data(lab, number).glob("**/parcels/*")) for number in (1, 2)))
+    # Nobody can lend a store while a file is in the place where it would freeze one. That stands for a copy that takes long.
+    for folder in lending_volume:
+        folder.rmdir()
+        folder.touch()
+    for _ in range(5):
+        for folder in lending:
+            shutil.rmtree(folder)
+            folder.touch()
+        lab.server(3, "wipe")
+        with server(lab.folder, 3):
+            eventually(lambda: state(lab.folder, 3) == "waiting: it is catching up")
+            for folder in lending:
+                folder.unlink()
+                folder.mkdir()
+            votes = within(6, lambda: state(lab.folder, 3).startswith("follower"))
+            assert lab.volumes()["/work"]["copies"] == 2
+            assert not votes, "it votes, and has nothing of /work"
+
+
+def admits(lab, number, credentials):
+    """Whether that server answers a Ping from whoever has them."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(credentials / "cert.pem", credentials / "key.pem")
+    with contextlib.suppress(ssl.SSLError, ConnectionError):
+        with context.wrap_socket(socket.create_connection(address_of(lab, number), timeout=30)) as connection:
+            connection.sendall(b"\2\0\2\1\0")
+            return connection.recv(100) != b""
+    return False
+
+
+@pytest.mark.lab(servers=6, groups=2, seconds=115)
+@pytest.mark.known_bug("c7")
+def test_a_server_that_is_removed_with_another_servers_folder_is_revoked_in_every_group(lab):
+    """docs/cluster.md lets `remove` work with one server's folder. That has no authority, so VolumeSurvey::take fails, which
+    note_members() and shun_elsewhere() take to mean that there are no other groups (src/tools/admin/cluster_commands.cc:227,271).
+    The command says "Its certificate is revoked", but the other groups still admit it, as root on all their volumes."""
+    lab.volume("create", "secret", group=2)
+    removed = lab.folder / "server-3/credentials"
+    removal = ahead(f"cluster remove {lab.folder}/server-1 3", status=None)
+    if removal.status == 0:
+        eventually(lambda: not any(admits(lab, number, removed) for number in (1, 2)))
+        is_shut_out = within(10, lambda: not any(admits(lab, number, removed) for number in (4, 5, 6)))
+        assert is_shut_out, removal.output
+
+
+@pytest.mark.known_bug("c11")
+def test_a_lone_server_whose_disk_is_empty_does_not_serve_an_empty_share(lab):
+    """docs/cluster.md says that without the file `found` a server never starts a new cluster, "so a disk that failed to mount cannot
+    come up as an empty share". For one host, `init` writes no such file (src/tools/admin/cluster_commands.cc:111) and serve_alone()
+    asks for none (src/server/cluster/serve.cc:63). Saved files are then reported absent, and new ones are saved under the mount point."""
+    lab.client("ann").plain("echo saved >f")
+    lab.server(1, "wipe")
+    with server(lab.folder, 1):
+        try:
+            bob = lab.client("bob", settings=HASTY)
+        except AssertionError:
+            return  # it was turned away
+        assert "No such file" not in bob.plain("cat f", status=None).errors
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=3, seconds=115)
+@pytest.mark.known_bug("c12")
+def test_the_last_full_copies_of_a_volume_are_not_removed_while_another_server_lags(lab):
+    """await_full_copies (src/server/cluster/reconfiguration.cc:30) compares positions only in the group's own log. Of the other volumes
+    it knows just `has_caught_up`, which stays true once it has been (node.cc:176). So a server that has since fallen behind counts as a full
+    copy, the two that hold the saved blobs are removed, and the volume never has a sequencer again. For the root volume this is refused."""
+    lab.volume("create", "work")
+    disks = FaultyDisks(lab)
+    await_spare(lab.folder, 1)
+    ann = lab.client("ann")
+    disks.hang(3, "/volume-1-0/cluster/parcels/")
+    saved = ann.plain("dd if=/dev/urandom of=big bs=1M count=200 conv=fsync status=none; cksum <big", cwd="work").output
+    said = ahead(f"cluster status {lab.folder}", status=None).output
+    for number in 1, 2:
+        if ahead(f"cluster remove {lab.folder} {number}", status=None).status == 0:
+            eventually(lambda: not is_running(lab, number))
+    disks.heal(3)
+    read = lab.client("bob", settings=HASTY).plain("cksum <work/big", status=None)
+    assert read.output == saved, said + ahead(f"cluster status {lab.folder}", status=None).output

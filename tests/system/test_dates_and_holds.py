@@ -1,0 +1,171 @@
+"""A batch is backdated only if nobody could tell."""
+import os
+import subprocess
+import time
+
+import pytest
+from harness import BIN, eventually
+from harness.faulty_disks import FaultyDisks
+from harness.stale import PAUSE
+from order_rig import TWO_SINGLE_SERVERS, go_as_far_as_it_can, metric, paused_job
+
+
+@pytest.mark.parametrize("outsider", ["start_plain", "start"])
+@pytest.mark.known_bug("o2", controls=["start_plain"])
+def test_a_change_that_has_waited_for_a_hold_is_not_backdated_into_it(lab, outsider):
+    """Ann's job raises a local flag and then looks at the share, and Bob's job does the reverse. Both miss.
+
+    Bob's batch waits for Ann's hold, as it should, but then passes with a date that lies inside the hold, so his look at local
+    disk is never repeated. Ann's guess counts as a read when it is checked and not until its hold ends
+    (src/server/sequencer/holds.cc:52-58, backdating.cc:90-103). A Bob who waits at each call is the control."""
+    ann, bob, mine = lab.client("ann", "240ms"), lab.client("bob"), lab.scratch / "mine"
+    for attempt in range(4):
+        mine.unlink(missing_ok=True)
+        ann.run(f"[ ! -e theirs{attempt} ]")
+        second = getattr(bob, outsider)(f"ls >/dev/null; {PAUSE}; : >theirs{attempt}; [ -e {mine} ] || echo first", stdin=subprocess.PIPE)
+        first = paused_job(ann, f"[ ! -e theirs{attempt} ] || :; : >{mine}; if [ -e theirs{attempt} ]; then echo seen; fi",
+                           before=f"[ ! -e theirs{attempt} ]")
+        second.read_line(), time.sleep(0.5)
+        passed = metric(lab, "batches_passed_total")
+        first.tell()
+        while metric(lab, "batches_passed_total") == passed:
+            pass
+        second.tell()
+        assert (first.finish().output, second.finish().output) != ("", "first\n"), "each was before the other"
+
+
+@pytest.mark.parametrize("fault", ["a restart", "a reboot"])
+@pytest.mark.known_bug("o3", controls=["a restart"])
+def test_dates_are_checked_after_a_single_servers_machine_has_rebooted(lab, fault):
+    """`mkdir` on the share locks a local counter, and yet the job reads the value from before a colleague's turn.
+
+    A single server's epoch is always 1 (src/server/log/local_log.cc:14), and a reboot sets its steady clock back. Clients keep the
+    later reading of that epoch (src/fs/date.h:22-26) until their daemon is restarted, so all their dates lie in the future, and the
+    sequencer takes such a date as it is (src/server/sequencer/backdating.cc:45). A time namespace stands in for the first boot."""
+    lab.server(1, "kill")
+    lab.launcher = ["unshare", "--time", "--monotonic=86400", "--fork"]
+    lab.server(1, "start")
+    up_for_a_day, lab.launcher = lab.launcher, []
+    office, centre, counter = lab.client("office"), lab.client("centre"), lab.scratch / "counter"
+    office.run("ls")
+    lab.server(1, "kill")
+    lab.launcher = up_for_a_day if fault == "a restart" else []
+    lab.server(1, "start")
+    lab.launcher = []
+
+    counter.write_text("0\n")
+    count = f"mkdir locks/one; read n <{counter}; echo $((n + 1)) >{counter}; rmdir locks/one"
+    job = paused_job(office, f"mkdir locks/one; read n <{counter}; echo $n", before="mkdir locks; ls locks; sleep 1")
+    office.link("--cut"), go_as_far_as_it_can(job)
+    centre.plain(count)
+    office.link("--heal")
+    assert job.finish().output == "1\n"
+
+
+@TWO_SINGLE_SERVERS
+@pytest.mark.parametrize("fault", ["a slow disk", "a slow disk and a pause"])
+@pytest.mark.known_bug("o5", controls=["a slow disk"])
+def test_two_clients_never_both_miss_when_a_log_stalls_and_a_sequencer_is_paused(lab, fault):
+    """Ann writes one volume and reads another, Bob does the reverse, and both miss: see "What this assumes" in docs/ordering.md.
+
+    Ann's batch has been judged, and waits for a slow fsync. Her sequencer is paused for 1.5 s, so the other drops her read lock
+    (src/server/sequencer/spanning/read_locks.cc:127) and saves Bob's flag. `ahead export` then fetches her file from the store, without
+    waiting for the entry that has been judged (src/server/frontend/connection_handler_reads.cc:24)."""
+    lab.volume("create", "far", group=2)
+    disks = FaultyDisks(lab)
+    ann, bob, copy = lab.client("ann"), lab.client("bob"), lab.scratch / "copy"
+    ann.plain("mkdir far/flags near; echo down >far/flags/ann")
+    job = paused_job(ann, "echo up >far/flags/ann; [ -e near/bob ] || echo first", before="cat far/flags/ann >/dev/null; [ ! -e near/bob ]")
+    export = f"{BIN}/ahead export far/flags"
+    other = paused_job(bob, f": >near/bob; {export} {copy} >&2 || :; cat {copy}/ann", before=f"ls near; {export} {copy}-before >&2", plain=True)
+    checks = metric(lab, "foreign_checks_total")
+    disks.slow(2, 8000, "/log/")
+    job.tell()
+    eventually(lambda: metric(lab, "foreign_checks_total") > checks)
+    time.sleep(0.2)
+    if fault == "a slow disk and a pause":
+        lab.server(2, "pause")
+    other.tell(), time.sleep(1.5)
+    lab.server(2, "resume"), time.sleep(3), disks.heal(2)
+    assert (job.finish().output, other.finish().output) != ("first\n", "down\n"), "each was before the other"
+
+
+@pytest.mark.parametrize("change", ["rm closing/file", "chmod 700 closing"])
+@pytest.mark.known_bug("o6", controls=["rm closing/file"])
+def test_a_hold_keeps_a_folder_open_to_the_job_that_has_looked_into_it(lab, change):
+    """A job raises a local flag and then looks into a folder. An outsider closes that folder and then finds no flag.
+
+    A guess of a name also relies on the right to search its folder. Read locks allow for that
+    (src/server/sequencer/transaction.cc:74-78), but a hold covers only the name (holds.cc:44), so the chmod does not wait."""
+    ann, bob, mine = lab.client("ann", "240ms", user="1234:1234"), lab.client("bob"), lab.scratch / "mine"
+    for attempt in range(4):
+        mine.unlink(missing_ok=True)
+        bob.plain(f"mkdir -p {attempt}/closing; : >{attempt}/closing/file")
+        look = f"[ -e {attempt}/closing/file ]"
+        second = bob.start_plain(f"cd {attempt}; ls closing >/dev/null; {PAUSE}; {change}; [ -e {mine} ] || echo first", stdin=subprocess.PIPE)
+        first = paused_job(ann, f"{look} || :; : >{mine}; {look} || echo seen", before=look)
+        second.read_line(), time.sleep(0.5)
+        passed = metric(lab, "batches_passed_total")
+        first.tell()
+        while metric(lab, "batches_passed_total") == passed:
+            pass
+        second.tell()
+        assert (first.finish().output, second.finish().output) != ("", "first\n"), "each was before the other"
+
+
+@pytest.mark.parametrize("shut, reopen", [("mv gate/open gate/shut", "mv gate/shut gate/open"), ("chmod 700 gate", "chmod 755 gate")],
+                         ids=["a name", "a mode"])
+@pytest.mark.known_bug("o6", controls=["a name"])
+def test_a_folder_must_have_been_open_when_local_disk_was_read(lab, shut, reopen):
+    """A colleague closes a folder while a local file is half written, and has opened it again when the job's guess is checked.
+
+    The job has looked into the folder and read the half. The date check knows of names that have been restored, but not of the
+    right to search their folder (src/server/sequencer/backdating.cc:63-73)."""
+    office, centre, file = lab.client("office", user="1234:1234"), lab.client("centre"), lab.scratch / "file"
+    centre.plain(f"mkdir gate; : >gate/open; echo none >{file}")
+    job = paused_job(office, f"if [ -e gate/open ]; then read text <{file}; echo $text; fi", before="[ -e gate/open ]")
+    office.link("--cut")
+    centre.plain(f"{shut}; echo half >{file}; sleep 0.05")
+    go_as_far_as_it_can(job)
+    centre.plain(f"echo whole >{file}; {reopen}")
+    office.link("--heal")
+    assert job.finish().output in ("whole\n", "")
+
+
+def one_sees_the_other(lab, change, misses_it):
+    """A job makes the change and then looks for a local flag. An outsider raises that flag and then misses the change."""
+    office, centre, theirs = lab.client("office"), lab.client("centre"), lab.scratch / "theirs"
+    centre.plain("mkdir folder; echo down >folder/flag")
+    job = paused_job(office, f"{change}; if [ -e {theirs} ]; then echo seen; fi", before="ls -lR >/dev/null; cat folder/flag >/dev/null")
+    office.link("--cut"), go_as_far_as_it_can(job)
+    centre.plain(f": >{theirs}; {misses_it}", env={"PATH": f"{BIN}:{os.environ['PATH']}", "LOCAL": str(lab.scratch), "LAB": str(lab.folder)})
+    office.link("--heal")
+    return job.finish().output == "seen\n"
+
+
+@pytest.mark.parametrize("change, misses_it", [("chmod 700 folder/flag", "[ $(stat -c %a folder/flag) != 700 ]"),
+                                               ("chmod 700 folder", "[ $(stat -c %a folder) != 700 ]"),
+                                               ("mkdir folder/new", "[ $(stat -c %h folder) = 2 ]")],
+                         ids=["a file's mode", "a folder's mode", "a folder's links"])
+@pytest.mark.known_bug("o6", controls=["a file's mode"])
+def test_a_change_to_a_folder_is_not_backdated_past_a_stat_of_it(lab, change, misses_it):
+    """A guess of a folder's attributes is noted neither as a read (src/server/sequencer/timestamps.cc:111) nor as a use of its
+    mode (backdating.cc:64-65). Only a folder's times are meant to be exempt, but `stat` also shows its mode, owner and links."""
+    assert one_sees_the_other(lab, change, misses_it)
+
+
+READERS = {"cat": "grep -q down folder/flag",
+           "export": "ahead export folder $LOCAL/copy; grep -q down $LOCAL/copy/flag",
+           "clone": "ahead clone folder copy; grep -q down copy/flag",
+           "snapshot": "ahead snapshot create $LAB / now; grep -q down .snapshot/now/folder/flag"}
+
+
+@pytest.mark.parametrize("reader", READERS)
+@pytest.mark.known_bug("o11", controls=["cat"])
+def test_a_write_is_not_backdated_past_an_export_a_clone_or_a_snapshot(lab, reader):
+    """A job writes a file and then looks for a local flag. An outsider raises the flag, and then copies the file's old content.
+
+    A batch may be backdated only if nobody could tell, but these three read files without the sequencer's noting it: export reports
+    only the listings (src/tools/transfer/share_tree.cc:63), clone fetches a tree, and a snapshot (src/server/sequencer/snapshots.cc:56)
+    is no read at all to backdating.cc:90."""
+    assert one_sees_the_other(lab, "echo up >folder/flag", READERS[reader])

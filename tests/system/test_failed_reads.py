@@ -1,0 +1,285 @@
+"""Failed and corrupt reads under a server's store, and a last flush that fails."""
+import errno
+import hashlib
+import os
+import random
+import re
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from cluster_rig import await_spare, data, fresh_client, log, make_leader, server, spare_host
+from harness import BIN, Job, ahead, eventually
+
+PROGRAMS = Path(__file__).with_name("programs")
+HASTY = ["patience = '5s'"]
+
+
+def restart_with_faults(lab, number):
+    """Returns the file that arms programs/failing_calls.c."""
+    shim, fault = lab.scratch / "faults.so", lab.scratch / f"fault-{number}"
+    if not shim.exists():
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, PROGRAMS / "failing_calls.c"], check=True)
+    (lab.folder / f"server-{number}/environment").write_text(f"LD_PRELOAD={shim}\nDISK_FAULT={fault}\n")
+    restart(lab, number)
+    return fault
+
+
+def restart(lab, number):
+    lab.server(number, "stop")
+    lab.server(number, "start")
+
+
+def is_running(lab, number):
+    try:
+        return Path(f"/proc/{lab.pid(f'server-{number}')}/stat").read_text().rsplit(")", 1)[1].split()[0] not in "ZX"
+    except OSError:
+        return False
+
+
+def save(path, content, at=0):
+    file = os.open(path, os.O_WRONLY | os.O_CREAT, 0o644)
+    try:
+        os.pwrite(file, content, at)
+        os.fsync(file)
+    finally:
+        os.close(file)
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(seconds=110)
+@pytest.mark.known_bug("u1")
+def test_one_failed_read_of_the_disk_destroys_no_content(lab):
+    """A write that takes an earlier one back makes a chunk H that the store has, as a patch on B, which is itself a patch on H.
+    ChunkWriter::put_patch (src/server/store/chunk_writer.cc:35) avoids that cycle by looking for H first, but chain_of() gives the
+    same answer for a failed read as for an absent chunk (:121). So after one EIO, H's row is overwritten and the file's content is
+    gone for good. Nothing is logged, and the write is confirmed."""
+    ann, dice = lab.client("ann"), random.Random(1)
+    contents = [b"AAAA" + dice.randbytes(60_000) for _ in range(5)]
+    for number, content in enumerate(contents):
+        save(ann.mount / f"f{number}", content)
+        for flag in b"BBBB", b"CCCC":
+            save(ann.mount / f"f{number}", flag)
+    fault = restart_with_faults(lab, 1)
+
+    # The first has no fault. For each of the others, another one of the server's reads fails, once.
+    for number in range(len(contents)):
+        if number > 0:
+            fault.write_text(f"read .blob {number - 1} 1 {errno.EIO}")
+        write = ann.start_plain(f"printf BBBB | dd of=f{number} conv=notrunc,fsync status=none")
+        eventually(lambda: write.process.poll() is not None or not is_running(lab, 1))
+        fault.unlink(missing_ok=True)
+        restart(lab, 1)
+        write.finish()
+        check = ahead(f"fsck {lab.folder} --patience 5s", status=None)
+        assert check.status == 0, f"after failing read {number}: {check.output}{check.errors}"
+    bob = fresh_client(lab, settings=HASTY)
+    assert [(bob.mount / f"f{number}").read_bytes() for number in range(5)] == [b"BBBB" + one[4:] for one in contents]
+
+
+def flip(path, offset):
+    with open(path, "r+b") as file:
+        byte = os.pread(file.fileno(), 1, offset)[0]
+        os.pwrite(file.fileno(), bytes([byte ^ 0x80]), offset)
+
+
+def sweep_every_second(lab, number):
+    """From its next start on."""
+    config = lab.folder / f"server-{number}/server.toml"
+    config.write_text(config.read_text().replace("'1h'", "'1s'"))
+
+
+def sweeps(lab, number):
+    return re.findall(r"swept .*", log(lab, number))
+
+
+@pytest.mark.lab(settings=["sweep_every = '1h'"], seconds=110)
+@pytest.mark.known_bug("u2")
+def test_a_sweep_that_reads_one_flipped_bit_deletes_no_live_content(lab):
+    """The sweep scans chunks and patches without checksums (src/server/store/database.cc:102), which leaves their keys unchecked too.
+    One flipped bit makes a key sort far too high. RocksDB's iterator then skips every key up to it, so mark_bases (sweep.cc:58) misses
+    those patches, and their bases are erased as dead. Half of the files are lost, though their own bytes were sound, and they stay
+    lost when the bit reads right again."""
+    ann, dice = lab.client("ann"), random.Random(2)
+    contents = [dice.randbytes(5000) + b"one more line\n" for _ in range(400)]
+    for number, content in enumerate(contents):
+        save(ann.mount / f"f{number}", content[:5000])
+        save(ann.mount / f"f{number}", content[5000:], 5000)
+    lab.server(1, "stop")
+    # A patch's key is "d" and its hash, in a file of the column family "chunks". This takes the lowest that is spelt out.
+    tables = {path: held for path in data(lab, 1).glob("store/*.sst") if b"chunks" in (held := path.read_bytes())}
+    table, offset = next((path, held.index(name)) for name in sorted(hashlib.sha256(one).digest() for one in contents)
+                         for path, held in tables.items() if name in held)
+    kept = lab.scratch / "table"
+    os.link(table, kept)
+    flip(kept, offset)
+
+    # The control: without a sweep, the flipped bit leaves no trace.
+    lab.server(1, "start")
+    ann.plain("mkdir control")
+    lab.server(1, "stop")
+    flip(kept, offset)
+    lab.server(1, "start")
+    ahead(f"fsck {lab.folder}")
+    lab.server(1, "stop")
+
+    flip(kept, offset)
+    sweep_every_second(lab, 1)
+    lab.server(1, "start")
+    ann.start_plain("mkdir anything")
+    eventually(lambda: sweeps(lab, 1) or not is_running(lab, 1))
+    lab.server(1, "stop")
+    flip(kept, offset)  # the disk is as good as new
+    lab.server(1, "start")
+
+    check = ahead(f"fsck {lab.folder} --patience 5s", status=None)
+    assert check.status == 0, f"{sweeps(lab, 1)}\n{check.output[-600:]}{check.errors}"
+    bob = fresh_client(lab, settings=HASTY)
+    assert [(bob.mount / f"f{number}").read_bytes() for number in range(len(contents))] == contents
+
+
+def first_key_of(path):
+    """Of an .sst file: a table's letter and a number. Three lengths come before it."""
+    with open(path, "rb") as file:
+        key = re.match(rb"(?:[\x80-\xff]*[\x00-\x7f]){3}(.{9})", file.read(32), re.S)[1]
+    return chr(key[0]), int.from_bytes(key[1:])
+
+
+def fill(client, each):
+    """Makes 256 folders of that many empty files, and returns their paths."""
+    client.run(f"mkdir -p many/0; cd many/0; seq {each} | xargs touch")
+    folders = [Path("0")]
+    for number in range(1, 9):
+        ahead(f"clone {client.mount}/many {client.mount}/copy")
+        client.plain(f"mv copy many/{number}")
+        folders += [str(number) / folder for folder in folders]
+    return ["many" / folder for folder in folders]
+
+
+def second_file_of_rows(lab, client):
+    """Restarts the server until RocksDB has compacted all rows into two files, which it cuts at 64 MiB. Leaves it stopped."""
+    for number in range(12):
+        client.plain(f"mkdir flush-{number}")
+        restart(lab, 1)
+        time.sleep(3)
+        rows = sorted(path for path in data(lab, 1).glob("store/*.sst") if first_key_of(path)[0] not in "cd")
+        if len(rows) == 2 and rows[0].stat().st_size > 64 << 20:
+            lab.server(1, "stop")
+            return rows[1]
+    pytest.skip("RocksDB has laid its files out otherwise")
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(settings=["sweep_every = '1h'"], seconds=200)
+@pytest.mark.known_bug("u3")
+def test_a_sweep_that_cannot_read_some_inodes_deletes_no_live_content(lab):
+    """RocksDB 7.8's iterator drops the error, and the rest of the level, if it cannot read the first block of the next .sst file
+    (upstream PR 11782). DatabaseState::scan (src/server/store/database.cc:103-107) then ends as if it had seen everything. So after
+    one EIO the sweep misses all later inodes and erases their content, and nothing is logged. It takes a table that spans two files,
+    which the inodes do from about a million on."""
+    fill(lab.client("ann"), 5000)
+    bob, dice = lab.client("bob"), random.Random(3)
+    contents = [dice.randbytes(5000) for _ in range(50)]
+    for number, content in enumerate(contents):
+        save(bob.mount / f"f{number}", content)
+    table = second_file_of_rows(lab, bob)
+    assert first_key_of(table)[0] == "i"
+    fault = restart_with_faults(lab, 1)
+    sweep_every_second(lab, 1)
+    restart(lab, 1)
+    bob.plain("mkdir control")
+    eventually(lambda: sweeps(lab, 1))
+    assert fresh_client(lab).plain("cat f[0-9]* | wc -c").output == "250000\n"
+
+    before = len(sweeps(lab, 1))
+    fault.write_text(f"read-start {table.name} 0 1 {errno.EIO}")
+    bob.start_plain("mkdir anything")
+    eventually(lambda: fault.with_suffix(".hit").exists() and (len(sweeps(lab, 1)) > before or not is_running(lab, 1)))
+    fault.unlink()
+    restart(lab, 1)
+    check = ahead(f"fsck {lab.folder} --patience 5s", status=None)
+    assert check.status == 0, f"{sweeps(lab, 1)}\n{check.output[-300:]}{check.errors}"
+    reader = fresh_client(lab, settings=HASTY)
+    assert [(reader.mount / f"f{number}").read_bytes() for number in range(len(contents))] == contents
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=3, seconds=200)
+@pytest.mark.known_bug("u4")
+def test_a_folder_is_not_listed_short_when_a_block_of_the_store_is_damaged(lab):
+    """The same swallowed error as in u3, in a scan of names. With one flipped bit on one server of three, `ls` shows only the names
+    before that block, and succeeds. The server does not find its store damaged. `ahead backup` reads through the same scan."""
+    ann = lab.client("ann")
+    folders = fill(ann, 3000)
+    table = second_file_of_rows(lab, ann)
+    letter, ino = first_key_of(table)
+    assert letter == "n"
+    folder = next(folder for folder in folders if (ann.mount / folder).stat().st_ino == ino)
+    assert fresh_client(lab).plain(f"ls {folder} | wc -l").output == "3000\n"
+    flip(table, 100)
+    lab.server(1, "start")
+    await_spare(lab.folder, 1)
+    make_leader(lab, 1)
+
+    listing = fresh_client(lab).plain(f"ls {folder}", status=None)
+    names = len(listing.output.split())
+    assert listing.status != 0 or names == 3000
+
+
+@pytest.mark.lab(servers=3, seconds=110)
+@pytest.mark.known_bug("u5")
+def test_a_move_does_not_turn_a_flipped_bit_that_could_be_mended_into_a_loss(lab):
+    """A move copies one source's files as they are (src/server/cluster/snapshots.cc:47), and reports itself ready without reading them
+    (src/server/volumes/resident.cc:201). A chunk with a flipped bit arrives damaged, and the sources then delete their sound copies.
+    In a group of one, nothing is left to mend it from: the file is lost, and each read of it stops the new server."""
+    lab.volume("create", "work")
+    ann, dice = lab.client("ann"), random.Random(5)
+    contents = [dice.randbytes(5000) for _ in range(3)]
+    for number, content in enumerate(contents):
+        save(ann.mount / f"work/f{number}", content)
+    time.sleep(1)  # until the followers have applied them
+    # Whichever server is copied, it has one damaged file, of which both others have sound copies.
+    for number, content in enumerate(contents, 1):
+        lab.server(number, "stop")
+        blob = next(path for path in data(lab, number).glob("volumes/*/store/*.blob") if content in path.read_bytes())
+        flip(blob, blob.read_bytes().index(content) + 100)
+        lab.server(number, "start")
+        await_spare(lab.folder, 1)
+
+    ahead(f"group add {lab.folder} {spare_host(lab, 0)}")
+    with server(lab.folder, 4):
+        ahead(f"volume move {lab.folder} work --group 2 --patience 20s", status=None)
+        if lab.volumes()["/work"]["group"] == 2:
+            eventually(lambda: not list(lab.folder.glob("server-[123]/data/volumes/volume-*")))
+        bob = lab.client("bob", settings=HASTY + ["discover_servers = true"])
+        for number, content in enumerate(contents):
+            read = bob.plain(f"sha256sum <work/f{number}", status=None)
+            assert read.output[:64] == hashlib.sha256(content).hexdigest(), f"f{number}: {read.errors}"
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(seconds=110)
+@pytest.mark.known_bug("u7")
+def test_a_server_that_cannot_flush_its_store_as_it_stops_does_not_report_success(lab):
+    """docs/cluster.md turns a single server into a cluster by stopping it with SIGTERM and moving `data/store` alone. Nothing flushes
+    the store then but RocksDB's destructor (src/server/store/database.cc:177), which has no way to fail. On a full disk the server
+    exits with status 0, and the store lacks the files that were saved last."""
+    fault = restart_with_faults(lab, 1)
+    ann = lab.client("ann")
+    lab.server(1, "stop")
+    environment = (lab.folder / "server-1/environment").read_text().replace("\n", " ")
+    for name, is_full in ("control", False), ("last", True):
+        job = lab.adopt(Job(f"{environment} exec {BIN}/ahead-server --config {lab.folder}/server-1/server.toml", lab.scratch))
+        eventually(lambda: ann.plain(f"echo saved >{name}; sync {name}", status=None).status == 0)
+        if is_full:
+            fault.write_text(f"write /store/ 0 1000000 {errno.ENOSPC}")
+        job.process.terminate()
+        if job.finish(None).status != 0 and is_full:
+            return
+        fault.unlink(missing_ok=True)
+        shutil.rmtree(data(lab, 1) / "log")  # it stays behind
+        lab.server(1, "start")
+        assert fresh_client(lab).plain(f"cat {name}", status=None).output == "saved\n", job.errors
+        lab.server(1, "stop")

@@ -1,0 +1,158 @@
+"""Rights, times, attributes and locks of the files that a job has open."""
+import fcntl
+import os
+import subprocess
+import time
+
+import pytest
+from file_rig import RUN, script_file
+from harness import PYTHON, local
+
+
+@pytest.mark.known_bug("f8")
+def test_a_descriptor_keeps_its_rights_whatever_the_mode_of_its_file(lab):
+    """A program creates a read-only file of the share and fills it through the descriptor that it got, as cp, tar and git do. In a job, splice,
+    a large shared mapping and handing the descriptor to a program on the plain mount fail with EACCES. Each opens the file again by its
+    number (src/run/runtime/syscalls/pass.cc:54, hand_over.cc:32), and the mount judges that as a new open."""
+    lab.client("centre", user="0:0").plain("chmod 777 .")
+    ann = lab.client("ann", user="7001:7001")
+    program = script_file(lab, """
+import mmap, os, subprocess
+fd = os.open("file", os.O_RDWR | os.O_CREAT, 0o444)
+for call in (lambda: os.splice(0, fd, 100), lambda: subprocess.run(["unshare", "echo", "more"], stdout=fd, check=True),
+             lambda: os.ftruncate(fd, 40 << 20) or mmap.mmap(fd, 40 << 20).close()):
+    try:
+        call()
+        print("done")
+    except Exception as error:
+        print(error)
+""")
+    for launcher in "", RUN:
+        assert ann.plain(f"rm -f file; echo data | {launcher} {PYTHON} {program}").output == "done\n" * 3, launcher
+
+
+@pytest.mark.known_bug("f9")
+def test_a_local_program_can_be_run_once_the_job_has_said_that_it_is_built(lab):
+    """A job copies a program to local disk and then says so. An outsider who runs it at once gets ETXTBSY, which cannot happen once cp has
+    ended. The supervisor's descriptor of a new file is the O_RDWR one that it was made with (src/run/runtime/vfs/local_names.cc:384), and it is
+    closed only when the last batch that concerns the file is retired (src/run/supervisor/output/releaser.cc:106-134), after later output."""
+    client = lab.client("client", rtt="40ms")
+    for number, start in enumerate([client.start_plain, client.start]):
+        job = start(f"for n in $(seq 30); do touch flag; cp /bin/true {lab.scratch}/{number}-$n; echo $n; read; done", stdin=subprocess.PIPE)
+        failures = []
+        while line := job.read_line():
+            try:
+                os.waitpid(os.posix_spawn(lab.scratch / f"{number}-{line.strip()}", ["true"], {}), 0)
+            except OSError as error:
+                failures.append(error.strerror)
+            job.tell()
+        assert failures == [], start.__name__
+
+
+@pytest.mark.known_bug("f9")
+def test_a_local_program_can_be_run_once_ahead_run_has_returned(lab):
+    """`ahead run install-it && program` fails with ETXTBSY. The installer's own descriptor of a new local file is the O_RDWR one that it was made
+    with (src/run/runtime/vfs/local_names.cc:384 and 405), so a checkpoint keeps the file open for writing, and `ahead run` returns before its
+    checkpoints have died (src/run/supervisor/supervisor.cc:100-105). A large process takes longest to die; with gcc it is one run in forty."""
+    client = lab.client("client", rtt="40ms")
+    client.plain("cp /bin/true built")
+    program = script_file(lab, "import os, shutil, sys; heap = bytearray(b'1') * (50 << 20); os.utime('.'); shutil.copy('built', sys.argv[1])")
+    for number, launcher in enumerate(["", RUN]):
+        client.plain(f"for to in {lab.scratch}/{number}-{{1..10}}; do {launcher} {PYTHON} {program} $to; $to; done")
+
+
+@pytest.mark.known_bug("f13")
+def test_truncating_an_empty_temporary_file_gives_it_a_new_time(lab):
+    """`: >stamp` is a common way to touch a file. In $TMPDIR or a private folder it leaves the old time, for the job and on disk, if the file is
+    empty and its name is still held: open_at_once() skips the truncation (src/run/runtime/vfs/local_names.cc:337)."""
+    client = lab.client("client", rtt="200ms")
+    script = """touch flag; cd $TMPDIR; : >stamp; sleep 0.02; echo x >source; sleep 0.02; : >stamp
+        if [ source -nt stamp ]; then echo stale; else echo current; fi; rm stamp source"""
+    for run in client.plain, client.run:
+        assert run(script, env={"TMPDIR": str(lab.scratch)}).output == "current\n"
+
+
+@pytest.mark.known_bug("f19")
+def test_every_descriptor_of_a_local_folder_shows_its_new_time(lab):
+    """After a held mkdir, fstat of a duplicate of a folder's descriptor still gives the time from before it. steady_folder_times() keeps the times
+    in each Descriptor, but notes in the shared Description which change they are for (src/run/runtime/vfs/local_content.cc:245-247). So only the
+    first descriptor to ask is brought up to date."""
+    client = lab.client("client", rtt="200ms")
+    program = script_file(lab, """
+import os, sys
+os.mkdir(sys.argv[1])
+folder = os.open(sys.argv[1], os.O_RDONLY)
+os.utime("."), os.utime(folder, (5, 5)), os.fstat(folder)
+duplicate = os.dup(folder)
+os.mkdir("new", dir_fd=folder)
+print(os.fstat(folder).st_mtime > 5, os.fstat(duplicate).st_mtime > 5)
+""")
+    for number, run in enumerate([client.plain, client.run]):
+        assert run(f"{PYTHON} {program} {lab.scratch}/{number}").output == "True True\n"
+
+
+@pytest.mark.known_bug("f20")
+def test_a_new_local_file_inherits_the_attributes_of_its_folder(lab):
+    """Files and folders that a job makes under a guess lack the attributes that their folder passes on, here synchronous writes and no dump.
+    They are made in a staging folder, and mount_of_ordinary_folder() (src/run/state/local_disk.cc:41) looks only for a group, an access list and
+    encryption. By the same reasoning they would lack btrfs's no-copy-on-write, and the folder's SELinux label."""
+    client, folder = lab.client("client", rtt="40ms"), lab.scratch / "folder"
+    if local(f"mkdir {folder}; chattr +S +d {folder}", status=None).status != 0:
+        pytest.skip("needs a file system with those attributes")
+    for number, run in enumerate([client.plain, client.run]):
+        run(f"touch flag; echo x >{folder}/file{number}; mkdir {folder}/folder{number}")
+    assert local("lsattr -d f*1", folder).output.replace("1\n", "0\n") == local("lsattr -d f*0", folder).output
+
+
+COUNT = """
+import fcntl, os, subprocess, sys
+counter = os.open("counter", os.O_RDWR)
+os.pread(counter, 9, 0)
+lock = os.open(sys.argv[1], os.O_RDWR)
+print("ready", flush=True), os.read(0, 1)
+if sys.argv[2] == "by a child":
+    subprocess.run(["flock", str(lock)], pass_fds=[lock], check=True)
+else:
+    os.stat("."), fcntl.flock(lock, fcntl.LOCK_EX)
+os.pwrite(counter, b"%d" % (int(os.pread(counter, 9, 0)) + 1), 0)
+os.close(counter)
+"""
+
+
+@pytest.mark.known_bug("f21")
+def test_an_open_file_is_read_afresh_under_a_lock_that_a_child_has_taken(lab):
+    """A process has a counter open, has flock(1) lock it as `flock 9` does, and adds one. A colleague's earlier update under the same lock is lost. The
+    read is answered from the stale cache and never sent as a guess, since the descriptor has validated that version before. take() forgets that only in
+    the process that makes the call (src/run/runtime/syscalls/locks.cc:33), though docs/mount.md says that taking a lock shows the latest content."""
+    office, centre = lab.client("office"), lab.client("centre")
+    for start in office.start_plain, office.start:
+        centre.plain("printf 1 >counter")
+        office.run("ls -l . >/dev/null; cat counter")
+        job = start(f"exec {PYTHON} {script_file(lab, COUNT)} counter 'by a child'", stdin=subprocess.PIPE)
+        assert job.read_line() == "ready\n", job.errors
+        office.link("--cut")
+        centre.plain("flock counter sh -c 'printf 2 1<>counter'")
+        job.tell(), time.sleep(1)
+        office.link("--heal")
+        job.finish()
+        assert centre.plain("cat counter").output == "3", start.__name__
+
+
+@pytest.mark.known_bug("f21")
+def test_an_open_file_of_the_share_is_read_afresh_under_a_local_lock(lab):
+    """Two programs on one client add to a counter on the share under a lock on local disk, and one update is lost. The job guesses that the lock is
+    free and reads the counter at once, through a descriptor that has validated the old version, so that no guess is made that could be checked under
+    the lock. take() returns for a local lock before it forgets those versions (src/run/runtime/syscalls/locks.cc:22)."""
+    client, lock = lab.client("client", rtt="600ms"), script_file(lab, "", "lock")
+    for start in client.start_plain, client.start:
+        client.plain("printf 1 >counter")
+        job = start(f"exec {PYTHON} {script_file(lab, COUNT)} {lock} itself", stdin=subprocess.PIPE)
+        assert job.read_line() == "ready\n", job.errors
+        counter = os.open(client.mount / "counter", os.O_RDWR)
+        with open(lock) as held:
+            fcntl.flock(held, fcntl.LOCK_EX)
+            os.pwrite(counter, b"2", 0), time.sleep(0.3)
+            job.tell()  # its lock is made a round trip from now, when this one has been released
+            os.close(counter)
+        job.finish()
+        assert client.plain("cat counter").output == "3", start.__name__

@@ -1,0 +1,172 @@
+"""What the check of recorded histories found, each narrowed down. The P numbers are those of docs/promises.md."""
+import contextlib
+import subprocess
+import time
+
+import pytest
+from cluster_rig import ahead, await_spare, server, state
+from harness import BIN, PYTHON, Job, eventually
+from test_directory import ALICE, directory  # noqa: F401
+from test_shared_host import Login
+
+ASK = f"""{PYTHON} -uc 'import errno, os, sys
+for line in sys.stdin:
+    try: print(eval(line))
+    except OSError as error: print(errno.errorcode[error.errno])'"""
+
+
+def ask(program, expression):
+    program.tell(expression + "\n")
+    return program.read_line().strip()
+
+
+@pytest.mark.parametrize("way", ["plain", "job"])
+@pytest.mark.known_bug("p1")
+def test_a_file_whose_folder_is_being_closed_is_never_said_to_be_missing(lab, way):
+    """P1. A file always exists, and its owner closes a folder above it while a visitor's call is under way. The call may work, or be
+    refused, but it gets ENOENT, on which `rm -f` and `make` act. The mount takes "out of reach" for "the folder is gone"
+    (src/client/fuse/walk.cc:127), and does the same for an inode by number (names.cc:65), to which a job turns when a file keeps changing."""
+    owner, visitor = lab.client("owner", user="1001:1001"), lab.client("visitor", rtt="100ms", user="1002:1002")
+    lab.client("root", user="0:0").plain("chmod 777 .")
+    owner.plain("mkdir -p gate/deep; echo >gate/deep/note; setfattr -n user.a -v x gate/deep/note")
+    program = (visitor.start if way == "job" else visitor.start_plain)(ASK, stdin=subprocess.PIPE)
+    call, answers = 'len(os.getxattr("gate/deep/note", "user.a"))', []
+    change = "cp -a note new; mv new note" if way == "plain" else "setfattr -n user.a -v $((RANDOM % 10)) note"
+    for turn in range(24):
+        assert ask(program, call) == "1"
+        visitor.link("--cut-down")
+        owner.plain(change, cwd="gate/deep")
+        program.tell(call + "\n")
+        time.sleep(0.2)
+        visitor.link("--heal")
+        time.sleep(turn * 0.02)
+        (owner.mount / "gate").chmod(0o700)
+        answers.append(program.read_line().strip())
+        (owner.mount / "gate").chmod(0o755)
+    assert set(answers) <= {"1", "EACCES", "ESTALE"}, answers
+
+
+@pytest.mark.lab(settings=['directory_refresh = "400ms"'])
+@pytest.mark.parametrize("change", ["add", "delete"])
+@pytest.mark.known_bug("p2")
+def test_a_job_goes_by_the_groups_that_its_user_has_when_the_link_is_back(lab, directory, change):  # noqa: F811
+    """P1, P10, P91. A user joins or leaves a group while their link is cut. Long after `directory_refresh`, a job opens that group's
+    file. It is refused though the user has joined, or shown the cached content though they have left; the plain mount, which is the
+    control, is right. The job judges rights by the groups that it last heard of (src/run/runtime/vfs/path.cc:194), guesses only the
+    inode's version, and undoes nothing when it hears of new groups (src/run/supervisor/supervisor.cc:233)."""
+    before, after = ("EACCES", "notes") if change == "add" else ("notes", "EACCES")
+    if change == "delete":
+        directory.project("add")
+    alice, call = lab.client("alice", user=f"{ALICE}:{ALICE}+directory"), 'open("open").read().strip()'
+    programs = [start(ASK, stdin=subprocess.PIPE) for start in (alice.start_plain, alice.start)]
+    assert [ask(program, call) for program in programs] == [before] * 2
+    alice.link("--cut")
+    directory.project(change)
+    time.sleep(3)
+    for program in programs:
+        program.tell(call + "\n")
+    time.sleep(1)
+    alice.link("--heal")
+    assert [program.read_line().strip() for program in programs] == [after] * 2
+
+
+@pytest.mark.parametrize("megabytes", [0, 200])
+@pytest.mark.known_bug("p3")
+def test_a_job_on_a_shared_host_can_print_and_overwrite_a_file(lab, megabytes):
+    """P1, P5, P16, P22. Before a batch that overwrites or removes a file is sent, the supervisor copies held output into the
+    client's cache (src/run/supervisor/output/spool.cc:13). On a shared host the user may not write there (src/base/private_folder.cc:114),
+    so that always fails, with no fault at all. A small process is rolled back though it guessed nothing wrong, and one of over
+    128 MiB has its job ended with status 125 (src/run/supervisor/batches/pipeline.cc:380). A workstation is the control."""
+    program = f"""{PYTHON} -uc "import os, time; heap = b'x' * ({megabytes} << 20); file = os.open('file', os.O_WRONLY)
+os.statvfs('.'), os.pwrite(file, b'first', 0), time.sleep(1)
+for n in range(20): os.pwrite(file, b'new', 0), print(n)" """
+    lab.client("centre", user="0:0").plain("echo old >file; chmod 666 file")
+    control = lab.client("workstation", rtt="60ms").run(program)
+    assert control.stats["processes_rolled_back"] == 0
+    job = Login(lab.shared_host("farm", rtt="60ms"), ALICE).start(program, "ahead", "run", "--explain", "--").finish()
+    assert job.output == control.output and "went back" not in job.errors, job.errors
+
+
+FOLLOWER = """import os, sys, time
+log = sys.argv[1]
+reading = os.open(log, os.O_RDONLY)
+print("ready", flush=True), input()
+if os.fork() == 0:
+    open("calm").read()
+    os.write(os.open(log, os.O_WRONLY | os.O_APPEND), b"job\\n")
+    os._exit(0)
+time.sleep(2)
+seen = os.read(reading, 100)
+os.wait(), time.sleep(3)
+print(seen + os.read(reading, 100))
+"""
+
+
+@pytest.mark.parametrize("flags", [["--wait"], []], ids=["control", "ahead"])
+@pytest.mark.known_bug("p4", controls=["control"])
+def test_a_job_reads_a_local_log_as_it_is_though_a_sibling_and_an_outsider_append(lab, flags):
+    """P1, P21. One process of a job holds an append to a local log, an outsider appends, and a second process, which has no open
+    guess, reads the log. It gets "old, job, job" of a file that holds "old, out, job". read_local() decides that the read needs no check
+    (src/run/runtime/vfs/looks.cc:17, 159) before read_held() makes the reader depend on the held append, which it lays over the
+    outsider's bytes without looking at the file's size (src/run/runtime/vfs/local_content.cc:107, 375)."""
+    office, log = lab.client("office"), lab.scratch / "log"
+    office.run("echo calm >calm; cat calm")
+    log.write_text("old\n")
+    (lab.scratch / "follower.py").write_text(FOLLOWER)
+    job = office.start(f"exec {PYTHON} {lab.scratch}/follower.py {log}", *flags, stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    time.sleep(0.3)
+    office.link("--cut"), job.tell()
+    time.sleep(1)
+    with open(log, "a") as file:
+        file.write("out\n")
+    time.sleep(2)
+    office.link("--heal")
+    assert job.finish().output == f"{log.read_bytes()}\n"
+
+
+@pytest.mark.lab(servers=3)
+@pytest.mark.known_bug("p5")
+def test_an_emptied_server_rejoins_though_both_of_its_first_peers_have_been_replaced(lab):
+    """P11, P56. "Replace a disk: start the server on an empty data folder." But it asks only the servers in its server.toml who
+    the members are, and drops the answer of a successor at the same address (src/server/cluster/peers.cc:197). It never learns
+    from the members that poll it. So once both of the others have been replaced it stays out for good, with "no answer from server
+    1 and 2", and the group has no spare. With only one replaced, which is the control, it comes back."""
+    with contextlib.ExitStack() as running:
+        for old, new in (1, 4), (2, 5):
+            address = lab.server_config(old)["listen"]
+            ahead("cluster", "remove", lab.folder, old)
+            lab.server(old, "kill")
+            ahead("cluster", "add", lab.folder, address)
+            running.enter_context(server(lab.folder, new))
+            await_spare(lab.folder, 1)
+            lab.server(3, "wipe")
+            eventually(lambda: state(lab.folder, 3) == "down")
+            emptied = running.enter_context(server(lab.folder, 3))
+            with contextlib.suppress(AssertionError):
+                eventually(lambda: "1 more may fail" in ahead("cluster", "status", lab.folder, status=None), 40)
+            assert state(lab.folder, 3) in ("follower", "sequencer"), f"after server {old} was replaced"
+            emptied.kill(), emptied.wait()
+            lab.server(3, "start")
+            await_spare(lab.folder, 1)
+
+
+@pytest.mark.lab(servers=6, groups=2, peer_rtt="0ms")
+@pytest.mark.known_bug("p6")
+def test_a_volume_moves_while_one_server_of_each_group_is_out(lab):
+    """P74, P56. Each server of the new group follows the log from one server of the old, and takes an empty answer to mean that it
+    has caught up (src/server/volumes/resident.cc:195). A source that is cut off from its group, or waits with an empty disk, gives
+    that answer for ever (src/server/frontend/server.cc:208), and no other is tried. So the move never ends, and the mover freezes
+    the volume again and again, each time for longer (src/server/volumes/mover.cc:60, 96). Here server 4 follows server 3."""
+    lab.volume("create", "work", group=1)
+    client = lab.client("client")
+    client.plain("echo before >work/file")
+    lab.partition(3)
+    lab.server(5, "kill")
+    client.plain("echo after >work/file")
+    move = lab.adopt(Job(f"exec {BIN}/ahead volume move {lab.folder} work --group 2", "/"))
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        move.process.wait(45)
+    freezes = sum(log.count("stays where it is for now") for log in lab.logs().values())
+    assert move.process.poll() == 0, f"after 45 s the volume had been frozen {freezes} times in vain"
+    assert client.plain("cat work/file").output == "after\n"

@@ -1,0 +1,97 @@
+"""Jobs on a local disk that is nearly full."""
+import pytest
+from harness import BIN, PYTHON, Job
+from test_outside_effects import OWN_MOUNTS
+
+RUN = f"{BIN}/ahead run --"
+
+
+def python(lab, text):
+    (lab.scratch / "program.py").write_text(text)
+    return f"{PYTHON} {lab.scratch}/program.py"
+
+
+def on_small_disk(lab, client, options, script, launcher):
+    """$TMPDIR and $SMALL are on a file system with those options, which only the script sees."""
+    small = lab.scratch / "small"
+    small.mkdir(exist_ok=True)
+    (lab.scratch / "script").write_text(script)
+    mount = f"mount -t tmpfs -o {options} small {small}; mkdir $TMPDIR $SMALL"
+    job = Job(f"{mount}; {launcher} bash -e {lab.scratch}/script", client.mount, OWN_MOUNTS.split(),
+              env={"TMPDIR": f"{small}/tmp", "SMALL": f"{small}/other"})
+    return lab.adopt(job).finish(status=None)
+
+
+ONE_AT_A_TIME = """
+import os, sys
+for _ in range(int(sys.argv[3])):
+    os.stat("header")
+    with open(sys.argv[1] + "/scratch", "wb") as file:
+        file.write(bytes(int(sys.argv[2]))), file.flush(), os.utime("header")
+    os.unlink(sys.argv[1] + "/scratch")
+"""
+
+FITS = {
+    "here-strings": ("size=10M", "text=$(printf '%6000000s' .); for n in $(seq 100); do wc -c <<<$text >header; done"),
+    "temporary files": ("size=10M", "PROGRAM $TMPDIR 6000000 200"),
+    "other local files": ("size=10M", "PROGRAM $SMALL 6000000 200"),
+    "inodes": ("nr_inodes=30", "PROGRAM $TMPDIR 1 15000"),
+}
+
+
+@pytest.mark.parametrize("case", FITS)
+@pytest.mark.known_bug("e9", race=True)
+def test_the_room_of_a_removed_local_file_is_there_for_the_next(lab, case):
+    """With no fault at all, a script that has one scratch file at a time, which fits, fails with ENOSPC. Removed files still take their room:
+    the supervisor closes them only after it has told the waiting process to go on (src/run/supervisor/output/releaser.cc:121-134), and spent
+    checkpoints that have them open are killed in the background (supervisor.cc:101). The program is given the kernel's ENOSPC at once."""
+    client = lab.client("client")
+    client.run("touch header; ls")
+    options, script = FITS[case]
+    for launcher, rtt in ("", "0ms"), (RUN, "20ms"):
+        client.link("--rtt", rtt)
+        job = on_small_disk(lab, client, options, script.replace("PROGRAM", python(lab, ONE_AT_A_TIME)), launcher)
+        assert job.status == 0, job.errors
+
+
+@pytest.mark.known_bug("e10")
+def test_the_supervisors_reserve_does_not_take_room_that_a_program_needs(lab):
+    """A job writes 3 MiB to $TMPDIR and then 56 MiB to another file, on a disk of 64 MiB, and gets ENOSPC. The supervisor has reserved up to a
+    quarter of the disk for held writes (src/run/supervisor/output/reserves.cc:19,72), and gives it up only when a write of its own fails
+    (outside.cc:38), not when one that the program makes itself does."""
+    client = lab.client("client", rtt="300ms")
+    client.run("touch header; ls")
+    program = python(lab, """
+import os
+os.utime("header")
+with open(os.environ["TMPDIR"] + "/small", "wb", 0) as file:
+    for _ in range(48):
+        file.write(bytes(64 << 10))
+with open(os.environ["SMALL"] + "/large", "wb") as file:
+    file.write(bytes(56 << 20))
+""")
+    for launcher in "", RUN:
+        job = on_small_disk(lab, client, "size=64M", program, launcher)
+        assert job.status == 0, job.errors
+
+
+@pytest.mark.known_bug("e11")
+def test_scattered_writes_that_fill_the_temporary_disk_fail_at_their_call(lab):
+    """A program writes single bytes all over a sparse temporary file until the disk is full. It should get ENOSPC; instead the whole job is
+    ended with 125, though the disk is healthy. reserve_room() (src/run/runtime/vfs/effects.cc:101) reserves a block for a file's first
+    write only, and after that just the bytes, while each of these writes takes a block."""
+    client = lab.client("client", rtt="100ms")
+    client.run("touch header; ls")
+    program = python(lab, """
+import os
+os.utime("header")
+file = os.open(os.environ["TMPDIR"] + "/table", os.O_RDWR | os.O_CREAT)
+try:
+    for n in range(5000):
+        os.pwrite(file, b"x", n << 13)
+except OSError as error:
+    print(error.strerror)
+""")
+    for launcher in "", RUN:
+        job = on_small_disk(lab, client, "size=8M", program, launcher)
+        assert job.output == "No space left on device\n", job.errors

@@ -1,0 +1,86 @@
+"""Calls in a job that a signal, a timer or a checkpoint interrupts."""
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import local
+from harness.stale import NEW, Stale
+from process_rig import CASES, check_against_local_disk, compiled
+
+
+@pytest.mark.parametrize("source", ["sibling", "timer"])
+@pytest.mark.known_bug("r2", race=True)
+def test_an_interrupted_call_fails_with_eintr_and_never_returns_zero(lab, source):
+    """recv on an open, empty socket returns 0, which means the end of the stream. hide_interruption() (runtime/kernel/thread.cc:109)
+    turns any -EINTR that follows a `syscall` instruction into 0, taking it for a futex that the runtime's own signal has cut short.
+    It also hits the true EINTR of a trapped call, when that signal comes just as the program's handler returns."""
+    program = compiled(lab, "interrupted")
+    assert local(f"{program} {source} 3", lab.scratch).output == "recv gave -1\n"
+    assert lab.client("client", "20ms").run(f"{program} {source} 80").output == "recv gave -1\n"
+
+
+@pytest.mark.known_bug("r16")
+def test_a_signal_does_not_fail_a_call_on_an_inherited_regular_file(lab):
+    """A read of standard input that is a local file waits for the server, a SIGHUP is handled meanwhile, and fgets fails with EINTR. Linux
+    never does that, so stdio drops the input, or the output. is_slow() takes every inherited descriptor for a stream
+    (runtime/kernel/stall.cc:72). In a program with threads any handled signal does it, on a working link too."""
+    program, client = compiled(lab, "interrupted"), lab.client("client")
+    (lab.scratch / "input").write_text("the first line\n")
+    with open(lab.scratch / "input") as given:
+        job = client.start(f"echo $$; exec {program} file {lab.scratch}/go", stdin=given)
+    pid = int(job.read_line())
+    assert job.read_line() == "ready\n"
+    client.link("--cut")
+    (lab.scratch / "go").touch()
+    time.sleep(1)
+    os.kill(pid, signal.SIGHUP)
+    time.sleep(1)
+    client.link("--heal")
+    assert job.finish().output == "the first line\n"
+
+
+@pytest.mark.known_bug("r22")
+def test_a_timeout_ends_while_another_thread_takes_checkpoints(lab):
+    """sigtimedwait with two seconds does not return for as long as another thread works on the share. Each checkpoint interrupts it, and
+    sleep_in() makes the call again with the whole timeout (runtime/kernel/waiting.cc:231)."""
+    check_against_local_disk(lab, f"{CASES} timeout_beside_worker")
+
+
+@pytest.mark.known_bug("r22")
+def test_an_alarm_is_not_put_off_by_a_rollback(lab):
+    """An alarm of three seconds has not rung after five, by the program's own clock. A rollback sets each timer to what was left of it at
+    the checkpoint, however long ago that was (runtime/checkpoint/timers.cc:40)."""
+    stale = Stale(lab, f"{CASES} alarm_across_rollback")
+    time.sleep(5)
+    assert stale.heal().output == "it is overdue: True it has rung: True\n"
+
+
+@pytest.mark.parametrize("disturbance", ["timeout", "signal"])
+@pytest.mark.known_bug("r23")
+def test_a_blocking_write_does_not_end_short_without_a_handler(lab, disturbance):
+    """A blocking write of 5 MiB returns early if its channel turns real, since only the present piece of 1 MiB is finished
+    (runtime/syscalls/io.cc:133). So does one to a real socket when a process of the job sends a signal that the writer ignores, since
+    the runtime's own signal interrupts the kernel's write (runtime/kernel/waiting.cc:269)."""
+    check_against_local_disk(lab, f"{CASES} long_write {disturbance}")
+
+
+@pytest.mark.known_bug("r25")
+def test_a_process_with_an_interval_timer_can_take_input_after_a_rollback(lab):
+    """The relay keeps the program's interval timer. In a session that the job has made it sleeps 20 ms for each signal
+    (runtime/kernel/relay.cc:48), so with a shorter tick it never reaches the marker that await_relayed_signals() has sent behind the
+    others (75), and the process hangs in its next read from outside. The leader of a terminal's session needs no rollback for this."""
+    office, centre = lab.client("office"), lab.client("centre")
+    office.plain("echo stale-value >header")
+    office.run("cat header")
+    job = office.start(f"({CASES} input_with_ticks); true", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    office.link("--cut")
+    centre.plain(f"echo {NEW} >header")
+    job.tell()
+    time.sleep(1)
+    office.link("--heal")
+    assert job.read_line() == "stale: False\n"
+    time.sleep(1)
+    assert job.finish(timeout=20).output == "got the line\n"

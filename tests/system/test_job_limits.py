@@ -1,0 +1,264 @@
+"""Jobs, and their daemon, at the limits on processes, signals, descriptors and memory."""
+import re
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import BIN, PYTHON, Job, eventually, local
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
+from test_outside_effects import OWN_MOUNTS
+from test_shared_host import Login
+
+RUN = f"{BIN}/ahead run --"
+PROGRAMS = Path(__file__).parent / "programs"
+
+
+def python(lab, text):
+    (lab.scratch / "program.py").write_text(text)
+    return f"{PYTHON} {lab.scratch}/program.py"
+
+
+NEEDS_A_SIGNAL = {
+    "rollback": "read v <header; echo $v",
+    "threads": f"""{PYTHON} -c 'import os, threading, time
+threading.Thread(target=time.sleep, args=(3,)).start(), os.write(2, b"."), time.sleep(2), print(open("header").read(), end="")'""",
+}
+
+
+@pytest.mark.parametrize("case", NEEDS_A_SIGNAL)
+@pytest.mark.known_bug("e4")
+def test_a_job_does_not_hang_when_no_more_signals_can_be_queued(lab, case):
+    """The user has reached RLIMIT_SIGPENDING, as when any one of her programs leaves real-time signals pending. Programs that use no signals
+    then hang for good in a job, even after the queue has room again. Signals 63 and 64 are sent with tgkill, which now gives EAGAIN, and nobody
+    looks at the result: src/run/state/lock.cc:24 (to resume a checkpoint) and src/run/runtime/kernel/thread.cc:277 (to freeze threads)."""
+    script = f"ulimit -Si 0; {PAUSE}; {NEEDS_A_SIGNAL[case]}"
+    assert local(f"echo {NEW} >header; {script} || :", lab.scratch, stdin=open("/etc/passwd")).output == f"ready\n{NEW}\n"
+    stale = Stale(lab, script)
+    stale.office.link("--heal")
+    time.sleep(5)
+    for pid in processes(stale.job):
+        subprocess.run(["prlimit", f"--pid={pid}", "--sigpending=10000:"], capture_output=True)
+    job = stale.job.finish(status=None, timeout=20)
+    assert job.output == f"{NEW}\n" or job.status == 125
+
+
+AT_THE_PROCESS_LIMIT = """
+import fcntl, os, signal, sys
+children = []
+try:
+    while True:
+        children.append(os.fork() or signal.pause())
+except BlockingIOError:
+    pass
+os.utime(".")
+file = os.open(os.environ["TMPDIR"] + "/file", os.O_RDWR | os.O_CREAT)
+os.write(file, b"x") if sys.argv[1] == "write" else fcntl.lockf(file, fcntl.LOCK_EX)
+os.utime(".")
+import time; time.sleep(1)
+os.unlink(os.environ["TMPDIR"] + "/file")
+for child in children:
+    os.kill(child, signal.SIGKILL), os.waitpid(child, 0)
+print("done")
+"""
+
+
+@pytest.mark.parametrize("call", ["write", "lock"])
+@pytest.mark.known_bug("e5")
+def test_the_supervisor_does_not_abort_at_the_users_limit_on_processes(lab, call):
+    """A program starts workers until fork gives EAGAIN, and then writes or locks a temporary file. The supervisor aborts with "terminate called
+    after throwing an instance of 'std::system_error'". It starts threads as it first needs them (Worker::Worker, src/run/supervisor/output/worker.cc:8,
+    from reserves.cc:64, lock_keeper.cc:47 and streams.cc:197), and nothing catches a failure. A job's own checkpoints can use up the limit too."""
+    lab.client("centre", user="0:0").plain("chmod 1777 .; mkdir -m 777 work")
+    user = Login(lab.shared_host("farm", rtt="20ms"), 4251)
+    local("mkdir -m 1777 tmp", lab.scratch)
+    program = python(lab, AT_THE_PROCESS_LIMIT)
+    for launcher in [], ["ahead", "run", "--"]:
+        job = user.start(f"cd work; exec {program} {call}", f"TMPDIR={lab.scratch}/tmp", "prlimit", "--nproc=40", *launcher)
+        assert job.finish(timeout=60).output == "done\n"
+
+
+@pytest.mark.known_bug("e6")
+def test_a_process_that_cannot_be_brought_back_does_not_seem_to_have_failed(lab):
+    """A program with two threads is rolled back just when its user is at RLIMIT_NPROC. It exits with 125, its shell takes the branch for
+    failure, that is saved, and `ahead run` exits 0: a wrong guess has decided the outcome. die() (src/run/runtime/kernel/program.cc:51) ends only the one
+    process, here from revive_threads() (kernel/thread.cc:300); a failed fork from a zygote rightly ends the whole job."""
+    centre = lab.client("centre", user="0:0")
+    centre.plain(f"chmod 1777 .; echo {OLD} >header")
+    host = lab.shared_host("farm")
+    user = Login(host, 4252)
+    user.run("ls; cat header")
+    program = python(lab, """
+import os, threading
+finished = threading.Event()
+threading.Thread(target=finished.wait).start()
+print("ready", flush=True), os.read(0, 1)
+open("header").read(), finished.set()
+""")
+    job = user.start(f"if {program} 2>/dev/null; then echo passed; else echo failed; fi >&2", "ahead", "run", "--", stdin=subprocess.PIPE)
+    eventually(lambda: "ready" in job.errors)
+    host.link("--cut"), centre.plain(f"echo {NEW} >header"), job.tell(), await_rest(job)
+    # As if the user's other programs had taken the room, for those processes that will need it.
+    for pid in processes(job):
+        if proc_file(pid, "comm") == "ahead-parked\n":
+            subprocess.run([*user.become, "prlimit", f"--pid={pid}", "--nproc=1"], capture_output=True)
+    host.link("--heal")
+    assert job.finish(status=None, timeout=60).status == 125 or job.errors == "ready\npassed\n"
+
+
+NO_DESCRIPTOR_LEFT = """
+import os, resource, select, socket, struct, sys
+file, (near, far) = os.open("file", os.O_RDONLY), socket.socketpair()
+near.send(b"word")
+resource.setrlimit(resource.RLIMIT_NOFILE, (int(sys.argv[2]), 4096))
+try:
+    while True:
+        os.dup(2)
+except OSError:
+    pass
+if sys.argv[1] == "file":
+    print(os.read(file, 4))
+else:
+    far.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 9, 0))
+    print(select.select([far], [], []) and far.recv(4))
+"""
+
+
+@pytest.mark.parametrize("case", ["file 256", "socket 1024"])
+@pytest.mark.known_bug("e7")
+def test_a_process_with_no_descriptor_left_can_use_those_that_it_has(lab, case):
+    """A process that has opened files until EMFILE gets EMFILE from read, mmap, setsockopt, poll, send and recv on descriptors that it
+    already has, which Linux never gives. with_descriptor() (src/run/runtime/vfs/content.h:26) has no spare number if the soft limit is under
+    1,021, and fetch_description() (kernel/descriptor.cc:182) needs two free ones to adopt a channel that turns real."""
+    client = lab.client("client")
+    client.plain("echo word >file")
+    for run in client.plain, client.run:
+        assert run(f"{python(lab, NO_DESCRIPTOR_LEFT)} {case}").output == "b'word'\n"
+
+
+@pytest.mark.known_bug("e12")
+def test_terminals_that_a_job_has_closed_do_not_use_up_the_machines(lab):
+    """A program that has one pseudo-terminal at a time gets ENOSPC from openpty, here where 64 are allowed. The supervisor keeps each until its
+    closing is released, and nothing bounds their number or waits for them (open_master, src/run/runtime/syscalls/terminals.cc:309-320). In a pause it held 1,870 under
+    --max-undo 32MiB, so at the default cap it would take all of a machine's 3,072, and nobody could log in."""
+    client = lab.client("client")
+    client.run("touch header; ls")
+    program = python(lab, """
+import os
+for _ in range(300):
+    os.utime("header")
+    for end in os.openpty():
+        os.close(end)
+""")
+    mount = "mount -t devpts -o newinstance,max=64,ptmxmode=666 few /dev/pts; mount --bind /dev/pts/ptmx /dev/ptmx"
+    for launcher, rtt in ("", "0ms"), (RUN, "100ms"):
+        client.link("--rtt", rtt)
+        lab.adopt(Job(f"{mount}; {launcher} {program}", client.mount, OWN_MOUNTS.split())).finish()
+
+
+@pytest.mark.known_bug("e13")
+def test_the_daemon_does_not_abort_when_it_cannot_start_a_thread(lab, monkeypatch):
+    """Somebody locks a file on the mount while the daemon can start no thread, as at its user's RLIMIT_NPROC or its unit's TasksMax. It aborts,
+    and takes the mount and every job with it. SelfAccess::run (src/client/fuse/self_access.cc:63) starts a thread for each lock that is taken,
+    and nothing catches the failure; nor at shared_host.cc:197 or src/wire/net/parallel.cc:37."""
+    client, switch, library = lab.client("client"), lab.scratch / "switch", lab.scratch / "shortage.so"
+    local(f"cc -shared -fPIC -o {library} {PROGRAMS}/shortage.c")
+    client.daemon("stop")
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library)), patch.setenv("NO_THREADS_WHILE", str(switch))
+        client.daemon("start")
+    client.plain("echo word >file; flock file true")
+    switch.touch()
+    locker = client.start_plain("flock file true")
+    time.sleep(2), switch.unlink(), locker.finish(status=None)
+    assert client.plain("cat file").output == "word\n"
+
+
+@pytest.mark.known_bug("e14")
+def test_a_job_does_not_hang_when_a_message_to_the_daemon_cannot_be_sent(lab):
+    """One send from the supervisor to the daemon fails with ENOBUFS, as when the kernel is short of memory. The batch is dropped, and the job waits
+    for its verdict for ever, in silence. Supervisor::send (src/run/supervisor/supervisor.cc:208) takes every error to mean that the daemon has gone."""
+    client, switch, library = lab.client("client"), lab.scratch / "switch", lab.scratch / "shortage.so"
+    local(f"cc -shared -fPIC -o {library} {PROGRAMS}/shortage.c")
+    job = client.start(f"ls; {PAUSE}; printf %5000s . >file", stdin=subprocess.PIPE, env={"LD_PRELOAD": str(library), "NO_BUFFER_ONCE": str(switch)})
+    assert job.read_line() == "ready\n"
+    switch.touch(), job.tell()
+    assert job.finish(status=None, timeout=30).status == 125 or (client.mount / "file").stat().st_size == 5000
+
+
+@pytest.mark.known_bug("e16")
+def test_a_job_with_many_processes_and_open_files_does_not_fail_an_assertion(lab):
+    """A process with 15,000 files of the share open forks 1,100 children. The job ends with "internal error at src/run/state/heap.cc:106". Each
+    child gets a record for each description, in a heap of fixed size, and fork neither waits nor gives EAGAIN when that is full."""
+    client = lab.client("client")
+    client.plain("touch header")
+    program = python(lab, """
+import os, resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (16000, 16000))
+files, (gate, opener) = [os.open("header", os.O_RDONLY) for _ in range(15000)], os.pipe()
+try:
+    for _ in range(1100):
+        if os.fork() == 0:
+            os.close(opener), os.read(gate, 1), os._exit(0)
+except OSError:
+    pass
+""")
+    client.run(program, status=None, timeout=110)
+
+
+@pytest.mark.known_bug("e17")
+def test_a_socket_still_takes_a_write_when_others_hold_much_that_is_unread(lab):
+    """While 600 MB lie unread in a job's other sockets, a process writes 60,000 bytes to a new socket pair before it reads them, and hangs for good.
+    Once half of the job's memory is in use, Pipe::room() (src/run/state/pipe.cc:144) gives every channel 4 KiB. Linux does that to pipes,
+    but never to sockets."""
+    client = lab.client("client")
+    program = python(lab, """
+import resource, socket
+resource.setrlimit(resource.RLIMIT_NOFILE, (16000, 16000))
+pairs = [socket.socketpair() for _ in range(4000)]
+for near, far in pairs:
+    near.send(bytes(180000), socket.MSG_DONTWAIT)
+near, far = socket.socketpair()
+near.sendall(bytes(60000))
+print(len(far.recv(60000, socket.MSG_WAITALL)))
+""")
+    for run in client.plain, client.run:
+        assert run(program, timeout=50).output == "60000\n"
+
+
+@pytest.mark.known_bug("e18")
+def test_locking_temporary_files_one_at_a_time_does_not_use_up_the_supervisors_descriptors(lab):
+    """With the hard limit of 1,024 open files that the documents ask for, a program creates, locks and removes temporary files, one at a time,
+    over a slow link. The job ends with "the supervisor has too many files open" (src/run/supervisor/supervisor.cc:273). The supervisor keeps a
+    descriptor for each locked description until its close is released, and only sinks are counted against kMaxSinks."""
+    client = lab.client("client")
+    program = python(lab, """
+import fcntl, os
+os.utime(".")
+for n in range(3000):
+    path = f"{os.environ['TMPDIR']}/{n}"
+    file = os.open(path, os.O_RDWR | os.O_CREAT)
+    os.stat("."), fcntl.flock(file, fcntl.LOCK_EX), fcntl.lockf(file, fcntl.LOCK_EX), os.unlink(path), os.close(file)
+""")
+    for launcher, rtt in ("", "0ms"), (RUN, "1s"):
+        client.link("--rtt", rtt)
+        client.plain(f"ulimit -n 1024; {launcher} {program}", env={"TMPDIR": str(lab.scratch)})
+
+
+@pytest.mark.known_bug("e19")
+def test_the_page_tables_of_checkpoints_count_towards_the_cap(lab):
+    """A process that has read a large, sparse mapping has 32 MiB of page tables and little resident memory. During a pause its checkpoints take over
+    ten times --max-undo, because each fork copies those tables and is charged by resident memory alone (footprint(),
+    src/run/runtime/checkpoint/usage.cc:58)."""
+    program = python(lab, """
+import mmap, os
+sparse = mmap.mmap(-1, 16 << 30, mmap.MAP_PRIVATE | 0x4000)  # MAP_NORESERVE
+sparse.madvise(mmap.MADV_NOHUGEPAGE)
+sparse[0] = sum(sparse[::2 << 20])
+print("ready", flush=True), os.read(0, 1)
+while True:
+    os.stat("header"), os.wait() if os.fork() else os._exit(0)
+""")
+    job = Stale(lab, f"exec {program}", "--max-undo", "32MiB").job
+    tables = sum(int(size) for pid in processes(job) for size in re.findall(r"VmPTE:\s+(\d+)", proc_file(pid, "status"))) << 10
+    assert tables < (32 + 32 + 2 * 32) << 20  # its own, a child's, and twice the cap

@@ -1,0 +1,85 @@
+"""Paths in a job lead where the kernel's would: mounts, links and folders that are swapped."""
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from file_rig import RUN, in_own_mounts, script_file
+from harness import PYTHON, ahead, local
+from harness.stale import await_rest
+
+
+@pytest.mark.known_bug("f5")
+def test_a_job_that_starts_in_a_file_system_mounted_inside_the_share_works_there(lab):
+    """With a tmpfs on project/build, `cd project/build; ahead run rm ...` removes files in the root of the share. JobClient::connect()
+    takes the folder for the share's by its path, and adopt_cwd() (src/run/runtime/loader/first.cc:55) takes its inode number for one
+    of the share's without looking at its device. The top of a tmpfs has number 1, as has the share's root. Refusing to start would do."""
+    client = lab.client("client")
+    client.plain("mkdir -p project/build")
+    for launcher in "", RUN:
+        client.plain("echo precious >notes.o")
+        in_own_mounts(client, f"mount -t tmpfs build project/build; cd project/build; touch main.o; {launcher} sh -c 'rm *.o'", None)
+        assert (client.mount / "notes.o").exists(), launcher
+
+
+@pytest.mark.known_bug("f5")
+def test_a_job_sees_a_file_system_that_is_mounted_inside_the_share(lab):
+    """A job reads and writes the folder of the share that lies hidden under a mount, and not what every other program finds at that path.
+    Walk::in_share() (src/run/runtime/vfs/walk.cc:95) never leaves the share at a mount point. An error would do."""
+    client = lab.client("client")
+    client.plain("mkdir build; echo hidden >build/config")
+    for launcher in "", RUN:
+        done = in_own_mounts(client, f"""mount -t tmpfs build build; echo mounted >build/config
+            {launcher} sh -ec 'cat build/config; echo made >build/output' || exit 0; cat build/output || true""")
+        assert done.output in ("mounted\nmade\n", ""), launcher
+
+
+@pytest.mark.parametrize("place", ["below a folder that cannot be listed", "in a snapshot"])
+@pytest.mark.known_bug("f7")
+def test_getcwd_works_after_entering_a_folder_by_a_link(lab, place):
+    """After `cd link`, or fchdir, getcwd fails with EACCES below a folder of mode 711, such as /home often is, and with ENOENT in a snapshot.
+    So git, make and Python's imports fail there. The path that chdir was given is only a hint, and if it has a link in it, get_cwd()
+    looks for each name in a listing of its parent (src/run/runtime/vfs/listing.cc:199-218), which needs the right to read and hides .snapshot."""
+    centre, ann = lab.client("centre", user="0:0"), lab.client("ann", user="7001:7001")
+    target = ".snapshot/first/home/ann" if "snapshot" in place else "home/ann"
+    centre.plain(f"mkdir -p home/ann; chown 7001 home/ann; chmod {755 if 'snapshot' in place else 711} home; ln -s {target} link")
+    ahead(f"snapshot create {lab.folder} / first")
+    for run in ann.plain, ann.run:
+        assert run(f"{PYTHON} -c 'import os; os.chdir(\"link\"); print(os.getcwd())'").output == f"{ann.mount}/{target}\n"
+
+
+@pytest.mark.parametrize("swap", ["mv inbox taken; mkdir inbox", "mkdir next; ln -sfn next link"])
+@pytest.mark.known_bug("f16")
+def test_held_creations_do_not_go_into_a_folder_that_their_path_no_longer_leads_to(lab, swap):
+    """A job makes three files in a local folder under a guess. An outsider swaps the folder for a new one, as one who empties a spool does, and
+    finds the old one empty. All three then appear in the old one, where at most one that was under way could have. A creation is made through a
+    descriptor of its folder (give_name, src/run/supervisor/output/local_effects.cc:73), and the look that is repeated for its path says only
+    ENOENT (src/run/runtime/vfs/looks.cc:174), which is as true of the new folder."""
+    client = lab.client("client")
+    client.run("echo x >header; cat header")
+    local("mkdir inbox; ln -s inbox link", lab.scratch)
+    folder, old = (lab.scratch / name for name in (["inbox", "taken"] if swap.startswith("mv") else ["link", "inbox"]))
+    job = client.start(f"echo ready; read; read x <header; for n in 1 2 3; do echo $n >{folder}/$n; done", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    client.link("--cut"), job.tell(), await_rest(job)
+    local(swap, lab.scratch)
+    assert os.listdir(old) == []
+    client.link("--heal")
+    job.finish()
+    assert len(os.listdir(old)) <= 1 and len(os.listdir(old) + os.listdir(folder)) == 3
+
+
+@pytest.mark.parametrize("guard", ["nosymfollow", "fs.protected_symlinks"])
+@pytest.mark.known_bug("f17")
+def test_a_job_follows_no_local_link_that_the_kernel_would_refuse_to(lab, guard):
+    """Linux refuses to follow a link on a nosymfollow mount, and, by default in every distribution, another user's link in /tmp. A job follows both,
+    so a link that somebody has planted there makes it overwrite any of its user's files. The runtime reads local links and follows their text
+    itself (src/run/runtime/vfs/walk_local.cc:177 and 202), so the kernel is never asked."""
+    if guard != "nosymfollow" and Path("/proc/sys/fs/protected_symlinks").read_text() == "0\n":
+        pytest.skip("this machine has it off")
+    client, victim, public = lab.client("client"), script_file(lab, "precious", "victim"), lab.scratch / "public"
+    public.mkdir()
+    for launcher in "", RUN:
+        in_own_mounts(client, f"""mount -t tmpfs -o mode=1777{",nosymfollow" * (guard == "nosymfollow")} public {public}
+            ln -s {victim} {public}/log; chown -h 4203 {public}/log; {launcher} sh -c 'echo oops >{public}/log'""", None)
+        assert victim.read_text() == "precious", launcher

@@ -1,0 +1,101 @@
+"""Locks, removed files and races, between jobs and programs on the plain mount."""
+import contextlib
+import os
+import subprocess
+import time
+
+import pytest
+from outsider_rig import python
+from test_shared_host import ALICE, EVE, Login
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+@pytest.mark.parametrize("kind", ["fifo", "socket"])
+@pytest.mark.known_bug("k3")
+def test_another_user_of_a_shared_host_cannot_use_a_private_fifo_or_socket(lab, kind):
+    """Alice listens at a FIFO or socket of mode 0600 on the share, and Eve, on the same shared host, writes to it. The mount
+    has no `default_permissions` and the kernel opens such files without asking the daemon, so nobody checks their mode
+    (docs/posix.md, deviation 2). That was harmless while a mount had one user. docs/shared-hosts.md gives each user
+    their own permissions."""
+    lab.client("centre", user="0:0").plain("chmod 1777 .")
+    host = lab.shared_host("farm")
+    alice, eve = Login(host, ALICE), Login(host, EVE)
+    serve, intrude = {
+        "fifo": ("mkfifo -m 600 home/door; exec 3<>home/door; echo ready; read -t 3 -r line <&3 || :; echo $line", "echo intruder >home/door"),
+        "socket": (python("""import os, select, socket
+door = socket.socket(socket.AF_UNIX); os.umask(0o177); door.bind("home/door"), door.listen(), print("ready")
+print(door.accept()[0].recv(99).decode() if select.select([door], [], [], 3)[0] else "")"""),
+                   python("""import socket
+door = socket.socket(socket.AF_UNIX); door.connect("home/door"), door.send(b"intruder")"""))}[kind]
+    server = alice.start(f"mkdir -m 755 home; {serve}")
+    assert server.read_line() == "ready\n", server.errors
+    assert eve.plain("stat -c '%a %u' home/door").output == f"600 {ALICE}\n"
+    eve.plain(intrude, status=None)
+    assert server.finish().output == "\n"
+
+
+@pytest.mark.lab(settings=['orphan_grace = "2s"', 'sweep_every = "300ms"'])
+@pytest.mark.known_bug("k4")
+def test_a_removed_file_lasts_while_a_job_has_it_open(lab):
+    """A program keeps an unlinked scratch file on the share open for longer than `orphan_grace`, ten minutes by default. On the
+    plain mount it lasts. In a job the servers collect it, with what had been synced to it, and the program gets ESTALE: the
+    daemon sends KeepOpen only for files that are open on the mount (src/client/daemon/engine.cc:273)."""
+    client = lab.client("client")
+    script = python("""import os, time
+file = os.open(name := f"scratch-{os.getpid()}", os.O_RDWR | os.O_CREAT)
+os.unlink(name), os.write(file, b"early "), os.fsync(file), print("begun"), time.sleep(8)
+os.write(file, b"late"), os.fsync(file), print(os.pread(file, 99, 0).decode())""")
+    assert client.plain(script).output == "begun\nearly late\n"
+    job = client.run(script, status=None)
+    assert job.output == "begun\nearly late\n", job.errors
+
+
+@pytest.mark.known_bug("k11")
+def test_a_job_and_a_plain_program_cannot_both_lock_a_folder(lab):
+    """A plain program holds a flock on a folder of the share, and a job on the same mount gets it too. The kernel keeps a
+    folder's flock to itself and never tells the daemon, while the job asks only the servers
+    (src/run/runtime/syscalls/locks.cc:20)."""
+    client = lab.client("client")
+    holder = client.start_plain("mkdir folder; flock folder -c 'echo held; read _'", stdin=subprocess.PIPE)
+    assert holder.read_line() == "held\n"
+    attempt = "flock -n folder echo also held || echo busy"
+    assert client.plain(attempt).output == "busy\n"
+    assert client.run(attempt).output == "busy\n"
+
+
+@pytest.mark.known_bug("k22")
+def test_of_two_clients_that_claim_a_file_by_renaming_it_one_wins_though_the_daemon_cannot_inspect_them(lab):
+    """Two clients rename one file to one new name, as workers claim a task, and both are told that they did. This needs a daemon
+    that may not read its caller's /proc/PID/syscall (src/client/fuse/system_call.cc:144), as under Ubuntu's default Yama setting.
+    The two names are then looked up at different moments, both lead to the file, and the kernel reports success without asking."""
+    if os.geteuid() == 0:
+        lab.launcher = ["setpriv", "--bounding-set=-sys_ptrace"]
+    far, near = lab.client("far", rtt="100ms"), lab.client("near")
+    worker = far.start_plain(python("""import ctypes, os
+PR_SET_DUMPABLE = 4
+ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0), print("ready")
+while True:
+    turn = input()
+    try: os.rename("task" + turn, "claimed" + turn), print(1)
+    except FileNotFoundError: print(0)"""), stdin=subprocess.PIPE)
+    assert worker.read_line() == "ready\n", worker.errors
+    for turn in range(20):
+        (near.mount / f"task{turn}").touch()
+        time.sleep(0.15), worker.tell(f"{turn}\n"), time.sleep(0.03 * turn)
+        winners = 0
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(near.mount / f"task{turn}", near.mount / f"claimed{turn}")
+            winners = 1
+        winners += int(worker.read_line())
+        assert winners == 1, f"{winners} winners in turn {turn}"
+
+
+@pytest.mark.known_bug("k23")
+def test_a_flock_is_free_once_its_holder_has_ended(lab):
+    """`flock FILE true` has ended on a plain mount, and a colleague who then tries the lock is refused. The kernel does not wait
+    for the last close, which is where the daemon frees a flock (src/client/fuse/files.cc:206). A job gets this right."""
+    far, near = lab.client("far", rtt="600ms"), lab.client("near")
+    near.plain(": >lock")
+    for way in far.run, far.plain:
+        way("flock lock true")
+        assert near.plain("flock -n lock echo free || echo busy").output == "free\n", way.__name__

@@ -1,0 +1,89 @@
+"""What the kernel keeps for a process is the same in a job, and after a rollback."""
+import ctypes
+import os
+import struct
+from pathlib import Path
+
+import pytest
+from harness.stale import Stale, proc_file, supervisor_of
+from process_rig import CASES, check_against_local_disk, compiled, wrong_twice
+
+
+@pytest.mark.parametrize("case, expected", [("refused_connection", "ECONNREFUSED\n"), ("received_folder", "has names: True\n")],
+                         ids=["SO_ERROR", "getdents"])
+@pytest.mark.known_bug("r5")
+def test_what_a_call_takes_from_the_kernel_is_not_lost_in_a_rollback(lab, case, expected):
+    """getsockopt(SO_ERROR) clears the error, but counts as harmless (runtime/syscalls/process_ids.cc:86). After a rollback it gives 0,
+    and a connection that was refused passes for one that was made. getdents on a folder that came over a socket likewise moves the
+    kernel's offset at once (runtime/syscalls/file_ops.cc:279), and the folder is then empty."""
+    assert Stale(lab, f"{CASES} {case}").heal().output == expected
+
+
+@pytest.mark.known_bug("r10")
+def test_a_rollback_does_not_release_a_semaphore_that_the_process_holds(lab):
+    """A process takes a System V semaphore with SEM_UNDO and is later rolled back. Its real process is killed, so the kernel releases the
+    semaphore, and an outsider gets in while the program believes that it holds it. could_be_cloned() does not know of SEM_UNDO
+    (runtime/checkpoint/checkpoint.cc:35). The first rollback is hidden by the relay, so this takes two."""
+    libc = ctypes.CDLL(None)
+    semaphore = libc.semget(0, 1, 0o600)
+
+    def take():
+        return libc.semop(semaphore, struct.pack("Hhh", 0, -1, 0o4000), 1) == 0  # IPC_NOWAIT
+    try:
+        assert libc.semop(semaphore, struct.pack("Hhh", 0, 1, 0), 1) == 0
+        stale = wrong_twice(lab, f"semaphore {semaphore}", "asked\n")
+        assert not take()
+        stale.office.link("--heal")
+        assert stale.job.read_line() == "stale: False\n"
+        assert not take(), "an outsider has taken the semaphore that the job still holds"
+    finally:
+        libc.semctl(semaphore, 0, 0)  # IPC_RMID
+
+
+@pytest.mark.parametrize("what", ["SIGIO", "mq_notify", "mlock", "credentials"])
+@pytest.mark.known_bug("r10")
+def test_what_the_kernel_keeps_for_a_process_outlasts_a_rollback(lab, what):
+    """The owner of a descriptor, a message queue's notification and locked memory belong to the real process. A clone has none of them,
+    and they neither make a process unclonable (runtime/checkpoint/checkpoint.cc:35) nor are restored. SCM_CREDENTIALS with the
+    process's own pid, as D-Bus libraries send, gives EPERM after a rollback, since that pid is not translated."""
+    assert wrong_twice(lab, f"kept_by_kernel {what}", "asked\n").heal().output == "True\n"
+
+
+def memory_of(supervisor):
+    """The bytes of the job's own memory, and of the shared memory that the supervisor has open."""
+    ranges = [line.split()[0] for line in proc_file(supervisor, "maps").splitlines() if line.startswith("550000000000-")]
+    paths = [Path(f"/proc/{supervisor}/map_files/{ranges[0]}")]
+    paths += [path for path in Path(f"/proc/{supervisor}/fd").iterdir() if "memfd:ahead-shared" in os.readlink(path)]
+    return sum(path.stat().st_blocks * 512 for path in paths)
+
+
+@pytest.mark.parametrize("what", ["pairs 200000", "memory 40", "datagram 500000"])
+@pytest.mark.known_bug("r12")
+def test_what_a_job_has_closed_during_a_pause_counts_towards_the_cap(lab, what):
+    """While the link is cut, a process makes and at once drops socket pairs, shared memory or UDP sockets. Each is kept until its closing
+    is released, and only its small records are charged (state/description.cc, sweep_descriptions); count_holders() does not even look at
+    the cap (runtime/kernel/descriptor.cc:82). With --max-undo 32MiB the job holds about 600 MB. At the default it ends with
+    "internal error at src/run/state/heap.cc:106"."""
+    stale = Stale(lab, f"{CASES} churn {what}", "--max-undo", "32MiB")
+    supervisor = supervisor_of(stale.job)
+    before = memory_of(supervisor)
+    stale.go_on()
+    assert memory_of(supervisor) - before < 2 * (32 << 20)
+
+
+@pytest.mark.known_bug("r17")
+def test_a_private_futex_works_in_shared_memory(lab):
+    """Two threads use an ordinary mutex and condition that lie in shared memory, and another process reads beside them. libc aborts with
+    "The futex facility returned an unexpected error code". The filter lets a private futex through wherever it is
+    (runtime/syscalls/dispatch.cc:182), and the kernel gives EFAULT while the region has been taken away."""
+    check_against_local_disk(lab, f"{compiled(lab, 'threads')} futex")
+
+
+@pytest.mark.parametrize("case", ["wait_after_exec", "seal", "no_signal_for_stop", "stopped_orphan", "pipe_by_sendmmsg", "resize_then_erase"])
+@pytest.mark.known_bug("r24")
+def test_with_no_fault_these_act_as_on_local_disk(lab, case):
+    """SA_NOCLDWAIT outlasts execve, so the next program's wait gives ECHILD (runtime/kernel/signals.cc:305), and SA_NOCLDSTOP is ignored
+    (state/family.cc:28). F_SEAL_WRITE gives EBUSY after munmap, since a checkpoint still has the mapping. A stopped group gets no SIGHUP
+    and SIGCONT when it is orphaned (state/family.cc, leave_orphans). sendmmsg passes a descriptor without making it real
+    (runtime/syscalls/rules.cc:137), and a terminal that turns real sends SIGWINCH a second time (supervisor/output/channels.cc:202)."""
+    check_against_local_disk(lab, f"{CASES} {case}")

@@ -1,0 +1,179 @@
+"""Read leases and the servers' clocks change no answer and hide no edit."""
+import contextlib
+import os
+import socket
+import subprocess
+import threading
+import time
+import tomllib
+
+import pytest
+from harness import BIN, PYTHON, eventually
+from harness.stale import PAUSE
+from order_rig import BYSTANDER, TWO_SINGLE_SERVERS, go_as_far_as_it_can, metric, paused_job
+
+
+def await_leases(client, script):
+    """Returns once the script runs on the mount without a word to the servers."""
+    def asks_nothing():
+        before = [metric(client.lab, name) for name in ("batches_passed_total", "fetches_total")]
+        client.plain(script)
+        return before == [metric(client.lab, name) for name in ("batches_passed_total", "fetches_total")]
+    eventually(asks_nothing)
+
+
+def await_end_of_terms(lab):
+    """Clients stop renewing their leases ten seconds after their last use."""
+    def is_silent():
+        before = metric(lab, "lease_renewals_total")
+        time.sleep(1.5)
+        return metric(lab, "lease_renewals_total") == before
+    eventually(is_silent)
+
+
+@pytest.mark.lab(leases=True)
+@pytest.mark.parametrize("builder", ["still at work", "idle"])
+@pytest.mark.known_bug("o1", controls=["still at work"])
+def test_an_edit_is_newer_than_what_was_built_under_a_lease_whose_term_is_over(lab, builder):
+    """An edit waits behind a cut link, while a colleague builds from the old source under a read lease and then goes idle.
+
+    The edit keeps its first time, so `make` never compiles it. A lease counts as a read only once it has been given back, and
+    one whose term is over is given back inside clear_way(), after the batch has been stamped; as nobody is waited for, the batch
+    is not judged again (src/server/sequencer/read_leases.cc:329 and :252, sequencer.cc:315)."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain(r"mkdir src out; printf 'out/object: src/source\n\tcp src/source out/object\n' >Makefile; echo old >src/source")
+    job = paused_job(office, "echo new >src/source", before="cat src/source >/dev/null")
+    await_leases(centre, "cat src/source; ls -l . src")
+    office.link("--cut"), go_as_far_as_it_can(job)
+    assert centre.plain("make -s; cat out/object").output == "old\n"
+    if builder == "idle":
+        await_end_of_terms(lab)
+    office.link("--heal"), job.finish()
+    assert centre.plain("cat src/source; make -s; cat out/object").output == "new\nnew\n"
+
+
+@pytest.mark.lab(leases=True)
+@pytest.mark.parametrize("outsider", ["still at work", "idle"])
+@pytest.mark.known_bug("o1", controls=["still at work"])
+def test_a_batch_is_not_backdated_past_a_read_under_a_lease_whose_term_is_over(lab, outsider):
+    """The same cause, for dates: a job and an outsider each raise a flag and then look for the other's, and both miss."""
+    office, centre = lab.client("office"), lab.client("centre")
+    theirs = lab.scratch / "theirs"
+    centre.plain("mkdir flags")
+    job = paused_job(office, f": >flags/mine; if [ -e {theirs} ]; then echo seen; fi", before="ls flags")
+    await_leases(centre, "ls flags; [ ! -e flags/mine ]")
+    office.link("--cut"), go_as_far_as_it_can(job)
+    assert centre.plain(f": >{theirs}; [ -e flags/mine ] || echo first").output == "first\n"
+    if outsider == "idle":
+        await_end_of_terms(lab)
+    office.link("--heal")
+    assert job.finish().output == "seen\n"
+
+
+class SlowAnswers:
+    """Stands between a client and one server, and can hold back what that server sends."""
+
+    def __init__(self, client, server):
+        self.flows = threading.Event()
+        self.flows.set()
+        config = client.folder / "client.toml"
+        target = tomllib.loads(config.read_text())["servers"][server - 1]
+        host, port = target.rsplit(":", 1)
+        self._listener = socket.create_server((host, 0))
+        threading.Thread(target=self._accept, args=[(host, int(port))], daemon=True).start()
+        client.daemon("stop")
+        config.write_text(config.read_text().replace(target, f"{host}:{self._listener.getsockname()[1]}"))
+        client.daemon("start")
+
+    def _accept(self, target):
+        with contextlib.suppress(OSError):
+            while True:
+                near, far = self._listener.accept()[0], socket.create_connection(target)
+                for ends in (near, far, False), (far, near, True):
+                    threading.Thread(target=self._pass_on, args=ends, daemon=True).start()
+
+    def _pass_on(self, source, sink, may_hold):
+        with contextlib.suppress(OSError), source:
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(65536):
+                if may_hold:
+                    self.flows.wait()
+                sink.sendall(data)
+
+
+@pytest.mark.lab(servers=2, groups=2, leases=True)
+@pytest.mark.parametrize("verdicts", ["in order", "overtaking"])
+@pytest.mark.known_bug("o7", controls=["in order"])
+def test_a_file_that_its_own_client_has_moved_is_not_left_under_the_lease_of_its_old_folder(lab, verdicts):
+    """A read that starts after a colleague's write has been saved returns the old content.
+
+    A job moves a file, and that verdict waits behind one from another volume. Meanwhile a program on the same client writes the
+    file, and its verdict renews the file's lease under the old folder (src/client/link/lease_holder.cc:244-249). The verdict of
+    the move is then passed over as older (:233), so no recall of the new folder withdraws the file."""
+    lab.volume("create", "far", group=2)
+    office, centre = lab.client("office", "150ms"), lab.client("centre")
+    far = SlowAnswers(office, 2)
+    centre.plain("mkdir old new; echo first >old/file; : >new/other; : >far/log")
+    job = paused_job(office, "echo moving >>far/log; mv old/file new/file", before="ls -l far old new >/dev/null; mv --version >/dev/null")
+    logger = office.start_plain(f"exec 3>>old/file; {PAUSE}; echo second >&3; exec 3>&-", stdin=subprocess.PIPE)
+    logger.read_line(), await_leases(office, "cat old/file; ls -l . old new")
+    if verdicts == "overtaking":
+        far.flows.clear()
+    job.tell()
+    eventually((centre.mount / "new/file").exists)
+    logger.tell(), logger.finish()
+    far.flows.set(), job.finish()
+    office.plain("cat new/file")
+    (centre.mount / "new/file").write_text("third\n")
+    assert (office.mount / "new/file").read_text() == "third\n"
+
+
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+@pytest.mark.parametrize("leases", [pytest.param(leases, marks=pytest.mark.lab(leases=leases)) for leases in (False, True)])
+@pytest.mark.known_bug("o8", controls=["False"])
+def test_a_job_that_has_lost_its_lock_shows_nothing_that_it_reads_afterwards(lab, leases):
+    """A job holds a lock, is cut off for longer than `lock_lease`, and comes back. It prints a pair that the lock should have kept whole.
+
+    Only a batch tells a job that it has been fenced (src/server/sequencer/sequencer.cc:219), and a read under a lease makes none
+    (src/run/runtime/vfs/leased_reads.cc:93). Without leases the job ends with an error before it shows anything."""
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("mkdir books; echo 100 >books/debit; echo 100 >books/credit; : >lock")
+    job = paused_job(office, "read credit <books/credit; echo $debit $credit", before="exec 3<lock; flock 3; read debit <books/debit")
+    office.link("--cut")
+    centre.plain("flock lock -c 'echo 200 >books/debit; echo 200 >books/credit'")
+    office.link("--heal")
+    office.plain("for i in $(seq 25); do cat books/*; sleep 0.1; done")
+    job.tell()
+    assert job.finish(None).output == ""
+
+
+def skew_clock(lab, server, seconds):
+    link = lab.scratch / f"skew-{server}"
+    os.symlink(str(seconds), link)
+    (lab.folder / f"server-{server}/environment").write_text(f"LD_PRELOAD={BIN}/ahead-skewed-clock.so\nAHEAD_SKEW_LINK={link}\n")
+    lab.server(server, "kill"), lab.server(server, "start")
+
+
+@TWO_SINGLE_SERVERS
+@pytest.mark.parametrize("skew", [0, -2])
+@pytest.mark.known_bug("o9", controls=["0"])
+def test_a_volume_whose_sequencers_clock_is_behind_hides_no_edit(lab, skew):
+    """The source is in a volume whose sequencer's clock is 2 s behind that of the root volume, and `make` skips an edit.
+
+    Clients take all times from the root volume's sequencer (src/client/daemon/job_server.cc:29). Any other sequencer takes a time that
+    is over 0.1 s ahead of its own clock to be in the future, and sets it back (src/server/sequencer/timestamps.cc:196-200)."""
+    lab.volume("create", "src", group=2), skew_clock(lab, 2, skew)
+    office = lab.client("office")
+    office.plain(r"printf 'object: src/source\n\tcp src/source object\n' >Makefile; echo old >src/source; make")
+    assert office.plain("sleep 0.1; echo new >src/source; make -s; cat object").output == "new\n"
+
+
+@TWO_SINGLE_SERVERS
+@pytest.mark.parametrize("skew", [0, -2])
+@pytest.mark.known_bug("o9", controls=["0"])
+def test_a_volume_whose_sequencers_clock_is_behind_rolls_nobody_back(lab, skew):
+    """The same cause: every change in that volume is restamped, so a process that has only its own file is rolled back."""
+    lab.volume("create", "work", group=2), skew_clock(lab, 2, skew)
+    job = paused_job(lab.client("office", "20ms"), f"{PYTHON} {BYSTANDER} notes", before="cd work; echo calm >calm; : >notes; sleep 1")
+    job.tell(), job.finish()
+    assert (job.output, job.stats["processes_rolled_back"]) == ("bystander started\nbystander calm\n", 0)

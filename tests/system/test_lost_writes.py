@@ -1,0 +1,185 @@
+"""A job's write goes where it was meant to, or its program gets the error."""
+import subprocess
+from pathlib import Path
+
+import pytest
+from file_rig import RUN, script_file
+from harness import PYTHON, ahead, local
+from harness.stale import await_rest
+from test_outside_effects import fail_local_writes
+
+THROUGH_THE_MOUNT = """
+import mmap, os, sys
+fd = os.open("db", os.O_RDWR)
+if sys.argv[1] == "mapped":
+    kept = mmap.mmap(fd, 40 << 20)  # too large for a lease
+os.pwrite(fd, b"first", 0), os.fsync(fd)
+print("ready", flush=True)
+os.read(0, 1)
+if sys.argv[1] == "mapped":
+    os.pwrite(fd, b"record", 40 << 20)
+else:
+    os.splice(0, fd, 6, offset_dst=40 << 20)
+os.fsync(fd), os.close(fd)
+print("saved")
+"""
+
+
+@pytest.mark.parametrize("how", ["mapped", "spliced"])
+@pytest.mark.known_bug("f1")
+def test_a_write_that_a_job_makes_through_the_mount_is_saved_or_fails(lab, how):
+    """A write to a file that is mapped through the mount, or a splice from outside the job, is refused because a colleague has
+    just used up the quota. write, fsync and close all succeed, "saved" is shown and `ahead run` exits 0, but the bytes are gone.
+    pass() opens the file on the mount for that one call, and ~StandIn (src/run/runtime/syscalls/pass.cc:34) drops the result of
+    the close, which is where the mount reports the loss. The later fsync opens the file anew, and so finds nothing."""
+    client, centre = lab.client("client", rtt="20ms"), lab.client("centre")
+    ahead(f"quota set {lab.folder} / 50MiB")
+    for start in client.start_plain, client.start:
+        centre.plain("rm -f db ballast; truncate -s 40M db")
+        job = start(f"exec {PYTHON} {script_file(lab, THROUGH_THE_MOUNT)} {how}", stdin=subprocess.PIPE)
+        assert job.read_line() == "ready\n", job.errors
+        centre.plain("truncate -s 10M ballast")
+        job.tell("\nrecord")
+        job.finish(status=None)
+        is_saved = centre.plain("tail -c 6 db").output == "record"
+        assert is_saved or (job.status != 0 and "saved" not in job.output), f"{start.__name__}: {job.status} {job.output}"
+
+
+@pytest.mark.known_bug("f1")
+def test_a_write_through_the_mount_to_a_volume_that_is_full_already_fails(lab):
+    """The same loss needs no colleague and no race, if the client has changed nothing in that volume since it started and so has not heard of its
+    quota. `source | ahead run copier`, where the copier splices, exits 0 and has saved nothing."""
+    centre = lab.client("centre")
+    centre.plain("touch log; truncate -s 1M ballast")
+    ahead(f"quota set {lab.folder} / 1MiB")
+    copier = f"""{PYTHON} -c 'import os; fd = os.open("log", os.O_WRONLY); os.splice(0, fd, 5000); os.fsync(fd); os.close(fd)'"""
+    for name, launcher in ("waiting", ""), ("ahead", RUN):
+        done = lab.client(name, rtt="20ms").plain(f"printf %4000s x | {launcher} {copier}", status=None)
+        assert done.status != 0 or centre.plain("wc -c <log").output == "4000\n", name
+
+
+@pytest.mark.known_bug("f2")
+def test_an_archive_on_the_share_is_whole_or_its_files_are_still_there(lab):
+    """`tar --remove-files -cf - dir > backup`, with the backup on the share, whose quota a colleague has just used up. The job ends
+    with status 125, but the first files are in neither the folder, the archive nor the copy in the cache. Standard output counts as
+    written once the mount has taken it, though the mount saves in the background (src/run/supervisor/output/streams.cc:110-113). So
+    Releaser::retire() (releaser.cc:133-136) releases the batch, and drops the copy and the means to put back, before it is saved."""
+    client, centre = lab.client("client", rtt="100ms"), lab.client("centre")
+    lab.volume("create", "backups")
+    ahead(f"quota set {lab.folder} backups 8GiB")
+    centre.plain("mkdir dir; for n in $(seq 10 49); do printf '%1000s' precious-$n >dir/$n; done")
+    client.run("cat dir/* >/dev/null")
+    program = script_file(lab, """
+import os, sys, time
+os.write(1, b"header\\n"), os.fsync(1)
+os.write(3, b"ready\\n"), os.read(0, 1)
+for name in sorted(os.listdir("dir")):
+    os.write(1, open("dir/" + name, "rb").read())
+    os.unlink("dir/" + name)
+    time.sleep(0.02)
+""")
+    job = client.start_plain(f"exec {RUN} {PYTHON} {program} 3>&1 >backups/all", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    centre.plain(f"truncate -s {(8 << 30) - 512} backups/ballast")
+    job.tell()
+    job.finish(status=None)
+    kept = centre.plain("cat backups/all dir/* || true").output
+    if "is kept in " in job.errors:
+        kept += "".join(path.read_text() for path in Path(job.errors.split("is kept in ")[1].split()[0]).iterdir())
+    assert [n for n in range(10, 50) if f"precious-{n}" not in kept] == [], job.errors
+
+
+@pytest.mark.parametrize("call", ["os.sendfile(log, 0, None, 100)", "os.splice(0, log, 100)"])
+@pytest.mark.known_bug("f3")
+def test_a_copy_from_standard_input_to_a_local_file_in_append_mode_overwrites_nothing(lab, call):
+    """Linux refuses sendfile and splice to a file in append mode, and callers such as Rust's io::copy then use write. In a job the
+    call succeeds and overwrites the start of the file. The kernel's description of a local file never has O_APPEND (kOurFlags,
+    src/run/runtime/vfs/local_names.cc:16), and io.cc:348 and splice.cc:81 pass the call on before they test the job's own flag."""
+    client, log = lab.client("client"), lab.scratch / "log"
+    program = script_file(lab, f"""
+import os
+log = os.open("{log}", os.O_WRONLY | os.O_APPEND)
+try:
+    {call}
+except OSError:
+    os.write(log, os.read(0, 100))
+""")
+    source = f"<{script_file(lab, 'new', 'input')}" if "sendfile" in call else "< <(printf new)"
+    for launcher in "", RUN:
+        log.write_text("old entries\n")
+        client.plain(f"{launcher} {PYTHON} {program} {source}")
+        assert log.read_text() == "old entries\nnew", launcher
+
+
+@pytest.mark.known_bug("f4")
+def test_held_output_goes_through_the_descriptor_that_it_was_written_to(lab):
+    """A job inherits two descriptions of one local file, one at its start and one in append mode. What it appends under a guess
+    overwrites the start of the file instead. Held output has one Sink for each inode, with the descriptor of whoever wrote first
+    (find_sink, src/run/runtime/vfs/held.cc:5-10), and the supervisor writes everything through that."""
+    client, file = lab.client("client", rtt="40ms"), lab.scratch / "file"
+    for launcher in "", RUN:
+        file.write_text("0 records\n")
+        client.plain(f"{launcher} bash -c 'touch flag; printf 1 >&3; echo first >&4' 3<>{file} 4>>{file}")
+        assert file.read_text() == "1 records\nfirst\n", launcher
+
+
+@pytest.mark.known_bug("f12")
+def test_a_removed_folder_is_put_back_in_any_volume(lab):
+    """The disk fails a copy that had room, after `tar --remove-files` has removed a folder of a second volume. Neither the folder nor its files
+    are put back, though in the first volume they are. Repairs::bring_back() (src/run/supervisor/batches/restorer.cc:146) gives the new folder
+    a number without in_volume(), so the server refuses it and every link into it."""
+    office = lab.client("office")
+    lab.volume("create", "second")
+    for number, top in enumerate([".", "second"]):
+        office.plain("mkdir dir; for n in 1 2 3; do head -c 300000 /dev/urandom >dir/$n; done", cwd=top)
+        sums = office.run("ls -la . dir >/dev/null; md5sum dir/*", cwd=top).output
+        script = "echo ready >&3; read; [ -d dir ]; tar --remove-files -cf - dir"
+        job = office.start_plain(f"exec {RUN} bash -c '{script}' 3>&1 >{lab.scratch}/backup{number}", cwd=top, stdin=subprocess.PIPE)
+        assert job.read_line() == "ready\n", job.errors
+        office.link("--cut"), job.tell(), await_rest(job)
+        fail_local_writes(job)
+        office.link("--heal")
+        job.finish(status=125)
+        assert office.plain("md5sum dir/* || true", cwd=top).output == sums, f"{top}: {job.errors}"
+
+
+@pytest.mark.known_bug("f14")
+def test_a_job_can_append_to_a_local_file_that_allows_nothing_else(lab):
+    """`echo >>log` fails with EPERM in a job if the file is append-only (chattr +a), as audit logs and shell histories may be. The kernel is never
+    given O_APPEND (kOurFlags, src/run/runtime/vfs/local_names.cc:16 and 305)."""
+    client, log = lab.client("client"), lab.scratch / "log"
+    log.touch()
+    if local(f"chattr +a {log}", status=None).status != 0:
+        pytest.skip("needs root, and a file system with that attribute")
+    try:
+        client.plain(f"echo one >>{log}"), client.run(f"echo two >>{log}")
+    finally:
+        local(f"chattr -a {log}")
+    assert log.read_text() == "one\ntwo\n"
+
+
+@pytest.mark.known_bug("f15")
+def test_an_error_that_a_local_file_system_reports_at_close_reaches_the_program(lab):
+    """A job moves a file of the share to a file system that, like NFS, reports a full quota only at close. Here that is a second mount. The
+    program's close succeeds, it removes the original and exits 0, and the copy is empty. The program's own close comes before the held writes
+    are made, and the supervisor ignores the results of its closes (src/run/supervisor/output/local_effects.cc:156, releaser.cc:134), which
+    the removal does not wait for either."""
+    client, other, centre = lab.client("client", rtt="40ms"), lab.client("other", rtt="20ms"), lab.client("centre")
+    lab.volume("create", "home")
+    ahead(f"quota set {lab.folder} home 10MiB")
+    program = script_file(lab, f"""
+import os
+copy = os.open("{other.mount}/home/copy", os.O_WRONLY | os.O_CREAT)
+print("ready", flush=True), os.read(0, 1)
+os.write(copy, open("original", "rb").read())
+os.close(copy)
+os.unlink("original")
+""")
+    for start in client.start_plain, client.start:
+        centre.plain("rm -f home/*; printf '%5000s' precious >original")
+        job = start(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
+        assert job.read_line() == "ready\n", job.errors
+        centre.plain(f"truncate -s {(10 << 20) - 1024} home/ballast")
+        job.tell()
+        job.finish(status=None)
+        assert "precious" in centre.plain("cat original home/copy || true").output, f"{start.__name__}: status {job.status}"

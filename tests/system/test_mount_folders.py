@@ -1,0 +1,103 @@
+"""Folders on the mount that are moved, closed or listed again."""
+import os
+import subprocess
+import textwrap
+import threading
+import time
+
+import pytest
+from harness import PYTHON, local
+from test_shared_host import ALICE, EVE, Login
+
+pytestmark = pytest.mark.lab(leases=True)  # as by default
+
+
+def python(lab, source):
+    """A command that becomes this program, so that a signal for the job's process reaches it."""
+    path = lab.scratch / f"program{len(list(lab.scratch.glob('program*')))}.py"
+    path.write_text("import ctypes, fcntl, mmap, os, signal, sys, threading, time\n" + textwrap.dedent(source))
+    return f"exec {PYTHON} -u {path}"
+
+
+@pytest.fixture
+def host(lab):
+    lab.client("centre", user="0:0").plain("chmod 1777 .")
+    return lab.shared_host("farm", rtt="20ms")
+
+
+@pytest.mark.known_bug("m9")
+def test_one_users_refused_look_up_does_not_fail_anothers_getcwd(lab, host):
+    """Eve stands in a folder of Alice's, which Alice then closes from above. Eve's next look-up there is out of her reach, and
+    is answered with ENOENT (src/client/fuse/walk.cc:127), so the kernel drops the name for everybody. reply_entry has the others'
+    folders looked up again only after an error, and not after "absent" (names.cc:29-39). So Alice's getcwd fails, not for two
+    round trips as docs/shared-hosts.md says, but until somebody happens to walk that path."""
+    alice = Login(host, ALICE).start("mkdir -p home/project/work; cd home/project/work; echo; read; chmod 700 ../..; echo; read; "
+                                     + python(lab, "print(os.getcwd())"), stdin=subprocess.PIPE)
+    alice.read_line()
+    eve = Login(host, EVE).start("cd home/project; echo; read; ! ls work", stdin=subprocess.PIPE)
+    eve.read_line()
+    alice.tell(), alice.read_line()
+    eve.tell(), eve.finish()
+    time.sleep(3)
+    alice.tell()
+    assert alice.finish().output == f"{host.mount}/home/project/work\n"
+
+
+@pytest.mark.known_bug("m14")
+def test_a_moved_folder_is_followed_below_one_that_cannot_be_listed(lab):
+    """Homes lie in a folder of mode 0711. Another client moves the folder in which a program stands, within one home. Its getcwd
+    then gives the old path for good, and every path through `..` fails with ESTALE for good. DentryTracker::place_of lists each
+    folder up to the root to learn the new path (src/client/fuse/dentry_tracker.cc:194-199), and gives up at EACCES. In the
+    control the mode is 0755."""
+    root, mover, client = lab.client("root", user="0:0"), lab.client("mover", user="1000:1000"), lab.client("client", user="1000:1000")
+    for mode in "755", "711":
+        root.plain(f"chmod 755 .; mkdir -m {mode} {mode}; mkdir {mode}/home; chown 1000 {mode}/home")
+        mover.plain("mkdir -p old/work new; echo here >new/file", cwd=f"{mode}/home")
+        shell = client.start_plain("echo; read; /bin/pwd -P; cat ../file 2>&1", cwd=f"{mode}/home/old/work", stdin=subprocess.PIPE)
+        shell.read_line()
+        mover.plain("mv old/work new", cwd=f"{mode}/home")
+        time.sleep(3)
+        shell.tell()
+        assert shell.finish(None).output == f"{client.mount}/{mode}/home/new/work\nhere\n"
+
+
+@pytest.mark.known_bug("m20")
+def test_a_folder_that_a_rename_did_not_replace_stays_alive(lab):
+    """A client renames folder x onto the empty folder y. Just before that is judged, a colleague moves y to z and puts a file in
+    it. The rename passes, since it carries no guess about its target (Goal::rename_target, src/client/fuse/lookup_prediction.cc:80,
+    confirms that look-up by itself). The kernel then marks the folder that it took for y as dead. While anything on that client
+    has it open or stands in it, z is listed as empty there, and its files give ENOENT."""
+    near, far = lab.client("near"), lab.client("far", rtt="400ms")
+    for delay in 0.3, 0.5, 0.7:
+        near.plain(f"mkdir -p {delay}/x {delay}/y")
+        here, there = far.mount / str(delay), near.mount / str(delay)
+        inside, folder = os.open(here / "y", os.O_RDONLY), os.open(here, os.O_RDONLY)
+        os.stat("x", dir_fd=folder)
+        colleague = threading.Timer(delay, lambda: (os.rename(there / "y", there / "z"), (there / "z/file").touch()))
+        colleague.start()
+        os.rename("x", "y", src_dir_fd=folder, dst_dir_fd=folder)
+        colleague.join()
+        time.sleep(2)
+        assert os.listdir(here / "z") == ["file"]
+        os.close(inside), os.close(folder)
+
+
+@pytest.mark.known_bug("m23")
+def test_seekdir_invents_no_name(lab):
+    """A program notes its places in a folder with telldir, names are added, and it goes back with seekdir, first to the start and
+    then to the others. readdir gives names that never existed. A place is a byte offset in a copy of the listing, a read at place 0
+    replaces that copy (src/client/fuse/folders.cc:70), and name_at then takes the middle of a record for a name (folders.cc:32-37)."""
+    program = python(lab, """
+        libc = ctypes.CDLL(None)
+        libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p
+        libc.telldir.restype = ctypes.c_long
+        def make(names): [open(f"folder/{name}", "w").close() for name in names]
+        def read(): return (entry := libc.readdir(folder)) and ctypes.string_at(entry + 19)
+        def read_at(place): return libc.seekdir(folder, ctypes.c_long(place)) * 0 or read()
+        os.mkdir("folder"), make(f"file-number-{number}" for number in range(300))
+        folder, places = ctypes.c_void_p(libc.opendir(b"folder")), [0]
+        while read(): places.append(libc.telldir(folder))
+        make("n" * length for length in range(1, 60, 5))
+        print(len({read_at(place) for place in places} - {b".", b"..", None, *os.listdir(b"folder")}))""")
+    assert local(program, lab.scratch).output == "0\n"
+    assert lab.client("client").plain(program).output == "0\n"

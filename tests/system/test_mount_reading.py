@@ -1,0 +1,100 @@
+"""Reads on the mount while a colleague writes, or the cache is damaged."""
+import os
+import subprocess
+import textwrap
+import time
+
+import pytest
+from harness import PYTHON
+
+pytestmark = pytest.mark.lab(leases=True)  # as by default
+
+
+def python(lab, source):
+    """A command that becomes this program, so that a signal for the job's process reaches it."""
+    path = lab.scratch / f"program{len(list(lab.scratch.glob('program*')))}.py"
+    path.write_text("import ctypes, fcntl, mmap, os, signal, sys, threading, time\n" + textwrap.dedent(source))
+    return f"exec {PYTHON} -u {path}"
+
+
+@pytest.mark.parametrize("call", ["sendfile", "copy_file_range"])
+@pytest.mark.known_bug("m11")
+def test_a_copy_by_the_kernel_has_all_that_was_closed_before_the_open(lab, call):
+    """A colleague has appended to a file and closed it. It is then opened here, and copied with sendfile or copy_file_range,
+    while another thread reads it through an older descriptor. The copy lacks the append. These calls go by the size that the
+    kernel last took, and it ignores a look-up's reply if it has taken a GETATTR's meanwhile, even one from the stale cache.
+    open_existing tells the kernel the size again only for O_APPEND (src/client/fuse/files.cc:70)."""
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("echo first >log")
+    copy = {"sendfile": "os.sendfile(target, source, None, 1 << 20)", "copy_file_range": "os.copy_file_range(source, target, 1 << 20)"}
+    reader = far.start_plain(python(lab, f"""
+        target, other = os.open("copy", os.O_WRONLY | os.O_CREAT), os.open("log", os.O_RDONLY)
+        print(); input()
+        threading.Timer(0.3, os.read, [other, 100]).start()
+        source = os.open("log", os.O_RDONLY)
+        while {copy[call]}: pass
+        os.close(target)"""), stdin=subprocess.PIPE)
+    reader.read_line()
+    far.link("--cut")
+    near.plain("echo second >>log")
+    reader.tell()
+    time.sleep(0.8)
+    far.link("--heal")
+    reader.finish()
+    assert near.plain("cat copy").output == "first\nsecond\n"
+
+
+@pytest.mark.known_bug("m13")
+def test_a_cache_file_that_was_emptied_is_not_served_as_zeros(lab):
+    """The cache's files are emptied while the daemon runs, as by somebody who is short of disk. The next chunk is written at the
+    descriptor's old offset (src/client/cache/segments.cc:121), which gives the file its expected size again, with a hole. So
+    neither read() nor check() notices that it was cut short, and the chunks in the hole are served as zeros."""
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("seq 5000 >first")
+    far.plain("cat first >/dev/null")
+    for segment in (far.folder / "state/cache").glob("[0-9]*"):
+        os.truncate(segment, 0)
+    far.plain("seq 7 9000 >second")
+    assert far.plain("dd if=first iflag=nocache count=0 status=none; cksum <first").output == near.plain("seq 5000 | cksum").output
+
+
+@pytest.mark.known_bug("m17")
+def test_followers_of_a_colleagues_log_read_no_zeros(lab):
+    """Two programs on one client follow a log to which a colleague appends. About one read in fifty gives NULs in place of the
+    new line, which the follower then never sees. One reader and a `stat` do the same. The daemon reports the larger size while
+    the kernel still has the old last page, padded with zeros (status_of, src/client/fuse/attributes.cc:114-122), and leaves it
+    to AUTO_INVAL_DATA to drop that page. The kernel takes the size first, so another reader gets in between."""
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("touch log")
+    followers = [far.start_plain(python(lab, f"""
+        log, zeros = os.open("log", os.O_RDONLY), 0
+        print()
+        while not os.path.exists("{lab.scratch}/stop"): zeros += os.read(log, 65536).count(0)
+        print(zeros)""")) for _ in range(2)]
+    [follower.read_line() for follower in followers]
+    with open(near.mount / "log", "ab", buffering=0) as log:
+        for _ in range(4000):
+            log.write(b"a line of the log\n")
+            time.sleep(0.001)
+    (lab.scratch / "stop").touch()
+    assert [follower.finish().output for follower in followers] == ["0\n"] * 2
+
+
+@pytest.mark.parametrize("way", ["plain", "run"])
+@pytest.mark.known_bug("m19")
+def test_a_log_can_be_read_while_a_colleague_appends_to_it(lab, way):
+    """A colleague appends 100 lines a second to a log of 10 MB. Over 60 ms and 100 Mbit/s, `head -c 100` of it does not end while
+    that goes on, and downloads the first MiB over and over. Each try asks for one version's index with that MiB
+    (src/client/fetch/demand_fetcher.cc:158-171), and before it is here the change stream has put a newer inode in the cache.
+    read_piece gives ESTALE (src/client/daemon/client.cc:217), and OpenInode::read starts again with the newest, without bound
+    (src/client/fuse/open_inode.cc:102). A job fares no better."""
+    near, far = lab.client("near"), lab.client("far", rtt="60ms", mbit=100)
+    near.plain("mkdir logs; head -c 10000000 /dev/urandom >logs/log")
+    near.start_plain(python(lab, """
+        log = os.open("logs/log", os.O_WRONLY | os.O_APPEND)
+        print()
+        for _ in range(9000):
+            os.write(log, b"line")
+            time.sleep(0.01)""")).read_line()
+    script = "for _ in 1 2 3 4 5; do head -c 100 log | wc -c; sleep 0.2; done"
+    assert getattr(far, way)(script, cwd="logs", timeout=45).output == "100\n" * 5

@@ -1,0 +1,159 @@
+"""What the mount calls saved is saved."""
+import os
+import subprocess
+import textwrap
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from harness import PYTHON, Job, local
+
+pytestmark = pytest.mark.lab(leases=True)  # as by default
+
+
+def python(lab, source):
+    """A command that becomes this program, so that a signal for the job's process reaches it."""
+    path = lab.scratch / f"program{len(list(lab.scratch.glob('program*')))}.py"
+    path.write_text("import ctypes, fcntl, mmap, os, signal, sys, threading, time\n" + textwrap.dedent(source))
+    return f"exec {PYTHON} -u {path}"
+
+
+@pytest.mark.parametrize("flag", ["O_SYNC", "O_DSYNC"])
+@pytest.mark.known_bug("m1")
+def test_a_synchronous_append_is_saved_when_it_returns(lab, flag):
+    """A file that is opened with O_WRONLY|O_APPEND gets direct_io (src/client/fuse/files.cc:54). For such a file the kernel
+    sends no FSYNC after a write: it puts O_SYNC or O_DSYNC in the request's flags, and write_bytes (files.cc:152-176)
+    ignores them. So the write returns while the server is paused, and the record is gone after a crash. The control,
+    the same with O_RDWR, waits."""
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("touch control journal")
+    writers = {name: far.start_plain(python(lab, f"""
+        file = os.open("{name}", os.{mode} | os.O_APPEND | os.{flag})
+        print(); input()
+        os.write(file, b"record")
+        open("{lab.scratch}/{name}-confirmed", "w").close()
+        input()"""), stdin=subprocess.PIPE) for name, mode in [("control", "O_RDWR"), ("journal", "O_WRONLY")]}
+    for writer in writers.values():
+        writer.read_line()
+    lab.server("all", "pause")
+    for writer in writers.values():
+        writer.tell()
+    time.sleep(2)
+    confirmed = [name for name in writers if (lab.scratch / f"{name}-confirmed").exists()]
+    far.daemon("kill"), lab.server("all", "kill"), lab.server("all", "start")
+    assert "control" not in confirmed
+    for name in confirmed:
+        assert near.plain(f"cat {name}").output == "record", "the write had returned while the only server was paused"
+
+
+@pytest.mark.known_bug("m15")
+def test_an_append_by_pwritev2_overwrites_no_colleagues_append(lab):
+    """RWF_APPEND makes one write an append. FUSE does not pass the flag on, and write_bytes looks only at the open file's
+    O_APPEND (src/client/fuse/files.cc:160). So the bytes go where the kernel last heard that the file ends, over a colleague's
+    record that has been synced. In the control both use O_APPEND."""
+    clients = lab.client("near"), lab.client("far")
+    for name, opened, written in ("control", os.O_APPEND, 0), ("log", 0, os.RWF_APPEND):
+        logs = [os.open(client.mount / name, os.O_WRONLY | os.O_CREAT | opened) for client in clients]
+        for log, record in zip(logs, [b"near\n", b"far!\n"]):
+            os.pwritev(log, [record], -1, written)
+            os.fsync(log), os.close(log)
+        assert (clients[0].mount / name).read_text() == "near\nfar!\n", name
+
+
+@pytest.mark.known_bug("m16")
+def test_syncfs_does_not_succeed_before_the_writes_are_saved(lab):
+    """syncfs returns 0 at once while the only server is paused and the daemon holds unsaved writes to an open file. They are
+    lost if the daemon then dies. It buffers writes out of the kernel's sight, and neither asks for nor answers SYNCFS
+    (src/client/fuse/mount.cc:21-39). No page mentions this. The control, with fsync, waits."""
+    client = lab.client("client")
+    writers = {call: client.start_plain(python(lab, f"""
+        file = os.open("{call}", os.O_WRONLY | os.O_CREAT)
+        print(); input()
+        os.write(file, b"record")
+        if ctypes.CDLL(None).{call}(file) == 0: open("{lab.scratch}/{call}-confirmed", "w").close()
+        input()"""), stdin=subprocess.PIPE) for call in ("fsync", "syncfs")}
+    [writer.read_line() for writer in writers.values()]
+    lab.server("all", "pause")
+    [writer.tell() for writer in writers.values()]
+    time.sleep(2)
+    confirmed = [path.name for path in lab.scratch.glob("*-confirmed")]
+    lab.server("all", "resume")
+    assert confirmed == []
+
+
+@pytest.mark.known_bug("m21")
+def test_a_daemon_stops_while_a_mapped_file_is_being_unlocked(lab):
+    """SIGTERM comes while a program lets go of a lock on part of a mapped file, as SQLite does all the time in WAL mode. The
+    daemon then never ends, and every call on the mount hangs until it is killed. save_everything waits in the kernel for the
+    mapping's pages to be written (src/client/fuse/locks.cc:47), but ~Mount has ended the threads that would write them, and waits
+    for that one (src/client/fuse/mount.cc:129-134)."""
+    client = lab.client("client", rtt="20ms")
+    client.start_plain(python(lab, """
+        file = os.open("index", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(file, 16 << 20)
+        pages = mmap.mmap(file, 16 << 20)
+        for _ in range(1000):
+            fcntl.lockf(file, fcntl.LOCK_EX, 1, 120)
+            for at in range(0, len(pages), 4096): pages[at] ^= 1
+            print()
+            fcntl.lockf(file, fcntl.LOCK_UN, 1, 120)""")).read_line()
+    time.sleep(0.3)
+    client.daemon("stop")  # which fails if SIGTERM is not enough
+
+
+@pytest.mark.lab(leases=True, settings=['lock_lease = "3s"'])
+@pytest.mark.parametrize("fault", ["cut", "kill"])
+@pytest.mark.known_bug("m24")
+def test_a_commit_of_sqlite_in_wal_mode_outlasts_the_loss_of_its_lock(lab, fault):
+    """SQLite has synced a commit to its log, and stores that in its mapped index; then its link is cut, or its daemon killed. The
+    store is saved only by the unlock (src/client/fuse/locks.cc:77), which fails, and SQLite ignores that and reports the commit.
+    A connection on another client has been waiting, with an unmarked lock that it took before it mapped the index. It is now
+    given the index without the lost store, so runs no recovery, and writes over the commit."""
+    near, far = lab.client("near"), lab.client("far")
+    local(f"cc -shared -fPIC -o pause.so {Path(__file__).parent}/programs/pause_after_sync.c", lab.scratch)
+    first = far.start_plain(python(lab, """
+        import sqlite3
+        db = sqlite3.connect("db", isolation_level=None)
+        db.executescript("pragma journal_mode=wal; pragma synchronous=full; create table t(who); insert into t values('before')")
+        os.putenv("PAUSE", "1")
+        db.execute("insert into t values('first')")
+        print("committed"), os._exit(0)"""), stdin=subprocess.PIPE, env={"LD_PRELOAD": f"{lab.scratch}/pause.so"})
+    first.read_line()
+    second = near.start_plain(python(lab, """
+        import sqlite3
+        db = sqlite3.connect("db", isolation_level=None)
+        for attempt in range(6):
+            try: db.execute("insert into t values('second')"); break
+            except sqlite3.Error: db.close(); db = sqlite3.connect("db", isolation_level=None)
+        db.close()"""))
+    time.sleep(1)
+    far.link("--cut") if fault == "cut" else far.daemon("kill")
+    first.tell()
+    second.finish()
+    far.link("--heal")
+    rows = near.plain(python(lab, """import sqlite3; print(sqlite3.connect("db").execute("select * from t").fetchall())""")).output
+    assert "second" in rows
+    assert "committed" not in first.finish(None).output or "first" in rows
+
+
+@pytest.mark.known_bug("m25")
+def test_a_daemon_that_is_starting_again_shows_no_empty_share(lab):
+    """A killed daemon is started again while its link is down. It clears the dead mount first, and mounts only once it has
+    reached a server and checked its cache (src/client/fuse/main.cc:19 and 39). Meanwhile the mount point is an empty local folder.
+    So programs find that the share's files do not exist, and what they write and sync there vanishes under the new mount."""
+    client = lab.client("client")
+    client.plain("mkdir results")
+    client.daemon("kill")
+    script = f"mkdir -p {client.mount}/results; echo result | dd of={client.mount}/results/file conv=fsync status=none"
+    assert "not connected" in local(script, status=1).errors
+    client.link("--cut")
+    starting = threading.Thread(target=client.daemon, args=["start"])
+    starting.start()
+    time.sleep(2)
+    writer = lab.adopt(Job(script, "/"))
+    time.sleep(1)
+    client.link("--heal")
+    starting.join()
+    if writer.finish(None).status == 0:
+        assert client.plain("cat results/file", status=None).output == "result\n"

@@ -1,0 +1,117 @@
+"""What is an ordinary error or limit on local disk does not end a job."""
+import pytest
+from file_rig import RUN, in_own_mounts, script_file
+from harness import BIN, PYTHON, ahead, local
+from test_shared_host import Login
+
+
+@pytest.mark.known_bug("f6")
+def test_a_job_on_a_shared_host_may_print_while_it_uses_sqlite(lab):
+    """On a shared host, with no fault at all, a program that prints and uses SQLite in WAL mode is ended with "cannot keep held output
+    in the cache". The spool lies in the user's cache folder (src/run/supervisor/output/spool.cc:13), which there belongs to root and
+    cannot be written by its user. So every destructive change after output is rolled back, and one without a checkpoint, such as a store to
+    a mapped file, ends the job (src/run/supervisor/batches/pipeline.cc:380)."""
+    lab.client("centre", user="0:0").plain("chmod 1777 .")
+    alice = Login(lab.shared_host("farm", rtt="10ms"), 4201)
+    for number, run in enumerate([alice.plain, alice.run]):
+        done = run(f"""{PYTHON} -uc 'if True:
+            import sqlite3
+            db = sqlite3.connect("db{number}", isolation_level=None)
+            db.execute("pragma journal_mode=wal"), db.execute("create table t(x)")
+            for n in range(20):
+                print(n), db.execute("insert into t values(1)")'""")
+        assert done.output.split() == list(map(str, range(20)))
+
+
+REFUSED = {
+    "a size beyond the file system's": "os.ftruncate(os.open(os.environ['TMPDIR'] + '/big', os.O_RDWR | os.O_CREAT), 1 << 45)",
+    "the same outside $TMPDIR": "os.ftruncate(os.open(os.environ['OUT'] + '/big', os.O_RDWR | os.O_CREAT), 1 << 45)",
+    "a write to a sealed memfd": "os.write(sealed, b'x')",
+    "a link to another mount": "os.link(os.environ['CACHE'] + '/file', os.environ['TMPDIR'] + '/link')",
+}
+
+
+@pytest.mark.parametrize("call", REFUSED)
+@pytest.mark.known_bug("f10")
+def test_a_local_call_that_the_kernel_refuses_gives_its_error_to_the_program(lab, call):
+    """Each of these calls fails on a healthy local disk, and programs go on. In a job it seems to work, and then the whole job is ended with
+    "cannot write held output". They are held with Risk::none (src/run/runtime/vfs/local_content.cc:407, effects.cc:95, local_names.cc:444), or
+    as testable though LocalEffects::test() tests only writes (src/run/supervisor/output/local_effects.cc:192). sys_linkat() lacks the
+    are_on_one_mount() that a rename has."""
+    client = lab.client("client", rtt="40ms")
+    program = script_file(lab, f"""
+import errno, fcntl, os
+sealed = os.memfd_create("sealed", os.MFD_ALLOW_SEALING)
+fcntl.fcntl(sealed, fcntl.F_ADD_SEALS, fcntl.F_SEAL_WRITE)
+os.utime(".")
+try:
+    {REFUSED[call]}
+except OSError as error:
+    print(errno.errorcode[error.errno])
+""")
+    setting = f"""cd {lab.scratch}; mkdir -p tmp out cache; mount --bind cache cache; touch cache/file
+        export TMPDIR=$PWD/tmp OUT=$PWD/out CACHE=$PWD/cache; cd {client.mount}"""
+    expected = in_own_mounts(client, f"{setting}; {PYTHON} {program}; rm -f $OUT/big").output
+    if not expected:
+        pytest.skip("this file system allows it")
+    assert in_own_mounts(client, f"{setting}; {BIN}/ahead run --private $CACHE -- {PYTHON} {program}").output == expected
+
+
+@pytest.mark.known_bug("f11", race=True)
+def test_a_job_may_have_as_many_local_files_open_as_its_limit_allows(lab):
+    """With the hard limit of 1,024 open files that the documents ask for, a process that has 600 local files open for writing ends the job with
+    "the supervisor has too many files open". For each, the supervisor keeps a sink's descriptor and a deferred description (defer_open,
+    src/run/runtime/vfs/local_names.cc:240), and nothing counts the latter against kMaxSinks. Waiting would do."""
+    client = lab.client("client", rtt="40ms")
+    program = script_file(lab, """
+import os, sys
+os.mkdir(sys.argv[1]), os.utime(".")
+files = []
+for n in range(600):
+    os.stat("."), files.append(os.open(f"{sys.argv[1]}/{n}", os.O_WRONLY | os.O_CREAT))
+for fd in files:
+    os.write(fd, b"x")
+print(len(files))
+""")
+    for number, launcher in enumerate(["", *[RUN] * 6]):  # a process that chooses to wait early opens its files itself
+        assert client.plain(f"ulimit -n 1024; {launcher} {PYTHON} {program} {lab.scratch}/{number}").output == "600\n"
+
+
+@pytest.mark.parametrize("redirection", [">", ">>"])
+@pytest.mark.known_bug("f18")
+def test_standard_output_on_the_share_gives_its_program_the_error_of_a_full_quota(lab, redirection):
+    """`ahead run program >log`, with the log in a volume whose quota is full, ends the whole job with status 125. The program never gets EDQUOT, and so
+    cannot clean up, though this is none of the three cases that docs/system-calls.md allows. Output to the share takes no checkpoint if
+    share_has_room() (src/run/runtime/vfs/inherited.cc:60, effects.cc:96), which goes by the first volume until a verdict has told the job of the quota."""
+    client = lab.client("client", rtt="20ms")
+    lab.volume("create", "project")
+    ahead(f"quota set {lab.folder} project 64KiB")
+    client.run("touch earlier")  # from its second job on, a client knows that the servers have room
+    for launcher in "", RUN:
+        done = client.plain(f"{launcher} sh -c 'head -c 100000 /dev/zero || exit 7' {redirection}project/log", status=None)
+        assert done.status == 7, f"{launcher}: {done.errors}"
+
+
+PRIVATE_RIGHTS = {
+    "a folder is closed while another process fills it": """
+        mkdir d; (for n in $(seq 100); do touch $share/flag; touch d/$n 2>/dev/null || true; sleep 0.005; done) &
+        sleep 0.2; chmod 0 d; wait; chmod 700 d; rm -r d""",
+    "fsync of a file that has become unreadable": f"""
+        echo x >f; sleep 1; {PYTHON} -c 'if True:
+            import os, sys
+            fd = os.open("f", os.O_RDONLY)
+            os.utime(sys.argv[1]), os.chmod("f", 0o200), os.fsync(fd)' $share/flag; rm f""",
+}
+
+
+@pytest.mark.parametrize("case", PRIVATE_RIGHTS)
+@pytest.mark.known_bug("f22")
+def test_modes_in_the_temporary_folder_do_not_end_an_ordinary_users_job(lab, case):
+    """Both scripts work on local disk, and end a job of anybody but root with "cannot write held output: Permission denied". In the first, change() leaves
+    the chmod to the kernel (src/run/runtime/syscalls/change.h:44-47) without the NameChanger that keeps other processes from holding more names
+    meanwhile. In the second, the supervisor has only an O_PATH descriptor and opens the file again (src/run/supervisor/output/local_effects.cc:136)."""
+    lab.client("centre", user="0:0").plain("chmod 1777 .")
+    alice = Login(lab.shared_host("farm", rtt="100ms"), 4201)
+    local("mkdir -m 1777 tmp", lab.scratch)
+    for launcher in [], ["ahead", "run", "--"]:
+        alice.start(f"touch flag; share=$PWD; cd $TMPDIR; {PRIVATE_RIGHTS[case]}", f"TMPDIR={lab.scratch}/tmp", *launcher).finish()

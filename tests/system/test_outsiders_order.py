@@ -1,0 +1,111 @@
+"""Outsiders see a job's changes and looks in the order of a run that waited."""
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import BIN, Job, eventually
+from harness.stale import PAUSE
+from outsider_rig import Scene, python
+
+
+@pytest.mark.parametrize("lock", ["flock", "mkdir"])
+@pytest.mark.known_bug("k2")
+def test_a_lock_on_the_share_guards_a_mapped_local_counter(lab, lock):
+    """A job and a plain program each take a lock on the share, add one to a counter in a shared mapping of a local file, and
+    let go. The counter ends at 1. The job loads it under a lock that is only guessed: the mapping stays readable while guesses
+    are open (src/run/runtime/mm/access.cc:275), and a load is no look, so the late batch passes with nothing repeated. Only
+    locks on local disk allow for this (src/run/runtime/syscalls/local_locks.cc:25)."""
+    take, free = {"flock": ("fcntl.flock(lock, fcntl.LOCK_EX)", "fcntl.flock(lock, fcntl.LOCK_UN)"),
+                  "mkdir": ('os.mkdir("held")', 'os.rmdir("held")')}[lock]
+    start = 'import fcntl, mmap, os; lock = open("lock"); counter = mmap.mmap(os.open(os.environ["L"] + "/counter", os.O_RDWR), 1)'
+    count = f"{take}; counter[0] += 1; {free}"
+    scene = Scene(lab, python(f'{start}; print("ready"); input(); {count}'), before="head -c 1 /dev/zero >$L/counter")
+    scene.colleague(python(f"{start}; {count}"))
+    scene.heal()
+    assert (scene.local / "counter").read_bytes()[0] == 2
+
+
+@pytest.mark.parametrize("where", ["moved into $TMPDIR", "standard output", "made in $TMPDIR"])
+@pytest.mark.known_bug("k8")
+def test_a_flag_on_the_share_is_not_seen_before_the_local_data_behind_it(lab, where):
+    """A job writes its result to a local file and then creates `done` on the share. A colleague finds `done` while the file
+    still lacks the result, for as long as the verdict is on its way. Standard output and files in $TMPDIR count as riskless and
+    may be overtaken (src/run/state/process.cc:136), although outsiders can read them."""
+    client, other = lab.client("client"), lab.client("other")
+    log = lab.scratch / "log"
+    log.touch()
+    before, write = {"moved into $TMPDIR": (f"mv {log} $TMPDIR/data; echo begun >>$TMPDIR/data", "echo result >>$TMPDIR/data"),
+                     "made in $TMPDIR": ("echo begun >$TMPDIR/data", "echo result >>$TMPDIR/data"),
+                     "standard output": ("echo begun", "echo result")}[where]
+    script = f"[ ! -e done ]; {before}; sleep 0.3; echo $TMPDIR >&3; read; [ ! -e done ]; {write}; : >done"
+    with open(log) as opened:
+        job = lab.adopt(Job(f"exec {BIN}/ahead run -- bash -ec '{script}' 3>&1 >{log if where == 'standard output' else '/dev/null'}",
+                            client.mount, stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)}))
+        folder = Path(job.read_line().strip())
+        client.link("--cut-down"), job.tell(), time.sleep(1)
+        is_done = (other.mount / "done").exists()
+        text = (folder / "data").read_text() if where == "made in $TMPDIR" else opened.read()
+    client.link("--heal"), job.finish()
+    assert not is_done or text == "begun\nresult\n"
+
+
+@pytest.mark.known_bug("k12")
+def test_an_open_local_file_is_read_after_a_large_process_has_saved_its_write(lab):
+    """A process of 200 MiB writes a flag on the share, syncs and closes it, and then reads a local file that it has open. An
+    outsider does the reverse, and neither sees the other. Such a write has no checkpoint and no date, and reads through
+    descriptors are not checked for it even after fsync and close (src/run/runtime/vfs/looks.cc:64 and 137). With a heap of 1
+    MiB the answer is right."""
+    scene = Scene(lab, python("""import os, time
+heap, flag, theirs = b"x" * (200 << 20), os.open("old", os.O_WRONLY), os.open(os.environ["L"] + "/file", os.O_RDONLY)
+os.statvfs("."), os.mkdir("begun"), print("ready"), input(), time.sleep(0.2)
+os.write(flag, b"up"), os.fsync(flag), os.close(flag)
+print(os.pread(theirs, 4, 0).decode())"""), before="echo none >$L/file")
+    assert scene.colleague("echo seen 1<>$L/file; [ -s old ] || echo first") == "first\n"
+    assert scene.heal().output == "seen\n"
+
+
+@pytest.mark.known_bug("k13")
+def test_a_look_at_proc_follows_the_change_before_it(lab):
+    """A job leaves a request on the share, and then finds in /proc that the worker is alive. But the worker had ended, and the
+    share had no request even afterwards. Looks at /proc and /sys are neither logged nor repeated
+    (src/run/runtime/vfs/looks.cc:12)."""
+    worker = subprocess.Popen(["sleep", "100"])
+    try:
+        scene = Scene(lab, f"{PAUSE}; : >request; if [ -e /proc/{worker.pid}/status ]; then echo it will be served; fi")
+    finally:
+        worker.kill(), worker.wait()
+    assert scene.colleague("[ -e request ] || echo none") == "none\n"
+    assert scene.heal().output == ""
+
+
+@pytest.mark.known_bug("k14")
+def test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow(lab):
+    """A parent makes `mine` on local disk and then finds no `theirs` on the share, which its child makes a moment later. An
+    outsider finds `theirs` and no `mine`, which no order of the calls gives. The hold on the parent's guess does not bind its
+    own job (src/server/sequencer/holds.cc:68), and the child, which has not heard of the effect, raises no barrier
+    (src/run/runtime/vfs/effects.cc:68)."""
+    client, other = lab.client("client", "240ms"), lab.client("other")
+    for attempt in range(5):
+        mine, folder = lab.scratch / f"mine-{attempt}", other.mount / str(attempt)
+        other.plain(f"mkdir {attempt}; : >{attempt}/old")
+        job = client.start(python(f"""import os, time
+os.listdir("."), os.stat("old"), print("ready"), input()
+if not os.fork(): time.sleep(0.03), open("theirs", "w").close(), os._exit(0)
+os.stat("old"), open("{mine}", "w").close(), print(os.path.exists("theirs")), os.wait()"""), cwd=str(attempt), stdin=subprocess.PIPE)
+        assert job.read_line() == "ready\n", job.errors
+        before = folder.stat().st_mtime_ns
+        job.tell()
+        eventually(lambda: folder.stat().st_mtime_ns != before)  # a look at the name itself would make the batch late
+        theirs_came_first = (folder / "theirs").exists() and not mine.exists()
+        assert not (theirs_came_first and job.finish().output == "False\n"), f"attempt {attempt}"
+
+
+@pytest.mark.known_bug("k15")
+def test_a_folders_time_is_ordered_with_a_look_at_local_disk(lab):
+    """A job makes a file in a folder of the share and then reads a local file. An outsider changes that file and then asks for
+    the folder's time, by its path, which docs/mount.md says is never stale. Neither sees the other, since a read of a folder's
+    times does not make a batch late (src/server/sequencer/backdating.h:12)."""
+    scene = Scene(lab, f"{PAUSE}; : >out/new; cat $L/file", before="echo none >$L/file; touch -d 2001-01-01 out")
+    seen = scene.colleague("echo seen >$L/file; date -r out +%Y")
+    assert (seen, scene.heal().output) != ("2001\n", "none\n")

@@ -1,0 +1,113 @@
+"""Signals, kills and locks between a job and processes outside it."""
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import Job, local
+from harness.stale import OLD, Stale
+from outsider_rig import python
+
+PROGRAMS = Path(__file__).with_name("programs")
+
+
+@pytest.mark.known_bug("k1")
+def test_killing_one_process_from_outside_leaves_the_rest_of_the_job_alive(lab):
+    """A shell starts `dd`, and somebody outside the job kills that `dd`, as the OOM killer or `kill -9` would. The shell should
+    see status 137 and go on. If the victim holds the job's lock, nobody can finish or undo its change, so the whole job is
+    ended with status 125 (src/run/supervisor/start/region.cc:55). About one kill in eight does it."""
+    client = lab.client("client")
+    job = client.start("""while read -r _; do dd if=/dev/zero of=file bs=512 count=1000000 conv=notrunc status=none &
+        echo $!; wait $! 2>/dev/null || echo $?; done""", stdin=subprocess.PIPE)
+    for attempt in range(60):
+        job.tell()
+        pid = int(job.read_line())
+        time.sleep(0.05)
+        os.kill(pid, signal.SIGKILL)
+        assert job.read_line() == "137\n", f"kill number {attempt + 1}: {job.errors}"
+    job.finish()
+
+
+@pytest.mark.parametrize("how", ["protect", "truncate"])
+@pytest.mark.known_bug("k5")
+def test_a_buffer_that_goes_during_a_write_gives_efault(lab, how):
+    """A program writes to the share from memory that becomes unreadable meanwhile: another thread protects it, or it is a
+    mapping of a local file that an outsider truncates. Linux gives EFAULT or a short count. The runtime tries the buffer first,
+    and later copies it unguarded under the job's lock (src/run/state/records.cc:54), so the process dies there and the whole
+    job is ended."""
+    local(f"gcc -O1 -pthread {PROGRAMS}/vanishing_buffer.c -o program; truncate -s 256K source", lab.scratch)
+    if how == "truncate":
+        lab.adopt(Job(python("""import os, time
+file, end = os.open("source", os.O_RDWR), time.time() + 100
+while time.time() < end: os.ftruncate(file, 0), os.ftruncate(file, 1 << 18), time.sleep(0.0002)"""), lab.scratch))
+    script = f"{lab.scratch}/program {how} {lab.scratch}/source || echo status $?; echo the shell goes on"
+    assert local(script, lab.scratch).output == "ok\nthe shell goes on\n"
+    job = lab.client("client").run(script, status=None, timeout=90)
+    assert job.output == "ok\nthe shell goes on\n", job.errors
+
+
+@pytest.mark.known_bug("k7")
+def test_an_outsiders_signal_survives_the_rollback_of_one_with_its_number(lab):
+    """A process that blocks SIGUSR1 raises it under a wrong guess, and an outsider then sends it too. The kernel merges the two
+    and keeps the first sender. The rollback takes the signal for the process's own and drops it (src/run/state/process.cc:203),
+    so the outsider's is lost."""
+    stale = Stale(lab, python(f"""import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
+if "{OLD}" in open("header").read(): os.kill(os.getpid(), signal.SIGUSR1)
+input(), print(signal.SIGUSR1 in signal.sigpending())"""), env={"PID": str(lab.scratch / "pid")})
+    os.kill(int((lab.scratch / "pid").read_text()), signal.SIGUSR1)
+    stale.job.tell()
+    assert stale.heal().output == "True\n"
+
+
+@pytest.mark.known_bug("k16")
+def test_a_deadlock_of_local_locks_with_an_outsider_is_reported(lab):
+    """Two programs take two fcntl locks on a local file in opposite order. Linux gives one of them EDEADLK. If one is in a job,
+    both wait for ever: the job only polls for a lock that an outsider holds (src/run/runtime/syscalls/local_locks.cc:212), so
+    the kernel never sees the cycle."""
+    client = lab.client("client")
+    text = """import errno, fcntl
+file = open("%s", "a")
+fcntl.lockf(file, fcntl.LOCK_EX, 1, %d), print("held"), input()
+try: fcntl.lockf(file, fcntl.LOCK_EX, 1, %d), print("both")
+except OSError as error: print(errno.errorcode[error.errno])"""
+    for start in client.start_plain, client.start:
+        pair = [lab.adopt(Job(python(text % (lab.scratch / "file", 0, 1)), "/", stdin=subprocess.PIPE)),
+                start(python(text % (lab.scratch / "file", 1, 0)), stdin=subprocess.PIPE)]
+        assert [one.read_line() for one in pair] == ["held\n"] * 2
+        for one in pair:
+            one.tell(), time.sleep(0.3)
+        assert sorted(one.finish(timeout=20).output for one in pair) == ["EDEADLOCK\n", "both\n"]
+
+
+@pytest.mark.known_bug("k17")
+def test_an_outsider_gets_a_priority_inheriting_mutex_that_a_job_has_freed(lab):
+    """A process that has been rolled back takes a shared priority-inheriting mutex, an outsider waits for it, and the process
+    frees it. The outsider waits on. The mutex names the holder's first id, which is now its relay's, so the kernel queues the
+    outsider behind the relay, and the runtime's unlock does not wake it (src/run/runtime/syscalls/mutexes.cc:157)."""
+    local(f"gcc -pthread {PROGRAMS}/inheriting_mutex.c -o program; truncate -s 4096 mutex", lab.scratch)
+    stale = Stale(lab, f"exec {lab.scratch}/program hold {lab.scratch}/mutex")
+    stale.office.link("--heal")
+    assert stale.job.read_line() == "held\n"
+    outsider = lab.adopt(Job("./program take mutex", lab.scratch))
+    time.sleep(0.5), stale.job.tell()
+    assert stale.job.read_line() == "freed\n"
+    assert outsider.finish(timeout=20).output == "taken\n"
+
+
+@pytest.mark.parametrize("number", [63, 64])
+@pytest.mark.known_bug("k18")
+def test_a_handler_for_the_last_two_signals_runs_or_is_refused(lab, number):
+    """A program sets a handler for SIGRTMAX or SIGRTMAX-1, and is told that this has worked. The runtime keeps those signals
+    for itself and never installs it (src/run/runtime/kernel/signals.cc:295), so an outsider's signal vanishes without a
+    word."""
+    job = lab.client("client").start(python(f"""import os, signal, time
+try: signal.signal({number}, lambda *_: (print("handled"), os._exit(0)))
+except OSError: print(0), print("handled"), os._exit(0)
+print(os.getpid()), time.sleep(3), print("lost")"""))
+    if pid := int(job.read_line()):
+        os.kill(pid, number)
+    assert job.finish().output == "handled\n"

@@ -1,0 +1,136 @@
+"""What outsiders, and the job itself, can tell about its local files."""
+import contextlib
+import ctypes
+import os
+import struct
+import subprocess
+import tempfile
+import time
+
+import pytest
+from harness import BIN, Job, local
+from harness.stale import NEW, OLD, PAUSE, Stale
+from outsider_rig import Scene
+
+
+class Watch:
+    """inotify on a local folder."""
+    OPEN, CREATE = 0x20, 0x100
+
+    def __init__(self, folder, events):
+        libc = ctypes.CDLL(None)
+        self.fd = libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
+        assert libc.inotify_add_watch(self.fd, bytes(folder), events) >= 0
+
+    def names(self):
+        found = []
+        with contextlib.suppress(BlockingIOError):
+            events = os.read(self.fd, 1 << 16)
+            while events:
+                end = 16 + struct.unpack_from("I", events, 12)[0]
+                found.append(events[16:end].rstrip(b"\0").decode())
+                events = events[end:]
+        os.close(self.fd)
+        return found
+
+
+@pytest.mark.parametrize("use, outsider", [("echo won >>$TMPDIR/fifo", "cat fifo"), ("read -r _ <$TMPDIR/fifo", "echo request >fifo")],
+                         ids=["writer", "reader"])
+@pytest.mark.known_bug("k6", race=True)
+def test_a_fifo_is_not_opened_for_a_process_that_lost_the_lock(lab, use, outsider):
+    """A job opens its FIFO only if it wins a lock file, and it loses. Yet an outsider who waits at that FIFO is woken: a reader
+    gets the end of the file, and a writer's message is accepted and never read. The supervisor opens the real FIFO for the
+    whole batch before it has tried the batch's effects, which may still fail (src/run/supervisor/output/releaser.cc:52)."""
+    scene = Scene(lab, f"""mkfifo $TMPDIR/fifo; echo ready $TMPDIR; read; read -r _ <old || :; set -C
+        if : >$L/lock; then {use}; else echo lost; fi; read""")
+    partner = lab.adopt(Job(outsider, scene.ready.split()[1]))
+    time.sleep(0.3)
+    (scene.local / "lock").touch()
+    scene.client.link("--heal")
+    assert scene.job.read_line() == "lost\n"
+    time.sleep(0.5)
+    assert partner.process.poll() is None, f"`{outsider}` met a partner, and ended with status {partner.process.poll()}"
+
+
+@pytest.mark.parametrize("mode", [">", ">>"], ids=["writing", "appending"])
+@pytest.mark.known_bug("k9")
+def test_the_size_of_standard_output_includes_what_the_job_has_written(lab, mode):
+    """Two programs in a row each print a heading if their standard output, a local file, is empty. In a job both do. No
+    outsider and no wrong guess is involved: fstat leaves out held output for a program that has not written any itself
+    (src/run/runtime/vfs/local_content.cc:100)."""
+    client = lab.client("client", "200ms")
+    log = lab.scratch / "log"
+    script = "ls >/dev/null; for row in 1 2; do perl -e \"print qq(heading\\n) unless -s STDOUT; print qq(row $row\\n)\"; done"
+
+    def outcome(launcher):
+        local(f"rm -f {log}; {launcher} bash -ec '{script}' {mode}{log}", client.mount)
+        return log.read_text()
+
+    assert outcome("") == "heading\nrow 1\nrow 2\n"
+    assert outcome(f"{BIN}/ahead run --") == "heading\nrow 1\nrow 2\n"
+
+
+@pytest.mark.parametrize("time_of", ["%z $L/file", "%y $L"], ids=["change time of a file", "time of a folder"])
+@pytest.mark.known_bug("k10")
+def test_a_local_time_that_a_job_has_seen_stays(lab, time_of):
+    """A job writes a local file and asks for its change time, or for its folder's time, twice. Nothing has touched them in
+    between, but the answers differ. The first is the overlay's (src/run/runtime/vfs/local_content.cc:72), and the kernel stamps
+    them anew when the held change is made."""
+    scene = Scene(lab, f"{PAUSE}; read -r _ <old || :; echo x >$L/file; stat -c {time_of}; read; stat -c {time_of}")
+    scene.job.tell()
+    first, second = scene.heal().output.splitlines()
+    assert first == second
+
+
+@pytest.mark.known_bug("k10")
+def test_git_finds_a_local_file_unchanged_that_it_has_just_added(lab):
+    """The same with a real program. Git records the held change time in its index, and afterwards reports the file as changed.
+    It compares whole seconds, so the link is slow here."""
+    client = lab.client("client")
+    client.run(": >old; ls -l"), client.link("--rtt", "1200ms")
+    for _ in range(3):
+        # Git looks at each folder above its own, and goes back if one has changed, as a busy /tmp will have.
+        with tempfile.TemporaryDirectory(dir="/var/tmp") as tree:
+            local(f"git init -q {tree}; sleep 0.1")
+            job = client.start(f"cd {tree}; {PAUSE}; read -r _ <$OLDPWD/old || :; echo x >file; git add file", stdin=subprocess.PIPE)
+            job.read_line(), job.tell(), job.finish()
+            assert local("git diff-files --name-only", tree).output == ""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="bind mounts need root")
+@pytest.mark.known_bug("k19")
+def test_a_job_cannot_write_through_a_mount_that_has_been_made_read_only(lab):
+    """A bind mount of the share is remounted read-only while a job runs. A plain program then gets EROFS, but the job
+    overwrites the file through it. It reads a mount's flags only when it first meets that mount (src/run/runtime/vfs/path.cc:53
+    and 83)."""
+    client = lab.client("client")
+    local("mkdir alias; mkfifo there back", lab.scratch)
+    env = {"L": str(lab.scratch), "SCRIPT": "cat $L/alias/file; echo >$L/there; read <$L/back; echo new >$L/alias/file; cat file"}
+
+    def outcome(launcher):
+        return local(f"""echo old >file; unshare -m sh -ec 'mount --bind . $L/alias
+            {{ read x <$L/there; mount -o remount,bind,ro $L/alias; echo >$L/back; }} &
+            exec {launcher} bash -c "$SCRIPT"'""", client.mount, env=env).output
+
+    assert outcome("") == "old\nold\n"
+    assert outcome(f"{BIN}/ahead run --") == "old\nold\n"
+
+
+@pytest.mark.known_bug("k20")
+def test_a_watcher_hears_of_no_open_that_came_of_a_wrong_guess(lab):
+    """A job opens the local file that a stale header names. An outsider who watches that folder hears the stale name, though
+    the job is rolled back. An open for reading goes to the kernel at once (src/run/runtime/vfs/local_names.cc:252)."""
+    local(f"mkdir watched; echo x | tee watched/{OLD} >watched/{NEW}", lab.scratch)
+    watch = Watch(lab.scratch / "watched", Watch.OPEN)
+    Stale(lab, f"{PAUSE}; cat {lab.scratch}/watched/$(cat header)").heal()
+    assert watch.names() == [NEW]
+
+
+@pytest.mark.known_bug("k21")
+def test_a_watcher_hears_that_a_folder_was_created(lab):
+    """An outsider watches a local folder for IN_CREATE, and never hears of the folder and the FIFO that a job makes there. They
+    are moved in from the staging folder (src/run/supervisor/output/local_effects.cc:78)."""
+    (lab.scratch / "local").mkdir()
+    watch = Watch(lab.scratch / "local", Watch.CREATE)
+    Scene(lab, f"{PAUSE}; read -r _ <old || :; mkdir $L/folder; mkfifo $L/fifo; : >$L/file").heal()
+    assert watch.names() == ["folder", "fifo", "file"]

@@ -1,0 +1,38 @@
+"""The death of one process of a job is that process's alone."""
+import pytest
+from process_rig import CASES, check_a_wrong_guess, check_against_local_disk, compiled
+
+
+@pytest.mark.parametrize("ending", ["SIGPIPE", "SIGALRM"])
+@pytest.mark.known_bug("r1")
+def test_a_program_with_threads_that_dies_of_a_signal_does_not_end_the_job(lab, ending):
+    """One thread gets SIGPIPE, as in `program | head`, while another holds the job's lock. The whole job ends with status 125,
+    "was killed while it was changing the job's records". Only SIGHUP, SIGINT and SIGTERM are caught from the second thread on
+    (runtime/kernel/thread.cc:209, signals.h:32), so every other signal whose default is to end the process can do this."""
+    check_against_local_disk(lab, f"{compiled(lab, 'threads')} {ending}")
+
+
+@pytest.mark.parametrize("case", ["status_in_sigchld handler", "status_in_sigchld blocked", "child_while_ignored"])
+@pytest.mark.known_bug("r4")
+def test_a_childs_end_under_a_wrong_guess_leaves_no_trace_in_its_parent(lab, case):
+    """A child exits with 77 under a wrong guess. After the rollback it is alive again, but its parent still gets SIGCHLD with status 77,
+    and prints it: undo_exit() restores neither `last_child_status` nor the signal (state/family.cc:28, runtime/kernel/signals.cc:238).
+    And a parent that ignores SIGCHLD under a wrong guess loses a child's status for good, since exit() reads `reaps_automatically`
+    without depending on it (state/family.cc:229)."""
+    check_a_wrong_guess(lab, case)
+
+
+@pytest.mark.known_bug("r26")
+def test_a_process_that_is_killed_in_fork_leaves_no_child_that_never_was(lab):
+    """add_child() enters the child in the job's tables, with all its parent's descriptors, before the kernel has made it
+    (runtime/syscalls/processes.cc:75). If SIGKILL stops the parent there, nobody calls finish_birth(), and exit() does not look for
+    such a child (state/family.cc:207). It runs for ever with no process behind it, so its pipes never end and the supervisor stays."""
+    check_against_local_disk(lab, f"{CASES} kill_while_forking")
+
+
+@pytest.mark.known_bug("r27")
+def test_a_vfork_child_outlives_its_parent(lab):
+    """A parent is killed while its vfork child has yet to call execve, as when that waits for its program to be fetched. The parent is
+    forgotten, though the child still has it as its `actor` (state/family.cc:281), and the child's execve ends the whole job with
+    "internal error at src/run/state/family.cc:169: spawning > 0 && child.parent"."""
+    check_against_local_disk(lab, f"{CASES} kill_while_spawning")

@@ -1,0 +1,99 @@
+"""Process groups and ids in a job, through rollbacks."""
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import BIN, local
+from harness.stale import Stale
+from process_rig import CASES, TRUTH, check_a_wrong_guess, check_against_local_disk, compiled, wrong_twice
+
+OWN_PIDS = "unshare --user --map-root-user --pid --fork --mount-proc"
+PIPELINES = """script -qec "dash -mc 'for i in \\$(seq 100); do echo hello | tr a-z A-Z | cat; done'" /dev/null | sort | uniq -c"""
+
+
+@pytest.mark.parametrize("script", [f"{CASES} zombie_group", f"{CASES} reaped_group", PIPELINES], ids=["zombie", "reaped", "dash"])
+@pytest.mark.known_bug("r6")
+def test_a_process_group_lasts_exactly_until_its_last_member_is_waited_for(lab, script):
+    """The supervisor reaps the real process at once (supervisor/reaper.cc:53), and questions about groups go to the kernel. So for a
+    zombie getpgid, getsid and killpg give ESRCH, and joining its group gives EPERM (runtime/syscalls/process_ids.cc:36, signals.cc:134,
+    groups.cc): with job control, dash loses whole pipelines to "Cannot set tty process group". And killpg(group, 0) finds a group whose
+    members have all been waited for, as long as a checkpoint is in it (runtime/syscalls/signals.cc:185)."""
+    check_against_local_disk(lab, script)
+
+
+@pytest.mark.parametrize("case", ["group_after_leader_went_back", "group_signal_after_left", "group_after_left"])
+@pytest.mark.known_bug("r7")
+def test_a_rollback_leaves_process_groups_as_the_truth_has_them(lab, case):
+    """setpgid(0, 0) is made at once and has no record (runtime/syscalls/groups.cc:46). A leader that goes back makes its group again under
+    another real number, while those who had joined stay in the old one, so killpg, Ctrl-C and Ctrl-Z miss them (state/family.cc:53).
+    A process that leaves its group under a wrong guess misses a signal to it for good, and getpgid shows the guess to others."""
+    check_a_wrong_guess(lab, case)
+
+
+@pytest.mark.known_bug("r7")
+def test_the_groups_of_300_processes_that_went_back_can_all_be_found(lab):
+    """Only the newest 256 pairs of a known and a real group are kept (state/family.h:26), however many are in use. For the older ones
+    getpgid gives the kernel's number and killpg gives ESRCH."""
+    assert Stale(lab, f"{CASES} many_groups").heal().output == "under another number: 0\nnot found: 0\n"
+
+
+@pytest.mark.known_bug("r11")
+def test_a_call_on_another_process_reaches_it_though_it_goes_back_meanwhile(lab):
+    """sigqueue to a living process fails with ESRCH, and the signal is lost. pass() finds the target's real pid before it waits for the
+    server (runtime/syscalls/pass.cc:161), and a rollback during that wait gives the target another."""
+    stale = wrong_twice(lab, "queued_to_replaced", TRUTH)
+    stale.go_on()
+    assert sorted(stale.heal().output.splitlines(True)) == [f"child got: {signal.SIGUSR1.value}\n", TRUTH, "sigqueue: 0\n"]
+
+
+@pytest.mark.parametrize("what", ["priority", "affinity", "limit", "memory"])
+@pytest.mark.known_bug("r11")
+def test_a_change_to_another_process_outlasts_that_ones_rollback(lab, what):
+    """renice, taskset, prlimit and process_vm_writev wait for the caller's guesses, but not for the target's (runtime/syscalls/pass.cc:161).
+    They change its real process and not its checkpoint, so they succeed and are then silently undone."""
+    check_a_wrong_guess(lab, f"change_of_other {what}")
+
+
+@pytest.mark.known_bug("r13")
+def test_relays_and_checkpoints_do_not_use_up_a_programs_pids(lab):
+    """A script that never has more than ten processes fails with "Cannot fork", on a working link, where 600 pids are allowed. Each command
+    that has ended stays as a relay until its guesses are confirmed (runtime/syscalls/processes.cc:237), only --max-undo bounds their
+    number, and the kernel's EAGAIN goes straight to the program (97). RLIMIT_NPROC and a cgroup's pids.max would do the same."""
+    if subprocess.run(f"{OWN_PIDS} sh -c 'echo 600 >/proc/sys/kernel/pid_max'", shell=True).returncode != 0:
+        pytest.skip("a pid namespace has a limit of its own only from Linux 6.14")
+    (lab.scratch / "loops").write_text("for j in 1 2 3 4; do (for i in $(seq 500); do cat header >/dev/null; done; echo done) & done; wait")
+
+    def limited(launcher):
+        return f"""echo word >header; {OWN_PIDS} sh -c 'echo 600 >/proc/sys/kernel/pid_max; {launcher} dash {lab.scratch}/loops' 2>&1"""
+    assert local(limited(""), lab.scratch).output == "done\n" * 4
+    client = lab.client("client", "20ms")
+    client.run("echo word >header; ls")
+    client.link("--rtt", "1s")
+    assert client.plain(limited(f"{BIN}/ahead run --"), status=None).output == "done\n" * 4
+
+
+@pytest.mark.known_bug("r18")
+def test_a_program_that_finds_pidfds_can_start_a_child(lab):
+    """waitid knows P_PIDFD, from which Qt concludes that clone takes CLONE_PIDFD, but that gives EINVAL (runtime/syscalls/processes.cc:223).
+    So no QProcess can start in a job: Qt 5.15 says "Process crashed"."""
+    check_against_local_disk(lab, f"{CASES} clone_with_pidfd")
+
+
+@pytest.mark.known_bug("r19")
+def test_no_two_threads_have_one_id_after_pids_wrap(lab):
+    """A thread keeps its id through a rollback, and the kernel is free to give that number to a new thread, which create_thread() takes
+    as it is (runtime/syscalls/processes.cc:49). The new thread then passes for the owner of the old one's recursive mutex."""
+    program, client = compiled(lab, "thread_ids"), lab.client("client", "2ms")
+    assert local(f"{OWN_PIDS} {program}", lab.scratch).output == "0 other threads got the mutex\n"
+    assert client.plain(f"{OWN_PIDS} {BIN}/ahead run --chaos 60 -- {program}").output == "0 other threads got the mutex\n"
+
+
+@pytest.mark.known_bug("r21")
+def test_signals_to_a_group_are_not_doubled_by_a_rollback(lab):
+    """200 real-time signals to a process's group arrive as 336. The checkpoint has its own copy of each, and only those of the first 64 are
+    dropped, since the relay hands over no more (runtime/kernel/relay.cc:24). It then passes the rest on as new."""
+    stale = Stale(lab, f"echo $$ >{lab.scratch}/pid; {CASES} count_group_signals")
+    for _ in range(200):
+        os.killpg(int((lab.scratch / "pid").read_text()), signal.SIGRTMIN)
+    assert stale.heal().output == "200\n"

@@ -1,0 +1,57 @@
+"""A server that runs short of descriptors refuses connections and goes on."""
+import contextlib
+import resource
+import socket
+import time
+
+import pytest
+from cluster_rig import fresh_client
+from replica_rig import address_of, is_running, last_words, within
+
+
+def restart_with_few_descriptors(lab, limit):
+    lab.server("all", "kill")
+    lab.launcher = ["prlimit", f"--nofile={limit}"]
+    lab.server("all", "start")
+    lab.launcher = []
+
+
+def stops_a_server(lab, port, connections):
+    """Opens that many to each of the three servers, and says nothing on them."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with contextlib.ExitStack() as crowd:
+        for number in 1, 2, 3:
+            address = address_of(lab, number, port)
+            for _ in range(connections):
+                one = crowd.enter_context(socket.socket())
+                one.setblocking(False)
+                one.connect_ex(address)
+        time.sleep(4)
+    return within(3, lambda: not all(is_running(lab, number) for number in (1, 2, 3)))
+
+
+@pytest.mark.lab(servers=3, seconds=115)
+@pytest.mark.known_bug("c9")
+def test_strangers_at_the_metrics_port_do_not_stop_the_servers(lab):
+    """The clients' and the peers' ports keep a reserve of descriptors, but Monitor::accept (src/server/frontend/monitor.cc:74) takes
+    connections without limit, from anybody, and keeps each for 5 s. Once none is left, the next write of `cluster/memory` fails with
+    EMFILE, and that ends the server (src/server/cluster/node.cc:143)."""
+    restart_with_few_descriptors(lab, 2000)
+    fresh_client(lab).start_plain("while :; do touch f; sleep 0.05; done")
+    for port in "listen", "metrics", "metrics", "metrics":  # the first is the control
+        assert not stops_a_server(lab, port, 2400), f"{port}:\n{last_words(lab, 1, 2, 3)}"
+
+
+@pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=115)
+@pytest.mark.known_bug("c16")
+def test_a_crowd_at_the_clients_port_does_not_stop_servers_that_have_many_volumes(lab):
+    """The reserve of descriptors is fixed, at 6,144 or half the limit (src/server/frontend/server.cc:118). But each volume takes 16 when it
+    is empty, and its store up to 4,096 more (src/server/store/database.cc:153). A crowd that takes the rest then leaves none for
+    `cluster/memory`, and EMFILE ends the server, here all three. Without the crowd they run."""
+    restart_with_few_descriptors(lab, 800)
+    for number in range(24):
+        lab.volume("create", f"v{number}")
+    fresh_client(lab).start_plain("while :; do touch f; sleep 0.05; done")
+    assert not stops_a_server(lab, "listen", 0)
+    for _ in range(3):
+        assert not stops_a_server(lab, "listen", 800), last_words(lab, 1, 2, 3)

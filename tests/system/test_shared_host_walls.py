@@ -1,0 +1,163 @@
+"""What one user of a shared host cannot do to another, or to the daemon."""
+import os
+import re
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from harness import PYTHON
+from test_shared_host import ALICE, EVE, Login
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+PROGRAMS = Path(__file__).parent / "programs"
+
+
+@pytest.fixture
+def host(lab):
+    lab.client("centre", user="0:0").plain("chmod 1777 .")
+    return lab.shared_host("farm")
+
+
+def places(lab, host):
+    """A folder on local disk that is open to all, as the control, and the share."""
+    (lab.scratch / "local").mkdir()
+    (lab.scratch / "local").chmod(0o1777)
+    return [lab.scratch / "local", host.mount]
+
+
+def python(code):
+    return f"{PYTHON} -uc '{code}'"
+
+
+@pytest.mark.known_bug("s11")
+def test_a_private_socket_is_closed_to_other_users_of_a_host(lab, host):
+    """Alice listens on a socket of mode 0600, as ssh's ControlMaster and tmux do, and Eve connects to it. The kernel
+    asks the daemon nothing when it connects, and checks no mode itself, since the mount has allow_other without
+    default_permissions (src/client/fuse/mount.cc:43)."""
+    connected = []
+    for place in places(lab, host):
+        alice = Login(host, ALICE).start(f"cd {place}; umask 177; " + python(
+            'import socket; s = socket.socket(socket.AF_UNIX); s.bind("control"); s.listen(); print(); input()'), stdin=subprocess.PIPE)
+        alice.read_line()
+        eve = Login(host, EVE).plain(f"cd {place}; stat -c %a control; " + python(
+            'import socket; socket.socket(socket.AF_UNIX).connect("control")'), status=None)
+        assert eve.output == "600\n"
+        connected.append(eve.status == 0)
+    assert connected == [False, False]
+
+
+@pytest.mark.known_bug("s11")
+def test_a_private_fifo_is_closed_to_other_users_of_a_host(lab, host):
+    """Eve reads what Alice writes to a FIFO of mode 0600. The cause is that of the socket: no FUSE_OPEN is sent for a
+    FIFO, and the mount lacks default_permissions (src/client/fuse/mount.cc:43)."""
+    stolen = []
+    for place in places(lab, host):
+        alice = Login(host, ALICE).start(f"cd {place}; mkfifo -m 600 pipe; exec 3<>pipe; echo password >&3; echo; read -r _", stdin=subprocess.PIPE)
+        alice.read_line()
+        stolen.append(Login(host, EVE).plain(f"timeout 5 head -1 {place}/pipe", status=None).output)
+    assert stolen == ["", ""]
+
+
+@pytest.mark.known_bug("s12")
+def test_inotify_tells_no_names_in_a_closed_folder(lab, host):
+    """Eve watches Alice's folder of mode 0700, and hears the name of each file that Alice makes or opens in it. A watch
+    needs the right to read, which nobody checks without default_permissions (src/client/fuse/mount.cc:43)."""
+    heard = []
+    for place in places(lab, host):
+        Login(host, ALICE).plain(f"mkdir -m 700 {place}/home")
+        eve = Login(host, EVE).start(f"cd {place}; " + python("""import ctypes, os
+libc = ctypes.CDLL(None)
+watcher = libc.inotify_init1(os.O_NONBLOCK)
+libc.inotify_add_watch(watcher, b"home", 0xfff)
+print(); input()
+try: print(os.read(watcher, 65536))
+except BlockingIOError: pass"""), stdin=subprocess.PIPE)
+        eve.read_line()
+        Login(host, ALICE).plain(f"echo text >{place}/home/takeover-of-acme")
+        eve.tell()
+        heard.append("takeover-of-acme" in eve.finish().output)
+    assert heard == [False, False]
+
+
+MAPPER = """import mmap, os
+view = mmap.mmap(os.open("project/notes", os.O_RDWR), 0)
+print(view[:6].decode())
+while line := input(): print(eval(line))"""
+
+
+def shut_out_eve_who_has_a_mapping(lab, host):
+    Login(host, ALICE).plain("mkdir -m 755 project; printf public >project/notes; chmod 666 project/notes")
+    eve = Login(host, EVE).start(python(MAPPER), stdin=subprocess.PIPE)
+    assert eve.read_line() == "public\n"
+    Login(host, ALICE).plain("chmod 700 project")
+    Login(host, EVE).plain("cat project/notes", status=1)
+    return eve
+
+
+@pytest.mark.known_bug("s16")
+def test_a_user_who_is_shut_out_reads_nothing_new_through_a_hosts_page_cache(lab, host):
+    """Eve has a file mapped when Alice closes its folder. What Alice writes afterwards shows in Eve's mapping, since both
+    have the one kernel inode (src/client/fuse/names.cc:12, nodes.cc:42) and a fault on a cached page asks the daemon
+    nothing. docs/security.md says that she can read only what was in her cache."""
+    eve = shut_out_eve_who_has_a_mapping(lab, host)
+    Login(host, ALICE).plain("printf secret | dd of=project/notes conv=notrunc status=none; cat project/notes")
+    eve.tell("view[:6]\n")
+    assert "secret" not in eve.read_line()
+
+
+@pytest.mark.known_bug("s16")
+def test_a_user_who_is_shut_out_changes_nothing_that_others_read_on_a_host(lab, host):
+    """The other way round: Eve stores into her old mapping, and Alice reads those bytes, which the servers refuse and no
+    other machine ever sees."""
+    eve = shut_out_eve_who_has_a_mapping(lab, host)
+    alice = Login(host, ALICE).start(python("""import os
+file = os.open("project/notes", os.O_RDONLY)
+for _ in 1, 2: print(os.pread(file, 6, 0).decode()); input()"""), stdin=subprocess.PIPE)
+    assert alice.read_line() == "public\n"
+    eve.tell("view.write(b'forged')\n")
+    eve.read_line()
+    alice.tell()
+    assert alice.read_line() == "public\n"
+
+
+@pytest.mark.known_bug("s16")
+def test_a_user_who_is_shut_out_saves_nothing_as_another_user_of_a_host(lab, host):
+    """If Alice maps the file for writing too, the kernel writes every dirty page back through her open file, and the daemon
+    takes the request for hers (src/client/fuse/shared_host.cc:168). So Eve's bytes are saved on the servers, as Alice's."""
+    eve = shut_out_eve_who_has_a_mapping(lab, host)
+    alice = Login(host, ALICE).start(python(MAPPER), stdin=subprocess.PIPE)
+    assert alice.read_line() == "public\n"
+    eve.tell("view.write(b'forged'), view.flush()\n")
+    eve.read_line()
+    assert lab.client("reader", user="0:0").plain("cat project/notes").output == "public"
+
+
+def misbehave(lab, host, what):
+    program = shutil.copy(PROGRAMS / "bad_job.py", lab.scratch)
+    eve = Login(host, EVE).start(f"{PYTHON} {program} {host.folder}/state {what}", stdin=subprocess.PIPE)
+    assert eve.read_line() == "sent\n", eve.errors
+    time.sleep(3)
+
+
+@pytest.mark.known_bug("s14")
+def test_one_users_job_cannot_stop_the_daemon_of_a_host(lab, host):
+    """The root daemon takes a job's messages on trust (src/client/daemon/job_server.cc:151-187), and its assertions end it
+    for every user of the machine. A name of nearly 32 MiB in a Want is passed on in a message that is too large, which
+    aborts at src/wire/net/message.cc:82."""
+    Login(host, ALICE).plain("echo text >file")
+    misbehave(lab, host, "long-name")
+    assert Login(host, ALICE).plain("cat file", status=None).output == "text\n"
+
+
+@pytest.mark.known_bug("s15")
+def test_one_users_job_cannot_fill_the_memory_of_a_hosts_daemon(lab, host):
+    """The daemon goes on reading a job's socket however many answers it has yet to send there, and keeps them all
+    (src/wire/net/plain_socket.cc:33 and 51-56). Eve's 5 KB of questions make root's process take a gigabyte, and nothing bounds it."""
+    def most_megabytes():
+        return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{host.pid}/status").read_text())[1]) // 1024
+    Login(host, EVE).plain("ls")
+    before = most_megabytes()
+    misbehave(lab, host, "unread")
+    assert most_megabytes() - before < 256

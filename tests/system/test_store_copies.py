@@ -1,0 +1,145 @@
+"""Stores that are flushed, copied or given up keep all that was saved."""
+import re
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from cluster_rig import await_spare, data, log, server
+from harness import ahead, eventually
+from harness.writer import Writer
+from replica_rig import HASTY, SAVE, is_running, last_words, start_move, within
+
+PROGRAMS = Path(__file__).with_name("programs")
+
+
+def restart_with_late_flush(lab, number):
+    """Returns the file that arms programs/late_flush.c."""
+    shim, trigger = lab.scratch / "late_flush.so", lab.scratch / "late"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, PROGRAMS / "late_flush.c"], check=True)
+    (lab.folder / f"server-{number}/environment").write_text(f"LD_PRELOAD={shim}\nLATE_FLUSH={trigger}\n")
+    lab.server(number, "stop")
+    lab.server(number, "start")
+    return trigger
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=2, groups=2, seconds=110)
+@pytest.mark.known_bug("c1")
+def test_a_file_that_is_saved_as_a_move_begins_arrives_with_its_content(lab):
+    """Store::checkpoint (src/server/store/store.cc:143) runs beside Store::apply, and trusts `atomic_flush` (database.cc:151).
+    RocksDB 7.8 chooses the column families to flush, leaving out empty ones, before it stops the writers. An entry that is
+    applied in between reaches the copy with its rows and its position, but without its chunks. The move then succeeds, the
+    source is deleted, and the saved file's content is gone; reading it stops the new server. The shim only widens that gap."""
+    lab.volume("create", "work", group=1)
+    ann = lab.client("ann")
+    control = ann.plain(SAVE.format("before"), cwd="work").output
+    trigger = restart_with_late_flush(lab, 1)
+    ann.plain("mkdir rows-but-no-chunks", cwd="work")
+    trigger.touch()
+    move = start_move(lab, "work", 2)
+    eventually(lambda: trigger.with_suffix(".resting").exists() or move.process.poll() is not None)
+    saved = ann.plain(SAVE.format("during"), cwd="work").output
+    move.finish()
+
+    check = ahead(f"fsck {lab.folder} --patience 5s", status=None)
+    assert check.status == 0, check.output + check.errors
+    assert lab.client("bob").plain("cksum <before; cksum <during", cwd="work").output == control + saved
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(settings=["sweep_every = '5s'"], seconds=110)
+@pytest.mark.known_bug("c2")
+def test_a_file_that_is_saved_as_a_sweep_reclaims_room_survives_a_kill(lab):
+    """The same gap as in c1, entered by Store::reclaim's CompactRange (src/server/store/store.cc:224). The rows of an entry,
+    with the store's position, reach the disk without its chunks. After a kill the log is replayed only from that position, so
+    the content of a saved file is gone, and each read of it stops the server."""
+    trigger = restart_with_late_flush(lab, 1)
+    ann = lab.client("ann")
+    control = ann.plain(SAVE.format("before")).output
+    for _ in range(8):
+        trigger.touch()
+        ann.plain("head -c 2M /dev/urandom >garbage; : >garbage")
+        busy = ann.start_plain("exec python3 -c 'import os\nwhile True: os.utime(\"garbage\")'")
+        is_resting = within(12, trigger.with_suffix(".resting").exists)
+        busy.kill()
+        if is_resting:
+            break
+    saved = ann.plain(SAVE.format("during")).output
+    within(5, trigger.with_suffix(".flushed").exists)
+    lab.server(1, "kill")
+    lab.server(1, "start")
+
+    check = ahead(f"fsck {lab.folder} --patience 5s", status=None)
+    assert check.status == 0, check.output + check.errors
+    assert lab.client("bob").plain("cksum <before; cksum <during").output == control + saved
+
+
+@pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'", "sweep_every = '50ms'"], seconds=115)
+@pytest.mark.known_bug("c13")
+def test_a_store_with_one_flipped_bit_is_not_given_up_for_an_older_one(lab):
+    """Node::replace_store (src/server/cluster/node.cc:292-296) takes any source that has reached what the servers that it hears have
+    released. It looks neither at its own store's position nor at where the log begins. So the last server with the saved files, on finding
+    one damaged block, copies the store of a server that was away when they were written, and deletes its own."""
+    ann = lab.client("ann")
+    await_spare(lab.folder, 1)
+    lab.server(3, "stop")
+    ann.plain("echo precious-and-undamaged >design; (echo find-this-block; head -c 70M /dev/urandom) >scratch")
+    eventually(lambda: not any(list(data(lab, number).glob("cluster/parcels/*")) for number in (1, 2)))
+    time.sleep(3)
+    lab.server(1, "stop")
+    lab.server(2, "wipe")
+    for path in data(lab, 1).glob("store/*.blob"):
+        path.write_bytes(path.read_bytes().replace(b"find-this-block", b"find-this-blocK"))
+
+    def has_the_design():
+        return any(b"precious-and-undamaged" in path.read_bytes() for path in lab.folder.glob("server-*/data/store/*.sst"))
+    assert has_the_design()
+    with server(lab.folder, 1), server(lab.folder, 3):
+        time.sleep(15)
+    assert has_the_design()
+
+
+def flip_a_bit_in_etcd(lab, number, key, part):
+    """In that key's "name" or "value", wherever the member's file holds one."""
+    path = data(lab, number) / "cluster/etcd/member/snap/db"
+    content = bytearray(path.read_bytes())
+    pairs = list(re.finditer(b"(" + re.escape(key) + rb")\x10.{1,3}\x18.{1,3}\x20.{1,3}\x2a(.)", content, re.DOTALL))
+    assert pairs
+    for pair in pairs:
+        content[(pair.end(1) if part == "name" else pair.end() + pair[2][0]) - 1] ^= 1
+    with open(path, "r+b") as file:
+        file.write(content)
+
+
+@pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=118)
+@pytest.mark.parametrize("key, part", [(b"ahead/volume-1-0/head", "value"), (b"ahead/head", "name")], ids=["value", "name"])
+@pytest.mark.known_bug("c17")
+def test_one_flipped_bit_in_one_etcd_member_loses_no_saved_write(lab, key, part):
+    """A member is rebuilt only if a value of the group's own log fails its checksum (src/server/cluster/local_member.cc:205). Nobody asks a
+    volume's EtcdLog what it has noted, and a key that has gone missing is not noted at all (etcd_log.cc:68,104). Each member evaluates a
+    transaction for itself, so the damaged one skips that log's appends, and its revisions, which are the epochs, drift from the others'.
+    The next claim through it, of any volume, makes a sequencer whose writes only that member applies. Clients are told that those are saved,
+    and they are lost, or the two sound servers exit with "they are not of one cluster"."""
+    lab.volume("create", "other")
+    lab.volume("create", "work")
+    ann = lab.client("ann")
+    victim = lab.leader("work")
+    sound = [number for number in (1, 2, 3) if number != victim]
+    lab.server(victim, "stop")
+    flip_a_bit_in_etcd(lab, victim, key, part)
+    lab.server(victim, "start")
+    ann.plain("for i in $(seq 20); do echo $i | tee f >other/f; done")
+    writers = [Writer(lab.client(f"writer{index}"), ahead=False, large=300, rest=0.05, cwd="work") for index in range(2)]
+    # Half a minute after its return, a server gets its volume back.
+    within(45, lambda: "volume 2: the sequencer" in log(lab, victim).rpartition("started by ahead-lab")[2])
+    time.sleep(4)
+    assert all(is_running(lab, number) for number in sound), last_words(lab, *sound)
+    for writer in writers:
+        writer.finish()
+    lab.server("all", "kill")
+    lab.server(victim, "wipe")
+    lab.server("all", "start")
+    reader = lab.client("reader", settings=HASTY)
+    for writer in writers:
+        writer.check(reader)
