@@ -11,12 +11,8 @@ from test_shared_host import ALICE, EVE, Login
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
 @pytest.mark.parametrize("kind", ["fifo", "socket"])
-@pytest.mark.known_bug("k3")
 def test_another_user_of_a_shared_host_cannot_use_a_private_fifo_or_socket(lab, kind):
-    """Alice listens at a FIFO or socket of mode 0600 on the share, and Eve, on the same shared host, writes to it. The mount
-    has no `default_permissions` and the kernel opens such files without asking the daemon, so nobody checks their mode
-    (docs/posix.md, deviation 2). That was harmless while a mount had one user. docs/shared-hosts.md gives each user
-    their own permissions."""
+    """Alice listens at a FIFO or socket of mode 0600 on the share, and Eve, on the same shared host, tries to write to it."""
     lab.client("centre", user="0:0").plain("chmod 1777 .")
     host = lab.shared_host("farm")
     alice, eve = Login(host, ALICE), Login(host, EVE)

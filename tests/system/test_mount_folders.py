@@ -25,12 +25,9 @@ def host(lab):
     return lab.shared_host("farm", rtt="20ms")
 
 
-@pytest.mark.known_bug("m9")
 def test_one_users_refused_look_up_does_not_fail_anothers_getcwd(lab, host):
-    """Eve stands in a folder of Alice's, which Alice then closes from above. Eve's next look-up there is out of her reach, and
-    is answered with ENOENT (src/client/fuse/walk.cc:127), so the kernel drops the name for everybody. reply_entry has the others'
-    folders looked up again only after an error, and not after "absent" (names.cc:29-39). So Alice's getcwd fails, not for two
-    round trips as docs/shared-hosts.md says, but until somebody happens to walk that path."""
+    """Eve stands in a folder of Alice's, which Alice then closes from above. The kernel may drop, for everybody, a name that Eve
+    then looks up."""
     alice = Login(host, ALICE).start("mkdir -p home/project/work; cd home/project/work; echo; read; chmod 700 ../..; echo; read; "
                                      + python(lab, "print(os.getcwd())"), stdin=subprocess.PIPE)
     alice.read_line()

@@ -31,11 +31,9 @@ def python(code):
     return f"{PYTHON} -uc '{code}'"
 
 
-@pytest.mark.known_bug("s11")
 def test_a_private_socket_is_closed_to_other_users_of_a_host(lab, host):
-    """Alice listens on a socket of mode 0600, as ssh's ControlMaster and tmux do, and Eve connects to it. The kernel
-    asks the daemon nothing when it connects, and checks no mode itself, since the mount has allow_other without
-    default_permissions (src/client/fuse/mount.cc:43)."""
+    """Alice listens on a socket of mode 0600, as ssh's ControlMaster and tmux do. The kernel asks the daemon nothing when Eve
+    connects."""
     connected = []
     for place in places(lab, host):
         alice = Login(host, ALICE).start(f"cd {place}; umask 177; " + python(
@@ -48,10 +46,8 @@ def test_a_private_socket_is_closed_to_other_users_of_a_host(lab, host):
     assert connected == [False, False]
 
 
-@pytest.mark.known_bug("s11")
 def test_a_private_fifo_is_closed_to_other_users_of_a_host(lab, host):
-    """Eve reads what Alice writes to a FIFO of mode 0600. The cause is that of the socket: no FUSE_OPEN is sent for a
-    FIFO, and the mount lacks default_permissions (src/client/fuse/mount.cc:43)."""
+    """The kernel asks the daemon nothing when Eve opens Alice's FIFO of mode 0600."""
     stolen = []
     for place in places(lab, host):
         alice = Login(host, ALICE).start(f"cd {place}; mkfifo -m 600 pipe; exec 3<>pipe; echo password >&3; echo; read -r _", stdin=subprocess.PIPE)
@@ -60,10 +56,8 @@ def test_a_private_fifo_is_closed_to_other_users_of_a_host(lab, host):
     assert stolen == ["", ""]
 
 
-@pytest.mark.known_bug("s12")
 def test_inotify_tells_no_names_in_a_closed_folder(lab, host):
-    """Eve watches Alice's folder of mode 0700, and hears the name of each file that Alice makes or opens in it. A watch
-    needs the right to read, which nobody checks without default_permissions (src/client/fuse/mount.cc:43)."""
+    """A watch needs the right to read the folder, which the kernel leaves to the mount."""
     heard = []
     for place in places(lab, host):
         Login(host, ALICE).plain(f"mkdir -m 700 {place}/home")
@@ -96,21 +90,17 @@ def shut_out_eve_who_has_a_mapping(lab, host):
     return eve
 
 
-@pytest.mark.known_bug("s16")
 def test_a_user_who_is_shut_out_reads_nothing_new_through_a_hosts_page_cache(lab, host):
-    """Eve has a file mapped when Alice closes its folder. What Alice writes afterwards shows in Eve's mapping, since both
-    have the one kernel inode (src/client/fuse/names.cc:12, nodes.cc:42) and a fault on a cached page asks the daemon
-    nothing. docs/security.md says that she can read only what was in her cache."""
+    """Eve has a file mapped when Alice closes its folder. A fault on a cached page asks the daemon nothing, so the pages must be
+    her own."""
     eve = shut_out_eve_who_has_a_mapping(lab, host)
     Login(host, ALICE).plain("printf secret | dd of=project/notes conv=notrunc status=none; cat project/notes")
     eve.tell("view[:6]\n")
     assert "secret" not in eve.read_line()
 
 
-@pytest.mark.known_bug("s16")
 def test_a_user_who_is_shut_out_changes_nothing_that_others_read_on_a_host(lab, host):
-    """The other way round: Eve stores into her old mapping, and Alice reads those bytes, which the servers refuse and no
-    other machine ever sees."""
+    """The other way round: Eve stores into her old mapping, and Alice must not read those bytes."""
     eve = shut_out_eve_who_has_a_mapping(lab, host)
     alice = Login(host, ALICE).start(python("""import os
 file = os.open("project/notes", os.O_RDONLY)
@@ -122,10 +112,8 @@ for _ in 1, 2: print(os.pread(file, 6, 0).decode()); input()"""), stdin=subproce
     assert alice.read_line() == "public\n"
 
 
-@pytest.mark.known_bug("s16")
 def test_a_user_who_is_shut_out_saves_nothing_as_another_user_of_a_host(lab, host):
-    """If Alice maps the file for writing too, the kernel writes every dirty page back through her open file, and the daemon
-    takes the request for hers (src/client/fuse/shared_host.cc:168). So Eve's bytes are saved on the servers, as Alice's."""
+    """The kernel writes an inode's dirty pages back through any open file of it, which must not be Alice's."""
     eve = shut_out_eve_who_has_a_mapping(lab, host)
     alice = Login(host, ALICE).start(python(MAPPER), stdin=subprocess.PIPE)
     assert alice.read_line() == "public\n"

@@ -41,17 +41,24 @@ Result<std::unique_ptr<AdvisoryLocks::Held>> lock_against_jobs(Request& request,
   return made;
 }
 
-Result<HandleId> open_handle(Request& request, Inode inode, fuse_file_info& file) {
+Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fuse_file_info& file) {
   auto locked = (file.flags & O_ACCMODE) == O_RDWR ? lock_against_jobs(request, inode)
                                                    : std::unique_ptr<AdvisoryLocks::Held>();
   AHEAD_TRY(locked);
   Handles& handles = request.mount.handles;
-  const auto handle = handles.open(inode.ino, (file.flags & O_ACCMODE) != O_RDONLY);
+  const auto handle = handles.open(inode.ino, node, (file.flags & O_ACCMODE) != O_RDONLY);
   handle->advisory_lock = std::move(*locked);
   handle->writer = request.thread;
   file.fh = static_cast<uint64_t>(handle->id);
   // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
   file.direct_io = handle->direct = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
+  // Another user's node is reached through a descriptor of theirs, as by opening /dev/stdin under
+  // sudo. Its pages are not ours to fill or to write, and nor are a program's to write.
+  if (const Node through = node_at(node); through != own_node(request.mount, inode.ino)) {
+    file.direct_io = handle->direct = handle->writes || !through.program;
+    file.keep_cache = !through.program || through.program == inode.content_version;
+    return handle->id;
+  }
   handle->drop = handles.check_pages(inode);
   file.keep_cache = !handle->drop && !request.is_self_access();
   return handle->id;
@@ -64,11 +71,16 @@ void undo_open(Handles& handles, HandleId id, Ino ino) {
 }
 
 Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
+  // The kernel lets a writer come this far only if nobody runs the program. It will walk again.
+  if (const Node program = node_at(node); program.program && (access_for(file->flags) & W_OK)) {
+    AHEAD_TRY(presume_access(request, program.ino, access_for(file->flags)));
+    if (request.mount.host->programs().retire(program)) return request.walk().start_again();
+  }
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(ino_of(node))
                                                        : admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);
   if ((file->flags & O_APPEND) && !(file->flags & O_TRUNC)) tell_size(request.mount, inode->ino);
-  const Result<HandleId> id = open_handle(request, *inode, *file);
+  const Result<HandleId> id = open_handle(request, node, *inode, *file);
   AHEAD_TRY(id);
   if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, *id, inode->ino);
   return {};
@@ -94,19 +106,23 @@ Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t
   AHEAD_TRY(inode);
   const auto entry = entry_of(request, folder, name, *inode);
   AHEAD_TRY(entry);
-  const Result<HandleId> id = open_handle(request, *inode, *file);
+  const Result<HandleId> id = open_handle(request, entry->ino, *inode, *file);
   AHEAD_TRY(id);
   if (!request.reply(fuse_reply_create, &*entry, file))
     undo_open(request.mount.handles, *id, inode->ino);
   return {};
 }
 
-Status read_bytes(Request& request, fuse_ino_t, size_t size, off_t offset, fuse_file_info* file) {
+Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset,
+                  fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
   AHEAD_TRY(catch_up_with_other_users(request.mount, (*handle)->inode->ino()));
   const auto buffer = std::make_unique_for_overwrite<char[]>(size);
-  const Result<size_t> length = (*handle)->inode->read(offset, {buffer.get(), size});
+  const Node node = node_at(number);
+  const Result<size_t> length =
+      node.program ? read_program(request.mount, node, offset, {buffer.get(), size})
+                   : (*handle)->inode->read(offset, {buffer.get(), size});
   AHEAD_TRY(length);
   request.reply(fuse_reply_buf, buffer.get(), *length);
   return {};

@@ -39,7 +39,7 @@ const ListedName* name_at(const Snapshot& snapshot, size_t at) {
 Status open_folder(Request& request, fuse_ino_t node, fuse_file_info* file) {
   if (node == kByInodeNode) return Error{EACCES};
   AHEAD_TRY(presume_access(request, ino_of(node), R_OK));
-  const auto handle = request.mount.handles.open(ino_of(node), false);
+  const auto handle = request.mount.handles.open(ino_of(node), node, false);
   handle->listed_by_open = request.walk().has_listed(ino_of(node));
   const HandleId id = handle->id;
   file->fh = static_cast<uint64_t>(id);

@@ -1,12 +1,16 @@
 #include "client/fuse/handles.h"
 
+#include <algorithm>
+
 namespace ahead::client::mount {
 
-std::shared_ptr<Handle> Handles::open(Ino ino, bool writes) {
+std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, bool writes) {
   auto handle = std::make_shared<Handle>();
   const std::lock_guard lock(mutex_);
   handle->id = HandleId{++last_id_};
+  handle->node = node;
   handle->writes = writes;
+  if (writes) written_.insert(ino);
   handle->inode = inodes_[ino].lock();
   if (!handle->inode)
     inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, ino);
@@ -17,8 +21,11 @@ std::shared_ptr<Handle> Handles::open(Ino ino, bool writes) {
 
 void Handles::close(HandleId id) {
   const std::lock_guard lock(mutex_);
-  if (const auto closed = handles_.extract(id); closed && closed.mapped()->drop)
-    finish_drop(*closed.mapped()->drop);
+  if (const auto closed = handles_.extract(id)) {
+    const Handle& handle = *closed.mapped();
+    if (handle.drop) finish_drop(*handle.drop);
+    if (handle.writes) written_.erase(written_.find(handle.inode->ino()));
+  }
   // An inode can outlive its last handle by a request or a verdict, so sweep for the dead.
   if (inodes_.size() < 2 * handles_.size() + 64) return;
   std::erase_if(inodes_, [](const auto& entry) { return entry.second.expired(); });
@@ -35,6 +42,16 @@ std::shared_ptr<OpenInode> Handles::open_inode(Ino ino) {
   const std::lock_guard lock(mutex_);
   const auto found = inodes_.find(ino);
   return found == inodes_.end() ? nullptr : found->second.lock();
+}
+
+bool Handles::is_open_for_writing(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  return written_.contains(ino);
+}
+
+bool Handles::has_node_open(uint64_t node) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(handles_, [&](const auto& open) { return open.second->node == node; });
 }
 
 void Handles::drain(Ino ino) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <unordered_set>
 
 #include "client/fuse/advisory_locks.h"
 #include "client/fuse/open_inode.h"
@@ -22,6 +23,7 @@ struct PageDrop {
 
 struct Handle {
   HandleId id{};
+  uint64_t node = 0;  // the FUSE node that it was opened through
   std::shared_ptr<OpenInode> inode;
   std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it could be mapped for writing
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
@@ -46,12 +48,14 @@ class Handles {
  public:
   Handles(Share& share, uint64_t ids_from) : share_(share), last_id_(ids_from) {}
 
-  std::shared_ptr<Handle> open(Ino ino, bool writes);
+  std::shared_ptr<Handle> open(Ino ino, uint64_t node, bool writes);
   void close(HandleId id);
   // EBADF if it has been closed, which an interrupted request may find.
   Result<std::shared_ptr<Handle>> find(uint64_t id);
   // Null unless the inode is open.
   std::shared_ptr<OpenInode> open_inode(Ino ino);
+  bool is_open_for_writing(Ino ino);
+  bool has_node_open(uint64_t node);
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);
   // For each inode that is open.
@@ -83,6 +87,7 @@ class Handles {
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
   std::unordered_map<Ino, Pages> pages_;
+  std::unordered_multiset<Ino> written_;  // once for each handle that writes
 };
 
 }  // namespace ahead::client::mount

@@ -44,7 +44,7 @@ Status show_latest(MountState& mount, Ino ino) {
 // a lock stands for all that is open: the pages and the writes are saved before it is released.
 void save_everything(MountState& mount, Ino mapped) {
   mount.handles.drain_each();
-  fuse_lowlevel_notify_inval_inode(mount.session, static_cast<fuse_ino_t>(mapped), 0, 0);
+  fuse_lowlevel_notify_inval_inode(mount.session, number_of(own_node(mount, mapped)), 0, 0);
 }
 
 Status take(Request& request, const fuse_file_info& file, const Mutation& lock, bool waits) {
@@ -70,7 +70,8 @@ Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, s
   AHEAD_TRY(handle);
   Mutation lock = lock_request(node, range_owner(request, **handle, *file), *range);
   const bool partial = lock.offset != 0 || lock.length != 0;
-  const bool is_mapped = partial && (*handle)->writes && maps_for_writing(request.thread, node);
+  const bool is_mapped =
+      partial && (*handle)->writes && maps_for_writing(request.thread, uint64_t(lock.ino));
   if (is_mapped) {
     lock.flags = Mutation::kMapped;
     (*handle)->inode->locked_while_mapped = true;

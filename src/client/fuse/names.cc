@@ -2,31 +2,36 @@
 #include <cstdio>
 
 #include "client/fuse/operations.h"
+#include "client/fuse/shared_host.h"
 
 namespace ahead::client::mount {
 namespace {
 
-Result<fuse_ino_t> node_of(Request& request, fuse_ino_t folder, const char* name,
-                           const Inode& inode) {
+Result<Node> node_of(Request& request, fuse_ino_t folder, const char* name, const Inode& inode) {
   static std::atomic<uint64_t> stand_ins = 0;
-  const auto node = static_cast<fuse_ino_t>(inode.ino);
   const bool moved = folder != kByInodeNode && !request.is_self_access() &&
                      request.mount.dentries.saw({ino_of(folder), name}, inode.ino);
-  const auto stand_in = [&] { return node_for(inode.ino, 1 + stand_ins++ % kStandIns); };
-  if (!inode.is_folder())
-    return !request.is_self_access() && request.walk().met_source_again() ? stand_in() : node;
-  if (const Alias alias = alias_of(folder)) return node_for(inode.ino, alias);
-  if (!moved) return node;
+  const auto stand_in = [&](Node node) {
+    node.alias = 1 + stand_ins++ % kStandIns;
+    return node;
+  };
+  if (!inode.is_folder()) {
+    if (!request.is_self_access() && request.walk().met_source_again())
+      return stand_in(own_node(request.mount, inode.ino));
+    return node_to_give(request, inode, folder == kByInodeNode);
+  }
+  const Node node{inode.ino, alias_of(folder)};
+  if (node.alias || !moved) return node;
   const Result<bool> may_move = request.walk().may_move_folder();
   AHEAD_TRY(may_move);
-  return *may_move ? node : stand_in();
+  return *may_move ? node : stand_in(node);
 }
 
 Status reply_entry(Request& request, fuse_ino_t folder, const char* name,
                    const Result<Inode>& inode) {
   // The kernel drops a name that is refused to one user for all of them, and getcwd then fails in
   // that folder until it is looked up again.
-  if (!inode && request.mount.host && !request.is_self_access()) {
+  if ((!inode || inode->ino == Ino::none) && request.mount.host && !request.is_self_access()) {
     for (MountState* user : request.mount.all_users()) {
       if (user != &request.mount) user->dentries.saw({ino_of(folder), name}, Ino::none);
     }
@@ -43,6 +48,14 @@ Status reply_entry(Request& request, fuse_ino_t folder, const char* name,
   if (placed) dentries.told(inode->ino, {ino_of(folder), name});
   if (!request.reply(fuse_reply_entry, &*entry) && placed) dentries.forgot(inode->ino, 1);
   return {};
+}
+
+Status reply_found(Request& request, fuse_ino_t folder, const char* name, Result<Inode> inode) {
+  if (inode && inode->ino != Ino::none) {
+    if (const Status allowed = check_unasked_use(request, *inode); !allowed)
+      inode = allowed.error();
+  }
+  return reply_entry(request, folder, name, inode);
 }
 
 // The servers would let this client have a colleague's removed file, since it was shown the file
@@ -63,7 +76,7 @@ Status look_up_by_number(Request& request, const char* name) {
   const bool is_gone = !inode && inode.error().code == ESTALE &&
                        (request.is_self_access() || !request.mount.share.inode(Ino{number}, true));
   if (is_gone || (inode && is_removed_and_closed(request.mount, *inode))) return Error{ENOENT};
-  return reply_entry(request, kByInodeNode, name, inode);
+  return reply_found(request, kByInodeNode, name, inode);
 }
 
 Status look_up(Request& request, fuse_ino_t folder, const char* name) {
@@ -74,16 +87,18 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
     request.reply(fuse_reply_entry, &entry);
     return {};
   }
-  return reply_entry(request, folder, name,
+  return reply_found(request, folder, name,
                      request.is_self_access() ? request.mount.share.name(ino_of(folder), name)
                                               : request.walk().look_up(ino_of(folder), name));
 }
 
-void forget(fuse_req_t request, fuse_ino_t node, uint64_t times) {
+void forget(fuse_req_t request, fuse_ino_t number, uint64_t times) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  const Node node = node_at(number);
+  if (node.program) mount.host->programs().forget(node, times);
   for (MountState* user : mount.all_users()) {
-    user->handles.forget_pages(ino_of(node));
-    if (!alias_of(node)) user->dentries.forgot(ino_of(node), times);
+    if (node == own_node(*user, node.ino)) user->handles.forget_pages(node.ino);
+    if (node == Node{node.ino}) user->dentries.forgot(node.ino, times);
   }
   fuse_reply_none(request);
 }
@@ -152,9 +167,9 @@ Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const cha
                                   const Inode& inode) {
   const auto status = status_of(request, inode);
   AHEAD_TRY(status);
-  const Result<fuse_ino_t> node = node_of(request, folder, name, inode);
+  const Result<Node> node = node_of(request, folder, name, inode);
   AHEAD_TRY(node);
-  return fuse_entry_param{.ino = *node, .attr = *status};
+  return fuse_entry_param{.ino = number_of(*node), .attr = *status};
 }
 
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,

@@ -1,33 +1,33 @@
 #include "client/fuse/nodes.h"
 
-#include <mutex>
-#include <unordered_map>
+#include <map>
+#include <shared_mutex>
 
 namespace ahead::client::mount {
 namespace {
 
-// An Ino leaves only two bits free, which is no room for an alias. So a stand-in holds, in place of
-// the inode's leased range, that range's index in a list. Few ranges ever have a stand-in.
-constexpr fuse_ino_t kStandInBit = uint64_t{1} << 62;
-constexpr int kAliasShift = 53;
+// An Ino leaves only two bits free, which is no room for the rest of a Node. So such a number
+// holds, in place of the inode's leased range, an index in a list. That has a Node for the range's
+// first inode, which stands for all the others.
+constexpr fuse_ino_t kListedBit = uint64_t{1} << 62;
 
 class Ranges {
  public:
-  uint64_t index_of(uint64_t range) {
+  uint64_t index_of(const Node& range) {
     const std::lock_guard lock(mutex_);
     const auto [entry, is_new] = indexes_.try_emplace(range, ranges_.size());
     if (is_new) ranges_.push_back(range);
     return entry->second;
   }
-  uint64_t at(uint64_t index) {
-    const std::lock_guard lock(mutex_);
+  Node at(uint64_t index) {
+    const std::shared_lock lock(mutex_);
     return ranges_.at(index);
   }
 
  private:
-  std::mutex mutex_;
-  std::vector<uint64_t> ranges_;
-  std::unordered_map<uint64_t, uint64_t> indexes_;
+  std::shared_mutex mutex_;
+  std::vector<Node> ranges_;
+  std::map<Node, uint64_t> indexes_;
 };
 
 Ranges& ranges() {
@@ -37,23 +37,21 @@ Ranges& ranges() {
 
 }  // namespace
 
-fuse_ino_t node_for(Ino ino, Alias alias) {
-  const auto number = static_cast<uint64_t>(ino);
-  if (alias == 0) return number;
-  if (alias == kByInodeAlias) return kByInodeNode | number;
-  return kStandInBit | uint64_t{alias} << kAliasShift |
-         (ranges().index_of(number / kLeaseInos) * kLeaseInos + number % kLeaseInos);
+fuse_ino_t number_of(const Node& node) {
+  const auto number = static_cast<uint64_t>(node.ino);
+  if (node == Node{node.ino}) return number;
+  if (node == Node{node.ino, kByInodeAlias}) return kByInodeNode | number;
+  Node range = node;
+  range.ino = Ino{number - number % kLeaseInos};
+  return kListedBit | (ranges().index_of(range) * kLeaseInos + number % kLeaseInos);
 }
 
-Ino ino_of(fuse_ino_t node) {
-  if (!(node & kStandInBit)) return Ino{node & ~kByInodeNode};
-  const uint64_t packed = node % (uint64_t{1} << kAliasShift);
-  return Ino{ranges().at(packed / kLeaseInos) * kLeaseInos + packed % kLeaseInos};
-}
-
-Alias alias_of(fuse_ino_t node) {
-  if (node & kStandInBit) return node >> kAliasShift & kStandIns;
-  return node & kByInodeNode ? kByInodeAlias : 0;
+Node node_at(fuse_ino_t number) {
+  if (!(number & kListedBit))
+    return {Ino{number & ~kByInodeNode}, number & kByInodeNode ? kByInodeAlias : 0};
+  Node node = ranges().at((number & ~kListedBit) / kLeaseInos);
+  node.ino = Ino{static_cast<uint64_t>(node.ino) + number % kLeaseInos};
+  return node;
 }
 
 }  // namespace ahead::client::mount

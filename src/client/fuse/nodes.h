@@ -1,6 +1,8 @@
-// A FUSE node's number is its Ino. But the kernel keeps a folder in one place only, and would move
-// it, with everyone whose working folder it is. So an inode may have further nodes, called aliases:
-// one under kByInodeFolder, and stand-ins for while the kernel has yet to move it.
+// A FUSE node is one inode of the kernel, and as a rule its number is its Ino. But the kernel keeps
+// a folder in one place only, and would move it, with everyone whose working folder it is. So an
+// inode may have further nodes, called aliases: one under kByInodeFolder, and stand-ins for while
+// the kernel has yet to move it. On a shared host it also has nodes for single users: see
+// user_nodes.h.
 #pragma once
 
 #include "client/fuse/request.h"
@@ -13,9 +15,19 @@ inline constexpr auto kByInodeNode = static_cast<fuse_ino_t>(kByInodeIno);
 using Alias = uint32_t;
 inline constexpr Alias kStandIns = 511, kByInodeAlias = kStandIns + 1;
 
-// All three are safe on any thread.
-fuse_ino_t node_for(Ino ino, Alias alias);
-Ino ino_of(fuse_ino_t node);
-Alias alias_of(fuse_ino_t node);
+struct Node {
+  Ino ino{};
+  Alias alias = 0;
+  std::optional<uint32_t> user;    // its MountState::number, unless all users share the node
+  std::optional<Version> program;  // the content's version, if it is shared in order to be run
+
+  auto operator<=>(const Node&) const = default;
+};
+
+// All are safe on any thread.
+fuse_ino_t number_of(const Node& node);
+Node node_at(fuse_ino_t number);
+inline Ino ino_of(fuse_ino_t node) { return node_at(node).ino; }
+inline Alias alias_of(fuse_ino_t node) { return node_at(node).alias; }
 
 }  // namespace ahead::client::mount

@@ -1,8 +1,8 @@
 // The FUSE operations, by family. Each is a function that takes a Request and returns a Status.
 #pragma once
 
-#include "client/fuse/nodes.h"
 #include "client/fuse/request.h"
+#include "client/fuse/user_nodes.h"
 
 namespace ahead::client::mount {
 

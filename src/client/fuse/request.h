@@ -47,7 +47,7 @@ struct MountState {
         handles(share, handles_from),
         interrupts(client) {}
 
-  // This user, and on a shared host all the others, who have the same inodes in the kernel.
+  // This user, and on a shared host all the others, who have the same names in the kernel.
   std::vector<MountState*> all_users();
 
   Share share;
@@ -61,6 +61,7 @@ struct MountState {
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
   SharedHost* host = nullptr;
+  uint32_t number = 0;  // its place among the host's users
 };
 
 // Whose request it is. `handle` is that of the open file which it names, or 0.

@@ -5,10 +5,9 @@
 // the servers judge every user as they would on a workstation, and nothing here decides who may
 // read what. The clients share content through an office cache that lives in the daemon.
 //
-// What they cannot help sharing is the kernel's: one dentry for each name, and one page cache for
-// each file. The kernel is therefore told to remember no name and no attribute, so that every path
-// is looked up as its caller; and no client fills the page cache from an older version of a file
-// than another has shown.
+// What they cannot help sharing is the kernel's one dentry for each name. The kernel is therefore
+// told to remember no name and no attribute, so that every path is looked up as its caller, and
+// user_nodes.h says where it then leads.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -16,7 +15,7 @@
 #include <future>
 #include <shared_mutex>
 
-#include "client/fuse/request.h"
+#include "client/fuse/user_nodes.h"
 #include "client/office/office_cache.h"
 #include "wire/trust/credentials.h"
 
@@ -40,6 +39,7 @@ class SharedHost {
   Result<MountState*> find(const fuse_ctx& caller, uint64_t handle);
   // All who have come so far. They stay for as long as the daemon.
   std::vector<MountState*> users() const;
+  Programs& programs() { return programs_; }
 
  private:
   using Started = Result<std::unique_ptr<Client>>;
@@ -73,6 +73,7 @@ class SharedHost {
   std::thread thread_;
 
   std::unique_ptr<Client> roots_client_;
+  Programs programs_;
   mutable std::shared_mutex mutex_;
   bool is_stopped_ = false;
   std::map<uid_t, User> users_;       // but for root

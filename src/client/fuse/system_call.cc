@@ -70,6 +70,8 @@ std::vector<PathArgument> path_arguments(long number, const Arguments& a) {
       return {at(1)};
     case SYS_inotify_add_watch:
       return {{a[1]}};
+    case SYS_fanotify_mark:
+      return {at(4)};
     case SYS_open:
       return {{a[0], goal_of_open(a[1])}};
     case SYS_openat:
@@ -117,6 +119,29 @@ std::vector<PathArgument> path_arguments(long number, const Arguments& a) {
     default:
       return {};
   }
+}
+
+int access_of_open(uint64_t flags) {
+  const bool ends_at_look_up =
+      (flags & (O_PATH | O_DIRECTORY)) || ((flags & O_CREAT) && (flags & O_EXCL));
+  if (ends_at_look_up) return 0;
+  const uint64_t mode = flags & O_ACCMODE;
+  return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY ? W_OK : 0);
+}
+
+// Goes by registers alone, since another thread can change what the caller has in memory.
+void note_unasked_uses(long number, const Arguments& a, uint64_t open_flags, SystemCall& call) {
+  call.runs = number == SYS_execve || number == SYS_execveat;
+  call.watches = number == SYS_inotify_add_watch || number == SYS_fanotify_mark;
+  call.connects = number == SYS_connect || number == SYS_sendto || number == SYS_sendmsg ||
+                  number == SYS_sendmmsg;
+  if (number == SYS_open || number == SYS_openat) call.opens_for = access_of_open(open_flags);
+  // A worker of io_uring shows the registers of whichever call started it, and no program counter.
+  const bool is_worker = call.registers.ends_with(" 0x0\n");
+  // To a 32-bit program, that number means mount.
+  const bool may_be_mount = number == SYS_access && uint32_t(a[1]) > (R_OK | W_OK | X_OK);
+  call.keeps_nothing = !call.paths.empty() && !call.watches && !(open_flags & O_PATH) &&
+                       number != SYS_openat2 && !is_worker && !may_be_mount;
 }
 
 uint64_t signal_set(const std::string& status, const char* key) {
@@ -206,6 +231,7 @@ std::optional<SystemCall> Caller::system_call() {
                          : number == SYS_openat ? arguments[2]
                                                 : 0;
   call.opens_folder = (flags & (O_TMPFILE | O_PATH)) == O_DIRECTORY;
+  note_unasked_uses(number, arguments, flags, call);
   call.changes_folder = number == SYS_chdir;
   const int command = number == SYS_fcntl ? static_cast<int>(arguments[1]) : 0;
   call.locks_for_open_file =

@@ -46,6 +46,13 @@ struct SystemCall {
   bool opens_folder = false;         // in order to list it, as far as can be told
   bool changes_folder = false;       // chdir
   bool locks_for_open_file = false;  // F_OFD_SETLK and its like
+  // What the kernel does with the last name, and does not ask the mount about.
+  bool runs = false;      // execve
+  bool watches = false;   // inotify and fanotify
+  bool connects = false;  // to a socket, or sends to it
+  int opens_for = 0;      // R_OK and W_OK
+  // It is known to leave its caller no watch, mount or descriptor that the mount has not allowed.
+  bool keeps_nothing = false;
 
   bool operator==(const SystemCall&) const = default;
 };

@@ -26,6 +26,7 @@ class Walk {
 
   // Begins each request. Forgets the earlier ones unless they belong to the same system call.
   void resume();
+  const std::optional<SystemCall>& call() const { return call_; }
   bool on_descriptor() const { return call_ && call_->on_descriptor; }
 
   // An Inode without a number if the name is absent.
@@ -38,6 +39,8 @@ class Walk {
   // kernel would say that there is nothing to do, though somebody else may have just moved it
   // there.
   bool met_source_again() const;
+  // Whether another name is sure to be looked up in what the latest look-up found.
+  bool passes_through() const { return goes_on(folder_, name_, found_); }
   // The kernel is about to walk the target of the symlink that was looked up last.
   void follow(std::string target);
 
@@ -54,6 +57,8 @@ class Walk {
   Status settle();
   // Saves the mutations if the open guesses hold. Gives them their time.
   Status change(std::vector<Mutation> mutations);
+  // The error on which the kernel walks the path once more.
+  Error start_again();
 
  private:
   std::optional<Inode> cached_name(const Inode& folder, std::string_view name) const;
@@ -65,7 +70,6 @@ class Walk {
   bool opens_folder() const { return call_ && call_->opens_folder; }
   void guess_dot_dots();
   bool is_astray(Ino ino) const;
-  Error start_again();
 
   Share& share_;
   const pid_t thread_;

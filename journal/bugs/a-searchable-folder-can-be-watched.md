@@ -1,0 +1,18 @@
+# On a shared host, a folder of mode 0711 can be watched from inside (open)
+
+Bug: host1
+
+**How it showed.** Eve changes into Alice's folder of mode 0711, watches `.`, and hears the names that users of the host use
+in it. It was found while fixing s12.
+
+**Cause.** A watch on `.`, on `..` or through `/proc/self/fd` sends the daemon no request at all, and whoever may search a
+folder must be given its node.
+
+**Fix.** None was found. A node for each user makes `getcwd` fail for all but the last user to pass, and unmounts whatever is
+mounted below. `default_permissions` closes the hole, but judges every call by the groups of the login rather than the
+directory's. What is left to try is that option with access lists that the daemon makes up, one entry for each user of the
+host.
+
+**Cost.** None.
+
+**Test.** `test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside`, an expected failure.

@@ -1,0 +1,103 @@
+#include "client/fuse/user_nodes.h"
+
+#include "client/fuse/shared_host.h"
+
+namespace ahead::client::mount {
+namespace {
+
+// An owner could change the mode.
+bool is_closed(const Identity& user, const Inode& inode) {
+  if (user.owns(inode)) return false;
+  if (S_ISSOCK(inode.mode)) return !user.may(W_OK, inode);
+  return !user.may(R_OK, inode) && !user.may(inode.is_folder() ? X_OK : W_OK, inode);
+}
+
+bool is_forbidden(const Identity& user, const Inode& found, const Walk& walk) {
+  const std::optional<SystemCall>& call = walk.call();
+  if (found.is_folder() && is_closed(user, found)) return !call || !call->keeps_nothing;
+  if (!call) return false;
+  if (call->watches) return !user.may(R_OK, found) && !walk.passes_through();
+  if (S_ISFIFO(found.mode)) return !user.may(call->opens_for, found);
+  return S_ISSOCK(found.mode) && call->connects && !user.may(W_OK, found);
+}
+
+bool may_still_read(MountState& user, Ino file) {
+  const Result<Inode> now = user.share.inode(file, true);
+  return now && (user.share.user().may(R_OK, *now) || user.share.user().may(X_OK, *now));
+}
+
+}  // namespace
+
+bool Programs::look_up(const Inode& file, bool runs) {
+  const std::lock_guard lock(mutex_);
+  const auto known = programs_.find(file.ino);
+  if (known != programs_.end() && known->second.version == file.content_version) {
+    known->second.look_ups++;
+    return true;
+  }
+  if (runs) programs_[file.ino] = {file.content_version, 1};
+  return runs;
+}
+
+void Programs::forget(const Node& node, uint64_t times) {
+  const std::lock_guard lock(mutex_);
+  const auto known = programs_.find(node.ino);
+  if (known == programs_.end() || known->second.version != node.program) return;
+  uint64_t& look_ups = known->second.look_ups;
+  if ((look_ups -= std::min(times, look_ups)) == 0) programs_.erase(known);
+}
+
+bool Programs::retire(const Node& node) {
+  const std::lock_guard lock(mutex_);
+  const auto known = programs_.find(node.ino);
+  if (known == programs_.end() || known->second.version != node.program) return false;
+  programs_.erase(known);
+  return true;
+}
+
+Node own_node(const MountState& mount, Ino file) {
+  return {.ino = file, .user = mount.host ? std::optional(mount.number) : std::nullopt};
+}
+
+Node node_to_give(Request& request, const Inode& inode, bool by_number) {
+  MountState& mount = request.mount;
+  if (!mount.host || inode.is_symlink()) return {inode.ino};
+  const Node own = own_node(mount, inode.ino);
+  if (!inode.is_file()) return is_closed(mount.share.user(), inode) ? own : Node{inode.ino};
+  // The kernel refuses to run a file that is open for writing, if it is the same node.
+  if (by_number || request.is_self_access() || mount.handles.is_open_for_writing(inode.ino))
+    return own;
+  const std::optional<SystemCall>& call = request.walk().call();
+  const bool runs = call && call->runs && mount.share.user().may(X_OK, inode);
+  if (!mount.host->programs().look_up(inode, runs)) return own;
+  return {.ino = inode.ino, .program = inode.content_version};
+}
+
+Status check_unasked_use(Request& request, const Inode& found) {
+  if (!request.mount.host || request.is_self_access()) return {};
+  const Identity& user = request.mount.share.user();
+  if (!is_forbidden(user, found, request.walk())) return {};
+  const Result<Inode> confirmed = request.walk().confirmed(found.ino, Aspect::access);
+  AHEAD_TRY(confirmed);
+  return is_forbidden(user, *confirmed, request.walk()) ? Error{EACCES} : Status();
+}
+
+Result<size_t> read_program(MountState& mount, const Node& node, uint64_t offset,
+                            std::span<char> buffer) {
+  mount.handles.drain(node.ino);
+  for (;;) {
+    const Result<Inode> file = mount.share.inode(node.ino);
+    AHEAD_TRY(file);
+    const auto is_shut_out = [&](MountState* user) {
+      return user != &mount && user->handles.has_node_open(number_of(node)) &&
+             !may_still_read(*user, node.ino);
+    };
+    if (file->content_version != node.program &&
+        std::ranges::any_of(mount.all_users(), is_shut_out))
+      return Error{ESTALE};
+    Result<size_t> length = mount.share.client().read(*file, offset, buffer);
+    if (length || length.error().code != ESTALE) return length;
+  }
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,133 @@
+"""What the users of a shared host have in common in the kernel, which asks the daemon nothing about it."""
+import os
+import subprocess
+
+import pytest
+from harness import PYTHON, eventually
+from test_shared_host import ALICE, BOB, EVE, TEAM, Login
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+
+ANSWER = """import ctypes, errno, fcntl, mmap, os, socket
+libc = ctypes.CDLL(None, use_errno=True)
+def watch(path):
+    watcher = libc.inotify_init1(os.O_NONBLOCK)
+    if libc.inotify_add_watch(watcher, path.encode(), 0xfff) < 0: raise OSError(ctypes.get_errno(), "")
+    return watcher
+def listen(path):
+    door = socket.socket(socket.AF_UNIX); door.bind(path); door.listen()
+    return door
+def connect(path): socket.socket(socket.AF_UNIX).connect(path)
+def hold(path): return "/proc/self/fd/%d" % os.open(path, os.O_PATH)
+while line := input():
+    try: print(eval(line))
+    except OSError as error: print(errno.errorcode[error.errno])"""
+
+
+@pytest.fixture
+def host(lab):
+    lab.client("centre", user="0:0").plain(f"chmod 1777 .; mkdir -m 2770 team; chgrp {TEAM} team")
+    return lab.shared_host("farm")
+
+
+def session(host, uid, *groups):
+    """A function that has the user evaluate an expression, and gives the result or the name of the error."""
+    program = Login(host, uid, *groups).start(f"{PYTHON} -uc '{ANSWER}'", stdin=subprocess.PIPE)
+
+    def ask(expression):
+        program.tell(expression + "\n")
+        return program.read_line().strip()
+    return ask
+
+
+def test_an_old_mapping_shows_nothing_of_a_file_that_its_owner_had_open_all_along(host):
+    Login(host, ALICE).plain("mkdir -m 755 project; printf public >project/notes; chmod 666 project/notes")
+    alice, eve = session(host, ALICE), session(host, EVE)
+    for user in (alice, eve):
+        assert user("(view := mmap.mmap(os.open('project/notes', os.O_RDWR), 0))[:]") == "b'public'"
+    alice("os.chmod('project', 0o700), view.write(b'secret'), view.flush()")
+    assert eve("view[:]") == "b'public'"
+    eve("view.write(b'forged')")
+    assert alice("view[:], open('project/notes').read()") == "(b'secret', 'secret')"
+
+
+def test_users_who_run_one_program_all_keep_its_name(host):
+    Login(host, ALICE).plain("mkdir tools; cp /bin/cat tools/cat; chmod 777 tools/cat")
+    running = [Login(host, uid).start("exec tools/cat", stdin=subprocess.PIPE) for uid in (ALICE, BOB)]
+    for program in running:
+        program.tell("ready\n"), program.read_line()
+    assert "Text file busy" in Login(host, EVE).plain("ls -l tools; cksum tools/cat; echo >>tools/cat", status=1).errors
+    assert [os.readlink(f"/proc/{program.process.pid}/exe") for program in running] == [f"{host.mount}/tools/cat"] * 2
+    for program in running:
+        program.finish()
+    Login(host, EVE).plain("cp /bin/echo tools/cat")
+    assert Login(host, BOB).plain("tools/cat new; cp /bin/true tools/cat; tools/cat newer").output == "new\n"
+
+
+def test_a_program_is_no_way_into_anothers_pages(host):
+    Login(host, ALICE).plain("mkdir -m 755 project; printf '#!/bin/true\\npublic' >project/run; chmod 777 project/run; project/run")
+    alice, eve = session(host, ALICE), session(host, EVE)
+    alice("(early := os.open('project/run', 0))")
+    eve("(view := mmap.mmap(early := os.open('project/run', 0), 0, prot=mmap.PROT_READ))[:]")
+    eve("(again := os.open(f'/proc/self/fd/{early}', os.O_RDWR))")
+    eve("mmap.mmap(again, 0).write(b'forged')")
+    assert "forged" not in alice("os.pread(early, 99, 0)")
+    Login(host, ALICE).plain("chmod 700 project; printf secret | dd of=project/run conv=notrunc status=none; cat project/run")
+    alice("os.pread(early, 99, 0)")
+    assert "secret" not in eve("view[:]")
+
+
+def test_a_socket_and_a_fifo_join_those_whom_their_modes_admit(host):
+    alice, bob, eve = session(host, ALICE, TEAM), session(host, BOB, TEAM), session(host, EVE)
+    alice("(door := listen('door')), os.mkfifo('pipe'), (pipe := os.open('pipe', os.O_RDWR | os.O_NONBLOCK))")
+    alice(f"[(os.chown(name, -1, {TEAM}), os.chmod(name, 0o620)) for name in ('door', 'pipe')], os.write(pipe, b'secret ')")
+    assert [eve("connect('door')"), eve("os.open('pipe', os.O_WRONLY)"), bob("os.open('pipe', os.O_RDONLY)")] == ["EACCES"] * 3
+    assert eve("connect(hold('door'))") == "ECONNREFUSED"
+    assert eve("os.read(os.open(hold('pipe'), os.O_RDWR | os.O_NONBLOCK), 99)") == "EAGAIN"
+    assert eve("oct(os.stat('pipe').st_mode)") == "0o10620"
+    assert bob("connect('door'), os.write(os.open('pipe', os.O_WRONLY), b'hello')") == "(None, 5)"
+    assert alice("os.read(pipe, 99)") == "b'secret hello'"
+    Login(host, BOB, TEAM).run("echo -n again >pipe")
+    assert alice("os.read(pipe, 99)") == "b'again'"
+
+
+@pytest.mark.parametrize("lock", ["fcntl.flock(os.open('team', 0), {})", "fcntl.flock(os.open('team/file', os.O_RDWR), {})",
+                                  "fcntl.lockf(os.open('team/file', os.O_RDWR), {})"])
+def test_users_exclude_each_other_with_locks(host, lock):
+    Login(host, ALICE, TEAM).plain("umask 007; touch team/file")
+    take = lock.format("fcntl.LOCK_EX | fcntl.LOCK_NB")
+    alice, bob = session(host, ALICE, TEAM), session(host, BOB, TEAM)
+    assert [alice(take), bob(take)] == ["None", "EAGAIN"]
+
+
+def test_a_closed_folder_cannot_be_watched_by_any_way_round(host):
+    number = Login(host, ALICE).plain("mkdir -m 700 home; mkdir -m 711 hall; mkdir hall/open; stat -c %i home").output.strip()
+    alice, eve = session(host, ALICE), session(host, EVE)
+    alice("os.chdir('home')")
+    for path in ["'home'", "'home/.'", "hold('home')", "hold('home/../home/')", f"'.ahead-inodes/{number}'", "'hall'"]:
+        assert eve(f"watch({path})") == "EACCES", path
+    assert eve("oct(os.stat('home').st_mode), sorted(os.listdir())") == "('0o40700', ['hall', 'home', 'team'])"
+    eve("(watcher := watch('hall/open'))")
+    alice("os.mkdir('../hall/open/news')")
+    assert "news" in eve("os.read(watcher, 999)")
+    eventually(lambda: alice("os.getcwd()") == f"{host.mount}/home")
+
+
+def test_users_who_take_turns_at_one_file_all_succeed(host):
+    Login(host, ALICE).plain("mkdir -m 777 common; echo text >common/file; cp /bin/true common/true; install -m 666 /dev/null common/log")
+    script = "for n in $(seq 60); do test $(cat common/file) = text; common/true; echo $n >>common/log; ln common/log common/$$; rm common/$$; done"
+    for job in [Login(host, ALICE + n).start(script) for n in range(4)]:
+        job.finish()
+    assert Login(host, BOB).plain("wc -l <common/log").output == "240\n"
+
+
+@pytest.mark.known_bug("host1")
+def test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside(host):
+    Login(host, ALICE).plain("mkdir -m 711 hall")
+    assert session(host, EVE)("os.chdir('hall'), watch('.')") == "EACCES"
+
+
+@pytest.mark.known_bug("host2")
+def test_a_fifo_that_is_open_for_writing_cannot_be_opened_again_for_reading(host):
+    Login(host, ALICE).plain("mkfifo -m 622 pipe")
+    assert session(host, EVE)("os.open(hold('pipe'), os.O_RDONLY | os.O_NONBLOCK)") == "EACCES"
