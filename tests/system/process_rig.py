@@ -7,6 +7,7 @@ from harness.stale import NEW, Stale, await_rest
 
 PROGRAMS = Path(__file__).with_name("programs")
 CASES = f"exec {PYTHON} -u {PROGRAMS}/process_cases.py"
+FAULTLESS = f"exec {PYTHON} -u {PROGRAMS}/faultless_cases.py"
 TRUTH = "child has the truth\n"
 
 

@@ -8,7 +8,7 @@ import time
 import pytest
 from harness import BIN, Job, eventually, local
 from harness.stale import await_rest, supervisor_of
-from process_rig import CASES, check_a_wrong_guess, check_against_local_disk
+from process_rig import CASES, FAULTLESS, check_a_wrong_guess, check_against_local_disk
 
 
 @pytest.mark.parametrize("case", ["poll_after_taken pipe", "poll_after_taken socket", "poll_after_taken eventfd", "write_after_filled",
@@ -28,7 +28,7 @@ def test_a_blocked_call_keeps_its_description_when_another_thread_closes_the_num
     old description. Here the call starts over by number (runtime/syscalls/pipes.h:36, own_sockets.cc:259), so the thread takes the
     bytes of an unrelated file, whose own reader then finds it empty, or accepts another listener's client. One that was reading a
     terminal meets a null `terminal` under the job's lock (runtime/syscalls/terminals.cc:28), and the whole job ends."""
-    check_against_local_disk(lab, f"{CASES} {case}")
+    check_against_local_disk(lab, f"{FAULTLESS} {case}")
 
 
 @pytest.mark.parametrize("case", ["queued_then_real", "backlog_then_real"])
@@ -37,7 +37,7 @@ def test_a_listener_that_turns_real_keeps_its_queued_connections(lab, case):
     """connect and send succeed, but the connection is never accepted, and its client waits for ever. reconnect_queued() skips one that
     has turned real already, as by SO_RCVTIMEO (runtime/syscalls/pipes.cc:147). And if the kernel's queue is full, the supervisor quietly
     makes a pair that nobody can accept (supervisor/output/channels.cc:159)."""
-    check_against_local_disk(lab, f"{CASES} {case}")
+    check_against_local_disk(lab, f"{FAULTLESS} {case}")
 
 
 @pytest.mark.known_bug("r14", race=True)
@@ -73,7 +73,7 @@ def test_epoll_misses_no_event_of_the_jobs_own_channels(lab, case):
     """arrivals() adds the end of a FIFO to the count of its bytes (state/pipe.h:109), so one byte from the next writer looks like no change.
     And a process that hands a set over second drops the members that have turned real, even if the first had closed them and so never
     gave them to the kernel (runtime/syscalls/epoll.cc:226)."""
-    check_against_local_disk(lab, f"{CASES} {case}")
+    check_against_local_disk(lab, f"{FAULTLESS} {case}")
 
 
 @pytest.mark.known_bug("r15")
@@ -102,4 +102,4 @@ def test_the_limit_on_open_files_is_each_processs_own(lab):
 @pytest.mark.known_bug("r20")
 def test_a_terminal_that_is_still_locked_can_turn_real(lab):
     """refill_terminal() cannot open the slave before unlockpt, and that ends the whole job (supervisor/output/channels.cc:182)."""
-    check_against_local_disk(lab, f"{CASES} type_at_locked_terminal")
+    check_against_local_disk(lab, f"{FAULTLESS} type_at_locked_terminal")

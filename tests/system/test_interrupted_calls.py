@@ -7,7 +7,7 @@ import time
 import pytest
 from harness import local
 from harness.stale import NEW, Stale
-from process_rig import CASES, check_against_local_disk, compiled
+from process_rig import CASES, FAULTLESS, check_against_local_disk, compiled
 
 
 @pytest.mark.parametrize("source", ["sibling", "timer"])
@@ -45,7 +45,7 @@ def test_a_signal_does_not_fail_a_call_on_an_inherited_regular_file(lab):
 def test_a_timeout_ends_while_another_thread_takes_checkpoints(lab):
     """sigtimedwait with two seconds does not return for as long as another thread works on the share. Each checkpoint interrupts it, and
     sleep_in() makes the call again with the whole timeout (runtime/kernel/waiting.cc:231)."""
-    check_against_local_disk(lab, f"{CASES} timeout_beside_worker")
+    check_against_local_disk(lab, f"{FAULTLESS} timeout_beside_worker")
 
 
 @pytest.mark.known_bug("r22")
@@ -63,7 +63,7 @@ def test_a_blocking_write_does_not_end_short_without_a_handler(lab, disturbance)
     """A blocking write of 5 MiB returns early if its channel turns real, since only the present piece of 1 MiB is finished
     (runtime/syscalls/io.cc:133). So does one to a real socket when a process of the job sends a signal that the writer ignores, since
     the runtime's own signal interrupts the kernel's write (runtime/kernel/waiting.cc:269)."""
-    check_against_local_disk(lab, f"{CASES} long_write {disturbance}")
+    check_against_local_disk(lab, f"{FAULTLESS} long_write {disturbance}")
 
 
 @pytest.mark.known_bug("r25")

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness.stale import Stale, proc_file, supervisor_of
-from process_rig import CASES, check_against_local_disk, compiled, wrong_twice
+from process_rig import CASES, FAULTLESS, check_against_local_disk, compiled, wrong_twice
 
 
 @pytest.mark.parametrize("case, expected", [("refused_connection", "ECONNREFUSED\n"), ("received_folder", "has names: True\n")],
@@ -86,4 +86,4 @@ def test_with_no_fault_these_act_as_on_local_disk(lab, case):
     (state/family.cc:28). F_SEAL_WRITE gives EBUSY after munmap, since a checkpoint still has the mapping. A stopped group gets no SIGHUP
     and SIGCONT when it is orphaned (state/family.cc, leave_orphans). sendmmsg passes a descriptor without making it real
     (runtime/syscalls/rules.cc:137), and a terminal that turns real sends SIGWINCH a second time (supervisor/output/channels.cc:202)."""
-    check_against_local_disk(lab, f"{CASES} {case}")
+    check_against_local_disk(lab, f"{FAULTLESS} {case}")

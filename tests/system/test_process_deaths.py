@@ -1,6 +1,6 @@
 """The death of one process of a job is that process's alone."""
 import pytest
-from process_rig import CASES, check_a_wrong_guess, check_against_local_disk, compiled
+from process_rig import FAULTLESS, check_a_wrong_guess, check_against_local_disk, compiled
 
 
 @pytest.mark.parametrize("ending", ["SIGPIPE", "SIGALRM"])
@@ -27,7 +27,7 @@ def test_a_process_that_is_killed_in_fork_leaves_no_child_that_never_was(lab):
     """add_child() enters the child in the job's tables, with all its parent's descriptors, before the kernel has made it
     (runtime/syscalls/processes.cc:75). If SIGKILL stops the parent there, nobody calls finish_birth(), and exit() does not look for
     such a child (state/family.cc:207). It runs for ever with no process behind it, so its pipes never end and the supervisor stays."""
-    check_against_local_disk(lab, f"{CASES} kill_while_forking")
+    check_against_local_disk(lab, f"{FAULTLESS} kill_while_forking")
 
 
 @pytest.mark.known_bug("r27")
@@ -35,4 +35,4 @@ def test_a_vfork_child_outlives_its_parent(lab):
     """A parent is killed while its vfork child has yet to call execve, as when that waits for its program to be fetched. The parent is
     forgotten, though the child still has it as its `actor` (state/family.cc:281), and the child's execve ends the whole job with
     "internal error at src/run/state/family.cc:169: spawning > 0 && child.parent"."""
-    check_against_local_disk(lab, f"{CASES} kill_while_spawning")
+    check_against_local_disk(lab, f"{FAULTLESS} kill_while_spawning")

@@ -6,13 +6,13 @@ import subprocess
 import pytest
 from harness import BIN, local
 from harness.stale import Stale
-from process_rig import CASES, TRUTH, check_a_wrong_guess, check_against_local_disk, compiled, wrong_twice
+from process_rig import CASES, FAULTLESS, TRUTH, check_a_wrong_guess, check_against_local_disk, compiled, wrong_twice
 
 OWN_PIDS = "unshare --user --map-root-user --pid --fork --mount-proc"
 PIPELINES = """script -qec "dash -mc 'for i in \\$(seq 100); do echo hello | tr a-z A-Z | cat; done'" /dev/null | sort | uniq -c"""
 
 
-@pytest.mark.parametrize("script", [f"{CASES} zombie_group", f"{CASES} reaped_group", PIPELINES], ids=["zombie", "reaped", "dash"])
+@pytest.mark.parametrize("script", [f"{FAULTLESS} zombie_group", f"{FAULTLESS} reaped_group", PIPELINES], ids=["zombie", "reaped", "dash"])
 @pytest.mark.known_bug("r6")
 def test_a_process_group_lasts_exactly_until_its_last_member_is_waited_for(lab, script):
     """The supervisor reaps the real process at once (supervisor/reaper.cc:53), and questions about groups go to the kernel. So for a
@@ -77,7 +77,7 @@ def test_relays_and_checkpoints_do_not_use_up_a_programs_pids(lab):
 def test_a_program_that_finds_pidfds_can_start_a_child(lab):
     """waitid knows P_PIDFD, from which Qt concludes that clone takes CLONE_PIDFD, but that gives EINVAL (runtime/syscalls/processes.cc:223).
     So no QProcess can start in a job: Qt 5.15 says "Process crashed"."""
-    check_against_local_disk(lab, f"{CASES} clone_with_pidfd")
+    check_against_local_disk(lab, f"{FAULTLESS} clone_with_pidfd")
 
 
 @pytest.mark.known_bug("r19")
