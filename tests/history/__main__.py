@@ -1,0 +1,48 @@
+"""Records what clients send and get back while nodes fail under load, and checks the record against docs/promises.md.
+
+Run it as root. It exits with 1 if a promise was broken, and ends with a line that sums up.
+"""
+import argparse
+import shutil
+import signal
+import sys
+import tempfile
+
+from . import checker, faults, recorder, selftest
+from .rig import Record
+from .trials import TRIALS
+
+FAULTS = sorted({name for schedule in (faults.ServerFaults, faults.VolumeFaults, faults.ClientFaults) for name in schedule.PACK})
+
+
+def parse_arguments():
+    trials = "".join(f"  {name:10} {kind.__doc__}\n" for name, kind in TRIALS.items())
+    parser = argparse.ArgumentParser(prog="./dev history", description=__doc__, epilog=f"trials:\n{trials}\nfaults:\n  {' '.join(FAULTS)}",
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--minutes", type=float, help="how long to run the load (default 5, or 0.7 for --self-test)")
+    parser.add_argument("--seed", type=int, default=1, help="of the plans and faults, though timing still differs; if it is even, followers answer fetches")
+    parser.add_argument("--record", metavar="DIR", help="where to keep the record and the logs; by default they are kept only after a finding")
+    parser.add_argument("--check", metavar="DIR", help="check this record again, and run nothing")
+    parser.add_argument("--self-test", action="store_true", help="spoil a record (a short new one, or that of --check); each way must be caught")
+    parser.add_argument("--trials", nargs="+", choices=TRIALS, metavar="NAME", help="only these")
+    parser.add_argument("--faults", nargs="*", choices=FAULTS, metavar="NAME", help="only these of servers, volumes and clients")
+    parser.add_argument("--show", type=int, default=3, metavar="N", help="how many findings of each sort to print (default 3)")
+    return parser.parse_args()
+
+
+def main():
+    options = parse_arguments()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # so that the lab is taken down
+    folder = options.check or options.record or tempfile.mkdtemp(prefix="history-record-")
+    if not options.check:
+        minutes = options.minutes or (0.7 if options.self_test else 5)
+        recorder.record(folder, minutes, options.seed, options.trials, [] if options.self_test else options.faults)
+    entries = Record.read(folder)
+    passed = selftest.run(entries) if options.self_test else checker.report(entries, options.show, folder)
+    if passed and not (options.check or options.record):
+        shutil.rmtree(folder)
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

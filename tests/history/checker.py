@@ -1,0 +1,307 @@
+"""Checks a record. Each finding names the promises of docs/promises.md that it breaks."""
+import itertools
+import math
+from collections import Counter, defaultdict
+from dataclasses import dataclass
+
+from .order import APPENDED, Graph, History, key_of
+from .rig import LOCK_LEASE
+
+COPIES = {"snapshot": "P78", "clone": "P81", "live clone": "P81", "backup": "P83"}
+SILENCES = ("cut", "cut_up", "cut_down", "pause_daemon", "long_cut", "long_pause")
+
+
+@dataclass(frozen=True)
+class Finding:
+    promises: str
+    sort: str
+    text: str
+
+
+class TrialCheck:
+    def __init__(self, trial, faults, on_disks, counts):
+        self.trial, self.faults, self.on_disks, self.counts = trial, faults, on_disks, counts
+        self.things, self.history = trial["things"], History(trial)
+        self.runs = trial["runs"] + [copy["run"] for copy in trial["copies"]]
+        self.gate = self.things.get("gate")
+
+    def findings(self):
+        self.counts["operations"] += sum(len(actor["reports"]) for run in self.runs for actor in run["actors"])
+        for check in (self.outcomes, self.output, self.values, self.logs, self.losses, self.order, self.locks, self.offsets, self.disks,
+                      self.bystander, self.walls, self.quota):
+            for promises, sort, text in check():
+                yield Finding(promises, sort, f"trial {self.trial['number']} ({self.trial['kind']}): {text}")
+
+    def faults_during(self, begin, end, *targets):
+        return [fault for fault in self.faults if fault["target"] in targets and fault["begin"] < end and begin < fault["end"]]
+
+    def context(self, run):
+        faults = self.faults_during(run["started"], run["ended"], "servers", "volumes", run["client"])
+        return (f"{run['client']}/{run['mode']} [{run['started']:.1f}, {run['ended']:.1f}], status {run['status']}, "
+                f"during {[fault['kind'] for fault in faults]}\n{run['errors'][-1200:]}")
+
+    def actors(self, role):
+        return [(run, actor) for run in self.trial["runs"] for actor in run["actors"] if actor["role"] == role]
+
+    def may_be_fenced(self, run):
+        """It locks files of the share, and its client was silent for about as long as a lock lasts."""
+        locked = {self.things[name].get("lock", name) for actor in run["actors"] for verb, name, _ in actor["steps"]
+                  if verb == "bump" or self.things[name]["kind"] == "table"}
+        silences = [fault for fault in self.faults_during(run["started"], run["ended"], run["client"]) if fault["kind"] in SILENCES]
+        return (any(self.things[name]["place"] != "local" for name in locked)
+                and sum(fault["end"] - fault["begin"] for fault in silences) > LOCK_LEASE - 2)  # An idle client pings every 2 s.
+
+    def is_excused(self, run):
+        """Its daemon or the job itself was killed, it lost a lock, or its user was revoked."""
+        if self.may_be_fenced(run):
+            return True
+        if "killed" in run or any(fault["fatal"] for fault in self.faults_during(run["started"], run["ended"], run["client"])):
+            return True
+        return run["client"].startswith("guest") and any(step.verb == "shut" and step.begin < run["ended"] for step in self.history.steps.values())
+
+    def outcomes(self):
+        for run in self.runs:
+            self.counts["wrong guesses"] += run.get("stats", {}).get("wrong_guesses", 0)
+            errors = [(actor["steps"][report["step"]], report) for actor in run["actors"] for report in actor["reports"] if "error" in report]
+            exits = [actor.get("exit") in ((0, -9) if "killed" in actor else (0,)) for actor in run["actors"]]
+            if "hung" in run:
+                yield "P15", "hang", f"{self.context(run)}\n{run['hung']}"
+            elif "internal error" in run["errors"]:
+                yield "P36", "failed assertion", self.context(run)
+            elif garbled := [error for error in errors if error[1]["error"].startswith("Garbled")]:
+                yield "P1 P33", "garbled content", f"{garbled[0]}, {self.things[garbled[0][0][1]]}, {self.context(run)}"
+            elif run["status"] == 0 and all(exits) and not errors:
+                continue
+            elif self.is_excused(run):
+                self.counts["runs that died with a reason"] += 1
+            elif errors:
+                (verb, name, _), report = errors[0]
+                thing = self.things[name]
+                if not (thing.get("pinned") and report["end"] - report["begin"] > 14):  # as docs/volumes.md allows
+                    what = " ".join(report["error"].split(": '")[0].split())
+                    yield "P1 P10 P16", f"{verb} of a {thing['kind']} failed with {what}", f"{report}, {thing}, {self.context(run)}"
+            elif any("killed" in actor for actor in run["actors"]):
+                yield "P1 P10", "the kill of one process ended its job (B1)", self.context(run)
+            else:
+                yield "P10 P16", "a run failed", f"exits {[actor.get('exit') for actor in run['actors']]}, {self.context(run)}"
+
+    def output(self):
+        for run in self.runs:
+            for actor in run["actors"]:
+                steps = [report["step"] for report in actor["reports"]]
+                if steps != list(range(len(actor["steps"]) if actor.get("exit") == 0 else len(steps))):
+                    yield "P3 P13 P14", "lines lost or repeated", f"actor {actor['number']} reported {steps}, {self.context(run)}"
+            if run["strays"]:
+                yield "P3 P14", "stray output", f"{run['strays'][:3]}, {self.context(run)}"
+
+    def undone(self, values):
+        """Those of some execution other than the one that counted, or of no write at all."""
+        first = {}
+        for value in sorted(values):
+            step = self.history.steps.get(key_of(value))
+            if not step or step.verb not in ("put", "put_secret", "bump"):
+                yield value
+            elif len(value) > 5 and value != step.report.get("wrote", first.setdefault(step, value)):
+                yield value
+
+    def kept_reads(self):
+        return [(step, step.thing, step.report["saw_kept"]) for step in self.history.steps.values() if "saw_kept" in step.report]
+
+    def values(self):
+        reads = self.history.reads + self.kept_reads()
+        undone = set(self.undone({value for *_, values in reads for value in values}))
+        for step, thing, values in reads:
+            if wrong := [value for value in values if value in undone or self.history.steps[key_of(value)].thing != thing]:
+                yield "P3 P4 P6 P18", "a value of an undone execution was seen", f"{wrong} by {step}"
+                return
+
+    def logs(self):
+        for name, longest in self.history.longest.items():
+            if self.things[name]["kind"] not in APPENDED:
+                continue
+            if twice := [key for key, count in Counter(map(key_of, longest)).items() if count > 1]:
+                yield "P19", "applied twice", f"{twice} in {self.things[name]}"
+            for step, thing, values in self.history.reads:
+                if thing == name and values != longest[:len(values)]:
+                    promises = "P1 P21" if self.things[name]["place"] == "local" else "P1 P2 P41"
+                    yield promises, "two readers disagree about a log", f"{step} saw {values}, and another {longest}; {self.things[name]}"
+                    break
+
+    def losses(self):
+        """The last readers must find every write that had been confirmed, or for a cell a later one."""
+        for _, actor in self.actors("final"):
+            for read in self.history.by_actor[actor["number"]]:
+                for name, values in read.lists.items():
+                    found, keeps_all = set(map(key_of, values)), self.things[name]["kind"] in (*APPENDED, "names")
+                    lost = [write for write in self.history.writes_to(name) if write.end < read.begin and (write.actor, write.index) not in found
+                            and (keeps_all or all(index < write.index for _, index in found))]
+                    if lost:
+                        yield "P2 P12", "a saved write was lost", f"{lost[0]}, and {len(lost) - 1} more; {read}; {self.things[name]}, {self.context(lost[0].run)}"
+                        return
+
+    def order(self):
+        if not (cycle := Graph(self.history).shortest_cycle()):
+            return
+        things = {step.thing: self.things[step.thing] for step, _ in cycle if step.thing in self.things}
+        places = {thing["place"] for thing in things.values()}
+        if copies := [step.verb for step, _ in cycle if step.verb in COPIES]:
+            promises, sort = COPIES[copies[0]], f"a {copies[0]} is of no one moment"
+        elif any(not step.report and (step.actor, step.index) not in set(map(key_of, self.history.seen)) for step, _ in cycle):
+            promises, sort = "P1 P17", "a dead run left a gap"
+        elif "local" in places:
+            misses_sibling = any(why == "did not see" and step.run is following.run and self.things[step.thing]["place"] != "local"
+                                 for (step, why), (following, _) in zip(cycle, cycle[1:] + cycle))
+            promises, sort = "P1 P20 P21", "no order, with local disk" + " (B4)" * misses_sibling
+        elif len(places) > 1:
+            promises, sort = "P1 P73", "no order, across volumes"
+        else:
+            promises, sort = "P1 P38 P39", "no order, within a volume"
+        times = [time for step, _ in cycle for time in (step.begin, step.end) if math.isfinite(time)] or [0]
+        faults = self.faults_during(min(times), max(times), "servers", "volumes", *(step.run["client"] for step, _ in cycle))
+        yield promises, sort, "\n".join([f"during {[(fault['kind'], fault['target']) for fault in faults][:8]}",
+                                         *(f"{step}  -- {why}" for step, why in cycle), *map(str, things.values())])
+
+    def locks(self):
+        for step in self.history.steps.values():
+            log = self.history.longest.get(step.thing, [])
+            if step.verb == "bump" and step.is_confirmed and step.report["wrote"] in log and log.index(step.report["wrote"]) != step.report["counted"]:
+                thing = self.things[step.thing]
+                if thing["place"] == "local" and any(map(self.may_be_fenced, self.runs)):
+                    continue  # No fence reaches local disk.
+                yield "P1 P42 P43", "a lock had two holders", (f"{step} counted {step.report['counted']}, and wrote number {log.index(step.report['wrote'])}; "
+                                                           f"{thing}, {self.things[thing['lock']]}, {self.context(step.run)}")
+
+    def offsets(self):
+        """On the plain mount an append's offset may leave out colleagues' appends, as close-to-open allows."""
+        for step in self.history.steps.values():
+            log = self.history.longest.get(step.thing, [])
+            if "place" in step.report and step.report["wrote"] in log and (step.run["mode"] != "plain" or self.things[step.thing]["place"] == "local"):
+                if log.index(step.report["wrote"]) != step.report["place"]:
+                    yield "P1 P26", "an append's offset was wrong", (f"{step} was told {step.report['place']}, and is number {log.index(step.report['wrote'])}; "
+                                                                     f"{self.things[step.thing]}, {self.context(step.run)}")
+                    return
+
+    def disks(self):
+        found = self.on_disks.get(self.trial["number"], set())
+        self.counts["values found on servers' disks"] += len(found)
+        for value in sorted(set(self.undone(found | self.history.seen)) & found)[:1]:
+            step = self.history.steps.get(key_of(value))
+            run = step.run if step else self.runs[0]
+            cut_short = self.faults_during(run["started"], run["ended"], "servers", "volumes")
+            sort = "a value of an undone execution is on a server's disk" + (", after a fault (B12)" if cut_short else "")
+            yield "P3", sort, f"{value}, of {step}, {step and self.things[step.thing]}, {self.context(run)}"
+
+    def bystander(self):
+        for run, actor in self.actors("bystander"):
+            if "first_process" not in actor or self.is_excused(run):
+                continue
+            undone = actor["first_process"] != "python3"
+            if run["mode"] == "chaos":
+                self.counts["bystanders that chaos was seen to undo"] += undone
+            elif undone:
+                verbs = sorted({verb for verb, *_ in actor["steps"]})
+                places = sorted({self.things[name]["place"] for _, name, _ in actor["steps"]})
+                why = "(B13)" if "/own/" in run["errors"] or "copy of held output" not in run["errors"] else "since held output could not be copied"
+                yield "P5", f"a bystander was rolled back {why}", f"it did {verbs} in {places}, beside {len(run['actors']) - 1}; {self.context(run)}"
+            else:
+                self.counts["bystanders spared by a rollback"] += run.get("stats", {}).get("rollbacks", 0) > 0
+
+    def spells(self, owner):
+        """When the gate was surely open, and surely shut."""
+        is_open, since = self.trial["facts"]["starts_open"] or None, -math.inf
+        for step in owner:
+            if step.verb in ("shut", "reopen"):
+                yield is_open, since, step.begin
+                is_open, since = step.verb == "reopen", step.end
+        yield is_open, since, math.inf
+
+    def walls(self):
+        for _, actor in self.actors("owner"):
+            owner = self.history.by_actor[actor["number"]]
+            promises = {"revocation": "P92", "membership": "P89 P91"}.get(self.gate["by"], "P89 P90") + " P76" * self.gate.get("pinned", False)
+            visits = [step for _, visitor in self.actors("visitor") for step in self.history.by_actor[visitor["number"]] if step.report]
+            secrets, spells = {(step.actor, step.index) for step in owner if step.verb == "put_secret"}, list(self.spells(owner))
+            for step in visits:
+                more = " P80" * (self.things[step.thing]["kind"] == "frozen") + " P95" * (step.run["client"] == "farm")
+                text = f"{step} {step.report}, {self.gate}, {self.context(step.run)}"
+                self.counts["visits refused"] += "refused" in step.report
+                states = {is_open for is_open, since, until in spells if since < step.begin and step.report["end"] < until}
+                if secrets & set(map(key_of, step.report.get("saw", step.report.get("saw_kept", [])))):
+                    yield promises + more, "a secret was read", text
+                elif step.verb != "get_kept" and step.is_confirmed and False in states:
+                    yield promises + more, "a shut folder was used", text
+                elif step.report.get("refused", "").startswith("FileNotFoundError"):
+                    if not self.is_excused(step.run):
+                        yield "P1", "a file behind a wall was said to be missing", text
+                elif step.verb != "get_kept" and "refused" in step.report and True in states:
+                    yield "P1 " + promises + more, "an open folder was refused", text
+            counted = [step for step in owner if step.verb == "get"]
+            for first, second in zip(counted[::2], counted[1::2]):
+                if first.lists and second.lists and first.lists != second.lists:
+                    yield promises, "a shut folder was written to", f"{first}, {second}, {self.gate}"
+            if refused := [step for step in owner if "refused" in step.report]:
+                yield "P1 P89", "an owner was refused", f"{refused[0]} {refused[0].report}"
+
+    def quota(self):
+        facts, used, refused = self.trial["facts"], Counter(), set()
+        if "limit" not in facts:
+            return
+        for name, thing in self.things.items():
+            if name in self.history.longest:
+                used[str(thing["uid"])] += max(512, 4096 * len(self.history.longest[name]))
+        for step in self.history.steps.values():
+            if "refused" in step.report and "quota" not in step.report["refused"] and not self.is_excused(step.run):
+                yield "P16 P82", "a write was refused, and not for its quota", f"{step} {step.report}"
+            elif "refused" in step.report:
+                self.counts["writes over quota"] += 1
+                refused.add(str(self.things[step.thing]["uid"]))
+                if step.happened:
+                    yield "P23 P40 P82", "a refused write was made", f"{step} {step.report}"
+        if any(size > facts["limit"] for size in used.values()):
+            yield "P82", "a quota was passed", f"{dict(used)}"
+        if all(run["status"] == 0 and not self.is_excused(run) for run in self.runs):
+            if any(used[uid] + 4096 <= facts["limit"] for uid in refused):
+                yield "P82", "a write that fitted was refused", f"{dict(used)}"
+            if facts["usage"] != used or facts["usage_after_removal"]:
+                yield "P82", "usage is miscounted", f"{facts}, not {dict(used)}"
+
+
+def check(entries, counts=None):
+    """Returns the findings, and adds to `counts` how much was checked."""
+    counts, kinds = Counter() if counts is None else counts, defaultdict(list)
+    for entry in entries:
+        kinds[entry["what"]].append(entry)
+    closing, on_disks = {entry["number"]: entry["run"] for entry in kinds["closing"]}, defaultdict(set)
+    for value in itertools.chain.from_iterable(entry["values"] for entry in kinds["disks"]):
+        on_disks[int(value[:4], 16)].add(value[4:])
+    findings = [Finding(entry["promise"], "trouble", entry["text"]) for entry in kinds["trouble"]]
+    for trial in kinds["trial"]:
+        runs = trial["runs"] + ([closing[trial["number"]]] if trial["number"] in closing else [])
+        findings += TrialCheck(trial | {"runs": runs}, kinds["fault"], on_disks, counts).findings()
+    findings += [Finding("P83", "a restore differs", str(entry["differences"][:3])) for entry in kinds["restored"] if entry["differences"]]
+    if not (kinds["end"] and kinds["trial"] and kinds["restored"]):
+        findings.append(Finding("recorder", "the record is incomplete", "it lacks trials, the last restore or its end"))
+    return findings
+
+
+def listed(counts):
+    return ", ".join(f"{name} {count}" for name, count in sorted(counts.items())) or "none"
+
+
+def report(entries, show, folder):
+    """Prints the findings and the figures. Returns whether every promise held."""
+    counts, sorts = Counter(), defaultdict(list)
+    findings = check(entries, counts)
+    for finding in findings:
+        sorts[finding.promises, finding.sort].append(finding.text)
+    for (promises, sort), texts in sorted(sorts.items()):
+        print(f"{promises}: {sort}, {len(texts)} times")
+        for text in texts[:show]:
+            print("  - " + text.strip().replace("\n", "\n    "))
+    faults, trials = (Counter(entry["kind"] for entry in entries if entry["what"] == what) for what in ("fault", "trial"))
+    minutes = sum(entry["minutes"] for entry in entries if entry["what"] == "end")
+    broken = Counter(promise for finding in findings for promise in finding.promises.split())
+    print(f"Trials: {listed(trials)}.\nFaults: {listed(faults)}.\nChecked: {listed(counts)}.")
+    print(f"{'BROKEN' if findings else 'HELD'}: {minutes:.1f} minutes, {counts['operations']} operations, {faults.total()} faults, "
+          f"{len(findings)} findings" + (f" ({listed(broken)}); the record is in {folder}" if findings else ""))
+    return not findings

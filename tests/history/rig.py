@@ -1,0 +1,251 @@
+"""The lab under test, and the record of what happens in it."""
+import contextlib
+import gzip
+import json
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+BIN = Path(os.environ.get("AHEAD_BIN", HERE.parents[1] / "build/bin")).resolve()
+CLIENT_PORT, EVERYBODY = 17440, 4300
+DIRECTORY_REFRESH, LOCK_LEASE = 1, 10  # seconds
+GROUPS = {1: (1, 2, 3), 2: (4, 5, 6)}
+VOLUMES = {"one": 1, "two": 2, "three": 1, "four": 2, "vault": 2, "quota": 1, "wall/inner": 2}
+QUOTA = 128 * 1024
+DEFECT = re.compile(r".*(internal error at|terminate called|Sanitizer|[Aa]ssertion).*")
+
+subprocess._USE_VFORK = False  # or a child that waits on a mount would stop all our threads
+now = time.monotonic
+
+
+@dataclass(frozen=True)
+class Seat:
+    """A user on a client. On a shared host the processes really have that uid."""
+    client: str
+    uid: int
+    shared: bool = False
+
+
+NEAR = Seat("near", 0)  # beside the servers, and never harmed
+IN_OFFICE = "--set=office_cache = '{}'"
+WORKSTATIONS = {Seat("u4201", 4201): ("20ms", "on", "--set=cache_size = '4MiB'"), Seat("u4202", 4202): ("40ms", "off", IN_OFFICE),
+                Seat("u4203", 4203): ("60ms", "on", IN_OFFICE), Seat("u4204", 4204): ("80ms", "off")}  # with their links and leases
+SEATS = [*WORKSTATIONS, Seat("farm", 4201, True), Seat("farm", 4205, True)]
+ROUND_TRIPS = {seat.client: rtt for seat, (rtt, *_) in WORKSTATIONS.items()} | {"farm": "30ms"}
+
+
+class Failed(Exception):
+    pass
+
+
+class Record:
+    """A compressed file with one JSON object on each line."""
+
+    def __init__(self, folder):
+        self.folder, self._lock = Path(folder), threading.Lock()
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self._file = gzip.open(self.folder / "record.jsonl.gz", "wt", compresslevel=1)
+
+    def add(self, what, **fields):
+        line = json.dumps({"what": what, "at": now(), **fields}, separators=",:")
+        with self._lock:
+            print(line, file=self._file, flush=True)
+
+    def close(self):
+        self._file.close()
+
+    @staticmethod
+    def read(folder):
+        entries = []
+        with gzip.open(Path(folder) / "record.jsonl.gz", "rt") as file:
+            try:
+                entries.extend(map(json.loads, file))
+            except EOFError:  # It is still being written, and the checker will miss its end.
+                pass
+        return entries
+
+
+def run(*words, env=None, timeout=300):
+    try:
+        done = subprocess.run(list(map(str, words)), env=os.environ | (env or {}), stdin=subprocess.DEVNULL,
+                              capture_output=True, errors="replace", timeout=timeout)
+    except subprocess.TimeoutExpired:
+        raise Failed(f"{' '.join(map(str, words))}: no end after {timeout} s") from None
+    if done.returncode:
+        raise Failed(f"{' '.join(map(str, words))}: status {done.returncode}: {(done.stdout + done.stderr)[-1500:]}")
+    return done.stdout
+
+
+def proc_fields(pid):
+    """Those of /proc/PID/stat from the state on, or none."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    except OSError:
+        return []
+
+
+class Rig:
+    """Two groups of three servers. A server lives in a `slot`, which is an address; replacing it changes its id."""
+
+    def __init__(self, record):
+        self.record, self.stopping = record, threading.Event()
+        self.top = Path(tempfile.mkdtemp(prefix="history-"))
+        self.lab, self.members, self.local = self.top / "lab", self.top / "members", self.top / "local"
+        self.ids = {slot: slot for slots in GROUPS.values() for slot in slots}
+        self.unmounted, self._routes, self._started = set(), {}, []
+        self.shim = {"LD_PRELOAD": str(self.top / "shim.so"), "HISTORY_MEMBERS": str(self.members)}
+
+    def up(self, crowded):
+        os.umask(0o022)
+        self.top.chmod(0o711)
+        for folder in "bin", "plans", "local", "backups":
+            (self.top / folder).mkdir()
+        for path in BIN / "ahead", BIN / "ahead-runtime", BIN / "ahead-admin", HERE / "worker.py":
+            shutil.copy(path, self.top / "bin")  # where every user can reach them
+        run("cc", "-shared", "-fPIC", "-O1", "-o", self.top / "shim.so", HERE / "shim.c")
+        for seat in SEATS:
+            (self.members / f"u{seat.uid}").mkdir(parents=True, exist_ok=True)
+            (self.members / f"u{seat.uid}/{EVERYBODY}").touch()
+        settings = [f'directory_refresh = "{DIRECTORY_REFRESH}s"', f'lock_lease = "{LOCK_LEASE}s"', 'sweep_every = "20s"']
+        self.settings = settings + ["spread_above = 2"] * crowded
+        self.command("up", "--servers=6", "--groups=2", "--peer-rtt=0ms", f"--owner={os.getpid()}", *(f"--set={line}" for line in self.settings))
+        self.network = tomllib.loads((self.lab / "lab.toml").read_text())["network"]
+        self._link_the_groups()
+        self.add_client("near", "0ms", "off", "--user=0:0")
+        run("mkdir", "-m777", self.mount("near") / "root", self.mount("near") / "wall")
+        for path, group in VOLUMES.items():
+            self.ahead("volume", "create", self.lab, path, "--group", group)
+        self.ahead("quota", "set", self.lab, "quota", QUOTA, "--each-user")
+        office = self._start_office_cache()
+        for seat, (rtt, leases, *options) in WORKSTATIONS.items():
+            self.add_client(seat.client, rtt, leases, f"--user={seat.uid}:{seat.uid}+directory", *(option.format(office) for option in options))
+        self.add_client("farm", ROUND_TRIPS["farm"], "on", "--shared", "--user=host;users=4200-4299")
+
+    def _start_office_cache(self):
+        address, folder = f"{self.network}.60:17450", self.lab / "office"
+        folder.mkdir()
+        (folder / "office.toml").write_text(f"listen = '{address}'\nfolder = '{folder}/cache'\ncache_size = '64MiB'\n")
+        with open(folder / "log", "w") as log:
+            self._started.append(subprocess.Popen([BIN / "ahead", "office-cache", "--config", folder / "office.toml"], stdout=log, stderr=log))
+        return address
+
+    def _link_the_groups(self):
+        """Borrows a client's link, named `between`, and restarts the servers so that the groups talk over it."""
+        self.add_client("between", "0ms", "off", "--mbit=0")
+        self.command("daemon", "between", "stop")
+        entrances = tomllib.loads((self.lab / "between/client.toml").read_text())["servers"]
+        self._routes = {slot: address.split(":")[1] for slot, address in enumerate(entrances, 1)}
+        self.command("server", "all", "stop")
+        self.start(*self.ids)
+        self.await_health()
+
+    def down(self):
+        try:
+            for log in self.lab.glob("*/log"):
+                text = log.read_text(errors="replace")
+                (self.record.folder / f"{log.parent.name}.log").write_text(text)
+                if found := DEFECT.search(text):
+                    self.trouble("P36", f"{log.parent.name} logged: {found.group()}")
+            self.command("down")
+        finally:
+            for process in self._started:
+                process.kill()
+                process.wait()
+        shutil.rmtree(self.top, ignore_errors=True)
+
+    def trouble(self, promise, text):
+        self.record.add("trouble", promise=promise, text=text)
+
+    def command(self, verb, *words, **options):
+        return run(BIN / "ahead-lab", verb, self.lab, *words, **options)
+
+    def ahead(self, *words, **options):
+        return run(BIN / "ahead", *words, env=self.shim, **options)
+
+    def interrupt(self, seconds, *words):
+        """Starts a command, and kills it."""
+        with contextlib.suppress(Failed):
+            self.ahead(*words, timeout=seconds)
+
+    def insist(self, attempt, tries=5):
+        """The administrator's commands may fail while servers do, and can then be run again."""
+        for number in range(tries):
+            try:
+                return attempt(number)
+            except Failed as failure:
+                self.record.add("retry", text=str(failure))
+                if number == tries - 1:
+                    raise
+                time.sleep(2)
+
+    def add_client(self, name, rtt, leases, *options):
+        self.command("client", name, f"--rtt={rtt}", *options, env={"AHEAD_LEASES": leases})
+
+    def mount(self, client):
+        return self.lab / client / "mnt"
+
+    def folder(self, slot):
+        return self.lab / f"server-{self.ids[slot]}"
+
+    def slow_file(self, slot):
+        return self.top / f"slow-{slot}"
+
+    def pid(self, part):
+        """Of a client or "server-SLOT", if it runs."""
+        pid, started = (self.lab / part / "pid").read_text().split()
+        fields = proc_fields(pid)
+        return int(pid) if fields and fields[19] == started and fields[0] != "Z" else None
+
+    def spawn(self, folder, group, slot=0):
+        routes = {f"HISTORY_ROUTE_{other}": port for other, port in self._routes.items() if other not in GROUPS[group]}
+        with open(folder / "log", "a") as log:
+            print(f"--- started at {now():.3f} ---", file=log, flush=True)
+            process = subprocess.Popen([BIN / "ahead-server", "--config", folder / "server.toml"], stdin=subprocess.DEVNULL, stdout=log,
+                                       stderr=log, start_new_session=True, cwd="/",
+                                       env=os.environ | self.shim | routes | {"HISTORY_SLOW": str(self.slow_file(slot))})
+        self._started = [other for other in self._started if other.poll() is None] + [process]
+        return process
+
+    def start(self, *slots):
+        """Does not wait, and leaves the pid where ahead-lab looks for it."""
+        for slot in slots:
+            process = self.spawn(self.folder(slot), group_of(slot), slot)
+            (self.lab / f"server-{slot}/pid").write_text(f"{process.pid} {proc_fields(process.pid)[19]}")
+
+    def act(self, action, *slots):
+        self.command("server", ",".join(map(str, slots)), action)
+
+    def status(self):
+        try:
+            return self.ahead("cluster", "status", self.lab)
+        except Failed as failure:
+            return str(failure)
+
+    def await_health(self, seconds=150):
+        """Until each group says that one more server may fail."""
+        deadline = now() + seconds
+        while (status := self.status()).count("1 more may fail") < len(GROUPS):
+            for slot in self.ids:
+                if not self.pid(f"server-{slot}"):
+                    last = (self.folder(slot) / "log").read_text(errors="replace")[-500:]
+                    self.trouble("P36", f"server {self.ids[slot]} ended by itself: {last}")
+                    self.start(slot)
+                    time.sleep(3)
+            if now() > deadline:
+                raise Failed(f"the servers were not all back after {seconds} s:\n{status}")
+            time.sleep(0.3)
+
+    def volumes(self):
+        return {row["path"].lstrip("/"): row for row in json.loads(self.ahead("volume", "list", self.lab, "--json"))}
+
+
+def group_of(slot):
+    return next(group for group, slots in GROUPS.items() if slot in slots)

@@ -1,0 +1,18 @@
+"""The checker behind `./dev history` can fail. The sample holds a few sound trials, cut out of a real record."""
+from pathlib import Path
+
+import pytest
+from history import selftest
+from history.rig import Record
+
+SAMPLE = Record.read(Path(selftest.__file__).with_name("sample"))
+
+
+def test_sound_trials_break_no_promise():
+    assert SAMPLE and selftest.broken(SAMPLE) == set()
+
+
+@pytest.mark.parametrize("spoil", selftest.SPOILERS, ids=lambda spoil: spoil.__name__)
+def test_a_spoilt_trial_is_caught_under_the_right_promise(spoil):
+    caught = selftest.try_spoiler(spoil, SAMPLE)
+    assert caught and all(caught)
