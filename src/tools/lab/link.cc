@@ -73,6 +73,8 @@ class Link::Relay : public std::enable_shared_from_this<Relay> {
     bool delivering = false;
     bool receiver_full = false;
     bool reading_held = false;  // until the next delivery
+    bool receiver_gone = false;
+    bool closing_delivered = false;
   };
 
   using Step = void (Relay::*)(Flow&);
@@ -125,6 +127,7 @@ class Link::Relay : public std::enable_shared_from_this<Relay> {
         return flow.write_timer.async_wait(then(&Relay::deliver, flow));
       }
       flow.receiver_full = !write(flow, flow.packets.front().bytes);
+      hang_up_if_broken();
       if (flow.receiver_full) {
         return flow.to.async_wait(tcp::socket::wait_write, then(&Relay::deliver, flow));
       }
@@ -133,16 +136,32 @@ class Link::Relay : public std::enable_shared_from_this<Relay> {
     flow.delivering = false;
   }
 
-  // Leaves in `bytes` what the receiver has no room for. One that has gone swallows everything.
+  // TCP answers bytes for a closed socket with a reset, and etcd's streams, which only write, learn
+  // in no other way that their peer has died. The news follows whatever that peer had sent, unless
+  // the writer has stopped taking that.
+  void hang_up_if_broken() {
+    for (const Flow& flow : flows_) {
+      const Flow& back = flows_[flow.direction == kUp ? kDown : kUp];
+      if (!flow.receiver_gone || link_.is_cut(back.direction)) continue;
+      std::error_code ignored;
+      if (back.closing_delivered || back.receiver_full) flow.from.close(ignored);
+    }
+  }
+
+  // Leaves in `bytes` what the receiver has no room for. What is for one that has gone is dropped.
   bool write(Flow& flow, std::string& bytes) {
     std::error_code error;
     if (bytes.empty()) {
       flow.to.shutdown(tcp::socket::shutdown_send, error);
+      flow.closing_delivered = true;
       return true;
     }
     size_t size = flow.to.write_some(asio::buffer(bytes), error);
     link_.carried_[flow.direction] += size;
-    if (error && error != asio::error::would_block) size = bytes.size();
+    if (error && error != asio::error::would_block) {
+      flow.receiver_gone = true;
+      size = bytes.size();
+    }
     flow.bytes_under_way -= size;
     return bytes.erase(0, size).empty();
   }

@@ -100,6 +100,30 @@ TEST_F(LinkTest, ACutHoldsBytesAndClosingUntilItHeals) {
   EXPECT_EQ(receive(ends.server, 1), "closed");
 }
 
+TEST_F(LinkTest, ASenderThatNeverReadsLearnsThatTheReceiverHasGone) {
+  Ends ends = connect();
+  transmit(ends.client, "last words");
+  ends.client = {};
+  const Clock::time_point deadline = Clock::now() + 60s;
+  while (::send(ends.server.get(), "?", 1, MSG_NOSIGNAL) == 1) {
+    ASSERT_LT(Clock::now(), deadline);
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(receive(ends.server, 10), "last words");
+}
+
+TEST_F(LinkTest, ACutHoldsTheNewsThatTheReceiverHasGone) {
+  Ends ends = connect();
+  transmit(ends.client, "?");
+  EXPECT_EQ(receive(ends.server, 1), "?");
+  link.set_cut(kUp, true);
+  ends.client = {};
+  for (int tries = 0; tries < 20; ++tries) {
+    EXPECT_EQ(::send(ends.server.get(), "?", 1, MSG_NOSIGNAL), 1);
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
 TEST_F(LinkTest, AReceiverThatDoesNotReadStopsTheSender) {
   const Ends ends = connect();
   const std::string piece(64 * kKiB, 'x');
