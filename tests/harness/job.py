@@ -1,11 +1,14 @@
+import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import tempfile
 import time
 
 PYTHON = "/usr/bin/python3 -BIS"  # Debian's, reading and writing as few files as it can
+ENV = os.path.realpath(shutil.which("env"))
 
 # With vfork, a child that waits to enter a folder on the share would stop all our threads.
 subprocess._USE_VFORK = False
@@ -18,9 +21,22 @@ class Job:
         self.script, self.stats_file = script, stats_file
         self._errors = tempfile.TemporaryFile("w+", errors="replace")
         self._started = time.monotonic()
+        # Entering the share can wait for the servers. Between fork and exec that would hold open the pipes of every
+        # command that another thread is starting, such as the one that resumes those servers. So `env` does it.
+        settings = [f"{name}={os.fsdecode(value)}" for name, value in (env or {}).items()]
         self.process = subprocess.Popen(
-            [*launcher, "bash", "-eo", "pipefail", "-c", script], cwd=cwd, env={**os.environ, **(env or {})},
+            [ENV, "-C", cwd, *settings, *launcher, "bash", "-eo", "pipefail", "-c", script],
             stdin=stdin, stdout=subprocess.PIPE, stderr=self._errors, errors="replace", start_new_session=True)
+        self._await_entry()
+
+    def _await_entry(self):
+        """Returns once it is in its folder, so that the caller may cut its link."""
+        with contextlib.suppress(OSError):  # It has ended.
+            while os.readlink(f"/proc/{self.process.pid}/exe") == ENV:
+                time.sleep(0.0005)
+        if self.errors.startswith(f"{ENV}: "):
+            self.process.communicate()
+            raise OSError(self.errors)
 
     def read_line(self):
         """Waits for the next line, which `output` will then lack. Empty at the end."""

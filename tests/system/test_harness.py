@@ -1,4 +1,5 @@
 """The harness and the simulators themselves, whose faults would stop or blind the fault tests."""
+import os
 import subprocess
 import threading
 import time
@@ -7,11 +8,9 @@ import pytest
 from harness import BIN, local
 
 
-@pytest.mark.known_bug("h1")
 def test_a_job_that_waits_to_enter_the_share_holds_up_no_other_command(lab):
-    """`Job` lets subprocess change folder between fork and exec (tests/harness/job.py). While the servers are paused that
-    child waits there, and holds the pipes of every command that another thread was starting. If that command is the one
-    that paused them, the thread that would resume them never gets to. It stopped `./dev audit --groups 2` after 80 s."""
+    """While the servers are paused, a child that enters the share between fork and exec would hold the pipes of every command
+    that another thread is starting, and so could keep the thread that paused them from resuming them."""
     client = lab.client("client")
     client.plain("mkdir folder")
     lab.server("all", "pause")
@@ -34,6 +33,16 @@ def test_a_job_that_waits_to_enter_the_share_holds_up_no_other_command(lab):
     for thread in others + starters:
         thread.join()
     assert stuck == 0
+
+
+def test_a_job_is_in_its_folder_when_it_has_started(lab):
+    """Tests cut the link next, and entering the share takes a round trip."""
+    client = lab.client("client", rtt="200ms")
+    client.plain("mkdir folder")
+    job = client.start_plain("read", cwd="folder", stdin=subprocess.PIPE)
+    assert os.readlink(f"/proc/{job.process.pid}/cwd") == str(client.mount / "folder")
+    with pytest.raises(OSError):
+        client.start_plain("true", cwd="missing")
 
 
 @pytest.mark.parametrize("seed", [102959, 114052, 116257])
