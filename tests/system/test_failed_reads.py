@@ -261,11 +261,9 @@ def test_a_move_does_not_turn_a_flipped_bit_that_could_be_mended_into_a_loss(lab
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(seconds=110)
-@pytest.mark.known_bug("u7")
 def test_a_server_that_cannot_flush_its_store_as_it_stops_does_not_report_success(lab):
-    """docs/cluster.md turns a single server into a cluster by stopping it with SIGTERM and moving `data/store` alone. Nothing flushes
-    the store then but RocksDB's destructor (src/server/store/database.cc:177), which has no way to fail. On a full disk the server
-    exits with status 0, and the store lacks the files that were saved last."""
+    """docs/cluster.md turns a single server into a cluster by stopping it with SIGTERM and moving `data/store` alone. So status 0
+    must mean that the store has every saved file, even on a full disk."""
     fault = restart_with_faults(lab, 1)
     ann = lab.client("ann")
     lab.server(1, "stop")

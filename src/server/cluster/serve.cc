@@ -47,15 +47,19 @@ Status serve(const Instance& instance, std::stop_token stop,
   if (!store) return from_store(store.error());
   const auto log = open_log(**store);
   AHEAD_TRY(log);
-  const auto server =
-      Server::start(config, instance.tls, instance.directory, **store, **log,
-                    {.store_damaged = [&](Error why) { alarm.raise(from_store(why)); },
-                     .log_failed = [&](Error why) { alarm.raise(why); }});
+  auto server = Server::start(config, instance.tls, instance.directory, **store, **log,
+                              {.store_damaged = [&](Error why) { alarm.raise(from_store(why)); },
+                               .log_failed = [&](Error why) { alarm.raise(why); }});
   AHEAD_TRY(server);
   instance.announce(server->get(), store->get());
   Status outcome = alarm.wait(stop);
   instance.announce(nullptr, nullptr);
-  return outcome;
+  AHEAD_TRY(outcome);
+  // After a clean stop the store is whole without the log, and an operator may move it alone.
+  server->reset();
+  AHEAD_TRY((*store)->flush());
+  if (!(*store)->latest().sound()) return Error{EIO, "the store is damaged, or lacks some entries"};
+  return {};
 }
 
 }  // namespace

@@ -98,7 +98,8 @@ Status Host::run(std::stop_token stop) {
   for (const auto& [name, resident] : all) {
     while (!resident->has_ended()) std::this_thread::sleep_for(2ms);
   }
-  return kept;
+  const std::lock_guard lock(mutex_);
+  return kept ? failure_ : kept;  // a volume's last flush may have failed
 }
 
 Status Host::open() {
