@@ -50,12 +50,9 @@ def save(path, content, at=0):
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(seconds=110)
-@pytest.mark.known_bug("u1")
 def test_one_failed_read_of_the_disk_destroys_no_content(lab):
     """A write that takes an earlier one back makes a chunk H that the store has, as a patch on B, which is itself a patch on H.
-    ChunkWriter::put_patch (src/server/store/chunk_writer.cc:35) avoids that cycle by looking for H first, but chain_of() gives the
-    same answer for a failed read as for an absent chunk (:121). So after one EIO, H's row is overwritten and the file's content is
-    gone for good. Nothing is logged, and the write is confirmed."""
+    If the store cannot read whether it has H, it must not make that cycle."""
     ann, dice = lab.client("ann"), random.Random(1)
     contents = [b"AAAA" + dice.randbytes(60_000) for _ in range(5)]
     for number, content in enumerate(contents):

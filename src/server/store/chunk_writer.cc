@@ -32,7 +32,8 @@ Status ChunkWriter::put_patch(const Hash& hash, std::string_view value, bool is_
 
   // A chunk that is here already is left as it is. It may even be below the patch's base, as when
   // a write is taken back, and laying it on top would make a cycle.
-  if (const auto existing = chain_of(hash, false)) {
+  const auto existing = chain_of(hash, false);
+  if (existing) {
     for (const Link& link : existing->patches) unshared_.erase(link.hash);
     rely_on(*existing);
     return {};
@@ -42,7 +43,8 @@ Status ChunkWriter::put_patch(const Hash& hash, std::string_view value, bool is_
   if (!is_final) unshared_.erase(patch->base);
   if (unshared_.size() >= kMaxUnsharedPatches) unshared_.clear();
   const auto chain = chain_of(patch->base, true);
-  if (!chain) {
+  // After a failed read it may be here after all. A whole chunk is right either way.
+  if (!chain || existing.error().code != ENOENT) {
     Result<std::string> bytes = bytes_of_live(patch->base);
     AHEAD_TRY(bytes);
     if (!lay_over(*patch, *bytes)) return Error{EIO, "a patch in the log is malformed"};
@@ -110,17 +112,18 @@ Result<std::string> ChunkWriter::read(std::string_view key) const {
 }
 
 // It looks for the patch first, so that it need not read a live chain's large bottom.
-std::optional<ChunkWriter::Chain> ChunkWriter::chain_of(Hash hash, bool is_live) const {
+Result<ChunkWriter::Chain> ChunkWriter::chain_of(Hash hash, bool is_live) const {
   Chain chain;
   while (!hash.empty()) {
     const Result<std::string> value = read(patch_key(hash));
     if (is_live && !value && value.error().code == ENOENT) break;
     const Result<std::string> whole = read(chunk_key(hash));
     if (whole) break;
-    const auto patch = value ? decode<PatchRow>(*value) : std::nullopt;
-    if (!patch || whole.error().code != ENOENT || chain.patches.size() == kMaxPatchDepth) {
-      return std::nullopt;
-    }
+    if (whole.error().code != ENOENT) return whole.error();
+    AHEAD_TRY(value);
+    const auto patch = decode<PatchRow>(*value);
+    if (!patch) return Error{EIO, "a patch is malformed"};
+    if (chain.patches.size() == kMaxPatchDepth) return Error{ENOENT};
     chain.patches.push_back({std::exchange(hash, patch->base), value->size()});
   }
   chain.bottom = hash;

@@ -65,8 +65,8 @@ class ChunkWriter {
   };
 
   Result<std::string> read(std::string_view key) const;
-  // Nothing if it is damaged, too long, or, unless it `is_live`, incomplete.
-  std::optional<Chain> chain_of(Hash hash, bool is_live) const;
+  // ENOENT if it is too long, or, unless it `is_live`, incomplete. EIO if a row cannot be read.
+  Result<Chain> chain_of(Hash hash, bool is_live) const;
   Result<std::string> bytes_of_live(const Hash& hash);
   void rely_on(const Chain& chain);
   Status merge(const Hash& hash, const PatchRow& patch, size_t patch_bytes, const Chain& chain);
