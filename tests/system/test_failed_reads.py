@@ -93,12 +93,9 @@ def sweeps(lab, number):
 
 
 @pytest.mark.lab(settings=["sweep_every = '1h'"], seconds=110)
-@pytest.mark.known_bug("u2")
 def test_a_sweep_that_reads_one_flipped_bit_deletes_no_live_content(lab):
-    """The sweep scans chunks and patches without checksums (src/server/store/database.cc:102), which leaves their keys unchecked too.
-    One flipped bit makes a key sort far too high. RocksDB's iterator then skips every key up to it, so mark_bases (sweep.cc:58) misses
-    those patches, and their bases are erased as dead. Half of the files are lost, though their own bytes were sound, and they stay
-    lost when the bit reads right again."""
+    """One flipped bit makes a patch's key sort far too high, and RocksDB's iterator then skips every key up to it. A sweep must
+    notice, or it would erase the bases of those patches."""
     ann, dice = lab.client("ann"), random.Random(2)
     contents = [dice.randbytes(5000) + b"one more line\n" for _ in range(400)]
     for number, content in enumerate(contents):
@@ -170,12 +167,10 @@ def second_file_of_rows(lab, client):
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(settings=["sweep_every = '1h'"], seconds=200)
-@pytest.mark.known_bug("u3")
 def test_a_sweep_that_cannot_read_some_inodes_deletes_no_live_content(lab):
-    """RocksDB 7.8's iterator drops the error, and the rest of the level, if it cannot read the first block of the next .sst file
-    (upstream PR 11782). DatabaseState::scan (src/server/store/database.cc:103-107) then ends as if it had seen everything. So after
-    one EIO the sweep misses all later inodes and erases their content, and nothing is logged. It takes a table that spans two files,
-    which the inodes do from about a million on."""
+    """RocksDB 7.8's iterator can take a failure to read the first block of an .sst file for the end of its level. A sweep must
+    not then take the later inodes' content for dead. It takes a table that spans two files, which the inodes do from about a
+    million on."""
     fill(lab.client("ann"), 5000)
     bob, dice = lab.client("bob"), random.Random(3)
     contents = [dice.randbytes(5000) for _ in range(50)]
@@ -204,10 +199,9 @@ def test_a_sweep_that_cannot_read_some_inodes_deletes_no_live_content(lab):
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(servers=3, seconds=200)
-@pytest.mark.known_bug("u4")
 def test_a_folder_is_not_listed_short_when_a_block_of_the_store_is_damaged(lab):
-    """The same swallowed error as in u3, in a scan of names. With one flipped bit on one server of three, `ls` shows only the names
-    before that block, and succeeds. The server does not find its store damaged. `ahead backup` reads through the same scan."""
+    """With a flipped bit in the first block of an .sst file of names, `ls` shows every name or fails. `ahead backup` reads
+    through the same scan."""
     ann = lab.client("ann")
     folders = fill(ann, 3000)
     table = second_file_of_rows(lab, ann)

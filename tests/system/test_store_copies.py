@@ -25,12 +25,9 @@ def restart_with_late_flush(lab, number):
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(servers=2, groups=2, seconds=110)
-@pytest.mark.known_bug("c1")
 def test_a_file_that_is_saved_as_a_move_begins_arrives_with_its_content(lab):
-    """Store::checkpoint (src/server/store/store.cc:143) runs beside Store::apply, and trusts `atomic_flush` (database.cc:151).
-    RocksDB 7.8 chooses the column families to flush, leaving out empty ones, before it stops the writers. An entry that is
-    applied in between reaches the copy with its rows and its position, but without its chunks. The move then succeeds, the
-    source is deleted, and the saved file's content is gone; reading it stops the new server. The shim only widens that gap."""
+    """RocksDB 7.8 chooses the column families for a checkpoint's flush, leaving out empty ones, before it stops the writers. An
+    entry that is applied in between must not reach the copy without its chunks. The shim only widens that gap."""
     lab.volume("create", "work", group=1)
     ann = lab.client("ann")
     control = ann.plain(SAVE.format("before"), cwd="work").output
@@ -49,11 +46,9 @@ def test_a_file_that_is_saved_as_a_move_begins_arrives_with_its_content(lab):
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(settings=["sweep_every = '5s'"], seconds=110)
-@pytest.mark.known_bug("c2")
 def test_a_file_that_is_saved_as_a_sweep_reclaims_room_survives_a_kill(lab):
-    """The same gap as in c1, entered by Store::reclaim's CompactRange (src/server/store/store.cc:224). The rows of an entry,
-    with the store's position, reach the disk without its chunks. After a kill the log is replayed only from that position, so
-    the content of a saved file is gone, and each read of it stops the server."""
+    """A manual compaction begins with a flush that has the same gap. After a kill the log is replayed only from the store's
+    position, so that must not reach the disk ahead of the chunks."""
     trigger = restart_with_late_flush(lab, 1)
     ann = lab.client("ann")
     control = ann.plain(SAVE.format("before")).output

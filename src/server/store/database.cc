@@ -2,8 +2,10 @@
 
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/table.h>
 
+#include "base/durable.h"
 #include "base/log.h"
 #include "fs/content/chunk.h"
 #include "server/store/history.h"
@@ -54,6 +56,22 @@ class ErrorLog final : public rocksdb::Logger {
   }
 };
 
+// Calls this thread's hook, once, when RocksDB seals a memtable for a flush. By then it has chosen
+// the column families to flush, and has stopped the writers.
+thread_local std::function<void()> when_sealed;
+
+struct SealListener final : rocksdb::EventListener {
+  void OnMemTableSealed(const rocksdb::MemTableInfo&) override {
+    if (when_sealed) std::exchange(when_sealed, {})();
+  }
+};
+
+rocksdb::WriteOptions unlogged() {
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  return options;
+}
+
 // The first string after all those that start with `prefix`.
 std::string end_of(std::string prefix) {
   while (prefix.back() == '\xff') prefix.pop_back();
@@ -96,21 +114,54 @@ class DatabaseState final : public State {
     if (is_frozen_key(prefix)) return scan_frozen(*this, prefix, from, visit);
     const std::string end = end_of(std::string(prefix));
     const rocksdb::Slice bound(end);
-    rocksdb::ReadOptions options = options_;
-    options.iterate_upper_bound = &bound;
-    options.fill_cache = prefix.size() > 1;  // a whole table would push out everything else
-    options.verify_checksums = !holds_content(table_of(prefix));
-    const std::unique_ptr<rocksdb::Iterator> at(
-        database_.db().NewIterator(options, database_.family_of(prefix)));
-    at->Seek(std::max(prefix, from));
-    while (at->Valid() && visit(at->key().ToStringView(), at->value().ToStringView())) at->Next();
-    std::ignore = database_.check(at->status());
+    const bool fills_cache = prefix.size() > 1;  // a whole table would push out everything else
+    for (std::string next(std::max(prefix, from));;) {
+      const auto at = seek(next, bound, fills_cache);
+      for (; at->Valid(); at->Next()) {
+        if (!visit(at->key().ToStringView(), at->value().ToStringView())) return;
+        if (holds_content(table_of(prefix))) next.assign(at->key().ToStringView()) += '\0';
+      }
+      if (at->status().ok()) return;
+      const auto key = holds_content(table_of(prefix)) ? first_key(next, bound) : std::nullopt;
+      if (!key) return void(database_.check(at->status()));
+      const Result<std::string> value = database_.read_content(*key, options_);
+      if (!visit(*key, value ? std::string_view(*value) : "")) return;
+      next = *key + '\0';
+    }
   }
 
   bool sound() const override { return database_.sound(); }
   void report_damage(const Error& error) const override { database_.report_damage(error); }
 
  private:
+  // `bound` must outlive the iterator.
+  std::unique_ptr<rocksdb::Iterator> seek(std::string_view from, const rocksdb::Slice& bound,
+                                          bool fills_cache, bool verifies = true) const {
+    rocksdb::ReadOptions options = options_;
+    options.iterate_upper_bound = &bound;
+    options.fill_cache = fills_cache;
+    options.verify_checksums = verifies;
+    // We delete no ranges. While it looks for them, RocksDB before 8.5.2 takes a failure to read
+    // the first block of a file for the end of that level, and reports success.
+    options.ignore_range_deletions = true;
+    std::unique_ptr<rocksdb::Iterator> at(
+        database_.db().NewIterator(options, database_.family_of(from)));
+    at->Seek(from);
+    return at;
+  }
+
+  // A damaged blob ends a scan without telling its key. A look without checksums finds that, and
+  // one with them, which stops short of the blob, shows that no other key comes before it.
+  std::optional<std::string> first_key(std::string_view from, const rocksdb::Slice& bound) const {
+    const auto unverified = seek(from, bound, false, false);
+    if (!unverified->Valid()) return std::nullopt;
+    std::string key = unverified->key().ToString();
+    const rocksdb::Slice found(key);
+    const auto verified = seek(from, found, false);
+    if (key < from || verified->Valid() || !verified->status().ok()) return std::nullopt;
+    return key;
+  }
+
   std::vector<std::optional<std::string>> read_stored(
       std::span<const std::string_view> keys) const {
     std::vector<std::optional<std::string>> values(keys.size());
@@ -121,8 +172,15 @@ class DatabaseState final : public State {
     std::vector<rocksdb::Status> statuses(keys.size());
     database_.db().MultiGet(options_, database_.family_of(keys[0]), keys.size(), slices.data(),
                             pinned.data(), statuses.data());
+    // After an error for one key, RocksDB before 9.2 may give others their blob's address as their
+    // value, with success.
+    const bool has_failed = std::ranges::any_of(statuses, [](const rocksdb::Status& status) {
+      return !status.ok() && !status.IsNotFound();
+    });
     for (size_t i = 0; i < keys.size(); i++) {
-      values[i] = statuses[i].ok() ? pinned[i].ToString() : instead(keys[i], statuses[i]);
+      values[i] = has_failed         ? read(keys[i])
+                  : statuses[i].ok() ? pinned[i].ToString()
+                                     : instead(keys[i], statuses[i]);
     }
     return values;
   }
@@ -144,9 +202,15 @@ class DatabaseState final : public State {
 
 }  // namespace
 
-Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint64_t cache_bytes) {
+Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint64_t cache_bytes,
+                                                 Access access) {
   rocksdb::DBOptions options;
-  options.create_if_missing = true;
+  // Without the file CURRENT, RocksDB would begin anew and delete the tables that it finds.
+  const auto names = list_folder(folder);
+  AHEAD_TRY(names);
+  options.create_if_missing = std::ranges::none_of(*names, [](const std::string& name) {
+    return name.ends_with(".sst") || name.ends_with(".blob");
+  });
   options.create_missing_column_families = true;
   options.atomic_flush = true;  // rows never reach the disk without their chunks
   options.max_background_jobs = 4;
@@ -154,15 +218,19 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint
   options.bytes_per_sync = kMiB;  // a flush must not hold up the log's fsync
   options.max_bgerror_resume_count = 0;
   options.info_log = std::make_shared<ErrorLog>();
+  options.listeners = {std::make_shared<SealListener>()};
   options.max_manifest_file_size = 16 * kMiB;
 
   const auto cache = rocksdb::NewLRUCache(cache_bytes);
   auto database = std::make_unique<Database>();
   rocksdb::DB* db = nullptr;
-  const rocksdb::Status opened = rocksdb::DB::Open(
-      options, folder,
-      {{rocksdb::kDefaultColumnFamilyName, row_options(cache)}, {"chunks", chunk_options(cache)}},
-      &database->families_, &db);
+  const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
+      {rocksdb::kDefaultColumnFamilyName, row_options(cache)}, {"chunks", chunk_options(cache)}};
+  options.create_if_missing &= access == Access::write;
+  const rocksdb::Status opened =
+      access == Access::write
+          ? rocksdb::DB::Open(options, folder, families, &database->families_, &db)
+          : rocksdb::DB::OpenForReadOnly(options, folder, families, &database->families_, &db);
   if (!opened.ok()) {
     const bool in_use = opened.ToString().find("/LOCK") != std::string::npos;
     return Error{in_use               ? EBUSY
@@ -196,9 +264,35 @@ Result<Assembled> Database::assemble(const Hash& hash, const rocksdb::ReadOption
 }
 
 Status Database::write(rocksdb::WriteBatch& batch) {
-  rocksdb::WriteOptions options;
-  options.disableWAL = true;
-  return check(db_->Write(options, &batch));
+  std::unique_lock lock(writing_);
+  const rocksdb::Status written = db_->Write(unlogged(), &batch);
+  lock.unlock();
+  return check(written);
+}
+
+Status Database::flush() {
+  rocksdb::FlushOptions options;
+  options.allow_write_stall = true;
+  std::unique_lock lock(flushing_);
+  const rocksdb::Status flushed = db_->Flush(options, families_);
+  lock.unlock();
+  return check(flushed);
+}
+
+// A compaction begins with a flush. RocksDB before 8.1 leaves empty column families out of that
+// before it stops the writers, so an entry that came in between would reach the disk with its rows
+// and without its chunks. Hence neither family is left empty, and nobody else writes or flushes
+// until it has chosen.
+rocksdb::Status Database::compact_chunks(rocksdb::CompactRangeOptions options) {
+  std::unique_lock flushing(flushing_), writing(writing_);
+  rocksdb::WriteBatch filler;
+  for (auto* const family : families_) filler.Delete(family, "");
+  rocksdb::Status status = db_->Write(unlogged(), &filler);
+  when_sealed = [&] { writing.unlock(), flushing.unlock(); };
+  options.allow_write_stall = true;
+  if (status.ok()) status = db_->CompactRange(options, chunks(), nullptr, nullptr);
+  when_sealed = {};
+  return status;
 }
 
 uint64_t Database::property(rocksdb::ColumnFamilyHandle* family, const std::string& name) const {

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <memory>
+#include <mutex>
 
 #include "server/store/patch.h"
 #include "server/store/read_watch.h"
@@ -14,7 +15,9 @@ namespace ahead::server {
 
 class Database {
  public:
-  static Result<std::unique_ptr<Database>> open(const std::string& folder, uint64_t cache_bytes);
+  enum class Access : uint8_t { read, write };
+  static Result<std::unique_ptr<Database>> open(const std::string& folder, uint64_t cache_bytes,
+                                                Access access = Access::write);
   ~Database();
 
   rocksdb::DB& db() const { return *db_; }
@@ -30,6 +33,10 @@ class Database {
                                    const rocksdb::ReadOptions& options = {}) const;
   Result<Assembled> assemble(const Hash& hash, const rocksdb::ReadOptions& options = {}) const;
   Status write(rocksdb::WriteBatch& batch);
+  // Of both column families, as they stand at one moment.
+  Status flush();
+  // Use this, and nothing else of RocksDB's that flushes by the way: see its definition.
+  rocksdb::Status compact_chunks(rocksdb::CompactRangeOptions options);
   uint64_t property(rocksdb::ColumnFamilyHandle* family, const std::string& name) const;
 
   // Anything but success is damage.
@@ -47,6 +54,7 @@ class Database {
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;
   std::atomic<bool> sound_ = true;
+  std::mutex flushing_, writing_;  // taken in this order
 };
 
 }  // namespace ahead::server

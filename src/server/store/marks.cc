@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cstring>
@@ -9,7 +10,11 @@
 namespace ahead::server {
 namespace {
 
-constexpr uint64_t kMarksPerRead = 512;
+constexpr uint64_t kMarksPerBlock = 511;  // with its checksum, a page
+
+uint64_t checksum_of(const std::vector<uint64_t>& marks) {
+  return XXH3_64bits(marks.data(), marks.size() * sizeof(uint64_t));
+}
 
 // It has the order of the chunks' keys.
 uint64_t mark_of(const Hash& hash) {
@@ -32,10 +37,14 @@ void Marks::spill() {
     if (!opened) status_ = opened.error();
   }
   std::ranges::sort(buffer_);
-  const std::string_view bytes(reinterpret_cast<const char*>(buffer_.data()),
-                               buffer_.size() * sizeof(uint64_t));
-  if (status_) status_ = write_all(file_.get(), bytes);
-  spilled_ += buffer_.size();
+  for (size_t at = 0; at < buffer_.size() && status_; at += kMarksPerBlock) {
+    std::vector block(buffer_.begin() + at,
+                      buffer_.begin() + std::min(at + kMarksPerBlock, buffer_.size()));
+    block.push_back(checksum_of(block));
+    status_ = write_all(file_.get(), {reinterpret_cast<const char*>(block.data()),
+                                      block.size() * sizeof(uint64_t)});
+  }
+  spilled_++;
   buffer_.clear();
 }
 
@@ -44,9 +53,10 @@ void Marks::rewind() {
   used_of_buffer_ = 0;
   heads_ = {};
   runs_.clear();
-  for (uint64_t first = 0; first < spilled_; first += marks_per_run_) {
-    runs_.push_back({first, first + marks_per_run_});
-    advance(runs_.size() - 1);
+  const uint64_t length = marks_per_run_ + (marks_per_run_ + kMarksPerBlock - 1) / kMarksPerBlock;
+  for (uint64_t run = 0; run < spilled_; run++) {
+    runs_.push_back({run * length, (run + 1) * length});
+    advance(run);
   }
 }
 
@@ -54,28 +64,48 @@ void Marks::advance(size_t index) {
   Run& run = runs_[index];
   if (run.loaded.empty()) {
     if (run.next == run.end || !status_) return;
-    run.loaded.resize(std::min(kMarksPerRead, run.end - run.next));
+    run.loaded.resize(std::min(kMarksPerBlock + 1, run.end - run.next));
     const ssize_t bytes = run.loaded.size() * sizeof(uint64_t);
-    if (::pread(file_.get(), run.loaded.data(), bytes, run.next * sizeof(uint64_t)) != bytes) {
-      status_ = Error{EIO, "cannot read a sweep's marks in " + folder_};
-    }
+    const bool is_read =
+        ::pread(file_.get(), run.loaded.data(), bytes, run.next * sizeof(uint64_t)) == bytes;
     run.next += run.loaded.size();
+    const uint64_t checksum = run.loaded.back();
+    run.loaded.pop_back();
+    if (!is_read || checksum != checksum_of(run.loaded))
+      status_ = Error{EIO, "cannot read a sweep's marks in " + folder_};
     std::ranges::reverse(run.loaded);
   }
   heads_.emplace(run.loaded.back(), index);
   run.loaded.pop_back();
 }
 
-bool Marks::has(const Hash& hash) {
-  const uint64_t mark = mark_of(hash);
+void Marks::skip_below(uint64_t mark) {
   while (used_of_buffer_ < buffer_.size() && buffer_[used_of_buffer_] < mark) used_of_buffer_++;
   while (!heads_.empty() && heads_.top().first < mark) {
     const size_t run = heads_.top().second;
     heads_.pop();
     advance(run);
   }
+}
+
+bool Marks::has(const Hash& hash) {
+  const uint64_t mark = mark_of(hash);
+  skip_below(mark);
   return !status_ || (used_of_buffer_ < buffer_.size() && buffer_[used_of_buffer_] == mark) ||
          (!heads_.empty() && heads_.top().first == mark);
+}
+
+uint64_t Marks::count() {
+  rewind();
+  uint64_t count = 0;
+  while (used_of_buffer_ < buffer_.size() || !heads_.empty()) {
+    count++;
+    uint64_t least = heads_.empty() ? UINT64_MAX : heads_.top().first;
+    if (used_of_buffer_ < buffer_.size()) least = std::min(least, buffer_[used_of_buffer_]);
+    if (least == UINT64_MAX) break;
+    skip_below(least + 1);
+  }
+  return count;
 }
 
 }  // namespace ahead::server

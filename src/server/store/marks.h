@@ -1,6 +1,6 @@
 // The set of chunks that a sweep has found to be live, in bounded memory however large the volume.
-// It is an external merge sort: full buffers go to a nameless file as sorted runs. That suits a
-// sweep, which goes through the chunks in the order of their hashes.
+// It is an external merge sort: full buffers go to a nameless file as sorted runs, in blocks
+// with checksums. That suits a sweep, which goes through the chunks in the order of their hashes.
 //
 // Only the first eight bytes of a hash are kept. A collision only keeps a dead chunk.
 #pragma once
@@ -23,16 +23,19 @@ class Marks {
   void rewind();
   // For hashes in rising order. Once there has been an error, it is true of every hash.
   bool has(const Hash& hash);
+  // How many different ones there are. Call rewind() before the next has().
+  uint64_t count();
   const Status& status() const { return status_; }
 
  private:
   struct Run {
-    uint64_t next = 0, end = 0;    // in the file, counted in marks
+    uint64_t next = 0, end = 0;    // in the file, counted in marks and checksums
     std::vector<uint64_t> loaded;  // those before `next` that are yet to be used, last first
   };
   using Head = std::pair<uint64_t, size_t>;  // a run's least mark, and its index
 
   void spill();
+  void skip_below(uint64_t mark);
   void advance(size_t run);
 
   const std::string folder_;
@@ -41,7 +44,7 @@ class Marks {
   std::vector<uint64_t> buffer_;
   size_t used_of_buffer_ = 0;
   Fd file_;
-  uint64_t spilled_ = 0;
+  uint64_t spilled_ = 0;  // runs
   std::vector<Run> runs_;
   std::priority_queue<Head, std::vector<Head>, std::greater<>> heads_;
 };

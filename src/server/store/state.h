@@ -23,8 +23,8 @@ class State {
   // Faster than one at a time. Either all the keys are chunks', or none is.
   virtual std::vector<std::optional<std::string>> read_many(
       std::span<const std::string> keys) const;
-  // In order, the keys that start with `prefix` and are no less than `from`. Chunks come
-  // unchecked, so that one damaged chunk does not end the scan: compare them with their hashes.
+  // In order, the keys that start with `prefix` and are no less than `from`. A chunk or patch
+  // whose bytes are damaged comes with none, and the scan goes on: the visitor can have it mended.
   virtual void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const = 0;
 
   virtual bool sound() const = 0;

@@ -46,9 +46,17 @@ Store::~Store() = default;
 
 Result<std::unique_ptr<Store>> Store::open(const std::string& folder, uint64_t cache_bytes) {
   AHEAD_TRY(make_folder(folder));
-  auto database = Database::open(folder, cache_bytes);
+  return load(Database::open(folder, cache_bytes));
+}
+
+Result<std::unique_ptr<Store>> Store::open_to_read(const std::string& folder) {
+  return load(Database::open(folder, 16 * kMiB, Database::Access::read));
+}
+
+Result<std::unique_ptr<Store>> Store::load(Result<std::unique_ptr<Database>> database) {
   AHEAD_TRY(database);
   std::unique_ptr<Store> store(new Store(std::move(*database)));
+  const std::string& folder = store->folder();
   const std::string value = store->latest().read(progress_key()).value_or(encode(ProgressRow{}));
   if (!is_readable_format(value[0])) {
     return Error{EPROTO, concat(folder, " has format ", +value[0],
@@ -75,9 +83,10 @@ std::optional<Assembled> Store::sound_chunk(const Hash& hash) const {
   return std::move(*chunk);
 }
 
-void Store::mend(const Hash& hash) {
-  database_->mend(hash, "it does not match its hash");
+std::optional<std::string> Store::mend(const Hash& hash) {
+  auto bytes = database_->mend(hash, "it is missing, or does not match its hash");
   drop_snapshot();
+  return bytes;
 }
 
 Status Store::apply(Position first, std::span<const std::string> entries,
@@ -133,18 +142,18 @@ Status Store::apply(Position first, std::span<const std::string> entries,
 
 Result<Position> Store::flush() {
   const Position position = applied_;
-  rocksdb::FlushOptions options;
-  options.allow_write_stall = true;
-  AHEAD_TRY(
-      database_->check(database_->db().Flush(options, {database_->rows(), database_->chunks()})));
+  AHEAD_TRY(database_->flush());
   return position;
 }
 
 Status Store::checkpoint(const std::string& folder) {
+  // RocksDB's own flush could part rows from their chunks: see Database::compact_chunks().
+  constexpr uint64_t kNeverFlush = UINT64_MAX;
+  AHEAD_TRY(database_->flush());
   rocksdb::Checkpoint* made = nullptr;
   rocksdb::Status status = rocksdb::Checkpoint::Create(&database_->db(), &made);
   const std::unique_ptr<rocksdb::Checkpoint> checkpoint(made);
-  if (status.ok()) status = checkpoint->CreateCheckpoint(folder);
+  if (status.ok()) status = checkpoint->CreateCheckpoint(folder, kNeverFlush);
   if (!status.ok()) return Error{EIO, "making " + folder + ": " + status.ToString()};
   return {};
 }
@@ -211,6 +220,8 @@ void Store::end_sweep() {
   spared_.reset();
 }
 
+Status Store::verify_tables() { return database_->check(database_->db().VerifyChecksum()); }
+
 void Store::reclaim(std::atomic<bool>& stop) {
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
@@ -221,7 +232,7 @@ void Store::reclaim(std::atomic<bool>& stop) {
   for (double left = 1; left > 0 && !stop && database_->sound();) {
     const double room = space().free_bytes / 4.0 / (chunk_bytes() + 1);
     options.blob_garbage_collection_age_cutoff = std::min(room, left);
-    const auto done = database_->db().CompactRange(options, database_->chunks(), nullptr, nullptr);
+    const auto done = database_->compact_chunks(options);
     if (!done.IsIncomplete()) std::ignore = database_->check(done);
     left -= std::max(room, 1.0 / 64);
   }

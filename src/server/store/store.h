@@ -20,6 +20,8 @@ class Store {
   // Creates `folder` if it is missing. `cache_bytes` is for blocks read from disk.
   static Result<std::unique_ptr<Store>> open(const std::string& folder,
                                              uint64_t cache_bytes = 64 * kMiB);
+  // Changes none of its files.
+  static Result<std::unique_ptr<Store>> open_to_read(const std::string& folder);
   ~Store();
 
   // `hook` is called once, on any thread, when something cannot be read or written. Set it first.
@@ -28,8 +30,8 @@ class Store {
   void mend_from(std::function<std::optional<std::string>(const Hash&)> find_copy);
   // Empty if it is missing or damaged, which it neither mends nor reports.
   std::optional<Assembled> sound_chunk(const Hash& hash) const;
-  // Mends a chunk that does not match its hash, or reports the damage.
-  void mend(const Hash& hash);
+  // Mends a chunk that is missing or damaged and returns it, or else reports the damage.
+  std::optional<std::string> mend(const Hash& hash);
 
   // All of them or none. `first` follows applied(). `preview` sees each before any reader can.
   Status apply(Position first, std::span<const std::string> entries,
@@ -59,12 +61,14 @@ class Store {
   // Rows that no snapshot needs, which no entry will ever write again: see history.h.
   Status erase_history(std::span<const std::string> keys);
   void end_sweep();
+  Status verify_tables();
   // Gives the room of erased chunks back to the disk. Gives up once `stop` is set.
   void reclaim(std::atomic<bool>& stop);
 
  private:
   explicit Store(std::unique_ptr<Database> database);
 
+  static Result<std::unique_ptr<Store>> load(Result<std::unique_ptr<Database>> database);
   void drop_snapshot();
 
   std::unique_ptr<Database> database_;

@@ -9,104 +9,132 @@
 namespace ahead::server {
 namespace {
 
-// Gives `visit` each inode that is live or that some snapshot shows, and erases the rest of the
-// history. A failure to erase leaves the state unsound.
-void for_each_needed_inode(Store& store, const State& state, const std::atomic<bool>& stop,
-                           const std::function<void(const Inode&)>& visit) {
-  constexpr size_t kErasedAtOnce = 1024;
-  const LiveSnapshots snapshots(state);
-  std::vector<std::string> dead;
-  const auto go_through = [&]<class Row>(Table table, Row) {
-    state.scan(prefix_of(table), {}, [&](std::string_view key, std::string_view value) {
-      const std::optional<Row> row = state.parse<Row>(value);
-      if (!row || !state.sound()) return false;  // the list of snapshots may be incomplete
-      bool is_needed = table == Table::inodes || snapshots.show(key, row->since);
-      if constexpr (std::is_same_v<Row, InodeRow>) {
-        if (slot_of(row->inode.ino) == SnapshotSlot::remains)
-          is_needed = snapshots.need_remains(*row);
-        if (is_needed) visit(row->inode);
+constexpr size_t kErasedAtOnce = 1024;
+
+// Goes once through a frozen state and all the content that it leads to.
+class Pass {
+ public:
+  Pass(Store& store, const State& state, const std::atomic<bool>& stop, MendChunk mend, bool erases)
+      : store_(store), state_(state), stop_(stop), mend_(std::move(mend)), erases_(erases) {}
+
+  Result<Swept> run() {
+    for_each_needed_chunk(erases_, [this](const Hash& hash) { live_.add(hash); });
+    mark_bases();
+    for (const Table table : {Table::patches, Table::chunks}) {
+      live_.rewind();
+      bases_.rewind();
+      if (check()) state_.scan(prefix_of(table), {}, std::bind_front(&Pass::visit_content, this));
+    }
+    const bool lacks_some = found_.count() != live_.count();
+    AHEAD_TRY(check());
+    if (erases_) AHEAD_TRY(store_.erase_chunks(dead_));
+    // The marks are too short to tell which.
+    if (lacks_some) for_each_needed_chunk(false, [this](const Hash& hash) { bytes_of(hash); });
+    AHEAD_TRY(check());
+    return swept_;
+  }
+
+ private:
+  // After a failure the marks may be incomplete.
+  Status check() const {
+    if (!state_.sound()) return Error{EIO, "the store is damaged"};
+    if (stop_) return Error{ECANCELED, "stopped"};
+    for (const Marks* marks : {&live_, &bases_, &found_}) {
+      if (!marks->status()) return Error{ENOSPC, marks->status().error().message};
+    }
+    return {};
+  }
+
+  std::optional<std::string> bytes_of(const Hash& hash) {
+    auto chunk = store_.sound_chunk(hash);
+    return chunk ? std::move(chunk->bytes) : mend_(hash);
+  }
+
+  // Gives `visit` each inode that is live or that some snapshot shows, and erases the rest of the
+  // history if asked to. A failure to erase leaves the state unsound.
+  void for_each_needed_inode(bool erases, const std::function<void(const Inode&)>& visit) {
+    const LiveSnapshots snapshots(state_);
+    std::vector<std::string> dead;
+    const auto go_through = [&]<class Row>(Table table, Row) {
+      state_.scan(prefix_of(table), {}, [&](std::string_view key, std::string_view value) {
+        const std::optional<Row> row = state_.parse<Row>(value);
+        if (!row || !state_.sound()) return false;  // the list of snapshots may be incomplete
+        bool is_needed = table == Table::inodes || snapshots.show(key, row->since);
+        if constexpr (std::is_same_v<Row, InodeRow>) {
+          if (slot_of(row->inode.ino) == SnapshotSlot::remains)
+            is_needed = snapshots.need_remains(*row);
+          if (is_needed) visit(row->inode);
+        }
+        if (!is_needed && erases) dead.emplace_back(key);
+        return !stop_ &&
+               (dead.size() < kErasedAtOnce || store_.erase_history(std::exchange(dead, {})));
+      });
+    };
+    go_through(Table::inodes, InodeRow{});
+    go_through(Table::old_inodes, InodeRow{});
+    go_through(Table::old_names, NameRow{});
+    go_through(Table::old_xattrs, XattrsRow{});
+    if (!dead.empty()) std::ignore = store_.erase_history(dead);
+  }
+
+  void for_each_needed_chunk(bool erases_history, const std::function<void(const Hash&)>& visit) {
+    // A hundred snapshots of a disk image share nearly all of its tree, which is walked only once.
+    constexpr size_t kMostEntered = 1 << 20;
+    absl::flat_hash_set<std::pair<decltype(Hash::bytes), int>> entered;
+    for_each_needed_inode(erases_history, [&](const Inode& inode) {
+      if (entered.size() > kMostEntered) entered.clear();
+      TreeWalk walk(inode.content, inode.size);
+      for (auto node = walk.next(); node && !stop_; node = walk.next()) {
+        visit(node->hash);
+        if (node->height == 0 || !entered.emplace(node->hash.bytes, node->height).second) continue;
+        if (const auto index = bytes_of(node->hash)) walk.enter(*node, *index);
       }
-      if (!is_needed) dead.emplace_back(key);
-      return !stop && (dead.size() < kErasedAtOnce || store.erase_history(std::exchange(dead, {})));
     });
-  };
-  go_through(Table::inodes, InodeRow{});
-  go_through(Table::old_inodes, InodeRow{});
-  go_through(Table::old_names, NameRow{});
-  go_through(Table::old_xattrs, XattrsRow{});
-  if (!dead.empty()) std::ignore = store.erase_history(dead);
-}
+  }
 
-Marks mark(Store& store, const State& state, const std::atomic<bool>& stop) {
-  // A hundred snapshots of a disk image share nearly all of its tree, which is walked only once.
-  constexpr size_t kMostEntered = 1 << 20;
-  absl::flat_hash_set<std::pair<decltype(Hash::bytes), int>> entered;
-  Marks marks(store.folder());
-  for_each_needed_inode(store, state, stop, [&](const Inode& inode) {
-    if (entered.size() > kMostEntered) entered.clear();
-    TreeWalk walk(inode.content, inode.size);
-    while (const auto node = walk.next()) {
-      marks.add(node->hash);
-      if (node->height == 0 || !entered.emplace(node->hash.bytes, node->height).second) continue;
-      if (const auto index = state.chunk(node->hash)) walk.enter(*node, *index);
-    }
-  });
-  return marks;
-}
+  // Also checks the live chunks that are kept as patches.
+  void mark_bases() {
+    live_.rewind();
+    state_.scan(prefix_of(Table::patches), {}, [&](std::string_view key, std::string_view) {
+      if (live_.has(hash_of(key)) && live_.status()) {
+        const auto chunk = store_.sound_chunk(hash_of(key));
+        if (!chunk) mend_(hash_of(key));
+        if (chunk) std::ranges::for_each(chunk->bases, std::bind_front(&Marks::add, &bases_));
+      }
+      return bool(check());
+    });
+  }
 
-// Also checks the live chunks that are kept as patches.
-Marks mark_bases(Store& store, const State& state, Marks& live, const std::atomic<bool>& stop) {
-  Marks marks(store.folder());
-  live.rewind();
-  state.scan(prefix_of(Table::patches), {}, [&](std::string_view key, std::string_view) {
-    if (!live.has(hash_of(key))) return !stop;
-    if (!live.status()) return false;
-    const auto chunk = store.sound_chunk(hash_of(key));
-    if (!chunk) store.mend(hash_of(key));
-    if (chunk) std::ranges::for_each(chunk->bases, std::bind_front(&Marks::add, &marks));
-    return !stop && state.sound();
-  });
-  return marks;
-}
-
-Result<Swept> erase_unmarked(Store& store, const State& state, const std::atomic<bool>& stop) {
-  constexpr size_t kErasedAtOnce = 1024;
-  Marks live = mark(store, state, stop), bases = mark_bases(store, state, live, stop);
-  Swept swept;
-  std::vector<Hash> dead;
-  const auto visit = [&](std::string_view key, std::string_view bytes) {
-    if (stop || !state.sound()) return false;  // the marks may be incomplete
+  bool visit_content(std::string_view key, std::string_view bytes) {
     const Hash hash = hash_of(key);
-    const bool is_live = live.has(hash);
-    if (is_live && table_of(key) == Table::chunks && hash_chunk(bytes) != hash) store.mend(hash);
-    if (is_live || bases.has(hash)) {
-      swept.live_bytes += bytes.size();
-      return true;
-    }
-    swept.dead_bytes += bytes.size();
-    dead.push_back(hash);
-    return dead.size() < kErasedAtOnce || store.erase_chunks(std::exchange(dead, {}));
-  };
-  for (const Table table : {Table::patches, Table::chunks}) {
-    live.rewind();
-    bases.rewind();
-    if (live.status() && bases.status()) state.scan(prefix_of(table), {}, visit);
+    const bool is_live = live_.has(hash), is_needed = is_live || bases_.has(hash);
+    if (!check()) return false;
+    if (is_live) found_.add(hash);
+    if (is_live && table_of(key) == Table::chunks && hash_chunk(bytes) != hash) bytes_of(hash);
+    (is_needed ? swept_.live_bytes : swept_.dead_bytes) += bytes.size();
+    if (!is_needed && erases_) dead_.push_back(hash);
+    return dead_.size() < kErasedAtOnce || store_.erase_chunks(std::exchange(dead_, {}));
   }
-  if (!state.sound()) return Error{EIO, "the store is damaged"};
-  if (stop) return Error{ECANCELED, "stopped"};
-  for (const Marks* marks : {&live, &bases}) {
-    if (!marks->status()) return Error{ENOSPC, marks->status().error().message};
-  }
-  AHEAD_TRY(store.erase_chunks(dead));
-  return swept;
-}
+
+  Store& store_;
+  const State& state_;
+  const std::atomic<bool>& stop_;
+  const MendChunk mend_;
+  const bool erases_;
+  Marks live_{store_.folder()}, bases_{store_.folder()};
+  Marks found_{store_.folder()};  // those of `live_` that the store has
+  std::vector<Hash> dead_;
+  Swept swept_;
+};
 
 }  // namespace
 
 Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
   auto snapshot = store.begin_sweep();
   if (!snapshot) return Error{EAGAIN, "a large write is under way"};
-  const auto swept = erase_unmarked(store, *snapshot, stop);
+  // A chunk that cannot be mended leaves the state unsound, so nothing more is erased.
+  const auto swept =
+      Pass(store, *snapshot, stop, std::bind_front(&Store::mend, &store), true).run();
   store.end_sweep();
   snapshot.reset();
   AHEAD_TRY(swept);
@@ -117,6 +145,12 @@ Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
       std::clamp(store.space().free_bytes / 2, swept->live_bytes / 32, swept->live_bytes / 2);
   if (store.chunk_bytes() > swept->live_bytes + tolerated) store.reclaim(stop);
   return swept;
+}
+
+Status verify(Store& store, const std::atomic<bool>& stop, const MendChunk& mend) {
+  AHEAD_TRY(store.verify_tables());
+  AHEAD_TRY(Pass(store, *store.snapshot(), stop, mend, false).run());
+  return {};
 }
 
 }  // namespace ahead::server

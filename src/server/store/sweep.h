@@ -11,11 +11,18 @@ struct Swept {
   uint64_t dead_bytes = 0;
 };
 
-// Erases the chunks that no inode or snapshot leads to, and checks every other against its hash,
-// while entries go on being applied. An entry carries each chunk that it newly refers to, even one
-// that the store has, so whatever was dead at the snapshot and has not been written since is still
-// dead. EAGAIN if this is a bad moment, ECANCELED once `stop` is set, ENOSPC if it cannot keep
-// its marks on the disk.
+// Erases the chunks that no inode or snapshot leads to, and checks that every other is there
+// and matches its hash, while entries go on being applied. An entry carries each chunk that it
+// newly refers to, even one that the store has, so whatever was dead at the snapshot and has not
+// been written since is still dead. EAGAIN if this is a bad moment, ECANCELED once `stop` is set,
+// ENOSPC if it cannot keep its marks on the disk.
 Result<Swept> sweep(Store& store, std::atomic<bool>& stop);
+
+// Is told of a chunk that is missing or damaged, and returns its sound bytes if it can get them.
+using MendChunk = std::function<std::optional<std::string>(const Hash&)>;
+
+// Reads all that a sweep does, and every block of every table, but changes nothing. EIO for any
+// damage but to a chunk's bytes.
+Status verify(Store& store, const std::atomic<bool>& stop, const MendChunk& mend);
 
 }  // namespace ahead::server

@@ -36,6 +36,16 @@ struct FetchTest : Rig {
   Ino top = ann.new_ino(), sub = ann.new_ino(), file = ann.new_ino();
 };
 
+TEST_F(FetchTest, AFolderThatLacksANameIsNotListed) {
+  fetch(ann, FetchListing{sub});
+  EXPECT_TRUE(store->latest().sound());
+  EntryWriter entry;
+  entry.add({name_key(sub, "file"), std::nullopt});
+  ASSERT_TRUE(store->apply(store->applied() + 1, std::array{entry.finish()}));
+  fetch(ann, FetchListing{sub});
+  EXPECT_FALSE(store->latest().sound());
+}
+
 TEST_F(FetchTest, NumbersAndHashesGrantNothing) {
   EXPECT_TRUE(leaks());
   run(ann, {chmod(file, 0600)});

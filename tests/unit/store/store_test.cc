@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <random>
 
 #include "base/durable.h"
@@ -74,6 +75,50 @@ TEST_F(StoreTest, AFlippedBitIsNeverServed) {
   EXPECT_EQ(store->latest().chunk(hash).error().code, EIO);
   EXPECT_EQ(alarms, 1);
   EXPECT_FALSE(store->apply(2, std::array{EntryWriter().finish()}));
+}
+
+TEST_F(StoreTest, ASweepMendsADamagedChunkAndGoesOn) {
+  std::map<std::string, std::string> chunks;
+  for (uint64_t ino = 2; ino < 12; ino++) {
+    const Hash hash = put_file(Ino{ino});
+    chunks[chunk_key(hash)] = *store->latest().chunk(hash);
+  }
+  store.reset();
+  for (const auto& file : std::filesystem::directory_iterator(folder + "/store")) {
+    if (file.path().extension() != ".blob") continue;
+    std::fstream blob(file.path(), std::ios::in | std::ios::out | std::ios::binary);
+    for (const int at : {30'000, 90'000, 330'000, 590'000}) blob.seekp(at).put(0);
+  }
+  store = std::move(*Store::open(folder + "/store"));
+  int mended = 0;
+  store->mend_from([&](const Hash& hash) { return mended++, chunks.at(chunk_key(hash)); });
+  std::atomic<bool> stop = false;
+  ASSERT_TRUE(sweep(*store, stop));
+  for (const auto& [key, bytes] : chunks) EXPECT_EQ(store->latest().read(key), bytes);
+  EXPECT_EQ(mended, 4);
+}
+
+TEST_F(StoreTest, ASweepMendsAChunkThatIsMissing) {
+  put_file(Ino{2});
+  const Hash hash = put_file(Ino{3});
+  const std::string bytes = *store->latest().chunk(hash);
+  EntryWriter entry;
+  entry.add({chunk_key(hash), std::nullopt});
+  ASSERT_TRUE(store->apply(3, std::array{entry.finish()}));
+  store->mend_from([&](const Hash&) { return bytes; });
+  std::atomic<bool> stop = false;
+  ASSERT_TRUE(sweep(*store, stop));
+  EXPECT_EQ(store->latest().read(chunk_key(hash)), bytes);
+}
+
+TEST_F(StoreTest, OneThatHasLostItsFileCurrentIsNotBegunAnew) {
+  const Hash hash = put_file(Ino{2});
+  store.reset();
+  ASSERT_TRUE(rename_path(folder + "/store/CURRENT", folder + "/CURRENT"));
+  for (int start = 0; start < 3; start++) ASSERT_FALSE(Store::open(folder + "/store"));
+  ASSERT_TRUE(rename_path(folder + "/CURRENT", folder + "/store/CURRENT"));
+  store = std::move(*Store::open(folder + "/store"));
+  EXPECT_TRUE(store->latest().chunk(hash));
 }
 
 TEST_F(StoreTest, SweepingGivesTheRoomBack) {

@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <unistd.h>
 
+#include "base/log.h"
 #include "fs/blocks.h"
 #include "wire/content/bundle.h"
 
@@ -225,12 +226,18 @@ void Fetch::step_listing() {
   state_.scan(name_key(listing.folder, ""), listing.from, [&](auto key, auto value) {
     if (names.size() == kPageNames) {
       listing_.emplace(listing).from = key;
+      listing_->names_left -= kPageNames;
       return false;
     }
     const NameRow row = state_.parse<NameRow>(value).value_or(NameRow{});
     names.push_back({std::string(rest_of(key)), row.ino, row.type});
     return true;
   });
+  // A folder in a snapshot counts `.snapshot` and the roots of other volumes, but shows neither.
+  if (!listing_ && names.size() != listing.names_left && !is_frozen(listing.folder)) {
+    state_.report_damage({EIO, concat("the store: folder ", uint64_t(listing.folder),
+                                      " does not hold as many names as it counts")});
+  }
   for (const Name& name : names) {
     count(name.name.size() + 6);
     if (!listing.searchable || is_volume_root(name.ino)) continue;
@@ -297,7 +304,7 @@ bool Fetch::step_tree() {
 
 void Fetch::list(const Inode& folder) {
   found_any_ = true;
-  listing_ = {folder.ino, folder.content_version, user_.may(X_OK, folder)};
+  listing_ = {folder.ino, folder.content_version, user_.may(X_OK, folder), folder.size};
 }
 
 const InodeRow* Fetch::folder_row(Ino ino) {

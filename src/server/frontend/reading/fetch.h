@@ -26,7 +26,8 @@ class Fetch {
     Ino folder{};
     Version version = 0;
     bool searchable = false;
-    std::string from;  // the key at which the next page starts; empty for the first
+    uint64_t names_left = 0;  // by the folder's own count
+    std::string from;         // the key at which the next page starts; empty for the first
   };
   struct Walk {
     TreeWalk tree;
