@@ -29,11 +29,9 @@ def half_made_volume(lab):
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(servers=2, groups=2, seconds=110)
-@pytest.mark.known_bug("c3")
 def test_a_group_is_not_removed_with_a_volume_that_users_have_written_to(lab):
-    """`ahead volume create` gives the volume its name, and only then sets `is_attached` (src/tools/admin/volume_commands.cc:199-203).
-    If it is interrupted in between, the volume works for users. But `group drain` passes over it (volume_commands.cc:275) and says
-    that the group holds no volume, and `group remove` agrees (cluster_commands.cc:368). The saved files go with the servers."""
+    """`ahead volume create` gives the volume its name, and only then marks it as attached. If it is interrupted in between, the volume
+    works for users, so `group drain` must move it, or else `group remove` must refuse."""
     saved = half_made_volume(lab)
     ahead(f"group drain {lab.folder} 2", status=None)
     removal = ahead(f"group remove {lab.folder} 2 --patience 10s", status=None)
@@ -45,10 +43,8 @@ def test_a_group_is_not_removed_with_a_volume_that_users_have_written_to(lab):
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(servers=2, groups=2, seconds=110)
-@pytest.mark.known_bug("c4")
 def test_a_backup_holds_a_volume_that_users_have_written_to_or_fails(lab):
-    """As in c3. all_volumes() (src/tools/admin/volumes.cc:110) leaves the volume out, so `ahead backup` succeeds without a word,
-    and without any of its files."""
+    """A volume whose `volume create` was interrupted after it got its name is in use like any other."""
     half_made_volume(lab)
     lab.client("bob").plain("echo in-the-root-volume >control; echo in-the-new-volume >project/notes")
     backup = ahead(f"backup {lab.folder} {lab.scratch}/backup", status=None)

@@ -363,6 +363,7 @@ Status remove_group(const Arguments& arguments) {
   AHEAD_TRY(link);
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     if (*group > table.last_group) return Error{ENOENT, concat("there is no group ", *group)};
+    AHEAD_TRY(note_named_volumes(**link, table));
     for (VolumeEntry& volume : table.volumes) {
       if (volume.group != *group && volume.moving_to != *group) continue;
       if (volume.is_attached) {

@@ -173,7 +173,7 @@ Status create(const Arguments& arguments) {
     for (VolumeEntry& other : table.volumes) {
       const bool has_name = site->occupant == root_of(other.id);
       if (other.path == path && !has_name && (other.group != *group || other.above != site->above))
-        other.path += "/(abandoned)";
+        other.path += kAbandoned;
     }
     const auto begun = std::ranges::find(table.volumes, path, &VolumeEntry::path);
     made = {.id = VolumeId(table.volumes.size()),
@@ -196,10 +196,18 @@ Status create(const Arguments& arguments) {
   root->ino = root_of(made.id);
   root->parent = site->above.front();
   AHEAD_TRY(anchor(arguments, **link, {*inheritance, *root}));
+  // The wait for its group may have been long, and somebody may have given up on it meanwhile.
+  const auto check_wanted = [&](VolumeTable& table) -> Status {
+    const VolumeEntry* const entry = table.find(made.id);
+    if (entry && entry->path == path && table.find_group(entry->group)) return {};
+    return Error{ECANCELED, "somebody else has made it anew, or removed its group"};
+  };
+  AHEAD_TRY(change_volume_table(arguments, **link, check_wanted));
   AHEAD_TRY(attach(**link, *site, names->back(), root->ino));
-  AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) {
+  AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
+    AHEAD_TRY(check_wanted(table));
     table.volumes[static_cast<size_t>(made.id)].is_attached = true;
-    return Status();
+    return {};
   }));
   std::cout << "/" << path << " is volume " << uint32_t(made.id) << ", on group " << made.group
             << ".\n";
@@ -251,6 +259,7 @@ Status move(const Arguments& arguments) {
   VolumeId id{};
   GroupId target = 0;
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
+    if (!volume_at(table, arguments.text("PATH"))) AHEAD_TRY(note_named_volumes(**link, table));
     const auto volume = volume_at(table, arguments.text("PATH"));
     AHEAD_TRY(volume);
     const auto group = group_in(table, arguments, "--group");
@@ -271,6 +280,7 @@ Status drain(const Arguments& arguments) {
     AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
       const auto group = group_in(table, arguments, "GROUP");
       AHEAD_TRY(group);
+      AHEAD_TRY(note_named_volumes(**link, table));
       const auto volume = std::ranges::find_if(table.volumes, [&](const VolumeEntry& one) {
         return one.id != VolumeId::root && one.is_attached &&
                (one.group == *group || one.moving_to == *group);

@@ -104,17 +104,35 @@ Result<VolumeTable> change_volume_table(const Arguments& arguments, client::Dire
   }
 }
 
+Status note_named_volumes(client::DirectLink& root, VolumeTable& table) {
+  for (VolumeEntry& volume : table.volumes) {
+    if (volume.is_attached || volume.path.ends_with(kAbandoned)) continue;
+    // A listing, since a look-up would go on into the volume, whose group may be down.
+    const Status listed = root.ask(FetchListing{volume.above.front()}, [&](const Reply& reply, bool) {
+      for (const Names& page : reply.facts.names)
+        volume.is_attached |= std::ranges::count(page.names, root_of(volume.id), &Name::ino) > 0;
+      return Status();
+    });
+    if (listed || listed.error().code == ESTALE) continue;  // the folder has been removed
+    return Error{listed.error().code,
+                 "cannot tell whether /" + volume.path + " is in use: " + listed.error().message};
+  }
+  return {};
+}
+
 Result<std::vector<VolumeEntry>> all_volumes(const Arguments& arguments, client::DirectLink& root) {
   auto table = read_volume_table(arguments, root);
   AHEAD_TRY(table);
+  AHEAD_TRY(note_named_volumes(root, *table));
   std::erase_if(table->volumes, [](const VolumeEntry& entry) { return !entry.is_attached; });
   return std::move(table->volumes);
 }
 
 Result<VolumeEntry> volume_at(const Arguments& arguments, client::DirectLink& root,
                               const std::string& path) {
-  const auto table = read_volume_table(arguments, root);
+  auto table = read_volume_table(arguments, root);
   AHEAD_TRY(table);
+  if (!volume_at(*table, path)) AHEAD_TRY(note_named_volumes(root, *table));
   return volume_at(*table, path);
 }
 

@@ -7,6 +7,9 @@
 
 namespace ahead::tools {
 
+// Ends the path of a half-made volume that has given that path up, and will never have a name.
+inline constexpr std::string_view kAbandoned = "/(abandoned)";
+
 // `root` is a link to the root volume. A share that has never had a second volume or group has no
 // table yet. It is shown as one group of all the folder's servers, with version 0.
 Result<VolumeTable> read_volume_table(const Arguments& arguments, client::DirectLink& root);
@@ -14,6 +17,10 @@ Result<VolumeTable> read_volume_table(const Arguments& arguments, client::Direct
 // Calls `change` on the true table, again if somebody else gets in first, and returns the new one.
 Result<VolumeTable> change_volume_table(const Arguments& arguments, client::DirectLink& root,
                                         const std::function<Status(VolumeTable&)>& change);
+
+// `ahead volume create` gives a volume its name, and only then says so in the table. One that was
+// interrupted in between works for users, so this sets `is_attached` wherever the name exists.
+Status note_named_volumes(client::DirectLink& root, VolumeTable& table);
 
 // Those that users can see, the root volume first.
 Result<std::vector<VolumeEntry>> all_volumes(const Arguments& arguments, client::DirectLink& root);
