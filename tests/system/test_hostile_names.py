@@ -21,11 +21,8 @@ def python(code):
     return f"{PYTHON} -uc '{code}'"
 
 
-@pytest.mark.known_bug("s19")
 def test_no_names_of_a_users_keep_a_backup_from_being_restored(lab):
-    """The restore renames a user's `.ahead-restore` in a volume's root by adding `.old`, without looking whether that is
-    taken (src/tools/admin/restorer.cc:74-75). With both names there, a backup that `verify-backup` passes can never be
-    restored. Anybody who may write to a volume's root can make them."""
+    """The restore keeps its records under the name `.ahead-restore`, which anybody who may write to a volume's root can have taken."""
     lab.client("centre", user="0:0").plain("chmod 1777 .; echo design >work")
     lab.client("eve", user=f"{EVE}:{EVE}").plain("touch .ahead-restore .ahead-restore.old")
     ahead(f"backup {lab.folder} {lab.scratch}/backup")

@@ -1,8 +1,9 @@
 """Restores into a new cluster, and restores that are interrupted."""
+import itertools
 import re
 
 import pytest
-from harness import Lab, ahead
+from harness import BIN, Lab, ahead, local
 from operator_rig import ACROSS_VOLUMES, ends_within
 
 
@@ -33,11 +34,9 @@ def test_a_restore_does_not_revoke_the_new_clusters_own_servers(lab):
 
 
 @pytest.mark.lab(servers=2, groups=2, seconds=115)
-@pytest.mark.known_bug("a5")
 def test_an_interrupted_restore_goes_on_below_a_volume_that_holds_only_volumes(lab):
-    """A restore that resumes fills every volume that looks empty (src/tools/admin/restore.cc:46,259), which begins by closing its root. One that
-    holds only other volumes looks empty until the first of them has its name, but is pinned before that. So if the restore was interrupted
-    while it made that volume, every later run fails with "Level 2 not synchronized", and the remaining volumes never come back."""
+    """A volume that holds only other volumes looks empty until the first of them has its name, but is pinned before that, and cannot be
+    filled again."""
     lab.volume("create", "projects", group=1)
     lab.volume("create", "projects/chip", group=2)
     lab.client("ann").plain("echo kept >projects/chip/f")
@@ -51,10 +50,9 @@ def test_an_interrupted_restore_goes_on_below_a_volume_that_holds_only_volumes(l
 
 
 @pytest.mark.lab(servers=2, groups=2, seconds=115)
-@pytest.mark.known_bug("a6")
 def test_a_resumed_restore_does_not_pass_over_a_volume_that_it_never_filled(lab):
-    """A restore that resumes takes any volume that is not empty for its own finished work (src/tools/admin/restore.cc:260). If somebody has made
-    a later volume meanwhile, so that its users could start, it restores nothing of it, says nothing, and ends with status 0."""
+    """Somebody makes a later volume while the restore is interrupted, so that its users can start. That it is not empty does not show that
+    it has been restored."""
     lab.volume("create", "board", group=2)
     lab.volume("create", "chip", group=1)
     lab.client("ann").plain("echo kept | tee board/f chip/f")
@@ -69,3 +67,56 @@ def test_a_resumed_restore_does_not_pass_over_a_volume_that_it_never_filled(lab)
         restore = ahead(f"restore {new.folder} file", lab.scratch, status=None)
         if restore.status == 0:
             assert ann.plain("cat board/f chip/f", status=None).output == "kept\n" * 2, restore.output + restore.errors
+
+
+PICTURE = "find . -printf '%p %y %m %U:%G %n %s %T@ %l\\n' | sort; cat $(find . -type f | sort) | sha256sum"
+
+
+@pytest.mark.lab(seconds=115)
+def test_a_restore_that_is_killed_again_and_again_leaves_every_name_and_time_right(lab):
+    """Each run gets one more message out than the one before, until one comes to its end."""
+    client = lab.client("ann", user="0:0")
+    client.plain("mkdir teams")
+    for path in "projects", "projects/chip", "teams/empty":
+        lab.volume("create", path)
+    client.plain("""for top in . projects/chip; do
+                        mkdir $top/.ahead-restore; echo a >$top/.ahead-restore/saved-1; echo b >$top/.ahead-restore.old; echo c >$top/.snapshot
+                    done; touch -d 2001-02-03 . teams projects projects/chip teams/empty""")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab() as new:
+        restored, wanted = new.client("ann", user="0:0"), client.plain(PICTURE).output
+        for calls in itertools.count(1):
+            run = local(f"strace -f -o /dev/null -e trace=sendto,sendmsg -e inject=sendto,sendmsg:signal=KILL:when={calls} "
+                        f"{BIN}/ahead restore {new.folder} file; exit $?", lab.scratch, status=None)
+            if run.status != 137:
+                break
+        assert calls > 10 and (run.status == 0 or "the share is not empty" in run.errors), run.errors  # killed after its last change
+        assert restored.plain(PICTURE).output == wanted
+        assert set(new.volumes()) == set(lab.volumes())
+
+
+@pytest.mark.lab(servers=2, groups=2, seconds=115)
+def test_an_occupied_volume_holds_up_no_other_and_is_restored_once_it_is_cleared(lab):
+    for path, group in ("board", 2), ("chip", 1), ("tools", 1):
+        lab.volume("create", path, group=group)
+    lab.client("ann").plain("echo kept | tee {board,chip,tools}/f")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab(servers=2, groups=2) as new:
+        new.server(2, "stop")
+        ahead(f"restore {new.folder} file --patience 3s", lab.scratch, status=1)
+        ann = new.client("ann")
+        ann.plain("mkdir chip; touch chip/notes")
+        new.server(2, "start")
+        assert "/chip" in ahead(f"restore {new.folder} file", lab.scratch, status=1).errors
+        ann.plain("mv chip/notes .; rm tools/f")
+        ahead(f"restore {new.folder} file", lab.scratch)
+        assert ann.plain("cat board/f chip/f; ls -A . tools").output.split() == "kept kept .: board chip notes tools tools:".split()
+
+
+def test_a_users_snapshot_folder_gets_a_free_name_where_snapshots_have_taken_its_own(lab):
+    lab.client("ann").plain("echo a >.snapshot; echo b >.snapshot.old")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab() as new:
+        ahead(f"snapshot create {new.folder} / empty")
+        ahead(f"restore {new.folder} file", lab.scratch)
+        assert new.client("ann").plain("cat .snapshot.old-2 .snapshot.old").output == "a\nb\n"

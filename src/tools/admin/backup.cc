@@ -79,6 +79,10 @@ Status BackupMaker::add_names(Reply reply) {
     piece.inodes.push_back(inode);
   }
   for (Names& page : piece.pages = std::move(reply.facts.names)) {
+    // A snapshot's root counts that name too, though it does not list it.
+    if (page.folder == top_ &&
+        (is_frozen(top_) || std::ranges::any_of(page.names, is_snapshots_folder, &Name::ino)))
+      piece.roots_with_snapshots.push_back(live_of(top_));
     std::erase_if(page.names, [this](const Name& name) { return is_left_out(name.ino, top_); });
     page.folder = live_of(page.folder);
     for (Name& name : page.names) name.ino = live_of(name.ino);

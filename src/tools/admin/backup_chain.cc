@@ -3,7 +3,9 @@
 #include <filesystem>
 #include <unordered_set>
 
+#include "base/units.h"
 #include "fs/content/walk.h"
+#include "tools/admin/backup_shelf.h"
 #include "tools/transfer/progress.h"
 
 namespace ahead::tools {
@@ -11,18 +13,28 @@ namespace {
 
 const Error kInconsistent = {EIO, "the backup refers to something that it does not hold"};
 
+// What a folder's inode says that it holds, less what its pages have shown so far.
+struct Outstanding {
+  int64_t names = 0, subfolders = 0;
+  int64_t most_volumes = 0;
+  bool has_snapshots = false;
+
+  bool is_explained(bool counts_left_out, bool is_root) const {
+    if (!counts_left_out) return names == subfolders || (is_root && names == subfolders + 1);
+    return names == subfolders + has_snapshots && subfolders <= most_volumes;
+  }
+};
+
 }  // namespace
 
 Result<BackupChain> BackupChain::open(const std::string& path) {
   BackupChain chain;
   Hash expected;
   for (std::string next = path;;) {
-    auto file = BackupReader::open(next);
-    if (!chain.files_.empty()) {
-      const std::string needs = chain.files_.back().path() + " is incremental, and needs " + next;
-      if (!file) return Error{file.error().code, needs + ": " + file.error().message};
-      if (file->fingerprint() != expected)
-        return Error{ESTALE, needs + ", which is damaged or has been replaced"};
+    auto file = chain.files_.empty() ? BackupReader::open(next) : find_on_shelf(next, expected);
+    if (!file && !chain.files_.empty()) {
+      return Error{file.error().code, chain.files_.back().path() + " is incremental, and needs " +
+                                          next + ": " + file.error().message};
     }
     AHEAD_TRY(file);
     const auto head = file->first_piece();
@@ -44,46 +56,77 @@ Status BackupChain::skim(const Take& take) const {
   return {};
 }
 
-Status BackupChain::verify() {
+Status BackupChain::verify(BackupReader::Check check) {
+  AHEAD_TRY(index_chunks(check));
+  return verify_tree();
+}
+
+Status BackupChain::index_chunks(BackupReader::Check check) {
   Progress progress;
   progress.begin("verifying", {});
+  const auto take = [&](const BackupPiece& piece) -> Status {
+    const bool is_believed =
+        check == BackupReader::Check::nothing && piece.hashes.size() == piece.chunks.size();
+    std::vector<Hash> hashes;
+    for (const std::string_view chunk : piece.chunks) {
+      hashes.push_back(is_believed ? piece.hashes[hashes.size()] : hash_chunk(chunk));
+      chunks_.emplace(hashes.back(), chunk);
+      progress.advance({.bytes = chunk.size()});
+    }
+    return piece.hashes.empty() || piece.hashes == hashes ? Status() : kInconsistent;
+  };
   Status verified;
   for (const BackupReader& file : files_) {
-    if (!verified) break;
-    verified = file.each_piece([&](const BackupPiece& piece) -> Status {
-      std::vector<Hash> hashes;
-      for (const std::string_view chunk : piece.chunks) {
-        chunks_.emplace(hashes.emplace_back(hash_chunk(chunk)), chunk);
-        progress.advance({.bytes = chunk.size()});
-      }
-      return piece.hashes.empty() || piece.hashes == hashes ? Status() : kInconsistent;
-    });
+    if (verified) verified = file.each_piece(take, check);
   }
   progress.end();
-  AHEAD_TRY(verified);
+  return verified;
+}
 
+Status BackupChain::verify_tree() {
+  std::unordered_map<Ino, Outstanding> folders;
   std::unordered_set<Ino> unlisted, listed;
   for (const BackupVolume& volume : volumes_) unlisted.insert(volume.root);
+  bool counts_left_out = false;
   AHEAD_TRY(newest().each_piece(
       [&](const BackupPiece& piece) -> Status {
+        counts_left_out |= piece.counts_left_out;
         std::unordered_map<Ino, const Inode*> inodes;
-        for (const Inode& inode : piece.inodes) inodes.emplace(inode.ino, &inode);
+        for (const Inode& inode : piece.inodes) {
+          inodes.emplace(inode.ino, &inode);
+          if (inode.is_folder())
+            folders.try_emplace(inode.ino,
+                                Outstanding{int64_t(inode.size), int64_t(inode.links) - 2});
+        }
         for (const Names& page : piece.pages) {
           if (unlisted.erase(page.folder)) listed.insert(page.folder);
-          if (!listed.contains(page.folder)) return kInconsistent;
+          if (!listed.contains(page.folder) || !folders.contains(page.folder)) return kInconsistent;
+          Outstanding& rest = folders.at(page.folder);
           for (const Name& name : page.names) {
             const auto found = inodes.find(name.ino);
             if (found == inodes.end()) return kInconsistent;
-            if (found->second->is_folder()) unlisted.insert(name.ino);
+            if (found->second->is_folder()) unlisted.insert(name.ino), rest.subfolders--;
             if (found->second->is_file()) content_bytes_ += found->second->size;
             AHEAD_TRY(verify_content(*found->second));
+            rest.names--;
             names_++;
           }
         }
+        for (const Ino root : piece.roots_with_snapshots) folders[root].has_snapshots = true;
+        for (const Ino parent : piece.parents_of_volumes) folders[parent].most_volumes++;
         return {};
       },
       BackupReader::Check::nothing));
+  short_listings_ = std::ranges::count_if(listed, [&](Ino folder) {
+    return !folders.at(folder).is_explained(counts_left_out, is_volume_root(folder));
+  });
   return unlisted.empty() ? Status() : kInconsistent;
+}
+
+Status BackupChain::check_listings() const {
+  if (short_listings_ == 0) return {};
+  return Error{EIO, "the backup lacks names of " + format_count(short_listings_, "folder") +
+                        ", which the server that it was read from did not list in full"};
 }
 
 Status BackupChain::verify_content(const Inode& inode) const {

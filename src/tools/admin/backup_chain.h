@@ -11,7 +11,7 @@ class BackupChain {
  public:
   using Take = std::function<Status(const BackupPiece&)>;
 
-  // It fails if one of the earlier ones is missing, or is no longer the file that it was.
+  // It fails if one of the earlier ones is missing, or has been replaced and not kept.
   static Result<BackupChain> open(const std::string& path);
 
   // The one that was named. It has every name, inode and extended attribute.
@@ -23,21 +23,26 @@ class BackupChain {
   // Every piece of every file, unchecked, and so without reading the chunks from disk.
   Status skim(const Take& take) const;
 
-  // Reads everything. It checks each piece's checksum and each chunk's hash, that each name has its
-  // inode, and that each file has all of its content.
-  Status verify();
+  // Checks that each name has its inode, and that each file has all of its content. With
+  // `checksums` it reads everything, and checks each piece's checksum and each chunk's hash too.
+  Status verify(BackupReader::Check check = BackupReader::Check::checksums);
   // These are for a chain that has been verified.
   std::string_view chunk(const Hash& hash) const;
+  // Fails if a folder has fewer names than it counts, as when a server could not read them all. The
+  // rest of such a backup can be restored.
+  Status check_listings() const;
   uint64_t names() const { return names_; }
   uint64_t content_bytes() const { return content_bytes_; }
 
  private:
+  Status index_chunks(BackupReader::Check check);
+  Status verify_tree();
   Status verify_content(const Inode& inode) const;
 
   std::vector<BackupReader> files_;
   std::vector<BackupVolume> volumes_;
   std::unordered_map<Hash, std::string_view> chunks_;
-  uint64_t names_ = 0, content_bytes_ = 0;
+  uint64_t names_ = 0, content_bytes_ = 0, short_listings_ = 0;
 };
 
 }  // namespace ahead::tools

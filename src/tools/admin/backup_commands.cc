@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "tools/admin/backup.h"
+#include "tools/admin/backup_shelf.h"
 #include "tools/admin/cluster_folder.h"
 #include "tools/admin/commands.h"
 #include "tools/admin/restore.h"
@@ -19,14 +20,40 @@
 namespace ahead::tools {
 namespace {
 
+// The first volume that `old` holds and `head` does not.
+std::optional<std::string> volume_dropped(const BackupPiece& old, const BackupPiece& head) {
+  const auto volumes_of = [](const BackupPiece& piece) {
+    return piece.volumes.empty() ? std::vector<BackupVolume>(1) : piece.volumes;
+  };
+  for (const BackupVolume& volume : volumes_of(old)) {
+    if (std::ranges::count(volumes_of(head), volume.path, &BackupVolume::path) == 0)
+      return volume.path;
+  }
+  return std::nullopt;
+}
+
+struct Replaced {
+  BackupReader file;
+  Time moment = 0;
+};
+
 // `backup` and `restore` take the same arguments, and after a disaster it is easy to type the first
-// for the second. So only a backup of this same cluster is replaced. Returns its size, or 0.
-Result<uint64_t> check_what_would_be_replaced(const std::string& path, ClusterId cluster) {
+// for the second. So only a backup of this same cluster is replaced, and of no other volumes.
+Result<std::optional<Replaced>> check_what_would_be_replaced(const std::string& path,
+                                                             const BackupPiece& head) {
   struct stat status;
-  if (::stat(path.c_str(), &status) != 0 || status.st_size == 0) return uint64_t{0};
+  const bool exists = ::stat(path.c_str(), &status) == 0;
+  if (!exists && errno != ENOENT) return system_error(path);
+  if (!exists || status.st_size == 0) return std::optional<Replaced>();
   const auto old = BackupReader::open(path);
   const auto first = old ? old->first_piece() : old.error();
-  if (first && first->cluster == cluster) return old->bytes();
+  if (first && first->cluster == head.cluster) {
+    const auto dropped = volume_dropped(*first, head);
+    if (!dropped) return std::optional(Replaced{*old, first->moment});
+    return Error{EEXIST, path + " holds the volume /" + *dropped +
+                             ", which the new backup would not, and was left as it is: choose "
+                             "another name"};
+  }
   const std::string what = !first ? first.error().message
                            : first->cluster == ClusterId{}
                                ? path + " is a backup from 0.1, perhaps of another cluster"
@@ -34,13 +61,6 @@ Result<uint64_t> check_what_would_be_replaced(const std::string& path, ClusterId
   return Error{EEXIST, what +
                            ", and was left as it is. Did you mean `ahead restore`? If not, "
                            "choose another name, or remove that file first"};
-}
-
-std::string unused_name_beside(const std::string& path) {
-  for (int number = 1;; number++) {
-    const std::string name = concat(path, ".older-", number);
-    if (struct stat status; ::lstat(name.c_str(), &status) != 0) return name;
-  }
 }
 
 // Opens the backup that a new one at `path` is to build on, and notes it in `head`.
@@ -57,6 +77,12 @@ Result<BackupChain> open_base(const std::string& base_path, const std::string& p
   head.base = base->newest().fingerprint();
   head.base_path = std::filesystem::proximate(
       base_path, std::filesystem::absolute(path, ignored).parent_path(), ignored);
+  for (const BackupReader& needed : base->files()) {
+    if (const Status noted = note_dependent(needed.path(), path); !noted) {
+      std::cerr << "Keep " << needed.path() << " yourself, since a backup that replaces it cannot "
+                << "know that this one needs it: " << noted.error().message << std::endl;
+    }
+  }
   return base;
 }
 
@@ -150,14 +176,68 @@ Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, Backup
   }
   std::ranges::sort(*volumes, {}, &VolumeEntry::path);
   if (volumes->back().id == VolumeId::root) return volumes;
-  for (const VolumeEntry& volume : *volumes)
-    head.volumes.push_back({root_of(volume.id), volume.path, volume.group});
+  for (const VolumeEntry& volume : *volumes) {
+    BackupVolume& saved = head.volumes.emplace_back();
+    saved = {root_of(volume.id), volume.path, volume.group};
+    if (volumes->size() == 1 || volume.above.empty()) continue;
+    const auto names = names_on(volume.path);
+    AHEAD_TRY(names);
+    for (const std::string& name : std::span(*names).first(names->size() - 1)) {
+      const auto folder =
+          look_up(**link, saved.above.empty() ? Ino::root : saved.above.back().ino, name);
+      AHEAD_TRY(folder);
+      saved.above.push_back(*folder);
+    }
+  }
   return volumes;
+}
+
+// The table is read again, since volumes may have been made meanwhile.
+Status add_last_piece(const Arguments& arguments, BackupWriter& writer) {
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto table = read_volume_table(arguments, **link);
+  AHEAD_TRY(table);
+  BackupPiece piece{.last = true};
+  for (const VolumeEntry& volume : table->volumes) {
+    if (!volume.above.empty() && !volume.path.ends_with(kAbandoned))
+      piece.parents_of_volumes.push_back(volume.above.front());
+  }
+  return writer.add(piece);
+}
+
+// A server that cannot read its disk must not cost the operator the last good backup.
+Status check_what_was_written(const BackupWriter& writer) {
+  auto written = BackupChain::open(writer.partial_path());
+  AHEAD_TRY(written);
+  AHEAD_TRY(written->verify(BackupReader::Check::nothing));
+  return written->check_listings();
+}
+
+Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
+                    const std::optional<Replaced>& old) {
+  // The nightly backup after a mistaken `rm -rf` must not destroy the one that is now needed.
+  const bool has_shrunk = old && writer.bytes() < old->file.bytes() / 2;
+  const bool keeps_old = has_shrunk || (old && moment < old->moment);
+  const std::string kept = !old        ? ""
+                           : keeps_old ? name_for_good(old->file)
+                                       : name_while_needed(old->file);
+  AHEAD_TRY(writer.finish(kept));
+  std::cout << "Wrote " << format_size(writer.bytes()) << " to " << path << ".\n";
+  if (const Status cleared = clear_shelf(path); !cleared)
+    std::cerr << "Replaced backups could not be cleared away: " << cleared.error().message << ".\n";
+  if (keeps_old) {
+    std::cerr << "That is " << (has_shrunk ? "less than half of" : "of an earlier moment than")
+              << " the backup before it, which has been kept as " << kept << ".\n";
+  } else if (old && ::access(kept.c_str(), F_OK) == 0) {
+    std::cout << "The backup before it stays as " << kept << " while incremental ones need it.\n";
+  }
+  return {};
 }
 
 Status backup(const Arguments& arguments) {
   const std::string path = arguments.text("FILE");
-  BackupPiece head;
+  BackupPiece head{.counts_left_out = true};
   const auto volumes = survey_share(arguments, head);
   AHEAD_TRY(volumes);
   std::optional<BackupChain> base;
@@ -168,10 +248,10 @@ Status backup(const Arguments& arguments) {
   }
   auto writer = BackupWriter::create(path, base || !head.volumes.empty() ? 2 : 1);
   AHEAD_TRY(writer);
-  const auto old_bytes = check_what_would_be_replaced(path, head.cluster);
-  AHEAD_TRY(old_bytes);
-  BackupMaker maker(*writer);
-  if (base) AHEAD_TRY(maker.build_on(*base));
+  const auto old = check_what_would_be_replaced(path, head);
+  AHEAD_TRY(old);
+  auto maker = std::make_unique<BackupMaker>(*writer);
+  if (base) AHEAD_TRY(maker->build_on(*base));
 
   // All the snapshots come first, so that their moments are close together.
   std::list<BackupSource> sources;
@@ -179,17 +259,11 @@ Status backup(const Arguments& arguments) {
     AHEAD_TRY(sources.emplace_back(arguments, volume).choose());
   head.moment = std::ranges::min_element(sources, {}, &BackupSource::moment)->moment();
   AHEAD_TRY(writer->add(head));
-  for (; !sources.empty(); sources.pop_front()) AHEAD_TRY(sources.front().add_to(maker));
-  AHEAD_TRY(writer->add({.last = true}));
-  // The nightly backup after a mistaken `rm -rf` must not destroy the one that is now needed.
-  const std::string keep_old_as = writer->bytes() < *old_bytes / 2 ? unused_name_beside(path) : "";
-  AHEAD_TRY(writer->finish(keep_old_as));
-  std::cout << "Wrote " << format_size(writer->bytes()) << " to " << path << ".\n";
-  if (!keep_old_as.empty()) {
-    std::cerr << "That is less than half of the backup before it, which has been kept as "
-              << keep_old_as << ".\n";
-  }
-  return {};
+  for (; !sources.empty(); sources.pop_front()) AHEAD_TRY(sources.front().add_to(*maker));
+  maker.reset();
+  AHEAD_TRY(add_last_piece(arguments, *writer));
+  AHEAD_TRY(check_what_was_written(*writer));
+  return put_in_place(*writer, path, head.moment, *old);
 }
 
 // The backup has what was revoked before it was made. The folder may know of later revocations.
@@ -218,13 +292,14 @@ Status restore_backup(const Arguments& arguments) {
                                              : restore(arguments, *backup, *revocations);
   AHEAD_TRY(names);
   std::cout << "Restored " << *names << " files and folders.\n";
-  return {};
+  return backup->check_listings();
 }
 
 Status verify_backup(const Arguments& arguments) {
   auto backup = BackupChain::open(arguments.text("FILE"));
   AHEAD_TRY(backup);
   AHEAD_TRY(backup->verify());
+  AHEAD_TRY(backup->check_listings());
   const auto head = backup->newest().first_piece();
   AHEAD_TRY(head);
   std::vector<std::string> files;

@@ -15,8 +15,12 @@ struct BackupVolume {
   Ino root = Ino::root;
   std::string path;  // as in VolumeEntry
   GroupId group = 0;
+  // The folders on that path, from the top down, without the share's root. The volume above may be
+  // read from an older snapshot, which lacks them.
+  std::vector<Inode> above;
 
   AHEAD_FIELDS(root, path, group)
+  AHEAD_ADDED_FIELDS(above)
 };
 
 // A listing's page comes after its folder's own name, and with the inodes that it names.
@@ -37,9 +41,17 @@ struct BackupPiece {
   std::vector<BackupVolume> volumes;  // empty if there is only the root volume
   // Of this piece's chunks, so that the next backup need not read them. 0.1 wrote none.
   std::vector<Hash> hashes;
+  // Names that a folder's inode counts, and that no backup holds: `.snapshot` in each of these
+  // roots, and in the last piece a folder for each volume that may have its root there.
+  std::vector<Ino> roots_with_snapshots, parents_of_volumes;
+  // In the first piece, and not in a backup from 0.2: that those two are kept, and the hash of the
+  // certificate of the servers' authority.
+  bool counts_left_out = false;
+  Hash authority;
 
   AHEAD_FIELDS(chunks, inodes, pages, xattrs, last)
-  AHEAD_ADDED_FIELDS(cluster, revocations, moment, base, base_path, hashes, volumes)
+  AHEAD_ADDED_FIELDS(cluster, revocations, moment, base, base_path, hashes, volumes,
+                     roots_with_snapshots, parents_of_volumes, counts_left_out, authority)
 };
 
 // Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.
@@ -54,13 +66,12 @@ class BackupWriter {
   Status rewind(uint64_t bytes);
   Status add(const BackupPiece& piece);
   uint64_t bytes() const { return bytes_; }
+  std::string partial_path() const { return path_ + ".partial"; }
   // Puts it at `path`. What was there is renamed to `keep_old_as`, unless that is empty.
   Status finish(const std::string& keep_old_as);
 
  private:
   BackupWriter() = default;
-
-  std::string partial_path() const { return path_ + ".partial"; }
 
   std::string path_;
   Fd file_;  // locked, against a second backup to the same path

@@ -9,15 +9,21 @@
 // Each batch ends by renaming saved-COUNT. A batch passes whole or not at all, so the count is
 // exact, and a batch fails if another restore, or a late batch of an earlier one, has moved it.
 //
-// Volumes are restored one after another, each in that way. If there are several, the root volume's
-// last batch leaves a file /.ahead-restore-HASH until they are all done. It tells a later run that
-// a volume which is not empty is this restore's own work.
+// Volumes are restored one after another, each in that way. A volume that is done has no such
+// folder any more, so if there are several, the root volume's last batch makes another, which stays
+// until they are all done:
+//
+//   /.ahead-restore-HASH/begun-ROOT   that volume, by its number in the backup, has had its folder
+//
+// So a volume is done if it has begun and has no folder. What it holds says nothing: users may have
+// emptied it since, or filled one that the restore has not come to.
 #include "tools/admin/restore.h"
 
 #include <deque>
 #include <iostream>
 
 #include "base/log.h"
+#include "base/units.h"
 #include "tools/admin/restorer.h"
 #include "tools/admin/volumes.h"
 
@@ -25,13 +31,21 @@ namespace ahead::tools {
 namespace {
 
 constexpr char kProgressFolder[] = ".ahead-restore";
+const std::string kReservedNames[] = {kProgressFolder, std::string(kSnapshotsFolder)};
+
+Time now() { return wall_time().count(); }
 
 // Ino::none if there is none.
 Result<Ino> find_progress_folder(client::DirectLink& link) {
   const auto found = look_up(link, link.welcome().root.ino, kProgressFolder);
   AHEAD_TRY(found);
-  // Where users may write to the root, one of them could plant such a name.
-  return found->is_folder() && found->uid == 0 ? found->ino : Ino::none;
+  // Where users may write to the root, one of them could plant such a name, or give it to a folder
+  // of root's.
+  if (!found->is_folder() || found->uid != 0 || (found->mode & 0777) != 0700) return Ino::none;
+  const auto records = names_in(link, found->ino);
+  AHEAD_TRY(records);
+  const auto is_count = [](const Name& record) { return record.name.starts_with("saved-"); };
+  return std::ranges::any_of(*records, is_count) ? found->ino : Ino::none;
 }
 
 // Sends a restore's mutations, less those that an earlier run saved, and records how far it is.
@@ -39,17 +53,13 @@ class ResumableStream final : public MutationSink {
  public:
   explicit ResumableStream(client::DirectLink& link) : link_(link) {}
 
-  Status begin(const Hash& fingerprint, bool has_snapshots) {
+  // `folder` is from find_progress_folder(). Without one, the volume is empty.
+  Status begin(const Hash& fingerprint, Ino folder) {
     const std::string backup_name = "backup-" + to_hex(fingerprint);
-    const auto folder = find_progress_folder(link_);
-    AHEAD_TRY(folder);
-    if (*folder == Ino::none && link_.welcome().root.size > uint64_t{has_snapshots}) {
-      return Error{ENOTEMPTY, "the share is not empty: restore into a new cluster, or give --path"};
-    }
     const auto lease = link_.lease();
     AHEAD_TRY(lease);
     next_record_ino_ = static_cast<uint64_t>(*lease);
-    if (*folder != Ino::none) return resume(*folder, backup_name);
+    if (folder != Ino::none) return resume(folder, backup_name);
     folder_ = in_volume(volume_of(root_), next_record_ino_++);
     // The share stays closed to users until finish() gives the root its own owner and mode.
     link_.add({.verb = Verb::set_attributes,
@@ -90,11 +100,17 @@ class ResumableStream final : public MutationSink {
     return link_.send_batch();
   }
 
+  Status save() {
+    record_count();
+    return link_.save();
+  }
+
   // Removing the records changes the root's times, so `last` sets those in the same batch.
-  Status finish(const Mutation& last, const std::string& marker) {
+  Status finish(const std::vector<Mutation>& last, const std::string& marker) {
     if (!marker.empty()) {
       Mutation creation = creation_of(marker);
       creation.folder = root_;
+      creation.mode = S_IFDIR | 0700;
       link_.add(creation);
     }
     record_count();
@@ -107,19 +123,18 @@ class ResumableStream final : public MutationSink {
                .time = now(),
                .folder = root_,
                .name = kProgressFolder});
-    link_.add(last);
+    for (const Mutation& mutation : last) link_.add(mutation);
     return link_.save();
   }
 
  private:
-  static Time now() { return wall_time().count(); }
   static std::string count_name(uint64_t count) { return concat("saved-", count); }
 
   Status resume(Ino folder, const std::string& backup_name) {
     folder_ = folder;
-    const auto listing = link_.ask(FetchListing{folder});
+    const auto listing = names_in(link_, folder);
     AHEAD_TRY(listing);
-    for (const Name& record : listing->facts.names.at(0).names) {
+    for (const Name& record : *listing) {
       const uint64_t number = std::strtoull(&record.name[record.name.find('-') + 1], nullptr, 10);
       if (record.name.starts_with("saved-")) {
         recorded_ = number;
@@ -175,44 +190,96 @@ class ShareRestore {
       : arguments_(arguments), backup_(backup), revoked_(std::move(revoked)) {}
 
   Result<uint64_t> run(const std::vector<BackupVolume>& volumes) {
-    if (volumes.size() > 1) {
-      marker_ = concat(kProgressFolder, "-", to_hex(fingerprint_));
-      const auto link = reach_as_administrator(arguments_);
-      AHEAD_TRY(link);
-      const auto marker = look_up(**link, Ino::root, marker_);
-      AHEAD_TRY(marker);
-      is_resuming_ = marker->is_file() && marker->uid == 0;
-    }
+    has_several_ = volumes.size() > 1;
+    std::vector<std::string> passed_over;
     for (const BackupVolume& volume : volumes) {
-      const auto id = find_or_create(volume);
+      const auto is_above = [&](const std::string& path) {
+        return volume.path.starts_with(path + "/");
+      };
+      const auto id = std::ranges::any_of(passed_over, is_above)
+                          ? Error{EEXIST, "it lies in a volume that was passed over"}
+                          : find_or_create(volume);
       const Status filled = id ? fill(*id, volume) : id.error();
       if (filled) continue;
       if (volume.path.empty()) return filled.error();
-      return Error{filled.error().code, "/" + volume.path + ": " + filled.error().message};
+      const Error why{filled.error().code, "/" + volume.path + ": " + filled.error().message};
+      // What users have done in the place of one volume must not hold up the others.
+      const bool is_occupied = std::ranges::count(std::array{ENOTEMPTY, EEXIST, ENOTDIR}, why.code);
+      if (!has_several_ || !is_occupied) return why;
+      std::cerr << why.message << std::endl;
+      passed_over.push_back(volume.path);
     }
-    if (marker_.empty()) return names_;
-    AHEAD_TRY(keeping_times_of({}, [&](client::DirectLink& link) {
-      return link.make({.verb = Verb::remove, .folder = Ino::root, .name = marker_});
-    }));
+    if (!passed_over.empty()) {
+      return Error{EEXIST, format_count(passed_over.size(), "volume") +
+                               " could not be restored: clear the way, and run this again"};
+    }
+    if (has_several_) AHEAD_TRY(remove_marker());
     return names_;
   }
 
  private:
-  // For a change to the folder's names that is no part of what was backed up.
-  Status keeping_times_of(std::span<const std::string> path,
-                          const std::function<Status(client::DirectLink&)>& change) {
+  // Ino::none if there is none.
+  Result<Ino> find_marker(client::DirectLink& root) const {
+    const auto found = look_up(root, Ino::root, marker_);
+    AHEAD_TRY(found);
+    return found->is_folder() && found->uid == 0 ? found->ino : Ino::none;
+  }
+  static std::string record_of(const BackupVolume& volume) {
+    return concat("begun-", static_cast<uint64_t>(volume.root));
+  }
+
+  Result<bool> has_begun(const BackupVolume& volume) const {
     const auto root = reach_as_administrator(arguments_);
     AHEAD_TRY(root);
-    const auto folder = look_up_folder(**root, path);
-    AHEAD_TRY(folder);
-    const auto link = reach_as_administrator(arguments_, volume_of(folder->ino));
-    AHEAD_TRY(link);
-    AHEAD_TRY(change(**link));
-    AHEAD_TRY((*link)->make({.verb = Verb::set_attributes,
-                             .flags = Mutation::kSetMtime,
-                             .ino = folder->ino,
-                             .mtime = folder->mtime}));
-    return (*link)->save();
+    const auto marker = find_marker(**root);
+    AHEAD_TRY(marker);
+    if (*marker == Ino::none || volume.path.empty()) return *marker != Ino::none;
+    const auto record = look_up(**root, *marker, record_of(volume));
+    AHEAD_TRY(record);
+    return record->ino != Ino::none;
+  }
+
+  // Also with --volume, which may be used to bring an urgent one forward.
+  Status note_begun(const BackupVolume& volume) const {
+    const auto root = reach_as_administrator(arguments_);
+    AHEAD_TRY(root);
+    const auto marker = find_marker(**root);
+    AHEAD_TRY(marker);
+    if (*marker == Ino::none) return {};
+    const auto ino = (*root)->lease();
+    AHEAD_TRY(ino);
+    (*root)->add({.verb = Verb::create,
+                  .time = now(),
+                  .ino = *ino,
+                  .folder = *marker,
+                  .name = record_of(volume),
+                  .mode = S_IFREG});
+    return (*root)->save();
+  }
+
+  // In one batch, so that no interruption leaves the root with the time of it.
+  Status remove_marker() const {
+    const auto root = reach_as_administrator(arguments_);
+    AHEAD_TRY(root);
+    client::DirectLink& link = **root;
+    const auto marker = find_marker(link);
+    AHEAD_TRY(marker);
+    if (*marker == Ino::none) return {};
+    const auto records = names_in(link, *marker);
+    AHEAD_TRY(records);
+    for (const Name& record : *records)
+      link.add({.verb = Verb::remove, .time = now(), .folder = *marker, .name = record.name});
+    link.add({.verb = Verb::remove,
+              .flags = Mutation::kFolder,
+              .time = now(),
+              .folder = Ino::root,
+              .name = marker_});
+    link.add({.verb = Verb::set_attributes,
+              .flags = Mutation::kSetMtime,
+              .time = now(),
+              .ino = Ino::root,
+              .mtime = link.welcome().root.mtime});
+    return link.save();
   }
 
   Result<VolumeTable> table() const {
@@ -232,12 +299,13 @@ class ShareRestore {
                                {"--owner", {"0:0"}},
                                {"--mode", {"700"}},
                                {"--group", {}}};
-    if (before->find_group(volume.group)) order["--group"] = {std::to_string(volume.group)};
-    auto above = names_on(volume.path);
-    AHEAD_TRY(above);
-    above->pop_back();
-    AHEAD_TRY(keeping_times_of(
-        *above, [&](client::DirectLink&) { return create_volume(Arguments(order)); }));
+    // Another group than an earlier run chose would use up a volume's number.
+    const auto begun = std::ranges::find(before->volumes, volume.path, &VolumeEntry::path);
+    for (const GroupId group : {begun == before->volumes.end() ? 0 : begun->group, volume.group}) {
+      if (order["--group"].empty() && before->find_group(group))
+        order["--group"] = {std::to_string(group)};
+    }
+    AHEAD_TRY(create_volume(Arguments(order), ParentTime::kept));
     const auto after = table();
     AHEAD_TRY(after);
     const auto made = volume_at(*after, volume.path);
@@ -245,24 +313,67 @@ class ShareRestore {
     return made->id;
   }
 
+  static Status check_empty(client::DirectLink& link) {
+    const Inode& root = link.welcome().root;
+    const auto snapshots = look_up(link, root.ino, std::string(kSnapshotsFolder));
+    AHEAD_TRY(snapshots);
+    if (root.size <= uint64_t{is_snapshots_folder(snapshots->ino)}) return {};
+    return Error{ENOTEMPTY,
+                 root.ino == Ino::root
+                     ? "the share is not empty: restore into a new cluster, or give --path"
+                     : "the volume is not empty: move away what is in it, or give --path"};
+  }
+
+  // What the backup has under a reserved name gets that name back, unless snapshots have taken it.
+  static Result<std::string> final_name(client::DirectLink& link, const std::string& reserved) {
+    if (reserved == kProgressFolder) return reserved;
+    for (int tries = 0;; tries++) {
+      const std::string name =
+          concat(reserved, tries > 0 ? ".old" : "", tries > 1 ? concat("-", tries) : "");
+      const auto occupant = look_up(link, link.welcome().root.ino, name);
+      AHEAD_TRY(occupant);
+      if (occupant->ino == Ino::none) return name;
+    }
+  }
+
   Status fill(VolumeId id, const BackupVolume& volume) {
+    const auto had_begun = has_begun(volume);
+    AHEAD_TRY(had_begun);
     const auto opened = reach_as_administrator(arguments_, id);
     AHEAD_TRY(opened);
     client::DirectLink& link = **opened;
-    const auto snapshots = look_up(link, root_of(id), std::string(kSnapshotsFolder));
-    AHEAD_TRY(snapshots);
-    const bool has_snapshots = is_snapshots_folder(snapshots->ino);
-    std::vector<std::string> taken = {kProgressFolder};
-    if (has_snapshots) taken.emplace_back(kSnapshotsFolder);
+    const auto progress = find_progress_folder(link);
+    AHEAD_TRY(progress);
+    if (*progress == Ino::none && *had_begun && has_several_) return {};
+    if (*progress == Ino::none) AHEAD_TRY(check_empty(link));
 
     ResumableStream stream(link);
-    const Status begun = stream.begin(fingerprint_, has_snapshots);
-    if (!begun) return is_resuming_ && begun.error().code == ENOTEMPTY ? Status() : begun;
+    AHEAD_TRY(stream.begin(fingerprint_, *progress));
+    if (!*had_begun) AHEAD_TRY(note_begun(volume));
     for (const Revoke& order : revoked_) AHEAD_TRY(link.ask(order));
     Restorer restorer(backup_, stream);
-    const auto last = restorer.fill_root(root_of(id), volume.root, taken);
-    AHEAD_TRY(last);
-    AHEAD_TRY(stream.finish(*last, id == VolumeId::root ? marker_ : ""));
+    const auto attributes = restorer.fill_root(root_of(id), volume, kReservedNames);
+    AHEAD_TRY(attributes);
+    AHEAD_TRY(stream.save());
+
+    std::deque<std::string> names;  // a Mutation only points to its names
+    std::vector<Mutation> last;
+    for (const std::string& reserved : kReservedNames) {
+      const std::string& aside = names.emplace_back(restorer.set_aside(reserved));
+      const auto found = look_up(link, root_of(id), aside);
+      AHEAD_TRY(found);
+      if (found->ino == Ino::none) continue;
+      AHEAD_TRY(assign(names.emplace_back(), final_name(link, reserved)));
+      last.push_back({.verb = Verb::rename,
+                      .flags = Mutation::kNoReplace,
+                      .time = found->ctime,
+                      .folder = root_of(id),
+                      .name = aside,
+                      .to_folder = root_of(id),
+                      .to_name = names.back()});
+    }
+    last.push_back(*attributes);
+    AHEAD_TRY(stream.finish(last, id == VolumeId::root && has_several_ ? marker_ : ""));
     names_ += restorer.names();
     return {};
   }
@@ -271,8 +382,8 @@ class ShareRestore {
   const BackupChain& backup_;
   const Hash fingerprint_ = backup_.newest().fingerprint();
   const std::vector<Revoke> revoked_;
-  std::string marker_;
-  bool is_resuming_ = false;
+  const std::string marker_ = concat(kProgressFolder, "-", to_hex(fingerprint_));
+  bool has_several_ = false;
   uint64_t names_ = 0;
 };
 
@@ -303,6 +414,17 @@ Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& n
     return Status();
   }));
   return found;
+}
+
+Result<std::vector<Name>> names_in(client::DirectLink& link, Ino folder) {
+  std::vector<Name> names;
+  AHEAD_TRY(link.ask(FetchListing{folder}, [&](const Reply& reply, bool restart) {
+    if (restart) names.clear();
+    for (const Names& page : reply.facts.names)
+      names.insert(names.end(), page.names.begin(), page.names.end());
+    return Status();
+  }));
+  return names;
 }
 
 Result<Inode> look_up_folder(client::DirectLink& link, std::span<const std::string> names) {

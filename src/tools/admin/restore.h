@@ -21,6 +21,7 @@ Result<bool> has_unfinished_restore(client::DirectLink& link);
 
 // An Inode without a number if the name is absent. It follows no symlink.
 Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name);
+Result<std::vector<Name>> names_in(client::DirectLink& link, Ino folder);
 // The folder to which `names` lead from the share's root.
 Result<Inode> look_up_folder(client::DirectLink& link, std::span<const std::string> names);
 

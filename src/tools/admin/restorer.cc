@@ -1,5 +1,6 @@
 #include "tools/admin/restorer.h"
 
+#include "base/log.h"
 #include "fs/content/walk.h"
 #include "wire/protocol/xattrs.h"
 
@@ -29,15 +30,34 @@ Status Restorer::make_tree(Ino folder, std::string_view name, const Inode& top) 
   return top.is_folder() ? make_all_below() : Status();
 }
 
-Result<Mutation> Restorer::fill_root(Ino root, Ino old_root,
-                                     const std::vector<std::string>& taken) {
-  taken_ = taken;
-  root_.ino = old_root;
-  made_.emplace(old_root, root);
+Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
+                                     std::span<const std::string> reserved) {
+  reserved_ = reserved;
+  root_.ino = volume.root;
+  made_.emplace(volume.root, root);
+  const std::string top = volume.path.empty() ? "" : "/" + volume.path;
+  paths_on_way_[volume.root] = top;
+  way_[top].found = volume.root;
+  for (const BackupVolume& below : backup_.volumes()) {
+    const std::string path = "/" + below.path;
+    if (below.path.empty() || !path.starts_with(top + "/")) continue;
+    size_t depth = std::ranges::count(top, '/');
+    for (size_t end = top.size(); end != path.npos; depth++) {
+      end = path.find('/', end + 1);
+      Step& step = way_[path.substr(0, end)];
+      step.is_volume |= end == path.npos;
+      if (step.is_volume) break;
+      if (depth < below.above.size()) step.like = below.above[depth];
+    }
+  }
   AHEAD_TRY(read_xattrs());
   AHEAD_TRY(make_all_below());
   AHEAD_TRY(set_xattrs(root, root_));
   return attributes_like(root, root_);
+}
+
+std::string Restorer::set_aside(const std::string& name) const {
+  return concat(name, ".", to_hex(backup_.newest().fingerprint()).substr(0, 16));
 }
 
 Status Restorer::read_xattrs() {
@@ -54,6 +74,7 @@ Status Restorer::make_all_below() {
       backup_.newest().each_piece(std::bind_front(&Restorer::make_names, this), kUnchecked);
   progress_.end();
   AHEAD_TRY(made);
+  AHEAD_TRY(make_missing_way());
   // Filling a folder changes its times, so they are set last.
   for (const Inode& folder : folders_) AHEAD_TRY(set_attributes(made_.at(folder.ino), folder));
   return {};
@@ -71,9 +92,47 @@ Status Restorer::make_names(const BackupPiece& piece) {
         progress_.warn("Left out the symlink '" + name.name + "', whose target is only a NUL.");
         continue;
       }
-      const bool in_the_way = page.folder == root_.ino && std::ranges::count(taken_, name.name) > 0;
-      AHEAD_TRY(make_name(made_.at(page.folder), name.name + (in_the_way ? ".old" : ""), inode));
+      AHEAD_TRY(make_name(made_.at(page.folder), name_for(page.folder, name.name, inode), inode));
     }
+  }
+  return {};
+}
+
+std::string Restorer::name_for(Ino folder, const std::string& name, const Inode& old) {
+  const auto above = paths_on_way_.find(folder);
+  const auto step =
+      above == paths_on_way_.end() ? way_.end() : way_.find(above->second + "/" + name);
+  if (step != way_.end()) {
+    const bool fits = old.is_folder() && (!step->second.is_volume || old.size == 0);
+    if (!fits) {
+      constexpr size_t kMostKept = 200;
+      const std::string other =
+          set_aside(concat(name.substr(0, kMostKept), ".old-", std::distance(way_.begin(), step)));
+      progress_.warn("What was at " + step->first + " before a volume was made there is now " +
+                     other + ".");
+      return other;
+    }
+    step->second.found = old.ino;
+    paths_on_way_[old.ino] = step->first;
+  }
+  return folder == root_.ino && std::ranges::count(reserved_, name) > 0 ? set_aside(name) : name;
+}
+
+Status Restorer::make_missing_way() {
+  // They stand for folders that the backup lacks, and no inode of a share has such a number.
+  uint64_t stand_in = UINT64_MAX;
+  for (auto& [path, step] : way_) {
+    if (step.found != Ino::none || step.is_volume) continue;
+    Inode folder = step.like;
+    if (!folder.is_folder()) {
+      const Time now = wall_time().count();
+      folder = {.mode = S_IFDIR | 0700, .links = 2, .atime = now, .mtime = now, .ctime = now};
+      progress_.warn("The backup lacks the folder " + path + ", which is now root's alone.");
+    }
+    folder.ino = step.found = Ino{stand_in--};
+    const size_t slash = path.rfind('/');
+    AHEAD_TRY(
+        make_name(made_.at(way_.at(path.substr(0, slash)).found), path.substr(slash + 1), folder));
   }
   return {};
 }

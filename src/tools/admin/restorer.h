@@ -1,6 +1,8 @@
 // Turns a backup's tree into mutations. The same backup and numbers always give the same sequence.
 #pragma once
 
+#include <map>
+
 #include "fs/mutation.h"
 #include "tools/admin/backup_chain.h"
 #include "tools/transfer/progress.h"
@@ -23,16 +25,21 @@ class Restorer {
 
   // Makes `top`, which is from the backup, and all below it, as `name` in `folder`.
   Status make_tree(Ino folder, std::string_view name, const Inode& top);
-  // Makes in `root` all that the backup's volume `old_root` holds. A name there that is one of
-  // `taken` gets ".old" added. It returns the mutation that gives the root its own attributes, for
-  // the caller to make.
-  Result<Mutation> fill_root(Ino root, Ino old_root, const std::vector<std::string>& taken);
+  // Makes in `root` all that the backup's `volume` holds, and clears the way for the volumes below
+  // it. A name in the root that is one of `reserved` is made as set_aside() says. It returns the
+  // mutation that gives the root its own attributes, for the caller to make.
+  Result<Mutation> fill_root(Ino root, const BackupVolume& volume,
+                             std::span<const std::string> reserved);
+  // No user can have chosen such a name, since it depends on the backup that would hold it.
+  std::string set_aside(const std::string& name) const;
   uint64_t names() const { return names_; }
 
  private:
   Status read_xattrs();
   Status make_all_below();
   Status make_names(const BackupPiece& piece);
+  std::string name_for(Ino folder, const std::string& name, const Inode& old);
+  Status make_missing_way();
   Status make_name(Ino folder, std::string_view name, const Inode& old);
   std::string_view target_of(const Inode& symlink) const;
   Status write_content(Ino ino, const Inode& old);
@@ -45,7 +52,16 @@ class Restorer {
   std::unordered_map<Ino, std::string> xattrs_;
   // The new number of each folder, and of each file that has several names.
   std::unordered_map<Ino, Ino> made_;
-  std::vector<std::string> taken_;
+  std::span<const std::string> reserved_;
+  // Volumes are read from snapshots of different ages, so the path to one may be missing from the
+  // one above it, or be something else there.
+  struct Step {
+    bool is_volume = false;
+    Inode like;  // for a folder that has to be made; without a mode if the backup does not say
+    Ino found{};
+  };
+  std::map<std::string, Step> way_;  // by path in the share, with a slash in front
+  std::unordered_map<Ino, std::string> paths_on_way_;
   Inode root_;
   std::vector<Inode> folders_;  // that it has made
   uint64_t names_ = 0;

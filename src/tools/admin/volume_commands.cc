@@ -64,6 +64,7 @@ Result<Inode> new_root(const Arguments& arguments) {
 // Where a new volume is to be.
 struct Site {
   std::vector<Ino> above;  // as in VolumeEntry
+  Time mtime = 0;          // of the first of those
   Ino occupant{};          // an empty folder, or the volume's root from an earlier try
 };
 
@@ -78,11 +79,12 @@ Result<Site> look_at_site(DirectLink& link, const std::vector<std::string>& name
   Site site{{Ino::root}};
   for (size_t i = 0; i + 1 < names.size(); i++) {
     if (i >= found.size() || found[i].type != DT_DIR) {
-      return Error{ENOENT,
+      return Error{ENOTDIR,
                    "/" + joined(std::span(names).first(i + 1)) + " is not a folder: make it first"};
     }
     site.above.insert(site.above.begin(), found[i].ino);
   }
+  site.mtime = inodes[site.above.front()].mtime;
   site.occupant = found.back().ino;
   if (site.occupant == Ino::none || is_volume_root(site.occupant)) return site;
   if (inodes[site.occupant].is_folder() && inodes[site.occupant].size == 0) return site;
@@ -128,7 +130,8 @@ Status anchor(const Arguments& arguments, DirectLink& root, const AnchorVolume& 
   return {};
 }
 
-Status attach(DirectLink& link, const Site& site, const std::string& name, Ino root) {
+Status attach(DirectLink& link, const Site& site, const std::string& name, Ino root,
+              ParentTime parent_time) {
   if (site.occupant == root) return {};
   const Time now = wall_time().count();
   const Ino folder = site.above.front();
@@ -145,10 +148,17 @@ Status attach(DirectLink& link, const Site& site, const std::string& name, Ino r
             .folder = folder,
             .name = name,
             .mode = S_IFDIR});
+  if (parent_time == ParentTime::kept) {
+    link.add({.verb = Verb::set_attributes,
+              .flags = Mutation::kSetMtime,
+              .time = now,
+              .ino = folder,
+              .mtime = site.mtime});
+  }
   return link.save();
 }
 
-Status create(const Arguments& arguments) {
+Status create(const Arguments& arguments, ParentTime parent_time) {
   const auto names = names_on(arguments.text("PATH"));
   AHEAD_TRY(names);
   const std::string path = joined(*names);
@@ -203,7 +213,7 @@ Status create(const Arguments& arguments) {
     return Error{ECANCELED, "somebody else has made it anew, or removed its group"};
   };
   AHEAD_TRY(change_volume_table(arguments, **link, check_wanted));
-  AHEAD_TRY(attach(**link, *site, names->back(), root->ino));
+  AHEAD_TRY(attach(**link, *site, names->back(), root->ino, parent_time));
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     AHEAD_TRY(check_wanted(table));
     table.volumes[static_cast<size_t>(made.id)].is_attached = true;
@@ -311,7 +321,9 @@ Status list(const Arguments& arguments) {
 
 }  // namespace
 
-Status create_volume(const Arguments& arguments) { return create(arguments); }
+Status create_volume(const Arguments& arguments, ParentTime parent_time) {
+  return create(arguments, parent_time);
+}
 
 std::vector<Command> volume_commands() {
   const Parameter folder = {"DIR", "The folder that `ahead cluster init` made"};
@@ -327,7 +339,7 @@ std::vector<Command> volume_commands() {
         {"--owner IDS", "Of its root, as UID:GID; by default root, or in a lab you"},
         {"--mode MODE", "Of its root, in octal; by default 755, or in a lab 777"},
         patience},
-       create},
+       [](const Arguments& arguments) { return create(arguments, ParentTime::now); }},
       {"volume move",
        "Move a volume to another group while it is in use. The servers carry on if this is "
        "interrupted; to give a move up, name the group that the volume is on",

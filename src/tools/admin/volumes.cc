@@ -108,11 +108,13 @@ Status note_named_volumes(client::DirectLink& root, VolumeTable& table) {
   for (VolumeEntry& volume : table.volumes) {
     if (volume.is_attached || volume.path.ends_with(kAbandoned)) continue;
     // A listing, since a look-up would go on into the volume, whose group may be down.
-    const Status listed = root.ask(FetchListing{volume.above.front()}, [&](const Reply& reply, bool) {
-      for (const Names& page : reply.facts.names)
-        volume.is_attached |= std::ranges::count(page.names, root_of(volume.id), &Name::ino) > 0;
-      return Status();
-    });
+    const Status listed =
+        root.ask(FetchListing{volume.above.front()}, [&](const Reply& reply, bool) {
+          for (const Names& page : reply.facts.names)
+            volume.is_attached |=
+                std::ranges::count(page.names, root_of(volume.id), &Name::ino) > 0;
+          return Status();
+        });
     if (listed || listed.error().code == ESTALE) continue;  // the folder has been removed
     return Error{listed.error().code,
                  "cannot tell whether /" + volume.path + " is in use: " + listed.error().message};

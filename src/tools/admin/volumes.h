@@ -31,7 +31,8 @@ Result<VolumeEntry> volume_at(const Arguments& arguments, client::DirectLink& ro
 Result<VolumeEntry> volume_at(const VolumeTable& table, const std::string& path);
 
 // As `ahead volume create`, whose parameters `arguments` must have.
-Status create_volume(const Arguments& arguments);
+enum class ParentTime : uint8_t { now, kept };  // the mtime of the folder in which it gets its name
+Status create_volume(const Arguments& arguments, ParentTime parent_time);
 
 // The names on a path of the share. EINVAL if it has "..", or a name that no folder may hold.
 Result<std::vector<std::string>> names_on(const std::string& path);
