@@ -55,6 +55,8 @@ inline constexpr uint64_t kMinCacheBytes = 4 * kMiB;
 
 // The mount.
 inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait above this
+// But a write() that has begun goes on until its own file has this much unsaved.
+inline constexpr size_t kMaxUnsavedBytesOverBudget = 8 * kMiB;
 inline constexpr int kOpenFileRefreshSeconds = 1;    // a file in use is checked at least this often
 inline constexpr unsigned kMaxMountThreads = 10000;  // one for each call that waits
 inline constexpr size_t kMaxJobsOfUser = 4096;

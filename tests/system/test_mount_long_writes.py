@@ -17,13 +17,9 @@ def python(lab, source):
 
 
 @pytest.mark.parametrize("how", ["untouched memory", "O_DIRECT"])
-@pytest.mark.known_bug("m7")
 def test_a_large_write_does_not_cost_the_next_one(lab, how):
-    """One process, no fault: a large write, an ftruncate, a small write. The ftruncate takes 15 s, the small write is refused,
-    and close gives EIO. may_be_only_a_part (src/client/fuse/open_inode.cc:18-24) takes a request that ends inside a page for a
-    call's last, but the kernel also ends one there when the caller's next page is not in memory, and with O_DIRECT. A later
-    request is then taken for the first, and call_.left (open_inode.cc:192-204) never comes to 0. So the file stays reserved at
-    the server, and the thread's next write is sent as the rest of a call that was interrupted."""
+    """The kernel ends a request inside a page when the caller's next page is not in memory, and with O_DIRECT. The call
+    must still be seen to end, or the thread's next write is taken for its rest."""
     program = python(lab, f"""
         size, direct = 4 << 20, {how == "O_DIRECT"}
         memory = memoryview(mmap.mmap(-1, size + 4096))  # as from calloc
@@ -40,12 +36,9 @@ def test_a_large_write_does_not_cost_the_next_one(lab, how):
     assert client.plain("tail -c 4 file").output == "tail"
 
 
-@pytest.mark.known_bug("m8")
 def test_an_append_from_memory_that_is_not_paged_in_stays_whole(lab):
-    """Two clients append records to a log that they have opened with O_RDWR|O_APPEND, as fopen's "a+" does, each with one
-    write(). A record comes from a fresh allocation of which only both ends have been touched. The kernel then ends its requests
-    inside pages, and each is sent as a whole append (src/client/fuse/open_inode.cc:18-24), so the records interleave. In the
-    control, all of the memory has been touched."""
+    """A record comes from a fresh allocation of which only both ends have been touched, so the kernel ends its requests
+    inside pages. In the control, all of the memory has been touched."""
     clients = lab.client("a", "4ms"), lab.client("b", "4ms")
     for touched in True, False:
         writers = [client.start_plain(python(lab, f"""
@@ -63,22 +56,16 @@ def test_an_append_from_memory_that_is_not_paged_in_stays_whole(lab):
         assert [len(part) for part in log.split(b">")] == [(1 << 20) - 101] * 12 + [0], f"touched: {touched}"
 
 
-@pytest.mark.known_bug("m18")
 def test_a_gathering_write_and_an_munmap_do_not_deadlock(lab):
-    """One thread calls pwritev while another unmaps a page of that file to which it has stored, and a third maps memory. The
-    program hangs for good. The write's handler holds turn_ (src/client/fuse/open_inode.cc:140) while it reads the caller's
-    list of parts (system_call.cc:182), which needs the lock on the caller's address space. munmap holds that lock
-    until its page is written, and that WRITE waits for turn_."""
+    """The daemon reads the caller's list of parts, which needs the lock on the caller's address space. munmap holds that
+    lock until its page is written, so that write must not wait for the reading."""
     local(f"cc -pthread -o program {Path(__file__).parent}/programs/writev_and_munmap.c; ./program", lab.scratch)
     lab.client("client").plain(f"for _ in 1 2 3; do {lab.scratch}/program; done", timeout=45)
 
 
-@pytest.mark.known_bug("m22", race=True)
 def test_long_appends_to_two_logs_do_not_wait_for_each_other(lab):
-    """No fault: each of two clients appends 100 MiB to each of two logs, with one write() for each. A client's deferred writes to
-    the log that the other has reserved fill its 64 MiB, so the rest of its own long write waits for room
-    (src/client/fuse/open_inode.cc:139), and likewise on the other client. After 15 s the server takes both for silent. Both first
-    appends end with EIO, and leave part of a record in the log."""
+    """Each client's writes to the log that the other has reserved wait in its 64 MiB of unsaved writes. Its own long write
+    must go on."""
     a, b = lab.client("a", mbit=400), lab.client("b", mbit=400)
     writers = [client.start_plain(python(lab, f"""
         log, record = os.open("{name}", os.O_WRONLY | os.O_APPEND | os.O_CREAT), os.urandom(100 << 20)
@@ -88,3 +75,38 @@ def test_long_appends_to_two_logs_do_not_wait_for_each_other(lab):
         os.close(log)"""), stdin=subprocess.PIPE) for client, name, delay in [(a, "x", 0), (b, "y", 0), (a, "y", 0.2), (b, "x", 0.2)]]
     [writer.read_line() for writer in writers], [writer.tell() for writer in writers]
     assert [writer.finish(None).errors for writer in writers] == [""] * 4
+
+
+def test_a_long_append_goes_on_while_writes_that_wait_for_another_fill_the_budget(lab):
+    """As above, but the first appends are so long that the second ones are sure to take all the room."""
+    a, b = lab.client("a", mbit=800), lab.client("b", mbit=800)
+    a.plain("touch x y")
+    writers = [client.start_plain(python(lab, f"""
+        log, record = os.open("{name}", os.O_WRONLY | os.O_APPEND), os.urandom(1 << 20) * {size}
+        print(); input()
+        while {size} < 100 and os.path.getsize("{name}") == 0: time.sleep(0.01)
+        assert os.write(log, record) == len(record)
+        os.close(log)"""), stdin=subprocess.PIPE) for client, name, size in [(a, "x", 400), (b, "y", 400), (a, "y", 80), (b, "x", 80)]]
+    [writer.read_line() for writer in writers], [writer.tell() for writer in writers]
+    assert [writer.finish(None).errors for writer in writers] == [""] * 4
+
+
+@pytest.mark.parametrize("then", ["os.ftruncate(file, 3 << 20)", "os.fsync(file)", "pass"])
+def test_a_write_that_ends_short_does_not_cost_the_next_one(lab, then):
+    """The rest of the first call never comes. A colleague writes in between, if need be once the server has given up on it."""
+    near, far = lab.client("near"), lab.client("far")
+    writer = far.start_plain(python(lab, f"""
+        import resource
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        file, limits = os.open("file", os.O_WRONLY | os.O_CREAT), resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, limits[1]))
+        assert os.write(file, bytes(4 << 20)) == 2 << 20
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        {then}
+        print(); input()
+        os.write(file, b"tail")
+        os.close(file)"""), stdin=subprocess.PIPE)
+    writer.read_line()
+    near.plain("until [ -s file ]; do sleep 0.1; done; printf head | dd of=file conv=notrunc status=none")
+    writer.tell(), writer.finish()
+    assert near.plain("tr -d '\\0' <file").output == "headtail"

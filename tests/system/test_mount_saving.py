@@ -20,12 +20,9 @@ def python(lab, source):
 
 
 @pytest.mark.parametrize("flag", ["O_SYNC", "O_DSYNC"])
-@pytest.mark.known_bug("m1")
 def test_a_synchronous_append_is_saved_when_it_returns(lab, flag):
-    """A file that is opened with O_WRONLY|O_APPEND gets direct_io (src/client/fuse/files.cc:54). For such a file the kernel
-    sends no FSYNC after a write: it puts O_SYNC or O_DSYNC in the request's flags, and write_bytes (files.cc:152-176)
-    ignores them. So the write returns while the server is paused, and the record is gone after a crash. The control,
-    the same with O_RDWR, waits."""
+    """The kernel sends no FSYNC after a write to a file that is open with O_WRONLY|O_APPEND, so the daemon itself must
+    wait. The control has O_RDWR."""
     near, far = lab.client("near"), lab.client("far")
     near.plain("touch control journal")
     writers = {name: far.start_plain(python(lab, f"""
@@ -47,11 +44,8 @@ def test_a_synchronous_append_is_saved_when_it_returns(lab, flag):
         assert near.plain(f"cat {name}").output == "record", "the write had returned while the only server was paused"
 
 
-@pytest.mark.known_bug("m15")
 def test_an_append_by_pwritev2_overwrites_no_colleagues_append(lab):
-    """RWF_APPEND makes one write an append. FUSE does not pass the flag on, and write_bytes looks only at the open file's
-    O_APPEND (src/client/fuse/files.cc:160). So the bytes go where the kernel last heard that the file ends, over a colleague's
-    record that has been synced. In the control both use O_APPEND."""
+    """RWF_APPEND makes one write an append, though FUSE does not pass the flag on. In the control both use O_APPEND."""
     clients = lab.client("near"), lab.client("far")
     for name, opened, written in ("control", os.O_APPEND, 0), ("log", 0, os.RWF_APPEND):
         logs = [os.open(client.mount / name, os.O_WRONLY | os.O_CREAT | opened) for client in clients]
@@ -157,3 +151,15 @@ def test_a_daemon_that_is_starting_again_shows_no_empty_share(lab):
     starting.join()
     if writer.finish(None).status == 0:
         assert client.plain("cat results/file", status=None).output == "result\n"
+
+
+def test_pwritev2_can_set_o_append_aside(lab):
+    """The outcome is a local disk's, which before Linux 6.9 is a refusal."""
+    program = python(lab, """
+        file = os.open("file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        os.write(file, b"0123456789")
+        try: os.pwritev(file, [b"new"], 2, 0x20)  # RWF_NOAPPEND
+        except OSError: pass
+        os.close(file)
+        print(open("file").read())""")
+    assert lab.client("client").plain(program).output == local(program, lab.scratch).output

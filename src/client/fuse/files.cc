@@ -165,6 +165,17 @@ Guards guards_of_write(Request& request, Handle& handle, bool from_mapping) {
   return handle.guards;
 }
 
+std::optional<WriteCall> call_of_write(Request& request, Handle& handle) {
+  std::unique_lock lock(handle.mutex);
+  std::optional<Caller> caller = std::exchange(handle.last_caller, std::nullopt);
+  lock.unlock();
+  if (!caller || caller->thread() != request.thread) caller.emplace(request.thread);
+  std::optional<WriteCall> call = caller->write_call();
+  lock.lock();
+  handle.last_caller = std::move(caller);
+  return call;
+}
+
 Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
                    fuse_file_info* file) {
   const auto found = request.mount.handles.find(file->fh);
@@ -172,21 +183,25 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   Handle& handle = **found;
   Status taken = handle.inode->report_loss_since(handle.earlier_losses);
   if (taken) {
+    const auto call = file->writepage ? std::nullopt : call_of_write(request, handle);
+    const bool opened_to_append = (file->flags & O_APPEND) && !file->writepage;
     taken = handle.inode->write({.offset = static_cast<uint64_t>(offset),
-                                 .append = (file->flags & O_APPEND) && !file->writepage,
+                                 .append = call && call->appends ? *call->appends : opened_to_append,
                                  .paged = !handle.direct,
                                  .data = {bytes, size},
                                  .thread = file->writepage ? 0 : request.thread},
-                                guards_of_write(request, handle, file->writepage));
+                                call, guards_of_write(request, handle, file->writepage));
   }
+  if (!taken && !file->writepage) handle.inode->end_call(request.thread);
   if (const std::lock_guard lock(handle.mutex); taken)
     handle.unsaved_writers[request.thread] = ++handle.write_count;
   // The kernel's pages hold these bytes already, and a refusal leaves the version as it is.
   for (MountState* user : request.mount.all_users())
     user->handles.forget_pages(handle.inode->ino());
   AHEAD_TRY(taken);
-  // A mapping can outlast its descriptor, so no close need follow the writing of its pages.
-  if (file->writepage) AHEAD_TRY(save(handle));
+  // A mapping can outlast its descriptor, so no close need follow the writing of its pages. And
+  // the kernel sends no FSYNC after a synchronous write that has passed by the page cache.
+  if (file->writepage || (handle.direct && (file->flags & O_DSYNC))) AHEAD_TRY(save(handle));
   request.reply(fuse_reply_write, size);
   return {};
 }
@@ -197,6 +212,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   AHEAD_TRY(handle);
   Status saved;
   if ((*handle)->writes) {
+    (*handle)->inode->end_call(request.thread);
     saved = may_have_unsaved_writes(**handle, request.thread)
                 ? save(**handle)
                 : (*handle)->inode->report_loss_since((*handle)->earlier_losses);
@@ -208,6 +224,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
 Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  (*handle)->inode->end_call(request.thread);
   // A job does this as it locks the file, and must then find what others on this machine have
   // written.
   if ((*handle)->inode->locked_while_mapped) request.mount.handles.drain_each();
@@ -220,7 +237,10 @@ Status release(Request& request, fuse_ino_t, fuse_file_info* file) {
   AHEAD_TRY(handle);
   request.reply(fuse_reply_err, 0);
   (*handle)->inode->release_locks((*handle)->id);
-  if ((*handle)->writes) (*handle)->inode->drain();
+  if ((*handle)->writes) {
+    if ((*handle)->last_caller) (*handle)->inode->end_call((*handle)->last_caller->thread());
+    (*handle)->inode->drain();
+  }
   request.mount.handles.close((*handle)->id);
   return {};
 }
@@ -281,6 +301,8 @@ Status seek(Request& request, fuse_ino_t node, off_t offset, int whence, fuse_fi
 
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) {
   const auto open = request.mount.handles.open_inode(ino);
+  // The kernel keeps writers out meanwhile.
+  if (open) open->end_call();
   if (open && open->has_locks()) {
     AHEAD_TRY(request.walk().settle());
     return open->change(std::move(mutations),

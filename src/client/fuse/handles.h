@@ -37,6 +37,7 @@ struct Handle {
   // The thread that opened it or wrote last, and its guards as of that generation of HeldLocks.
   pid_t writer = 0;
   Guards guards;
+  std::optional<Caller> last_caller;  // kept, as it has a file of /proc open
   // The threads whose writes may be unsaved, each with the count of `write_count` at its last.
   std::map<pid_t, uint64_t> unsaved_writers;
   uint64_t write_count = 0;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "client/fuse/system_call.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -12,15 +11,10 @@ constexpr std::chrono::milliseconds kPatienceForTheRest(200);
 
 uint64_t end_of(const Write& write) { return write.offset + write.data.size(); }
 
-// A request holds at most 256 pages: of the file, or without the page cache of the caller's memory,
-// where writev may have given it a byte of each. It also ends with a page that it only partly
-// fills.
+// For an append whose caller cannot be seen. As a rule, the kernel splits a call only where a
+// request is full, or in the page cache at the end of a page.
 bool may_be_only_a_part(const Write& write) {
-  constexpr size_t kPagesOfARequest = 256;
-  if (write.thread == 0) return false;
-  if (!write.paged) return write.data.size() >= kPagesOfARequest;
-  return end_of(write) % kPage == 0 && (write.append || write.offset % kPage != 0 ||
-                                        write.data.size() >= kPagesOfARequest * kPage);
+  return write.paged ? end_of(write) % kPage == 0 : write.data.size() > kBatchTargetBytes - kPage;
 }
 
 }  // namespace
@@ -45,6 +39,12 @@ OpenInode::~OpenInode() {
 void OpenInode::for_each_unsaved(const std::function<void(const Write&)>& visit) const {
   for (const Parcel& parcel : sent_) std::ranges::for_each(parcel.writes, visit);
   std::ranges::for_each(unsent_.writes, visit);
+}
+
+size_t OpenInode::unsaved_bytes() const {
+  size_t bytes = unsent_.bytes;
+  for (const Parcel& parcel : sent_) bytes += parcel.bytes;
+  return bytes;
 }
 
 // Only the server knows where an append lands.
@@ -134,19 +134,30 @@ Status OpenInode::keep_fresh() {
   return {};
 }
 
-Status OpenInode::write(Write write, const Guards& guards) {
+Status OpenInode::write(Write write, const std::optional<WriteCall>& call, const Guards& guards) {
   if (end_of(write) > kMaxFileSize) return Error{EFBIG};
-  budget_.wait_for_room();
+  Lock lock(mutex_);
+  if (continues_call(write, call)) {
+    // The budget may be full of writes that wait for another client's call, and that client's of
+    // writes that wait for this one. So the rest of a call waits only for its own file.
+    changed_.wait(lock, [this] {
+      return sent_.empty() || budget_.has_room() || unsaved_bytes() < kMaxUnsavedBytesOverBudget;
+    });
+    lock.unlock();
+  } else {
+    lock.unlock();
+    budget_.wait_for_room();
+  }
   const Lock turn(turn_);
   const bool waits = drain_if_near_quota(write);
-  Lock lock(mutex_);
-  place_in_its_call(write, lock);
+  lock.lock();
   AHEAD_TRY(need_stream(lock));
+  place_in_its_call(write, call);
 
   writes_++;
   if (unfinished_ || call_.left > 0) await_the_rest();
   write.time = share_.client().now();
-  const bool continues_call = write.flags & Mutation::kContinues;
+  const bool is_a_part = write.thread != 0 && write.flags != 0;
   // Other clients may be waiting for this.
   const bool finishes_call = write.flags == Mutation::kContinues && write.append;
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
@@ -173,12 +184,8 @@ Status OpenInode::write(Write write, const Guards& guards) {
     drain(lock);
     if (losses_ != losses) return Error{loss_error_};
     if (std::exchange(was_over_quota_, false)) {
-      call_ = {};
-      // The server keeps the file for us until the call's last part, which will now never come.
-      if (continues_call && stream_) {
-        unsent_.writes.push_back({.time = share_.client().now()});
-        drain(lock);
-      }
+      if (is_a_part) cut_call_short();
+      drain(lock);
       return Error{EDQUOT};
     }
   } else if (is_full || finishes_call || (sent_.empty() && call_.left == 0)) {
@@ -187,23 +194,47 @@ Status OpenInode::write(Write write, const Guards& guards) {
   return {};
 }
 
-// One write() must stay in one piece, but a request does not say whether more of it will follow.
-// The caller's system call does.
-void OpenInode::place_in_its_call(Write& write, Lock& lock) {
-  const bool continues = call_.left >= write.data.size() && call_.thread == write.thread &&
-                         (write.append || call_.offset == write.offset);
-  std::optional<uint64_t> left = continues ? call_.left : write.data.size();
-  if (!continues && may_be_only_a_part(write)) {
-    lock.unlock();
-    left = Caller(write.thread).bytes_to_write();
-    lock.lock();
+bool OpenInode::continues_call(const Write& write, const std::optional<WriteCall>& call) const {
+  // If we have merely failed to look, the call is taken to be the same.
+  return call_.left >= write.data.size() && call_.thread == write.thread &&
+         (!call || call == call_.seen) && (write.append || call_.offset == write.offset);
+}
+
+// One write() must stay in one piece, but a request does not say whether more of it will follow:
+// the kernel ends one wherever the caller's next page is not in memory. The caller's system call
+// does say.
+void OpenInode::place_in_its_call(Write& write, const std::optional<WriteCall>& call) {
+  // The pages of a mapping may come in the middle of a call, which keeps the file.
+  if (write.thread == 0) {
+    write.flags = call_.left > 0 ? Mutation::kContinues | Mutation::kUnfinished : 0u;
+    unfinished_ = false;
+    return;
   }
-  call_ = {write.thread, end_of(write),
-           left.value_or(0) - std::min(left.value_or(0), write.data.size())};
+  const bool continues = continues_call(write, call);
+  const bool is_known = continues || (call && call->bytes >= write.data.size());
+  if (!continues)
+    call_ = {.thread = write.thread, .seen = call, .left = is_known ? call->bytes : 0};
+  call_.offset = end_of(write);
+  if (is_known) call_.left -= write.data.size();
   write.flags =
       (continues ? Mutation::kContinues : 0u) | (call_.left > 0 ? Mutation::kUnfinished : 0u);
-  unfinished_ =
-      !left && write.append && (write.paged || write.data.size() > kBatchTargetBytes - kPage);
+  unfinished_ = !is_known && write.append && may_be_only_a_part(write);
+}
+
+void OpenInode::end_call(std::optional<pid_t> thread) {
+  const auto is_open = [&] { return call_.left > 0 && (!thread || thread == call_.thread); };
+  if (const Lock lock(mutex_); !is_open()) return;
+  const Lock turn(turn_);
+  const Lock lock(mutex_);
+  if (is_open()) cut_call_short();
+}
+
+// The server keeps the file for us until the call's last part, which will now never come.
+void OpenInode::cut_call_short() {
+  call_ = {};
+  if (!stream_) return;
+  unsent_.writes.push_back({.time = share_.client().now()});
+  send_unsent();
 }
 
 // Whether or not the call goes on, a later batch then has a byte with which to finish it.
@@ -336,6 +367,7 @@ void OpenInode::lose_stream() {
   if (!stream_) return;
   share_.client().close_stream(std::exchange(stream_, std::nullopt)->id);
   budget_.refund(std::exchange(unsent_, {}).bytes);
+  call_ = {};
   fenced_ = !lock_owners_.empty();
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "client/fuse/share.h"
+#include "client/fuse/system_call.h"
 #include "client/fuse/write_budget.h"
 
 namespace ahead::client::mount {
@@ -49,7 +50,11 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Status keep_fresh();
   void mark_fresh();
 
-  Status write(Write write, const Guards& guards);
+  // `call` is that of `write.thread`, if it can be seen.
+  Status write(Write write, const std::optional<WriteCall>& call, const Guards& guards);
+  // A write() can end short, as at a bad address. This says that the thread is in none now, or
+  // without a thread that nobody is, so that other clients need not wait for the rest.
+  void end_call(std::optional<pid_t> thread = {});
   // Saves them in this stream, and gives them their time.
   Status change(std::vector<Mutation> mutations, Guards guards);
   bool has_unsaved();
@@ -86,10 +91,13 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   };
 
   void for_each_unsaved(const std::function<void(const Write&)>& visit) const;
+  size_t unsaved_bytes() const;
   void drain_appends(Lock& lock);
   void drain(Lock& lock);
   Status need_stream(Lock& lock);
-  void place_in_its_call(Write& write, Lock& lock);
+  bool continues_call(const Write& write, const std::optional<WriteCall>& call) const;
+  void place_in_its_call(Write& write, const std::optional<WriteCall>& call);
+  void cut_call_short();
   bool may_exceed_quota(const Write& write);
   bool drain_if_near_quota(const Write& write);
   void send_unsent();
@@ -118,6 +126,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // This is the call that the latest request left unfinished.
   struct {
     pid_t thread = 0;
+    std::optional<WriteCall> seen;
     uint64_t offset = 0;  // of its next request
     uint64_t left = 0;
   } call_;

@@ -144,6 +144,14 @@ void note_unasked_uses(long number, const Arguments& a, uint64_t open_flags, Sys
                        number != SYS_openat2 && !is_worker && !may_be_mount;
 }
 
+// False unless they are those of a thread in a system call.
+bool parse_registers(const std::string& registers, long& number, Arguments& arguments) {
+  char* rest = nullptr;
+  number = strtol(registers.c_str(), &rest, 10);
+  for (uint64_t& argument : arguments) argument = strtoull(rest, &rest, 16);
+  return !registers.empty() && number >= 0;
+}
+
 uint64_t signal_set(const std::string& status, const char* key) {
   const size_t at = status.find(key);
   return at == std::string::npos ? 0 : strtoull(&status[at + strlen(key)], nullptr, 16);
@@ -151,11 +159,11 @@ uint64_t signal_set(const std::string& status, const char* key) {
 
 }  // namespace
 
-std::string Caller::read_registers() {
+std::string Caller::read_registers(int attempts) {
   // A request can arrive before its sender has gone to sleep.
-  constexpr int kYields = 50, kAttempts = 250;
+  constexpr int kYields = 50;
   bool reopened = false;
-  for (int attempt = 0; attempt < kAttempts; attempt++) {
+  for (int attempt = 0; attempt < attempts; attempt++) {
     char line[256];
     const ssize_t length = pread(registers_.get(), line, sizeof line, 0);
     if (length > 0 && line[0] != 'r') return {line, static_cast<size_t>(length)};
@@ -192,12 +200,21 @@ std::optional<std::string> Caller::read_string(uint64_t address) const {
   return text;
 }
 
-std::optional<uint64_t> Caller::bytes_to_write() {
+std::optional<WriteCall> Caller::write_call() {
+  constexpr uint64_t kNoAppend = 0x20;  // RWF_NOAPPEND, from Linux 6.9 on
+  // Where the bytes go depends on this, and a busy machine may leave the thread runnable for long.
+  constexpr int kAttempts = 50'000;
+  WriteCall call{.registers = read_registers(kAttempts)};
   long number = -1;
-  uint64_t fd = 0, address = 0, count = 0;
-  std::istringstream registers(read_registers());
-  if (!(registers >> number >> std::hex >> fd >> address >> count)) return std::nullopt;
-  if (number == SYS_write || number == SYS_pwrite64) return std::min(count, kLargestTransfer);
+  Arguments arguments{};
+  if (!parse_registers(call.registers, number, arguments)) return std::nullopt;
+  const uint64_t address = arguments[1], count = arguments[2], flags = arguments[5];
+  if (number == SYS_pwritev2 && (flags & (RWF_APPEND | kNoAppend)))
+    call.appends = (flags & RWF_APPEND) != 0;
+  if (number == SYS_write || number == SYS_pwrite64) {
+    call.bytes = std::min(count, kLargestTransfer);
+    return call;
+  }
   const bool gathers = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
   if (!gathers || count > IOV_MAX) return std::nullopt;
   // The kernel has just read this list, so none of it has to come from this very mount.
@@ -208,16 +225,16 @@ std::optional<uint64_t> Caller::bytes_to_write() {
     return std::nullopt;
   uint64_t total = 0;
   for (const iovec& part : parts) total += std::min<uint64_t>(part.iov_len, kLargestTransfer);
-  return std::min(total, kLargestTransfer);
+  call.bytes = std::min(total, kLargestTransfer);
+  return call;
 }
 
 std::optional<SystemCall> Caller::system_call() {
-  SystemCall call{.registers = read_registers()};
-  char* rest = call.registers.data();
-  const long number = strtol(rest, &rest, 10);
-  if (call.registers.empty() || number < 0) return std::nullopt;
+  constexpr int kAttempts = 250;
+  SystemCall call{.registers = read_registers(kAttempts)};
+  long number = -1;
   Arguments arguments{};
-  for (uint64_t& argument : arguments) argument = strtoull(rest, &rest, 16);
+  if (!parse_registers(call.registers, number, arguments)) return std::nullopt;
   for (const PathArgument& argument : path_arguments(number, arguments)) {
     std::optional<std::string> text = read_string(argument.address);
     if (!text) return std::nullopt;

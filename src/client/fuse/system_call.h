@@ -57,18 +57,31 @@ struct SystemCall {
   bool operator==(const SystemCall&) const = default;
 };
 
+// A write, pwrite, writev, pwritev or pwritev2.
+struct WriteCall {
+  std::string registers;  // as /proc shows them
+  uint64_t bytes = 0;     // in all
+  // RWF_APPEND or RWF_NOAPPEND, which override the file's O_APPEND. FUSE passes on neither.
+  std::optional<bool> appends;
+
+  bool operator==(const WriteCall&) const = default;
+};
+
 // A thread that is waiting for the mount.
 class Caller {
  public:
   explicit Caller(pid_t thread) : thread_(thread) {}
 
+  pid_t thread() const { return thread_; }
+
   // Empty if the system does not let us look, as under Yama or for a setuid program.
   std::optional<SystemCall> system_call();
-  // How many bytes its call is to write in all. Likewise empty, and also for a call such as splice.
-  std::optional<uint64_t> bytes_to_write();
+  // Likewise empty, and also for a call such as splice. It may wait for the lock on the thread's
+  // address space, which munmap holds while it has pages written. So hold nothing that writes need.
+  std::optional<WriteCall> write_call();
 
  private:
-  std::string read_registers();
+  std::string read_registers(int attempts);
   std::optional<std::string> read_string(uint64_t address) const;
 
   pid_t thread_;

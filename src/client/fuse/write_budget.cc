@@ -4,6 +4,8 @@
 
 namespace ahead::client::mount {
 
+bool WriteBudget::has_room() { return spent() < kMaxUnsavedMountBytes; }
+
 void WriteBudget::wait_for_room() {
   std::unique_lock lock(mutex_);
   refunded_.wait(lock, [this] { return spent_ < kMaxUnsavedMountBytes || batches_ == 0; });

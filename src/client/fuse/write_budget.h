@@ -9,6 +9,7 @@ namespace ahead::client::mount {
 // Caps the unsaved writes of the whole mount.
 class WriteBudget {
  public:
+  bool has_room();
   void wait_for_room();
   void spend(size_t bytes);
   void refund(size_t bytes);
