@@ -7,7 +7,7 @@ import textwrap
 import time
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, eventually
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -28,12 +28,9 @@ def ends(job, seconds):
 
 
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
-@pytest.mark.known_bug("m2")
 def test_a_writer_that_was_killed_does_not_spoil_what_is_saved_afterwards(lab, ending):
-    """A large copy over a slow link is ended with Ctrl-C or kill -9, and has gone. The file is then written afresh on the
-    same client, and synced. It comes out tens of MiB long, with a piece of the dead writer's data at the end. The caller of a
-    request that waits is let go at once (Interrupts::watch, src/client/fuse/request.cc:31-46), but its handler stays in
-    WriteBudget::wait_for_room (open_inode.cc:139) and queues the write later, behind the drain of the next truncation."""
+    """A large copy over a slow link is ended while its write waits for room. The file is then written afresh on the same
+    client. The dead writer's last write must not be made behind that."""
     near, far = lab.client("near"), lab.client("far", mbit=40)
     second = far.start_plain("read; echo new | dd of=file conv=fsync status=none", stdin=subprocess.PIPE)
     writer = far.start_plain(python(lab, """
@@ -58,12 +55,9 @@ def test_a_writer_that_was_killed_does_not_spoil_what_is_saved_afterwards(lab, e
     assert near.plain("stat -c %s file; head -c 4 file").output == "4\nnew\n"
 
 
-@pytest.mark.known_bug("m3")
 def test_a_killed_holders_writes_do_not_land_after_the_next_holders(lab):
-    """A process that holds a lock is killed while its writes to another file are on their way. Its exit does not wait for
-    them (Interrupts::watch, src/client/fuse/request.cc:38-41, abandons the FLUSH), and the lock is released at once, in
-    another stream (release, files.cc:202-210). The next holder, on another client, rewrites and syncs that file. The dead
-    process's writes then land on top of it, since their guard is an idle stream, which still passes."""
+    """A process that holds a lock is killed while its writes to another file are on their way. The lock is released only
+    after them."""
     near, far = lab.client("near"), lab.client("far", mbit=20)
     holder = far.start_plain(python(lab, """
         lock = os.open("lock", os.O_RDWR | os.O_CREAT)
@@ -80,11 +74,9 @@ def test_a_killed_holders_writes_do_not_land_after_the_next_holders(lab):
     assert near.plain("stat -c %s data; head -c 4 data | od -An -c").output.split() == ["4", "n", "e", "w", "\\n"]
 
 
-@pytest.mark.known_bug("m4")
 def test_an_append_that_gives_eintr_has_written_nothing(lab):
-    """A logger that handles SIGHUP is held up for a few seconds by a cut link. Its write() gives EINTR, so it writes again, as
-    the C library's users, Python and Go all do. But the interrupted request's handler carries on
-    (src/client/fuse/request.cc:38-41), so the record is in the log twice, and no call has reported an error."""
+    """A logger that handles SIGHUP is held up by a cut link. Its write() gives EINTR, so it writes again, as the C
+    library's users, Python and Go all do. The record must be in the log once."""
     near, far = lab.client("near"), lab.client("far")
     logger = far.start_plain(python(lab, """
         signal.signal(signal.SIGHUP, lambda *_: None)
@@ -105,12 +97,9 @@ def test_an_append_that_gives_eintr_has_written_nothing(lab):
     assert near.plain("tr -d ' ' <log | sort -n | uniq -d; wc -l <log").output == "1500\n"
 
 
-@pytest.mark.known_bug("m5")
 def test_a_waiter_that_was_killed_does_not_get_the_lock(lab):
-    """A process that waits for a lock is killed, and the holder lets go at about that moment. The handler of the dead waiter's
-    request tries once more after its pause, without looking whether it was interrupted (take, src/client/fuse/locks.cc:57-64),
-    and so takes the lock after the RELEASE of its descriptor has come and gone. Nobody gets the lock again, on any client, for as
-    long as any process of that client has the file open, as another waiter there does."""
+    """A process that waits for a lock is killed, and the holder lets go at about that moment. Another process of the
+    waiter's client keeps the file open."""
     near, far = lab.client("near"), lab.client("far")
     for attempt in range(20):
         with open(near.mount / f"lock{attempt}", "w") as held, open(far.mount / f"lock{attempt}"):
@@ -146,12 +135,9 @@ def test_a_holder_whose_daemon_was_restarted_is_fenced(lab, ending):
     assert int(near.plain("cat counter").output) in (10, 11)
 
 
-@pytest.mark.known_bug("m10")
 def test_a_killed_holders_close_does_not_release_its_successors_lock(lab):
     """A process with an fcntl lock and unsaved writes is killed, and another starts at once and takes the lock. The kernel
-    names an owner by the address of its table of descriptors, and gives the new process the same one. The dead process's FLUSH
-    was answered early (src/client/fuse/request.cc:38-41), and its handler still waits in save(); it then releases that owner's
-    locks (files.cc:188), which by now are the successor's. Another client gets the exclusive lock while the successor holds it."""
+    names an owner by the address of its table of descriptors, and often gives the new process the same one."""
     near, far = lab.client("near"), lab.client("far", mbit=40)
     program = python(lab, f"""
         os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])  # freed memory is used again on the same processor
@@ -177,10 +163,8 @@ def test_a_killed_holders_close_does_not_release_its_successors_lock(lab):
 
 
 @pytest.mark.lab(leases=True, settings=['lock_lease = "2s"'])
-@pytest.mark.known_bug("m12")
 def test_a_fenced_holder_changes_no_extended_attribute(lab):
-    """A holder that has lost its lock is refused a chmod, but its setxattr is saved, over that of the next holder. put() submits
-    its batch without guards (src/client/fuse/xattrs.cc:72)."""
+    """A holder that has lost its lock is refused a setxattr, as it is a chmod."""
     near, far = lab.client("near"), lab.client("far")
     near.plain("touch data")
     holder = far.start_plain(python(lab, """
@@ -195,3 +179,81 @@ def test_a_fenced_holder_changes_no_extended_attribute(lab):
     far.link("--heal")
     holder.tell()
     assert (holder.finish().output.split(), os.getxattr(near.mount / "data", "user.owner")) == (["refused"] * 2, b"next")
+
+
+@pytest.mark.parametrize("change", ["os.ftruncate(file, 0)", "os.truncate('file', 0)", "os.open('file', os.O_WRONLY | os.O_TRUNC)"])
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGINT], ids=["killed", "interrupted"])
+def test_a_change_is_not_made_after_its_call_has_ended(lab, change, ending):
+    """It has been sent into a link that has just been cut. So either the caller waits, or the change is never made."""
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("echo old >file")
+    caller = far.start_plain(python(lab, f"""
+        file = os.open("file", os.O_WRONLY)
+        print(); input()
+        try: {change}
+        finally: os._exit(0)"""), stdin=subprocess.PIPE)
+    caller.read_line()
+    far.link("--cut")
+    caller.tell()
+    time.sleep(0.5)
+    caller.process.send_signal(ending)
+    if not ends(caller, 4):
+        far.link("--heal")
+    caller.finish(None)
+    near.plain("echo new | dd of=file conv=notrunc status=none")
+    far.link("--heal")
+    assert far.plain("cat file; sleep 0.5; cat file").output == "new\nnew\n"
+
+
+def test_a_change_that_begins_in_a_known_outage_can_be_killed_and_is_never_made(lab):
+    client = lab.client("client")
+    client.plain("echo old >file")
+    caller = client.start_plain(python(lab, """
+        file = os.open("file", os.O_WRONLY)
+        print(); input()
+        os.ftruncate(file, 0)"""), stdin=subprocess.PIPE)
+    caller.read_line()
+    client.link("--cut")
+    eventually(lambda: "no answer" in lab.logs()["client"])
+    time.sleep(0.2)
+    caller.tell()
+    time.sleep(0.5)
+    caller.process.kill()
+    caller.finish(-signal.SIGKILL, timeout=30)
+    client.link("--heal")
+    assert client.plain("cat file; sleep 0.5; cat file").output == "old\nold\n"
+
+
+@pytest.mark.parametrize("release", ["fcntl.flock(lock, fcntl.LOCK_UN)", "fcntl.flock(lock, fcntl.LOCK_SH)", "os.close(lock)"])
+def test_a_lock_is_released_after_the_writes_to_a_file_that_stays_open(lab, release):
+    near, far = lab.client("near"), lab.client("far", mbit=40)
+    holder = far.start_plain(python(lab, f"""
+        lock = os.open("lock", os.O_RDWR | os.O_CREAT)
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        os.write(os.open("data", os.O_WRONLY | os.O_CREAT), os.urandom(8 << 20))
+        print()
+        {release}
+        input()"""), stdin=subprocess.PIPE)
+    holder.read_line()
+    assert near.plain("flock --shared lock stat -c %s data").output == f"{8 << 20}\n"
+    holder.tell(), holder.finish()
+
+
+def test_a_lock_whose_call_was_interrupted_is_not_held(lab):
+    near, far = lab.client("near"), lab.client("far")
+    caller = far.start_plain(python(lab, """
+        lock = os.open("lock", os.O_RDWR | os.O_CREAT)
+        print(); input()
+        try: fcntl.flock(lock, fcntl.LOCK_EX)
+        except KeyboardInterrupt: print("interrupted")
+        input()"""), stdin=subprocess.PIPE)
+    caller.read_line()
+    far.link("--cut")
+    caller.tell()
+    time.sleep(0.5)
+    caller.process.send_signal(signal.SIGINT)
+    assert caller.read_line() == "interrupted\n"
+    far.link("--heal")
+    far.plain("touch healed; sleep 0.5")
+    near.plain("flock -w 20 lock true")
+    caller.tell(), caller.finish()

@@ -76,12 +76,9 @@ def test_syncfs_does_not_succeed_before_the_writes_are_saved(lab):
     assert confirmed == []
 
 
-@pytest.mark.known_bug("m21")
 def test_a_daemon_stops_while_a_mapped_file_is_being_unlocked(lab):
-    """SIGTERM comes while a program lets go of a lock on part of a mapped file, as SQLite does all the time in WAL mode. The
-    daemon then never ends, and every call on the mount hangs until it is killed. save_everything waits in the kernel for the
-    mapping's pages to be written (src/client/fuse/locks.cc:47), but ~Mount has ended the threads that would write them, and waits
-    for that one (src/client/fuse/mount.cc:129-134)."""
+    """SIGTERM comes while a program lets go of a lock on part of a mapped file, as SQLite does all the time in WAL mode.
+    The daemon must go on answering the writes of the pages that this waits for."""
     client = lab.client("client", rtt="20ms")
     client.start_plain(python(lab, """
         file = os.open("index", os.O_RDWR | os.O_CREAT)

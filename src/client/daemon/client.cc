@@ -34,7 +34,11 @@ class Daemon final : public Client {
          std::unique_ptr<Cache> cache)
       : folder_(std::move(folder)),
         cache_(std::move(cache)),
-        engine_(io_, config, std::move(tls), *cache_, [this] { jobs_.report_trouble(); }),
+        engine_(io_, config, std::move(tls), *cache_,
+                [this] {
+                  is_cut_off_ = !engine_.router().trouble().empty();
+                  jobs_.report_trouble();
+                }),
         jobs_(io_, engine_, config),
         thread_([this] {
           pthread_setname_np(pthread_self(), "ahead-engine");
@@ -63,6 +67,7 @@ class Daemon final : public Client {
   const Identity& user() const override { return engine_.user(); }
   Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
+  bool is_cut_off() const override { return is_cut_off_; }
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
   bool has_jobs() const override { return jobs_.running() > 0; }
@@ -231,6 +236,7 @@ class Daemon final : public Client {
   // With a concurrency hint of 1, what the engine's own thread posts can be overtaken by what other
   // threads post later, and a stream's batches would lose their order.
   asio::io_context io_;
+  std::atomic<bool> is_cut_off_ = false;
   Engine engine_;
   JobServer jobs_;
   Numbers inos_, streams_;

@@ -75,4 +75,27 @@ std::vector<StreamId> HeldLocks::still_held(std::vector<StreamId> streams) const
   return streams;
 }
 
+uint64_t HeldLocks::note_jobs_batch(std::vector<StreamId> guards) {
+  if (guards.empty()) return 0;
+  const std::lock_guard lock(mutex_);
+  jobs_batches_[++last_batch_] = std::move(guards);
+  return last_batch_;
+}
+
+void HeldLocks::note_verdict(uint64_t batch) {
+  if (batch == 0) return;
+  const std::lock_guard lock(mutex_);
+  jobs_batches_.erase(batch);
+  judged_.notify_all();
+}
+
+void HeldLocks::await_jobs_batches(StreamId guard) {
+  std::unique_lock lock(mutex_);
+  judged_.wait(lock, [&, last = last_batch_] {
+    return std::none_of(
+        jobs_batches_.begin(), jobs_batches_.upper_bound(last),
+        [&](const auto& batch) { return std::ranges::count(batch.second, guard) > 0; });
+  });
+}
+
 }  // namespace ahead::client

@@ -5,6 +5,7 @@
 #include <sys/types.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -26,10 +27,19 @@ class HeldLocks {
   std::vector<StreamId> guards_of(pid_t thread, Ino but_for = Ino::none) const;
   std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
 
+  // A lock is released only after the batches of the jobs that run under it. The first of these
+  // returns a number for the second. The third waits for those that have been sent so far.
+  uint64_t note_jobs_batch(std::vector<StreamId> guards);
+  void note_verdict(uint64_t batch);
+  void await_jobs_batches(StreamId guard);
+
  private:
   mutable std::mutex mutex_;
   std::map<Ino, StreamId> streams_;
   std::atomic<uint64_t> generation_ = 0;
+  std::map<uint64_t, std::vector<StreamId>> jobs_batches_;  // the guards of those not yet judged
+  uint64_t last_batch_ = 0;
+  std::condition_variable judged_;
 };
 
 }  // namespace ahead::client

@@ -152,7 +152,7 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   if (batch.stream != job->stream) return job->send(JobRefused{"not the job's stream"});
   job->status.open_batches++;
   // The job may have taken a lock since it began, through a descriptor that it has inherited.
-  const HeldLocks& locks = engine_.held_locks();
+  HeldLocks& locks = engine_.held_locks();
   if (const uint64_t now = locks.generation(); std::exchange(job->guards_generation, now) != now) {
     for (const StreamId guard : locks.guards_of(job->status.pid)) {
       if (std::ranges::count(job->guards, guard) == 0) job->guards.push_back(guard);
@@ -161,7 +161,8 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   batch.guards = job->guards = locks.still_held(std::move(job->guards));
   engine_.submit(
       std::move(batch), &job->usage,
-      [job](Result<Verdict> verdict) {
+      [job, &locks, number = locks.note_jobs_batch(job->guards)](Result<Verdict> verdict) {
+        locks.note_verdict(number);
         job->status.open_batches--;
         if (!verdict) return job->send(JobRefused{verdict.error().message});
         job->send(std::move(*verdict));

@@ -80,7 +80,7 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
     AHEAD_TRY(request.walk().settle());
   } else {
     request.mount.handles.drain(ino);
-    AHEAD_TRY(share.change_access(change, [&] { return request.walk().change({change}); }));
+    AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));
   }
   return reply_attributes(request, share.inode(ino));
 }

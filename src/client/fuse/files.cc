@@ -185,14 +185,19 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   if (taken) {
     const auto call = file->writepage ? std::nullopt : call_of_write(request, handle);
     const bool opened_to_append = (file->flags & O_APPEND) && !file->writepage;
-    taken = handle.inode->write({.offset = static_cast<uint64_t>(offset),
-                                 .append = call && call->appends ? *call->appends : opened_to_append,
-                                 .paged = !handle.direct,
-                                 .data = {bytes, size},
-                                 .thread = file->writepage ? 0 : request.thread},
-                                call, guards_of_write(request, handle, file->writepage));
+    taken =
+        handle.inode->write(request,
+                            {.offset = static_cast<uint64_t>(offset),
+                             .append = call && call->appends ? *call->appends : opened_to_append,
+                             .paged = !handle.direct,
+                             .data = {bytes, size},
+                             .thread = file->writepage ? 0 : request.thread},
+                            call, guards_of_write(request, handle, file->writepage));
   }
-  if (!taken && !file->writepage) handle.inode->end_call(request.thread);
+  // After EINTR the thread may be in its next call already. Only one that is killed gets that in
+  // the middle of a call, and it then closes the file.
+  if (!taken && taken.error().code != EINTR && !file->writepage)
+    handle.inode->end_call(request.thread);
   if (const std::lock_guard lock(handle.mutex); taken)
     handle.unsaved_writers[request.thread] = ++handle.write_count;
   // The kernel's pages hold these bytes already, and a refusal leaves the version as it is.
@@ -206,18 +211,24 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   return {};
 }
 
-// Comes with each close.
+// Comes with each close. A process that is killed waits here too, so whoever has seen it end finds
+// its writes saved and its locks free, unless the servers cannot be reached.
 Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
-  const auto handle = request.mount.handles.find(file->fh);
-  AHEAD_TRY(handle);
+  const auto found = request.mount.handles.find(file->fh);
+  AHEAD_TRY(found);
+  Handle& handle = **found;
+  // The kernel names an owner by an address, which the next process may get as soon as this ends.
+  const LockOwner owner{file->lock_owner};
+  const auto releasing = handle.inode->announce_release(owner);
+  AHEAD_TRY(request.set_interruptible(Interruptible::when_cut_off));
   Status saved;
-  if ((*handle)->writes) {
-    (*handle)->inode->end_call(request.thread);
-    saved = may_have_unsaved_writes(**handle, request.thread)
-                ? save(**handle)
-                : (*handle)->inode->report_loss_since((*handle)->earlier_losses);
+  if (handle.writes) {
+    handle.inode->end_call(request.thread);
+    saved = may_have_unsaved_writes(handle, request.thread)
+                ? save(handle)
+                : handle.inode->report_loss_since(handle.earlier_losses);
   }
-  const Status unlocked = (*handle)->inode->release_locks(LockOwner{file->lock_owner});
+  const Status unlocked = releasing ? release_locks(request.mount, handle, owner) : Status();
   return saved ? unlocked : saved;
 }
 
@@ -235,8 +246,11 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
 Status release(Request& request, fuse_ino_t, fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  auto releasing = (*handle)->inode->announce_release((*handle)->id);
   request.reply(fuse_reply_err, 0);
-  (*handle)->inode->release_locks((*handle)->id);
+  // Nobody is left to tell of an error.
+  if (releasing) std::ignore = release_locks(request.mount, **handle, std::nullopt);
+  releasing.reset();
   if ((*handle)->writes) {
     if ((*handle)->last_caller) (*handle)->inode->end_call((*handle)->last_caller->thread());
     (*handle)->inode->drain();
@@ -301,15 +315,17 @@ Status seek(Request& request, fuse_ino_t node, off_t offset, int whence, fuse_fi
 
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) {
   const auto open = request.mount.handles.open_inode(ino);
-  // The kernel keeps writers out meanwhile.
-  if (open) open->end_call();
+  if (open) {
+    open->end_call();  // the kernel keeps writers out meanwhile
+    open->drain();
+  }
   if (open && open->has_locks()) {
     AHEAD_TRY(request.walk().settle());
+    AHEAD_TRY(request.begin_change(ino));
     return open->change(std::move(mutations),
                         request.mount.share.client().held_locks().guards_of(request.thread, ino));
   }
-  if (open) open->drain();
-  return request.walk().change(std::move(mutations));
+  return request.change(std::move(mutations));
 }
 
 void add_file_operations(fuse_lowlevel_ops& operations) {
@@ -317,7 +333,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.create = serve<create_file>;
   operations.read = serve<read_bytes>;
   operations.write = serve<write_bytes>;
-  operations.flush = serve<flush>;
+  operations.flush = serve<flush, Interruptible::no>;
   operations.fsync = serve<synchronise>;
   operations.release = serve<release>;
   operations.lseek = serve<seek>;

@@ -71,6 +71,10 @@ void Handles::drain_each() {
   for (const auto& open : open_inodes()) open->drain();
 }
 
+void Handles::drain_guarded_by(StreamId guard) {
+  for (const auto& open : open_inodes()) open->drain_if_guarded_by(guard);
+}
+
 Status Handles::refresh_each() {
   StepWriter steps;
   for (const auto& open : open_inodes()) {

@@ -61,6 +61,7 @@ class Handles {
   void drain(Ino ino);
   // For each inode that is open.
   void drain_each();
+  void drain_guarded_by(StreamId guard);
   Status refresh_each();
   void drain_all(std::chrono::seconds at_most);
 

@@ -40,11 +40,47 @@ Status show_latest(MountState& mount, Ino ino) {
   return {};
 }
 
+// A lock is released, or weakened, only after the writes that it guards. They are in other streams,
+// and could otherwise land on top of the next holder's.
+//
 // A mapping that is shared under locks on its parts is an index of other files, as a rule. So such
-// a lock stands for all that is open: the pages and the writes are saved before it is released.
-void save_everything(MountState& mount, Ino mapped) {
+// a lock stands for all that is open: the writes and then the pages are saved. If the pages cannot
+// be, the lock is lost, since SQLite ignores an error from its unlock.
+void save_guarded(MountState& mount, Handle& handle, bool is_mapped) {
+  OpenInode& inode = *handle.inode;
+  if (const std::optional<StreamId> guard = inode.guard()) {
+    mount.handles.drain_guarded_by(*guard);
+    mount.share.client().held_locks().await_jobs_batches(*guard);
+  }
+  if (!is_mapped) return;
   mount.handles.drain_each();
-  fuse_lowlevel_notify_inval_inode(mount.session, number_of(own_node(mount, mapped)), 0, 0);
+  if (!mount.self_access.drop_pages(inode.ino()) || !inode.report_loss_since(handle.earlier_losses))
+    inode.lose_locks();
+}
+
+Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
+  OpenInode& inode = *handle.inode;
+  MountState& mount = request.mount;
+  const LockOwner owner{lock.owner, lock.has(Mutation::kFlock)};
+  const bool is_mapped = lock.has(Mutation::kMapped), takes = lock.mode != F_UNLCK;
+  if (!takes && !inode.holds_locks(owner)) return {};
+  // A fenced process takes no further lock. SQLite would remove its log on the strength of one.
+  const Guards guards =
+      takes ? mount.share.client().held_locks().guards_of(request.thread, lock.ino) : Guards{};
+
+  const OpenInode::LockTurn turn(inode, owner, handle.id);
+  // An owner's first lock can be taken back. What else a dead one has asked for ends with its
+  // close.
+  const bool is_first = !inode.holds_locks(owner);
+  AHEAD_TRY(request.set_interruptible(is_first ? Interruptible::yes : Interruptible::if_killed));
+  if (!is_first && lock.mode != F_WRLCK) save_guarded(mount, handle, is_mapped && !takes);
+  Status taken = inode.lock(turn, lock, handle.id, guards);
+  if (taken && takes) taken = show_latest(mount, lock.ino);
+  if (taken && takes && is_mapped) taken = mount.handles.refresh_each();
+  if (taken) taken = request.set_interruptible(Interruptible::if_killed);
+  // If this fails too, the stream has ended, and the lock with it.
+  if (!taken && is_first) std::ignore = inode.release_locks(turn, owner);
+  return taken;
 }
 
 Status take(Request& request, const fuse_file_info& file, const Mutation& lock, bool waits) {
@@ -55,12 +91,11 @@ Status take(Request& request, const fuse_file_info& file, const Mutation& lock, 
   // in the way may be about to go.
   bool second_chance = inode.has_locks();
   for (auto pause = 2ms;; pause = std::min(2 * pause, 100ms)) {
-    const Status taken = inode.lock(lock, (*handle)->id);
-    if (taken) return lock.mode == F_UNLCK ? Status{} : show_latest(request.mount, lock.ino);
-    if (taken.error().code != EAGAIN) return taken;
+    const Status taken = try_to_take(request, **handle, lock);
+    if (taken || taken.error().code != EAGAIN) return taken;
     if (!waits && !std::exchange(second_chance, false)) return taken;
+    if (!waits || !request.interrupted()) inode.wait_for_unlock(pause);
     if (waits && request.interrupted()) return Error{EINTR};
-    inode.wait_for_unlock(pause);
   }
 }
 
@@ -75,13 +110,12 @@ Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, s
   if (is_mapped) {
     lock.flags = Mutation::kMapped;
     (*handle)->inode->locked_while_mapped = true;
-    if (lock.mode == F_UNLCK) save_everything(request.mount, lock.ino);
   }
   AHEAD_TRY(take(request, *file, lock, waits));
   if (lock.mode == F_UNLCK) return {};
   // A lock of an open file belongs to no process.
   if (lock.owner != file->fh) (*handle)->inode->note_process(lock.owner, range->l_pid);
-  return is_mapped ? request.mount.handles.refresh_each() : Status{};
+  return {};
 }
 
 Status set_whole_lock(Request& request, fuse_ino_t node, fuse_file_info* file, int operation) {
@@ -115,6 +149,18 @@ Status test_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file,
 }
 
 }  // namespace
+
+Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner> owner) {
+  OpenInode& inode = *handle.inode;
+  const OpenInode::LockTurn turn(inode);
+  Status released;
+  for (const LockOwner one : owner ? std::vector{*owner} : inode.lock_owners(handle.id)) {
+    if (!inode.holds_locks(one)) continue;
+    save_guarded(mount, handle, inode.locked_while_mapped && !one.flock);
+    if (Status outcome = inode.release_locks(turn, one); !outcome) released = outcome;
+  }
+  return released;
+}
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.setlk = serve<set_range_lock>;

@@ -129,14 +129,14 @@ Status make_symlink(Request& request, const char* target, fuse_ino_t folder, con
 }
 
 Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {
-  AHEAD_TRY(request.walk().change(
+  AHEAD_TRY(request.change(
       {{.verb = Verb::link, .ino = ino_of(node), .folder = ino_of(folder), .name = name}}));
   return reply_entry(request, folder, name, request.mount.share.inode(ino_of(node)));
 }
 
 template <uint32_t flags>
 Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
-  return request.walk().change(
+  return request.change(
       {{.verb = Verb::remove, .flags = flags, .folder = ino_of(folder), .name = name}});
 }
 
@@ -144,14 +144,13 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
                  const char* to_name, unsigned flags) {
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return Error{EINVAL};
   if (to_folder == FUSE_ROOT_ID && strcmp(to_name, kByInodeFolder) == 0) return Error{EPERM};
-  AHEAD_TRY(
-      request.walk().change({{.verb = Verb::rename,
-                              .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
-                                       (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),
-                              .folder = ino_of(folder),
-                              .name = name,
-                              .to_folder = ino_of(to_folder),
-                              .to_name = to_name}}));
+  AHEAD_TRY(request.change({{.verb = Verb::rename,
+                             .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
+                                      (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),
+                             .folder = ino_of(folder),
+                             .name = name,
+                             .to_folder = ino_of(to_folder),
+                             .to_name = to_name}}));
   const Place from{ino_of(folder), name}, to{ino_of(to_folder), to_name};
   if (alias_of(folder) || alias_of(to_folder)) {
     for (const Place& place : {from, to}) request.mount.dentries.saw(place, Ino::none);
@@ -190,7 +189,7 @@ Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name
     AHEAD_TRY(parent);
     if (!(parent->mode & S_ISGID)) changes.push_back(regrouping_of(changes.front(), request.group));
   }
-  AHEAD_TRY(request.walk().change(std::move(changes)));
+  AHEAD_TRY(request.change(std::move(changes)));
   return request.mount.share.inode(*ino);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "client/fuse/request.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -134,10 +135,12 @@ Status OpenInode::keep_fresh() {
   return {};
 }
 
-Status OpenInode::write(Write write, const std::optional<WriteCall>& call, const Guards& guards) {
+Status OpenInode::write(Request& request, Write write, const std::optional<WriteCall>& call,
+                        const Guards& guards) {
   if (end_of(write) > kMaxFileSize) return Error{EFBIG};
   Lock lock(mutex_);
   if (continues_call(write, call)) {
+    AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));  // or the record would be torn
     // The budget may be full of writes that wait for another client's call, and that client's of
     // writes that wait for this one. So the rest of a call waits only for its own file.
     changed_.wait(lock, [this] {
@@ -152,6 +155,8 @@ Status OpenInode::write(Write write, const std::optional<WriteCall>& call, const
   const bool waits = drain_if_near_quota(write);
   lock.lock();
   AHEAD_TRY(need_stream(lock));
+  // From here on it is made. A caller that dies leaves it behind like any other unsaved write.
+  AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));
   place_in_its_call(write, call);
 
   writes_++;
@@ -379,6 +384,12 @@ void OpenInode::drain() {
 void OpenInode::drain(Lock& lock) {
   send_unsent();
   changed_.wait(lock, [this, all = parcels_sent_] { return parcels_sent_ - sent_.size() >= all; });
+}
+
+void OpenInode::drain_if_guarded_by(StreamId guard) {
+  Lock lock(mutex_);
+  const auto is_guarded = [&](const Parcel& parcel) { return parcel.guards.contains(guard); };
+  if (is_guarded(unsent_) || std::ranges::any_of(sent_, is_guarded)) drain(lock);
 }
 
 uint64_t OpenInode::losses() {

@@ -16,6 +16,8 @@
 
 namespace ahead::client::mount {
 
+class Request;
+
 struct Write {
   uint64_t offset = 0;
   bool append = false;
@@ -51,7 +53,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void mark_fresh();
 
   // `call` is that of `write.thread`, if it can be seen.
-  Status write(Write write, const std::optional<WriteCall>& call, const Guards& guards);
+  Status write(Request& request, Write write, const std::optional<WriteCall>& call,
+               const Guards& guards);
   // A write() can end short, as at a bad address. This says that the thread is in none now, or
   // without a thread that nobody is, so that other clients need not wait for the rest.
   void end_call(std::optional<pid_t> thread = {});
@@ -61,17 +64,42 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void send_now();
   // Waits until every earlier write has been saved or has failed.
   void drain();
+  // The same, if any of them counts on that stream's locks.
+  void drain_if_guarded_by(StreamId guard);
   // How often writes have been lost.
   uint64_t losses();
   Status report_loss_since(uint64_t losses);
 
+  // While one of these lasts, nobody else on this client takes or releases a lock on the file.
+  class LockTurn {
+   public:
+    // To release locks.
+    explicit LockTurn(OpenInode& inode);
+    // To ask for one, or for an unlock. It comes after the releases that have been announced.
+    LockTurn(OpenInode& inode, LockOwner owner, HandleId through);
+    ~LockTurn();
+
+   private:
+    OpenInode& inode_;
+    std::unique_lock<std::mutex> locking_;
+  };
+  // While it lasts, requests for locks wait. Null if there is nothing to release.
+  using Announcement = std::shared_ptr<OpenInode>;
+  Announcement announce_release(LockOwner owner);
+  Announcement announce_release(HandleId taken_through);
+
   // `request` is a Verb::lock. EAGAIN if another holds it. Afterwards the cache is up to date.
-  Status lock(const Mutation& request, HandleId through);
+  Status lock(const LockTurn&, const Mutation& request, HandleId through, const Guards& guards);
   Result<std::optional<HeldLock>> test_lock(const Mutation& request);
   // Ends early if a lock is released on this client.
   void wait_for_unlock(std::chrono::nanoseconds at_most);
-  Status release_locks(LockOwner owner);
-  void release_locks(HandleId taken_through);
+  Status release_locks(const LockTurn&, LockOwner owner);
+  std::vector<LockOwner> lock_owners(HandleId taken_through);
+  bool holds_locks(LockOwner owner);
+  // The stream that holds the locks, if there are any and they are not known to be lost.
+  std::optional<StreamId> guard();
+  // Ends that stream, so that the server takes the locks for lost and not for released.
+  void lose_locks();
   bool has_locks();
   // For F_GETLK: which process an owner of fcntl locks is, or 0 if it is not known.
   void note_process(uint64_t owner, pid_t process);
@@ -108,13 +136,13 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
                            const std::function<void()>& if_passed = {});
   Status unlock(const Mutation& request);
+  Announcement announce_release_if(const std::function<bool(LockOwner, HandleId)>& is_released);
 
   Share& share_;
   WriteBudget& budget_;
   const Ino ino_;
 
-  // An owner whose handle is being closed may be another's already, if we could not see its call.
-  std::mutex locking_;  // before turn_
+  std::mutex locking_;  // see LockTurn; before turn_
   std::mutex turn_;  // held to add to the stream, and across a batch that may fail; before mutex_
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -138,6 +166,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   int loss_error_ = EIO;
   bool was_over_quota_ = false;  // the awaited parcel
   std::map<LockOwner, HandleId> lock_owners_;
+  std::optional<std::pair<LockOwner, HandleId>> asking_;  // whose LockTurn it is
+  int announced_releases_ = 0;
   std::map<uint64_t, pid_t> lock_processes_;
   bool fenced_ = false;  // their locks are lost; lasts until they have all let go
 };

@@ -11,9 +11,48 @@ LockOwner owner_of(const Mutation& request) {
 
 }  // namespace
 
-Status OpenInode::lock(const Mutation& request, HandleId through) {
+OpenInode::LockTurn::LockTurn(OpenInode& inode) : inode_(inode), locking_(inode.locking_) {}
+
+OpenInode::LockTurn::LockTurn(OpenInode& inode, LockOwner owner, HandleId through) : inode_(inode) {
+  Lock lock(inode.mutex_);
+  inode.changed_.wait(lock, [&] { return inode.announced_releases_ == 0; });
+  lock.unlock();
+  locking_ = Lock(inode.locking_);
+  lock.lock();
+  inode.asking_ = {owner, through};
+}
+
+OpenInode::LockTurn::~LockTurn() {
+  const Lock lock(inode_.mutex_);
+  inode_.asking_.reset();
+}
+
+OpenInode::Announcement OpenInode::announce_release(LockOwner owner) {
+  return announce_release_if([&](LockOwner one, HandleId) { return one == owner; });
+}
+
+OpenInode::Announcement OpenInode::announce_release(HandleId taken_through) {
+  return announce_release_if([&](LockOwner, HandleId through) { return through == taken_through; });
+}
+
+OpenInode::Announcement OpenInode::announce_release_if(
+    const std::function<bool(LockOwner, HandleId)>& is_released) {
+  const Lock lock(mutex_);
+  const auto matches = [&](const auto& held) { return is_released(held.first, held.second); };
+  // A process that was killed may have left its request on the way.
+  if (!(asking_ && matches(*asking_)) && std::ranges::none_of(lock_owners_, matches))
+    return nullptr;
+  announced_releases_++;
+  return {this, [](OpenInode* self) {
+            const Lock ending(self->mutex_);
+            self->announced_releases_--;
+            self->changed_.notify_all();
+          }};
+}
+
+Status OpenInode::lock(const LockTurn&, const Mutation& request, HandleId through,
+                       const Guards& guards) {
   if (request.mode == F_UNLCK) return unlock(request);
-  const Lock locking(locking_);
   drain();
   const Result<Inode> inode = share_.inode(ino_);
   AHEAD_TRY(inode);
@@ -22,7 +61,7 @@ Status OpenInode::lock(const Mutation& request, HandleId through) {
     StepWriter steps;
     if (guessing) steps.add(guess_about(*inode, Aspect::attributes));
     steps.add(request);
-    const Result<Verdict> verdict = exchange(std::move(steps), {}, [&] {
+    const Result<Verdict> verdict = exchange(std::move(steps), guards, [&] {
       lock_owners_[owner_of(request)] = through;
       share_.client().held_locks().add(ino_, stream_->id);
     });
@@ -81,7 +120,7 @@ void OpenInode::wait_for_unlock(std::chrono::nanoseconds at_most) {
   changed_.wait_for(lock, at_most);
 }
 
-Status OpenInode::release_locks(LockOwner owner) {
+Status OpenInode::release_locks(const LockTurn&, LockOwner owner) {
   return unlock({.verb = Verb::lock,
                  .flags = owner.flock ? Mutation::kFlock : 0u,
                  .ino = ino_,
@@ -89,14 +128,30 @@ Status OpenInode::release_locks(LockOwner owner) {
                  .owner = owner.id});
 }
 
-void OpenInode::release_locks(HandleId taken_through) {
-  const Lock locking(locking_);
-  Lock lock(mutex_);
-  const auto owners = lock_owners_;
-  lock.unlock();
-  for (const auto& [owner, handle] : owners) {
-    if (handle == taken_through) std::ignore = release_locks(owner);  // nobody is left to tell
+std::vector<LockOwner> OpenInode::lock_owners(HandleId taken_through) {
+  const Lock lock(mutex_);
+  std::vector<LockOwner> owners;
+  for (const auto& [owner, handle] : lock_owners_) {
+    if (handle == taken_through) owners.push_back(owner);
   }
+  return owners;
+}
+
+bool OpenInode::holds_locks(LockOwner owner) {
+  const Lock lock(mutex_);
+  return lock_owners_.contains(owner);
+}
+
+std::optional<StreamId> OpenInode::guard() {
+  const Lock lock(mutex_);
+  return stream_ && !lock_owners_.empty() ? std::optional(stream_->id) : std::nullopt;
+}
+
+void OpenInode::lose_locks() {
+  const Lock turn(turn_);
+  Lock lock(mutex_);
+  drain(lock);
+  lose_stream();
 }
 
 bool OpenInode::has_locks() {

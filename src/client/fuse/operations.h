@@ -17,11 +17,11 @@ inline uint64_t handle_in(fuse_file_info* file) { return file ? file->fh : 0; }
 uint64_t handle_in(const auto&) { return 0; }
 
 // Makes an operation fit for libfuse. Its Status is the answer, unless it has given another.
-template <auto operation, class... Arguments>
+template <auto operation, Interruptible interruptible = Interruptible::yes, class... Arguments>
 void serve(fuse_req_t raw, Arguments... arguments) {
   const Result<MountState*> user = user_of(raw, (handle_in(arguments) | ... | 0));
   if (!user) return void(fuse_reply_err(raw, user.error().code));
-  Request request(raw, **user);
+  Request request(raw, **user, interruptible);
   const Status status = operation(request, arguments...);
   request.reply(fuse_reply_err, status ? 0 : status.error().code);
 }
@@ -44,6 +44,8 @@ Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name
                            std::string_view target = {});
 // Comes after the file's unsaved writes, and like them fails if its locks have been lost.
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations);
+// Those of one owner, or else all that were taken through the handle. See announce_release().
+Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner> owner);
 // Fails with EACCES only once that is confirmed. Success may rest on an open guess.
 Result<Inode> presume_access(Request& request, Ino ino, int wanted);
 

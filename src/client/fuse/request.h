@@ -19,12 +19,21 @@ namespace ahead::client::mount {
 class Request;
 class SharedHost;
 
+// What may end a request before its handler is done. A call that has failed must have no later
+// effect, so a handler narrows this before it does anything that cannot be taken back.
+enum class Interruptible : uint8_t {
+  yes,           // if its thread is being killed, or has been told to stop and has waited a while
+  if_killed,     // so that no caller is left to be misled
+  when_cut_off,  // as `yes`, but only while the servers do not answer, and it gives EIO
+  no,
+  too_late,  // it has been answered
+};
+
 // The kernel reports every signal, and programs do not expect EINTR from a disk. So a wait ends
-// early only if its thread is being killed, or is told to stop while the servers do not answer.
-// The handler carries on, and its answer is dropped.
+// early only as Interruptible says. The handler's own answer is then dropped.
 class Interrupts {
  public:
-  explicit Interrupts(const Client& client);
+  Interrupts();
 
   void add(Request& request);
   void remove(Request& request);
@@ -32,7 +41,6 @@ class Interrupts {
  private:
   void watch(std::stop_token stop);
 
-  const Client& client_;
   std::mutex mutex_;
   std::condition_variable_any added_;
   std::set<Request*> requests_;
@@ -42,10 +50,7 @@ class Interrupts {
 // What all requests of one user share.
 struct MountState {
   explicit MountState(Client& client, uint64_t handles_from = 0)
-      : share(client),
-        advisory_locks(client.index_path()),
-        handles(share, handles_from),
-        interrupts(client) {}
+      : share(client), advisory_locks(client.index_path()), handles(share, handles_from) {}
 
   // This user, and on a shared host all the others, who have the same names in the kernel.
   std::vector<MountState*> all_users();
@@ -69,7 +74,7 @@ Result<MountState*> user_of(fuse_req_t request, uint64_t handle);
 
 class Request {
  public:
-  Request(fuse_req_t request, MountState& user);
+  Request(fuse_req_t request, MountState& user, Interruptible interruptible);
   Request(const Request&) = delete;
   ~Request();
 
@@ -82,6 +87,14 @@ class Request {
   bool is_self_access() const { return mount.self_access.is(thread); }
   bool interrupted() const { return interrupted_; }
 
+  // EINTR if the request has been answered already. Its handler must then have no more effects.
+  Status set_interruptible(Interruptible interruptible);
+  // Comes before a change to this inode is sent. That cannot be recalled, so from here on the
+  // caller waits for the verdict, whatever signals it gets.
+  Status begin_change(Ino ino);
+  // That, and then Walk::change.
+  Status change(std::vector<Mutation> mutations);
+
   // Calls one of the fuse_reply functions. False if the answer reached nobody.
   bool reply(auto function, auto... arguments) {
     const fuse_req_t request = unanswered_.exchange(nullptr);
@@ -91,11 +104,12 @@ class Request {
     if (walk_) mount.walks.keep(thread, std::move(walk_));
     return function(request, arguments...) == 0;
   }
-  // From any thread.
-  void abandon();
+  // From any thread. Answers it, if its thread's signals allow that.
+  bool try_to_abandon();
 
  private:
   std::atomic<fuse_req_t> unanswered_;
+  std::atomic<Interruptible> interruptible_;
   std::atomic<bool> interrupted_ = false;
   std::unique_ptr<Walk> walk_;
 };

@@ -69,8 +69,11 @@ Status put(Request& request, Ino ino, const char* name, std::optional<std::strin
       StepWriter steps;
       steps.add(guess_about(*inode, Aspect::access));
       steps.add(change);
-      const Result<Verdict> verdict = share.submit(std::move(steps)).get();
-      AHEAD_TRY(verdict);
+      AHEAD_TRY(request.begin_change(ino));
+      const Result<Verdict> verdict =
+          share.submit(std::move(steps), share.client().held_locks().guards_of(request.thread))
+              .get();
+      if (!verdict) return Error{EIO};
       return passed(*verdict) ? Status() : Error{first_error(*verdict) ?: ERESTART};
     });
     if (made || made.error().code != ERESTART) return made;
