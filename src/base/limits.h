@@ -78,6 +78,8 @@ inline constexpr size_t kLeastOmittedBytes =
 inline constexpr size_t kMaxPinnedOrigins = 16;  // of one connection
 inline constexpr int kPinnedOriginSeconds = 60;
 inline constexpr uint32_t kMaxVolumes = 256;
+// A client that has been away for more of a volume's sequencers than this starts afresh.
+inline constexpr size_t kMaxRememberedTerms = 4096;
 inline constexpr size_t kMaxVolumeDepth = 64;  // folders above a volume's root, in one volume
 // Of log that a server keeps in memory for those who copy one of its volumes.
 inline constexpr uint64_t kMovingLogBytes = 256 * kMiB;

@@ -2,8 +2,6 @@
 // run/state/looks.h. Nothing here needs two machines' clocks to agree. Freestanding.
 #pragma once
 
-#include <utility>
-
 #include "base/fields.h"
 #include "base/limits.h"
 #include "fs/volume.h"
@@ -18,10 +16,11 @@ struct Date {
   AHEAD_FIELDS(epoch, time, volume)
 };
 
-// Dates of two volumes cannot be compared, so then it is `newer`, which was learned last.
+// Dates of two sequencers cannot be compared, so then it is `newer`, which was learned last. Even
+// epochs start again when a cluster is founded again.
 constexpr Date later_of(Date older, Date newer) {
-  const bool stays = older.volume == newer.volume &&
-                     std::pair(older.epoch, older.time) > std::pair(newer.epoch, newer.time);
+  const bool stays =
+      older.volume == newer.volume && older.epoch == newer.epoch && older.time > newer.time;
   return stays ? older : newer;
 }
 

@@ -20,13 +20,9 @@ def python(lab, source):
     return f"{PYTHON} -u {path}"
 
 
-@pytest.mark.known_bug("x1")
 def test_a_cache_does_not_outlast_the_history_that_it_came_from(lab):
-    """A single server comes back with an older copy of its disk. What was saved since is gone, as it must be. But it keeps its
-    cluster id and hands out the same versions again, and that id is all that a cache checks (src/client/daemon/engine.cc:100-105).
-    So Alice's cache holds Tuesday's bytes and names under the versions that Bob's later, saved changes get. The server confirms
-    her guesses, so she never sees his. A file whose version has only gone back gives ENOENT or ESTALE
-    (src/client/cache/index.cc:125). Restarting her client cures neither."""
+    """A single server comes back with an older copy of its disk, and hands out the same versions again. Alice's cache holds
+    Tuesday's bytes and names under the versions that Bob's later changes get, and must not be believed."""
     alice = lab.client("alice")
     alice.plain("mkdir d; echo monday >d/file; echo monday >other")
     data, copy = lab.folder / "server-1/data", lab.scratch / "copy"
@@ -100,6 +96,38 @@ def test_a_job_reads_the_rest_of_a_file_that_it_has_written_to_while_local_disk_
     for way, flags, environment in ("waiting", ["--wait"], slow), ("quick", [], {}), ("ahead", [], slow):
         job = lab.client(way).run(f"unset LD_PRELOAD; {program}", *flags, cwd=way, env=environment, status=None)
         assert job.output == "72\n", f"{way}: {job.errors}"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("group_2", ["up", "down"])
+def test_a_saved_cache_is_checked_against_each_volume_before_it_is_used(lab, group_2):
+    """The disk is copied while its server runs, as a snapshot of the device would be, so both histories have the same sequencer."""
+    lab.volume("create", "chip", group=2)
+    alice = lab.client("alice")
+    alice.plain("echo monday >chip/file")
+    data, copy = lab.folder / "server-2/data", lab.scratch / "copy"
+    lab.server(2, "pause"), local(f"cp -a {data} {copy}"), lab.server(2, "resume")
+    alice.plain("echo tuesday >chip/file; cat chip/file")
+    alice.daemon("stop")
+    lab.server(2, "kill"), local(f"rm -r {data}; mv {copy} {data}"), lab.server(2, "start")
+    lab.client("bob").plain("echo wednesday >chip/file")
+    if group_2 == "down":
+        lab.server(2, "kill")
+    alice.daemon("start")
+    lab.server(2, "start")
+    assert alice.run("cat chip/file >seen; cat seen").output == "wednesday\n"
+
+
+def test_a_client_that_has_seen_nothing_of_what_was_lost_goes_on(lab):
+    alice = lab.client("alice")
+    alice.plain("echo monday >file")
+    alice.link("--cut")
+    data, copy = lab.folder / "server-1/data", lab.scratch / "copy"
+    lab.server(1, "stop"), local(f"cp -a {data} {copy}"), lab.server(1, "start")
+    lab.client("bob").plain("echo tuesday >file")
+    lab.server(1, "kill"), local(f"rm -r {data}; mv {copy} {data}"), lab.server(1, "start")
+    alice.link("--heal")
+    assert alice.plain("echo more >>file; cat file").output == "monday\nmore\n"
 
 
 def family_of(pid):

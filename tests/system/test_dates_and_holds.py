@@ -35,13 +35,9 @@ def test_a_change_that_has_waited_for_a_hold_is_not_backdated_into_it(lab, outsi
 
 
 @pytest.mark.parametrize("fault", ["a restart", "a reboot"])
-@pytest.mark.known_bug("o3", controls=["a restart"])
 def test_dates_are_checked_after_a_single_servers_machine_has_rebooted(lab, fault):
-    """`mkdir` on the share locks a local counter, and yet the job reads the value from before a colleague's turn.
-
-    A single server's epoch is always 1 (src/server/log/local_log.cc:14), and a reboot sets its steady clock back. Clients keep the
-    later reading of that epoch (src/fs/date.h:22-26) until their daemon is restarted, so all their dates lie in the future, and the
-    sequencer takes such a date as it is (src/server/sequencer/backdating.cc:45). A time namespace stands in for the first boot."""
+    """`mkdir` on the share locks a local counter. A reboot sets the server's steady clock back, and the job's dates must
+    not then lie in the future. A time namespace stands in for the first boot."""
     lab.server(1, "kill")
     lab.launcher = ["unshare", "--time", "--monotonic=86400", "--fork"]
     lab.server(1, "start")

@@ -65,11 +65,9 @@ def test_a_disk_from_before_a_new_founding_is_not_served(lab, disk):
 
 @pytest.mark.lab(servers=3, seconds=115)
 @pytest.mark.parametrize("lost_writes", [1, 5])
-@pytest.mark.known_bug("a2")
 def test_a_restarted_client_reads_what_is_saved_after_a_new_founding(lab, lost_writes):
-    """ "Most disks are lost for good" ends with "restart the clients". But the cache outlasts a restart, and is emptied only if the share's
-    id has changed (src/client/daemon/engine.cc:100), which a new founding keeps. Versions are used again. Where the cached one is reached
-    again, the servers confirm content that they never held, for good; where it is not, a file that exists gives ENOENT or ESTALE."""
+    """The new founding uses versions again, so the saved cache holds other bytes under a version that is reached again, or
+    a version that is not."""
     ann = lab.client("ann")
     ann.plain("echo first >f")
     await_spare(lab.folder, 1)

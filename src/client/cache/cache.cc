@@ -13,7 +13,8 @@
 namespace ahead::client {
 namespace {
 
-constexpr uint32_t kSnapshotFormat = 3;
+constexpr uint32_t kSnapshotFormat = 4;
+constexpr size_t kMostHeadBytes = 1 * kMiB;
 
 // The file holds a checksum of this, this, and the index's bytes.
 struct Snapshot {
@@ -24,14 +25,15 @@ struct Snapshot {
   Index::Image image;
   uint64_t image_bytes = 0;
   uint64_t image_checksum = 0;
+  std::vector<VolumePoint> seen;
 
   AHEAD_FIELDS(format, owner, synced, segments, image.generation, image.groups, image.chunks,
-               image.inode_count, image_bytes, image_checksum)
+               image.inode_count, image_bytes, image_checksum, seen)
 };
 
 uint64_t checksum(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
-std::optional<Snapshot> parse_snapshot(std::string_view file) {
+std::optional<Snapshot> parse_head(std::string_view file) {
   uint64_t expected = 0;
   std::string_view head;
   Decoder decoder(file);
@@ -40,7 +42,12 @@ std::optional<Snapshot> parse_snapshot(std::string_view file) {
   auto snapshot = decode<Snapshot>(head);
   if (!snapshot || snapshot->format != kSnapshotFormat) return std::nullopt;
   snapshot->image.bytes = file.substr(head.end() - file.begin());
-  const bool whole = snapshot->image.bytes.size() == snapshot->image_bytes &&
+  return snapshot;
+}
+
+std::optional<Snapshot> parse_snapshot(std::string_view file) {
+  const auto snapshot = parse_head(file);
+  const bool whole = snapshot && snapshot->image.bytes.size() == snapshot->image_bytes &&
                      checksum(snapshot->image.bytes) == snapshot->image_checksum;
   return whole ? snapshot : std::nullopt;
 }
@@ -59,13 +66,25 @@ Result<std::unique_ptr<Cache>> Cache::open(const std::string& folder, uint64_t c
 Cache::Cache(const std::string& folder, uint64_t capacity, std::unique_ptr<Index> index)
     : snapshot_path_(folder + "/index"),
       index_(std::move(index)),
-      segments_(folder, capacity, *index_) {}
+      segments_(folder, capacity, *index_) {
+  read_saved_points();
+}
+
+void Cache::read_saved_points() {
+  const auto file = open_file(snapshot_path_, O_RDONLY);
+  std::string front(file ? kMostHeadBytes : 0, '\0');
+  if (file) front.resize(std::max<ssize_t>(::read(file->get(), front.data(), front.size()), 0));
+  const auto snapshot = parse_head(front);
+  if (!snapshot) return;
+  saved_points_.emplace();
+  for (const auto& [volume, point] : snapshot->seen) (*saved_points_)[volume].push_back(point);
+}
 
 void Cache::restore(std::string owner) {
   owner_ = std::move(owner);
   const auto file = read_file(snapshot_path_);
   const auto snapshot = file ? parse_snapshot(*file) : std::nullopt;
-  if (!snapshot || snapshot->owner != owner_) {
+  if (!snapshot || !saved_points_ || snapshot->owner != owner_) {
     if (file) log_info("the cache is damaged, or from another share, user or version: emptying it");
     unlink(snapshot_path_.c_str());
     std::ignore = sync_path(segments_.folder());  // it must not come back and describe new segments
@@ -92,11 +111,14 @@ void Cache::verify_chunks() {
   }
 }
 
-Status Cache::save(bool final) {
+Status Cache::save(bool final, const std::map<VolumeId, LogPoints>& seen) {
   Snapshot snapshot{.owner = owner_,
                     .synced = final && segments_.sync(),
                     .segments = segments_.sizes(),
                     .image = index_->image()};
+  for (const auto& [volume, points] : seen) {
+    for (const LogPoint& point : points) snapshot.seen.push_back({volume, point});
+  }
   snapshot.image_bytes = snapshot.image.bytes.size();
   snapshot.image_checksum = checksum(snapshot.image.bytes);
   const std::string head = encode(snapshot);

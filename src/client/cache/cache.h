@@ -2,8 +2,11 @@
 // the folder.
 #pragma once
 
+#include <map>
+
 #include "client/cache/index.h"
 #include "client/cache/segments.h"
+#include "wire/protocol/lineage.h"
 
 namespace ahead::client {
 
@@ -13,6 +16,11 @@ class Cache {
   static Result<std::unique_ptr<Cache>> open(const std::string& folder, uint64_t capacity,
                                              uint64_t index_bytes = kMaxIndexLiveBytes);
 
+  // Which points of each volume's history the saved cache was filled from. Whoever restores it must
+  // ask the servers whether they still have those, before any of it is used.
+  std::map<VolumeId, LogPoints> saved_points() const {
+    return saved_points_.value_or(std::map<VolumeId, LogPoints>());
+  }
   // Takes up what an earlier run saved for the same `owner`, and deletes anything else. Call it
   // once, before any other use.
   void restore(std::string owner);
@@ -21,7 +29,7 @@ class Cache {
   Status admit_reader(uid_t reader) { return segments_.admit_reader(reader); }
 
   // Unless the save is `final`, the content is not synced, and restore() hashes all of it.
-  Status save(bool final);
+  Status save(bool final, const std::map<VolumeId, LogPoints>& seen = {});
 
   CacheView view() const { return index_->view(); }
   Index& index() { return *index_; }
@@ -35,9 +43,11 @@ class Cache {
  private:
   Cache(const std::string& folder, uint64_t capacity, std::unique_ptr<Index> index);
 
+  void read_saved_points();
   void verify_chunks();
 
   std::string snapshot_path_;
+  std::optional<std::map<VolumeId, LogPoints>> saved_points_;  // none if they could not be read
   std::string owner_;
   std::unique_ptr<Index> index_;
   Segments segments_;

@@ -13,7 +13,8 @@ using namespace layout;
 // neighbours together. If there is too much, it leaves behind the oldest of what no job has used.
 class Index::Compaction {
  public:
-  explicit Compaction(Index& index) : index_(index) {}
+  Compaction(Index& index, std::optional<VolumeId> forgotten)
+      : index_(index), forgotten_(forgotten) {}
 
   void run() {
     collect();
@@ -42,7 +43,7 @@ class Index::Compaction {
 
   void collect_node(Ref ref) {
     const Node& node = index_.at<Node>(ref);
-    if (node.inode.links == 0 && !node.used) return;
+    if ((node.inode.links == 0 && !node.used) || volume_of(node.inode.ino) == forgotten_) return;
     uint32_t bytes = sizeof(Node) + 16;
     if (node.inode.is_folder() && node.below) {
       for_each(index_.base_, node.below + kNamesTable,
@@ -109,9 +110,10 @@ class Index::Compaction {
   }
 
   Index& index_;
+  const std::optional<VolumeId> forgotten_;
   std::vector<Record> records_;
 };
 
-void Index::compact() { Compaction(*this).run(); }
+void Index::compact(std::optional<VolumeId> forgotten) { Compaction(*this, forgotten).run(); }
 
 }  // namespace ahead::client

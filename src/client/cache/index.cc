@@ -147,6 +147,14 @@ void Index::forget_hidden_content() {
   });
 }
 
+std::set<VolumeId> Index::volumes() const {
+  std::set<VolumeId> found;
+  for_each(base_, roots().groups, [&](Ref group) {
+    found.insert(volume_of(Ino{at<Group>(group).number * Group::kSize}));
+  });
+  return found;
+}
+
 void Index::mark_used(Ino ino) {
   // Written only once, since readers share the cache line.
   if (Node* found = node(ino); found && !found->used) found->used = true;

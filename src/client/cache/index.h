@@ -3,9 +3,11 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/fd.h"
+#include "fs/volume.h"
 #include "wire/local/cache_layout.h"
 #include "wire/protocol/facts.h"
 
@@ -73,7 +75,9 @@ class Index {
   Image image() const;
   void restore(const Image& image);
 
-  void compact();
+  // With `forgotten`, it keeps nothing of that volume's inodes, not even their versions.
+  void compact(std::optional<VolumeId> forgotten = {});
+  std::set<VolumeId> volumes() const;  // of which it has inodes
 
  private:
   using Ref = layout::Ref;

@@ -54,7 +54,9 @@ class Daemon final : public Client {
 
   Status connect() {
     AHEAD_TRY(take_number(streams_));
-    return call<Status>([&](auto done) { done(jobs_.listen(folder_)); });
+    return call<Status>([&](auto done) {
+      engine_.await_checked_cache([this, done] { done(jobs_.listen(folder_)); });
+    });
   }
 
   void stop() override {

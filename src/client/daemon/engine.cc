@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr auto kSaveWhenIdleFor = 10s;
 constexpr auto kSaveAtLeastEvery = 10min;
+constexpr auto kCheckCacheWithin = 1s;
+constexpr int kRoundTripsToCheckCache = 10;
 constexpr size_t kInosPerMessage = 10'000;
 
 void in_pieces(const std::vector<Ino>& inos, auto visit) {
@@ -44,7 +46,8 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
 
                .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
                .packer = &packer_,
-               .wants_office_keys = !config.office_cache.empty()}),
+               .wants_office_keys = !config.office_cache.empty(),
+               .seen_earlier = cache.saved_points()}),
       office_(io, config.office_cache),
       route_(router_, office_, cache),
       cache_filler_(cache),
@@ -56,6 +59,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       prefetcher_(fetcher_, user_),
       demand_fetcher_(fetcher_, prefetcher_),
       read_leases_(io, config.read_leases, fetcher_, std::bind_front(&Router::link, &router_)),
+      check_timer_(io),
       keep_open_timer_(io),
       save_timer_(io) {}
 
@@ -101,6 +105,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
   if (owner_.empty()) {
     user_ = welcome.user;
     cache_.restore(owner_ = owner);
+    begin_checking_cache();
   } else if (!owner_.starts_with(cluster) || welcome.user.uid != user_.uid) {
     return Error{EIO, "the servers now hold another share, as after a restore: restart the client"};
   } else if (owner != owner_) {
@@ -110,6 +115,10 @@ Status Engine::on_welcome(const Welcome& welcome) {
     cache_.index().forget_hidden_content();
     on_news_();
   }
+  if (welcome.has_gone_back && unchecked_.contains(volume))
+    log_warning("volume ", uint32_t(volume),
+                " has lost changes that the cache had seen: forgetting it");
+  finish_checking(volume, !welcome.has_gone_back);
   std::vector<Ino> folders = cache_.index().folders_with_names();
   if (volume == VolumeId::root) {
     for (const Ino folder : folders) router_.expect_use_of(volume_of(folder));
@@ -127,6 +136,29 @@ Status Engine::on_welcome(const Welcome& welcome) {
   keep_open();
   observe_clock(welcome.clock);
   return {};
+}
+
+// A job's guess about a volume may be checked by way of another, so no volume's first use can be
+// waited for. One whose group is down must not keep the client from starting either.
+void Engine::begin_checking_cache() {
+  unchecked_ = cache_.index().volumes();
+  for (const VolumeId volume : unchecked_) router_.link(volume);
+  check_timer_.expires_after(kCheckCacheWithin +
+                             kRoundTripsToCheckCache *
+                                 std::chrono::nanoseconds(link_.timing().round_trip()));
+  check_timer_.async_wait([this](std::error_code cancelled) {
+    while (!cancelled && !unchecked_.empty()) finish_checking(*unchecked_.begin(), false);
+  });
+}
+
+void Engine::finish_checking(VolumeId volume, bool is_sound) {
+  if (unchecked_.erase(volume) && !is_sound) cache_.index().compact(volume);
+  if (unchecked_.empty() && on_checked_) std::exchange(on_checked_, {})();
+}
+
+void Engine::await_checked_cache(std::function<void()> done) {
+  if (unchecked_.empty()) return done();
+  on_checked_ = std::move(done);
 }
 
 void Engine::observe_clock(const std::optional<Date>& clock) {
@@ -309,7 +341,7 @@ void Engine::save_when_idle() {
 
 void Engine::save(bool final) {
   unsaved_since_.reset();
-  if (const Status saved = cache_.save(final); !saved) {
+  if (const Status saved = cache_.save(final, router_.seen()); !saved) {
     log_warning("the cache will not outlast a restart: ", saved.error().message);
   }
 }

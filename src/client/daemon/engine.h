@@ -20,6 +20,10 @@ class Engine {
   Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls, Cache& cache,
          std::function<void()> on_news);
 
+  // After that, and before anybody reads the cache: it has then lost whatever an earlier run had
+  // from a history that the servers no longer hold. Call it once.
+  void await_checked_cache(std::function<void()> done);
+
   // A job's batch adds to its `usage`. The mount's has none.
   void submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done,
               LeaseReader writer = LeaseReader::mount);
@@ -59,6 +63,8 @@ class Engine {
   };
 
   Status on_welcome(const Welcome& welcome);
+  void begin_checking_cache();
+  void finish_checking(VolumeId volume, bool is_sound);
   void observe_clock(const std::optional<Date>& clock);
   void on_changes(Changes changes);
   void note_gap();
@@ -97,6 +103,10 @@ class Engine {
   std::deque<InoRange> leases_;
   std::deque<Taker> takers_;
   bool leasing_ = false;
+
+  std::set<VolumeId> unchecked_;  // of which the restored cache has inodes, until their Welcome
+  std::function<void()> on_checked_;
+  asio::steady_timer check_timer_;
 
   std::unordered_map<Ino, uint32_t> held_;
   Clock::duration keep_open_every_{};

@@ -28,7 +28,8 @@ Link::Link(asio::io_context& io, Options options)
       timer_(io),
       replica_(io, {options_.tls, std::bind_front(&Link::addresses_for_reading, this), timing_,
                     std::bind_front(&Link::ask_sequencer, this), std::bind_front(&Link::tell, this),
-                    options_.on_changes}),
+                    options_.on_changes, seen_}),
+      seen_(options_.seen_earlier[options_.volume]),
       last_contact_(Clock::now()) {
   std::random_device random;
   session_id_ = options_.session;
@@ -178,6 +179,7 @@ void Link::receive(Line& line, const std::string& bytes) {
   if (const auto* refusal = std::get_if<Refusal>(&*message)) return on_refusal(line, *refusal);
   if (&line != current_ || std::holds_alternative<ToVolume>(*message)) return;
   if (auto* changes = std::get_if<Changes>(&*message)) {
+    note_point(seen_, changes->point);
     return options_.on_changes(std::move(*changes));
   }
   if (const auto* news = std::get_if<LeaseNews>(&*message)) {
@@ -187,6 +189,7 @@ void Link::receive(Line& line, const std::string& bytes) {
   last_contact_ = awaited_since_ = Clock::now();
   set_trouble("");
   const auto take = [this](auto& answer) {
+    note_point(seen_, answer.point);
     replica_.watch(folders_told(answer));
     session_.receive(std::move(answer));
   };
@@ -223,10 +226,12 @@ void Link::on_pong(Line& line, const Pong& pong) {
   setback_.note(our_now + timing_.clock_offset() - steady_now, steady_now);
   if (greets) {
     line.said_hello = true;
+    line.claimed = seen_;
     line.connection->send(encode(ToServer(Hello{.session = session_id_,
                                                 .connection = ++hellos_,
                                                 .oldest_version = kOldestVersion,
-                                                .setback = setback_.amount()})));
+                                                .setback = setback_.amount(),
+                                                .seen = seen_})));
   }
   if (&line == current_ && !session_.waiting()) last_contact_ = Clock::now();
 }
@@ -234,6 +239,10 @@ void Link::on_pong(Line& line, const Pong& pong) {
 void Link::on_welcome(Line& line, const Welcome& welcome) {
   if (!line.said_hello || &line == current_ || (current_ && welcome.epoch < epoch_)) {
     return close(line);
+  }
+  if (const Status followed = follow_history(line, welcome); !followed) {
+    if (options_.on_gone_back) options_.on_gone_back(followed.error());
+    return stop(followed.error());
   }
   if (current_) close(*current_);
   current_ = &line;
@@ -252,6 +261,24 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   }
   last_contact_ = Clock::now();
   session_.connected();
+}
+
+Status Link::follow_history(const Line& line, const Welcome& welcome) {
+  if (welcome.has_gone_back && welcomes_ > 0) {
+    return Error{EIO,
+                 welcome.cluster != cluster_
+                     ? "the servers now hold another share, as after a restore: restart the client"
+                     : "the servers have lost changes that this client has seen, as after the loss "
+                       "of their disks: restart the client"};
+  }
+  cluster_ = welcome.cluster;
+  if (!welcome.point) return {};  // an older server has checked nothing
+  std::erase_if(seen_, [&](const LogPoint& point) {
+    return welcome.has_gone_back || (point.position <= welcome.point->position &&
+                                     std::ranges::count(line.claimed, point) > 0);
+  });
+  note_point(seen_, welcome.point);
+  return {};
 }
 
 void Link::on_refusal(Line& line, const Refusal& refusal) {

@@ -42,6 +42,11 @@ class Link {
     bool wants_office_keys = false;
     VolumeId volume{};
     SessionId session{};  // 0 for a new one
+    // What an earlier run had seen of each volume. If the volume has gone back in time since then,
+    // its first Welcome says so.
+    std::map<VolumeId, LogPoints> seen_earlier;
+    // The volume has gone back in time since this link first heard from it, and the link stops.
+    std::function<void(const Error&)> on_gone_back;
   };
 
   Link(asio::io_context& io, Options options);
@@ -68,7 +73,9 @@ class Link {
   std::string sequencer() const;
   uint64_t bytes_sent() const;
   uint64_t bytes_received() const;
-  FormatVersion version() const { return version_; }  // as of the last Welcome
+  const LogPoints& seen() const { return seen_; }
+  void note_seen(LogPoint point) { note_point(seen_, point); }  // by way of another volume
+  FormatVersion version() const { return version_; }            // as of the last Welcome
 
  private:
   struct Server {
@@ -87,6 +94,7 @@ class Link {
     Clock::time_point dialled, last_ping;
     std::optional<Clock::time_point> silent_since;  // a ping, until something arrives
     bool open = false, said_hello = false, closed = false;
+    LogPoints claimed;  // in its Hello
   };
 
   // A request, which is made again for any inodes with which handles could help.
@@ -111,6 +119,7 @@ class Link {
   void receive(Line& line, const std::string& bytes);
   void on_pong(Line& line, const Pong& pong);
   void on_welcome(Line& line, const Welcome& welcome);
+  Status follow_history(const Line& line, const Welcome& welcome);
   void on_refusal(Line& line, const Refusal& refusal);
   void on_close(Line& line, const Error& why);
   bool is_shut_out() const;
@@ -141,6 +150,8 @@ class Link {
   Line* current_ = nullptr;  // the sequencer's
   uint64_t epoch_ = 0;
   FormatVersion version_ = 0;
+  ClusterId cluster_{};
+  LogPoints seen_;
   SessionId session_id_{};
   uint64_t hellos_ = 0;
   uint64_t welcomes_ = 0;

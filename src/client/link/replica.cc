@@ -117,6 +117,7 @@ void Replica::receive(const std::string& bytes) {
   if (auto* reply = std::get_if<Reply>(&*message)) return on_reply(std::move(*reply));
   if (auto* changes = std::get_if<Changes>(&*message); changes && stream_) {
     if (!std::exchange(streaming_, true)) options_.tell_sequencer(Unsubscribe{});
+    note_point(options_.seen, changes->point);
     return options_.on_changes(std::move(*changes));
   }
   // A server that hears no sequencer has no changes to tell.
@@ -127,6 +128,7 @@ void Replica::receive(const std::string& bytes) {
 void Replica::on_reply(Reply reply) {
   const auto found = requests_.find(reply.id);
   if (found == requests_.end()) return;
+  note_point(options_.seen, reply.point);
   if (std::vector<Ino> folders = folders_told(reply); stream_) {
     note_watched(folders);
   } else if (!folders.empty()) {

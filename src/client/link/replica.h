@@ -28,6 +28,7 @@ class Replica {
     std::function<void(Request, Session::OnReply)> ask_sequencer;
     std::function<void(const ToServer&)> tell_sequencer;
     std::function<void(Changes)> on_changes;
+    LogPoints& seen;  // the link's
   };
 
   Replica(asio::io_context& io, Options options)

@@ -63,6 +63,8 @@ Link& Router::link(VolumeId volume) {
   Link::Options options = options_;
   options.volume = volume;
   options.handles_for = std::bind_front(&Router::handles_for, this);
+  // Batches for any volume may carry guesses about that one.
+  options.on_gone_back = std::bind_front(&Router::stop, this);
   Link& made = links_.try_emplace(volume, io_, std::move(options)).first->second;
   if (stopped_) made.stop(*stopped_);
   return made;
@@ -177,7 +179,13 @@ std::shared_ptr<const Batch> Router::submit_to(VolumeId volume, Batch batch,
         add_lease(number_within_volume(mutation->ino));
     }
   }
-  return link(volume).submit(std::move(batch), std::move(done), std::move(deduplication));
+  auto judged = [this, done = std::move(done)](const Batch& sent, Result<Judgement> judgement) {
+    if (judgement) {
+      for (const auto& [other, point] : judgement->foreign_points) link(other).note_seen(point);
+    }
+    done(sent, std::move(judgement));
+  };
+  return link(volume).submit(std::move(batch), std::move(judged), std::move(deduplication));
 }
 
 void Router::keep_open(const std::vector<Ino>& inos) {
@@ -189,6 +197,12 @@ void Router::keep_open(const std::vector<Ino>& inos) {
 void Router::stop(const Error& why) {
   stopped_ = why;
   for (auto& [volume, link] : links_) link.stop(why);
+}
+
+std::map<VolumeId, LogPoints> Router::seen() const {
+  std::map<VolumeId, LogPoints> all;
+  for (const auto& [volume, link] : links_) all[volume] = link.seen();
+  return all;
 }
 
 std::string Router::trouble() const {

@@ -35,6 +35,8 @@ class Router {
   void keep_open(const std::vector<Ino>& inos);
   void stop(const Error& why);
 
+  std::map<VolumeId, LogPoints> seen() const;
+
   // Over all the links. A volume that is down is no trouble while nothing waits for it.
   std::string trouble() const;
   Error failure() const;  // why work last failed; its code is 0 if none has

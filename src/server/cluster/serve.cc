@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "base/clock.h"
 #include "base/log.h"
 #include "server/cluster/peers.h"
 #include "server/log/local_log.h"
@@ -39,6 +40,19 @@ Error from_store(Error error) {
 
 std::string store_folder(const ServerConfig& config) { return config.data + "/store"; }
 
+// An epoch names a sequencer's steady clock, which a reboot sets back, so each start needs its own.
+// The time of day keeps them apart even if the disk has gone back.
+Result<Epoch> take_next_epoch(const std::string& path) {
+  const auto text = read_file(path);
+  if (!text && text.error().code != ENOENT) return text.error();
+  constexpr uint64_t kMostEpochs = uint64_t{1} << 43;  // the bits above are for a generation
+  const uint64_t last = text ? std::strtoull(text->c_str(), nullptr, 10) : 0;
+  const uint64_t now = wall_time() / std::chrono::milliseconds(1);
+  const uint64_t next = std::max(last % kMostEpochs + 1, now % kMostEpochs);
+  AHEAD_TRY(replace_file(path, std::to_string(next)));
+  return Epoch{next};
+}
+
 Status serve(const Instance& instance, std::stop_token stop,
              const std::function<Result<std::unique_ptr<Log>>(Store&)>& open_log) {
   Alarm alarm;
@@ -66,7 +80,9 @@ Status serve(const Instance& instance, std::stop_token stop,
 
 Status serve_alone(const Instance& instance, std::stop_token stop) {
   return serve(instance, stop, [&](Store&) -> Result<std::unique_ptr<Log>> {
-    auto log = LocalLog::open(instance.config.data + "/log");
+    const auto epoch = take_next_epoch(instance.config.data + "/epoch");
+    AHEAD_TRY(epoch);
+    auto log = LocalLog::open(instance.config.data + "/log", *epoch);
     AHEAD_TRY(log);
     return std::unique_ptr<Log>(std::move(*log));
   });

@@ -50,6 +50,7 @@ void ConnectionHandler::read_reply(JobRef job) {
   Reply reply = job->answer();
   if (!services_.store.latest().sound()) return close();
   reply.id = request.id;
+  reply.point = services_.store.point();
   audit_answer(*connection_, reply);
   const bool more = reply.more, bulk = request.bulk;
   std::vector<Ino> folders = folders_told(reply);

@@ -40,9 +40,9 @@ struct Loop {
   }};
 };
 
-ClusterId random_cluster_id() {
+uint64_t random_id() {
   std::random_device random;
-  return ClusterId{uint64_t{random()} << 32 | random() | 1};
+  return uint64_t{random()} << 32 | random() | 1;
 }
 
 Hash random_secret() {
@@ -329,7 +329,9 @@ class RunningServer final : public Server, private LogListener {
                                .orphan_grace = config_.orphan_grace.count(),
                                .volume = config_.volume,
                                .generation = config_.generation,
-                               .cluster = random_cluster_id(),
+                               .term = TermId{random_id()},
+                               .founding = log_.founding(),
+                               .cluster = ClusterId{random_id()},
                                .root = new_root(config_),
                                .secret = random_secret()};
     options.send_to_volume = std::bind_front(&VolumeLinks::send, links);

@@ -9,13 +9,8 @@
 #include "server/log/segment.h"
 
 namespace ahead::server {
-namespace {
 
-constexpr Epoch kOnlyEpoch{1};
-
-}  // namespace
-
-Result<std::unique_ptr<LocalLog>> LocalLog::open(const std::string& folder) {
+Result<std::unique_ptr<LocalLog>> LocalLog::open(const std::string& folder, Epoch epoch) {
   AHEAD_TRY(make_folder(folder));
   auto names = list_folder(folder);
   AHEAD_TRY(names);
@@ -28,7 +23,8 @@ Result<std::unique_ptr<LocalLog>> LocalLog::open(const std::string& folder) {
   std::ranges::sort(segments);
   auto saved = SavedMark::open(folder + "/saved");
   AHEAD_TRY(saved);
-  return std::unique_ptr<LocalLog>(new LocalLog(folder, std::move(segments), std::move(*saved)));
+  return std::unique_ptr<LocalLog>(
+      new LocalLog(folder, epoch, std::move(segments), std::move(*saved)));
 }
 
 void LocalLog::start(Position applied, LogListener& listener) {
@@ -47,7 +43,7 @@ void LocalLog::stop() {
 }
 
 void LocalLog::append(Epoch epoch, std::string entry) {
-  AHEAD_CHECK(epoch == kOnlyEpoch && entry.size() <= kMaxEntryBytes);
+  AHEAD_CHECK(epoch == epoch_ && entry.size() <= kMaxEntryBytes);
   std::lock_guard lock(mutex_);
   queue_.push_back(std::move(entry));
   changed_.notify_one();
@@ -63,7 +59,7 @@ Status LocalLog::run(Position applied, LogListener& listener) {
   AHEAD_TRY(replay(applied, listener));
   AHEAD_TRY(begin_segment());
   replayed_ = true;
-  listener.lead(kOnlyEpoch, last_);
+  listener.lead(epoch_, last_);
   for (Position released = 0;;) {
     std::vector<std::string> entries;
     {

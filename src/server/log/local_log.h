@@ -18,7 +18,7 @@ namespace ahead::server {
 class LocalLog final : public Log {
  public:
   // Creates `folder` if it is missing.
-  static Result<std::unique_ptr<LocalLog>> open(const std::string& folder);
+  static Result<std::unique_ptr<LocalLog>> open(const std::string& folder, Epoch epoch = Epoch{1});
   ~LocalLog() override { stop(); }
 
   void start(Position applied, LogListener& listener) override;
@@ -30,8 +30,11 @@ class LocalLog final : public Log {
   void release(Position position) override;
 
  private:
-  LocalLog(std::string folder, std::deque<Position> segments, SavedMark saved)
-      : folder_(std::move(folder)), segments_(std::move(segments)), saved_(std::move(saved)) {}
+  LocalLog(std::string folder, Epoch epoch, std::deque<Position> segments, SavedMark saved)
+      : folder_(std::move(folder)),
+        epoch_(epoch),
+        segments_(std::move(segments)),
+        saved_(std::move(saved)) {}
 
   Status run(Position applied, LogListener& listener);
   Status replay(Position applied, LogListener& listener);
@@ -42,6 +45,7 @@ class LocalLog final : public Log {
   std::string segment_path(Position first) const;
 
   const std::string folder_;
+  const Epoch epoch_;
   std::atomic<bool> replayed_ = false;
 
   // The writer thread's.

@@ -18,6 +18,10 @@ using Position = uint64_t;
 // One sequencer's term of office. A later term has a higher number.
 enum class Epoch : uint64_t { none = 0 };
 
+// Random, and new each time that a group of servers starts its logs afresh. None for a single
+// server, and for a group that was founded before version 8.
+enum class FoundingId : uint64_t { none = 0 };
+
 // What a server that is not the sequencer can tell a client.
 struct Guidance {
   std::string sequencer;             // its address for clients; empty if none is known
@@ -86,6 +90,9 @@ class Log {
 
   // The newest version that every server is known to understand; 0 while one does not answer.
   virtual FormatVersion common_version() const { return kNewestVersion; }
+
+  // Known by the time of lead().
+  virtual FoundingId founding() const { return FoundingId::none; }
 
   // The store holds the entries up to `position` durably, so this server will not need them again.
   virtual void release(Position position) = 0;

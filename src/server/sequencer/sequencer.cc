@@ -12,6 +12,14 @@ namespace {
 
 using Outcome = Verdict::Outcome;
 
+std::optional<LogPoint>* point_in(ToClient& answer) {
+  if (auto* const judgement = std::get_if<Judgement>(&answer)) return &judgement->point;
+  if (auto* const check = std::get_if<ToVolume>(&answer)) return &check->judgement.point;
+  if (auto* const reply = std::get_if<Reply>(&answer)) return &reply->point;
+  if (auto* const welcome = std::get_if<Welcome>(&answer)) return &welcome->point;
+  return nullptr;
+}
+
 }  // namespace
 
 Sequencer::Sequencer(const Options& options, const State& store, Log& log, Counters& counters)
@@ -27,6 +35,29 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
     state_.change(share_key())->secret = options.secret;
     state_.keep();
   }
+  if (const LineageRow* const lineage = state_.find(lineage_key())) lineage_ = *lineage;
+  // A founding gets an id only if every server understands that.
+  if (options.founding != FoundingId::none &&
+      state_.find(share_key())->cluster_version() < kLineageVersion) {
+    state_.change(share_key())->raised_to = kLineageVersion;
+    state_.keep();
+  }
+  log_term();
+}
+
+void Sequencer::log_term() {
+  std::vector<LineageRow::Term>& terms = lineage_.terms;
+  if (options_.term == TermId{} || (!terms.empty() && terms.back().id == options_.term)) return;
+  const ShareRow* const share = state_.find(share_key());
+  if (!share || share->cluster_version() < kLineageVersion) return;
+  // The row names its own entry, so it must not spill into the next.
+  if (state_.open_bytes() > kEntryTargetBytes / 2) state_.close_entry();
+  if (terms.size() == kMaxRememberedTerms) terms.erase(terms.begin());
+  terms.push_back({options_.term, state_.open_position()});
+  lineage_.founding = options_.founding;
+  state_.change(lineage_key()) = lineage_;
+  state_.keep();
+  state_.close_entry();  // so that it comes ahead of a move's freeze, however soon that is
 }
 
 void Sequencer::found_share() {
@@ -169,6 +200,9 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   const bool shows_root = root && reach_of(*caller, state_).reaches(*root);
   caller->own_version = hello.version;
   caller->version = std::min(hello.version, share->cluster_version());
+  const auto is_in_history = [this](const LogPoint& point) {
+    return point.position <= last_written() && lineage_.point_at(point.position) == point;
+  };
   return Welcome{.cluster = share->cluster,
                  .epoch = epoch_for_clients(options_.generation, options_.epoch),
                  .user = caller->user,
@@ -176,7 +210,8 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
                  .lock_lease = options_.lock_lease,
                  .orphan_grace = options_.orphan_grace,
                  .version = caller->version,
-                 .clock = clock_for(*caller)};
+                 .clock = clock_for(*caller),
+                 .has_gone_back = !std::ranges::all_of(hello.seen, is_in_history)};
 }
 
 // An older server, which could take over, would pass a dated batch without looking at its date.
@@ -449,6 +484,8 @@ Position Sequencer::answer(Caller& caller, Respond respond, ToClient&& message) 
   Position& waits_for =
       judgement ? caller.streams[judgement->verdict.stream].waits_for : caller.waits_for;
   waits_for = std::max({waits_for, caller.waits_for, state_.take_seen()});
+  if (std::optional<LogPoint>* const point = point_in(message))
+    *point = lineage_.point_at(std::max(waits_for, saved_));
   post_after(waits_for, {std::move(respond), std::move(message)});
   return waits_for;
 }
@@ -482,6 +519,7 @@ void Sequencer::raise_version(FormatVersion common) {
     state_.change(share_key())->raised_to = common;
     state_.keep();
   }
+  log_term();
   begin_counting_usage(state_);
 }
 

@@ -53,6 +53,8 @@ class Sequencer {
     Time orphan_grace = 0;
     VolumeId volume{};
     uint32_t generation = 0;  // see VolumeEntry
+    TermId term{};            // random; without one it logs none
+    FoundingId founding{};    // of its log
     // For a share that is new.
     ClusterId cluster{};
     Inode root;
@@ -176,6 +178,7 @@ class Sequencer {
   };
 
   void found_share();
+  void log_term();
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
   ToClient judge(Caller& caller, const Batch& batch, Attempt& attempt);
   std::optional<Date> clock_for(const Caller& caller) const;
@@ -216,6 +219,7 @@ class Sequencer {
   StateCache state_;
   Sessions sessions_;
   Orphans orphans_;
+  LineageRow lineage_;  // a copy, so that a Welcome need not wait until this term's entry is saved
   std::vector<const void*> woken_;
   ReadLeases read_leases_{state_, sessions_, counters_,
                           [this](Position after, const Respond& to, ToClient message) {

@@ -20,7 +20,8 @@ inline bool is_readable_format(uint8_t format) { return format == 2 || format ==
 
 // A key's first byte.
 enum class Table : char {
-  sharing = 'C',     // only in entries: see chunk_writer.h
+  sharing = 'C',  // only in entries: see chunk_writer.h
+  lineage = 'H',
   old_inodes = 'I',  // the old_ tables are explained in history.h
   old_names = 'N',
   snapshot_plan = 'P',
@@ -62,6 +63,29 @@ struct ShareRow {
 
   AHEAD_FIELDS(cluster, leases)
   AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume, readers, may_be_leased)
+};
+
+// The latest terms of office, oldest first: see wire/protocol/lineage.h.
+struct LineageRow {
+  struct Term {
+    TermId id{};
+    Position first = 0;  // the entry that added it here
+
+    AHEAD_FIELDS(id, first)
+  };
+
+  // For a position that the log has reached. Nothing if its term has been forgotten.
+  std::optional<LogPoint> point_at(Position position) const {
+    const auto next = std::ranges::upper_bound(terms, position, {}, &Term::first);
+    if (next != terms.begin()) return LogPoint{std::prev(next)->id, position};
+    if (terms.size() < kMaxRememberedTerms) return LogPoint{TermId{}, position};
+    return std::nullopt;
+  }
+
+  std::vector<Term> terms;
+  FoundingId founding{};  // of the log in which the last of them began
+
+  AHEAD_FIELDS(terms, founding)
 };
 
 // A folder that holds names of an inode.
@@ -258,6 +282,7 @@ inline uint64_t number_of(std::string_view key) {
 
 inline KeyBytes change_key() { return {Table::changes, 0}; }
 inline Key<ShareRow> share_key() { return {Table::share, 0}; }
+inline Key<LineageRow> lineage_key() { return {Table::lineage, 0}; }
 inline Key<VolumeTable> volume_table_key() { return {Table::volumes, 0}; }
 inline Key<WallChange> wall_change_key() { return {Table::wall_change, 0}; }
 inline Key<FreezeRow> freeze_key() { return {Table::freeze, 0}; }

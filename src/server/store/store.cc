@@ -37,6 +37,10 @@ Status check_cluster_version(const ShareRow& share) {
                       kOldestVersion, " to ", kNewestVersion, ": install a release that does")};
 }
 
+TermId last_term_of(const LineageRow& lineage) {
+  return lineage.terms.empty() ? TermId{} : lineage.terms.back().id;
+}
+
 }  // namespace
 
 Store::Store(std::unique_ptr<Database> database)
@@ -64,9 +68,11 @@ Result<std::unique_ptr<Store>> Store::load(Result<std::unique_ptr<Database>> dat
   }
   const auto progress = store->latest().parse<ProgressRow>(value);
   const auto share = store->latest().get(share_key());
+  const LineageRow lineage = store->latest().get(lineage_key()).value_or(LineageRow{});
   if (!store->latest().sound()) return Error{EIO, folder + " is damaged"};
   if (share) AHEAD_TRY(check_cluster_version(*share));
   store->applied_ = progress->applied;
+  store->point_ = {last_term_of(lineage), progress->applied};
   store->continued_ = progress->continued;
   return store;
 }
@@ -101,6 +107,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   std::vector<Row> rows;
   ChunkWriter chunks(*database_, unshared_, spared_ ? &*spared_ : nullptr);
   ProgressRow progress{.applied = applied_ + entries.size(), .continued = continued_};
+  LogPoint reached{point().term, progress.applied};
   for (const std::string& encoded : entries) {
     const auto entry = Entry::parse(encoded);
     if (!entry) database_->report_damage(entry.error());
@@ -115,6 +122,8 @@ Status Store::apply(Position first, std::span<const std::string> entries,
         if (!usable) database_->report_damage(usable.error());
         AHEAD_TRY(usable);
       }
+      if (table_of(row.key) == Table::lineage && row.value)
+        reached.term = last_term_of(decode<LineageRow>(*row.value).value_or(LineageRow{}));
       if (table_of(row.key) == Table::sharing) {
         unshared_.clear();
       } else if (!holds_content(table_of(row.key)) || !row.value) {
@@ -131,6 +140,10 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   chunks.add_to(batch);
   add_in_order(rows, *database_, batch);
   batch.Put(database_->rows(), std::string_view(progress_key()), encode(progress));
+  {
+    const std::lock_guard point_lock(point_mutex_);
+    point_ = reached;
+  }
   AHEAD_TRY(database_->write(batch));
   drop_snapshot();
   applied_ = progress.applied;
@@ -138,6 +151,11 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   bytes_ += bytes;
   stored_ += batch.GetDataSize();
   return {};
+}
+
+LogPoint Store::point() const {
+  const std::lock_guard lock(point_mutex_);
+  return point_;
 }
 
 Result<Position> Store::flush() {

@@ -37,6 +37,8 @@ class Store {
   Status apply(Position first, std::span<const std::string> entries,
                const std::function<void(const Entry&)>& preview = {});
   Position applied() const { return applied_; }
+  // No read that has finished shows anything later.
+  LogPoint point() const;
   // Returns the position up to which it is now durable.
   Result<Position> flush();
   // Makes `folder`, mostly of hard links, which opens as a store with the present state.
@@ -75,6 +77,9 @@ class Store {
   std::unique_ptr<State> latest_;
   std::atomic<Position> applied_ = 0;
   std::atomic<uint64_t> bytes_ = 0, stored_ = 0;
+
+  mutable std::mutex point_mutex_;
+  LogPoint point_;
 
   // Making one takes the database's lock, so readers share it until the next write.
   mutable std::mutex sharing_;

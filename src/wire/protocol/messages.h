@@ -27,9 +27,10 @@ struct Hello {
   // How far an earlier sequencer's clock was ahead of this one's. The client's mutations may still
   // carry times by that clock.
   Time setback = 0;
+  LogPoints seen;  // all that the client knows of the volume comes from these
 
   AHEAD_FIELDS(version, session, connection)
-  AHEAD_ADDED_FIELDS(oldest_version, setback)
+  AHEAD_ADDED_FIELDS(oldest_version, setback, seen)
 };
 
 // Only the sequencer welcomes, and it closes its connections when it ceases to be one. What a
@@ -47,9 +48,14 @@ struct Welcome {
   // The lower of the client's version and the cluster's. Neither side sends anything newer.
   FormatVersion version = 0;
   std::optional<Date> clock;  // as in a Verdict
+  // Here and in other answers: what it tells depends on no later entry.
+  std::optional<LogPoint> point;
+  // The volume's history lacks something that the Hello had seen. All that the client knows of the
+  // volume is then void, since its versions may have been given to other changes.
+  bool has_gone_back = false;
 
   AHEAD_FIELDS(cluster, epoch, user, now, root, lock_lease, orphan_grace, crowd, version)
-  AHEAD_ADDED_FIELDS(clock)
+  AHEAD_ADDED_FIELDS(clock, point, has_gone_back)
 };
 
 // The last message of a connection, in place of a Welcome or later.
@@ -107,11 +113,13 @@ struct Judgement {
   // With Outcome::skipped: its guesses about this volume could not be checked.
   std::optional<VolumeId> unreachable;
   std::optional<TimeFloor> floor;  // if it passed, and its stream's times have had to be moved
+  std::optional<LogPoint> point;
+  std::vector<VolumePoint> foreign_points;  // for its facts about other volumes
   // Set by the client's Session: the sequencer may have judged this batch before.
   bool was_sent_again = false;
 
   AHEAD_FIELDS(verdict, facts, fenced, busy)
-  AHEAD_ADDED_FIELDS(deferred, attempt, unreachable, floor)
+  AHEAD_ADDED_FIELDS(deferred, attempt, unreachable, floor, point, foreign_points)
 };
 
 // A block of a file that the user may read.
@@ -192,8 +200,10 @@ struct Unsubscribe {
 struct Changes {
   Facts facts;
   bool missed = false;  // the client was too slow, and some before this were dropped
+  std::optional<LogPoint> point;
 
   AHEAD_FIELDS(facts, missed)
+  AHEAD_ADDED_FIELDS(point)
 };
 
 // Answers one VolumeQuestion.

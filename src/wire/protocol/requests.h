@@ -10,6 +10,7 @@
 #include "wire/protocol/batch.h"
 #include "wire/protocol/facts.h"
 #include "wire/protocol/leases.h"
+#include "wire/protocol/lineage.h"
 #include "wire/protocol/quotas.h"
 #include "wire/protocol/revoke.h"
 #include "wire/protocol/snapshots.h"
@@ -278,10 +279,12 @@ struct Reply {
   std::optional<QuotaReport> quotas;
   std::optional<SnapshotReport> snapshots;
   std::vector<FolderVersions> versions;
+  std::optional<LogPoint> point;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
-  AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions)
+  AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
+                     point)
 };
 
 }  // namespace ahead::inline wire

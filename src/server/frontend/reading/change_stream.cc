@@ -166,7 +166,7 @@ void ChangeStream::announce_due(Clock::time_point now) {
 uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
   // Anybody can ask to watch any number. Those who may not hear the news must not even be told that
   // they have missed some.
-  Notification notification(state, folder);
+  Notification notification(state, folder, store_.point());
   std::vector<Watcher*> audience;
   for (Watcher* const watcher : audiences_.at(folder)) {
     if (watcher->session != news.sole_author &&

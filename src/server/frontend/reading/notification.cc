@@ -54,7 +54,7 @@ const Message* Notification::for_user(const Identity& user, Handles& handles) {
   }
   if (const auto made = editions_.find(shown); made != editions_.end()) return &made->second;
 
-  Changes changes;
+  Changes changes{.point = point_};
   if (!names_.names.empty()) changes.facts.names = {names_};
   for (size_t i = 0; i < items_.size(); i++) {
     const auto& [inode, content] = items_[i];

@@ -14,7 +14,9 @@ namespace ahead::server {
 // share one message.
 class Notification {
  public:
-  Notification(const State& state, Ino folder) : state_(state), folder_(folder) {}
+  // `state` shows nothing later than `point`.
+  Notification(const State& state, Ino folder, LogPoint point = {})
+      : state_(state), folder_(folder), point_(point) {}
 
   // Whether the user could list the folder, and look at what is in it.
   bool may_hear(const Identity& user, const Handles& handles);
@@ -35,6 +37,7 @@ class Notification {
 
   const State& state_;
   const Ino folder_;
+  const LogPoint point_;
   absl::node_hash_map<Ino, std::optional<InodeRow>> folders_;  // it, and those above it
   Names names_;
   std::vector<Item> items_;

@@ -233,6 +233,7 @@ void Coordinator::add_findings(WaiterId batch, Judgement& judgement) {
       conflict.step = conflict.step < part.steps.size() ? part.steps[conflict.step] : 0;
       conflicts.push_back(conflict);
     }
+    if (found.point) judgement.foreign_points.push_back({part.volume, *found.point});
     move_to_end(judgement.facts.chunks, found.facts.chunks);
     move_to_end(judgement.facts.inodes, found.facts.inodes);
     move_to_end(judgement.facts.names, found.facts.names);
