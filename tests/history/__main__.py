@@ -12,7 +12,9 @@ from . import checker, faults, recorder, selftest
 from .rig import Record
 from .trials import TRIALS
 
-FAULTS = sorted({name for schedule in (faults.ServerFaults, faults.VolumeFaults, faults.ClientFaults) for name in schedule.PACK})
+SCHEDULES = faults.ServerFaults, faults.VolumeFaults, faults.ClientFaults
+FAULTS = sorted({name for schedule in SCHEDULES for name in schedule.PACK + schedule.HARSH})
+HARSH = sorted({name for names in (*recorder.HARSH_LANES, *(schedule.HARSH for schedule in SCHEDULES)) for name in names})
 
 
 def parse_arguments():
@@ -24,6 +26,7 @@ def parse_arguments():
     parser.add_argument("--record", metavar="DIR", help="where to keep the record and the logs; by default they are kept only after a finding")
     parser.add_argument("--check", metavar="DIR", help="check this record again, and run nothing")
     parser.add_argument("--self-test", action="store_true", help="spoil a record (a short new one, or that of --check); each way must be caught")
+    parser.add_argument("--harsh", action="store_true", help=f"add these trials and faults, as naming one of them does: {' '.join(HARSH)}")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, metavar="NAME", help="only these")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, metavar="NAME", help="only these of servers, volumes and clients")
     parser.add_argument("--show", type=int, default=3, metavar="N", help="how many findings of each sort to print (default 3)")
@@ -36,7 +39,8 @@ def main():
     folder = options.check or options.record or tempfile.mkdtemp(prefix="history-record-")
     if not options.check:
         minutes = options.minutes or (0.7 if options.self_test else 5)
-        recorder.record(folder, minutes, options.seed, options.trials, [] if options.self_test else options.faults)
+        harsh = options.harsh or any(name in HARSH for name in (options.trials or []) + (options.faults or []))
+        recorder.record(folder, minutes, options.seed, options.trials, [] if options.self_test else options.faults, harsh)
     entries = Record.read(folder)
     passed = selftest.run(entries) if options.self_test else checker.report(entries, options.show, folder)
     if passed and not (options.check or options.record):

@@ -4,11 +4,12 @@ import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass
 
-from .order import APPENDED, Graph, History, key_of
+from .order import APPENDED, WRITES, Graph, History, key_of
 from .rig import LOCK_LEASE
 
 COPIES = {"snapshot": "P78", "clone": "P81", "live clone": "P81", "backup": "P83"}
-SILENCES = ("cut", "cut_up", "cut_down", "pause_daemon", "long_cut", "long_pause")
+HARSH_TRIALS = {"killed": "P100", "synchronous": "P99", "mapped": "P28", "wal": "P44", "leased": "P39"}  # and their aims
+SILENCES = ("cut", "cut_up", "cut_down", "pause_daemon", "long_cut", "long_pause", "stopped_clock")
 
 
 @dataclass(frozen=True)
@@ -30,6 +31,9 @@ class TrialCheck:
         for check in (self.outcomes, self.output, self.values, self.logs, self.losses, self.order, self.locks, self.offsets, self.disks,
                       self.bystander, self.walls, self.quota):
             for promises, sort, text in check():
+                if self.trial["kind"] in HARSH_TRIALS:
+                    promises = " ".join(dict.fromkeys([*promises.split(), HARSH_TRIALS[self.trial["kind"]]]))
+                    sort += f", in the trial {self.trial['kind']}"
                 yield Finding(promises, sort, f"trial {self.trial['number']} ({self.trial['kind']}): {text}")
 
     def faults_during(self, begin, end, *targets):
@@ -59,6 +63,10 @@ class TrialCheck:
             return True
         return run["client"].startswith("guest") and any(step.verb == "shut" and step.begin < run["ended"] for step in self.history.steps.values())
 
+    def was_turned_away(self, name, report):
+        """P44 lets a second machine fail with a message."""
+        return self.things[name].get("one_machine") and report["error"].endswith(("SQLITE_BUSY", "SQLITE_BUSY_RECOVERY", "SQLITE_PROTOCOL"))
+
     def outcomes(self):
         for run in self.runs:
             self.counts["wrong guesses"] += run.get("stats", {}).get("wrong_guesses", 0)
@@ -74,6 +82,8 @@ class TrialCheck:
                 continue
             elif self.is_excused(run):
                 self.counts["runs that died with a reason"] += 1
+            elif errors and all(self.was_turned_away(name, report) for (_, name, _), report in errors):
+                self.counts["machines turned away from a mapped database"] += 1
             elif errors:
                 (verb, name, _), report = errors[0]
                 thing = self.things[name]
@@ -99,7 +109,7 @@ class TrialCheck:
         first = {}
         for value in sorted(values):
             step = self.history.steps.get(key_of(value))
-            if not step or step.verb not in ("put", "put_secret", "bump"):
+            if not step or step.verb not in WRITES:
                 yield value
             elif len(value) > 5 and value != step.report.get("wrote", first.setdefault(step, value)):
                 yield value
@@ -158,6 +168,9 @@ class TrialCheck:
             promises, sort = "P1 P38 P39", "no order, within a volume"
         times = [time for step, _ in cycle for time in (step.begin, step.end) if math.isfinite(time)] or [0]
         faults = self.faults_during(min(times), max(times), "servers", "volumes", *(step.run["client"] for step, _ in cycle))
+        if any(fault["kind"] == "stopped_clock" for step, why in cycle if why == "did not see"
+               for fault in self.faults_during(step.begin, step.end, step.run["client"])):
+            sort += ", while a client's clock stood still (B7)"
         yield promises, sort, "\n".join([f"during {[(fault['kind'], fault['target']) for fault in faults][:8]}",
                                          *(f"{step}  -- {why}" for step, why in cycle), *map(str, things.values())])
 
@@ -301,6 +314,8 @@ def report(entries, show, folder):
     faults, trials = (Counter(entry["kind"] for entry in entries if entry["what"] == what) for what in ("fault", "trial"))
     minutes = sum(entry["minutes"] for entry in entries if entry["what"] == "end")
     broken = Counter(promise for finding in findings for promise in finding.promises.split())
+    counts += Counter({"calls that met a faulty disk": sum(entry.get("hits", 0) for entry in entries),
+                       "unsynced bytes dropped": sum(entry.get("dropped", 0) for entry in entries)})
     print(f"Trials: {listed(trials)}.\nFaults: {listed(faults)}.\nChecked: {listed(counts)}.")
     print(f"{'BROKEN' if findings else 'HELD'}: {minutes:.1f} minutes, {counts['operations']} operations, {faults.total()} faults, "
           f"{len(findings)} findings" + (f" ({listed(broken)}); the record is in {folder}" if findings else ""))

@@ -8,18 +8,20 @@ import threading
 import time
 from pathlib import Path
 
+from .machine import drop_unsynced
 from .rig import CLIENT_PORT, GROUPS, LOCK_LEASE, ROUND_TRIPS, VOLUMES, Failed, group_of, now, run
 
 
 class Schedule:
     """Deals its faults from a shuffled pack, so that a short run meets most of them."""
     PACK = ()
+    HARSH = ()  # added to the pack in a harsh run
 
     def __init__(self, rig, dice, only=None):
         self.rig, self.dice, self.only = rig, dice, only
 
     def loop(self):
-        while pack := [name for name in self.PACK if self.only is None or name in self.only]:
+        while pack := [name for name in self.PACK + self.HARSH * self.rig.harsh if self.only is None or name in self.only]:
             for name in self.dice.sample(pack, len(pack)):
                 if self.rig.stopping.wait(self.dice.uniform(0.5, 3)):
                     return
@@ -41,6 +43,7 @@ class ServerFaults(Schedule):
     PACK = ("kill_one", "kill_group", "kill_all", "two_outages", "pause_one", "pause_group", "partition", "part_groups",
             "part_groups_slow_log", "part_groups_slow_log", "slow_disk", "kill_etcd", "wipe", "old_disk", "old_device", "rolling_restart",
             "replace", "grow")
+    HARSH = ("failed_read", "corrupt_read", "lose_power") * 3 + ("failed_sync", "nearly_full_disk", "full_disk", "wrong_clock") * 2
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -136,6 +139,52 @@ class ServerFaults(Schedule):
         self.nap(2, 5)
         for each in slots:
             self.rig.slow_file(each).unlink()
+
+    def fail_disk(self, slot, fault, one_in=1, cold=False):
+        """The server may stop, and is then started again. One that starts `cold` has nothing cached, and reads much."""
+        machine = self.rig.machines[slot]
+        if cold:
+            self.restart(slot)
+            self.nap(0, 1.5)
+        with machine.failing(fault, one_in):
+            self.nap(3, 6)
+        time.sleep(1)
+        self.details.update(hits=machine.hits, stopped=not self.rig.pid(f"server-{slot}"))
+        self.rig.await_health(may_end=slot)
+
+    def failed_read(self, slot):
+        self.fail_disk(slot, "failed_read", self.dice.choice([2, 10, 50]), cold=self.dice.random() < 0.5)
+
+    def corrupt_read(self, slot):
+        self.fail_disk(slot, "corrupt_read", self.dice.choice([2, 10, 50]), cold=self.dice.random() < 0.5)
+
+    def failed_sync(self, slot):
+        self.fail_disk(slot, "failed_sync", self.dice.choice([1, 20]))
+
+    def nearly_full_disk(self, slot):
+        self.fail_disk(slot, "nearly_full")
+
+    def full_disk(self, slot):
+        self.fail_disk(slot, "full")
+
+    def lose_power(self, slot):
+        """The disks stall first, or there would seldom be anything unsynced."""
+        slots = self.dice.choice([[slot], GROUPS[group_of(slot)], list(self.rig.ids)])
+        for each in slots:
+            self.rig.slow_file(each).write_text("10000")
+        self.nap(0, 1)
+        self.rig.act("kill", *slots)
+        for each in slots:
+            self.rig.slow_file(each).unlink()
+        self.details.update(down=slots, dropped=sum(drop_unsynced(self.rig.folder(each) / "data") for each in slots))
+        self.rig.start(*slots)
+
+    def wrong_clock(self, slot):
+        """Its time of day jumps, and later jumps back; by less than the trials' snapshots are kept."""
+        self.details["seconds"] = self.dice.choice([-60, -2, 2, 60])
+        self.rig.machines[slot].time_of_day_ahead = self.details["seconds"] * 10**9
+        self.nap(3, 8)
+        self.rig.machines[slot].time_of_day_ahead = 0
 
     def kill_etcd(self, slot):
         self.signal_all(self.etcd_of(slot), signal.SIGKILL)
@@ -265,6 +314,7 @@ class VolumeFaults(Schedule):
 class ClientFaults(Schedule):
     PACK = ("cut", "cut", "cut_up", "cut_down", "slow_link", "pause_daemon", "delete_cache") * 2 + (
         "long_cut", "long_pause", "kill_daemon", "stop_daemon", "old_cache")
+    HARSH = ("stopped_clock",)
     _busy = {client: threading.Lock() for client in ROUND_TRIPS}
 
     def strike(self, name):
@@ -303,6 +353,19 @@ class ClientFaults(Schedule):
 
     def long_pause(self, client):
         self.pause_daemon(client, (LOCK_LEASE, LOCK_LEASE + 3))
+
+    def stopped_clock(self, client):
+        """As when a virtual machine is paused: the clock of its leases goes on from where it stood, and its link is back a little later."""
+        machine = self.rig.machines[client]
+        self.rig.command("daemon", client, "pause")
+        self.rig.command("link", client, "--cut")
+        stopped = now()
+        self.nap(1.5, 3)
+        machine.boot_time_behind = int((now() - stopped) * 1e9)
+        self.rig.command("daemon", client, "resume")
+        time.sleep(0.5)
+        machine.boot_time_behind = 0
+        self.rig.command("link", client, "--heal")
 
     def delete_cache(self, client):
         state = self.rig.lab / client / "state"

@@ -15,14 +15,16 @@ from .worker import is_sound
 
 LANES = (["order"], ["order"], ["crowd"], ["crowd"], ["sigkill", "order"], ["litmus"], ["litmus"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
          ["bystander"], ["bystander"], ["bystander"], ["walls"], ["archive"], ["quota", "order", "revoke", "order"])
+HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased"])
 
 
-def lanes_for(trials):
+def lanes_for(trials, harsh):
     """A lane with none of the chosen trials takes those of them that can run side by side."""
+    lanes = LANES + HARSH_LANES * harsh
     if trials is None:
-        return LANES
+        return lanes
     spare = [kind for kind in trials if kind not in ("walls", "archive", "quota", "revoke")]
-    return [kinds for lane in LANES if (kinds := [kind for kind in lane if kind in trials] or spare)]
+    return [kinds for lane in lanes if (kinds := [kind for kind in lane if kind in trials] or spare)]
 
 
 def search_disks(rig, known):
@@ -112,13 +114,13 @@ def guarded(rig, promise, work, *arguments):
     return thread
 
 
-def record(folder, minutes, seed, trials=None, faults=None):
+def record(folder, minutes, seed, trials=None, faults=None, harsh=False):
     """`trials` and `faults` name the only kinds to use."""
-    dice, rig, finished, on_disks = random.Random(seed), Rig(Record(folder)), [], set()
+    dice, rig, finished, on_disks = random.Random(seed), Rig(Record(folder), harsh), [], set()
     try:
         rig.up(crowded=seed % 2 == 0)
         begin = now()
-        threads = [guarded(rig, "P16", play_trials, rig, random.Random(dice.random()), lane, finished) for lane in lanes_for(trials)]
+        threads = [guarded(rig, "P16", play_trials, rig, random.Random(dice.random()), lane, finished) for lane in lanes_for(trials, harsh)]
         for promise, schedule in ("P58", ServerFaults), ("P74", VolumeFaults), ("P47", ClientFaults), ("P47", ClientFaults):
             threads.append(guarded(rig, promise, schedule(rig, random.Random(dice.random()), faults).loop))
         threads.append(guarded(rig, "P3", keep_searching, rig, on_disks))

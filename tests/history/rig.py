@@ -13,6 +13,8 @@ import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 
+from .machine import Machine, take_as_synced
+
 HERE = Path(__file__).resolve().parent
 BIN = Path(os.environ.get("AHEAD_BIN", HERE.parents[1] / "build/bin")).resolve()
 CLIENT_PORT, EVERYBODY = 17440, 4300
@@ -40,6 +42,7 @@ WORKSTATIONS = {Seat("u4201", 4201): ("20ms", "on", "--set=cache_size = '4MiB'")
                 Seat("u4203", 4203): ("60ms", "on", IN_OFFICE), Seat("u4204", 4204): ("80ms", "off")}  # with their links and leases
 SEATS = [*WORKSTATIONS, Seat("farm", 4201, True), Seat("farm", 4205, True)]
 ROUND_TRIPS = {seat.client: rtt for seat, (rtt, *_) in WORKSTATIONS.items()} | {"farm": "30ms"}
+LEASING = {seat.client for seat, (_, leases, *_) in WORKSTATIONS.items() if leases == "on"} | {"farm"}
 
 
 class Failed(Exception):
@@ -95,8 +98,9 @@ def proc_fields(pid):
 class Rig:
     """Two groups of three servers. A server lives in a `slot`, which is an address; replacing it changes its id."""
 
-    def __init__(self, record):
+    def __init__(self, record, harsh=False):
         self.record, self.stopping = record, threading.Event()
+        self.harsh, self.machines = harsh, {}  # Only a harsh run has machines, by slot or by client.
         self.top = Path(tempfile.mkdtemp(prefix="history-"))
         self.lab, self.members, self.local = self.top / "lab", self.top / "members", self.top / "local"
         self.ids = {slot: slot for slots in GROUPS.values() for slot in slots}
@@ -111,6 +115,9 @@ class Rig:
         for path in BIN / "ahead", BIN / "ahead-runtime", BIN / "ahead-admin", HERE / "worker.py":
             shutil.copy(path, self.top / "bin")  # where every user can reach them
         run("cc", "-shared", "-fPIC", "-O1", "-o", self.top / "shim.so", HERE / "shim.c")
+        if self.harsh:
+            run("cc", "-shared", "-fPIC", "-O1", "-o", self.top / "machine.so", HERE / "machine.c")
+            self.machines = {part: Machine.at(self.top / f"machine-{part}") for part in (*self.ids, *ROUND_TRIPS)}
         for seat in SEATS:
             (self.members / f"u{seat.uid}").mkdir(parents=True, exist_ok=True)
             (self.members / f"u{seat.uid}/{EVERYBODY}").touch()
@@ -128,6 +135,17 @@ class Rig:
         for seat, (rtt, leases, *options) in WORKSTATIONS.items():
             self.add_client(seat.client, rtt, leases, f"--user={seat.uid}:{seat.uid}+directory", *(option.format(office) for option in options))
         self.add_client("farm", ROUND_TRIPS["farm"], "on", "--shared", "--user=host;users=4200-4299")
+        for client in ROUND_TRIPS if self.harsh else ():
+            with open(self.lab / client / "environment", "a") as file:
+                file.writelines(f"{name}={value}\n" for name, value in self._on_machine(client).items())
+            self.command("daemon", client, "stop")
+            self.command("daemon", client, "start")
+
+    def _on_machine(self, part, *libraries):
+        """The environment that puts it there."""
+        if part not in self.machines:
+            return {}
+        return {"LD_PRELOAD": ":".join([str(self.top / "machine.so"), *libraries]), "HISTORY_MACHINE": str(self.top / f"machine-{part}")}
 
     def _start_office_cache(self):
         address, folder = f"{self.network}.60:17450", self.lab / "office"
@@ -144,6 +162,8 @@ class Rig:
         entrances = tomllib.loads((self.lab / "between/client.toml").read_text())["servers"]
         self._routes = {slot: address.split(":")[1] for slot, address in enumerate(entrances, 1)}
         self.command("server", "all", "stop")
+        for slot in self.ids if self.harsh else ():
+            take_as_synced(self.folder(slot) / "data")
         self.start(*self.ids)
         self.await_health()
 
@@ -206,11 +226,12 @@ class Rig:
 
     def spawn(self, folder, group, slot=0):
         routes = {f"HISTORY_ROUTE_{other}": port for other, port in self._routes.items() if other not in GROUPS[group]}
+        disk = {"HISTORY_SLOW": str(self.slow_file(slot))} | self._on_machine(slot, self.shim["LD_PRELOAD"])
         with open(folder / "log", "a") as log:
             print(f"--- started at {now():.3f} ---", file=log, flush=True)
             process = subprocess.Popen([BIN / "ahead-server", "--config", folder / "server.toml"], stdin=subprocess.DEVNULL, stdout=log,
                                        stderr=log, start_new_session=True, cwd="/",
-                                       env=os.environ | self.shim | routes | {"HISTORY_SLOW": str(self.slow_file(slot))})
+                                       env=os.environ | self.shim | routes | disk)
         self._started = [other for other in self._started if other.poll() is None] + [process]
         return process
 
@@ -229,14 +250,16 @@ class Rig:
         except Failed as failure:
             return str(failure)
 
-    def await_health(self, seconds=150):
-        """Until each group says that one more server may fail."""
+    def await_health(self, seconds=150, may_end=None):
+        """Until each group says that one more server may fail. `may_end` is the slot of one whose disk has failed."""
         deadline = now() + seconds
         while (status := self.status()).count("1 more may fail") < len(GROUPS):
             for slot in self.ids:
                 if not self.pid(f"server-{slot}"):
                     last = (self.folder(slot) / "log").read_text(errors="replace")[-500:]
-                    self.trouble("P36", f"server {self.ids[slot]} ended by itself: {last}")
+                    if slot != may_end:
+                        self.trouble("P36", f"server {self.ids[slot]} ended by itself: {last}")
+                    may_end = None if slot == may_end else may_end
                     self.start(slot)
                     time.sleep(3)
             if now() > deadline:

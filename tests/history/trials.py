@@ -12,7 +12,7 @@ import shutil
 import signal
 import time
 
-from .rig import BIN, DIRECTORY_REFRESH, EVERYBODY, NEAR, QUOTA, SEATS, Failed, Seat, now
+from .rig import BIN, DIRECTORY_REFRESH, EVERYBODY, LEASING, NEAR, QUOTA, SEATS, Failed, Seat, now
 from .runs import Run, start_together
 
 SHARE = ("root", "one", "two", "three", "four")
@@ -396,7 +396,70 @@ class Archive(Order):
             file.unlink()
 
 
-TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Revoke, Quota, Archive)}
+class Killed(Trial):
+    """Programs on the mount are killed while they wait for a lock, hold it, or have just written under it."""
+
+    def plan(self):
+        lock = self.thing("lock", self.dice.choice(SHARE))
+        log = self.thing("log", self.dice.choice(SHARE), lock=lock, locking=self.dice.choice(["flock", "fcntl"]), pad=self.dice.choice([0, 0, 200000]))
+        for index, seat in enumerate(self.seats(self.dice.randint(2, 3))):
+            mode = self.mode() if index else "plain"
+            verbs = ["bump", "abandon", "abandon"] if mode == "plain" else ["bump"]
+            # An abandoned write is ordered only by the lock, so every step takes that, and the last one is whole.
+            self.add(seat, mode, *(self.actor([(verb, log) for verb in self.dice.choices(verbs, k=5) + ["bump"]], pace=0.1)
+                                   for _ in range(self.dice.randint(1, 2))))
+
+
+class Synchronous(Trial):
+    """Appends are saved only by O_SYNC or O_DSYNC, on descriptors that stay open, while a reader beside the servers keeps looking."""
+
+    def plan(self):
+        log = self.thing("log", self.dice.choice(SHARE))
+        for seat in [seat for seat in self.seats(3) if seat != NEAR]:
+            habits = ["keep to append", self.dice.choice(["O_SYNC", "O_DSYNC"])]
+            self.add(seat, self.mode(), self.actor([("put", log)] * 12, pace=self.dice.uniform(0.1, 0.25), habits=habits))
+        self.add(NEAR, "plain", self.actor([("get", log)] * 150, pace=0.02))
+
+
+class Mapped(Trial):
+    """Cells, and a log behind a lock, are written through shared mappings and msync."""
+
+    def cell(self, place):
+        return self.thing("overwrite", place, mapped=4096)
+
+    def plan(self):
+        places = self.dice.sample(SHARE, self.dice.randint(1, 2))
+        log = self.thing("log", places[0], mapped=16384, locking=self.dice.choice(["flock", "fcntl"]))
+        on_itself = self.things[log]["locking"] == "flock" and self.dice.random() < 0.5  # Any close would drop an fcntl lock.
+        self.things[log]["lock"] = log if on_itself else self.thing("lock", places[-1])
+        for seat in self.seats(self.dice.randint(2, 3)):
+            mode = self.mode()
+            self.add(seat, mode, *(self.racer(places, [log], 20, 0.06) for _ in range(1 if mode == "plain" else self.dice.randint(1, 2))))
+        self.deal()
+
+
+class Wal(Trial):
+    """Several machines use one SQLite database on the share, in WAL mode. They may be turned away, but lose no row."""
+
+    def plan(self):
+        table = self.thing("table", self.dice.choice(SHARE), journal="wal", one_machine=True)
+        for seat in self.seats(self.dice.randint(2, 3)):
+            self.add(seat, self.mode(), self.actor(self.dice.choices([("put", table), ("put", table), ("get", table)], k=8), pace=0.1))
+
+
+class Leased(Trial):
+    """Readers keep looking into quiet folders, and so lease them. A writer beside the servers changes each folder once."""
+
+    def plan(self):
+        place = self.dice.choice(SHARE)
+        cells = [self.thing(self.dice.choice(["overwrite", "replace", "symlink"]), place, f"quiet{index}/cell") for index in range(6)]
+        self.add(NEAR, "plain", self.actor([("put", cell, round(3 + 0.8 * index, 4)) for index, cell in enumerate(cells)]))
+        for seat in [seat for seat in self.seats(len(SEATS) + 1) if seat.client in LEASING][:3]:
+            self.add(seat, self.dice.choice(["plain", "plain", "ahead"]), self.actor([("get", cell) for cell in cells] * 25, pace=0.055))
+
+
+TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Revoke, Quota, Archive,
+                                                   Killed, Synchronous, Mapped, Wal, Leased)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92"}
 
 
