@@ -75,19 +75,22 @@ BUGS = {
          "    std::vector<std::string> changes;\n    std::this_thread::sleep_for(std::chrono::milliseconds(50));\n")],
         ("order", "stale"), "--only"),
     "semaphore-posted-under-a-guess": Bug([
-        ("run/runtime/mm/write_protection.cc", '  AHEAD_PASS(wait_until_committed("storing in shared memory"));\n', "")],
+        ("run/runtime/mm/access.cc", "    granted = Access::own;\n", "    granted = Access::write;\n"),  # the job's own memory
+        ("run/runtime/mm/access.cc", "  AHEAD_PASS(wait_until_committed(kReason, last));\n", ""),  # really shared memory
+        ("run/runtime/mm/access.cc", "if (!is_committed() || memory.stores.at() != last ||", "if (memory.stores.at() != last ||")],
         ("differs",), "differential --gap 99 --only board pool nap"),
     "stores-to-a-mapping-kept-back": Bug([
         ("run/runtime/mm/mappings.cc", "!only_looks(call)) write_stores();", "!only_looks(call)) {}")],
         ("differs",), "differential --gap 99 --only window"),
     "large-write-repeats-its-start": Bug([
-        ("run/runtime/vfs/mutate.cc", "write.data = {bytes.data() + done,", "write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
+        ("run/runtime/vfs/mutate.cc", "start + done;\n      write.data = {bytes.data() + done,",
+         "start + done;\n      write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
         ("lost", "differs"), "--servers 1 --cases 0 --workloads 6 --only"),
     "read-lease-not-kept": Bug([
         ("server/sequencer/read_leases.cc", "  if (recalled.empty()) return nullptr;\n", "  return nullptr;\n")],
         ("stale",), "--servers 1 --cases 0 --only"),
     "restart-takes-other-limits": Bug([
-        ("run/runtime/checkpoint/kernel_state.cc", "  digest.add_bytes(kept);\n", "")],
+        ("run/runtime/checkpoint/kernel_state.cc", "  add_bytes(kept);\n", "")],
         ("differs",), "differential --gap 99 --only settings shell execute"),
     "failed-batch-written-to-disk": Bug([
         ("server/sequencer/sequencer.cc", "namespace ahead::server {", "#include <filesystem>\n#include <fstream>\nnamespace ahead::server {"),
