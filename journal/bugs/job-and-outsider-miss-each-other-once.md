@@ -1,0 +1,25 @@
+# A job and an outsider each missed the other's change, once
+
+Bug: checker2. **Open, and not reproduced**, so no test shows it yet.
+
+**How it showed.** Once in 149 *crowd* trials of `./dev history --minutes 12 --seed 21`, on `6784f15`. Times are seconds from the
+trial's start. The job was 60 ms from the servers, the outsider 20 ms, and both took read leases.
+
+| | Who | What |
+|---|---|---|
+| 0.05 | A process of the job | appends to a local log, under a guess; the append is made by 0.22 |
+| 0.20 | Its sibling | makes a folder in `names`, on the share; that is reported as saved at 0.61 |
+| 0.40 | The sibling | takes the log's size by `stat`: nine records, which was then true |
+| 0.44 | The outsider | appends the tenth, and then lists `names` on its plain mount: empty, at 0.46 |
+
+No order explains that, against P1, P20 and P21. A second job was appending to the log and listing `names` too. The two groups of
+servers were cut off from each other, and one's log was stalled.
+
+**Cause.** Unknown. The `mkdir` took 0.4 s, so it may have waited for a hold or a lease and then been backdated past the listing,
+as in o1 and o2. If so, their fixes cure it.
+
+**Fix.** None. The trial's first second was played again 361 times on the same source, 164 of them under that fault, and held each time.
+
+**Cost.** None.
+
+**Test.** `./dev history --trials crowd` reports it as "no order, with local disk", with no "two readers disagree" in the same trial.
