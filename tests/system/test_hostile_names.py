@@ -76,11 +76,8 @@ def address_of(lab, number):
 
 
 @pytest.mark.lab(servers=3)
-@pytest.mark.known_bug("s21")
 def test_a_removed_server_is_kept_out_of_a_group_that_is_added_later(lab):
-    """While a share has no table of volumes, `ahead cluster remove` logs no Revoke (src/tools/admin/cluster_commands.cc:271).
-    A group of one server has no membership to go by, so one that is added later takes the removed server's key for a
-    server's, which is root on its volumes."""
+    """A group of one server has no membership to go by, and a server's key is root on its volumes."""
     removed, kept = (lab.folder / f"server-{number}/credentials" for number in (1, 2))
     lab.server(1, "kill")
     ahead(f"cluster remove {lab.folder} 1")

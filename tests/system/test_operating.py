@@ -27,11 +27,8 @@ def copy_of_the_clusters_folder(lab):
 
 
 @pytest.mark.lab(seconds=115)
-@pytest.mark.known_bug("a9")
 def test_an_older_copy_of_the_clusters_folder_gives_no_two_servers_one_number(lab):
-    """A new server's id, which is its certificate's serial number, is the first that this copy of the folder has not used
-    (src/tools/admin/cluster_commands.cc:215,251,338). Removing either of two such servers revokes both, for good: jobs that span
-    the other's volumes hang, and those can no longer be moved away."""
+    """A server's number is its certificate's serial number. Removing either of two servers with one number would revoke both, for good."""
     offline = copy_of_the_clusters_folder(lab)
     ahead(f"group add {lab.folder} {spare_host(lab, 2)}")
     with server(lab.folder, 2):
@@ -44,10 +41,8 @@ def test_an_older_copy_of_the_clusters_folder_gives_no_two_servers_one_number(la
 
 
 @pytest.mark.lab(seconds=115)
-@pytest.mark.known_bug("a10")
 def test_a_group_that_is_removed_with_an_older_copy_of_the_folder_is_revoked(lab):
-    """`group remove` revokes only the servers that this copy of the folder has made (src/tools/admin/cluster_commands.cc:376). With an older
-    copy it revokes none, and says "its certificates are revoked". Whoever gets a retired server's disk is still root on the share."""
+    """That copy did not make the group's servers. Whoever gets a retired server's disk must not stay root on the share."""
     offline = copy_of_the_clusters_folder(lab)
     lab.client("ann").plain("umask 77; echo secret >f")
     ahead(f"group add {lab.folder} {spare_host(lab, 2)}")

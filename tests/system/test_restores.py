@@ -8,11 +8,9 @@ from operator_rig import ACROSS_VOLUMES, ends_within
 
 
 @pytest.mark.lab(servers=3, seconds=115)
-@pytest.mark.known_bug("a4")
 def test_a_restore_does_not_revoke_the_new_clusters_own_servers(lab):
-    """`cluster remove` logs a revocation of that server's serial number, which is just its id (src/tools/admin/cluster_commands.cc:285). A backup
-    carries it, and `restore` repeats it in the new cluster (restore.cc:261), whose own server has that id. The others then refuse that server
-    on the clients' port, for good, and a job that uses two volumes never ends."""
+    """A server's serial number is just its number, so the revocation of a removed one must not be repeated under another authority. The
+    others would refuse that server for good, and a job that uses two volumes would never end."""
     lab.volume("create", "chip")
     lab.client("ann").plain("echo a >a; echo b >chip/b")
     ahead(f"backup {lab.folder} control", lab.scratch)

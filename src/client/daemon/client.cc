@@ -255,6 +255,7 @@ Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
   if (flock(folder->get(), LOCK_EX | LOCK_NB) < 0) {
     return Error{EBUSY, "another client is using " + config.folder};
   }
+  AHEAD_TRY((*tls)->keep_retired_servers_in(std::filesystem::absolute(config.folder)));
   auto cache = Cache::open(std::filesystem::absolute(config.folder) / "cache", config.cache_bytes);
   AHEAD_TRY(cache);
   if (config.guest) AHEAD_TRY((*cache)->admit_reader(config.guest->uid));

@@ -202,6 +202,7 @@ void Link::receive(Line& line, const std::string& bytes) {
 }
 
 void Link::on_pong(Line& line, const Pong& pong) {
+  options_.tls->retire_servers(pong.retired_servers);
   Server& server = *line.server;
   const bool held_volume = server.holds_volume.value_or(false);
   server = {

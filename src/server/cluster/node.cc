@@ -124,7 +124,8 @@ struct Node::Parts {
     const std::vector<ServerId> removed = peers.view().membership().removed();
     if (std::exchange(revoked, removed) == removed) return {};
     std::vector<Serial> serials;
-    for (const ServerId id : removed) options.tls->revoke(serials.emplace_back(Serial{id}));
+    for (const ServerId id : removed) serials.push_back(Serial{id});
+    options.tls->retire_servers(removed);
     const auto list = credentials.revocation_list(serials);
     AHEAD_TRY(list);
     return replace_file(folder + "/revoked", *list);

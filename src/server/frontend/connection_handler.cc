@@ -272,6 +272,7 @@ void ConnectionHandler::greet(const Hello& hello, Ticket ticket) {
 void ConnectionHandler::pong(const Ping& ping) {
   const Standing standing = services_.standing();
   Pong pong{.sent = ping.sent, .now = wall_time().count()};
+  pong.retired_servers = services_.tls->retired_servers();
   static const std::string congestion_control = available_congestion_control();
   if (!tolerates_loss(congestion_control)) pong.slow_congestion_control = congestion_control;
   if (standing.sequencer) {

@@ -381,7 +381,8 @@ class RunningServer final : public Server, private LogListener {
   UserDirectory users_{config_.directory_refresh};
   ChangeStream changes_{store_, log_, counters_};
   Services services_{config_,  directory_, store_,  log_,   counters_,
-                     changes_, readers_,   memory_, users_, [this] { return standing(); }};
+                     changes_, readers_,   memory_, users_, [this] { return standing(); },
+                     tls_};
 
   RecentEntries recent_;
 

@@ -9,6 +9,7 @@
 #include "server/frontend/reading/change_stream.h"
 #include "server/frontend/user_directory.h"
 #include "server/sequencer/thread/sequencer_thread.h"
+#include "wire/net/tls.h"
 
 namespace ahead::server {
 
@@ -33,6 +34,7 @@ struct Services {
   MemoryBudget& memory;
   UserDirectory& users;
   std::function<Standing()> standing;
+  const std::shared_ptr<Tls>& tls;
 };
 
 }  // namespace ahead::server

@@ -112,9 +112,11 @@ Status Host::open() {
   }
   if (const auto saved = read_file(folder_ + "/table")) {
     const auto table = cluster::decode_checksummed<VolumeTable>(*saved, folder_ + "/table");
-    if (table) table_ = std::make_shared<VolumeTable>(*table);
+    if (table) adopt(*table);
     if (!table) log_warning(table.error().message, ", so it waits for another server's");
   }
+  table_at_start_ = table();
+  if (config.group != kFirstGroup) ask_for_missed_revocations();
   if (!premises_.cluster) return {};
   auto node = cluster::Node::start({*premises_.cluster, config.data, config.credentials,
                                     config.listen, premises_.tls, premises_.failed});
@@ -124,7 +126,7 @@ Status Host::open() {
 }
 
 Status Host::keep_residents(std::stop_token stop) {
-  std::shared_ptr<const VolumeTable> saved = table();
+  std::shared_ptr<const VolumeTable> saved = table_at_start_;
   for (auto next_tidying = Clock::now(); !stop.stop_requested();) {
     if (premises_.config.group == kFirstGroup) {
       const auto row = base_->with_server(
@@ -243,9 +245,32 @@ void Host::keep_asking_for_table(std::stop_token stop) {
   }
 }
 
+// Before any port is open, or a user who was revoked while this group was down would get in first.
+// The group must also start while the first one is down, so this is tried only once.
+void Host::ask_for_missed_revocations() {
+  std::set servers(premises_.config.known_servers.begin(), premises_.config.known_servers.end());
+  const auto known = table();
+  if (const GroupEntry* const first = known->find_group(kFirstGroup))
+    servers.insert(first->servers.begin(), first->servers.end());
+  cluster::Caller caller(premises_.tls);
+  for (const auto& answer : caller.ask_all(control_addresses({servers.begin(), servers.end()}),
+                                           cluster::ExchangeTables{known->version}, 2s)) {
+    if (answer) adopt(*answer);
+  }
+}
+
 void Host::adopt(const VolumeTable& table) {
   const std::lock_guard lock(mutex_);
   if (table.version <= table_->version) return;
+  for (const Revoke& order : table.revocations) {
+    if (order.is_of_server()) {
+      premises_.tls->retire_servers({static_cast<uint32_t>(order.serial)});
+    } else if (order.name.empty()) {
+      premises_.tls->revoke(Serial{order.serial});
+    } else {
+      premises_.tls->revoke(order.name, order.generation);
+    }
+  }
   table_ = std::make_shared<VolumeTable>(table);
   changed_.notify_all();
 }

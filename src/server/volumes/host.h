@@ -40,6 +40,7 @@ class Host final : private Directory {
   void remove_obsolete(const VolumeTable& table);
   void keep_walls(std::stop_token stop);
   void keep_asking_for_table(std::stop_token stop);
+  void ask_for_missed_revocations();
   void adopt(const VolumeTable& table);
   void fail(Error why);
 
@@ -49,7 +50,8 @@ class Host final : private Directory {
   Premises premises_;
   const std::string folder_ = premises_.config.data + "/volumes";
   std::shared_ptr<Resident> base_;
-  std::atomic<bool> has_asked_for_table_ = false;  // and been answered, since it started
+  std::shared_ptr<const VolumeTable> table_at_start_;  // as its disk had it
+  std::atomic<bool> has_asked_for_table_ = false;      // and been answered, since it started
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;

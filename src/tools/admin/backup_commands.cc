@@ -13,6 +13,7 @@
 #include "tools/admin/cluster_folder.h"
 #include "tools/admin/commands.h"
 #include "tools/admin/restore.h"
+#include "tools/admin/roster.h"
 #include "tools/admin/snapshots.h"
 #include "tools/admin/volumes.h"
 #include "wire/trust/register.h"
@@ -167,6 +168,7 @@ Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, Backup
   const auto revoked = (*link)->ask(ListRevocations{});
   AHEAD_TRY(revoked);
   head.revocations = revoked->revocations;
+  AHEAD_TRY(assign(head.authority, authority_fingerprint(arguments)));
   auto volumes = all_volumes(arguments, **link);
   AHEAD_TRY(volumes);
   if (arguments.has("--volume")) {
@@ -280,13 +282,58 @@ Result<std::vector<Revoke>> revocations_in_folder(const std::string& authority) 
   return orders;
 }
 
+// A server's serial number is just its number, which under another authority is another server's.
+// Nor does it revoke a server of the new cluster itself, which may have been set up from an old
+// copy of the folder: there is no way to undo that.
+Result<std::vector<Revoke>> revocations_to_repeat(const Arguments& arguments,
+                                                  const BackupChain& backup) {
+  auto orders = revocations_in_folder(authority_of(arguments));
+  AHEAD_TRY(orders);
+  const auto head = backup.newest().first_piece();
+  AHEAD_TRY(head);
+  const auto authority = authority_fingerprint(arguments);
+  AHEAD_TRY(authority);
+  std::set<ServerId> servers;
+  for (const Revoke& order : head->revocations) {
+    if (!order.is_of_server()) {
+      orders->push_back(order);
+    } else if (head->authority == *authority || head->authority.empty()) {
+      servers.insert(order.serial);
+    }
+  }
+  const auto made = Survey::groups_in(arguments.text("DIR"));
+  AHEAD_TRY(made);
+  for (const auto& [group, ids] : *made) {
+    for (const ServerId id : ids) {
+      const std::string address = concat(arguments.text("DIR"), "/addresses/", id);
+      if (id != 0 && ::access(address.c_str(), F_OK) != 0 && errno == ENOENT) servers.insert(id);
+    }
+  }
+  if (servers.empty()) return orders;
+  const auto link = reach_as_administrator(arguments);
+  const auto roster = link ? Roster::take(arguments, **link) : link.error();
+  AHEAD_TRY(roster);
+  AHEAD_TRY(roster->check_complete());
+  for (const ServerId id : servers) {
+    if (!roster->is_in_service(id)) {
+      orders->push_back({.serial = id});
+    } else if (head->authority == *authority) {
+      std::cerr << "Server " << id
+                << " had been removed, but this cluster uses its certificate, so "
+                << "that stays valid. To end that, replace the server." << std::endl;
+    }
+  }
+  return orders;
+}
+
 Status restore_backup(const Arguments& arguments) {
   if (arguments.has("--to") && !arguments.has("--path")) return Error{EINVAL, "--to needs --path"};
   if (arguments.has("--volume") && arguments.has("--path"))
     return Error{EINVAL, "give --volume or --path, not both"};
   auto backup = BackupChain::open(arguments.text("FILE"));
   AHEAD_TRY(backup);
-  const auto revocations = revocations_in_folder(authority_of(arguments));
+  const auto revocations =
+      arguments.has("--path") ? std::vector<Revoke>() : revocations_to_repeat(arguments, *backup);
   AHEAD_TRY(revocations);
   const auto names = arguments.has("--path") ? restore_path(arguments, *backup)
                                              : restore(arguments, *backup, *revocations);

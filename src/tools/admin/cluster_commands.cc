@@ -6,6 +6,7 @@
 #include <iomanip>
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "base/durable.h"
 #include "base/log.h"
@@ -13,6 +14,7 @@
 #include "server/cluster/peers/config.h"
 #include "tools/admin/cluster_folder.h"
 #include "tools/admin/commands.h"
+#include "tools/admin/roster.h"
 #include "tools/admin/survey.h"
 #include "tools/admin/volumes.h"
 #include "wire/trust/authority.h"
@@ -211,31 +213,33 @@ Status status(const Arguments& arguments) {
   return outcome;
 }
 
-// Ids are certificates' serial numbers, so no two groups may use the same.
-Result<ServerId> first_unused_id(const std::string& folder) {
-  const auto groups = Survey::groups_in(folder);
-  AHEAD_TRY(groups);
-  ServerId last = 0;
-  for (const auto& [group, ids] : *groups) last = std::max(last, *ids.rbegin());
-  return last + 1;
+// Puts a group's new membership in the table of volumes, if the share has one, and returns that.
+Result<VolumeTable> note_members(const Arguments& arguments, client::DirectLink& root,
+                                 GroupId group, const Membership& membership) {
+  const auto roster = Roster::take(arguments, root);
+  AHEAD_TRY(roster);
+  if (roster->table().version == 0) return VolumeTable{};
+  return change_volume_table(arguments, root, [&](VolumeTable& table) -> Status {
+    for (GroupEntry& entry : table.groups) {
+      if (entry.id == group) entry.servers.clear();
+      for (const Member& member : membership.members) {
+        if (entry.id == group) {
+          entry.servers.push_back(client_address_for(member.address));
+        } else if (std::ranges::count(entry.numbers, member.id) > 0) {
+          return Error{EEXIST, concat("group ", entry.id, " has a server ", member.id, " too")};
+        }
+      }
+    }
+    roster->write_into(table);
+    return {};
+  });
 }
 
-// Puts a group's new membership in the table of volumes, if the share has one, and returns that.
-Result<VolumeTable> note_members(const Arguments& arguments, GroupId group,
-                                 const Membership& membership) {
-  const auto known = VolumeSurvey::take(arguments, false);
-  if (!known || known->table.version == 0) return VolumeTable{};
-  const auto link = reach_as_administrator(arguments);
-  AHEAD_TRY(link);
-  return change_volume_table(arguments, **link, [&](VolumeTable& table) {
-    for (GroupEntry& entry : table.groups) {
-      if (entry.id != group) continue;
-      entry.servers.clear();
-      for (const Member& member : membership.members)
-        entry.servers.push_back(client_address_for(member.address));
-    }
-    return Status();
-  });
+// The folder may be from before the group was added, or before all its servers were replaced.
+Result<Survey> find_group(const Arguments& arguments, const Roster& roster, GroupId group) {
+  const GroupEntry* const entry = roster.table().find_group(group);
+  if (entry) return survey_group(arguments, *entry);
+  return Error{ENOENT, concat("there is no group ", group, ": see `ahead group list`")};
 }
 
 Status add(const Arguments& arguments) {
@@ -246,13 +250,17 @@ Status add(const Arguments& arguments) {
   AHEAD_TRY(group);
   const auto authority = Authority::load(folder + "/authority");
   AHEAD_TRY(authority);
-  auto survey = Survey::take(folder, *group);
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto roster = Roster::take(arguments, **link);
+  AHEAD_TRY(roster);
+  auto survey = find_group(arguments, *roster, *group);
   AHEAD_TRY(survey);
-  const auto least_id = first_unused_id(folder);
+  const auto least_id = roster->first_unused();
   AHEAD_TRY(least_id);
   const auto membership = survey->add(*address, *least_id);
   AHEAD_TRY(membership);
-  const auto table = note_members(arguments, *group, *membership);
+  const auto table = note_members(arguments, **link, *group, *membership);
   AHEAD_TRY(table);
   std::vector<std::string> addresses(membership->next_id - 1);
   for (const ServerId other : membership->foreign) addresses[other - 1] = kInAnotherGroup;
@@ -265,45 +273,71 @@ Status add(const Arguments& arguments) {
   return {};
 }
 
-// A server's certificate is root on the share, so every other group must refuse it too.
-Status shun_elsewhere(const Arguments& arguments, GroupId own_group, ServerId id) {
-  const auto known = VolumeSurvey::take(arguments, false);
-  if (!known || known->table.version == 0) return {};
-  for (const GroupEntry& group : known->table.groups) {
-    if (group.id == own_group) continue;
-    auto survey = Survey::take(arguments.text("DIR"), group.id);
-    if (!survey && survey.error().code == ENOENT) continue;  // a single server
-    if (const auto told = survey ? survey->remove(id, true) : survey.error(); !told) {
-      return Error{told.error().code,
-                   concat("group ", group.id, " still accepts server ", id,
-                          "'s certificate; run this again: ", told.error().message)};
-    }
+struct Place {
+  GroupId group = 0;
+  Survey survey;
+};
+
+// It asks the first group only if the folder does not have that server, so that a refusal is quick.
+Result<Place> find_server(const Arguments& arguments, ServerId id) {
+  const auto groups = Survey::groups_in(arguments.text("DIR"));
+  AHEAD_TRY(groups);
+  GroupId group = groups->empty() ? kFirstGroup : groups->begin()->first;
+  for (const auto& [its, ids] : *groups) group = ids.contains(id) ? its : group;
+  auto survey = Survey::take(arguments.text("DIR"), group);
+  const auto is_known = [&] {
+    return survey->membership().find(id) || survey->membership().was_removed(id);
+  };
+  if (survey ? !is_known() : survey.error().code == ENOENT) {
+    const auto link = reach_as_administrator(arguments);
+    const auto roster = link ? Roster::take(arguments, **link) : link.error();
+    AHEAD_TRY(roster);
+    if (!roster->group_of(id)) return Error{EINVAL, concat("there is no server ", id)};
+    group = *roster->group_of(id);
+    survey = find_group(arguments, *roster, group);
   }
-  // This is for single servers, which have no membership.
+  AHEAD_TRY(survey);
+  return Place{group, std::move(*survey)};
+}
+
+// Its credentials are void from the moment of its removal, so they cannot tell anybody of that.
+Result<bool> acts_as_server(const Arguments& arguments, ServerId id) {
+  const auto tls = strongest_tls(arguments.text("DIR"));
+  AHEAD_TRY(tls);
+  if ((*tls)->self().serial != Serial{id}) return false;
   const auto link = reach_as_administrator(arguments);
-  AHEAD_TRY(link);
-  AHEAD_TRY((*link)->ask(Revoke{.serial = id}));
-  return revoke_in_other_volumes(arguments, **link, {.serial = id});
+  const auto table = link ? read_volume_table(arguments, **link) : link.error();
+  AHEAD_TRY(table);
+  if (table->version == 0) return true;
+  return Error{EINVAL, concat("server ", id,
+                              " cannot revoke itself in every volume: use the "
+                              "cluster's folder, or another server's")};
 }
 
 Status remove(const Arguments& arguments) {
   const auto number = arguments.number("SERVER", 1, UINT32_MAX);
   AHEAD_TRY(number);
   const auto id = static_cast<ServerId>(*number);
-  const auto groups = Survey::groups_in(arguments.text("DIR"));
-  AHEAD_TRY(groups);
-  GroupId group = groups->empty() ? kFirstGroup : groups->begin()->first;
-  for (const auto& [its, ids] : *groups) group = ids.contains(id) ? its : group;
-  auto survey = Survey::take(arguments.text("DIR"), group);
-  AHEAD_TRY(survey);
-  if (survey->membership().voters() == 1 && survey->membership().votes(id)) {
+  auto place = find_server(arguments, id);
+  AHEAD_TRY(place);
+  Survey& survey = place->survey;
+  if (survey.membership().voters() == 1 && survey.membership().votes(id)) {
     return Error{EINVAL, concat("server ", id, " is the last one")};
   }
-  const auto left = survey->remove(id, false);
+  const auto is_itself = acts_as_server(arguments, id);
+  AHEAD_TRY(is_itself);
+  const auto left = survey.remove(id, false);
   AHEAD_TRY(left);
   AHEAD_TRY(remove_tree(concat(arguments.text("DIR"), "/addresses/", id)));
-  AHEAD_TRY(note_members(arguments, group, *left));
-  AHEAD_TRY(shun_elsewhere(arguments, group, id));
+  if (!*is_itself) {
+    const auto link = reach_as_administrator(arguments);
+    const auto noted = link ? note_members(arguments, **link, place->group, *left) : link.error();
+    if (!noted) {
+      return Error{noted.error().code,
+                   "it is not yet revoked everywhere; run this again: " + noted.error().message};
+    }
+    AHEAD_TRY(revoke_servers(arguments, **link, {id}));
+  }
   std::cout << "Server " << id
             << " is out of the cluster, and stops by itself. Its certificate is revoked.\n";
   if (left->voters() < 3) std::cout << "The cluster now stops if any one server does.\n";
@@ -320,26 +354,42 @@ Status add_group(const Arguments& arguments) {
   AHEAD_TRY(groups);
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
+  const auto roster = Roster::take(arguments, **link);
+  AHEAD_TRY(roster);
+  auto first = roster->first_unused();
+  AHEAD_TRY(first);
+  for (const Revoke& order : roster->revocations()) {
+    if (order.is_of_server() && roster->is_revoked(order.serial)) AHEAD_TRY((*link)->ask(order));
+  }
   GroupEntry added;
   for (const std::string& address : *given) added.servers.push_back(client_address_for(address));
   const auto table = change_volume_table(arguments, **link, [&](VolumeTable& now) -> Status {
+    roster->write_into(now);
     for (const GroupEntry& group : now.groups) {
       const auto taken = std::ranges::find_first_of(added.servers, group.servers);
       if (taken == added.servers.end()) continue;
-      added.id = group.id;
-      if (group == added && !groups->contains(group.id)) return {};  // from an earlier try
-      return Error{EEXIST, concat(*taken, " is in group ", group.id, " already")};
+      const bool is_from_earlier_try =
+          group.servers == added.servers && !groups->contains(group.id) &&
+          (group.numbers.empty() || group.numbers.size() == group.servers.size());
+      if (!is_from_earlier_try)
+        return Error{EEXIST, concat(*taken, " is in group ", group.id, " already")};
+      added = group;
+      return {};
+    }
+    for (const GroupEntry& group : now.groups) {
+      for (const ServerId id : group.numbers) *first = std::max(*first, id + 1);
     }
     added.id = ++now.last_group;
+    added.numbers.resize((*link)->welcome().version >= kServerNumbersVersion ? given->size() : 0);
+    std::iota(added.numbers.begin(), added.numbers.end(), *first);
     now.groups.push_back(added);
     return {};
   });
   AHEAD_TRY(table);
-  const auto first = first_unused_id(folder);
-  AHEAD_TRY(first);
+  if (!added.numbers.empty()) *first = added.numbers.front();
   std::vector<std::string> addresses(*first - 1, kInAnotherGroup);
   for (ServerId id = 1; id < *first && given->size() > 1; id++) {
-    if (::access(concat(folder, "/addresses/", id).c_str(), F_OK) != 0) addresses[id - 1].clear();
+    if (roster->is_revoked(id)) addresses[id - 1].clear();
   }
   addresses.insert(addresses.end(), given->begin(), given->end());
   for (ServerId id = *first; id <= addresses.size(); id++) {
@@ -357,10 +407,12 @@ Status remove_group(const Arguments& arguments) {
   const auto group = arguments.number("GROUP", kFirstGroup, UINT32_MAX);
   AHEAD_TRY(group);
   if (*group == kFirstGroup) return Error{EINVAL, "group 1 holds the root volume, and must stay"};
-  auto groups = Survey::groups_in(arguments.text("DIR"));
-  AHEAD_TRY(groups);
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
+  const auto roster = Roster::take(arguments, **link);
+  AHEAD_TRY(roster);
+  AHEAD_TRY(roster->check_complete(*group));
+  std::set<ServerId> ids = roster->numbers_of(*group);
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     if (*group > table.last_group) return Error{ENOENT, concat("there is no group ", *group)};
     AHEAD_TRY(note_named_volumes(**link, table));
@@ -371,13 +423,30 @@ Status remove_group(const Arguments& arguments) {
                      concat("it still has /", volume.path, ": run `ahead group drain` first")};
       }
     }
+    if (const GroupEntry* const entry = table.find_group(*group))
+      ids.insert(entry->numbers.begin(), entry->numbers.end());
+    // In the same change, so that a later try, with any copy of the folder, still finds them.
     std::erase_if(table.groups, [&](const GroupEntry& entry) { return entry.id == *group; });
+    for (const ServerId id : ids) {
+      if (std::ranges::count(table.revocations, Revoke{.serial = id}) == 0)
+        table.revocations.push_back({.serial = id});
+    }
     return {};
   }));
-  for (const ServerId id : (*groups)[*group]) {
+  for (const ServerId id : ids)
     AHEAD_TRY(remove_tree(concat(arguments.text("DIR"), "/addresses/", id)));
-    AHEAD_TRY(shun_elsewhere(arguments, *group, id));
+  if (ids.empty()) {
+    for (const Revoke& order : roster->table().revocations) {
+      if (order.is_of_server()) ids.insert(order.serial);
+    }
   }
+  if (ids.empty()) {
+    return Error{ESTALE,
+                 concat("group ", *group,
+                        " is out of the cluster, but this copy of the folder does not "
+                        "know its servers, and has revoked none: use the one that added it")};
+  }
+  AHEAD_TRY(revoke_servers(arguments, **link, ids));
   std::cout << "Group " << *group
             << " is out of the cluster, and its certificates are revoked. Stop its servers.\n";
   return {};

@@ -5,9 +5,12 @@
 #include <algorithm>
 #include <thread>
 
+#include "base/config/config.h"
 #include "base/durable.h"
 #include "base/fd.h"
 #include "client/daemon/config.h"
+#include "fs/content/chunk.h"
+#include "tools/admin/survey.h"
 #include "tools/admin/volumes.h"
 #include "wire/trust/authority.h"
 
@@ -30,6 +33,24 @@ Result<std::shared_ptr<Tls>> backup_tls(const Arguments& arguments) {
                            " holds a user's credentials, and not the cluster's or a backup's"};
 }
 
+// One server's folder lists no addresses for clients, but its peers know their own.
+Result<std::vector<std::string>> addresses_known_to_server(const std::string& folder) {
+  auto file = ConfigFile::open(folder + "/server.toml");
+  AHEAD_TRY(file);
+  std::vector<std::string> servers;
+  GroupId group = kFirstGroup;
+  file->read("known_servers", servers);
+  file->read("group", group);
+  const auto survey = Survey::take(folder, group);
+  AHEAD_TRY(survey);
+  for (const Member& member : survey->membership().members) {
+    const Report* const report = survey->find(member.id);
+    if (report && std::ranges::count(servers, report->client_address) == 0)
+      servers.push_back(report->client_address);
+  }
+  return servers;
+}
+
 }  // namespace
 
 bool is_cluster_folder(const Arguments& arguments) {
@@ -49,6 +70,8 @@ Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
   }
   const std::string folder = arguments.text("DIR") + "/addresses/";
   auto servers = list_folder(folder);
+  if (!servers && ::access((arguments.text("DIR") + "/server.toml").c_str(), F_OK) == 0)
+    return addresses_known_to_server(arguments.text("DIR"));
   AHEAD_TRY(servers);
   std::ranges::sort(*servers);
   for (std::string& server : *servers) {
@@ -67,14 +90,45 @@ Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_fold
   return Tls::create(*credentials);
 }
 
+Result<std::shared_ptr<Tls>> strongest_tls(const std::string& folder) {
+  auto tls = administrator_tls(folder + "/authority");
+  if (tls) return tls;
+  // A server that has been removed has no address any more.
+  const auto numbers = list_folder(folder + "/addresses");
+  const auto names = numbers ? numbers : list_folder(folder);
+  AHEAD_TRY(names);
+  std::vector<std::string> places = *names;
+  for (std::string& place : places) place = (numbers ? "server-" : "") + place;
+  places.insert(places.begin(), ".");
+  for (const std::string& place : places) {
+    auto file = ConfigFile::open(folder + "/" + place + "/server.toml");
+    std::string credentials;
+    if (file) file->read_path("credentials", credentials);
+    if (!credentials.empty()) return Tls::load(credentials);
+  }
+  return tls;
+}
+
+Result<Hash> authority_fingerprint(const Arguments& arguments) {
+  std::string folder = authority_of(arguments);
+  if (!is_cluster_folder(arguments)) {
+    const auto config = backup_config(arguments);
+    AHEAD_TRY(config);
+    folder = config->credentials;
+  }
+  const auto certificate = read_file(folder + "/" + Credentials::kServersAuthorityFile);
+  AHEAD_TRY(certificate);
+  return hash_chunk(*certificate);
+}
+
 Result<std::unique_ptr<client::DirectLink>> reach_as_administrator(const Arguments& arguments,
                                                                    VolumeId volume) {
   const auto servers = client_addresses(arguments);
   AHEAD_TRY(servers);
   const auto patience = arguments.duration("--patience");
   AHEAD_TRY(patience);
-  const auto tls = is_cluster_folder(arguments) ? administrator_tls(authority_of(arguments))
-                                                : backup_tls(arguments);
+  const auto tls =
+      is_cluster_folder(arguments) ? strongest_tls(arguments.text("DIR")) : backup_tls(arguments);
   AHEAD_TRY(tls);
   return client::DirectLink::connect(*tls, *servers, *patience, volume);
 }

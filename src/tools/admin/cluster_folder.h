@@ -10,6 +10,11 @@ namespace ahead::tools {
 bool is_cluster_folder(const Arguments& arguments);
 std::string authority_of(const Arguments& arguments);
 Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_folder);
+// An administrator's if the folder has the authority, and otherwise those of a server that it
+// holds.
+Result<std::shared_ptr<Tls>> strongest_tls(const std::string& folder);
+// Tells this cluster's authority from any other, also with a backup's credentials.
+Result<Hash> authority_fingerprint(const Arguments& arguments);
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments);
 
 // With a server's credentials, and so as root, or else with a backup's. The command must have

@@ -390,7 +390,7 @@ class ShareRestore {
 }  // namespace
 
 Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
-                         const std::vector<Revoke>& also_revoked) {
+                         const std::vector<Revoke>& revoked) {
   std::vector<BackupVolume> volumes = backup.volumes();
   if (arguments.has("--volume")) {
     const auto names = names_on(arguments.text("--volume"));
@@ -399,10 +399,7 @@ Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
     if (volumes.empty()) return Error{ENOENT, "the backup holds no volume /" + joined(*names)};
   }
   AHEAD_TRY(backup.verify());
-  auto first = backup.newest().first_piece();
-  AHEAD_TRY(first);
-  std::ranges::copy(also_revoked, std::back_inserter(first->revocations));
-  return ShareRestore(arguments, backup, std::move(first->revocations)).run(volumes);
+  return ShareRestore(arguments, backup, revoked).run(volumes);
 }
 
 Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name) {

@@ -8,10 +8,10 @@
 namespace ahead::tools {
 
 // Makes the backup's volumes in an empty share by ordinary mutations, or carries on where an
-// earlier restore of it stopped. Before any file is back it revokes what the backup lists and
-// `also_revoked`, since a cluster that keeps the old authority must not let those users in again.
+// earlier restore of it stopped. Before any file is back it revokes `revoked`,
+// since a cluster that keeps the old authority must not let those users in again.
 Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
-                         const std::vector<Revoke>& also_revoked);
+                         const std::vector<Revoke>& revoked);
 
 // Makes what the backup has at --path in a share that may be in use. It appears whole or not at
 // all.

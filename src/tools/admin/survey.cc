@@ -33,8 +33,7 @@ Result<Survey> Survey::take(const std::string& folder, GroupId group) {
   auto names = list_folder(folder);
   AHEAD_TRY(names);
   names->push_back(".");
-  Survey survey;
-  std::string credentials;
+  std::set<std::string> addresses;
   for (const std::string& name : *names) {
     auto file = ConfigFile::open(folder + "/" + name + "/server.toml");
     if (!file || !file->has("cluster")) continue;
@@ -43,18 +42,20 @@ Result<Survey> Survey::take(const std::string& folder, GroupId group) {
     if (its_group != group) continue;
     ClusterConfig config;
     config.read(*file);
-    file->read_path("credentials", credentials);
-    for (const Member& member : config.membership().members)
-      survey.addresses_.insert(member.address);
+    for (const Member& member : config.membership().members) addresses.insert(member.address);
   }
-  if (credentials.empty()) {
+  if (addresses.empty()) {
     return Error{ENOENT, folder + " describes no cluster; for one server, use `ahead doctor`"};
   }
-  // A server's credentials are the second choice, since it may have been removed.
-  auto tls = administrator_tls(folder + "/authority");
-  if (!tls) tls = Tls::load(credentials);
+  const auto tls = strongest_tls(folder);
   AHEAD_TRY(tls);
-  survey.caller_ = std::make_unique<Caller>(*tls);
+  return take(*tls, std::move(addresses));
+}
+
+Result<Survey> Survey::take(std::shared_ptr<Tls> tls, std::set<std::string> peer_addresses) {
+  Survey survey;
+  survey.addresses_ = std::move(peer_addresses);
+  survey.caller_ = std::make_unique<Caller>(std::move(tls));
   AHEAD_TRY(survey.refresh());
   return survey;
 }

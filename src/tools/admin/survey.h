@@ -14,6 +14,7 @@ class Survey {
  public:
   // ENOENT if the folder has no server of that group, or only a single one without peers.
   static Result<Survey> take(const std::string& folder, GroupId group);
+  static Result<Survey> take(std::shared_ptr<Tls> tls, std::set<std::string> peer_addresses);
   // The groups that the folder has servers of, and the ids that those have or had.
   static Result<std::map<GroupId, std::set<ServerId>>> groups_in(const std::string& folder);
 

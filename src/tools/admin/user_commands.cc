@@ -175,7 +175,7 @@ Status revoke(const Arguments& arguments) {
     one.revoked = true;
     AHEAD_TRY(write_to_register(authority, one));
   }
-  if (const Status told = revoke_in_other_volumes(arguments, **servers, *order); !told) {
+  if (const Status told = revoke_in_other_volumes(arguments, **servers, {*order}); !told) {
     return Error{EIO, "it is not yet revoked everywhere: " + told.error().message};
   }
   // A client that is cut off has not heard, and goes on using its read leases until their term

@@ -165,20 +165,27 @@ std::string joined(std::span<const std::string> names) {
 }
 
 Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& root,
-                               const Revoke& order) {
+                               const std::vector<Revoke>& orders) {
   if (root.welcome().version < kVolumesVersion) return {};
   const auto table = change_volume_table(arguments, root, [&](VolumeTable& now) {
-    if (now.version > 0 && std::ranges::count(now.revocations, order) == 0)
-      now.revocations.push_back(order);
+    for (const Revoke& order : orders) {
+      if (now.version > 0 && std::ranges::count(now.revocations, order) == 0)
+        now.revocations.push_back(order);
+    }
     return Status();
   });
   AHEAD_TRY(table);
   std::map<GroupId, Error> silent;
   for (const VolumeEntry& volume : table->volumes) {
     if (volume.id == VolumeId::root || silent.contains(volume.group)) continue;
+    if (!table->find_group(volume.group)) continue;  // it was half made when its group was removed
     const auto link = reach_as_administrator(arguments, volume.id);
-    const auto reply = link ? (*link)->ask(order) : link.error();
-    if (!reply) silent[volume.group] = reply.error();
+    for (const Revoke& order : orders) {
+      const auto reply = link ? (*link)->ask(order) : link.error();
+      if (reply) continue;
+      silent[volume.group] = reply.error();
+      break;
+    }
   }
   if (silent.empty()) return {};
   const auto& [group, why] = *silent.begin();

@@ -39,9 +39,9 @@ Result<std::vector<std::string>> names_on(const std::string& path);
 // As VolumeEntry::path has it.
 std::string joined(std::span<const std::string> names);
 
-// Sends the order to each volume but the root volume, and goes on past those that do not answer.
+// Sends the orders to each volume but the root volume, and goes on past those that do not answer.
 Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& root,
-                               const Revoke& order);
+                               const std::vector<Revoke>& orders);
 
 // What the servers say of their volumes, whether or not the first group is up.
 struct VolumeSurvey {

@@ -3,7 +3,12 @@
 #include <openssl/ssl.h>
 
 #include <cerrno>
+#include <iterator>
+#include <sstream>
 
+#include "base/durable.h"
+#include "base/fd.h"
+#include "base/log.h"
 #include "wire/trust/x509.h"
 
 namespace ahead::inline wire {
@@ -41,6 +46,9 @@ Result<std::shared_ptr<Tls>> Tls::create(const Credentials& credentials) {
 
   std::shared_ptr<Tls> tls(new Tls);
   tls->self_ = *self;
+  const auto authority = parse_certificate(credentials.servers_authority);
+  AHEAD_TRY(authority);
+  tls->authority_ = concat(std::hex, X509_subject_name_hash(authority->get()));
   SSL_CTX* context = tls->context_ = SSL_CTX_new(TLS_method());
   if (SSL_CTX_use_cert_and_key(context, certificate->get(), key->get(), issuers->get(), 1) != 1) {
     return openssl_error(EINVAL, "the key does not fit the certificate");
@@ -81,6 +89,36 @@ void Tls::revoke(Serial serial) {
 void Tls::revoke(const std::string& name, Generation generation) {
   const std::lock_guard lock(mutex_);
   generations_[name] = std::max(generations_[name], generation);
+}
+
+void Tls::retire_servers(const std::vector<uint32_t>& numbers) {
+  const std::lock_guard lock(mutex_);
+  const size_t before = retired_.size();
+  for (const uint32_t number : numbers) {
+    retired_.insert(number);
+    revoked_.insert(Serial{number});
+  }
+  if (retired_.size() == before || retired_file_.empty()) return;
+  std::string text;
+  for (const uint32_t number : retired_) text += concat(number, "\n");
+  if (const Status saved = replace_file(retired_file_, text); !saved)
+    log_warning(saved.error().message);
+}
+
+std::vector<uint32_t> Tls::retired_servers() const {
+  const std::lock_guard lock(mutex_);
+  return {retired_.begin(), retired_.end()};
+}
+
+Status Tls::keep_retired_servers_in(const std::string& folder) {
+  const std::string path = folder + "/retired-servers-" + authority_;
+  const auto text = read_file(path);
+  if (!text && text.error().code != ENOENT) return text.error();
+  std::istringstream lines(text ? *text : "");
+  retire_servers({std::istream_iterator<uint32_t>(lines), {}});
+  const std::lock_guard lock(mutex_);
+  retired_file_ = path;
+  return {};
 }
 
 bool Tls::is_revoked(const Principal& peer) const {

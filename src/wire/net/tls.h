@@ -26,6 +26,13 @@ class Tls {
   void revoke(const std::string& name, Generation generation);
   bool is_revoked(const Principal& peer) const;
 
+  // Revokes servers that are out of the cluster. Servers pass this list on to their clients, to
+  // whom a thief with such a key could otherwise pose as a server.
+  void retire_servers(const std::vector<uint32_t>& numbers);
+  std::vector<uint32_t> retired_servers() const;
+  // Reads that list from a file in `folder`, and writes it there whenever it grows.
+  Status keep_retired_servers_in(const std::string& folder);
+
   ssl_ctx_st* context() const { return context_; }
 
  private:
@@ -36,6 +43,9 @@ class Tls {
   mutable std::mutex mutex_;
   std::set<Serial> revoked_;
   std::map<std::string, Generation> generations_;
+  std::set<uint32_t> retired_;
+  std::string authority_;  // names the servers' one: under another, the numbers mean other servers
+  std::string retired_file_;
 };
 
 }  // namespace ahead::inline wire

@@ -86,10 +86,11 @@ struct Pong {
   std::string reason;     // why the cluster does not work, if this server knows
   // Not empty if this server does not hold the volume: those that it believes do.
   std::vector<std::string> elsewhere;
-  std::string slow_congestion_control;  // what the server sends with, if it may not use BBR
+  std::string slow_congestion_control;    // what the server sends with, if it may not use BBR
+  std::vector<uint32_t> retired_servers;  // see Tls::retire_servers
 
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
-  AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control)
+  AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control, retired_servers)
 };
 
 // Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first

@@ -14,6 +14,9 @@ struct Revoke {
   std::string name;
   uint32_t generation = 0;
 
+  // A server's serial number is its own small number. All others are random, with 19 digits.
+  bool is_of_server() const { return name.empty() && serial <= UINT32_MAX; }
+
   bool operator==(const Revoke&) const = default;
   AHEAD_FIELDS(serial, name, generation)
 };

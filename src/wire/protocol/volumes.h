@@ -15,6 +15,7 @@
 namespace ahead::inline wire {
 
 inline constexpr FormatVersion kVolumesVersion = 7;
+inline constexpr FormatVersion kServerNumbersVersion = 8;
 
 // Counts from 1, and is never used twice. The first group holds the root volume.
 using GroupId = uint32_t;
@@ -24,9 +25,13 @@ inline constexpr GroupId kFirstGroup = 1;
 struct GroupEntry {
   GroupId id = 0;
   std::vector<std::string> servers;  // "host:port", for clients
+  // Of every server that it has or had, from kServerNumbersVersion on. A copy of the cluster's
+  // folder knows only those that it made.
+  std::vector<uint32_t> numbers;
 
   bool operator==(const GroupEntry&) const = default;
   AHEAD_FIELDS(id, servers)
+  AHEAD_ADDED_FIELDS(numbers)
 };
 
 struct VolumeEntry {
@@ -81,8 +86,8 @@ struct VolumeTable {
   GroupId last_group = kFirstGroup;
   std::vector<GroupEntry> groups;
   std::vector<VolumeEntry> volumes;  // each at the index of its id
-  // Those that the root volume has logged since there has been a table. They are here for the sake
-  // of a group that was down at the time.
+  // Those that the root volume has logged. They are here for the sake of a group that was down at
+  // the time, or is added later.
   std::vector<Revoke> revocations;
 
   AHEAD_FIELDS(version, groups, volumes)
