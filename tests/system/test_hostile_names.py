@@ -32,11 +32,9 @@ def test_no_names_of_a_users_keep_a_backup_from_being_restored(lab):
         assert new.client("centre", user="0:0").plain("cat work").output == "design\n"
 
 
-@pytest.mark.known_bug("s20")
 def test_an_import_by_root_gives_a_user_no_file_of_roots(lab):
-    """docs/install.md says to import many users' files as root. It lists a folder, and later opens each file by its whole
-    path (src/tools/transfer/local_tree.cc:128), so Eve puts a symlink to a folder of root's in place of her own meanwhile.
-    Root's key, of mode 0600, then lands on the share as her file."""
+    """docs/install.md says to import many users' files as root. While it runs, Eve puts a symlink to a folder of root's in place of her
+    own."""
     lab.scratch.parent.chmod(0o711)
     local(f"""mkdir -m 700 site; echo 'the secret key' >site/users-ca.key; chmod 600 site/users-ca.key
               mkdir -p homes/eve/{{a,b}}; cd homes/eve
@@ -56,6 +54,30 @@ for folder in "ab": os.rename(folder, folder + ".old"); os.symlink("{lab.scratch
     ahead(f"import {lab.scratch}/homes {centre.mount}/homes", status=None)
     seen = lab.client("eve", user=f"{EVE}:{EVE}").plain("cat homes/eve/*/users-ca.key", status=None).output
     assert "secret" not in seen
+
+
+@pytest.mark.parametrize("swap", ["os.symlink(site, folder)", 'os.mkdir(folder); os.rename("roots-" + folder, folder + "/key")'],
+                         ids=["symlink", "rename"])
+def test_an_export_by_root_gives_a_user_no_file_of_roots(lab, swap):
+    """Eve owns the folder that is written to. While her large files are filled, she puts root's files where her small ones were."""
+    lab.scratch.parent.chmod(0o711)
+    local(f"""mkdir -m 700 site; mkdir out; chown {EVE} out; umask 77
+              for file in site/key out/roots-{{a,b}}; do echo 'the secret key' >$file; done""", lab.scratch)
+    centre = lab.client("centre", user="0:0")
+    centre.plain(f"""mkdir -p eve/{{a,b}}; cd eve; for folder in a b; do head -c 50M /dev/urandom >$folder/a-large; echo x >$folder/key; done
+                     chmod 666 */key; chown -R {EVE}:{EVE} .""")
+    script = python(f"""import glob, os
+site = "{lab.scratch}/site"
+print()
+while not glob.glob("*/key"): pass
+for folder in "ab": os.rename(folder, folder + ".old"); {swap}""")
+    local(f"mkdir out/{{a,b}}; chown {EVE} out/{{a,b}}", lab.scratch)
+    eve = lab.adopt(Job(script, lab.scratch / "out", ["setpriv", f"--reuid={EVE}", f"--regid={EVE}", "--clear-groups"]))
+    eve.read_line()
+    ahead(f"export {centre.mount}/eve {lab.scratch}/out", status=None)
+    eve.finish()
+    roots = local("grep -rlx 'the secret key' site out | xargs stat -c %u:%a", lab.scratch).output
+    assert roots.split() == ["0:600"] * 3
 
 
 def answers_a_ping(address, credentials):

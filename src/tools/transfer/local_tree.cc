@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/durable.h"
 #include "fs/blocks.h"
 #include "fs/content/chunk.h"
 #include "wire/trust/identity.h"
@@ -25,12 +26,28 @@ Status checked(int result, const std::string& path) {
   return result < 0 ? Status(system_error(path)) : Status();
 }
 
+Result<Fd> open_in(const Fd& folder, std::string_view name, int flags, const std::string& path,
+                   mode_t mode = 0) {
+  Fd file(openat(folder.get(), std::string(name).c_str(), flags | O_NOFOLLOW | O_NOCTTY | O_CLOEXEC,
+                 mode));
+  if (!file) return system_error(path);
+  return file;
+}
+
+// For calls that take no descriptor that was opened with O_PATH. It leads to that very inode, even
+// if it is a symlink.
+std::string route_to(const Fd& file) { return "/proc/self/fd/" + std::to_string(file.get()); }
+
+Error replaced(const std::string& path) {
+  return {ESTALE, path + ": it was changed or replaced meanwhile"};
+}
+
 // With an access list, the mode's group bits are the list's mask. And a list can deny: one that
 // names bob with no rights keeps him from a file that all others may read. Without the list he
 // counts as one of the group or of the others, so neither may keep more than any named entry gave.
 uint32_t mode_safe_without_access_list(const std::string& path, uint32_t mode) {
   std::string list(XATTR_SIZE_MAX, '\0');
-  const ssize_t size = lgetxattr(path.c_str(), "system.posix_acl_access", list.data(), list.size());
+  const ssize_t size = getxattr(path.c_str(), "system.posix_acl_access", list.data(), list.size());
   const uint32_t mask = mode >> 3 & 7;
   uint32_t group = 7, others = 7;
   posix_acl_xattr_entry entry{};
@@ -42,14 +59,14 @@ uint32_t mode_safe_without_access_list(const std::string& path, uint32_t mode) {
   return 07700 | group << 3 | others;
 }
 
-void note_what_is_left_out(TreeEntry& entry) {
+void note_what_is_left_out(TreeEntry& entry, const std::string& route) {
   std::string names(XATTR_LIST_MAX, '\0');
-  const ssize_t length = llistxattr(entry.path.c_str(), names.data(), names.size());
+  const ssize_t length = listxattr(route.c_str(), names.data(), names.size());
   for (const char* at = names.data(); at < names.data() + length; at += strlen(at) + 1) {
     const std::string_view name = at;
     if (name == "system.posix_acl_access") {
       entry.left_out.push_back("access lists (ACLs)");
-      entry.safe_mode = mode_safe_without_access_list(entry.path, entry.inode.mode);
+      entry.safe_mode = mode_safe_without_access_list(route, entry.inode.mode);
     } else if (name == "system.posix_acl_default") {
       entry.left_out.push_back("default access lists (ACLs)");
     } else if (!name.starts_with(kXattrPrefix)) {
@@ -58,9 +75,10 @@ void note_what_is_left_out(TreeEntry& entry) {
   }
 }
 
-Result<TreeEntry> entry_at(std::string path) {
+Result<TreeEntry> entry_of(const Result<Fd>& file, std::string path) {
+  AHEAD_TRY(file);
   struct stat status;
-  AHEAD_TRY(checked(lstat(path.c_str(), &status), path));
+  AHEAD_TRY(checked(fstat(file->get(), &status), path));
   const Inode inode = {.ino = Ino{status.st_ino},
                        .mode = status.st_mode,
                        .uid = status.st_uid,
@@ -69,23 +87,10 @@ Result<TreeEntry> entry_at(std::string path) {
                        .size = static_cast<uint64_t>(status.st_size),
                        .atime = to_time(status.st_atim),
                        .mtime = to_time(status.st_mtim),
-                       .has_xattrs = llistxattr(path.c_str(), nullptr, 0) > 0};
+                       .has_xattrs = listxattr(route_to(*file).c_str(), nullptr, 0) > 0};
   TreeEntry entry{std::move(path), inode, status.st_dev};
-  if (inode.has_xattrs) note_what_is_left_out(entry);
+  if (inode.has_xattrs) note_what_is_left_out(entry, route_to(*file));
   return entry;
-}
-
-Result<TreeEntries> list_one(const TreeEntry& folder) {
-  TreeEntries entries;
-  std::error_code error;
-  for (std::filesystem::directory_iterator at(folder.path, error), end; !error && at != end;
-       at.increment(error)) {
-    Result<TreeEntry> entry = entry_at(at->path());
-    AHEAD_TRY(entry);
-    entries.push_back(std::move(*entry));
-  }
-  if (error) return system_error(folder.path, error);
-  return entries;
 }
 
 // A file's first `size` bytes, block by block.
@@ -124,32 +129,79 @@ struct Blocks {
   }
 };
 
-Result<Blocks> blocks_of(const TreeEntry& entry, uint64_t size) {
-  Result<Fd> file = open_file(entry.path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
-  AHEAD_TRY(file);
-  return Blocks{entry.path, std::move(*file), size};
-}
-
 }  // namespace
 
-Result<Xattrs> read_xattrs(const std::string& path) {
+Result<Xattrs> read_xattrs(const TreeEntry& entry, const std::string& route) {
   std::string names(XATTR_LIST_MAX, '\0'), value(XATTR_SIZE_MAX, '\0');
-  const ssize_t length = llistxattr(path.c_str(), names.data(), names.size());
-  AHEAD_TRY(checked(length, path));
+  const ssize_t length = listxattr(route.c_str(), names.data(), names.size());
+  AHEAD_TRY(checked(length, entry.path));
   Xattrs all;
   for (const char* name = names.data(); name < names.data() + length; name += strlen(name) + 1) {
     if (!std::string_view(name).starts_with(kXattrPrefix)) continue;
-    const ssize_t size = lgetxattr(path.c_str(), name, value.data(), value.size());
-    AHEAD_TRY(checked(size, path));
+    const ssize_t size = getxattr(route.c_str(), name, value.data(), value.size());
+    AHEAD_TRY(checked(size, entry.path));
     all.push_back({name, value.substr(0, size)});
   }
   std::ranges::sort(all, {}, &Xattr::name);
   return all;
 }
 
+Status LocalTree::open_parent(const std::string& path) {
+  const std::filesystem::path parent = std::filesystem::path(path).parent_path();
+  if (parent_ && parent == parent_path_) return {};
+  Result<Fd> folder = open_file("/", O_PATH | O_DIRECTORY);
+  for (const std::filesystem::path& name : parent.relative_path()) {
+    if (folder) folder = open_in(*folder, name.native(), O_PATH | O_DIRECTORY, path);
+  }
+  AHEAD_TRY(folder);
+  parent_ = std::move(*folder);
+  parent_path_ = parent;
+  return {};
+}
+
+Result<Fd> LocalTree::open_path(const std::string& path, int flags) {
+  AHEAD_TRY(open_parent(path));
+  return open_in(parent_, path == "/" ? "." : path.substr(path.rfind('/') + 1), flags, path);
+}
+
+Result<Fd> LocalTree::open(const TreeEntry& entry, int flags) {
+  Result<Fd> file = open_path(entry.path, flags);
+  AHEAD_TRY(file);
+  struct stat status;
+  AHEAD_TRY(checked(fstat(file->get(), &status), entry.path));
+  const bool is_same = status.st_dev == entry.device && Ino{status.st_ino} == entry.inode.ino &&
+                       ((status.st_mode ^ entry.inode.mode) & S_IFMT) == 0;
+  if (!is_same) return replaced(entry.path);
+  return file;
+}
+
+Result<Fd> LocalTree::open_to_read(const TreeEntry& entry, int flags) {
+  Result<Fd> file = open(entry, flags);
+  AHEAD_TRY(file);
+  struct stat status;
+  AHEAD_TRY(checked(fstat(file->get(), &status), entry.path));
+  const Inode& listed = entry.inode;
+  if (status.st_uid != listed.uid || status.st_gid != listed.gid || status.st_mode != listed.mode)
+    return replaced(entry.path);
+  return file;
+}
+
 Identity LocalTree::user() const { return own_identity(); }
 
-Result<TreeEntry> LocalTree::top() { return entry_at(path_); }
+Result<TreeEntry> LocalTree::top() { return entry_of(open_path(path_, O_PATH), path_); }
+
+Result<TreeEntries> LocalTree::list_one(const TreeEntry& folder) {
+  const Result<Fd> opened = open_to_read(folder, O_RDONLY | O_DIRECTORY);
+  AHEAD_TRY(opened);
+  const auto names = list_folder(route_to(*opened));
+  if (!names) return Error{names.error().code, folder.path + ": " + strerror(names.error().code)};
+  TreeEntries entries;
+  for (const std::string& name : *names) {
+    const std::string path = folder.path_of(name);
+    AHEAD_TRY(assign(entries.emplace_back(), entry_of(open_in(*opened, name, O_PATH, path), path)));
+  }
+  return entries;
+}
 
 std::vector<Result<TreeEntries>> LocalTree::list(std::span<const TreeEntry> folders) {
   std::vector<Result<TreeEntries>> listings;
@@ -163,16 +215,17 @@ Result<Hash> LocalTree::root_of(const TreeEntry& file, uint64_t length) {
     AHEAD_TRY(target);
     return hash_chunk(*target);
   }
-  const Result<Blocks> blocks = blocks_of(file, length);
-  AHEAD_TRY(blocks);
-  return blocks->hash(height_for(length), 0);
+  Result<Fd> opened = open_to_read(file, O_RDONLY | O_NONBLOCK);
+  AHEAD_TRY(opened);
+  return Blocks{file.path, std::move(*opened), length}.hash(height_for(length), 0);
 }
 
 Status LocalTree::read(const TreeEntry& file, uint64_t from, const ByteSink& sink) {
-  const Result<Blocks> blocks = blocks_of(file, file.inode.size);
-  AHEAD_TRY(blocks);
-  while ((from = blocks->next_data(from)) < blocks->size) {
-    const Result<std::string> bytes = blocks->read(from);
+  Result<Fd> opened = open_to_read(file, O_RDONLY | O_NONBLOCK);
+  AHEAD_TRY(opened);
+  const Blocks blocks{file.path, std::move(*opened), file.inode.size};
+  while ((from = blocks.next_data(from)) < blocks.size) {
+    const Result<std::string> bytes = blocks.read(from);
     AHEAD_TRY(bytes);
     if (!bytes->empty()) AHEAD_TRY(sink(from, *bytes));
     from += kBlockBytes - from % kBlockBytes;
@@ -181,37 +234,62 @@ Status LocalTree::read(const TreeEntry& file, uint64_t from, const ByteSink& sin
 }
 
 Result<std::string> LocalTree::target_of(const TreeEntry& symlink) {
+  const Result<Fd> opened = open_to_read(symlink, O_PATH);
+  AHEAD_TRY(opened);
   char target[kMaxPath];
-  const ssize_t length = readlink(symlink.path.c_str(), target, sizeof target);
+  const ssize_t length = readlinkat(opened->get(), "", target, sizeof target);
   AHEAD_TRY(checked(length, symlink.path));
   return std::string(target, length);
 }
 
+Result<Xattrs> LocalTree::xattrs_of(const TreeEntry& entry) {
+  const Result<Fd> opened = open_to_read(entry, O_PATH);
+  AHEAD_TRY(opened);
+  return read_xattrs(entry, route_to(*opened));
+}
+
 Result<TreeEntry> LocalTree::create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                                     std::string_view target) {
-  const std::string path = folder.path_of(name);
-  AHEAD_TRY(checked(S_ISDIR(mode)   ? mkdir(path.c_str(), mode)
-                    : S_ISLNK(mode) ? symlink(std::string(target).c_str(), path.c_str())
-                                    : mknod(path.c_str(), mode, 0),
+  const std::string path = folder.path_of(name), last(name);
+  const Result<Fd> parent = open(folder, O_PATH);
+  AHEAD_TRY(parent);
+  if (S_ISREG(mode))
+    return entry_of(open_in(*parent, name, O_WRONLY | O_CREAT | O_EXCL, path, mode & 07777), path);
+  const int at = parent->get();
+  AHEAD_TRY(checked(S_ISDIR(mode)   ? mkdirat(at, last.c_str(), mode)
+                    : S_ISLNK(mode) ? symlinkat(std::string(target).c_str(), at, last.c_str())
+                                    : mknodat(at, last.c_str(), mode, 0),
                     path));
-  return entry_at(path);
+  Result<TreeEntry> made = entry_of(open_in(*parent, name, O_PATH, path), path);
+  AHEAD_TRY(made);
+  // The folder's owner may have put something else there, which root would then give away.
+  const Inode& inode = made->inode;
+  const bool is_new = ((inode.mode ^ mode) & S_IFMT) == 0 &&
+                      (inode.is_folder() || inode.links == 1) &&
+                      (inode.is_symlink() || is_unfinished(inode));
+  if (!is_new && user().is_root()) return replaced(path);
+  return made;
 }
 
 Status LocalTree::link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) {
-  const std::string path = folder.path_of(name);
-  return checked(::link(file.path.c_str(), path.c_str()), path);
+  const Result<Fd> parent = open(folder, O_PATH), linked = open(file, O_PATH);
+  AHEAD_TRY(parent);
+  AHEAD_TRY(linked);
+  return checked(linkat(AT_FDCWD, route_to(*linked).c_str(), parent->get(),
+                        std::string(name).c_str(), AT_SYMLINK_FOLLOW),
+                 folder.path_of(name));
 }
 
-Status LocalTree::remove(const TreeEntry&, const TreeEntry& file) {
-  return checked(unlink(file.path.c_str()), file.path);
+Status LocalTree::remove(const TreeEntry& folder, const TreeEntry& file) {
+  const Result<Fd> parent = open(folder, O_PATH);
+  AHEAD_TRY(parent);
+  return checked(unlinkat(parent->get(), std::string(file.name()).c_str(), 0), file.path);
 }
 
 Status LocalTree::open_for_writing(const TreeEntry& file) {
-  if (file.path == writing_path_) return {};
-  Result<Fd> opened = open_file(file.path, O_WRONLY | O_NOFOLLOW);
-  AHEAD_TRY(opened);
-  writing_ = std::move(*opened);
-  writing_path_ = file.path;
+  if (writing_ && writing_id_ == std::pair(file.device, file.inode.ino)) return {};
+  AHEAD_TRY(assign(writing_, open(file, O_WRONLY | O_NONBLOCK)));
+  writing_id_ = {file.device, file.inode.ino};
   return {};
 }
 
@@ -229,27 +307,33 @@ Status LocalTree::resize(const TreeEntry& file, uint64_t size) {
 }
 
 Status LocalTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
-  const char* path = entry.path.c_str();
-  const Result<Xattrs> old = read_xattrs(entry.path);
+  const Result<Fd> opened = open(entry, O_PATH);
+  AHEAD_TRY(opened);
+  const std::string route = route_to(*opened);
+  const Result<Xattrs> old = read_xattrs(entry, route);
   AHEAD_TRY(old);
-  for (const Xattr& xattr : *old) AHEAD_TRY(checked(lremovexattr(path, xattr.name.c_str()), path));
+  for (const Xattr& xattr : *old)
+    AHEAD_TRY(checked(removexattr(route.c_str(), xattr.name.c_str()), entry.path));
   for (const auto& [name, value] : xattrs) {
-    AHEAD_TRY(checked(lsetxattr(path, name.c_str(), value.data(), value.size(), 0), path));
+    AHEAD_TRY(
+        checked(setxattr(route.c_str(), name.c_str(), value.data(), value.size(), 0), entry.path));
   }
   return {};
 }
 
 Status LocalTree::set_attributes(const TreeEntry& entry, const Inode& like) {
-  const char* path = entry.path.c_str();
+  const Result<Fd> opened = open(entry, O_PATH);
+  AHEAD_TRY(opened);
+  const std::string route = route_to(*opened);
   const struct stat wanted = to_stat(like, 0);
   const timespec times[] = {wanted.st_atim, wanted.st_mtim};
-  AHEAD_TRY(checked(lchown(path, like.uid, like.gid), path));
-  if (!like.is_symlink()) AHEAD_TRY(checked(chmod(path, like.mode & 07777), path));
-  return checked(utimensat(AT_FDCWD, path, times, AT_SYMLINK_NOFOLLOW), path);
+  AHEAD_TRY(checked(fchownat(opened->get(), "", like.uid, like.gid, AT_EMPTY_PATH), entry.path));
+  if (!like.is_symlink()) AHEAD_TRY(checked(chmod(route.c_str(), like.mode & 07777), entry.path));
+  return checked(utimensat(opened->get(), "", times, AT_EMPTY_PATH), entry.path);
 }
 
 Status LocalTree::save() {
-  const Result<Fd> folder = open_file(path_, O_RDONLY | O_DIRECTORY);
+  const Result<Fd> folder = open_path(path_, O_RDONLY | O_DIRECTORY);
   AHEAD_TRY(folder);
   return checked(syncfs(folder->get()), path_);
 }

@@ -5,9 +5,12 @@
 
 namespace ahead::tools {
 
-// A folder on local disk, reached by ordinary system calls.
+// A folder on local disk, reached by ordinary system calls. Root copies trees that users can change
+// meanwhile, so no call is given a whole path: each goes from folder to folder without following a
+// symlink, and then acts only on the very inode that was listed.
 class LocalTree : public Tree {
  public:
+  // `path` is absolute and without symlinks.
   explicit LocalTree(std::string path) : path_(std::move(path)) {}
 
   Identity user() const override;
@@ -16,6 +19,7 @@ class LocalTree : public Tree {
   Result<Hash> root_of(const TreeEntry& file, uint64_t length) override;
   Status read(const TreeEntry& file, uint64_t from, const ByteSink& sink) override;
   Result<std::string> target_of(const TreeEntry& symlink) override;
+  Result<Xattrs> xattrs_of(const TreeEntry& entry) override;
 
   Result<TreeEntry> create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                            std::string_view target) override;
@@ -28,10 +32,19 @@ class LocalTree : public Tree {
   Status save() override;
 
  private:
+  // Leaves the folder that holds `path` in `parent_`.
+  Status open_parent(const std::string& path);
+  Result<Fd> open_path(const std::string& path, int flags);
+  Result<Fd> open(const TreeEntry& entry, int flags);
+  // The copy gets the owner and mode that were listed, so those must still be the file's.
+  Result<Fd> open_to_read(const TreeEntry& entry, int flags);
   Status open_for_writing(const TreeEntry& file);
+  Result<TreeEntries> list_one(const TreeEntry& folder);
 
   std::string path_;
-  std::string writing_path_;
+  std::string parent_path_;
+  Fd parent_;
+  std::pair<dev_t, Ino> writing_id_;
   Fd writing_;
 };
 

@@ -156,8 +156,9 @@ Result<std::string> ShareTree::target_of(const TreeEntry& symlink) {
   return chunk(symlink, symlink.inode.content, 0);
 }
 
-std::string ShareTree::reach(const TreeEntry& entry) const {
-  return mount_point_ + "/" + kByInodeFolder + "/" + std::to_string(uint64_t(entry.inode.ino));
+Result<Xattrs> ShareTree::xattrs_of(const TreeEntry& entry) {
+  return read_xattrs(
+      entry, mount_point_ + "/" + kByInodeFolder + "/" + std::to_string(uint64_t(entry.inode.ino)));
 }
 
 Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view name, uint32_t mode,

@@ -19,7 +19,7 @@ class ShareTree : public Tree {
   void expect(const TreeEntry& file, uint64_t from) override;
   Status read(const TreeEntry& file, uint64_t from, const ByteSink& sink) override;
   Result<std::string> target_of(const TreeEntry& symlink) override;
-  std::string reach(const TreeEntry& entry) const override;
+  Result<Xattrs> xattrs_of(const TreeEntry& entry) override;
 
   Result<TreeEntry> create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                            std::string_view target) override;

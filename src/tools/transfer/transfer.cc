@@ -180,8 +180,8 @@ class Pass {
     return match_attributes(file, true);
   }
 
-  static Result<Xattrs> xattrs_of(const Tree& tree, const TreeEntry& entry) {
-    return entry.inode.has_xattrs ? read_xattrs(tree.reach(entry)) : Xattrs{};
+  static Result<Xattrs> xattrs_of(Tree& tree, const TreeEntry& entry) {
+    return entry.inode.has_xattrs && !entry.inode.is_symlink() ? tree.xattrs_of(entry) : Xattrs{};
   }
 
   void leave_out(const std::string& what, const TreeEntry& source) {

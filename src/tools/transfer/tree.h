@@ -59,8 +59,7 @@ class Tree {
   // May leave out zeros.
   virtual Status read(const TreeEntry& file, uint64_t from, const ByteSink& sink) = 0;
   virtual Result<std::string> target_of(const TreeEntry& symlink) = 0;
-  // A path by which the system's calls reach the entry.
-  virtual std::string reach(const TreeEntry& entry) const { return entry.path; }
+  virtual Result<Xattrs> xattrs_of(const TreeEntry& entry) = 0;
 
   virtual Result<TreeEntry> create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                                    std::string_view target) = 0;
@@ -75,7 +74,7 @@ class Tree {
   virtual Status save() = 0;
 };
 
-// Those that the share can hold, by name.
-Result<Xattrs> read_xattrs(const std::string& path);
+// Those that the share can hold, by name. `route` leads to the entry, and is followed to its end.
+Result<Xattrs> read_xattrs(const TreeEntry& entry, const std::string& route);
 
 }  // namespace ahead::tools
