@@ -183,10 +183,8 @@ def test_monitoring_notices_a_server_that_has_lost_its_vote(lab):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
-@pytest.mark.known_bug("a16")
 def test_a_share_that_fstab_mounts_read_only_is_not_written(lab):
-    """packaging/mount.aheadfs reads only its first two arguments (line 6). So `ro`, `noexec` and every other option are dropped without a
-    word, and `mount -o remount,ro` succeeds and does nothing."""
+    """An option is either obeyed or refused."""
     host = lab.shared_host("farm", policy="host;root")
     host.daemon("stop")
     mounted = local(f"AHEAD={BIN}/ahead {ROOT}/packaging/mount.aheadfs {host.folder}/client.toml {host.mount} -o ro,_netdev >/dev/null 2>&1",
@@ -196,6 +194,13 @@ def test_a_share_that_fstab_mounts_read_only_is_not_written(lab):
             assert local(f"ls {host.mount} && echo changed >{host.mount}/f", status=None).status != 0
     finally:
         local(f"umount {host.mount}", status=None)
+
+
+@pytest.mark.parametrize("words, status", [("-o rw,noexec", 32), ("-o remount,ro", 32), ("-s -o ro", 32), ("-o typo", 32),
+                                           ("-sf -o typo", 0), ("-fn -o rw,nosuid,nodev,_netdev,nofail,x-systemd.automount", 0)])
+def test_no_option_of_an_fstab_line_is_dropped_without_a_word(tmp_path, words, status):
+    done = local(f"AHEAD=/bin/false {ROOT}/packaging/mount.aheadfs client.toml {tmp_path} {words}", status=status)
+    assert ("is not supported" in done.errors) == bool(status)
 
 
 @pytest.mark.known_bug("a18")
