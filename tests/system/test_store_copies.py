@@ -109,13 +109,10 @@ def flip_a_bit_in_etcd(lab, number, key, part):
 
 @pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=118)
 @pytest.mark.parametrize("key, part", [(b"ahead/volume-1-0/head", "value"), (b"ahead/head", "name")], ids=["value", "name"])
-@pytest.mark.known_bug("c17")
 def test_one_flipped_bit_in_one_etcd_member_loses_no_saved_write(lab, key, part):
-    """A member is rebuilt only if a value of the group's own log fails its checksum (src/server/cluster/local_member.cc:205). Nobody asks a
-    volume's EtcdLog what it has noted, and a key that has gone missing is not noted at all (etcd_log.cc:68,104). Each member evaluates a
-    transaction for itself, so the damaged one skips that log's appends, and its revisions, which are the epochs, drift from the others'.
-    The next claim through it, of any volume, makes a sequencer whose writes only that member applies. Clients are told that those are saved,
-    and they are lost, or the two sound servers exit with "they are not of one cluster"."""
+    """Each member of etcd evaluates a transaction for itself, so a damaged one skips some, and its revisions, which are the
+    epochs, drift from the others'. It must be rebuilt, whichever volume's key is hit, and no claim through it may make a
+    sequencer whose writes only that member applies."""
     lab.volume("create", "other")
     lab.volume("create", "work")
     ann = lab.client("ann")

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 using Operations = google::protobuf::RepeatedPtrField<api::Operation>;
 
 constexpr auto kUnhurried = 1s;
+constexpr auto kAuditEvery = 5s;
 constexpr int kRecordsPerRead = 64;
 // etcd commits nothing else while it deletes.
 constexpr int kRecordsPerTrim = 256;
@@ -93,20 +94,29 @@ Result<Control> parse_control(const api::TxnResponse& response) {
   return reader.finish(control);
 }
 
+// Of one member's answer about keys that another has just shown.
+bool shows_damage(const Error& error) { return error.code == EIO || error.code == ENOENT; }
+
 }  // namespace
 
 template <class T>
 Result<T> EtcdLog::run(const api::TxnRequest& request, Timeout timeout, const Parse<T>& parse) {
-  return client_.any([&](etcd::Endpoint& member) -> Result<T> {
+  bool is_home_wrong = false;
+  auto outcome = client_.any([&](etcd::Endpoint& member) -> Result<T> {
     const auto response = member.txn(request, timeout);
     AHEAD_TRY(response);
     Result<T> parsed = parse(*response);
-    if (!parsed && parsed.error().code == EIO) {
-      log_error(member.address(), ": ", parsed.error().message);
-      if (member.address() == home_) home_damaged_ = true;
-    }
+    if (parsed) return parsed;
+    const int why = parsed.error().code;
+    if (why == EIO) log_error(member.address(), ": ", parsed.error().message);
+    if (member.address() != home_) return parsed;
+    is_home_wrong = why == EIO;
+    if (why == ENOENT) is_home_suspect_ = true;
     return parsed;
   });
+  // All the members lack the entries of a volume that has moved away.
+  if (is_home_wrong && outcome) client_.set_damaged(home_, true);
+  return outcome;
 }
 
 Status EtcdLog::run(const api::TxnRequest& request) {
@@ -130,7 +140,80 @@ Status EtcdLog::found(const Membership& membership, Position start) {
 Result<Control> EtcdLog::control(Timeout timeout) {
   api::TxnRequest request;
   get_control(request.mutable_success());
-  return run<Control>(request, timeout, parse_control);
+  auto control = run<Control>(request, timeout, parse_control);
+  if (control) AHEAD_TRY(corroborate(*control, timeout));
+  return control;
+}
+
+Result<Control> EtcdLog::control_at(etcd::Endpoint& member, Timeout timeout,
+                                    uint64_t* revision) const {
+  api::TxnRequest request;
+  get_control(request.mutable_success());
+  const auto response = member.txn(request, timeout);
+  AHEAD_TRY(response);
+  if (revision) *revision = response->header().revision();
+  return parse_control(*response);
+}
+
+Status EtcdLog::corroborate(const Control& control, Timeout timeout) {
+  if (control.epoch == corroborated_) return {};
+  const Error alone{EAGAIN, "no second member of etcd confirms the sequencer's epoch"};
+  int agreeing = 0, differing = 0, damaged = 0;
+  std::ignore = client_.any([&](etcd::Endpoint& member) -> Status {
+    const auto seen = control_at(member, timeout);
+    damaged += !seen && shows_damage(seen.error());
+    AHEAD_TRY(seen);
+    (seen->epoch == control.epoch && seen->holder == control.holder ? agreeing : differing)++;
+    return agreeing == 2 ? Status{} : alone;
+  });
+  if (differing > 0) is_home_suspect_ = true;
+  if (agreeing == 0) return alone;
+  if (agreeing == 1 && (differing > 0 || (damaged == 0 && !has_one_member(timeout)))) return alone;
+  corroborated_ = control.epoch;
+  return {};
+}
+
+bool EtcdLog::has_one_member(Timeout timeout) {
+  // Of somebody else's etcd we may have been told too few members to spare one.
+  if (home_.empty()) return client_.addresses().size() < 3;
+  const auto list = client_.any([&](auto& member) { return member.members(timeout); });
+  return list && std::ranges::count(list->members(), false, &api::Member::is_learner) == 1;
+}
+
+// The reads are linearizable, and what they show only ever rises. So if the two others' rise in the
+// order in which they were made, this member's must lie between theirs.
+void EtcdLog::audit_home() {
+  if (!is_home_suspect_.exchange(false) && Clock::now() < next_audit_) return;
+  next_audit_ = Clock::now() + kAuditEvery;
+  std::vector<std::string> others = client_.addresses();
+  if (std::erase(others, home_) == 0 || others.size() < 2 || client_.is_damaged(home_)) return;
+
+  using Counts = std::array<uint64_t, 5>;
+  const auto counts_at = [this](const std::string& address) -> Result<Counts> {
+    uint64_t revision = 0;
+    const auto seen = control_at(client_.at(address), 500ms, &revision);
+    AHEAD_TRY(seen);
+    return Counts{revision, static_cast<uint64_t>(seen->epoch), seen->head.position, seen->trimmed,
+                  seen->membership.version};
+  };
+  const auto rises = [](const Counts& from, const Counts& to) {
+    return std::ranges::equal(from, to, std::less_equal());
+  };
+  std::vector<Counts> theirs;
+  const auto ask_others = [&] {
+    return std::ranges::all_of(std::span(others).first(2), [&](const std::string& address) {
+      const auto counts = counts_at(address);
+      if (!counts || (!theirs.empty() && !rises(theirs.back(), *counts))) return false;
+      theirs.push_back(*counts);
+      return true;
+    });
+  };
+  if (!ask_others()) return;
+  const auto own = counts_at(home_);
+  if ((!own && !shows_damage(own.error())) || !ask_others()) return;
+  if (own && rises(theirs.front(), *own) && rises(*own, theirs.back())) return;
+  log_error(home_, ": its keys under ", prefix_, " differ from those of two other members");
+  client_.set_damaged(home_, true);
 }
 
 Result<Epoch> EtcdLog::epoch(Timeout timeout) {
@@ -151,11 +234,13 @@ Result<EtcdLog::Claim> EtcdLog::claim(Epoch known, ServerId claimant, Timeout ti
     get_control(request.mutable_failure());
   }
   get_control(request.mutable_success());
-  return run<Claim>(request, timeout, [&](const api::TxnResponse& response) -> Result<Claim> {
+  auto claim = run<Claim>(request, timeout, [&](const api::TxnResponse& response) -> Result<Claim> {
     const auto control = parse_control(response);
     AHEAD_TRY(control);
     return Claim{.won = known != Epoch::none && response.succeeded(), .control = *control};
   });
+  if (claim) AHEAD_TRY(corroborate(claim->control, timeout));
+  return claim;
 }
 
 Result<bool> EtcdLog::append(Epoch epoch, Head head, std::span<const LogRecord> records,

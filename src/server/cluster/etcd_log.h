@@ -5,6 +5,10 @@
 //   trimmed      the log holds only what comes after this position
 //   roster       the servers
 //   log/<last>   a record: consecutive entries, up to position <last>
+//
+// etcd's members agree on the order of transactions, but each works out their outcomes from its own
+// file, which has no checksums. One with a flipped bit skips some, and from then on numbers its
+// revisions, and so the epochs, unlike the others. Hence no epoch is believed on one member's word.
 #pragma once
 
 #include <atomic>
@@ -91,8 +95,9 @@ class EtcdLog {
   // Calls `change` on the true membership, again if somebody else gets in first.
   Result<Membership> change_membership(const std::function<Status(Membership&)>& change);
 
-  // Whether this server's own member has returned damaged data since the last call.
-  bool take_home_damage() { return home_damaged_.exchange(false); }
+  // Compares this server's own member with two others, and tells the client if it is damaged. Call
+  // it often: it does so only now and then, or after an answer that was odd.
+  void audit_home();
 
  private:
   template <class T>
@@ -102,6 +107,13 @@ class EtcdLog {
   template <class T>
   Result<T> run(const etcd::api::TxnRequest& request, Timeout timeout, const Parse<T>& parse);
   Status run(const etcd::api::TxnRequest& request);
+
+  // One member's view, on its word alone. `revision` is how many changes it has made.
+  Result<Control> control_at(etcd::Endpoint& member, Timeout timeout,
+                             uint64_t* revision = nullptr) const;
+  // Succeeds once two members have shown this epoch and holder, or the only sound one has.
+  Status corroborate(const Control& control, Timeout timeout);
+  bool has_one_member(Timeout timeout);
 
   std::string key(std::string_view name) const { return prefix_ + std::string(name); }
   std::string record_key(Position last) const;
@@ -113,7 +125,9 @@ class EtcdLog {
   const std::string prefix_;
   const std::string roster_key_;
   const std::string home_;
-  std::atomic<bool> home_damaged_ = false;
+  std::atomic<Epoch> corroborated_ = Epoch::none;
+  std::atomic<bool> is_home_suspect_ = false;
+  Clock::time_point next_audit_;
 };
 
 }  // namespace ahead::server::cluster

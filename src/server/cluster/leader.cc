@@ -228,7 +228,8 @@ void Leader::confirm_loop() {
     AHEAD_TRY(current);
     context_.peers.learn_head(current->head.position);
     if (current->epoch != epoch_) context_.peers.learn(current->epoch);
-    return current->epoch == epoch_;
+    // A peer may know of a successor that a damaged member has missed.
+    return current->epoch == epoch_ && context_.peers.view().self.epoch == epoch_;
   };
   LeadershipCheck leadership_check(context_.peers);
   for (auto next_review = Clock::now() + interval;;) {

@@ -100,6 +100,7 @@ Status LocalMember::keep_member(std::stop_token stop) {
       if (auto joined = rejoin()) {
         members = *joined;
         AHEAD_TRY(remove_tree(places_.member));
+        context_.etcd.set_damaged(context_.config.own_member(), false);
       } else if (!doubt_.empty()) {
         if (context_.peers.view().settled) {
           say(doubt_ +
@@ -202,7 +203,8 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
     AHEAD_TRY(remove_tree(in_data(kVouchFile)));
     if (founding_ && !etcd::Process::has_state(places_.member)) continue;
     context_.peers.publish([](Report& self) { self.member_made = true; });
-    if (context_.etcd_log.take_home_damage() && others_work(context_.peers.view())) {
+    if (context_.etcd.is_damaged(context_.config.own_member()) &&
+        others_work(context_.peers.view())) {
       doubt_ = "its etcd member is damaged";
       return incarnation_.distrust();
     }

@@ -23,6 +23,7 @@ Position trim_point(const PeerView& view, const std::map<ServerId, Position>& la
 }
 
 Status Trimmer::turn(std::stop_token stop, unsigned logs) {
+  context_.etcd_log.audit_home();
   const PeerView view = context_.peers.view();
   for (const Report& peer : view.heard) last_released_[peer.id] = peer.released;
   const auto control = context_.etcd_log.control(500ms);

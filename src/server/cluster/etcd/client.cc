@@ -128,9 +128,20 @@ std::vector<std::string> Client::addresses() {
   std::vector<std::string> addresses = candidates_();
   std::lock_guard lock(mutex_);
   std::ranges::stable_sort(addresses, {}, [&, now = Clock::now()](const std::string& address) {
-    return std::max(now, avoided_until_[address]);
+    return std::pair(damaged_.contains(address), std::max(now, avoided_until_[address]));
   });
   return addresses;
+}
+
+void Client::set_damaged(const std::string& address, bool is_damaged) {
+  std::lock_guard lock(mutex_);
+  if (is_damaged) damaged_.insert(address);
+  if (!is_damaged) damaged_.erase(address);
+}
+
+bool Client::is_damaged(const std::string& address) {
+  std::lock_guard lock(mutex_);
+  return damaged_.contains(address);
 }
 
 void Client::avoid(const std::string& address) {

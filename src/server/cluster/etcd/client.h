@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "base/clock.h"
 #include "base/result.h"
@@ -59,8 +60,13 @@ class Client {
       : credentials_(std::move(credentials)), candidates_(std::move(candidates)) {}
 
   Endpoint& at(const std::string& address);
-  // With those that lately timed out last.
+  // With those that lately timed out last, but for a damaged one.
   std::vector<std::string> addresses();
+
+  // A member whose data differs from the others' goes on voting, and answering, as if all were
+  // well.
+  void set_damaged(const std::string& address, bool is_damaged);
+  bool is_damaged(const std::string& address);
 
   // Makes the call on the best member, and on the next while it fails, so it must be safe to
   // repeat. After a timeout, it is for the caller to decide whether to try again.
@@ -87,6 +93,7 @@ class Client {
   std::mutex mutex_;
   std::map<std::string, Endpoint> endpoints_;
   std::map<std::string, Clock::time_point> avoided_until_;
+  std::set<std::string> damaged_;
 };
 
 }  // namespace ahead::server::etcd
