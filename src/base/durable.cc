@@ -86,10 +86,10 @@ Result<std::vector<std::string>> list_folder(const std::string& path) {
   return names;
 }
 
-bool is_nearly_full(const std::string& path) {
+bool is_nearly_full(const std::string& path, uint64_t more_bytes) {
   std::error_code why;
   const stdfs::space_info disk = stdfs::space(path, why);
-  return !why && disk.available < std::min(disk.capacity / 4, kDiskReserveBytes);
+  return !why && disk.available < more_bytes + std::min(disk.capacity / 4, kDiskReserveBytes);
 }
 
 }  // namespace ahead::inline base

@@ -1,6 +1,7 @@
 // Changes to local files that survive a power loss once they return.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <string>
 #include <string_view>
@@ -32,7 +33,8 @@ Status remove_tree(const std::string& path);
 
 Result<std::vector<std::string>> list_folder(const std::string& path);
 
-// The last of a server's disk is for the log, compaction and removals.
-bool is_nearly_full(const std::string& path);
+// The last of a server's disk is for the log, compaction and removals. `more_bytes` are about to
+// be written.
+bool is_nearly_full(const std::string& path, uint64_t more_bytes = 0);
 
 }  // namespace ahead::inline base

@@ -52,11 +52,9 @@ class SmallDisks:
 
 @pytest.mark.lab(servers=6, groups=2, settings=["threads = 2"], seconds=115)
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts a small file system")
-@pytest.mark.known_bug("c8")
 def test_a_move_to_a_group_with_too_little_room_does_not_stop_that_group(lab):
-    """A copy for a move heeds neither the room on the disk nor the reserve that clients' writes must leave (src/server/cluster/snapshots.cc:61,
-    src/server/volumes/resident.cc:162), and the mover does not look either. Here the copy only just fits, on all three servers. The next
-    flush of another volume's store then fails with ENOSPC, which ends each of them. One that does not fit does the same now and then."""
+    """Here the copy would only just fit, on all three servers, and the next flush of another volume's store would fail. So a move
+    must leave the reserve that clients' writes do."""
     targets = 4, 5, 6
     disks = SmallDisks(lab, targets, "300m")
     lab.volume("create", "large", group=1)
@@ -135,10 +133,9 @@ def test_a_cluster_whose_etcd_has_filled_up_works_again_once_every_server_is_bac
 
 @pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'"], seconds=115)
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts a small file system")
-@pytest.mark.known_bug("c15")
 def test_a_server_that_was_away_rejoins_though_its_disk_is_half_full(lab):
-    """A server that is further behind than the log reaches keeps its useless store while it copies another (src/server/cluster/node.cc:312),
-    and ends when the two do not fit (serve.cc:83). So once a share fills half the disk, a server that was merely away never returns by itself."""
+    """A server that is further behind than the log reaches must copy a store. If its own useless one is in the way, that goes
+    first."""
     disks = SmallDisks(lab, [3], "500m")
     ann = lab.client("ann")
     ann.plain("for i in $(seq 20); do head -c 10M /dev/urandom >f$i; sleep 0.3; done")

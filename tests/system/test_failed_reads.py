@@ -220,11 +220,9 @@ def test_a_folder_is_not_listed_short_when_a_block_of_the_store_is_damaged(lab):
 
 
 @pytest.mark.lab(servers=3, seconds=110)
-@pytest.mark.known_bug("u5")
 def test_a_move_does_not_turn_a_flipped_bit_that_could_be_mended_into_a_loss(lab):
-    """A move copies one source's files as they are (src/server/cluster/snapshots.cc:47), and reports itself ready without reading them
-    (src/server/volumes/resident.cc:201). A chunk with a flipped bit arrives damaged, and the sources then delete their sound copies.
-    In a group of one, nothing is left to mend it from: the file is lost, and each read of it stops the new server."""
+    """Whichever server a move copies has one damaged chunk, and the sources delete their sound copies afterwards. In a group of
+    one nothing is left to mend it from, so the copy must be read through and mended before it counts."""
     lab.volume("create", "work")
     ann, dice = lab.client("ann"), random.Random(5)
     contents = [dice.randbytes(5000) for _ in range(3)]

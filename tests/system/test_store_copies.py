@@ -71,11 +71,9 @@ def test_a_file_that_is_saved_as_a_sweep_reclaims_room_survives_a_kill(lab):
 
 
 @pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'", "sweep_every = '50ms'"], seconds=115)
-@pytest.mark.known_bug("c13")
 def test_a_store_with_one_flipped_bit_is_not_given_up_for_an_older_one(lab):
-    """Node::replace_store (src/server/cluster/node.cc:292-296) takes any source that has reached what the servers that it hears have
-    released. It looks neither at its own store's position nor at where the log begins. So the last server with the saved files, on finding
-    one damaged block, copies the store of a server that was away when they were written, and deletes its own."""
+    """The last server with the saved files finds one damaged block. It must not copy the store of a server that was away when
+    they were written, and delete its own."""
     ann = lab.client("ann")
     await_spare(lab.folder, 1)
     lab.server(3, "stop")
@@ -135,3 +133,21 @@ def test_one_flipped_bit_in_one_etcd_member_loses_no_saved_write(lab, key, part)
     reader = lab.client("reader", settings=HASTY)
     for writer in writers:
         writer.check(reader)
+
+
+@pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'", "sweep_every = '1h'"], seconds=115)
+def test_an_empty_disk_gets_a_mended_copy(lab):
+    """Whichever store it copies has a damaged chunk that the other holds sound."""
+    lab.client("ann").plain("for n in 1 2; do (echo block-$n; head -c 5000 /dev/urandom) >f$n; done; head -c 70M /dev/urandom >big")
+    eventually(lambda: not any(list(data(lab, number).glob("cluster/parcels/*")) for number in (1, 2, 3)))
+    for number in 1, 2:
+        lab.server(number, "stop")
+        for path in data(lab, number).glob("store/*.blob"):
+            path.write_bytes(path.read_bytes().replace(b"block-%d\n" % number, b"blocK-%d\n" % number))
+        lab.server(number, "start")
+        await_spare(lab.folder, 1)
+    lab.server(3, "wipe")
+    lab.server(3, "start")
+    await_spare(lab.folder, 1)
+    held = b"".join(path.read_bytes() for path in data(lab, 3).glob("store/*.blob"))
+    assert (b"block-1\n" in held, b"block-2\n" in held) == (True, True)

@@ -1,5 +1,6 @@
 #include "server/cluster/node.h"
 
+#include <filesystem>
 #include <shared_mutex>
 
 #include "base/durable.h"
@@ -18,6 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kUpkeepInterval = 500ms;
+constexpr uint64_t kLeastSpareBytes = 16 * kMiB;  // that a copy leaves for etcd and the blobs
 
 // The members of servers that say theirs is up, this server's own first.
 std::vector<std::string> live_members(const ClusterConfig& config, const PeerView& view) {
@@ -287,36 +289,74 @@ std::unique_ptr<Log> Node::open_log(Store& store) {
 }
 
 Status Node::replace_store(const std::string& folder, std::stop_token stop) {
+  // With an older store than this, entries would be lost that are no longer in the log.
+  const auto control = parts_->etcd_log.control(1s);
+  AHEAD_TRY(control);
+  const PeerView view = parts_->peers.view();
+  const Position least = std::max({control->trimmed, view.self.released, Position{1}});
+
   // Not the same one twice running, in case its store is the damaged one; and not the sequencer,
   // which has enough to do, if another is as far along.
-  const PeerView view = parts_->peers.view();
-  Position released = 0;
-  for (const Report& peer : view.heard) released = std::max(released, peer.released);
+  Position wanted = least;
+  for (const Report& peer : view.heard) wanted = std::max(wanted, peer.released);
   const auto merit = [&](const Report& peer) {
-    return std::tuple(peer.store_open && peer.applied >= std::max<Position>(released, 1),
-                      peer.id != parts_->last_source, !peer.leading);
+    return std::tuple(peer.store_open && peer.applied >= wanted, peer.id != parts_->last_source,
+                      !peer.leading);
   };
   const auto source = std::ranges::max_element(view.heard, {}, merit);
   if (source == view.heard.end() || !std::get<0>(merit(*source))) {
-    return Error{EAGAIN, "no other server has a store to copy"};
+    return Error{EAGAIN, "no other server has a store that is recent enough"};
   }
   parts_->last_source = source->id;
   log_info("copying the store of server ", source->id);
 
   const std::string incoming = parts_->folder + "/passing/new",
                     old = parts_->folder + "/passing/old";
+  std::optional<Result<std::unique_ptr<Store>>> own;  // opened if some chunk is nowhere else
+  bool has_own = true;
+  const auto find_chunk = [&](const Hash& hash) -> std::optional<std::string> {
+    if (auto bytes = borrow_chunk(parts_->peers, hash)) return bytes;
+    if (!own) own = Store::open_to_read(folder);
+    auto chunk = *own ? (**own)->sound_chunk(hash) : std::nullopt;
+    return chunk ? std::optional(std::move(chunk->bytes)) : std::nullopt;
+  };
+  // A server that was away must be able to return to a disk that is more than half full.
+  const auto make_room = [&](uint64_t bytes) -> Status {
+    const auto has_newer = [&](const Report& voter) {
+      return voter.id != view.self.id && voter.store_open && voter.released >= least;
+    };
+    if (!is_nearly_full(incoming, bytes)) return {};
+    if (has_own && parts_->peers.view().majority(has_newer)) {
+      log_warning("removing its own store to make room, since a majority hold newer ones");
+      own.reset();
+      AHEAD_TRY(supersede_store(folder, old, ""));
+      has_own = false;
+    }
+    std::error_code why;
+    if (std::filesystem::space(incoming, why).available > bytes + kLeastSpareBytes) return {};
+    return Error{has_own ? EAGAIN : ENOSPC,
+                 has_own
+                     ? "there is no room for two, and too few others hold one to give up its own"
+                     : "the disk is too small for the store of the other servers"};
+  };
   const Loan loan{
-      .lender = parts_->peers.link(source->id), .borrower = view.self.id, .is_worth_waiting = [&] {
-        return parts_->peers.view().find(source->id) != nullptr;
-      }};
+      .lender = parts_->peers.link(source->id),
+      .borrower = view.self.id,
+      .is_worth_waiting = [&] { return parts_->peers.view().find(source->id) != nullptr; },
+      .make_room = make_room,
+      .find_chunk = find_chunk};
   if (!loan.lender) return Error{EHOSTDOWN, "the server has been removed"};
-  if (const Status borrowed = borrow_store(loan, incoming, stop); !borrowed) {
+  const auto borrowed = borrow_store(loan, incoming, stop);
+  AHEAD_TRY(borrowed);
+  if (borrowed->applied < least) {
     AHEAD_TRY(remove_tree(incoming));
-    return borrowed;
+    return Error{EAGAIN, "the copy is older than its server said"};
   }
-  AHEAD_TRY(rename_path(folder, old));
-  AHEAD_TRY(rename_path(incoming, folder));
-  return remove_tree(old);
+  // Refusing it would leave all the rest with one copy too few, for good.
+  if (borrowed->lost_chunks > 0)
+    log_error(borrowed->lost_chunks, " chunks are damaged on every server that answers");
+  own.reset();
+  return supersede_store(folder, old, incoming);
 }
 
 }  // namespace ahead::server::cluster

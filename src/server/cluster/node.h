@@ -45,7 +45,8 @@ class Node {
   // The log to feed `store`, which peers may copy until that log is destroyed.
   std::unique_ptr<Log> open_log(Store& store);
 
-  // Replaces the closed store in `folder` with a copy of a peer's. The old one stays if it fails.
+  // Replaces the closed store in `folder` with a verified copy of a peer's that is no older. The
+  // old one stays if it fails, unless it had to make room and a majority hold newer ones.
   Status replace_store(const std::string& folder, std::stop_token stop);
 
   // Whether its store has, since it was opened, got as far as the log then reached.

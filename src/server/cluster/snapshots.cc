@@ -1,5 +1,6 @@
 #include "server/cluster/snapshots.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <fcntl.h>
 
 #include <deque>
@@ -21,6 +22,7 @@ constexpr uint64_t kSliceBytes = 1 * kMiB;
 constexpr size_t kSlicesInFlight = 8;
 constexpr auto kPatience = 60s;
 constexpr int kMaxRounds = 8;
+constexpr size_t kMostDamagedChunks = 1024;  // their sound copies wait in memory
 
 // The files that need not be fetched again.
 std::set<std::string> shared_tables(const Snapshot& held, const Snapshot& lent) {
@@ -36,8 +38,9 @@ std::set<std::string> shared_tables(const Snapshot& held, const Snapshot& lent) 
 }
 
 template <class R>
-Result<typename R::Answer> await(const Loan& loan, Pending<R> pending, std::stop_token stop) {
-  const auto deadline = Clock::now() + kPatience;
+Result<typename R::Answer> await(const Loan& loan, Pending<R> pending, std::stop_token stop,
+                                 std::chrono::seconds patience = kPatience) {
+  const auto deadline = Clock::now() + patience;
   while (!pending.ready_within(50ms) && !stop.stop_requested() && Clock::now() < deadline &&
          loan.is_worth_waiting()) {
   }
@@ -45,7 +48,7 @@ Result<typename R::Answer> await(const Loan& loan, Pending<R> pending, std::stop
 }
 
 Status fetch_file(const Loan& loan, const SnapshotFile& file, const std::string& folder,
-                  std::stop_token stop) {
+                  uint64_t& bytes_left, std::stop_token stop) {
   if (file.path.find('/') != file.path.npos) return Error{EPROTO, "a malformed snapshot"};
   const auto out = open_file(folder + "/" + file.path, O_WRONLY | O_CREAT | O_TRUNC);
   AHEAD_TRY(out);
@@ -58,13 +61,98 @@ Status fetch_file(const Loan& loan, const SnapshotFile& file, const std::string&
     }
     const auto bytes = await(loan, std::move(slices.front()), stop);
     AHEAD_TRY(bytes);
+    AHEAD_TRY(loan.make_room(bytes_left));
     AHEAD_TRY(write_all(out->get(), *bytes));
+    bytes_left -= bytes->size();
     // Dirty pages must not pile up in front of etcd's fsyncs.
     if (::sync_file_range(out->get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0)
       return system_error(folder);
   }
   if (::fdatasync(out->get()) != 0) return system_error(folder);
   return {};
+}
+
+// Brings the files in `folder`, which are those of `held`, up to the lender's present ones.
+Status copy_round(const Loan& loan, Snapshot& held, const std::string& folder,
+                  std::stop_token stop) {
+  const auto lent = await(loan, loan.lender->ask(LendSnapshot{loan.borrower}), stop);
+  AHEAD_TRY(lent);
+  const std::set<std::string> kept = shared_tables(held, *lent);
+  for (const SnapshotFile& file : held.files) {
+    if (!kept.contains(file.path)) AHEAD_TRY(remove_tree(folder + "/" + file.path));
+  }
+  uint64_t bytes_left = 0;
+  for (const SnapshotFile& file : lent->files) {
+    if (!kept.contains(file.path)) bytes_left += file.size;
+  }
+  for (const SnapshotFile& file : lent->files) {
+    if (!kept.contains(file.path)) AHEAD_TRY(fetch_file(loan, file, folder, bytes_left, stop));
+  }
+  held = *lent;
+  return {};
+}
+
+// Reading a large copy takes so long that further rounds must follow. So it leaves the files as
+// they are, and the chunks are mended at the end.
+struct Inspection {
+  uint64_t lineage = 0;
+  Position applied = 0;
+  // The damaged chunks, each with its sound bytes if they were found.
+  absl::flat_hash_map<Hash, std::optional<std::string>, std::hash<Hash>> chunks;
+};
+
+Result<Inspection> inspect(const Loan& loan, const std::string& folder, std::stop_token stop) {
+  const auto store = Store::open_to_read(folder);
+  AHEAD_TRY(store);
+  Inspection found{.applied = (*store)->applied()};
+  std::atomic<bool> gives_up = false;
+  const std::stop_callback on_stop(stop, [&] { gives_up = true; });
+  const Status verified = verify(**store, gives_up, [&](const Hash& hash) {
+    const auto [chunk, is_new] = found.chunks.try_emplace(hash);
+    if (found.chunks.size() > kMostDamagedChunks) gives_up = true;
+    if (is_new && !gives_up) chunk->second = loan.find_chunk(hash);
+    if (chunk->second && hash_chunk(*chunk->second) != hash) chunk->second.reset();
+    return chunk->second;
+  });
+  if (found.chunks.size() > kMostDamagedChunks || (!verified && verified.error().code == EIO))
+    return Error{EIO, "the copy is damaged"};
+  AHEAD_TRY(verified);
+  return found;
+}
+
+Result<Borrowed> mend(const std::string& folder, const Inspection& found) {
+  Borrowed borrowed{.applied = found.applied};
+  if (found.chunks.empty()) return borrowed;
+  const auto store = Store::open(folder);
+  AHEAD_TRY(store);
+  (*store)->mend_from([&](const Hash& hash) { return found.chunks.at(hash); });
+  for (const auto& [hash, bytes] : found.chunks) {
+    if (!bytes) borrowed.lost_chunks++;
+    if (bytes && !(*store)->mend(hash)) return Error{EIO, "the copy cannot be mended"};
+  }
+  AHEAD_TRY((*store)->flush());
+  return borrowed;
+}
+
+Result<Borrowed> copy_and_mend(const Loan& loan, const std::string& folder, std::stop_token stop) {
+  AHEAD_TRY(make_folder(folder));
+  Snapshot held;
+  std::optional<Inspection> found;
+  for (int round = 1;; round++) {
+    const auto began = Clock::now();
+    const auto is_fresh = [&] { return Clock::now() - began < loan.short_round; };
+    AHEAD_TRY(copy_round(loan, held, folder, stop));
+    if (!is_fresh() && round < kMaxRounds) continue;
+    if (found && found->lineage == held.lineage) break;
+    auto inspection = inspect(loan, folder, stop);
+    AHEAD_TRY(inspection);
+    found = std::move(*inspection);
+    found->lineage = held.lineage;
+    if (is_fresh()) break;
+    round = 0;
+  }
+  AHEAD_TRY(sync_path(folder));
+  return mend(folder, *found);
 }
 
 }  // namespace
@@ -141,26 +229,22 @@ std::optional<std::string> borrow_chunk(Peers& peers, const Hash& hash) {
   return std::nullopt;
 }
 
-Status borrow_store(const Loan& loan, const std::string& folder, std::stop_token stop) {
+Result<Borrowed> borrow_store(const Loan& loan, const std::string& folder, std::stop_token stop) {
   AHEAD_TRY(remove_tree(folder));
-  AHEAD_TRY(make_folder(folder));
-  Snapshot held;
-  for (int round = 0; round < kMaxRounds; round++) {
-    const auto began = Clock::now();
-    const auto lent = await(loan, loan.lender->ask(LendSnapshot{loan.borrower}), stop);
-    AHEAD_TRY(lent);
-    const std::set<std::string> kept = shared_tables(held, *lent);
-    for (const SnapshotFile& file : held.files) {
-      if (!kept.contains(file.path)) AHEAD_TRY(remove_tree(folder + "/" + file.path));
-    }
-    for (const SnapshotFile& file : lent->files) {
-      if (!kept.contains(file.path)) AHEAD_TRY(fetch_file(loan, file, folder, stop));
-    }
-    held = *lent;
-    if (Clock::now() - began < loan.short_round) break;
-  }
-  std::ignore = loan.lender->ask(ReturnSnapshot{loan.borrower}).wait(1s);
-  return sync_path(folder);
+  auto borrowed = copy_and_mend(loan, folder, stop);
+  // The lender takes it back by itself if this is lost.
+  std::ignore = await(loan, loan.lender->ask(ReturnSnapshot{loan.borrower}), stop, 1s);
+  if (!borrowed) AHEAD_TRY(remove_tree(folder));
+  return borrowed;
+}
+
+Status supersede_store(const std::string& folder, const std::string& scratch,
+                       const std::string& replacement) {
+  AHEAD_TRY(remove_tree(scratch));
+  const Status moved = rename_path(folder, scratch);
+  if (!moved && moved.error().code != ENOENT) return moved;
+  if (!replacement.empty()) AHEAD_TRY(rename_path(replacement, folder));
+  return remove_tree(scratch);
 }
 
 }  // namespace ahead::server::cluster

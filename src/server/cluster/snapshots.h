@@ -4,7 +4,7 @@
 
 #include "base/clock.h"
 #include "server/cluster/peers.h"
-#include "server/store/store.h"
+#include "server/store/sweep.h"
 
 namespace ahead::server::cluster {
 
@@ -42,11 +42,26 @@ struct Loan {
   std::shared_ptr<PeerLink> lender;
   ServerId borrower = 0;
   std::function<bool()> is_worth_waiting;  // for an answer that is slow to come
+  // Is told, again and again, how much is yet to be written. An error ends the copying.
+  std::function<Status(uint64_t bytes)> make_room;
+  // Gets a chunk that the lender's store lacks, or holds damaged, from elsewhere.
+  MendChunk find_chunk;
   // A round of copying that took longer is followed by another, for what was written meanwhile.
   std::chrono::seconds short_round{5};
 };
 
-// Leaves in `folder` a durable copy of the store that the lender had a few seconds ago.
-Status borrow_store(const Loan& loan, const std::string& folder, std::stop_token stop);
+struct Borrowed {
+  Position applied = 0;    // at least
+  size_t lost_chunks = 0;  // that are damaged in the copy, and could be found nowhere else
+};
+
+// Leaves in `folder` a durable copy of the store that the lender had a few seconds ago, or else
+// nothing. It has been read through and mended, but for what the lender wrote during that reading.
+Result<Borrowed> borrow_store(const Loan& loan, const std::string& folder, std::stop_token stop);
+
+// Removes the store in `folder`, if there is one, by way of `scratch`, so that a crash leaves no
+// part of it there. Then moves `replacement` there, unless that is empty.
+Status supersede_store(const std::string& folder, const std::string& scratch,
+                       const std::string& replacement);
 
 }  // namespace ahead::server::cluster

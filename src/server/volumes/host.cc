@@ -48,6 +48,9 @@ Result<std::string> serve(Resident& volume, const cluster::LendSnapshot& ask) {
       volume.with_server([](Server& server, Store&) { return server.note_table(), Status(); }));
   return encoded(volume.lender().lend(ask.borrower));
 }
+Result<std::string> serve(Resident& volume, const cluster::GetChunk& get) {
+  return encoded(volume.lender().chunk(get.hash));
+}
 Result<std::string> serve(Resident& volume, const cluster::ReadSnapshot& read) {
   return encoded(volume.lender().read(read));
 }

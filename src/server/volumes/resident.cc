@@ -117,10 +117,15 @@ Status Resident::arrive(std::stop_token stop) {
   bool has_store = ::access(folder.c_str(), F_OK) == 0;
   for (; !stop.stop_requested(); has_store = !has_store) {
     if (!has_store) {
+      {
+        const std::lock_guard lock(mutex_);
+        progress_.durable = 0;  // the store that it has may be damaged
+      }
       say("it is copying the store");
       for (Status copied; !(copied = copy_store(caller, next_source(), stop));) {
         say("it cannot copy the store: " + copied.error().message);
-        if (!rest(stop, copied.error().code == ENOSPC ? 5s : 200ms)) return {};
+        const bool will_last = copied.error().code == ENOSPC || copied.error().code == EIO;
+        if (!rest(stop, will_last ? 5s : 200ms)) return {};
       }
       continue;
     }
@@ -136,7 +141,7 @@ Status Resident::arrive(std::stop_token stop) {
       if (followed) return {};
       say("it cannot follow the log: " + followed.error().message);
       refusals += followed.error().code == ESTALE;
-      if (!rest(stop, 20ms)) return {};
+      if (!rest(stop, followed.error().code == ENOSPC ? 1s : 20ms)) return {};
     }
   }
   return {};
@@ -158,15 +163,28 @@ Status Resident::copy_store(cluster::Caller& caller, const std::string& source,
           [&] {
             return bool(caller.ask_all({source}, cluster::ExchangeTables{UINT64_MAX}, 2s)[0]);
           },
+      .make_room = [&](uint64_t bytes) { return check_room(bytes); },
+      .find_chunk = [&](const Hash& hash) -> std::optional<std::string> {
+        for (auto& bytes : caller.ask_all(sources(), cluster::GetChunk{hash}, 5s)) {
+          if (bytes) return std::move(*bytes);
+        }
+        return std::nullopt;
+      },
       .short_round = 1s};
-  if (const Status borrowed = cluster::borrow_store(loan, incoming, stop); !borrowed) {
+  const auto borrowed = cluster::borrow_store(loan, incoming, stop);
+  AHEAD_TRY(borrowed);
+  // A server that is silent now may have them, and would delete them after the move.
+  if (borrowed->lost_chunks > 0) {
     AHEAD_TRY(remove_tree(incoming));
-    return borrowed;
+    return Error{EIO, "some content is damaged on every server that answers: see `ahead fsck`"};
   }
-  AHEAD_TRY(remove_tree(outdated));
-  if (::access(folder.c_str(), F_OK) == 0) AHEAD_TRY(rename_path(folder, outdated));
-  AHEAD_TRY(rename_path(incoming, folder));
-  return remove_tree(outdated);
+  return cluster::supersede_store(folder, outdated, incoming);
+}
+
+// The volumes that are served here need the reserve: a store that cannot flush ends the server.
+Status Resident::check_room(uint64_t bytes) const {
+  if (!is_nearly_full(folder_, bytes)) return {};
+  return Error{ENOSPC, "its disk has too little room"};
 }
 
 Status Resident::follow(cluster::Caller& caller, const std::string& source, Store& store,
@@ -181,6 +199,7 @@ Status Resident::follow(cluster::Caller& caller, const std::string& source, Stor
     uint64_t bytes = 0;
     for (const std::string& entry : *entries) bytes += entry.size();
     if (!entries->empty()) {
+      AHEAD_TRY(check_room(bytes));
       AHEAD_TRY(store.apply(store.applied() + 1, *entries, [&](const Entry& entry) {
         must_flush |= entry.rows.size() == 1 && table_of(entry.rows[0].key) == Table::freeze;
       }));

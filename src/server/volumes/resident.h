@@ -60,6 +60,7 @@ class Resident {
   // Returns the source's error: ESTALE if it no longer has the entries that this store lacks.
   Status follow(cluster::Caller& caller, const std::string& source, Store& store,
                 std::stop_token stop);
+  Status check_room(uint64_t bytes) const;
   std::vector<std::string> sources() const;
   void say(const std::string& trouble);
 

@@ -202,8 +202,8 @@ struct AskVolumes {
   AHEAD_FIELDS()
 };
 
-// These three, and those that lend a snapshot, are about one generation of one volume, whose name
-// follows the control address.
+// These three, and those that lend a snapshot or a chunk, are about one generation of one volume,
+// whose name follows the control address.
 
 // Only its sequencer answers, with the position of its last entry: see volumes/mover.h.
 struct FreezeVolume {
