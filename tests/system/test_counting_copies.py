@@ -55,11 +55,9 @@ def test_a_backup_holds_a_volume_that_users_have_written_to_or_fails(lab):
 
 
 @pytest.mark.lab(servers=3, seconds=115)
-@pytest.mark.known_bug("c6")
 def test_a_server_with_an_empty_disk_does_not_vote_before_it_has_every_volume(lab):
-    """In the first group, `has_asked_for_table_` is set as soon as the root's store is open, even an empty one that has no table
-    (src/server/volumes/host.cc:132). The server so reports that it lacks no volume, and looks again only every 100 ms. When the
-    copy of the root's store ends, it takes its vote within 20 ms, before it has begun to copy any other volume."""
+    """An empty store has no table of volumes, which must not pass for there being none. The server takes its vote only once it
+    has copied the root volume, learnt of the others, and copied those."""
     lab.volume("create", "work")
     client = fresh_client(lab)
     lab.server(3, "kill")

@@ -77,7 +77,7 @@ struct Node::Parts {
   ClusterLog* log = nullptr;
   const Store* store = nullptr;  // that the log feeds
   std::atomic<unsigned> guests = 0;
-  std::atomic<bool> has_caught_up = false;  // kept by guests only
+  std::atomic<bool> has_caught_up = false;
   std::vector<std::jthread> threads;
 
   void set_log(ClusterLog* open, const Store* fed) {
@@ -171,8 +171,8 @@ struct Node::Parts {
     return {};
   }
 
-  // Founds a guest's log if that is new, and finds out when its store has caught up.
-  Status keep_guest_log(std::stop_token stop) {
+  // Finds out when its store has caught up, and founds a guest's log if that is new.
+  Status keep_catching_up(std::stop_token stop) {
     std::optional<Position> goal;
     do {
       const Report self = peers.view().self;
@@ -183,7 +183,7 @@ struct Node::Parts {
       } else {
         auto control = etcd_log.control(1s);
         // While the host votes, its own keys show that this etcd has not just lost everything.
-        if (!control && control.error().code == ENOENT && self.votes &&
+        if (!control && control.error().code == ENOENT && config.guest && self.votes &&
             etcd_log.found({}, std::max(config.guest->first_position, self.applied))) {
           control = etcd_log.control(1s);
         }
@@ -250,11 +250,11 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   // Holding the peer port shows that no other process is this server.
   AHEAD_TRY(remove_tree(folder + "/passing"));
   AHEAD_TRY(make_folder(folder + "/passing"));
-  std::vector duties = {&Parts::keep_following_host, &Parts::keep_guest_log, &Parts::keep_tidy};
+  std::vector duties = {&Parts::keep_following_host, &Parts::keep_catching_up, &Parts::keep_tidy};
   if (!parts->options.host) {
     AHEAD_TRY(parts->revoke_removed_servers());
     duties = {&Parts::keep_local_member, &Parts::keep_incarnation, &Parts::keep_probing,
-              &Parts::keep_tidy};
+              &Parts::keep_catching_up, &Parts::keep_tidy};
   }
   for (const auto duty : duties) {
     parts->threads.emplace_back([parts, duty](std::stop_token stop) {

@@ -132,10 +132,17 @@ Status Host::keep_residents(std::stop_token stop) {
   std::shared_ptr<const VolumeTable> saved = table_at_start_;
   for (auto next_tidying = Clock::now(); !stop.stop_requested();) {
     if (premises_.config.group == kFirstGroup) {
-      const auto row = base_->with_server(
-          [](Server&, Store& store) { return Result(store.latest().get(volume_table_key())); });
-      if (row && *row) adopt(**row);
-      if (row) has_asked_for_table_ = true;
+      VolumeTable read;
+      bool knows_table = false;
+      // An empty or old store has no table, or an old one, and so does one that cannot be read.
+      std::ignore = base_->with_server([&](Server&, Store& store) {
+        const bool is_current = !premises_.node || premises_.node->has_caught_up();
+        if (const auto row = store.latest().get(volume_table_key())) read = *row;
+        knows_table = is_current && store.latest().sound();
+        return Status();
+      });
+      adopt(read);
+      if (knows_table) has_asked_for_table_ = true;
     }
     // It is saved before any folder is made or removed for its sake.
     if (const auto newest = table(); newest != saved) {
