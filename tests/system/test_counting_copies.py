@@ -127,11 +127,9 @@ def test_a_lone_server_whose_disk_is_empty_does_not_serve_an_empty_share(lab):
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(servers=3, seconds=115)
-@pytest.mark.known_bug("c12")
 def test_the_last_full_copies_of_a_volume_are_not_removed_while_another_server_lags(lab):
-    """await_full_copies (src/server/cluster/reconfiguration.cc:30) compares positions only in the group's own log. Of the other volumes
-    it knows just `has_caught_up`, which stays true once it has been (node.cc:176). So a server that has since fallen behind counts as a full
-    copy, the two that hold the saved blobs are removed, and the volume never has a sequencer again. For the root volume this is refused."""
+    """A server that once caught up with a volume, and has since fallen behind, is no full copy of it. So the two that hold the
+    saved blobs must not both be removed."""
     lab.volume("create", "work")
     disks = FaultyDisks(lab)
     await_spare(lab.folder, 1)
@@ -145,3 +143,17 @@ def test_the_last_full_copies_of_a_volume_are_not_removed_while_another_server_l
     disks.heal(3)
     read = lab.client("bob", settings=HASTY).plain("cksum <work/big", status=None)
     assert read.output == saved, said + ahead(f"cluster status {lab.folder}", status=None).output
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=3, seconds=115)
+def test_a_server_that_lags_in_one_volume_is_no_spare(lab):
+    lab.volume("create", "work")
+    disks = FaultyDisks(lab)
+    await_spare(lab.folder, 1)
+    laggard = min({1, 2, 3} - {lab.leader("work")})
+    disks.hang(laggard, "/volume-1-0/cluster/parcels/")
+    lab.client("ann").plain("dd if=/dev/urandom of=big bs=1M count=200 conv=fsync status=none", cwd="work")
+    assert "1 more may fail" not in ahead(f"cluster status {lab.folder}", status=None).output
+    disks.heal(laggard)
+    await_spare(lab.folder, 1)

@@ -77,6 +77,8 @@ struct Node::Parts {
   ClusterLog* log = nullptr;
   const Store* store = nullptr;  // that the log feeds
   std::atomic<unsigned> guests = 0;
+  std::shared_mutex volumes_mutex;
+  std::vector<const Context*> volumes;  // of its guests
   std::atomic<bool> has_caught_up = false;
   std::vector<std::jthread> threads;
 
@@ -116,7 +118,11 @@ struct Node::Parts {
     return encoded(add_server(context, add.address, add.least_id));
   }
   Result<std::string> serve(const RemoveServer& remove) {
-    return encoded((remove.is_foreign ? shun_foreign_server : remove_server)(context, remove.id));
+    if (remove.is_foreign) return encoded(shun_foreign_server(context, remove.id));
+    const std::shared_lock lock(volumes_mutex);
+    if (peers.view().self.lacks_volumes)
+      return Error{EAGAIN, concat("server ", config.id, " has yet to catch up with some volume")};
+    return encoded(remove_server(context, volumes, remove.id));
   }
   Result<std::string> serve(const auto&) {
     return Error{EINVAL, "that is for the control address"};
@@ -196,6 +202,23 @@ struct Node::Parts {
     return {};
   }
 
+  // See Report::volume_laps.
+  Status keep_lapping(std::stop_token stop) {
+    std::map<std::string, Position> goals;
+    for (uint64_t laps = 0; rest(stop, goals.empty() ? 100ms : 25ms);) {
+      const std::shared_lock lock(volumes_mutex);
+      const auto is_there = [&](const Context* volume) {
+        return volume->peers.applied() >= goals[volume->config.guest->name];
+      };
+      if (!std::ranges::all_of(volumes, is_there)) continue;
+      goals.clear();
+      for (const Context* volume : volumes)
+        goals[volume->config.guest->name] = volume->peers.head();
+      peers.publish([&](Report& self) { self.volume_laps = goals.empty() ? 0 : ++laps; });
+    }
+    return {};
+  }
+
   Status keep_tidy(std::stop_token stop) {
     Trimmer trimmer(context);
     while (rest(stop, kUpkeepInterval)) {
@@ -213,6 +236,10 @@ void Node::prepare() { etcd::Client::prepare(); }
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
 Node::~Node() {
+  {
+    const std::lock_guard lock(parts_->host.volumes_mutex);
+    std::erase(parts_->host.volumes, &parts_->context);
+  }
   for (std::jthread& thread : parts_->threads) thread.request_stop();
   parts_->threads.clear();
   parts_->peers.stop();
@@ -254,7 +281,10 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   if (!parts->options.host) {
     AHEAD_TRY(parts->revoke_removed_servers());
     duties = {&Parts::keep_local_member, &Parts::keep_incarnation, &Parts::keep_probing,
-              &Parts::keep_catching_up, &Parts::keep_tidy};
+              &Parts::keep_catching_up,  &Parts::keep_lapping,     &Parts::keep_tidy};
+  } else {
+    const std::lock_guard lock(parts->host.volumes_mutex);
+    parts->host.volumes.push_back(&parts->context);
   }
   for (const auto duty : duties) {
     parts->threads.emplace_back([parts, duty](std::stop_token stop) {

@@ -166,6 +166,11 @@ Position Peers::head() const {
   return self_.head;
 }
 
+Position Peers::applied() const {
+  std::lock_guard lock(mutex_);
+  return self_.applied;
+}
+
 std::shared_ptr<PeerLink> Peers::link(ServerId id) const {
   std::lock_guard lock(mutex_);
   return peers_.contains(id) ? peers_.at(id).link : nullptr;

@@ -56,6 +56,7 @@ class Peers {
   void learn(Epoch epoch);
   void learn_head(Position committed);
   Position head() const;
+  Position applied() const;
 
   // Null if there is no such member.
   std::shared_ptr<PeerLink> link(ServerId id) const;

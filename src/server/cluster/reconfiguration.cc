@@ -26,9 +26,11 @@ PeerView view_with(const Context& context, const Membership& membership) {
 }
 
 // A removed server's disk is lost to the cluster, so a majority of those that stay must have the
-// share on their own. Under load they reach `head` a few tens of milliseconds after it commits.
-Status await_full_copies(const Context& context, const Membership& staying, Position head) {
-  const auto has_copy = [&](const Report& voter) { return voter.holds(head); };
+// share on their own. Under load they reach the head a few tens of milliseconds after it commits.
+Status await_full_copies(const Context& context, const Membership& staying) {
+  const auto control = context.etcd_log.control(kCallTimeout);
+  AHEAD_TRY(control);
+  const auto has_copy = [&](const Report& voter) { return voter.holds(control->head.position); };
   for (const auto end = Clock::now() + kCallTimeout; Clock::now() < end;) {
     if (view_with(context, staying).majority(has_copy)) return {};
     std::this_thread::sleep_for(20ms);
@@ -59,7 +61,8 @@ Result<Membership> add_server(const Context& context, const std::string& address
   });
 }
 
-Result<Membership> remove_server(const Context& context, ServerId id) {
+Result<Membership> remove_server(const Context& context, std::span<const Context* const> volumes,
+                                 ServerId id) {
   const auto unseat = [&](Membership& membership) -> Status {
     std::erase_if(membership.members, [&](const Member& member) { return member.id == id; });
     return {};
@@ -79,7 +82,10 @@ Result<Membership> remove_server(const Context& context, ServerId id) {
     return Error{EINVAL, concat("without server ", id, ", those that are up are no majority")};
   if (!after.majority(&Report::votes))  // as during an election
     return Error{EAGAIN, concat("without server ", id, ", those that vote are no majority")};
-  if (member) AHEAD_TRY(await_full_copies(context, staying, control->head.position));
+  if (member) {
+    AHEAD_TRY(await_full_copies(context, staying));
+    for (const Context* const volume : volumes) AHEAD_TRY(await_full_copies(*volume, staying));
+  }
   // The member goes first, while its server still helps to make the majority that this needs.
   const auto drop_member = [&]() -> Status {
     if (!context.config.runs_member()) return {};

@@ -13,7 +13,9 @@ Result<Membership> add_server(const Context& context, const std::string& address
 // Makes this group refuse the certificate of a server that another group has removed.
 Result<Membership> shun_foreign_server(const Context& context, ServerId id);
 // Refuses if the servers that remain would have no working majority.
-Result<Membership> remove_server(const Context& context, ServerId id);
+// `volumes` are all the others of the group, each of which has its own log.
+Result<Membership> remove_server(const Context& context, std::span<const Context* const> volumes,
+                                 ServerId id);
 
 // This server's own.
 Status set_votes(const Context& context, bool votes);

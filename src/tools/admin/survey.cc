@@ -69,14 +69,21 @@ bool Survey::has_mixed_versions() const {
 Result<server::Position> Survey::let_followers_reach_head() {
   server::Position head = 0;
   for (const auto& [id, report] : reports_) head = std::max(head, report.head);
+  const auto before = reports_;
+  const auto lags_in_a_volume = [&](const Report& report) {
+    const uint64_t first = before.contains(report.id) ? before.at(report.id).volume_laps : 0;
+    return report.volume_laps != 0 && report.volume_laps < first + 2;
+  };
   const auto is_behind = [&](const auto& entry) {
-    return entry.second.votes && entry.second.store_open && !entry.second.holds(head);
+    const Report& report = entry.second;
+    return report.votes && report.store_open && (!report.holds(head) || lags_in_a_volume(report));
   };
   for (const auto end = Clock::now() + 1s;
        std::ranges::any_of(reports_, is_behind) && Clock::now() < end;) {
     std::this_thread::sleep_for(50ms);
     AHEAD_TRY(refresh());
   }
+  for (auto& [id, report] : reports_) report.lacks_volumes |= lags_in_a_volume(report);
   return head;
 }
 
@@ -86,10 +93,12 @@ Result<Membership> Survey::change(const R& request, ServerId shunned) {
   for (const auto end = Clock::now() + 10s; Clock::now() < end;
        std::this_thread::sleep_for(200ms)) {
     AHEAD_TRY(refresh());
-    const auto member = std::ranges::find_if(membership_.members, [&](const Member& member) {
-      return member.id != shunned && find(member.id) && find(member.id)->votes;
-    });
-    if (member == membership_.members.end()) continue;
+    const auto merit = [&](const Member& member) {
+      const Report* const report = member.id == shunned ? nullptr : find(member.id);
+      return !report || !report->votes ? 0 : report->lacks_volumes ? 1 : 2;
+    };
+    const auto member = std::ranges::max_element(membership_.members, {}, merit);
+    if (member == membership_.members.end() || merit(*member) == 0) continue;
     auto changed = caller_->ask(member->address, request).wait(10s);
     if (changed || changed.error().code == EINVAL) return changed;
     why = changed.error();

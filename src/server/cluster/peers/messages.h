@@ -56,6 +56,9 @@ struct Report {
 
   uint64_t disk_probes = 0;    // finished since it started: see disk_health.h
   bool lacks_volumes = false;  // it has yet to catch up with some other volume of its group
+  // A lap ends once its stores of those have got as far as their logs reached when it began. So
+  // after two more it has all that they hold now. 0 if there are no such volumes.
+  uint64_t volume_laps = 0;
 
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
@@ -71,7 +74,7 @@ struct Report {
   AHEAD_FIELDS(id, client_address, membership, trusted, founding, mark, sightings, tip_term,
                tip_index, admitted, member_made, member, votes, informed, epoch, leading, sequencer,
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
-  AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes)
+  AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps)
 };
 
 struct Nothing {
