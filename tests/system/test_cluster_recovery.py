@@ -11,11 +11,9 @@ from replica_rig import HASTY, is_running, last_words, start_move, within
 
 
 @pytest.mark.lab(servers=3, seconds=115)
-@pytest.mark.known_bug("c5")
 def test_an_empty_disk_rejoins_after_its_first_peers_have_been_replaced(lab):
-    """A server with an empty disk knows only the peers in its server.toml (src/server/cluster/node.cc:224), and learns of others only
-    from the answers to its own polls (peers.cc:209), never from the members that poll it. Once both of its first peers have been
-    replaced, "start the server on an empty data folder" leaves it waiting for the two removed servers for ever."""
+    """A server with an empty disk knows only the peers in its server.toml. If those have all been replaced, it must learn of the
+    present ones when they poll it."""
     with contextlib.ExitStack() as added:
         for old, new in (2, 4), (3, 5):
             ahead(f"cluster remove {lab.folder} {old}")

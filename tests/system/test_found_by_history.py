@@ -126,12 +126,8 @@ def test_a_job_reads_a_local_log_as_it_is_though_a_sibling_and_an_outsider_appen
 
 
 @pytest.mark.lab(servers=3)
-@pytest.mark.known_bug("p5")
 def test_an_emptied_server_rejoins_though_both_of_its_first_peers_have_been_replaced(lab):
-    """P11, P56. "Replace a disk: start the server on an empty data folder." But it asks only the servers in its server.toml who
-    the members are, and drops the answer of a successor at the same address (src/server/cluster/peers.cc:197). It never learns
-    from the members that poll it. So once both of the others have been replaced it stays out for good, with "no answer from server
-    1 and 2", and the group has no spare. With only one replaced, which is the control, it comes back."""
+    """It learns of the present members when they poll it."""
     with contextlib.ExitStack() as running:
         for old, new in (1, 4), (2, 5):
             address = lab.server_config(old)["listen"]

@@ -180,7 +180,10 @@ void Peers::tick() {
   std::lock_guard lock(mutex_);
   for (auto& [id, peer] : peers_) {
     if (!std::exchange(peer.asked, true)) {
-      peer.link->call(Question(AskReport{}), [this, id](auto body) { on_report(id, body); });
+      AskReport ask;
+      if (peer.report && peer.report->membership.version < self_.membership.version)
+        ask.membership = self_.membership;
+      peer.link->call(Question(ask), [this, id](auto body) { on_report(id, body); });
     } else if (++peer.silent_ticks % kTicksToRedial == 0) {
       peer.link->hang_up();
     } else if (peer.silent_ticks >= kTicksToFail) {
@@ -240,7 +243,11 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
     return connection->send(
         encode(wants_report ? reply_with(call->id, encode(bare)) : reply_with(call->id, refusal)));
   }
-  if (wants_report) return connection->send(encode(reply_with(call->id, encode(self_))));
+  if (wants_report) {
+    const std::optional<Membership>& told = std::get<AskReport>(call->request).membership;
+    if (told && told->version > self_.membership.version && told->find(self_.id)) adopt(*told);
+    return connection->send(encode(reply_with(call->id, encode(self_))));
+  }
   lock.unlock();
   if (const auto* add = std::get_if<AddServer>(&call->request)) {
     audit(*connection, AuditEvent::administration, "asks to add a server at ", add->address);

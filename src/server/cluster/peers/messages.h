@@ -83,8 +83,12 @@ struct Nothing {
 
 struct AskReport {
   using Answer = Report;
+  // For a server that knows an older one. With an empty disk it knows only its configuration, and
+  // all the peers that are named there may have been replaced.
+  std::optional<Membership> membership;
 
   AHEAD_FIELDS()
+  AHEAD_ADDED_FIELDS(membership)
 };
 
 // Only the sequencer answers, once it has confirmed that it is one: no server had applied more than
