@@ -68,11 +68,9 @@ def test_a_move_to_a_group_with_too_little_room_does_not_stop_that_group(lab):
 
 
 @pytest.mark.lab(servers=6, groups=2, peer_rtt="0ms", settings=["threads = 2"], seconds=115)
-@pytest.mark.known_bug("c10")
 def test_a_move_ends_though_one_server_of_each_group_is_out(lab):
-    """A server of the old group that is cut off from its peers still answers GetEntries, with "no more" (src/server/frontend/server.cc:208).
-    The new server that follows it takes that for being close behind, and never turns to another (src/server/volumes/resident.cc:195).
-    So the mover freezes the volume again and again, each time for longer, without limit (mover.cc:96), and the move never ends."""
+    """A server of the old group that is cut off from its peers must not tell a new server that the log has no more, or that one
+    would never turn to another, and the mover would freeze the volume again and again."""
     lab.volume("create", "work", group=1)
     ann = lab.client("ann")
     ann.plain("echo kept >work/f")

@@ -148,12 +148,8 @@ def test_an_emptied_server_rejoins_though_both_of_its_first_peers_have_been_repl
 
 
 @pytest.mark.lab(servers=6, groups=2, peer_rtt="0ms")
-@pytest.mark.known_bug("p6")
 def test_a_volume_moves_while_one_server_of_each_group_is_out(lab):
-    """P74, P56. Each server of the new group follows the log from one server of the old, and takes an empty answer to mean that it
-    has caught up (src/server/volumes/resident.cc:195). A source that is cut off from its group, or waits with an empty disk, gives
-    that answer for ever (src/server/frontend/server.cc:208), and no other is tried. So the move never ends, and the mover freezes
-    the volume again and again, each time for longer (src/server/volumes/mover.cc:60, 96). Here server 4 follows server 3."""
+    """The new servers turn away from an old one that is cut off from its peers."""
     lab.volume("create", "work", group=1)
     client = lab.client("client")
     client.plain("echo before >work/file")

@@ -205,8 +205,19 @@ class RunningServer final : public Server, private LogListener {
   }
 
   Result<std::vector<std::string>> entries_after(Position position) override {
-    if (position >= store_.applied()) return std::vector<std::string>();
-    return recent_.after(position);
+    const auto at_hand = [&]() -> Result<std::vector<std::string>> {
+      if (position >= store_.applied()) return std::vector<std::string>();
+      return recent_.after(position);
+    };
+    if (auto entries = at_hand(); !entries || position + entries->size() < store_.applied())
+      return entries;
+    // A server that is cut off from its peers must not say that this is all there is.
+    const auto answer = std::make_shared<std::promise<bool>>();
+    std::future<bool> is_current = answer->get_future();
+    log_.catch_up([answer](bool current) { answer->set_value(current); });
+    if (is_current.wait_for(1s) != std::future_status::ready || !is_current.get())
+      return Error{EAGAIN, "that server is behind"};
+    return at_hand();
   }
 
  private:

@@ -44,8 +44,11 @@ Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
 }
 Result<std::string> serve(Resident& volume, const cluster::LendSnapshot& ask) {
   // The borrower has just given this server the table, and will want the entries from here on.
-  AHEAD_TRY(
-      volume.with_server([](Server& server, Store&) { return server.note_table(), Status(); }));
+  // Asking for those also shows that this server is current.
+  AHEAD_TRY(volume.with_server([](Server& server, Store&) {
+    server.note_table();
+    return server.entries_after(UINT64_MAX);
+  }));
   return encoded(volume.lender().lend(ask.borrower));
 }
 Result<std::string> serve(Resident& volume, const cluster::GetChunk& get) {

@@ -11,6 +11,7 @@ constexpr auto kAnswerWithin = 300ms;
 // The users wait for this long at first. It grows with each failure, so that a move between slow
 // disks still ends.
 constexpr auto kFrozenFor = 700ms;
+constexpr int kMostFrozenTimes = 10;  // as long
 
 size_t majority_of(const GroupEntry& group) { return group.servers.size() / 2 + 1; }
 
@@ -93,7 +94,8 @@ Result<Position> Mover::freeze(const VolumeTable& table, const VolumeEntry& entr
 }
 
 bool Mover::await_copies(const GroupEntry& group, const VolumeEntry& entry, Position last) {
-  const auto end = Clock::now() + kFrozenFor * (1 + progress_[entry.id].failures / 2);
+  const auto end =
+      Clock::now() + kFrozenFor * std::min(1 + progress_[entry.id].failures / 2, kMostFrozenTimes);
   for (; Clock::now() < end; std::this_thread::sleep_for(5ms)) {
     size_t copies = 0;
     caller_.ask_until(control_addresses(group.servers), cluster::AskVolumes{}, kAnswerWithin,

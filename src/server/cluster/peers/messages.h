@@ -228,8 +228,8 @@ struct ManageVolume {
   AHEAD_FIELDS(order)
 };
 
-// Some of the entries that follow `after`, or none if the server has no more. ESTALE if it no
-// longer has them.
+// Some of the entries that follow `after`, or none if the log has no more. ESTALE if the server
+// no longer has them, EAGAIN if it is behind.
 struct GetEntries {
   using Answer = std::vector<std::string>;
   Position after = 0;
