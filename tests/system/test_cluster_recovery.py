@@ -91,11 +91,9 @@ exec {etcd} "$@" --quota-backend-bytes=8000000
 
 
 @pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'"], seconds=115)
-@pytest.mark.known_bug("c14")
 def test_a_cluster_whose_etcd_has_filled_up_works_again_once_every_server_is_back(lab):
-    """While one server is down and another copies a store, writes go on but nothing is trimmed (src/server/cluster/trimming.cc:20), and
-    nothing slows them. At its quota, here 8 MB instead of 8 GiB, etcd raises its NOSPACE alarm and refuses every put. Claiming the office and
-    trimming are both puts, and nothing ever disarms the alarm, so the group serves neither writes nor reads again, even after restarts."""
+    """While one server is down and another copies a store, writes go on but nothing is trimmed. They must not take etcd to its
+    quota, here 8 MB instead of 8 GiB, at which it would refuse the puts that claim the office and trim the log."""
     program = lab.scratch / "etcd"
     program.write_text(SMALL_ETCD.format(etcd=shutil.which("etcd")))
     program.chmod(0o755)

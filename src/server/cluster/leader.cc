@@ -158,7 +158,11 @@ Result<std::vector<Leader::Group>> Leader::take_ready() {
   return ready;
 }
 
-bool Leader::can_pack() const { return !queue_.empty() && groups_in_flight_ < kGroupsInFlight; }
+// At its quota etcd would refuse to trim the log, or to choose a sequencer, and so never recover.
+bool Leader::can_pack() const {
+  return !queue_.empty() && groups_in_flight_ < kGroupsInFlight &&
+         context_.etcd.bytes_used() < kEtcdQuotaBytes / 4 * 3;
+}
 
 Leader::Entries Leader::take_entries() {
   std::lock_guard lock(shared_->mutex);
@@ -181,7 +185,11 @@ Leader::Group Leader::pack(Entries entries, Head after, size_t most_inline) {
   const Head end{after.position + entries.size(),
                  after.offset + body.size() + kRecordOverheadBytes};
   Group group{.entries = std::move(entries), .record = {.first = after.position + 1, .end = end}};
-  if (body.size() <= most_inline) {
+  // Nothing is trimmed while one server is down and another copies a store. Blobs then spare etcd,
+  // and take the disk's room, whose end is handled.
+  const bool has_room = context_.etcd.likely_bytes_used() < 2 * context_.config.retained_bytes;
+  if (body.size() <= most_inline && has_room) {
+    context_.etcd.note_put(body.size() + kRecordOverheadBytes);
     group.record.body = std::move(body);
     return group;
   }
@@ -277,6 +285,7 @@ void Leader::watch_loop() {
     std::unique_lock lock(shared_->mutex);
     if (to_watch_.wait_for(lock, interval, [this] { return over_.has_value(); })) return;
     const bool applying = applying_;
+    if (!committing_ && can_pack()) shared_->to_commit.notify_one();  // etcd may have room again
     lock.unlock();
     if (const Status own = context_.blobs.own_status(); !own) return end(own.error());
     const HangDetector::Signs signs{

@@ -120,6 +120,7 @@ Status LocalMember::keep_member(std::stop_token stop) {
     AHEAD_TRY(process);
     const Status watched = watch(**process, stop);
     context_.peers.publish([](Report& self) { self.member = 0, self.votes = false; });
+    context_.etcd.set_bytes_used(0);
     AHEAD_TRY(watched);
     failures_ = Clock::now() - began > kSteadyAfter ? 1 : failures_ + 1;
     process->reset();
@@ -217,6 +218,7 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
       return {};
     }
     silences = 0;
+    context_.etcd.set_bytes_used(status->db_size_in_use());
     if (!std::exchange(doubt_, {}).empty()) AHEAD_TRY(incarnation_.trust());
     const uint64_t id = status->header().member_id();
     context_.peers.publish([&](Report& self) {

@@ -1,6 +1,7 @@
 // Blocking calls to etcd over gRPC and TLS, from any thread.
 #pragma once
 
+#include <atomic>
 #include <cerrno>
 #include <chrono>
 #include <functional>
@@ -68,6 +69,15 @@ class Client {
   void set_damaged(const std::string& address, bool is_damaged);
   bool is_damaged(const std::string& address);
 
+  // How much of its file this server's own member uses, as it last said; 0 if there is none.
+  void set_bytes_used(uint64_t bytes) { bytes_used_ = bytes, bytes_put_since_ = 0; }
+  uint64_t bytes_used() const { return bytes_used_; }
+  // The same, with what this server has put there since.
+  void note_put(uint64_t bytes) { bytes_put_since_ += bytes; }
+  uint64_t likely_bytes_used() const {
+    return bytes_used_ > 0 ? bytes_used_ + bytes_put_since_ : 0;
+  }
+
   // Makes the call on the best member, and on the next while it fails, so it must be safe to
   // repeat. After a timeout, it is for the caller to decide whether to try again.
   template <std::invocable<Endpoint&> Call>
@@ -90,6 +100,7 @@ class Client {
   const Credentials credentials_;
   const Candidates candidates_;
 
+  std::atomic<uint64_t> bytes_used_ = 0, bytes_put_since_ = 0;
   std::mutex mutex_;
   std::map<std::string, Endpoint> endpoints_;
   std::map<std::string, Clock::time_point> avoided_until_;
