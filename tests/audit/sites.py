@@ -160,7 +160,7 @@ class Daemon:
         shutil.copytree(user / "credentials", folder / "credentials")
         servers = re.search(r"^servers = \[.*?\]", (user / "client.toml").read_text(), re.M | re.S)[0]
         (folder / "client.toml").write_text("\n".join(
-            [servers, 'credentials = "credentials"', 'folder = "state"', 'mount = "mnt"', *settings, ""]))
+            [servers, 'credentials = "credentials"', 'folder = "state"', 'mount = "mnt"', "clock_keeps_running = true", *settings, ""]))
         self._clock = {"LD_PRELOAD": str(BIN / "ahead-skewed-clock.so"), "AHEAD_SKEW": str(skew)}
         self.daemon("start")
 

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from .machine import drop_unsynced
-from .rig import CLIENT_PORT, GROUPS, LOCK_LEASE, ROUND_TRIPS, VOLUMES, Failed, group_of, now, run
+from .rig import CLIENT_PORT, GROUPS, LOCK_LEASE, ROUND_TRIPS, VIRTUAL, VOLUMES, Failed, group_of, now, run
 
 
 class Schedule:
@@ -319,6 +319,8 @@ class ClientFaults(Schedule):
 
     def strike(self, name):
         client = self.dice.choice(list(ROUND_TRIPS))
+        if name == "stopped_clock":  # the others are configured as machines whose clocks keep running
+            client = VIRTUAL
         with self._busy[client]:
             if not self.rig.pid(client):
                 self.rig.trouble("P36", f"the daemon of {client} ended by itself")

@@ -43,6 +43,8 @@ WORKSTATIONS = {Seat("u4201", 4201): ("20ms", "on", "--set=cache_size = '4MiB'")
 SEATS = [*WORKSTATIONS, Seat("farm", 4201, True), Seat("farm", 4205, True)]
 ROUND_TRIPS = {seat.client: rtt for seat, (rtt, *_) in WORKSTATIONS.items()} | {"farm": "30ms"}
 LEASING = {seat.client for seat, (_, leases, *_) in WORKSTATIONS.items() if leases == "on"} | {"farm"}
+# In a harsh run this one is a virtual machine that gets paused. It wants leases, but has no word that its clock keeps running.
+VIRTUAL = "u4204"
 
 
 class Failed(Exception):
@@ -133,6 +135,8 @@ class Rig:
         self.ahead("quota", "set", self.lab, "quota", QUOTA, "--each-user")
         office = self._start_office_cache()
         for seat, (rtt, leases, *options) in WORKSTATIONS.items():
+            if self.harsh and seat.client == VIRTUAL:
+                leases, options = "on", [*options, "--set=clock_keeps_running = false"]
             self.add_client(seat.client, rtt, leases, f"--user={seat.uid}:{seat.uid}+directory", *(option.format(office) for option in options))
         self.add_client("farm", ROUND_TRIPS["farm"], "on", "--shared", "--user=host;users=4200-4299")
         for client in ROUND_TRIPS if self.harsh else ():

@@ -12,7 +12,7 @@ import shutil
 import signal
 import time
 
-from .rig import BIN, DIRECTORY_REFRESH, EVERYBODY, LEASING, NEAR, QUOTA, SEATS, Failed, Seat, now
+from .rig import BIN, DIRECTORY_REFRESH, EVERYBODY, LEASING, NEAR, QUOTA, SEATS, VIRTUAL, Failed, Seat, now
 from .runs import Run, start_together
 
 SHARE = ("root", "one", "two", "three", "four")
@@ -454,7 +454,9 @@ class Leased(Trial):
         place = self.dice.choice(SHARE)
         cells = [self.thing(self.dice.choice(["overwrite", "replace", "symlink"]), place, f"quiet{index}/cell") for index in range(6)]
         self.add(NEAR, "plain", self.actor([("put", cell, round(3 + 0.8 * index, 4)) for index, cell in enumerate(cells)]))
-        for seat in [seat for seat in self.seats(len(SEATS) + 1) if seat.client in LEASING][:3]:
+        seats = self.seats(len(SEATS) + 1)
+        virtual = [seat for seat in seats if seat.client == VIRTUAL and self.rig.harsh]
+        for seat in [seat for seat in seats if seat.client in LEASING][:3] + virtual:
             self.add(seat, self.dice.choice(["plain", "plain", "ahead"]), self.actor([("get", cell) for cell in cells] * 25, pace=0.055))
 
 

@@ -30,7 +30,7 @@ def test_the_doctor_finds_each_fault_and_no_other(lab):
                                ("cache_size = '1KiB'", "'cache_size' must be at least 4.0 MiB"),
                                ("office_cache = 'no-port'", "'office_cache' must be \"host:port\"")):
         config.write_text(f"{sound}{mistake}\n")
-        assert f"client.toml:6: {complaint}" in doctor(config, status=1)
+        assert f"client.toml:{len(sound.splitlines()) + 1}: {complaint}" in doctor(config, status=1)
 
 
 @pytest.mark.lab(servers=3)

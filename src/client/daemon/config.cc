@@ -1,12 +1,25 @@
 #include "client/daemon/config.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/config/config.h"
+#include "base/fd.h"
 #include "base/units.h"
 #include "wire/net/address.h"
 
 namespace ahead::client {
+namespace {
+
+// A hypervisor can pause a machine with all of its clocks, and tells no program in it afterwards.
+bool may_be_virtual_machine() {
+  const Result<std::string> processors = read_file("/proc/cpuinfo");
+  return !processors || processors->find(" hypervisor") != std::string::npos ||
+         ::access("/sys/hypervisor/type", F_OK) == 0;
+}
+
+}  // namespace
 
 Result<ClientConfig> ClientConfig::load(const std::string& path) {
   auto file = ConfigFile::open(path);
@@ -28,6 +41,8 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
       return Error{EINVAL, "AHEAD_LEASES must be on or off"};
     config.read_leases = wish == std::string_view("on");
   }
+  config.clock_keeps_running = !may_be_virtual_machine();
+  file->read("clock_keeps_running", config.clock_keeps_running);
   file->read("patience", config.patience);
   file->read("private_folders", config.private_folders);
   for (const std::string& path : config.private_folders) {

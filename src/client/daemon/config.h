@@ -24,6 +24,10 @@ struct ClientConfig {
   std::chrono::seconds patience{300};  // how long work waits for a server before it fails
   bool discover_servers = true;  // off where `servers` are tunnels, which must not be bypassed
   bool read_leases = true;       // AHEAD_LEASES=off in the environment turns them off too
+  // Leases and holds end by this machine's CLOCK_BOOTTIME, so the client does without them if that
+  // may stand still. load() assumes that it may in a virtual machine, unless the file says
+  // otherwise.
+  bool clock_keeps_running = true;
   // Names of programs that a job starts on the plain mount, besides those that it knows.
   std::vector<std::string> plain_programs;
   // Local folders that only jobs use: see run/supervisor/output/declared_folders.h.

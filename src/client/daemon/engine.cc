@@ -58,7 +58,8 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                }),
       prefetcher_(fetcher_, user_),
       demand_fetcher_(fetcher_, prefetcher_),
-      read_leases_(io, config.read_leases, fetcher_, std::bind_front(&Router::link, &router_)),
+      read_leases_(io, config.read_leases && config.clock_keeps_running, fetcher_,
+                   std::bind_front(&Router::link, &router_)),
       check_timer_(io),
       keep_open_timer_(io),
       save_timer_(io) {}

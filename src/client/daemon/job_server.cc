@@ -151,6 +151,8 @@ void JobServer::refresh_space() {
 void JobServer::handle(const JobPtr& job, Batch batch) {
   if (batch.stream != job->stream) return job->send(JobRefused{"not the job's stream"});
   job->status.open_batches++;
+  // The job could not tell when a hold had ended. Without one, it has those guesses checked again.
+  if (!clock_keeps_running_) batch.hold = 0;
   // The job may have taken a lock since it began, through a descriptor that it has inherited.
   HeldLocks& locks = engine_.held_locks();
   if (const uint64_t now = locks.generation(); std::exchange(job->guards_generation, now) != now) {

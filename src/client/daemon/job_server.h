@@ -15,6 +15,7 @@ class JobServer {
   JobServer(asio::io_context& io, Engine& engine, const ClientConfig& config)
       : engine_(engine),
         max_undo_(config.max_undo),
+        clock_keeps_running_(config.clock_keeps_running),
         private_folders_(config.private_folders),
         plain_programs_(config.plain_programs),
         history_(config.folder + "/history"),
@@ -65,6 +66,7 @@ class JobServer {
 
   Engine& engine_;
   const uint64_t max_undo_;
+  const bool clock_keeps_running_;
   const std::vector<std::string> private_folders_, plain_programs_;
   AccessHistory history_;
   asio::local::stream_protocol::acceptor acceptor_;

@@ -204,6 +204,15 @@ void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
                  "Most servers must be up. An administrator can run `ahead cluster status`.");
 }
 
+void check_leases(Findings& findings, const client::ClientConfig& config) {
+  if (config.clock_keeps_running) return;
+  findings.doubt("leases",
+                 "none are taken, since a virtual machine's clock may stand still while it is "
+                 "paused; reads take longer",
+                 "If this one is never paused, or its clock runs on, set `clock_keeps_running = "
+                 "true`.");
+}
+
 void check_daemon(Findings& findings, const client::ClientConfig& config) {
   if (!DaemonSocket::connect(config.folder)) {
     return findings.doubt("client", "its daemon is not running",
@@ -237,6 +246,7 @@ Status doctor(const Arguments& arguments) {
   if (const auto tls = check_credentials(findings, config->credentials)) {
     check_servers(findings, tls, config->servers);
   }
+  check_leases(findings, *config);
   check_daemon(findings, *config);
   return findings.verdict();
 }

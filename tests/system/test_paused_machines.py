@@ -1,0 +1,61 @@
+"""A client whose clock may stand still relies on nothing that ends by that clock (docs/leases.md)."""
+import re
+import time
+from pathlib import Path
+
+import pytest
+from harness import BIN, local
+
+pytestmark = pytest.mark.lab(leases=True)
+
+IS_VIRTUAL = " hypervisor" in Path("/proc/cpuinfo").read_text()
+
+
+def configure(client, line):
+    """In place of the lab's own word that the clock keeps running."""
+    config = client.folder / "client.toml"
+    config.write_text(re.sub(r"clock_keeps_running.*\n", "", config.read_text()) + f"{line}\n")
+    return config
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("line", ["", "clock_keeps_running = false"])
+def test_a_machine_whose_clock_has_stood_still_reads_nothing_stale(lab, line):
+    if not line and not IS_VIRTUAL:
+        pytest.skip("this is no virtual machine")
+    office, centre, pause = lab.client("office", "20ms"), lab.client("centre"), lab.scratch / "pause"
+    local(f"cc -shared -fPIC -o {lab.scratch}/clock.so {Path(__file__).with_name('programs')}/stopped_clock.c")
+    office.daemon("stop"), configure(office, line)
+    with open(office.folder / "environment", "a") as file:
+        file.write(f"LD_PRELOAD={lab.scratch}/clock.so\nSTOOD_STILL={pause}\n")
+    office.daemon("start")
+    centre.plain("mkdir top; echo old >top/file"), time.sleep(1.5)
+    office.plain("for i in $(seq 10); do cat top/file; sleep 0.1; done")
+
+    stopped = time.monotonic_ns()
+    office.daemon("pause"), office.link("--cut")
+    centre.plain("echo new >top/file")
+    pause.symlink_to(str(time.monotonic_ns() - stopped))
+    office.daemon("resume")
+    reader = office.start_plain(f"cat {office.mount}/top/file", cwd="/")
+    time.sleep(0.5), office.link("--heal")
+    assert reader.finish().output == "new\n"
+
+
+def test_such_a_machine_has_a_guess_checked_again_after_the_local_change_before_it(lab):
+    """It could not tell by its clock whether the servers still held the guess true."""
+    office = lab.client("office", "60ms", settings=["clock_keeps_running = false"])
+    office.run(": >old; ls")
+    job = office.run(f"[ -e old ]; : >{lab.scratch}/mine; [ -e theirs ] || echo first")
+    assert job.output == "first\n" and job.stats["rechecks"] > 0, job.stats
+
+
+@pytest.mark.parametrize("flags, line, warns", [("fpu hypervisor lahf_lm", "", True), ("fpu hypervisor", "clock_keeps_running = true", False),
+                                                ("fpu lahf_lm", "", False), ("fpu", "clock_keeps_running = false", True)])
+def test_the_doctor_says_when_no_leases_are_taken(lab, flags, line, warns):
+    if local("unshare -rm true", status=None).process.returncode != 0 or Path("/sys/hypervisor/type").exists():
+        pytest.skip("this machine cannot be shown as another")
+    config, processors = configure(lab.client("client"), line), lab.scratch / "cpuinfo"
+    processors.write_text(f"flags\t\t: {flags}\n")
+    report = local(f"unshare -rm sh -c 'mount --bind {processors} /proc/cpuinfo && {BIN}/ahead doctor --config {config}'", status=None).output
+    assert "credentials" in report and bool(re.search("warning +leases.*\n.*clock_keeps_running = true", report)) == warns, report
