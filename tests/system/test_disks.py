@@ -351,3 +351,12 @@ def test_the_log_is_trimmed_even_while_a_server_is_away(lab):
     eventually(lambda: "copying the store" in log(lab, away))
     make_leader(lab, away)
     check()
+
+
+@pytest.mark.lab(servers=6, groups=2, settings=["threads = 2"])
+def test_the_mark_of_a_disk_rises_while_only_a_volume_is_written(lab):
+    """A later group's own log never grows, and the mark is how peers tell that a device has been rolled back."""
+    lab.volume("create", "work", group=2)
+    fresh_client(lab).start_plain("while :; do touch f; sleep 0.05; done", cwd="work")
+    memory, seen = data(lab, 4) / "cluster/memory", set()
+    eventually(lambda: seen.add(memory.read_bytes()) or len(seen) > 12)

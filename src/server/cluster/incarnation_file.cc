@@ -74,10 +74,10 @@ Status IncarnationFile::distrust() {
   return save(false, false);
 }
 
-Status IncarnationFile::refresh() {
+Status IncarnationFile::refresh(Position heads) {
   std::lock_guard lock(mutex_);
   const Report self = peers_.view().self;
-  const bool grown = std::exchange(marked_head_, self.head) != self.head;
+  const bool grown = std::exchange(marked_heads_, heads) != heads;
   return save(self.trusted, rising_ && grown);
 }
 

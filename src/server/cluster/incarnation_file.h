@@ -22,8 +22,8 @@ class IncarnationFile {
   Status trust();
   // Holds across restarts, until trust().
   Status distrust();
-  // Saves whatever has changed.
-  Status refresh();
+  // Saves whatever has changed. `heads` is the sum of those of the group's logs.
+  Status refresh(Position heads);
 
  private:
   Status save(bool trusted, bool raise);
@@ -33,7 +33,7 @@ class IncarnationFile {
 
   std::mutex mutex_;
   bool rising_ = false;
-  Position marked_head_ = 0;
+  Position marked_heads_ = 0;
   std::string saved_;
 };
 

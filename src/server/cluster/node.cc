@@ -145,11 +145,18 @@ struct Node::Parts {
     return LocalMember(context, incarnation, places, doubt).run(stop);
   }
 
+  Position sum_of_heads() {
+    const std::shared_lock lock(volumes_mutex);
+    Position sum = peers.head();
+    for (const Context* volume : volumes) sum += volume->peers.head();
+    return sum;
+  }
+
   Status keep_incarnation(std::stop_token stop) {
     while (rest(stop, kUpkeepInterval)) {
       const bool full = is_nearly_full(options.data);
       peers.publish([&](Report& self) { self.full = full; });
-      AHEAD_TRY(incarnation.refresh());
+      AHEAD_TRY(incarnation.refresh(sum_of_heads()));
       if (peers.view().membership().was_removed(config.id)) {
         return Error{ENOENT, concat("server ", config.id, " has been removed from the cluster")};
       }
