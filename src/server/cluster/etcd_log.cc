@@ -97,7 +97,24 @@ Result<Control> parse_control(const api::TxnResponse& response) {
 // Of one member's answer about keys that another has just shown.
 bool shows_damage(const Error& error) { return error.code == EIO || error.code == ENOENT; }
 
+bool follows(const LogRecord& record, Head before) {
+  const uint64_t bytes = record.end.offset - before.offset - kRecordOverheadBytes;
+  if (record.first != before.position + 1) return false;
+  if (record.blobs.empty()) return bytes == record.body.size();
+  return (bytes + kBlobBytes - 1) / kBlobBytes == record.blobs.size();
+}
+
 }  // namespace
+
+bool are_in_sequence(std::span<const LogRecord> records, Position applied, Head head) {
+  if (records.empty() || records[0].first > applied + 1 || records[0].end.position <= applied)
+    return false;
+  for (size_t i = 1; i < records.size(); i++) {
+    if (!follows(records[i], records[i - 1].end)) return false;
+  }
+  const Head end = records.back().end;
+  return end == head || (end.position < head.position && end.offset < head.offset);
+}
 
 template <class T>
 Result<T> EtcdLog::run(const api::TxnRequest& request, Timeout timeout, const Parse<T>& parse) {
@@ -278,12 +295,11 @@ Result<std::vector<LogRecord>> EtcdLog::read(Position applied, Timeout timeout) 
     AHEAD_TRY(reader.finish(true));
     if (trimmed > applied) return Records{};
     if (head.position <= applied) return Error{EAGAIN, "etcd has no more of the log"};
-    Position reached = applied;
-    for (const LogRecord& record : records) {
-      if (record.first <= reached + 1) reached = record.end.position;
-    }
-    if (!records.empty() && reached == records.back().end.position) return records;
-    return Error{EIO, concat("entry ", reached + 1, " is missing from etcd")};
+    if (!are_in_sequence(records, applied, head))
+      return Error{EIO, concat("entry ", applied + 1, " or a later one is missing from etcd")};
+    // Only its successor can show that the last belongs to this log.
+    if (records.size() > 1 && records.back().end != head) records.pop_back();
+    return records;
   };
   auto records = run<Records>(request, timeout, parse);
   if (records && records->empty())

@@ -27,6 +27,9 @@ struct Head {
   AHEAD_FIELDS(position, offset)
 };
 
+// What a record adds to the offset beside its entries: about what a key costs etcd.
+inline constexpr uint64_t kRecordOverheadBytes = 1 * kKiB;
+
 struct LogRecord {
   Position first = 0;
   Head end;
@@ -36,6 +39,11 @@ struct LogRecord {
 
   AHEAD_FIELDS(first, end, body, blobs)
 };
+
+// Whether the first holds the entry after `applied`, each of the others follows on from the one
+// before, and none is at odds with `head`. A record's key has no checksum, so a flipped bit can put
+// it in another place, or even in another volume's log.
+bool are_in_sequence(std::span<const LogRecord> records, Position applied, Head head);
 
 struct Control {
   Epoch epoch{};

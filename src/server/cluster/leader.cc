@@ -12,7 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t kGroupsInFlight = 6;
-constexpr uint64_t kRecordOverheadBytes = 1 * kKiB;  // about what a key costs etcd
 constexpr uint64_t kGroupTargetBytes = 4 * kMiB;
 // This much travels as a blob while a transaction is in flight. Transactions then stay small.
 constexpr size_t kEarlyBlobBytes = 32 * kKiB;
