@@ -128,11 +128,9 @@ def test_a_commit_of_sqlite_in_wal_mode_outlasts_the_loss_of_its_lock(lab, fault
     assert "committed" not in first.finish(None).output or "first" in rows
 
 
-@pytest.mark.known_bug("m25")
 def test_a_daemon_that_is_starting_again_shows_no_empty_share(lab):
-    """A killed daemon is started again while its link is down. It clears the dead mount first, and mounts only once it has
-    reached a server and checked its cache (src/client/fuse/main.cc:19 and 39). Meanwhile the mount point is an empty local folder.
-    So programs find that the share's files do not exist, and what they write and sync there vanishes under the new mount."""
+    """A killed daemon is started again while its link is down. Until it has mounted, calls must go on failing: in the bare
+    folder, what programs write and sync would vanish under the new mount."""
     client = lab.client("client")
     client.plain("mkdir results")
     client.daemon("kill")
@@ -160,3 +158,23 @@ def test_pwritev2_can_set_o_append_aside(lab):
         os.close(file)
         print(open("file").read())""")
     assert lab.client("client").plain(program).output == local(program, lab.scratch).output
+
+
+@pytest.mark.skipif(tuple(map(int, os.uname().release.split(".")[:2])) < (6, 5) or os.geteuid() != 0,
+                    reason="only root can mount beneath another mount, from Linux 6.5 on")
+def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced(lab):
+    client = lab.client("client")
+    client.plain("touch marker")
+    watcher = lab.adopt(Job(python(lab, f"""
+        print()
+        while not os.path.exists("{lab.scratch}/stop"):
+            try: os.stat("{client.mount}/marker")
+            except FileNotFoundError: print("missing"); break
+            except OSError: pass"""), "/"))
+    watcher.read_line()
+    for _ in range(5):
+        client.daemon("kill"), client.daemon("start")
+    (lab.scratch / "stop").touch()
+    assert watcher.finish().output == ""
+    client.daemon("stop")
+    assert os.listdir(client.mount) == []

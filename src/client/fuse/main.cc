@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "client/fuse/mount.h"
+#include "client/fuse/mount_point.h"
 #include "client/fuse/shared_host.h"
 
 namespace ahead::client::mount {

@@ -2,11 +2,9 @@
 
 #include <linux/fuse.h>
 #include <signal.h>
-#include <sys/vfs.h>
-
-#include <filesystem>
 
 #include "base/log.h"
+#include "client/fuse/mount_point.h"
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
 #include "wire/local/mount_table.h"
@@ -86,25 +84,13 @@ void serve_requests(fuse_session* session) {
 
 }  // namespace
 
-Status prepare_mount_point(const std::string& path) {
-  for (struct statfs found; statfs(path.c_str(), &found) != 0 && errno == ENOTCONN;) {
-    log_info("clearing the dead mount at ", path);
-    AHEAD_TRY(detach_mount(path));
-  }
-  std::error_code error;
-  std::filesystem::create_directories(path, error);
-  if (error) return system_error("cannot mount on " + path, error);
-  return {};
-}
-
 Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& path,
                                             const std::string& source,
                                             std::function<void()> on_unmount, SharedHost* host) {
-  std::unique_ptr<Mount> mount(new Mount(client));
+  std::unique_ptr<Mount> mount(new Mount(client, path));
   fuse_session* session = mount->state_.session = new_session(mount->state_, source, host);
-  if (!session || fuse_session_mount(session, path.c_str()) != 0) {
-    return Error{EIO, "cannot mount on " + path + ": is fuse3 installed, and /dev/fuse writable?"};
-  }
+  if (!session) return Error{EIO, "cannot mount on " + path};
+  AHEAD_TRY(mount_session(session, path, source, host));
   AHEAD_TRY(mount->state_.self_access.begin(path));
   if (host) AHEAD_TRY(host->serve(mount->state_, path));
   const struct sigaction wake = {{[](int) {}}};
@@ -132,7 +118,7 @@ Mount::~Mount() {
     pthread_kill(loop_.native_handle(), kWakeSignal);
   }
   if (loop_.joinable()) loop_.join();
-  fuse_session_unmount(state_.session);
+  unmount_session(state_.session, path_, state_.self_access.device());
   fuse_session_destroy(state_.session);
 }
 

@@ -9,9 +9,6 @@
 
 namespace ahead::client::mount {
 
-// Creates the folder if need be, and clears away a mount whose daemon has died.
-Status prepare_mount_point(const std::string& path);
-
 class Mount {
  public:
   // `source` is shown in mountinfo. `on_unmount` is called, on another thread, if someone else
@@ -24,8 +21,9 @@ class Mount {
   ~Mount();
 
  private:
-  explicit Mount(Client& client) : state_(client) {}
+  Mount(Client& client, std::string path) : path_(std::move(path)), state_(client) {}
 
+  const std::string path_;
   MountState state_;
   std::atomic<bool> serving_ = false;
   std::thread loop_;

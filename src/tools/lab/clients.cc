@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "wire/local/mount_table.h"
+#include "wire/protocol/by_inode.h"
 #include "wire/trust/register.h"
 
 namespace ahead::tools::lab {
@@ -52,11 +53,15 @@ Status start(const Lab& lab, const std::string& name) {
   const auto link = change_link(lab, {.name = name});
   AHEAD_TRY(link);
   const std::string folder = lab.path(name), mount = folder + "/mnt";
-  AHEAD_TRY(unmount(mount));
+  // A dead mount stays until the daemon replaces it. The daemon answers this by itself.
+  const auto is_alive = [&, had_mount = is_mounted(mount)] {
+    struct stat status;
+    return !had_mount || ::stat(concat(mount, "/", kByInodeFolder).c_str(), &status) == 0;
+  };
 
   AHEAD_TRY(part.start({"ahead-client", "--config", folder + "/client.toml"}));
   const auto patience = std::chrono::seconds(40) + 6 * std::chrono::nanoseconds(link->round_trip);
-  return part.await("connect and mount", patience, [&] { return is_mounted(mount); });
+  return part.await("connect and mount", patience, [&] { return is_mounted(mount) && is_alive(); });
 }
 
 }  // namespace

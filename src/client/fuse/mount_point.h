@@ -1,0 +1,24 @@
+// The folder on which the share is mounted. Without a mount it is an empty local folder, where
+// programs find none of their files, and what they write vanishes under the next mount. So a dead
+// mount, which fails every call, stays until the new one is ready.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <string>
+
+#include "base/result.h"
+
+namespace ahead::client::mount {
+
+// Creates the folder if need be.
+Status prepare_mount_point(const std::string& path);
+
+// Mounts the session there, in place of a mount whose daemon has died. The other arguments are
+// those of the session's options.
+Status mount_session(fuse_session* session, const std::string& path, const std::string& source,
+                     bool is_shared);
+// `device` is the mount's. Somebody else may have unmounted it already.
+void unmount_session(fuse_session* session, const std::string& path, dev_t device);
+
+}  // namespace ahead::client::mount
