@@ -7,7 +7,7 @@ import textwrap
 import time
 
 import pytest
-from harness import PYTHON, eventually
+from harness import BIN, PYTHON, eventually
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -115,12 +115,9 @@ def test_a_waiter_that_was_killed_does_not_get_the_lock(lab):
 
 @pytest.mark.lab(leases=True, settings=['lock_lease = "3s"'])
 @pytest.mark.parametrize("ending", ["stop", "kill"])
-@pytest.mark.known_bug("m6")
 def test_a_holder_whose_daemon_was_restarted_is_fenced(lab, ending):
     """`flock lock sh -c 'read, add, write'` is under way when its client's daemon is restarted. The lock is lost, and a
-    colleague takes it and adds to the counter. The first holder then writes through the new mount, with no error, and undoes
-    the colleague's saved update. Only the daemon's memory says who must be fenced (src/client/daemon/held_locks.cc:53-68),
-    so the new daemon sends no guard."""
+    colleague takes it and adds to the counter. The first holder must not undo that through the new mount."""
     near, far = lab.client("near"), lab.client("far")
     near.plain("echo 0 >counter")
     holder = far.start_plain(f"""cd /; flock {far.mount}/lock sh -ec '
@@ -257,3 +254,20 @@ def test_a_lock_whose_call_was_interrupted_is_not_held(lab):
     far.plain("touch healed; sleep 0.5")
     near.plain("flock -w 20 lock true")
     caller.tell(), caller.finish()
+
+
+@pytest.mark.lab(leases=True, settings=['lock_lease = "3s"'])
+def test_a_holder_is_fenced_through_two_restarts_until_it_closes_and_nobody_else_is(lab):
+    client = lab.client("client")
+    holder = client.start_plain(f"""cd /; exec 4>{client.mount}/lock; flock 4; echo; read
+        for change in 'mkdir made' 'flock other true' '{BIN}/ahead run mkdir made'; do
+            (cd {client.mount}; $change) && echo $change
+        done
+        exec 4>&- || :; mkdir {client.mount}/afterwards""", stdin=subprocess.PIPE)
+    holder.read_line()
+    for ending in "kill", "stop":
+        client.daemon(ending), client.daemon("start")
+        client.plain("touch other; flock lock touch bystander")
+    holder.tell()
+    assert holder.finish().output == ""
+    assert client.plain("ls").output.split() == ["afterwards", "bystander", "lock", "other"]

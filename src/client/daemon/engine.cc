@@ -60,6 +60,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       demand_fetcher_(fetcher_, prefetcher_),
       read_leases_(io, config.read_leases && config.clock_keeps_running, fetcher_,
                    std::bind_front(&Router::link, &router_)),
+      held_locks_(config.folder + "/locks"),
       check_timer_(io),
       keep_open_timer_(io),
       save_timer_(io) {}

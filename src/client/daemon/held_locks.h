@@ -1,5 +1,6 @@
 // The locks that the mount holds, and which processes count on them. A lock often stands for other
 // files than its own, so whatever such a process changes must be refused once the lock is lost.
+// That includes a lock which an earlier daemon held, so each locked file has a note on local disk.
 #pragma once
 
 #include <sys/types.h>
@@ -8,8 +9,11 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
+#include <string>
 #include <vector>
 
+#include "base/result.h"
 #include "wire/protocol/batch.h"
 
 namespace ahead::client {
@@ -17,7 +21,17 @@ namespace ahead::client {
 // For any thread.
 class HeldLocks {
  public:
+  // The guard of a lock that was lost with an earlier daemon. No stream has this id, so the servers
+  // refuse every batch that names it.
+  static constexpr StreamId kLost{};
+
+  explicit HeldLocks(std::string notes_folder) : notes_folder_(std::move(notes_folder)) {}
+  // Reads the notes of earlier daemons, before the first request of the mount with this device.
+  void begin(dev_t device);
+
   void add(Ino file, StreamId stream);
+  // After add(), and before the lock's taker is told that it has it.
+  Status write_note(Ino file);
   void remove(Ino file);
   // Changes whenever a lock is taken or given up.
   uint64_t generation() const { return generation_; }
@@ -34,8 +48,20 @@ class HeldLocks {
   void await_jobs_batches(StreamId guard);
 
  private:
+  // A file on a dead mount, by its inode and device.
+  using LostFile = std::pair<Ino, dev_t>;
+
+  std::string note_of(LostFile file) const;
+  std::vector<LostFile> lost_files() const;
+
+  const std::string notes_folder_;
+  dev_t device_ = 0;
+  mutable std::mutex lost_mutex_;
+  // For as long as anybody has them open, with such a descriptor's path in /proc.
+  mutable std::map<LostFile, std::string> lost_;
   mutable std::mutex mutex_;
   std::map<Ino, StreamId> streams_;
+  std::set<Ino> noted_;
   std::atomic<uint64_t> generation_ = 0;
   std::map<uint64_t, std::vector<StreamId>> jobs_batches_;  // the guards of those not yet judged
   uint64_t last_batch_ = 0;

@@ -75,6 +75,7 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   AHEAD_TRY(request.set_interruptible(is_first ? Interruptible::yes : Interruptible::if_killed));
   if (!is_first && lock.mode != F_WRLCK) save_guarded(mount, handle, is_mapped && !takes);
   Status taken = inode.lock(turn, lock, handle.id, guards);
+  if (taken && takes) taken = mount.share.client().held_locks().write_note(lock.ino);
   if (taken && takes) taken = show_latest(mount, lock.ino);
   if (taken && takes && is_mapped) taken = mount.handles.refresh_each();
   if (taken) taken = request.set_interruptible(Interruptible::if_killed);

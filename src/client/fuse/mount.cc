@@ -92,6 +92,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& p
   if (!session) return Error{EIO, "cannot mount on " + path};
   AHEAD_TRY(mount_session(session, path, source, host));
   AHEAD_TRY(mount->state_.self_access.begin(path));
+  client.held_locks().begin(mount->state_.self_access.device());
   if (host) AHEAD_TRY(host->serve(mount->state_, path));
   const struct sigaction wake = {{[](int) {}}};
   sigaction(kWakeSignal, &wake, nullptr);

@@ -28,7 +28,7 @@ OpenInode::OpenInode(Share& share, WriteBudget& budget, Ino ino)
 OpenInode::~OpenInode() {
   share_.client().release(ino_);
   budget_.refund(unsent_.bytes);
-  if (!lock_owners_.empty()) share_.client().held_locks().remove(ino_);
+  // It has locks only if the daemon is stopping. Their notes stay, so that the next one fences.
   if (!stream_) return;
   if (lock_owners_.empty()) {
     share_.give_back(*stream_);

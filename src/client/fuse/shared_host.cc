@@ -210,6 +210,7 @@ Result<MountState*> SharedHost::try_find(uid_t uid, pid_t caller) {
   user.mount->host = this;
   user.mount->number = arrived_.size();
   user.mount->self_access.begin(mount_path_, arrived_.front()->self_access.device());
+  user.client->held_locks().begin(user.mount->self_access.device());
   return arrived_.emplace_back(user.mount.get());
 }
 
