@@ -95,12 +95,10 @@ def test_a_daemon_stops_while_a_mapped_file_is_being_unlocked(lab):
 
 @pytest.mark.lab(leases=True, settings=['lock_lease = "3s"'])
 @pytest.mark.parametrize("fault", ["cut", "kill"])
-@pytest.mark.known_bug("m24")
 def test_a_commit_of_sqlite_in_wal_mode_outlasts_the_loss_of_its_lock(lab, fault):
-    """SQLite has synced a commit to its log, and stores that in its mapped index; then its link is cut, or its daemon killed. The
-    store is saved only by the unlock (src/client/fuse/locks.cc:77), which fails, and SQLite ignores that and reports the commit.
-    A connection on another client has been waiting, with an unmarked lock that it took before it mapped the index. It is now
-    given the index without the lost store, so runs no recovery, and writes over the commit."""
+    """SQLite has synced a commit to its log, and stores that in its mapped index; then its link is cut, or its daemon
+    killed. The store is lost, and SQLite reports the commit. A connection on another client, which has been waiting, must
+    not go on with the old index."""
     near, far = lab.client("near"), lab.client("far")
     local(f"cc -shared -fPIC -o pause.so {Path(__file__).parent}/programs/pause_after_sync.c", lab.scratch)
     first = far.start_plain(python(lab, """
@@ -178,3 +176,28 @@ def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced(lab):
     assert watcher.finish().output == ""
     client.daemon("stop")
     assert os.listdir(client.mount) == []
+
+
+@pytest.mark.parametrize("way", ["start_plain", "start"])
+def test_a_connection_that_gave_up_on_another_machines_database_removes_no_commit_as_it_closes(lab, way):
+    """It has seen the index once. The last connection to close copies the log into the database by the index, and removes the log."""
+    near, far = lab.client("near"), lab.client("far")
+    first = far.start_plain(python(lab, """
+        import sqlite3
+        db = sqlite3.connect("db", isolation_level=None)
+        db.executescript("pragma journal_mode=wal; create table t(who); insert into t values('before')")
+        print(); input()
+        db.execute("insert into t values('first')")
+        db.close()"""), stdin=subprocess.PIPE)
+    first.read_line()
+    second = getattr(near, way)(python(lab, """
+        import sqlite3
+        db = sqlite3.connect("db", isolation_level=None, timeout=0)
+        try: db.execute("select * from t")
+        except sqlite3.Error: pass
+        print(); input()
+        db.close()"""), stdin=subprocess.PIPE)
+    second.read_line()
+    first.tell(), first.finish()
+    second.tell(), second.finish()
+    assert far.plain("sqlite3 db 'select * from t'").output == "before\nfirst\n"

@@ -110,6 +110,28 @@ void Sessions::find_silent(Time now) {
   }
 }
 
+// A stream that loses an exclusive lock on part of a mapped file loses its stores to the mapping
+// too, though not what it has synced to other files. SQLite rebuilds its index from its log only if
+// nobody has the index locked. So a connection on another machine, which has been waiting with a
+// shared lock, must lose that and start again.
+size_t Sessions::fence_waiters_for_mapping(LocksRow& row, StreamId loser) {
+  const auto lost = std::ranges::find_if(row.locks, [&](const Lock& lock) {
+    return lock.stream == loser && lock.exclusive && lock.mapped_on != SessionId{};
+  });
+  if (lost == row.locks.end()) return 0;
+  std::set<StreamId> waiters;
+  for (const Lock& lock : row.locks) {
+    const StreamRow* const other = lock.flock ? nullptr : state_.find(stream_key(lock.stream));
+    if (other && other->session != lost->mapped_on) waiters.insert(lock.stream);
+  }
+  for (const StreamId waiter : waiters) {
+    state_.change(stream_key(waiter))->fenced = true;
+    retiring_.emplace_back(waiter, Fate::fenced);
+  }
+  std::erase_if(row.locks, [&](const Lock& lock) { return waiters.contains(lock.stream); });
+  return waiters.size();
+}
+
 bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
   constexpr size_t kCostOfARow = 16;  // in locks
   const auto spend = [&](size_t locks) { budget -= std::min(budget, kCostOfARow + locks); };
@@ -129,6 +151,7 @@ bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
     spend(held ? held->locks.size() : 0);
     if (!held) continue;
     hear_of_lost_lock_(row->locked.back());
+    for (size_t others = fence_waiters_for_mapping(*held, stream); others > 0; others--) spend(0);
     std::erase_if(held->locks, [&](const Lock& lock) { return lock.stream == stream; });
     if (held->locks.empty()) held.reset();
   }

@@ -106,6 +106,8 @@ class Sessions {
 
   static Id id_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
   void find_silent(Time now);
+  // Returns how many streams it has fenced.
+  size_t fence_waiters_for_mapping(LocksRow& row, StreamId loser);
   // Returns whether it is done. It counts the locks that it looks at off `budget`.
   bool retire(StreamId stream, Fate fate, size_t& budget);
 
