@@ -59,6 +59,7 @@ class Handles {
   bool has_node_open(uint64_t node);
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);
+  std::vector<std::shared_ptr<OpenInode>> open_inodes();
   // For each inode that is open.
   void drain_each();
   void drain_guarded_by(StreamId guard);
@@ -79,7 +80,6 @@ class Handles {
     uint64_t drop = 0;  // the serial of the one that is awaited, if any is
   };
 
-  std::vector<std::shared_ptr<OpenInode>> open_inodes();
   void finish_drop(const PageDrop& drop);
 
   Share& share_;

@@ -40,6 +40,16 @@ Status show_latest(MountState& mount, Ino ino) {
   return {};
 }
 
+// A lock on part of a mapped file stands for all that is open. And a program that has been refused
+// one may go by the mapping under another lock, as SQLite does when it closes a database.
+Status show_others_latest(MountState& mount, bool is_mapped) {
+  auto stale = mount.handles.open_inodes();
+  std::erase_if(stale, [](const auto& open) { return !open->mapping_may_be_stale; });
+  if (is_mapped || !stale.empty()) AHEAD_TRY(mount.handles.refresh_each());
+  for (const auto& open : stale) AHEAD_TRY(show_latest(mount, open->ino()));
+  return {};
+}
+
 // A lock is released, or weakened, only after the writes that it guards. They are in other streams,
 // and could otherwise land on top of the next holder's.
 //
@@ -75,9 +85,10 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   AHEAD_TRY(request.set_interruptible(is_first ? Interruptible::yes : Interruptible::if_killed));
   if (!is_first && lock.mode != F_WRLCK) save_guarded(mount, handle, is_mapped && !takes);
   Status taken = inode.lock(turn, lock, handle.id, guards);
+  if (takes && is_mapped) inode.mapping_may_be_stale = !taken;
   if (taken && takes) taken = mount.share.client().held_locks().write_note(lock.ino);
   if (taken && takes) taken = show_latest(mount, lock.ino);
-  if (taken && takes && is_mapped) taken = mount.handles.refresh_each();
+  if (taken && takes) taken = show_others_latest(mount, is_mapped);
   if (taken) taken = request.set_interruptible(Interruptible::if_killed);
   // If this fails too, the stream has ended, and the lock with it.
   if (!taken && is_first) std::ignore = inode.release_locks(turn, owner);

@@ -106,6 +106,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   pid_t process_of(uint64_t owner);
 
   std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
+  // The latest such lock was refused, so another machine may be storing to the file.
+  std::atomic<bool> mapping_may_be_stale = false;
 
  private:
   using Lock = std::unique_lock<std::mutex>;
