@@ -156,11 +156,9 @@ for _ in range(300):
         lab.adopt(Job(f"{mount}; {launcher} {program}", client.mount, OWN_MOUNTS.split())).finish()
 
 
-@pytest.mark.known_bug("e13")
 def test_the_daemon_does_not_abort_when_it_cannot_start_a_thread(lab, monkeypatch):
-    """Somebody locks a file on the mount while the daemon can start no thread, as at its user's RLIMIT_NPROC or its unit's TasksMax. It aborts,
-    and takes the mount and every job with it. SelfAccess::run (src/client/fuse/self_access.cc:63) starts a thread for each lock that is taken,
-    and nothing catches the failure; nor at shared_host.cc:197 or src/wire/net/parallel.cc:37."""
+    """Somebody locks a file on the mount while the daemon can start no thread, as at its user's RLIMIT_NPROC or its unit's
+    TasksMax."""
     client, switch, library = lab.client("client"), lab.scratch / "switch", lab.scratch / "shortage.so"
     local(f"cc -shared -fPIC -o {library} {PROGRAMS}/shortage.c")
     client.daemon("stop")

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 
+#include <asio/post.hpp>
 #include <filesystem>
+#include <future>
 #include <thread>
 
 #include "base/log.h"
@@ -60,14 +62,22 @@ Status SelfAccess::run(const std::function<bool()>& call) {
   const std::optional<KernelInode> root = kernel_inode(mount_path_);
   if (ended_ || !root || root->device != device_) return Error{EIO, "the share is not mounted"};
   int error = 0;
-  std::thread([&] {
+  const auto make_call = [&] {
     std::unique_lock lock(mutex_);
     threads_.insert(gettid());
     lock.unlock();
     if (close_range(STDERR_FILENO + 1, ~0u, CLOSE_RANGE_UNSHARE) != 0 || !call()) error = errno;
     lock.lock();
     threads_.erase(gettid());
-  }).join();
+  };
+  try {
+    std::thread(make_call).join();
+  } catch (const std::system_error&) {
+    const auto task = std::make_shared<std::packaged_task<void()>>(make_call);
+    const std::future<void> made = task->get_future();
+    asio::post(spare_thread_, [task] { (*task)(); });
+    made.wait();
+  }
   if (error) return Error{error};
   return {};
 }

@@ -7,8 +7,9 @@
 #pragma once
 
 #include <sys/types.h>
-#include <atomic>
 
+#include <asio/thread_pool.hpp>
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <set>
@@ -50,6 +51,8 @@ class SelfAccess {
   bool ended_ = false;
   mutable std::mutex mutex_;
   std::set<pid_t> threads_;
+  // For when no thread can be started, as when jobs' checkpoints have used up RLIMIT_NPROC.
+  asio::thread_pool spare_thread_{1};
 };
 
 }  // namespace ahead::client::mount

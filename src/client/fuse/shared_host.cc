@@ -187,6 +187,17 @@ Result<MountState*> SharedHost::try_find(uid_t uid, pid_t caller) {
   User& user = users_[uid];
   if (user.mount) return user.mount.get();
   if (is_stopped_) return Error{EIO, "the client daemon is stopping"};
+  try {
+    return try_to_start(user, uid, caller);
+  } catch (const std::system_error& failure) {  // one of the user's threads could not be started
+    log_warning("cannot start a client for uid ", uid, ": ", failure.what());
+    user = {};
+    user.next_try = Clock::now() + 2s;
+    return user.error = Error{EAGAIN, failure.what()};
+  }
+}
+
+Result<MountState*> SharedHost::try_to_start(User& user, uid_t uid, pid_t caller) {
   if (!user.starting.valid()) {
     if (Clock::now() < user.next_try) return user.error;
     // Both the name service and the servers can take minutes, and must hold up nobody else. The

@@ -58,6 +58,7 @@ class SharedHost {
   Status start_office_cache();
   // Null while the user's client is starting.
   Result<MountState*> try_find(uid_t uid, pid_t caller);
+  Result<MountState*> try_to_start(User& user, uid_t uid, pid_t caller);
   void accept_jobs();
   void place_job(const std::shared_ptr<Fd>& socket, ucred peer);
 

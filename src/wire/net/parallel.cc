@@ -4,6 +4,9 @@
 #include <asio/thread_pool.hpp>
 #include <condition_variable>
 #include <mutex>
+#include <thread>
+
+#include "base/log.h"
 
 namespace ahead::inline wire {
 namespace {
@@ -30,14 +33,28 @@ struct Task {
   size_t begun = 0, finished = 0;
 };
 
+// As many as can be started. The caller does whatever they do not.
+struct Helpers {
+  Helpers() {
+    try {
+      for (; count < kHelpers; count++) std::thread([this] { pool.attach(); }).detach();
+    } catch (const std::system_error& failure) {
+      log_warning("cannot start a thread, so large batches will take longer: ", failure.what());
+    }
+  }
+
+  asio::thread_pool pool{0};
+  size_t count = 0;
+};
+
 }  // namespace
 
 void in_parallel(size_t count, const std::function<void(size_t)>& work) {
   if (count == 1) return work(0);
-  static auto* const helpers = new asio::thread_pool(kHelpers);  // never joined, so exit is quick
+  static auto* const helpers = new Helpers;  // never joined, so exit is quick
   const auto task = std::make_shared<Task>(count, work);
-  for (size_t i = 1; i < std::min(count, kHelpers + 1); i++) {
-    asio::post(*helpers, [task] { task->take_part(); });
+  for (size_t i = 1; i < std::min(count, helpers->count + 1); i++) {
+    asio::post(helpers->pool, [task] { task->take_part(); });
   }
   task->take_part();
   std::unique_lock lock(task->mutex);
