@@ -18,12 +18,10 @@ def python(lab, source):
 
 
 @pytest.mark.parametrize("call", ["sendfile", "copy_file_range"])
-@pytest.mark.known_bug("m11")
 def test_a_copy_by_the_kernel_has_all_that_was_closed_before_the_open(lab, call):
-    """A colleague has appended to a file and closed it. It is then opened here, and copied with sendfile or copy_file_range,
-    while another thread reads it through an older descriptor. The copy lacks the append. These calls go by the size that the
-    kernel last took, and it ignores a look-up's reply if it has taken a GETATTR's meanwhile, even one from the stale cache.
-    open_existing tells the kernel the size again only for O_APPEND (src/client/fuse/files.cc:70)."""
+    """A colleague has appended to a file and closed it. It is then opened here and copied, while another thread reads it
+    through an older descriptor. These calls go by the size that the kernel last took, and it ignores a look-up's reply if
+    it has taken a GETATTR's meanwhile."""
     near, far = lab.client("near"), lab.client("far")
     near.plain("echo first >log")
     copy = {"sendfile": "os.sendfile(target, source, None, 1 << 20)", "copy_file_range": "os.copy_file_range(source, target, 1 << 20)"}
@@ -58,12 +56,9 @@ def test_a_cache_file_that_was_emptied_is_not_served_as_zeros(lab):
     assert far.plain("dd if=first iflag=nocache count=0 status=none; cksum <first").output == near.plain("seq 5000 | cksum").output
 
 
-@pytest.mark.known_bug("m17")
 def test_followers_of_a_colleagues_log_read_no_zeros(lab):
-    """Two programs on one client follow a log to which a colleague appends. About one read in fifty gives NULs in place of the
-    new line, which the follower then never sees. One reader and a `stat` do the same. The daemon reports the larger size while
-    the kernel still has the old last page, padded with zeros (status_of, src/client/fuse/attributes.cc:114-122), and leaves it
-    to AUTO_INVAL_DATA to drop that page. The kernel takes the size first, so another reader gets in between."""
+    """Two programs on one client follow a log to which a colleague appends. The kernel pads the last page with zeros, and
+    when it hears of a larger size it takes that before it drops the page."""
     near, far = lab.client("near"), lab.client("far")
     near.plain("touch log")
     followers = [far.start_plain(python(lab, f"""
@@ -98,3 +93,51 @@ def test_a_log_can_be_read_while_a_colleague_appends_to_it(lab, way):
             time.sleep(0.01)""")).read_line()
     script = "for _ in 1 2 3 4 5; do head -c 100 log | wc -c; sleep 0.2; done"
     assert getattr(far, way)(script, cwd="logs", timeout=45).output == "100\n" * 5
+
+
+@pytest.mark.parametrize("look", ["os.stat('log')", "os.close(os.open('log', os.O_RDONLY))", "os.lseek(log, 0, os.SEEK_END)"])
+@pytest.mark.parametrize("writer", ["near", "far"])
+def test_a_follower_reads_no_zeros_while_another_program_looks_at_the_log(lab, look, writer):
+    clients = {name: lab.client(name) for name in ("near", "far")}
+    clients["near"].plain("touch log")
+    readers = [clients["far"].start_plain(python(lab, f"""
+        log, zeros = os.open("log", os.O_RDONLY), 0
+        print()
+        while not os.path.exists("{lab.scratch}/stop"): {step}
+        print(zeros)""")) for step in ("zeros += os.read(log, 65536).count(0)", look)]
+    [reader.read_line() for reader in readers]
+    with open(clients[writer].mount / "log", "ab", buffering=0) as log:
+        for _ in range(1500):
+            log.write(b"a line of the log\n")
+            time.sleep(0.001)
+    (lab.scratch / "stop").touch()
+    assert [reader.finish().output for reader in readers] == ["0\n"] * 2
+
+
+def test_one_read_gives_all_that_has_been_appended_before_a_look_up(lab):
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("touch log")
+    with open(far.mount / "log", "rb", buffering=0) as log:
+        for number in range(20):
+            near.plain(f"echo {number} >>log")
+            os.close(os.open(far.mount / "log", os.O_PATH))  # the cache is now up to date, and the kernel has seen no read
+            assert log.read(100) == b"%d\n" % number
+
+
+def test_look_ups_cut_off_no_store_to_a_mapping_of_a_growing_file(lab):
+    """A look-up of an open file may give an old size, but never less than the kernel has: it would drop the pages beyond."""
+    program = python(lab, """
+        file, stop = os.open("file", os.O_RDWR | os.O_CREAT), mmap.mmap(-1, 1)
+        for look in lambda: os.fstat(file), lambda: os.stat("file"), lambda: os.close(os.open("file", os.O_RDONLY)):
+            if os.fork() == 0:
+                while not stop[0]: look()
+                os._exit(0)
+        try:
+            for page in range(200):
+                os.ftruncate(file, (page + 1) * 4096) if page % 2 else os.pwrite(file, bytes(4096), page * 4096)
+                with mmap.mmap(file, 4096, offset=page * 4096) as mapping: mapping[4095] = 1
+        finally: stop[0] = 1
+        for _ in range(3): os.wait()
+        os.close(file)""")
+    lab.client("client").plain(program)
+    assert lab.client("witness").plain("tr -d '\\0' <file | wc -c").output == "200\n"

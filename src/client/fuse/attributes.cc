@@ -13,12 +13,27 @@ Time to_time(const timespec& time) {
   return std::clamp<Time>(time.tv_sec, -kLastSecond, kLastSecond) * kSecond + time.tv_nsec;
 }
 
-Status reply_attributes(Request& request, const Result<Inode>& inode) {
-  AHEAD_TRY(inode);
-  const auto status = status_of(request, *inode);
-  AHEAD_TRY(status);
-  request.reply(fuse_reply_attr, &*status, 0.0);
-  return {};
+// The kernel ignores a reply if it has taken another meanwhile, even an older one.
+void tell_size_of_at_least(MountState& mount, Ino file, uint64_t least) {
+  constexpr int kTries = 20;
+  for (int tries = 0; tries < kTries; tries++) {
+    const Result<uint64_t> size = mount.self_access.look_up(file);
+    const Result<Inode> saved = mount.share.inode(file);
+    if (!saved || !size || *size >= std::min(least, saved->size)) return;
+  }
+}
+
+// Drops the pages and then tells the kernel, if the file has grown: see KernelSize. The
+// caller must hold no folder's lock in the kernel, and must not be truncating the file.
+bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
+  if (!open.kernel_size.is_growth(size)) return false;
+  // This fails only once the mount has gone.
+  if (mount.all_users().front()->can_skip_flush)
+    std::ignore = mount.self_access.drop_pages(open.ino());
+  open.kernel_size.allow(size);
+  tell_size_of_at_least(mount, open.ino(), size);
+  open.kernel_size.note_known(size);
+  return true;
 }
 
 // What is open was confirmed by its open, which is all that close-to-open consistency asks. A path
@@ -39,8 +54,16 @@ Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
   // The sequencer may yet give an unsaved write a later time, so `stat` waits for it, as on NFS.
   // The kernel names a file when it asks only on behalf of a read or a seek.
   if (!file && node != kByInodeNode) request.mount.handles.drain(ino_of(node));
-  if (node != kByInodeNode) return reply_attributes(request, inode_to_show(request, ino_of(node)));
-  const struct stat status = by_inode_status();
+  struct stat status = by_inode_status();
+  if (node != kByInodeNode) {
+    const Result<Inode> inode = inode_to_show(request, ino_of(node));
+    AHEAD_TRY(inode);
+    const auto open = inode->is_file() ? request.mount.handles.open_inode(inode->ino) : nullptr;
+    const uint64_t rises = open ? open->kernel_size.rises() : 0;
+    AHEAD_TRY(assign(status, status_of(request, *inode)));
+    if (open && !tell_of_growth(request.mount, *open, status.st_size))
+      open->kernel_size.note_known(status.st_size, rises);
+  }
   request.reply(fuse_reply_attr, &status, 0.0);
   return {};
 }
@@ -82,7 +105,12 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
     request.mount.handles.drain(ino);
     AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));
   }
-  return reply_attributes(request, share.inode(ino));
+  const Result<Inode> inode = share.inode(ino);
+  AHEAD_TRY(inode);
+  const auto status = passing_status_of(request, *inode);
+  AHEAD_TRY(status);
+  request.reply(fuse_reply_attr, &*status, 0.0);
+  return {};
 }
 
 Status check_access(Request& request, fuse_ino_t node, int wanted) {
@@ -121,14 +149,19 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
   return to_stat(*shown, 0);
 }
 
+Result<struct stat> passing_status_of(Request& request, const Inode& inode) {
+  Result<struct stat> status = status_of(request, inode);
+  if (const auto open = request.mount.handles.open_inode(inode.ino); status && open)
+    status->st_size = static_cast<off_t>(open->kernel_size.limit(status->st_size));
+  return status;
+}
+
 void tell_size(MountState& mount, Ino file) {
-  // The kernel ignores a reply if it has taken another meanwhile, even an older one.
-  constexpr int kTries = 20;
-  for (int tries = 0; tries < kTries; tries++) {
-    const Result<Inode> saved = mount.share.inode(file);
-    const Result<uint64_t> size = mount.self_access.look_up(file);
-    if (!saved || !size || *size >= saved->size) return;
-  }
+  const Result<Inode> saved = mount.share.inode(file);
+  if (!saved) return;
+  const auto open = mount.handles.open_inode(file);
+  if (!open || !tell_of_growth(mount, *open, saved->size))
+    tell_size_of_at_least(mount, file, saved->size);
 }
 
 Result<Inode> presume_access(Request& request, Ino ino, int wanted) {

@@ -61,6 +61,11 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   }
   handle->drop = handles.check_pages(inode);
   file.keep_cache = !handle->drop && !request.is_self_access();
+  file.noflush = request.is_self_access();
+  if ((file.flags & O_ACCMODE) != O_WRONLY) {
+    const Result<Inode> latest = request.mount.share.inode(inode.ino);
+    handle->inode->kernel_size.begin_reading(latest ? latest->size : inode.size);
+  }
   return handle->id;
 }
 
@@ -79,9 +84,12 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(ino_of(node))
                                                        : admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);
-  if ((file->flags & O_APPEND) && !(file->flags & O_TRUNC)) tell_size(request.mount, inode->ino);
   const Result<HandleId> id = open_handle(request, node, *inode, *file);
   AHEAD_TRY(id);
+  // The kernel may have ignored the size in the look-up, or not have been told all of it.
+  const bool is_news = !file->keep_cache && inode->size > 0 && !request.is_self_access();
+  if ((is_news || (file->flags & O_APPEND)) && !(file->flags & O_TRUNC))
+    tell_size(request.mount, inode->ino);
   if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, *id, inode->ino);
   return {};
 }
@@ -322,10 +330,19 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   if (open && open->has_locks()) {
     AHEAD_TRY(request.walk().settle());
     AHEAD_TRY(request.begin_change(ino));
-    return open->change(std::move(mutations),
-                        request.mount.share.client().held_locks().guards_of(request.thread, ino));
+    AHEAD_TRY(
+        open->change(std::move(mutations),
+                     request.mount.share.client().held_locks().guards_of(request.thread, ino)));
+  } else {
+    AHEAD_TRY(request.change(std::move(mutations)));
   }
-  return request.change(std::move(mutations));
+  if (!open) return {};
+  // The kernel sees to the pages itself.
+  const uint64_t rises = open->kernel_size.rises();
+  const Result<Inode> changed = open->attributes();
+  AHEAD_TRY(changed);
+  open->kernel_size.note_known(changed->size, rises);
+  return {};
 }
 
 void add_file_operations(fuse_lowlevel_ops& operations) {

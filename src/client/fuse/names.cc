@@ -164,7 +164,7 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
 
 Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
                                   const Inode& inode) {
-  const auto status = status_of(request, inode);
+  const auto status = passing_status_of(request, inode);
   AHEAD_TRY(status);
   const Result<Node> node = node_of(request, folder, name, inode);
   AHEAD_TRY(node);

@@ -160,6 +160,8 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   place_in_its_call(write, call);
 
   writes_++;
+  // The kernel takes that size by itself, and sees to the pages that the write goes through.
+  write.paged ? kernel_size.note_known(end_of(write)) : kernel_size.allow(end_of(write));
   if (unfinished_ || call_.left > 0) await_the_rest();
   write.time = share_.client().now();
   const bool is_a_part = write.thread != 0 && write.flags != 0;

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "client/fuse/kernel_size.h"
 #include "client/fuse/share.h"
 #include "client/fuse/system_call.h"
 #include "client/fuse/write_budget.h"
@@ -105,6 +106,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void note_process(uint64_t owner, pid_t process);
   pid_t process_of(uint64_t owner);
 
+  KernelSize kernel_size;
   std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
   // The latest such lock was refused, so another machine may be storing to the file.
   std::atomic<bool> mapping_may_be_stale = false;

@@ -32,11 +32,14 @@ inline struct stat by_inode_status() {
 
 // What stat shows, unsaved writes included.
 Result<struct stat> status_of(Request& request, const Inode& inode);
+// For a reply other than GETATTR's, which no program sees. It may leave out an open file's growth.
+Result<struct stat> passing_status_of(Request& request, const Inode& inode);
 // The kernel may keep neither the name nor the attributes.
 Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
                                   const Inode& inode);
 
-// The kernel works out an append's offset from the size that it last heard, and does not ask.
+// The kernel works out an append's offset, and where sendfile and a mapping end, from the size that
+// it last heard, and does not ask.
 void tell_size(MountState& mount, Ino file);
 
 // Returns the new inode.

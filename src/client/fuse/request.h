@@ -65,6 +65,8 @@ struct MountState {
   ReaderThrottle reader_throttle;
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
+  // From Linux 5.16 on. Before, a close takes the file's lock, which lseek holds during a GETATTR.
+  std::atomic<bool> can_skip_flush = false;
   SharedHost* host = nullptr;
   uint32_t number = 0;  // its place among the host's users
 };
