@@ -76,13 +76,9 @@ def test_followers_of_a_colleagues_log_read_no_zeros(lab):
 
 
 @pytest.mark.parametrize("way", ["plain", "run"])
-@pytest.mark.known_bug("m19")
 def test_a_log_can_be_read_while_a_colleague_appends_to_it(lab, way):
-    """A colleague appends 100 lines a second to a log of 10 MB. Over 60 ms and 100 Mbit/s, `head -c 100` of it does not end while
-    that goes on, and downloads the first MiB over and over. Each try asks for one version's index with that MiB
-    (src/client/fetch/demand_fetcher.cc:158-171), and before it is here the change stream has put a newer inode in the cache.
-    read_piece gives ESTALE (src/client/daemon/client.cc:217), and OpenInode::read starts again with the newest, without bound
-    (src/client/fuse/open_inode.cc:102). A job fares no better."""
+    """A colleague appends 100 lines a second to a log of 10 MB. Before the bytes of one version are here, the change stream
+    has put a later inode in the cache. The read must go by the version that came."""
     near, far = lab.client("near"), lab.client("far", rtt="60ms", mbit=100)
     near.plain("mkdir logs; head -c 10000000 /dev/urandom >logs/log")
     near.start_plain(python(lab, """

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include <asio/post.hpp>
+#include <cstring>
 #include <filesystem>
 #include <future>
 #include <thread>
@@ -12,6 +13,7 @@
 #include "base/clock.h"
 #include "base/private_folder.h"
 #include "client/daemon/job_server.h"
+#include "fs/successors.h"
 
 namespace ahead::client {
 namespace {
@@ -139,6 +141,17 @@ class Daemon final : public Client {
     return buffer.size();
   }
 
+  std::optional<Inode> successor_of(Inode file, uint64_t offset) override {
+    const auto bytes =
+        cache_->read_chunk(name_of_successor(file.ino, file.content_version, offset));
+    Successor successor;
+    if (!bytes || bytes->size() != sizeof successor) return std::nullopt;
+    std::memcpy(&successor, bytes->data(), sizeof successor);
+    std::tie(file.content, file.size, file.content_version) =
+        std::tie(successor.root, successor.size, successor.version);
+    return file;
+  }
+
   Result<std::string> chunk(const Inode& file, const Hash& hash, uint64_t offset) override {
     for (char byte;;) {
       if (auto bytes = cache_->read_chunk(hash)) return bytes;
@@ -225,6 +238,7 @@ class Daemon final : public Client {
       }
       AHEAD_TRY(want({.kind = Want::Kind::content,
                       .ino = file.ino,
+                      .version = file.content_version,
                       .root = file.content,
                       .size = file.size,
                       .offset = offset,

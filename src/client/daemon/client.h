@@ -80,6 +80,8 @@ class Client {
   // Short only at the end of the file. ESTALE if the file has changed and those bytes are gone;
   // the cache then holds its new inode. A symlink's bytes are its target.
   virtual Result<size_t> read(const Inode& file, uint64_t offset, std::span<char> buffer) = 0;
+  // After that ESTALE, the version whose bytes came instead, if that is known.
+  virtual std::optional<Inode> successor_of(Inode file, uint64_t offset) = 0;
   // One chunk of that version, which lies on the way to `offset`. Fails as read() does.
   virtual Result<std::string> chunk(const Inode& file, const Hash& hash, uint64_t offset) = 0;
 

@@ -5,6 +5,7 @@
 
 #include "fs/blocks.h"
 #include "fs/cached_xattrs.h"
+#include "fs/successors.h"
 
 namespace ahead::client {
 namespace {
@@ -78,6 +79,16 @@ Request::Question DemandFetcher::question_for(const Want& want) const {
   return FetchPath{want.ino, names_on_path(want), want.fresh ? 0 : kSmallContentBytes};
 }
 
+void DemandFetcher::note_successor(const Waiter& waiter, const Inode& file) {
+  const Want& want = waiter.want;
+  if (file.content == want.root || want.version == 0 || file.content_version <= want.version)
+    return;
+  const Successor successor{file.content, file.size, file.content_version};
+  const ChunkBytes chunk{name_of_successor(file.ino, want.version, waiter.first_offset),
+                         {reinterpret_cast<const char*>(&successor), sizeof successor}};
+  std::ignore = cache_.segments().store({&chunk, 1});  // the reader then tries the latest version
+}
+
 void DemandFetcher::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order order, bool shared) {
   const Question question{waiter->want.kind, waiter->want.ino, waiter->want.name};
   if (shared && !asked_.insert(question).second) return;
@@ -87,6 +98,7 @@ void DemandFetcher::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order or
     waiter->asking = waiter->want.fresh = false;
     waiter->answers++;
     waiter->error = outcome.error;
+    if (outcome.file) note_successor(*waiter, *outcome.file);
   });
 }
 

@@ -29,6 +29,7 @@ class DemandFetcher {
   struct Waiter {
     Want want;
     Done done;
+    uint64_t first_offset = want.offset;
     bool asking = false;
     int answers = 0;  // since it last got further
     int error = 0;
@@ -42,6 +43,7 @@ class DemandFetcher {
   bool has_metadata(const Want& want) const;
   std::optional<TreeNode> first_missing(Want& want);
   Request::Question question_for(const Want& want) const;
+  void note_successor(const Waiter& waiter, const Inode& file);
   void ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order order, bool shared);
 
   Fetcher& fetcher_;

@@ -20,8 +20,13 @@ void Fetcher::fetch(Order order, Done done) {
 
   const bool bulk = order.lane == Lane::bulk;
   open_bulk_fetches_ += bulk;
-  route_.ask(std::move(order), [this, progress, bulk](Reply reply) {
+  const auto* const range = std::get_if<FetchContent>(&order.question);
+  const Ino file = range ? range->ino : Ino::none;
+  route_.ask(std::move(order), [this, progress, bulk, file](Reply reply) {
     Outcome& outcome = progress->outcome;
+    for (const Inode& inode : reply.facts.inodes) {
+      if (inode.ino == file) outcome.file = inode;
+    }
     const uint64_t before = cache_filler_.content_bytes();
     if (!reply.xattrs.empty() && reply.facts.inodes.size() == 1) {
       const Inode& inode = reply.facts.inodes.front();

@@ -35,7 +35,8 @@ class Fetcher {
     uint64_t bytes = 0;  // roughly as a FetchTree's budget counts them
     uint64_t content_bytes = 0;
     uint64_t inodes = 0;
-    Reply last;  // without its facts
+    std::optional<Inode> file;  // for a FetchContent, the version that the servers had
+    Reply last;                 // without its facts
   };
   using Done = std::function<void(Outcome&)>;
 

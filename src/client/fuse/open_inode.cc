@@ -96,11 +96,14 @@ Result<size_t> OpenInode::read(uint64_t offset, std::span<char> buffer) {
   });
   lock.unlock();
 
-  for (;;) {
-    const Result<Inode> inode = share_.inode(ino_);
+  for (std::optional<Inode> successor;;) {
+    const Result<Inode> inode = successor ? *successor : share_.inode(ino_);
     AHEAD_TRY(inode);
     const Result<size_t> saved = share_.client().read(*inode, offset, buffer);
-    if (!saved && saved.error().code == ESTALE) continue;
+    if (!saved && saved.error().code == ESTALE) {
+      successor = share_.client().successor_of(*inode, offset);
+      continue;
+    }
     AHEAD_TRY(saved);
     const size_t length = std::max(*saved, end - offset);
     std::fill(buffer.begin() + *saved, buffer.begin() + length, 0);

@@ -71,7 +71,7 @@ struct Want {
     name,     // `name` in the folder `ino`, with the inode that it leads to
     listing,  // every name in the folder `ino`, at `version` or later
     content,  // the chunks on the way to these bytes of the file whose root is `root`; if the file
-              // has changed and those are gone, its new inode instead
+              // has changed and those are gone, its new inode instead, and see fs/successors.h
     xattrs,   // the inode and its extended attributes: see fs/cached_xattrs.h
   };
 

@@ -128,6 +128,7 @@ struct SpawnInheritedState : ExecPersistentState {
     Ino ino;
     Hash root;
     uint64_t size;
+    Version version;
   } pinned;
   struct {
     Hash root;

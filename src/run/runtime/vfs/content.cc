@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "fs/blocks.h"
+#include "fs/successors.h"
 #include "run/runtime/kernel/pointers.h"
 
 namespace ahead::run {
@@ -13,6 +14,7 @@ struct Tree {
   Ino ino;
   Hash root;
   uint64_t size;
+  Version version = 0;  // of the content, if a successor would do
 };
 
 // Calls `use` with a descriptor for the segment. The last few stay open.
@@ -86,6 +88,7 @@ struct Progress {
 long need_content(const Tree& tree, uint64_t offset, uint64_t length) {
   return need_cached({.kind = Miss::Kind::content,
                       .ino = tree.ino,
+                      .version = tree.version,
                       .root = tree.root,
                       .size = tree.size,
                       .offset = offset,
@@ -182,12 +185,30 @@ long read_pinned(Ino ino, std::span<char> bytes, uint64_t offset) {
     Inode inode;
     AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
     if (!program().cache.find_inode(ino, inode)) return kAgain;
-    pinned = {ino, inode.content, inode.size};
+    pinned = {ino, inode.content, inode.size, inode.content_version};
   }
-  const Tree tree{ino, pinned.root, pinned.size};
   Progress done;
-  long got = read_saved(tree, bytes, offset, done);
-  if (got == kAgain && satisfy_need() == 0) got = read_saved(tree, bytes, offset, done);
+  const auto read = [&] {
+    return read_saved({ino, pinned.root, pinned.size, pinned.version}, bytes, offset, done);
+  };
+  constexpr int kMaxFetches = 16;
+  bool is_successor = false;
+  long got = read();
+  for (int fetches = 0; got == kAgain && fetches < kMaxFetches; fetches++) {
+    const Hash name = name_of_successor(ino, pinned.version, thread().need.miss.offset);
+    if (satisfy_need() != 0 || (got = read()) != kAgain) break;
+    Successor next;
+    if (read_cached_chunk(name, {reinterpret_cast<char*>(&next), sizeof next}) != sizeof next)
+      break;
+    pinned = {ino, next.root, next.size, next.version};
+    is_successor = true;
+    got = read();
+  }
+  // The sequencer must hear of a read that is no guess, and this version is later than it knows.
+  if (is_successor && got >= 0) {
+    if (const long told = fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}); told < 0)
+      got = told;
+  }
   if (got <= 0 || program().unclonable) pinned.ino = Ino::none;
   return got;
 }
