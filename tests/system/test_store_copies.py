@@ -151,3 +151,17 @@ def test_an_empty_disk_gets_a_mended_copy(lab):
     await_spare(lab.folder, 1)
     held = b"".join(path.read_bytes() for path in data(lab, 3).glob("store/*.blob"))
     assert (b"block-1\n" in held, b"block-2\n" in held) == (True, True)
+
+
+@pytest.mark.lab(servers=6, groups=2, settings=["threads = 2", "sweep_every = '1h'"], seconds=115)
+def test_a_copy_that_is_damaged_while_it_waits_for_its_move_is_mended(lab):
+    lab.volume("create", "work", group=1)
+    lab.client("ann").plain("(echo this-block; head -c 5000 /dev/urandom) >work/f; sync work/f")
+    lab.server("5,6", "kill")
+    move = start_move(lab, "work", 2)
+    [blob] = eventually(lambda: list(data(lab, 4).glob("volumes/*/store/*.blob")))
+    lab.server(4, "kill")
+    blob.write_bytes(blob.read_bytes().replace(b"this-block", b"this-blocK"))
+    lab.server("4,5,6", "start")
+    move.finish()
+    assert "mended chunk" in log(lab, 4)

@@ -143,7 +143,7 @@ Result<Borrowed> copy_and_mend(const Loan& loan, const std::string& folder, std:
     const auto is_fresh = [&] { return Clock::now() - began < loan.short_round; };
     AHEAD_TRY(copy_round(loan, held, folder, stop));
     if (!is_fresh() && round < kMaxRounds) continue;
-    if (found && found->lineage == held.lineage) break;
+    if (!loan.find_chunk || (found && found->lineage == held.lineage)) break;
     auto inspection = inspect(loan, folder, stop);
     AHEAD_TRY(inspection);
     found = std::move(*inspection);
@@ -152,7 +152,7 @@ Result<Borrowed> copy_and_mend(const Loan& loan, const std::string& folder, std:
     round = 0;
   }
   AHEAD_TRY(sync_path(folder));
-  return mend(folder, *found);
+  return found ? mend(folder, *found) : Borrowed{};
 }
 
 }  // namespace

@@ -44,7 +44,8 @@ struct Loan {
   std::function<bool()> is_worth_waiting;  // for an answer that is slow to come
   // Is told, again and again, how much is yet to be written. An error ends the copying.
   std::function<Status(uint64_t bytes)> make_room;
-  // Gets a chunk that the lender's store lacks, or holds damaged, from elsewhere.
+  // Gets a chunk that the lender's store lacks, or holds damaged, from elsewhere. Null if the
+  // caller will verify the copy itself.
   MendChunk find_chunk;
   // A round of copying that took longer is followed by another, for what was written meanwhile.
   std::chrono::seconds short_round{5};
@@ -56,7 +57,8 @@ struct Borrowed {
 };
 
 // Leaves in `folder` a durable copy of the store that the lender had a few seconds ago, or else
-// nothing. It has been read through and mended, but for what the lender wrote during that reading.
+// nothing. With `find_chunk`, it has been read through and mended, but for what the lender wrote
+// during that reading.
 Result<Borrowed> borrow_store(const Loan& loan, const std::string& folder, std::stop_token stop);
 
 // Removes the store in `folder`, if there is one, by way of `scratch`, so that a crash leaves no

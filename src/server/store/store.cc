@@ -238,6 +238,12 @@ void Store::end_sweep() {
   spared_.reset();
 }
 
+std::unique_ptr<State> Store::pin() {
+  std::lock_guard lock(writing_);
+  unshared_.clear();
+  return database_->state(true);
+}
+
 Status Store::verify_tables() { return database_->check(database_->db().VerifyChecksum()); }
 
 void Store::reclaim(std::atomic<bool>& stop) {

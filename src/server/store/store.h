@@ -63,6 +63,8 @@ class Store {
   // Rows that no snapshot needs, which no entry will ever write again: see history.h.
   Status erase_history(std::span<const std::string> keys);
   void end_sweep();
+  // As snapshot(), but every chunk that is live in it stays in latest() until the next sweep.
+  std::unique_ptr<State> pin();
   Status verify_tables();
   // Gives the room of erased chunks back to the disk. Gives up once `stop` is set.
   void reclaim(std::atomic<bool>& stop);

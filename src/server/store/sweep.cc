@@ -149,7 +149,7 @@ Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
 
 Status verify(Store& store, const std::atomic<bool>& stop, const MendChunk& mend) {
   AHEAD_TRY(store.verify_tables());
-  AHEAD_TRY(Pass(store, *store.snapshot(), stop, mend, false).run());
+  AHEAD_TRY(Pass(store, *store.pin(), stop, mend, false).run());
   return {};
 }
 

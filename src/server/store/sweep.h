@@ -21,8 +21,8 @@ Result<Swept> sweep(Store& store, std::atomic<bool>& stop);
 // Is told of a chunk that is missing or damaged, and returns its sound bytes if it can get them.
 using MendChunk = std::function<std::optional<std::string>(const Hash&)>;
 
-// Reads all that a sweep does, and every block of every table, but changes nothing. EIO for any
-// damage but to a chunk's bytes.
+// Reads all that a sweep does, and every block of every table, but erases nothing. Entries may be
+// applied meanwhile. EIO for any damage but to a chunk's bytes.
 Status verify(Store& store, const std::atomic<bool>& stop, const MendChunk& mend);
 
 }  // namespace ahead::server

@@ -109,23 +109,18 @@ Status Resident::arrive(std::stop_token stop) {
   cluster::Caller caller(premises_.tls);
   const std::string folder = folder_ + "/store";
   // The servers of this group begin with different ones of that group.
-  size_t turn = static_cast<uint64_t>(premises_.tls->self().serial);
-  const auto next_source = [&] {
+  size_t copies = static_cast<uint64_t>(premises_.tls->self().serial), follows = copies + 1;
+  const auto next_source = [&](size_t& turn) {
     const std::vector<std::string> all = sources();
     return all.empty() ? "" : all[turn++ % all.size()];
   };
   bool has_store = ::access(folder.c_str(), F_OK) == 0;
   for (; !stop.stop_requested(); has_store = !has_store) {
     if (!has_store) {
-      {
-        const std::lock_guard lock(mutex_);
-        progress_.durable = 0;  // the store that it has may be damaged
-      }
       say("it is copying the store");
-      for (Status copied; !(copied = copy_store(caller, next_source(), stop));) {
+      for (Status copied; !(copied = copy_store(caller, next_source(copies), stop));) {
         say("it cannot copy the store: " + copied.error().message);
-        const bool will_last = copied.error().code == ENOSPC || copied.error().code == EIO;
-        if (!rest(stop, will_last ? 5s : 200ms)) return {};
+        if (!rest(stop, copied.error().code == ENOSPC ? 5s : 200ms)) return {};
       }
       continue;
     }
@@ -135,19 +130,43 @@ Status Resident::arrive(std::stop_token stop) {
       rest(stop, 1s);
       continue;
     }
+    is_verified_ = false;
+    (*store)->mend_from(std::bind_front(&Resident::ask_sources_for, this));
+    const std::jthread verifier([&](std::stop_token ending) { verify_copy(**store, ending); });
     // Copying again takes long, so every source is asked first.
     for (size_t refusals = 0; refusals < sources().size() && (*store)->latest().sound();) {
-      const Status followed = follow(caller, next_source(), **store, stop);
+      const Status followed = follow(caller, next_source(follows), **store, stop);
       if (followed) return {};
       say("it cannot follow the log: " + followed.error().message);
       refusals += followed.error().code == ESTALE;
       if (!rest(stop, followed.error().code == ENOSPC ? 1s : 20ms)) return {};
     }
+    if ((*store)->latest().sound()) continue;
+    say("its copy is damaged, and no server that answers can mend it: see `ahead fsck`");
+    rest(stop, 5s);
   }
   return {};
 }
 
-// A store is replaced only if it lacks entries, so never one that a move has counted on.
+// The sources delete their copies after the move, so this one counts only once it has been read
+// through. That takes long, and the log must be followed meanwhile.
+void Resident::verify_copy(Store& store, std::stop_token stop) {
+  std::atomic<bool> gives_up = false;
+  const std::stop_callback on_stop(stop, [&] { gives_up = true; });
+  do {
+    is_verified_ = verify(store, gives_up, std::bind_front(&Store::mend, &store)) && store.flush();
+  } while (!is_verified_ && store.latest().sound() && rest(stop, 1s));
+}
+
+std::optional<std::string> Resident::ask_sources_for(const Hash& hash) const {
+  cluster::Caller caller(premises_.tls);
+  for (auto& bytes : caller.ask_all(sources(), cluster::GetChunk{hash}, 5s)) {
+    if (bytes) return std::move(*bytes);
+  }
+  return std::nullopt;
+}
+
+// A store is replaced only if it lacks entries or is damaged, and only once another has arrived.
 Status Resident::copy_store(cluster::Caller& caller, const std::string& source,
                             std::stop_token stop) {
   const std::string folder = folder_ + "/store", incoming = folder_ + "/incoming",
@@ -164,20 +183,8 @@ Status Resident::copy_store(cluster::Caller& caller, const std::string& source,
             return bool(caller.ask_all({source}, cluster::ExchangeTables{UINT64_MAX}, 2s)[0]);
           },
       .make_room = [&](uint64_t bytes) { return check_room(bytes); },
-      .find_chunk = [&](const Hash& hash) -> std::optional<std::string> {
-        for (auto& bytes : caller.ask_all(sources(), cluster::GetChunk{hash}, 5s)) {
-          if (bytes) return std::move(*bytes);
-        }
-        return std::nullopt;
-      },
       .short_round = 1s};
-  const auto borrowed = cluster::borrow_store(loan, incoming, stop);
-  AHEAD_TRY(borrowed);
-  // A server that is silent now may have them, and would delete them after the move.
-  if (borrowed->lost_chunks > 0) {
-    AHEAD_TRY(remove_tree(incoming));
-    return Error{EIO, "some content is damaged on every server that answers: see `ahead fsck`"};
-  }
+  AHEAD_TRY(cluster::borrow_store(loan, incoming, stop));
   return cluster::supersede_store(folder, outdated, incoming);
 }
 
@@ -195,6 +202,7 @@ Status Resident::follow(cluster::Caller& caller, const std::string& source, Stor
   for (bool must_flush = true; !stop.stop_requested(); must_flush = false) {
     const auto entries =
         std::move(caller.ask_all({source}, cluster::GetEntries{store.applied()}, 2s)[0]);
+    if (!store.latest().sound()) return Error{EIO, "its copy is damaged"};
     AHEAD_TRY(entries);
     uint64_t bytes = 0;
     for (const std::string& entry : *entries) bytes += entry.size();
@@ -216,8 +224,9 @@ Status Resident::follow(cluster::Caller& caller, const std::string& source, Stor
     {
       const std::lock_guard lock(mutex_);
       progress_.applied = store.applied();
-      progress_.durable = durable;
+      progress_.durable = is_verified_ ? durable : 0;
       progress_.trouble = !can_serve                              ? "it has no vote in its group"
+                          : !is_verified_                         ? "it is checking its copy"
                           : Clock::now() > had_all + kCloseBehind ? "it is catching up with the log"
                                                                   : "";
     }
@@ -233,6 +242,7 @@ std::vector<std::string> Resident::sources() const {
 
 void Resident::say(const std::string& trouble) {
   const std::lock_guard lock(mutex_);
+  progress_.durable = 0;  // until follow() says otherwise
   if (std::exchange(progress_.trouble, trouble) == trouble) return;
   log_info("volume /", entry_.path, " is moving here: ", trouble);
 }

@@ -60,6 +60,8 @@ class Resident {
   // Returns the source's error: ESTALE if it no longer has the entries that this store lacks.
   Status follow(cluster::Caller& caller, const std::string& source, Store& store,
                 std::stop_token stop);
+  void verify_copy(Store& store, std::stop_token stop);
+  std::optional<std::string> ask_sources_for(const Hash& hash) const;
   Status check_room(uint64_t bytes) const;
   std::vector<std::string> sources() const;
   void say(const std::string& trouble);
@@ -75,7 +77,8 @@ class Resident {
   Server* server_ = nullptr;
   Store* store_ = nullptr;
   cluster::Node* node_ = nullptr;
-  VolumeStatus progress_;  // what status() says while there is no server
+  VolumeStatus progress_;                  // what status() says while there is no server
+  std::atomic<bool> is_verified_ = false;  // an arrival's store
   std::atomic<bool> has_ended_ = false;
   std::jthread thread_;
 };
