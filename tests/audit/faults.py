@@ -23,8 +23,7 @@ def _replace(folder, copy):
 
 def _copy(folder, copy):
     shutil.rmtree(copy, ignore_errors=True)
-    # Jobs make and remove their spools in the cache's folder even while the daemon is paused.
-    shutil.copytree(folder, copy, ignore=shutil.ignore_patterns("unwritten-*"))
+    shutil.copytree(folder, copy)
 
 
 class Faults:

@@ -71,12 +71,8 @@ def test_a_job_goes_by_the_groups_that_its_user_has_when_the_link_is_back(lab, d
 
 
 @pytest.mark.parametrize("megabytes", [0, 200])
-@pytest.mark.known_bug("p3")
 def test_a_job_on_a_shared_host_can_print_and_overwrite_a_file(lab, megabytes):
-    """P1, P5, P16, P22. Before a batch that overwrites or removes a file is sent, the supervisor copies held output into the
-    client's cache (src/run/supervisor/output/spool.cc:13). On a shared host the user may not write there (src/base/private_folder.cc:114),
-    so that always fails, with no fault at all. A small process is rolled back though it guessed nothing wrong, and one of over
-    128 MiB has its job ended with status 125 (src/run/supervisor/batches/pipeline.cc:380). A workstation is the control."""
+    """With no fault, nothing is rolled back, and a process that is too large to fork does not end its job. A workstation is the control."""
     program = f"""{PYTHON} -uc "import os, time; heap = b'x' * ({megabytes} << 20); file = os.open('file', os.O_WRONLY)
 os.statvfs('.'), os.pwrite(file, b'first', 0), time.sleep(1)
 for n in range(20): os.pwrite(file, b'new', 0), print(n)" """

@@ -1,6 +1,5 @@
 """A job's write goes where it was meant to, or its program gets the error."""
 import subprocess
-from pathlib import Path
 
 import pytest
 from file_rig import RUN, script_file
@@ -58,12 +57,9 @@ def test_a_write_through_the_mount_to_a_volume_that_is_full_already_fails(lab):
         assert done.status != 0 or centre.plain("wc -c <log").output == "4000\n", name
 
 
-@pytest.mark.known_bug("f2")
 def test_an_archive_on_the_share_is_whole_or_its_files_are_still_there(lab):
-    """`tar --remove-files -cf - dir > backup`, with the backup on the share, whose quota a colleague has just used up. The job ends
-    with status 125, but the first files are in neither the folder, the archive nor the copy in the cache. Standard output counts as
-    written once the mount has taken it, though the mount saves in the background (src/run/supervisor/output/streams.cc:110-113). So
-    Releaser::retire() (releaser.cc:133-136) releases the batch, and drops the copy and the means to put back, before it is saved."""
+    """`tar --remove-files -cf - dir > backup`, with the backup on the share, whose quota a colleague has just used up. The mount takes
+    the archive at once and saves it in the background."""
     client, centre = lab.client("client", rtt="100ms"), lab.client("centre")
     lab.volume("create", "backups")
     ahead(f"quota set {lab.folder} backups 8GiB")
@@ -84,8 +80,6 @@ for name in sorted(os.listdir("dir")):
     job.tell()
     job.finish(status=None)
     kept = centre.plain("cat backups/all dir/* || true").output
-    if "is kept in " in job.errors:
-        kept += "".join(path.read_text() for path in Path(job.errors.split("is kept in ")[1].split()[0]).iterdir())
     assert [n for n in range(10, 50) if f"precious-{n}" not in kept] == [], job.errors
 
 
@@ -123,11 +117,8 @@ def test_held_output_goes_through_the_descriptor_that_it_was_written_to(lab):
         assert file.read_text() == "1 records\nfirst\n", launcher
 
 
-@pytest.mark.known_bug("f12")
-def test_a_removed_folder_is_put_back_in_any_volume(lab):
-    """The disk fails a copy that had room, after `tar --remove-files` has removed a folder of a second volume. Neither the folder nor its files
-    are put back, though in the first volume they are. Repairs::bring_back() (src/run/supervisor/batches/restorer.cc:146) gives the new folder
-    a number without in_volume(), so the server refuses it and every link into it."""
+def test_a_folder_whose_archive_is_lost_stays_in_any_volume(lab):
+    """The disk fails a copy that had room, after `tar --remove-files` has removed a folder."""
     office = lab.client("office")
     lab.volume("create", "second")
     for number, top in enumerate([".", "second"]):

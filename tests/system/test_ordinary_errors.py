@@ -5,12 +5,8 @@ from harness import BIN, PYTHON, ahead, local
 from test_shared_host import Login
 
 
-@pytest.mark.known_bug("f6")
 def test_a_job_on_a_shared_host_may_print_while_it_uses_sqlite(lab):
-    """On a shared host, with no fault at all, a program that prints and uses SQLite in WAL mode is ended with "cannot keep held output
-    in the cache". The spool lies in the user's cache folder (src/run/supervisor/output/spool.cc:13), which there belongs to root and
-    cannot be written by its user. So every destructive change after output is rolled back, and one without a checkpoint, such as a store to
-    a mapped file, ends the job (src/run/supervisor/batches/pipeline.cc:380)."""
+    """Its user cannot write to the client's cache, and a store to a mapped file has no checkpoint."""
     lab.client("centre", user="0:0").plain("chmod 1777 .")
     alice = Login(lab.shared_host("farm", rtt="10ms"), 4201)
     for number, run in enumerate([alice.plain, alice.run]):

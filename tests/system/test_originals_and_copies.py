@@ -1,4 +1,5 @@
 """An original is not destroyed before its copy is safe."""
+import contextlib
 import ctypes
 import os
 import signal
@@ -6,8 +7,8 @@ import subprocess
 import time
 
 import pytest
-from harness import BIN, PYTHON, eventually
-from harness.stale import PAUSE, await_rest, supervisor_of
+from harness import BIN, PYTHON, eventually, local
+from harness.stale import PAUSE, await_rest, proc_file, processes, supervisor_of
 from test_outside_effects import fail_local_writes
 
 RUN = f"{BIN}/ahead run --"
@@ -21,10 +22,6 @@ def python(lab, text):
 
 def places_with(text, *folders):
     return subprocess.run(["grep", "-rlsF", "--exclude=*.py", "--devices=skip", text, *folders], capture_output=True, text=True).stdout.split()
-
-
-def spools_of(client):
-    return list((client.folder / "state/cache").glob("unwritten-*"))
 
 
 BY_WAY_OF_A_TEMPORARY_FILE = """
@@ -43,12 +40,9 @@ if sys.argv[2] == "onward":
 
 
 @pytest.mark.parametrize("route", ["no further", "onward"])
-@pytest.mark.known_bug("e1", controls=["no further"])
 def test_a_file_that_moves_to_local_disk_by_way_of_tmpdir_survives_a_kill(lab, route):
-    """A job moves a file from the share to $TMPDIR and from there to another local folder, and is killed within the next round trip. The
-    removal from the share is saved, and the bytes are nowhere, though at every moment of a run that waited they are in one of three places.
-    Spool::add (src/run/supervisor/output/spool.cc:41) drops its copy of a temporary file that the same batch removes, although that
-    removal and the onward copy are both still held. The control leaves the file in $TMPDIR."""
+    """A job moves a file from the share to $TMPDIR, and perhaps from there to another local folder, and is killed within the next round trip.
+    At every moment of a run that waited, the bytes are in one of those places."""
     office, centre = lab.client("office"), lab.client("centre")
     program = python(lab, BY_WAY_OF_A_TEMPORARY_FILE)
     for attempt in range(5):  # a batch may end between the two moves
@@ -62,16 +56,12 @@ def test_a_file_that_moves_to_local_disk_by_way_of_tmpdir_survives_a_kill(lab, r
         job.finish(status=None)
         office.link("--heal")
         office.plain("touch later"), time.sleep(0.5)
-        assert places_with(f"{attempt}precious", centre.mount, lab.scratch, *spools_of(office)), job.errors
+        assert places_with(f"{attempt}precious", centre.mount, lab.scratch), job.errors
 
 
 @pytest.mark.parametrize("folder", ["ordinary", "temporary", "declared"])
-@pytest.mark.known_bug("e2", controls=["ordinary"])
 def test_a_file_in_a_jobs_own_folder_is_not_removed_before_the_output_that_copies_it(lab, folder):
-    """A job moves a file of the share into its $TMPDIR, or a folder given to --private, and that is saved. Later it does `cat FILE && rm FILE`,
-    and the disk of its standard output fails the write. The file is removed all the same and no copy is kept, while the message says that
-    all has been put back. Outside::make (src/run/supervisor/output/outside.cc:33) makes removals in the job's own folders before it
-    writes the output that it has gathered; a kill in between loses the same. The control uses an ordinary local folder."""
+    """`cat FILE && rm FILE`, and the disk of standard output fails the write."""
     office, centre = lab.client("office", rtt="20ms"), lab.client("centre")
     office.plain(f"echo {PRECIOUS} >original")
     (lab.scratch / "folder").mkdir()
@@ -89,16 +79,13 @@ os.stat("."), os.write(1, open(sys.argv[1], "rb").read()), os.unlink(sys.argv[1]
     fail_local_writes(job)
     job.tell()
     assert job.finish(status=None).status != 0
-    assert places_with(PRECIOUS, centre.mount, lab.scratch, *spools_of(office)), job.errors
+    assert places_with(PRECIOUS, centre.mount, lab.scratch), job.errors
 
 
 @pytest.mark.parametrize("source, output", [("share", 1), ("share", 3), ("local", 1)])
-@pytest.mark.known_bug("e3", controls=["share-1"])
 def test_a_file_is_not_removed_while_its_copy_waits_in_the_supervisors_memory(lab, source, output):
-    """A job writes a file to a pipe that nobody reads yet, removes the file, and is killed. In a run that waits it blocks and never gets to
-    the removal. Here the pipe takes less than StreamBuffer::room() promised, the rest becomes a backlog in the supervisor's memory
-    (src/run/supervisor/output/streams.cc:162), and the write counts as made, so the removal goes ahead and half of the file is lost.
-    Only the control, a file of the share that goes to standard output, has a copy in the spool."""
+    """A job writes a file to a pipe that nobody reads yet, in pieces that fill its pages only by half, removes the file, and is killed.
+    In a run that waits it blocks and never gets to the removal."""
     client = lab.client("client", rtt="100ms")
     original = (client.mount if source == "share" else lab.scratch) / "original"
     data = "".join(f"{n:2048}\n" for n in range(30))
@@ -115,16 +102,12 @@ os.unlink("{original}")
         job = client.start_plain(f"exec {launcher} {program} {'3>&1 >/dev/null' if output == 3 else ''}")
         time.sleep(5)
         job.kill(), job.process.wait(), time.sleep(1)
-        kept = "".join(part.read_text() for spool in spools_of(client) for part in sorted(spool.iterdir()))
         taken = job.finish(status=None).output
-        assert original.exists() or data[-2049:] in taken + kept, f"{len(taken)} of {len(data)} bytes are left"
+        assert original.exists() or data[-2049:] in taken, f"{len(taken)} of {len(data)} bytes are left"
 
 
-@pytest.mark.known_bug("e8")
-def test_the_user_is_told_where_the_only_copy_is_when_ahead_run_itself_is_killed(lab):
-    """`mv FILE $TMPDIR` is killed with SIGKILL to `ahead run`, as by a batch system. The file leaves the share and never appears in $TMPDIR,
-    and nothing at all is printed. Its only copy is a nameless file in the client's cache, which the documents say may be deleted at any time.
-    Only the dead process calls mention_spool(); Supervisor::hear_front (src/run/supervisor/supervisor.cc:306) leaves in silence."""
+def test_a_file_that_moves_to_tmpdir_survives_a_kill_of_ahead_run_itself(lab):
+    """`mv FILE $TMPDIR` is killed with SIGKILL to `ahead run`, as by a batch system."""
     office, centre = lab.client("office"), lab.client("centre")
     office.plain(f"echo {PRECIOUS} >original")
     office.run("ls; cat original")
@@ -134,7 +117,7 @@ def test_the_user_is_told_where_the_only_copy_is_when_ahead_run_itself_is_killed
     job.kill(), job.finish(status=None), time.sleep(1)
     office.link("--heal")
     office.plain("touch later"), time.sleep(0.5)
-    assert places_with(PRECIOUS, centre.mount, lab.scratch) or "unwritten-" in job.errors
+    assert places_with(PRECIOUS, centre.mount, lab.scratch)
 
 
 def has_dirty_pages(path):
@@ -147,12 +130,9 @@ def has_dirty_pages(path):
 
 
 @pytest.mark.parametrize("folder", ["ordinary", "temporary", "declared", "output"])
-@pytest.mark.known_bug("e15", controls=["output", "ordinary"])
 def test_a_removal_is_not_saved_before_the_fsync_of_its_copy(lab, folder):
-    """A careful program copies a file of the share to its $TMPDIR or a folder given to --private, calls fsync on the copy, and only then
-    removes the original. The removal is saved while the only copy is a spool file that nobody has synced, so a power cut at the client
-    loses the file. sync_local() (src/run/runtime/vfs/local_content.cc:432) lets changes overtake such an fsync, and Spool::write
-    (src/run/supervisor/output/spool.cc:69) syncs nothing. The controls use an ordinary local folder, and standard output."""
+    """A careful program copies a file of the share, calls fsync on the copy, and only then removes the original. A power cut at the
+    client must not lose both."""
     office, centre = lab.client("office"), lab.client("centre")
     office.plain(f"echo {PRECIOUS} >original")
     office.run("ls; cat original")
@@ -174,5 +154,85 @@ os.write(copy, open("original", "rb").read()), os.fsync(copy), os.unlink("origin
     os.kill(supervisor, signal.SIGKILL)  # from here on the client's machine is as good as off
     office.link("--heal")
     office.plain("touch later"), time.sleep(0.5)
-    copies = places_with(PRECIOUS, lab.scratch, *spools_of(office))
+    copies = places_with(PRECIOUS, lab.scratch)
     assert (centre.mount / "original").exists() or not all(map(has_dirty_pages, copies)), copies
+
+
+@pytest.mark.parametrize("destruction", ["os.unlink(original)", "os.truncate(original, 0)", "open(original, 'r+b', 0).write(b'new')"],
+                         ids=["removal", "truncation", "overwrite"])
+@pytest.mark.parametrize("source, pause", [("share", 0), ("local", 0), ("share", 2), ("local", 2)])
+def test_a_file_stays_while_its_copy_finds_that_an_outsider_has_filled_the_pipe(lab, source, pause, destruction):
+    """With the pause, the program comes to the file only when the supervisor has met the full pipe."""
+    office, centre = lab.client("office"), lab.client("centre")
+    original = (office.mount if source == "share" else lab.scratch) / "original"
+    seen = centre.mount / "original" if source == "share" else original
+    original.write_text(PRECIOUS)
+    office.run(f"ls; cat {original}")
+    program = python(lab, f"""
+import os, sys, time
+original = "{original}"
+text = open(original, "rb").read()
+os.write(2, b"ready"), os.read(0, 1)
+os.utime("."), os.write(1, text), time.sleep({pause})
+{destruction}
+""")
+    fifo = lab.scratch / "fifo"
+    os.mkfifo(fifo)
+    with open(os.open(fifo, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as reader:
+        job = office.start_plain(f"exec {RUN} {program} >{fifo}", stdin=subprocess.PIPE)
+        eventually(lambda: "ready" in job.errors)
+        office.link("--cut"), job.tell(), await_rest(job)
+        local(f"dd if=/dev/zero of={fifo} bs=4k oflag=nonblock", status=1)
+        office.link("--heal"), time.sleep(pause + 1.5)
+        assert seen.read_text() == PRECIOUS
+        os.set_blocking(reader.fileno(), True)
+        assert reader.readall().strip(b"\0").decode() == PRECIOUS
+    job.finish()
+    assert not seen.exists() or seen.read_text() != PRECIOUS
+
+
+MOVERS = {
+    "mv to local disk": "mv dir/* $LOCAL",
+    "mv to $TMPDIR and back": "for n in 1 2 3 4; do mv dir/$n $TMPDIR; mv $TMPDIR/$n dir/back$n; done",
+    "mv to a declared folder and on": "for n in 1 2 3 4; do mv dir/$n $LOCAL/cache; cp $LOCAL/cache/$n $LOCAL; rm $LOCAL/cache/$n; done",
+    "tar to a pipe": "tar --remove-files -b 4 -cf - dir",
+    "tar to a local file": "tar --remove-files -b 4 -cf - dir >&4",
+    "tar to the share": "tar --remove-files -b 4 -cf - dir >&5",
+    "a rewrite by way of mktemp": "for file in dir/*; do copy=$(mktemp); cat $file >$copy; cat $copy >$file; rm $copy; done",
+}
+
+
+@pytest.mark.parametrize("victim", ["daemon", "supervisor", "program", "ahead run"])
+@pytest.mark.parametrize("mover", MOVERS)
+def test_every_byte_is_somewhere_whenever_a_move_is_killed(lab, mover, victim):
+    """The kills come before, between and after the round trips of the first few steps."""
+    office, centre = lab.client("office", rtt="40ms"), lab.client("centre")
+    for step, delay in enumerate([0.01, 0.03, 0.05, 0.08, 0.12, 0.18]):
+        texts, here = {n: f"step {step} file {n};" * 300 for n in range(1, 5)}, lab.scratch / f"step{step}"
+        (centre.mount / f"{step}/dir").mkdir(parents=True), (here / "cache").mkdir(parents=True)
+        for n, text in texts.items():
+            (centre.mount / f"{step}/dir/{n}").write_text(text)
+        office.run("ls -la . dir; cat dir/*", cwd=str(step))
+        script, redirections = MOVERS[mover], "3>&1"
+        for number, archive in (4, here / "archive"), (5, "archive"):  # as the job's own standard output
+            if f">&{number}" in script:
+                script, redirections = script.replace(f">&{number}", ""), f"3>&1 >{archive}"
+        job = office.start_plain(f"exec {BIN}/ahead run --private {here}/cache -- bash -ec 'echo >&3; read; {script}; read' {redirections}",
+                                 cwd=str(step), stdin=subprocess.PIPE, env={"TMPDIR": str(here), "LOCAL": str(here)})
+        assert job.read_line() == "\n", job.errors
+        supervisor = supervisor_of(job)
+        job.tell(), time.sleep(delay)
+        if victim == "daemon":
+            os.kill(office.pid, signal.SIGKILL)
+            office.daemon("kill"), office.daemon("start")
+        elif victim == "program":
+            for pid in processes(job).keys() - {supervisor, job.process.pid}:
+                if proc_file(pid, "comm") != "ahead-parked\n":
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, signal.SIGKILL)
+        else:
+            os.kill(supervisor if victim == "supervisor" else job.process.pid, signal.SIGKILL)
+        job.finish(status=None)
+        eventually(lambda: not processes(job))
+        office.plain("touch later")  # whatever the job has sent is saved by now
+        assert [n for n, text in texts.items() if text not in job.output and not places_with(text, centre.mount / str(step), here)] == []

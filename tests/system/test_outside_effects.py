@@ -71,23 +71,23 @@ def fail_local_writes(job):
     resource.prlimit(supervisor_of(job), resource.RLIMIT_FSIZE, (1000, 1000))
 
 
-RESTORED = {**{how: script for how, script in DESTROYERS.items() if how != "mv"},
+LOST_COPIES = {**{how: script for how, script in DESTROYERS.items() if how != "mv"},
             "tar of the folder": "tar --remove-files -cf - dir",
             "a name that is used again": "cat dir/*; rm dir/1; echo new >dir/1; mv dir/1 dir/2",
             "overwritten and then removed": "cat dir/*; echo new 1<>dir/1; echo more >>dir/1; rm -r dir"}
 
 
-@pytest.mark.parametrize("how", RESTORED)
+@pytest.mark.parametrize("how", LOST_COPIES)
 def test_nothing_is_destroyed_if_the_disk_fails_a_copy_that_had_room(lab, how):
-    script = RESTORED[how].replace("]; done", "]; sleep 0.01; done")
+    script = LOST_COPIES[how].replace("]; done", "]; sleep 0.01; done")
     office, job, sums = run_ahead_of_cut_link(lab, script, ">$LOCAL/backup")
     fail_local_writes(job)
     office.link("--heal")
-    assert "File too large" in job.finish(status=125).errors and "is kept in" not in job.errors
+    assert "File too large" in job.finish(status=125).errors
     assert lab.client("centre").plain(SUMS).output == sums
 
 
-def test_a_new_file_that_has_the_bytes_of_a_removed_one_is_put_back_too(lab):
+def test_a_new_file_that_has_the_bytes_of_a_removed_one_is_not_destroyed_either(lab):
     script = "cp dir/small a; rm dir/small; cp a b; rm a; cat b dir/1; rm b"
     office, job, _ = run_ahead_of_cut_link(lab, script, ">$LOCAL/backup")
     fail_local_writes(job)
@@ -96,24 +96,24 @@ def test_a_new_file_that_has_the_bytes_of_a_removed_one_is_put_back_too(lab):
     assert "small\n" in lab.client("centre").plain("cat dir/small a b || true").output
 
 
-def test_putting_a_file_back_does_not_overwrite_a_colleagues_later_work(lab):
+def test_files_are_not_gone_even_for_a_moment_if_their_copy_is_then_lost(lab):
     office, job, sums = run_ahead_of_cut_link(lab, "cat dir/1; : >dir/1; rm dir/2", ">$LOCAL/backup")
     centre, supervisor = lab.client("centre"), supervisor_of(job)
     fail_local_writes(job)
     os.kill(supervisor, signal.SIGSTOP)
-    # A read of those files would make the batch late, and a stopped supervisor cannot send it again. A folder's time is no read.
-    before = (centre.mount / "dir").stat().st_mtime_ns
     office.link("--heal")
-    eventually(lambda: (centre.mount / "dir").stat().st_mtime_ns != before)
-    assert not (centre.mount / "dir/2").exists()
+    office.plain(": >behind")  # whatever the job has sent is saved by now
+    assert centre.plain(SUMS).output == sums
     centre.plain("echo later >dir/1")
     os.kill(supervisor, signal.SIGCONT)
-    folder = Path(job.finish(status=125).errors.split("is kept in ")[1].split()[0])
-    assert centre.plain("cat dir/1").output == "later\n" and centre.plain("md5sum dir/2").output in sums
-    assert local(f"cat {' '.join(map(str, sorted(folder.iterdir())))} | md5sum").output.replace("-", "dir/1") in sums
+    job.finish(status=None)
+    if job.status == 0:  # the colleague's write has sent it back, and cat has then written the copy by itself
+        assert (lab.scratch / "backup").read_text() == "later\n"
+    else:
+        assert job.status == 125 and centre.plain("cat dir/1").output == "later\n" and centre.plain("md5sum dir/2").output in sums
 
 
-def test_a_file_is_put_back_if_only_a_part_of_its_temporary_copy_was_written(lab):
+def test_a_file_stays_if_only_a_part_of_its_temporary_copy_was_written(lab):
     office = lab.client("office")
     office.run(MAKE), office.run(f"ls -la . dir; {SUMS}")
     original = (office.mount / "dir/1").read_bytes()
@@ -127,7 +127,7 @@ def test_a_file_is_put_back_if_only_a_part_of_its_temporary_copy_was_written(lab
     assert (lab.client("centre").mount / "dir/1").read_bytes() == original
 
 
-def test_nothing_is_destroyed_if_the_output_can_be_neither_written_nor_kept(lab):
+def test_nothing_is_destroyed_if_the_disk_of_the_log_has_failed_beforehand(lab):
     """The first line gets room reserved for the log. The disk fails before the removal is sent."""
     office = lab.client("office")
     office.run(MAKE)
@@ -142,37 +142,41 @@ def test_nothing_is_destroyed_if_the_output_can_be_neither_written_nor_kept(lab)
 
 
 @pytest.mark.parametrize("how", [how for how in DESTROYERS if "temporary" in how])
-def test_nothing_is_destroyed_if_a_temporary_copy_can_be_neither_written_nor_kept(lab, how):
+def test_nothing_is_destroyed_if_the_temporary_disk_has_failed_beforehand(lab, how):
+    """A supervisor that has given up its idle reserve cannot make another. The write is then a guess, and `cp` makes it again by itself."""
     office = lab.client("office")
     office.run(MAKE)
     sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
-    job = office.start(f"set -e; [ -d dir ]; echo first >$TMPDIR/first; sleep 0.5; echo ready; read; [ -d dir ]; {DESTROYERS[how]}",
-                       stdin=subprocess.PIPE)
-    assert job.read_line() == "ready\n", job.errors
+    original = (office.mount / "dir/1").read_bytes()
+    job = office.start(f"set -e; [ -d dir ]; echo first >$TMPDIR/first; echo $TMPDIR; read; [ -d dir ]; {DESTROYERS[how]}",
+                       stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    copy = Path(job.read_line().strip()) / "1"
     fail_local_writes(job)
     office.link("--cut"), job.tell(), await_rest(job), office.link("--heal")
-    assert "File too large" in job.finish(status=125).errors and "is kept in" not in job.errors
+    if job.finish(status=None).status == 0:
+        assert job.stats["processes_rolled_back"] > 0 and copy.read_bytes() == original
+        return
+    assert job.status == 125 and "File too large" in job.errors
     assert lab.client("centre").plain(SUMS).output == sums
 
 
 @pytest.mark.parametrize("chaos", ["0", "30"])
-def test_a_job_whose_spool_cannot_be_written_waits_instead(lab, chaos):
-    """Its output goes to a pipe, so that only the spool meets the fault."""
+def test_a_job_that_prints_files_and_destroys_them_needs_no_local_disk(lab, chaos):
     office = lab.client("office")
     office.run("for n in {1..6} {a..h}; do seq ${n/[a-h]/1} 1000 >$n; done")
     expected = office.run("ls -l >/dev/null; cat [1-6] [a-h]").output
-    # On a busy machine a batch ends between each cat and its rm, and the spool is not needed. The builtins leave no such gap.
+    # On a busy machine a batch ends between each cat and its rm. The builtins leave no such gap.
     job = office.start("""echo ready; read; for n in {1..6}; do cat $n; rm $n; done
         for n in {a..h}; do mapfile <$n; echo >>$n; printf %s "${MAPFILE[@]}"; : >$n; done; rm [a-h]""",
                        "--chaos", chaos, stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n", job.errors
     fail_local_writes(job)
     job.tell()
-    assert job.finish().output == expected and job.stats["processes_rolled_back"] > 0
-    assert os.listdir(lab.client("centre").mount) == [] and not list(office.folder.rglob("cache/unwritten-*"))
+    assert job.finish().output == expected and (chaos != "0" or job.stats["processes_rolled_back"] == 0)
+    assert os.listdir(lab.client("centre").mount) == []
 
 
-def test_deleting_the_cache_does_not_end_a_job_that_needs_its_spool(lab):
+def test_deleting_the_cache_does_not_end_a_job_that_prints_and_overwrites(lab):
     """The process is too large to fork for a write, so its overwrites could not be rolled back."""
     office = lab.client("office", "20ms")
     office.run("echo old >file")
@@ -185,7 +189,7 @@ for n in range(20): os.pwrite(file, b'new', 0), print(n)" """, stdin=subprocess.
     assert job.finish().stats["processes_rolled_back"] == 0 and lab.client("centre").plain("cat file").output == "new\n"
 
 
-def test_a_failing_spool_rolls_back_no_bystander(lab):
+def test_a_removal_beside_anothers_output_rolls_back_nobody(lab):
     """The two share a batch, and the one that removes a file has not heard of the other's output."""
     office = lab.client("office", "60ms")
     office.run("for n in {1..40}; do seq 500 >in$n; echo >old$n; done"), office.run("ls -l; cat in* old*")
@@ -208,8 +212,7 @@ def test_nothing_is_shown_after_a_held_write_that_a_failing_disk_loses(lab, fold
         assert job.stats["processes_rolled_back"] > 0 and (lab.scratch / "file").read_text() == local("seq 10000").output
         return
     assert job.status == 125 and job.output == "" and "cannot write held output" in job.errors
-    if folder == "$LOCAL":
-        assert "done" not in os.listdir(lab.client("centre").mount)
+    assert "done" not in os.listdir(lab.client("centre").mount)
 
 
 @pytest.mark.parametrize("chaos", [0, 30])
@@ -429,17 +432,14 @@ def test_a_small_held_write_is_not_split_when_the_pipe_fills(lab):
     job.finish()
 
 
-def test_output_that_removals_have_overtaken_outlives_the_job(lab):
+def test_files_whose_archive_was_never_written_outlive_the_job(lab):
     office, job, sums = run_ahead_of_cut_link(lab, "tar --remove-files -cf - dir", ">$LOCAL/backup")
     os.kill(supervisor_of(job), signal.SIGSTOP)
     office.link("--heal")
-    centre = lab.client("centre")
-    eventually(lambda: not (centre.mount / "dir").exists())
+    office.plain(": >behind")  # whatever the job has sent is saved by now
     os.kill(supervisor_of(job), signal.SIGKILL)
     job.finish(status=125)
-    assert (lab.scratch / "backup").stat().st_size == 0
-    folder = job.errors.split("is kept in ")[1].split()[0]
-    assert local(f"cat {folder}/* | tar xf -; {SUMS}", lab.scratch).output == sums
+    assert (lab.scratch / "backup").stat().st_size == 0 and lab.client("centre").plain(SUMS).output == sums
 
 
 @pytest.mark.parametrize("chaos", ["0", "30"])
@@ -449,26 +449,27 @@ def test_an_archive_that_removes_its_files_is_whole(lab, output, chaos):
     sums = office.run(f"{MAKE}; for n in {{4..30}}; do seq ${{n}}000 >dir/$n; done; {SUMS}").output
     assert office.plain(f"""{BIN}/ahead run --chaos {chaos} -- tar --remove-files -cf - dir {output.replace(">", f">{lab.scratch}/")}
         [ ! -e dir ]; cd {lab.scratch}; tar xf backup; {SUMS}""").output == sums
-    assert not list(office.folder.rglob("cache/unwritten-*"))
 
 
 @pytest.mark.parametrize("redirection", ["", ">$LOCAL/log"], ids=["pipe", "file"])
-@pytest.mark.parametrize("step", ["expr $(cat n) + 1 >new; mv new n; cat n", "echo $i >t; cat t; rm t",
+@pytest.mark.parametrize("step", ["expr $(cat n) + 1 >new; mv new n; cat n", "echo $i >t; cat t; rm t", "echo $i; rm dir/$((i % 3 + 1)) || :",
                                   "echo $i >$TMPDIR/t; cat $TMPDIR/t >n; cat n"])
-def test_the_log_and_temporary_files_hold_up_neither_processes_nor_batches(lab, step, redirection):
-    """Barriers would stop the script after a few steps, and keep its last change from the server."""
+def test_a_few_turns_between_the_share_and_the_log_or_temporary_files_hold_up_no_process(lab, step, redirection):
     office, job, _ = run_ahead_of_cut_link(
-        lab, f"echo 0 >n; for i in {{1..30}}; do {step}; done; : >done; exec -a reached-the-end sleep 100", redirection)
+        lab, f"echo 0 >n; for i in 1 2; do {step}; done; exec -a reached-the-end sleep 100", redirection)
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
 
 
-@pytest.mark.parametrize("steps, step", [
-    (30, "echo $n; rm old$n"), (30, "echo $n; echo >new$n; read <new$n; rm new$n"), (4, "read <old$n; echo $n; rm old$n")],
-    ids=["unread", "read since", "a few that may have been copied"])
-def test_removals_after_output_do_not_hold_processes_up(lab, steps, step):
+def test_a_compilers_temporary_files_raise_no_barrier(lab):
+    office = lab.client("office", "60ms")
+    office.run("echo 'int f() { return 1; }' >f.c")
+    assert office.run("for n in {1..20}; do cc -c f.c -o $n.o; done").stats["barriers"] == 0
+
+
+def test_removals_that_follow_no_output_hold_up_nothing(lab):
     office = lab.client("office")
     office.run("for n in {1..30}; do echo >old$n; done"), office.run("ls -l; cat old*")
-    job = office.start(f"""echo ready; read; for n in {{1..{steps}}}; do {step}; done
+    job = office.start(f"""{PAUSE}; for n in {{1..30}}; do read <old$n; rm old$n; done; echo removed
         exec -a reached-the-end sleep 100""", stdin=subprocess.PIPE)
     job.read_line(), office.link("--cut"), job.tell()
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
@@ -503,8 +504,7 @@ def test_a_write_that_the_server_refuses_fails_at_its_call_and_the_script_cleans
     assert centre.plain("ls; cat dir/file").output == "dir\nold\n"
 
 
-def test_a_colleagues_file_is_put_back_as_a_new_one(lab):
-    """Only its owner may link a removed file again."""
+def test_a_colleagues_files_stay_if_their_copies_are_lost(lab):
     centre, office = lab.client("centre"), lab.client("office", user="4321:4321")
     centre.plain(f"chmod 777 .; {MAKE}; chmod 777 dir; chmod 666 dir/*")
     sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
@@ -512,5 +512,5 @@ def test_a_colleagues_file_is_put_back_as_a_new_one(lab):
     job.read_line(), office.link("--cut"), job.tell(), await_rest(job)
     fail_local_writes(job)
     office.link("--heal")
-    assert "has been put back" in job.finish(status=125).errors
+    assert "cannot write held output" in job.finish(status=125).errors
     assert centre.plain(SUMS).output == sums

@@ -1,4 +1,7 @@
 """Outsiders see a job's changes and looks in the order of a run that waited."""
+import os
+import select
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -27,11 +30,8 @@ def test_a_lock_on_the_share_guards_a_mapped_local_counter(lab, lock):
 
 
 @pytest.mark.parametrize("where", ["moved into $TMPDIR", "standard output", "made in $TMPDIR"])
-@pytest.mark.known_bug("k8")
 def test_a_flag_on_the_share_is_not_seen_before_the_local_data_behind_it(lab, where):
-    """A job writes its result to a local file and then creates `done` on the share. A colleague finds `done` while the file
-    still lacks the result, for as long as the verdict is on its way. Standard output and files in $TMPDIR count as riskless and
-    may be overtaken (src/run/state/process.cc:136), although outsiders can read them."""
+    """A job writes its result to a local file and then creates `done` on the share. A colleague looks while the verdict is on its way."""
     client, other = lab.client("client"), lab.client("other")
     log = lab.scratch / "log"
     log.touch()
@@ -48,6 +48,45 @@ def test_a_flag_on_the_share_is_not_seen_before_the_local_data_behind_it(lab, wh
         text = (folder / "data").read_text() if where == "made in $TMPDIR" else opened.read()
     client.link("--heal"), job.finish()
     assert not is_done or text == "begun\nresult\n"
+
+
+TEMPORARY = 'import os, subprocess, tempfile; fd, name = tempfile.mkstemp(); print(name); input(); os.stat("old")'
+RESULTS = {
+    "mktemp": "name=$(mktemp); echo $name; read; [ -e old ]; echo result >$name; : >done",
+    "mkstemp": python(f'{TEMPORARY}; os.write(fd, b"result"); open("done", "w")'),
+    "mkstemp for a child": python(f'{TEMPORARY}; subprocess.run(["printf", "result"], stdout=fd); open("done", "w")'),
+    "a new name": "echo $TMPDIR/data; read; [ -e old ]; echo result >$TMPDIR/data; : >done",
+    "a rename": "echo result >$TMPDIR/part; echo $TMPDIR/data; read; [ -e old ]; mv $TMPDIR/part $TMPDIR/data; : >done",
+}
+
+
+@pytest.mark.parametrize("how", [pytest.param(how, marks=[pytest.mark.known_bug("output1")] * ("child" in how)) for how in RESULTS])
+def test_a_flag_on_the_share_is_not_seen_before_a_temporary_file_whose_name_was_told(lab, how):
+    """A file that a running process has made with mkstemp() for its children to fill is taken for a compiler's, and is overtaken."""
+    client, other = lab.client("client"), lab.client("other")
+    client.run(": >old; ls -l")
+    job = client.start(RESULTS[how], stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    data = Path(job.read_line().strip())
+    client.link("--cut-down"), job.tell(), time.sleep(1)
+    is_early = "done" in os.listdir(other.mount) and not (data.exists() and "result" in data.read_text())
+    client.link("--heal"), job.finish()
+    assert not is_early
+
+
+@pytest.mark.parametrize("kind", ["pipe", "socket", pytest.param("terminal", marks=pytest.mark.known_bug("output1"))])
+def test_a_flag_on_the_share_is_not_seen_before_the_output_behind_it(lab, kind):
+    """Output to a terminal is overtaken."""
+    client, other = lab.client("client"), lab.client("other")
+    client.run(": >old; ls -l")
+    reader, writer = {"pipe": os.pipe, "socket": lambda: [end.detach() for end in socket.socketpair()], "terminal": os.openpty}[kind]()
+    with open(reader, "rb", 0) as output, open(writer, "wb") as given, subprocess.Popen(
+            [BIN / "ahead", "run", "bash", "-c", "printf ready; read; [ -e old ]; printf result; : >done"],
+            cwd=client.mount, stdin=subprocess.PIPE, stdout=given, bufsize=0) as job:
+        assert output.read(5) == b"ready"
+        client.link("--cut-down"), job.stdin.write(b"\n"), time.sleep(1)
+        is_early = "done" in os.listdir(other.mount) and not select.select([output], [], [], 0)[0]
+        client.link("--heal")
+    assert job.returncode == 0 and not is_early
 
 
 @pytest.mark.known_bug("k12")

@@ -18,10 +18,16 @@
 //      that batch is not sent until the effect has been made. This is also why `mv share/a /tmp/a`
 //      cannot lose both copies, and why a colleague never sees a flag before the data behind it.
 //
-// Standard output and error are exempt as far as they are sure to be taken: see
-// run/runtime/vfs/streams.h. So are the job's temporary files. What keeps those two safe from a
-// failing disk is in run/supervisor/batches/restorer.h, and from the job's death in
-// run/supervisor/output/spool.h. Everything here is guarded by the job's lock.
+// Output that is sure to be taken needs no checkpoint: standard output and error as far as they
+// have room (run/runtime/vfs/streams.h), and the job's temporary files. The third invariant holds
+// for it all the same, unless nobody could tell: then it is only "in flight", and changes may
+// overtake it.
+//
+// But nothing is ever destroyed, on the share or on local disk, until all output that it follows
+// from is as safe as in a run that waited: written, synced if the program asked for that, and saved
+// if it went through the mount. The job may be killed or the disk may fail at any moment, and that
+// output may be the only copy, as in `tar --remove-files`. Everything here is guarded by the job's
+// lock.
 #pragma once
 
 #include <algorithm>
@@ -32,8 +38,7 @@ namespace ahead::run {
 
 // How an effect may fail, which decides what it costs.
 enum class Risk : uint8_t {
-  // It cannot fail, and the share need not wait for it: gcc's temporary files, or a line of make's
-  // log. It takes no checkpoint and raises no barrier.
+  // It cannot fail, and so takes no checkpoint: gcc's temporary files, or a line of make's log.
   none,
   // It must come before later changes to the share, but there is no call that could be told of a
   // failure, which therefore ends the job. Saving standard output on the share is one.
@@ -46,12 +51,22 @@ enum class Risk : uint8_t {
   check,
 };
 
+// Output to pipes, sockets and terminals, some of which may have found them full.
+struct Streamed {
+  void learn(const Streamed& more) { last = std::max(last, more.last), bits |= more.bits; }
+
+  Position last = 0;
+  uint64_t bits = 0;  // of the streams: see TroubledStreams::bit_of()
+};
+
 // The last events of several kinds in a process's causal past. Each matters only until it has been
-// confirmed. They pass from process to process as dependencies do, and never fall.
+// confirmed. They pass from process to process as dependencies do, and but for `streamed` never
+// fall.
 struct Antecedents {
   void learn(const Antecedents& more) {
     effect = std::max(effect, more.effect);
     in_flight = std::max(in_flight, more.in_flight);
+    streamed.learn(more.streamed);
     risk = std::max(risk, more.risk);
     change = std::max(change, more.change);
     doubtful_name = std::max(doubtful_name, more.doubtful_name);
@@ -61,7 +76,7 @@ struct Antecedents {
   }
 
   Position effect = 0;     // an effect that changes to the share must wait for
-  Position in_flight = 0;  // output that they may overtake, such as a line of the log
+  Position in_flight = 0;  // output that only those which destroy something must wait for
   Position risk = 0;       // the first of a group of effects that may cause a rollback
   Position local = 0;      // an effect on local disk that outsiders can see
   // An effect that is more than a check, or a change to the share that has no checkpoint. Neither
@@ -73,8 +88,9 @@ struct Antecedents {
   Position undated_write = 0;
   // Until these are confirmed, reads are guessed though they are leased:
   // runtime/vfs/leased_reads.h.
-  Position change = 0;  // to the share, or the close of something that an outsider can see
+  Position change = 0;  // to the share, or anything else that an outsider can see
   Position doubtful_name = 0;
+  Streamed streamed;
 };
 
 }  // namespace ahead::run

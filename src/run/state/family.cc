@@ -214,8 +214,9 @@ void Processes::exit(Process& process, int status) {
     job().unseen_writes++;  // it may have written any file
   }
   for (const Hold& hold : process.holds) hold.description->release(process, process);
-  // One that exits has seen to this itself: see save_output_at_close().
-  if (process.wrote_output_to_share && WIFSIGNALED(status)) record_visible_close(process);
+  // mktemp(1) leaves its file for others to find.
+  if (process.scratch_files > 0)
+    process.antecedents.learn({.effect = process.antecedents.in_flight});
   Exit& record = job().journal.append<Exit>(&process);
   process.note_effect(record);
   if (!process.children.empty() || !process.zombies.empty()) last_orphaning = record.at;

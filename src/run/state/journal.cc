@@ -128,7 +128,7 @@ void Journal::raise_barrier(Position effect) {
 }
 
 size_t Journal::waiting_turns() const {
-  return std::ranges::count_if(barriers_, [this](Position effect) { return effect > confirmed; });
+  return std::ranges::count_if(barriers_, [this](Position effect) { return effect > released; });
 }
 
 void Journal::ask_to_close_batch(Urgency urgency) {

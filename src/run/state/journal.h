@@ -88,7 +88,7 @@ class Journal {
   // The open batch is not to be sent until this effect, of an earlier batch, has been made.
   void raise_barrier(Position effect) REQUIRES_JOB_LOCK;
   Position open_barrier() const { return open_barrier_; }
-  bool has_barriers() const { return last_barrier_ > confirmed; }
+  bool has_barriers() const { return last_barrier_ > released; }
   // A turn is a run of batches that can all be on their way at once. A barrier for an effect of the
   // present turn begins the next, which is sent a round trip later.
   bool would_begin_turn(Position effect) const { return effect > turn_began_; }
@@ -128,8 +128,6 @@ class Journal {
   Position last_rollback = 0;
   std::atomic<Position> last_in_flight;  // on standard output or error
   Position last_effect = 0;  // on the outside, that is made before its batch is confirmed
-  // While this is set, all output raises barriers: see run/supervisor/output/spool.h.
-  std::atomic<bool> spool_is_failing;
   // These three concern the open batch, and only when it is closed.
   BatchCost cost;           // to the sequencer
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept

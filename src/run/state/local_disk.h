@@ -153,6 +153,14 @@ class Exposures {
   std::atomic<uint32_t> last_[kSlots];
 };
 
+// A compiler's driver makes an empty file with mkstemp(), has its children fill and read it, and
+// removes it before it ends. Only they are told its name, so changes to the share may overtake it.
+// Files share slots, and one that has lost its slot counts as any other, which costs only time.
+struct ScratchFile {
+  FileId id;
+  pid_t maker;
+};
+
 // A folder in which files, folders and links wait, without their names, until their creation is
 // confirmed. They can only be moved within a mount, so there is one for each of a few likely ones.
 struct StagingFolder {
@@ -181,6 +189,9 @@ struct LocalDisk {
   std::atomic<uint32_t>& direct_writers_of(FileId id) {
     return direct_writers[id.inode % std::size(direct_writers)];
   }
+  ScratchFile& scratch_slot_of(FileId id) {
+    return scratch_files[id.inode % std::size(scratch_files)];
+  }
 
   LocalInos inos;
   DeclaredClaim declared;
@@ -199,6 +210,7 @@ struct LocalDisk {
   alignas(64) std::atomic<uint32_t> direct_writers[256];
   alignas(64) Exposures exposures;
   alignas(64) PlainFolders plain_folders;
+  ScratchFile scratch_files[1021];  // guarded by the job's lock
 };
 
 }  // namespace ahead::run

@@ -133,14 +133,18 @@ void Process::note_outside_effect(Output& output, Risk risk) {
     // Or a process that keeps looking would never be done with checks.
     if (risk == Risk::check) anchor = before;
   }
-  output.may_be_overtaken = risk == Risk::none && !job().journal.spool_is_failing;
-  if (output.may_be_overtaken) antecedents.in_flight = output.at;
-  if (!output.may_be_overtaken) antecedents.effect = job().journal.last_effect = output.at;
+  output.streamed = antecedents.streamed;
+  if (risk != Risk::none) antecedents.effect = job().journal.last_effect = output.at;
+  if (risk == Risk::none) antecedents.change = output.at;
   if (risk != Risk::none && risk != Risk::check) antecedents.undated = output.at;
   // A check is like a guess: it leaves the checkpoint good for more, even past the end of its
   // batch.
   if (risk != Risk::check) last_irreversible = output.at, note_effect(output);
   horizon = output.at;
+}
+
+void Process::note_sure_output(const Output& output, bool may_be_overtaken) {
+  (may_be_overtaken ? antecedents.in_flight : antecedents.effect) = output.at;
 }
 
 GuessBuffer* Process::guesses_of(uint32_t thread) {
@@ -224,6 +228,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
            .kind = kind,
            .at = job().journal.tick(),
            .anchor = anchor,
+           .streamed = antecedents.streamed,
            .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;

@@ -47,6 +47,7 @@ struct Checkpoint {
   Position at = 0;
   Position last_dependency = 0;  // the last that could send the process back here
   Anchor anchor;                 // its process's, when it was taken
+  Streamed streamed;             // likewise
   Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
   uint64_t faults = 0;         // that its process had taken
@@ -112,6 +113,8 @@ struct Process {
   void depend_through(Position position) REQUIRES_JOB_LOCK;
   void note_effect(const Record& record) REQUIRES_JOB_LOCK;
   void note_outside_effect(Output& output, Risk risk) REQUIRES_JOB_LOCK;
+  // Follows that, for one without risk that carries data or changes a name.
+  void note_sure_output(const Output& output, bool may_be_overtaken) REQUIRES_JOB_LOCK;
 
   // Needs may_guess().
   void guess(uint32_t thread, const Guess& guess, bool from_overlay) REQUIRES_JOB_LOCK;
@@ -217,11 +220,11 @@ struct Process {
   }
   Time changed = 0;
   mutable Time heard = 0;
-  Position last_irreversible = 0;      // its last change to the share, or effect on the outside
-  Position effect_group = 0;           // the first effect of its latest group
-  uint64_t group_stream_bytes = 0;     // how much that group writes to pipes, sockets and terminals
-  uint64_t streamed_since_fork = 0;    // tells `cat`, whose output is bulk, from make
-  bool wrote_output_to_share = false;  // see save_output_at_close
+  Position last_irreversible = 0;    // its last change to the share, or effect on the outside
+  Position effect_group = 0;         // the first effect of its latest group
+  uint64_t group_stream_bytes = 0;   // how much that group writes to pipes, sockets and terminals
+  uint64_t streamed_since_fork = 0;  // tells `cat`, whose output is bulk, from make
+  uint32_t scratch_files = 0;        // that it has made and not removed: see ScratchFile
   // About how long it has spent on checkpoints for local effects since it last guessed or changed
   // anything on the share, and when that was.
   struct {

@@ -29,18 +29,24 @@ BatchCost::Context cost_context(const Change& change) REQUIRES_JOB_LOCK {
   return context;
 }
 
-// Before the overlay has the change. Sizes are not always guessed, so they count only for a write.
-bool destroys_data(const Change& change) REQUIRES_JOB_LOCK {
-  const Mutation& mutation = change.mutation;
+// Whether it may remove or replace something of which the output up to `output` has a copy. A file
+// that was made later cannot have been copied: the assembler goes back to fill in its headers.
+bool may_destroy_original(const Mutation& mutation, const Plan& plan,
+                          Position output) REQUIRES_JOB_LOCK {
+  const auto is_older = [&](Ino ino) REQUIRES_JOB_LOCK {
+    const Overlay::Node* node = job().overlay.find(ino);
+    return !node || node->created_at < output;
+  };
+  // Sizes are not always guessed, so they count only for a write.
   if (mutation.verb == Verb::write) {
-    const uint64_t start = change.description ? change.description->state.offset : mutation.offset;
-    return !change.appends && start < job().overlay.find(mutation.ino)->now.size;
+    const Overlay::Node* node = job().overlay.find(mutation.ino);
+    if (mutation.is_append() || (node && mutation.offset >= node->now.size)) return false;
   }
-  return mutation.changes_bytes() ||
-         std::ranges::any_of(std::span(change.plan.touches, change.plan.touch_count),
-                             [](const Touch& touch) {
-                               return touch.role == Touch::Role::named && touch.links == -1;
-                             });
+  if (mutation.changes_bytes() || mutation.verb == Verb::set_xattrs) return is_older(mutation.ino);
+  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
+    if (touch.role == Touch::Role::named && touch.links == -1 && is_older(touch.ino)) return true;
+  }
+  return false;
 }
 
 // Journals a record with a copy of the mutation, and the patch that stands for its bytes.
@@ -83,6 +89,20 @@ void Writing::begin() {
   description->state.offset = appends ? Description::kAtEnd : offset_before + patch.length;
 }
 
+Position effect_before(const Process& actor, const Mutation& mutation, const Plan& plan) {
+  const Antecedents& past = actor.antecedents;
+  const bool awaits_all = past.in_flight > std::max(past.effect, job().journal.released.load()) &&
+                          may_destroy_original(mutation, plan, past.in_flight);
+  return awaits_all ? past.in_flight : past.effect;
+}
+
+void order_after(Position effect) {
+  Journal& journal = job().journal;
+  if (effect <= journal.released) return;
+  journal.close_batch_that_holds(effect);
+  journal.raise_barrier(effect);
+}
+
 Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan,
                       Description* through) {
   Journal& journal = job().journal;
@@ -90,19 +110,17 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   // closes.
   journal.close_batch_unless_it_may_change(volume_of(mutation));
   journal.last_changed_volume = volume_of(mutation);
-  if (const Position effect = actor.antecedents.effect; effect > journal.confirmed) {
-    journal.close_batch_that_holds(effect);
-    journal.raise_barrier(effect);
-  }
+  Mutation placed = mutation;
+  if (through) placed.offset = through->state.offset;
+  order_after(effect_before(actor, placed, plan));
   Change& change = append_with<Change>(actor, mutation);
   change.mutation.flags |= Mutation::kHasAuthor;
   change.mutation.author = actor.pid;
   change.mutation.heard = actor.heard;
   actor.changed = std::max(actor.changed, mutation.time);
   change.plan = plan;
+  change.streamed = actor.antecedents.streamed;
   if (through) change.write_through(*through);
-  change.destroys = destroys_data(change);
-  change.overtakes = actor.antecedents.in_flight;
 
   actor.note_effect(change);
   actor.horizon = actor.last_irreversible = journal.last_change = change.at;

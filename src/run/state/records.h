@@ -19,7 +19,7 @@ struct RecordOf : Record {
 struct Boundary : RecordOf<Record::Kind::boundary> {
   bool mid_spawn;        // some vfork child still borrows its parent's memory
   Date date;             // of its batch, if that has one: see run/state/looks.h
-  Position barrier;      // its batch is not sent until this has been confirmed
+  Position barrier;      // its batch is not sent until this has been released
   Position last_effect;  // Journal::last_effect, when it was closed
   uint64_t room_taken[kMaxDiskReserves];
 };
@@ -58,6 +58,7 @@ struct Writing : Record {
   Description* description;
   uint64_t offset_before;
   uint64_t append_end;  // once it has really been made
+  Streamed streamed;    // what it follows from: see TroubledStreams::holds_up()
 
   bool has_patch() const { return patch.verb != Verb::create; }
   void write_through(Description& through) REQUIRES_JOB_LOCK;
@@ -73,9 +74,7 @@ struct Change : Writing {
   Plan plan;
   bool is_guess;    // its process has a checkpoint to go back to, should the server refuse it
   bool is_undated;  // it could not be rolled back for being late: see run/state/looks.h
-  bool destroys;  // it may remove or replace bytes, of which output in flight may be the only copy
-  bool is_saved;  // the server has committed it, and the overlay has let go of it
-  Position overtakes;  // the last output in flight that it follows from
+  bool is_saved;    // the server has committed it, and the overlay has let go of it
 };
 
 // What a refusal of this mutation is remembered by. On its way back to the refused call a process
@@ -111,11 +110,10 @@ struct Output : Writing {
 
   Action action;
   Risk risk;
-  bool is_sync;           // the kernel reports its error only once, so the program is given ours
-  bool is_made;           // by the supervisor, which may have to stop in the middle of a batch
-  bool may_be_overtaken;  // by changes to the share that follow from it
-  Position group;         // the first effect of its group, if it is a guess
-  Sink* sink;             // null for a check or a close
+  bool is_sync;    // the kernel reports its error only once, so the program is given ours
+  bool is_made;    // by the supervisor, which may have to stop in the middle of a batch
+  Position group;  // the first effect of its group, if it is a guess
+  Sink* sink;      // null for a check or a close
   // For a check of the guesses that its process goes on to make: the effect after which they must
   // still be true. See run/supervisor/batches/rechecks.h.
   Position guesses_follow;
@@ -251,6 +249,12 @@ decltype(auto) visit(Record& record, auto visitor)
   check_failed("a record has no known kind", __FILE__, __LINE__);
 }
 #pragma GCC diagnostic pop
+
+// The last effect on the outside that must have been made before this change is sent.
+Position effect_before(const Process& actor, const Mutation& mutation,
+                       const Plan& plan) REQUIRES_JOB_LOCK;
+// Has the open batch wait for that effect, after closing the one that holds it.
+void order_after(Position effect) REQUIRES_JOB_LOCK;
 
 // Journals a planned mutation and applies it to the overlay, which must have its inodes.
 // A write may go through a shared description.

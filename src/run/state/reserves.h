@@ -1,5 +1,5 @@
 // Room that the supervisor has set aside on local disks, so that held writes to the job's temporary
-// folder and to its log are sure to fit. Such writes then need neither checkpoints nor barriers,
+// folder and to its log are sure to fit. Such writes then need no checkpoints,
 // which is what keeps gcc's temporary files and `make > log` quick.
 //
 // The room is an unnamed file on the same disk, which the supervisor empties if a write meets

@@ -64,6 +64,7 @@ Sink* Sinks::open_stream(int fd, FileId id) {
   // Whoever writes the stream itself looks for a sink afterwards, so one of us sees the other.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   stat_without_asking(fd, sink->status);
+  if (!S_ISREG(sink->status.st_mode)) sink->bit = job().streams.bit_of(id);
   sink->saved_size = sink->status.st_size;
   if (S_ISREG(sink->status.st_mode) && !(sys(SYS_fcntl, fd, F_GETFL) & O_APPEND))
     sink->saved_size = sys(SYS_lseek, fd, 0, SEEK_CUR);

@@ -42,12 +42,31 @@ void TroubledStreams::add_backlog(TroubledStream& stream, int64_t bytes) {
   if (stream.backlog == 0) drained.notify();
 }
 
+bool TroubledStreams::holds_up(const Streamed& streamed) const {
+  return has_backlog() && std::ranges::any_of(all_, [&](const TroubledStream& stream) {
+           return stream.backlog > 0 && stream.bit & streamed.bits &&
+                  stream.backlog_from <= streamed.last;
+         });
+}
+
+uint64_t TroubledStreams::bit_of(FileId id) {
+  uint64_t bit = 1;
+  for (FileId& known : with_own_bit_) {
+    if (known == FileId{}) known = id;
+    if (known == id) break;
+    bit <<= 1;
+  }
+  return bit;
+}
+
 StreamBuffer StreamBuffer::of(int fd, mode_t type) {
   int unread = 0;
   if (S_ISFIFO(type)) {
     sys(SYS_ioctl, fd, FIONREAD, &unread);
-    return {static_cast<uint64_t>(std::max(0L, sys(SYS_fcntl, fd, F_GETPIPE_SZ))),
-            static_cast<uint64_t>(unread)};
+    // A pipe counts pages. A write that does not fit into the last begins another, so they may be
+    // only half full, and the first may be all but read.
+    const uint64_t half = std::max(0L, sys(SYS_fcntl, fd, F_GETPIPE_SZ)) / 2;
+    return {half - std::min<uint64_t>(half, kPage), static_cast<uint64_t>(unread)};
   }
   if (!S_ISSOCK(type)) return {.capacity = kAtomicWrite};
   // Half of a socket's buffer is for the kernel's own bookkeeping.

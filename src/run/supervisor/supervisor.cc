@@ -41,17 +41,15 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
       front_(std::move(front)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       account_{.start = start},
-      loss_([this] { ::eventfd_write(wake_.get(), 1); }),
-      outside_(std::move(launched.reserve_places), spool_folder_of(client_.welcome), loss_),
+      outside_(std::move(launched.reserve_places)),
       releaser_(outside_,
                 {.command_ended =
                      [this](int status) { status_ = status, ::eventfd_write(wake_.get(), 1); },
                  .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); },
                  .progressed = [this] { ::eventfd_write(wake_.get(), 1); }}),
       pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
-                 outside_.spool(), outside_.names(), account_,
-                 [this](Batch batch) { send(std::move(batch)); }, [this] { receive_sinks(); },
-                 client_.welcome.round_trip},
+                 outside_.names(), account_, [this](Batch batch) { send(std::move(batch)); },
+                 [this] { receive_sinks(); }, client_.welcome.round_trip},
                 *launched.first_boundary),
       round_trip_(client_.welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
@@ -82,7 +80,6 @@ void Supervisor::run() {
     if (sources[5].revents) releaser_.tend_channels();
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
-    if (loss_.position()) end_for_lost_output();
     const Time now = read_clock();
     close_batch_if_due(now);
     send_full_batches();
@@ -241,21 +238,6 @@ void Supervisor::hear_daemon() {
     }
     if (asked_for_totals_ && front_) finish_command(*link);
   }
-}
-
-void Supervisor::end_for_lost_output() {
-  const bool is_restored = pipeline_.restore_after(loss_.position(), [this] {
-    for (;;) {
-      auto message = client_.socket.receive();
-      if (!message) abandon_job(loss_.why() + "; " + message.error().message);
-      if (auto* verdict = std::get_if<Verdict>(&*message)) return std::move(*verdict);
-    }
-  });
-  if (!is_restored)
-    abandon_job(loss_.why() + "; not all that the job has destroyed since could be put back");
-  outside_.spool().forget_through(job().journal.last_boundary());
-  abandon_job(loss_.why() +
-              "; whatever the job has destroyed on the share since has been put back");
 }
 
 void Supervisor::receive_sinks() {

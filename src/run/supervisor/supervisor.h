@@ -40,7 +40,6 @@ class Supervisor {
   void hear_daemon();
   void hear_front();
   void give_up_if_told_to(Time now);
-  [[noreturn]] void end_for_lost_output();
   void receive_sinks();
   void send(ToDaemon message);
 
@@ -59,7 +58,6 @@ class Supervisor {
   Worker killer_;
   HugePages huge_pages_{Fd(kIndexFd)};
   DeclaredFolders declared_{options_.private_folders};
-  OutputLoss loss_;
   Outside outside_;
   Releaser releaser_;
   Pipeline pipeline_;

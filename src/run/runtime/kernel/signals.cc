@@ -236,7 +236,11 @@ bool receive_signal(int signal, siginfo_t& info) {
       return with_job_lock([&]() REQUIRES_JOB_LOCK {
         process().owed_child_signal = false;
         info = describe_child(process().last_child, process().last_child_status);
-        return process().child_exits.observe(actor()) ? 0 : need_checkpoint();
+        // The stamp also remembers exits that have been undone, whose output must hold nobody up.
+        // What this child wrote is learned as it is reaped.
+        const Streamed streamed = actor().antecedents.streamed;
+        if (!process().child_exits.observe(actor())) return need_checkpoint();
+        return actor().antecedents.streamed = streamed, 0L;
       });
     });
   } else if (from_outside(info, program().real_pid)) {

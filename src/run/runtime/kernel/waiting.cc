@@ -206,7 +206,22 @@ long wait_until_files_committed(const char* reason) {
     last = std::max(
         {job().journal.last_change, job().journal.last_local, job().journal.last_on_mount});
   }
-  return wait_until_committed(reason, last);
+  return wait_until_committed(reason, last) ?: wait_until_streams_drained();
+}
+
+long require_streams_drained() {
+  TroubledStreams& streams = job().streams;
+  return streams.holds_up(actor().antecedents.streamed)
+             ? need_progress("output that its reader has not taken", streams.drained)
+             : 0;
+}
+
+long wait_until_streams_drained() {
+  if (!job().streams.has_backlog()) return 0;
+  return retry_until_ready([] {
+    const JobLock lock;
+    return require_streams_drained();
+  });
 }
 
 long ask_supervisor(Note note, const char* reason) {

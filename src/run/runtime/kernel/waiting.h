@@ -93,6 +93,9 @@ long wait_until_committed(const char* reason, Position also = 0);
 inline bool is_committed() { return actor().horizon <= job().journal.released; }
 // The same, and every file is as the job has seen it: on the mount, and on local disk.
 long wait_until_files_committed(const char* reason);
+// Before a file is changed: see TroubledStreams::holds_up().
+long require_streams_drained() REQUIRES_JOB_LOCK;
+long wait_until_streams_drained();
 
 // Asks the supervisor, and returns 0 or its error.
 long ask_supervisor(Note note, const char* reason);

@@ -138,7 +138,7 @@ void write_stores_of(Region& lease) {
   for (size_t at = 0; (at = lease.next_dirty_page(at)) < lease.backed; at += kPage) {
     const long result = retry_on_restart([&] {
       return await_verdict() ?: with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-        AHEAD_PASS(admit_change(volume_of(lease.file.ino)));
+        AHEAD_PASS(admit_change({.verb = Verb::write, .ino = lease.file.ino}, {}));
         const Grant* const mine = lease.grant_of(actor());
         if (mine && mine->access == Access::own) lease.write_page(actor(), at);
         return 0;

@@ -76,7 +76,6 @@ bool only_asks(unsigned request) {
 long sys_close(int fd) {
   if (is_hidden(fd)) return -EBADF;
   AHEAD_PASS(keep_in_epoll(fd));
-  AHEAD_PASS(save_output_at_close(fd));
   const long result = sys(SYS_close, fd);
   if (result != -EBADF) forget(fd);
   return result;
@@ -102,7 +101,6 @@ long sys_dup(int fd) { return sys_fcntl(fd, F_DUPFD, 0); }
 long sys_dup3(int fd, int as, int flags) {
   if (is_hidden(as)) return -EBADF;
   AHEAD_PASS(keep_in_epoll(as));
-  AHEAD_PASS(save_output_at_close(as));
   return duplicate(fd, flags & O_CLOEXEC, [&] { return sys(SYS_dup3, fd, as, flags); });
 }
 

@@ -156,11 +156,13 @@ bool is_too_long_to_join(std::span<const iovec> parts) {
 
 long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const FileId id = stream.id;
-  // Its parent must not hear of its exit before the mount has saved this.
-  if (is_inherited_from_share(stream)) program().touches_outside = program().has_held_output = true;
+  const bool is_on_share = is_inherited_from_share(stream);
+  program().has_held_output |= is_on_share;
   AHEAD_PASS(wait_until_committed("writing outside"));
   AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0])));
   const long written = pass(call, "", "writing outside");
+  // The mount saves in the background, and what the job does next does not pass through it.
+  if (written > 0 && is_on_share) AHEAD_PASS(sys(SYS_fsync, call.arguments[0]));
   if (written <= 0 || !job().sinks.might_have(id)) return written;
   // Others have output held for it, and stream_offset() counts from there.
   const JobLock lock;
@@ -261,11 +263,8 @@ long FileOps::write(const SyscallArgs& call) const {
   const int fd = static_cast<int>(call.arguments[0]);
   const Descriptor& to = descriptor(fd);
   const bool is_handed_over = is_inherited_from_share(to) && to.may_write() && !to.holds_output;
-  if (is_handed_over && !may_hold_for_handed_over(fd)) {
-    const long written = write_stream_now(call, to);
-    return written > 0 ? sys(SYS_fsync, fd) ?: written : written;
-  }
-  // If it wrote a log on the share itself, its next close or exit would wait for the server.
+  if (is_handed_over && !may_hold_for_handed_over(fd)) return write_stream_now(call, to);
+  // If it wrote a log on the share itself, it would have to wait for the server.
   if (is_committed() && !is_inherited_from_share(to)) return write_stream_now(call, to);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));

@@ -11,7 +11,6 @@
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/signals.h"
-#include "run/runtime/vfs/inherited.h"
 
 #include "run/runtime/checkpoint/child_checkpoint.h"
 #include "run/runtime/checkpoint/usage.h"
@@ -270,7 +269,6 @@ void end_process(int status) {
 
 long sys_exit_group(int status) {
   AHEAD_PASS(redeliver_all_signals());
-  for (int fd = 0; fd < program().descriptor_end; fd++) AHEAD_PASS(save_output_at_close(fd));
   end_process(W_EXITCODE(status & 0xff, 0));
   return 0;
 }

@@ -1,5 +1,7 @@
 #include "run/runtime/vfs/effects.h"
 
+#include "run/runtime/vfs/facts.h"
+
 namespace ahead::run {
 namespace {
 
@@ -62,11 +64,17 @@ long admit_barrier() {
   return lets_others_catch_up ? need_progress_or_pause(kReason) : 0;
 }
 
-long admit_change(VolumeId volume) {
+long admit_change(const Mutation& mutation, const Plan& plan) {
   Journal& journal = job().journal;
-  if (journal.close_batch_unless_it_may_change(volume)) return need_nothing();
-  const Position effect = actor().antecedents.effect;
-  if (effect <= journal.confirmed || !journal.would_begin_turn(effect)) return 0;
+  AHEAD_PASS(require_streams_drained());
+  if (journal.close_batch_unless_it_may_change(volume_of(mutation))) return need_nothing();
+  // The overlay may not have the file yet, and so not know that the write only adds to it.
+  Inode file;
+  const bool adds = mutation.verb == Verb::write && !job().overlay.find(mutation.ino) &&
+                    read_unguessed_locked(mutation.ino, file) == 0 && mutation.offset >= file.size;
+  const Position effect =
+      adds ? actor().antecedents.effect : effect_before(actor(), mutation, plan);
+  if (effect <= journal.released || !journal.would_begin_turn(effect)) return 0;
   AHEAD_PASS(admit_barrier());
   const bool has_closed = journal.close_batch_that_holds(std::max(effect, journal.last_effect));
   journal.raise_barrier(effect);

@@ -18,7 +18,7 @@ long open_guess_check() REQUIRES_JOB_LOCK;
 
 // Comes before a change to the share is journaled. If the change follows from an effect in the open
 // batch, or that batch has changed another volume, it is closed and the attempt starts again.
-long admit_change(VolumeId volume) REQUIRES_JOB_LOCK;
+long admit_change(const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;
 
 // Comes before anything that raises a barrier behind all of the open batch, and so adds a round
 // trip to the queue of batches.

@@ -72,18 +72,6 @@ long append_to_log(int fd, std::span<const char> bytes) {
   });
 }
 
-long save_output_at_close(int fd) {
-  if (!process().wrote_output_to_share) return 0;
-  const Descriptor& file = descriptor(fd);
-  if (!is_inherited_from_share(file) || !file.is_standard) return 0;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Sink* sink;
-    AHEAD_PASS(find_sink(fd, file.id, sink));
-    hold(Output::Action::patch, sink, {}, Risk::unguarded).patch = {.verb = Verb::write};
-    return 0;
-  });
-}
-
 // Nearly every program asks this of its standard output as it starts, to choose a buffer. The mount
 // would first save the log, so such a program gets what the kernel remembers.
 long stat_inherited_from_share(int fd, struct stat& status) {

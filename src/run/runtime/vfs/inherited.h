@@ -31,11 +31,6 @@ inline bool is_inherited_from_share(const Descriptor& file) {
 // all.
 long append_to_log(int fd, std::span<const char> bytes);
 
-// Before a close. Changes to the share may overtake standard output that goes through the mount,
-// as they may on the mount itself, until its writer closes it: then what follows waits for it to be
-// saved.
-long save_output_at_close(int fd);
-
 // fstat for such a file.
 long stat_inherited_from_share(int fd, struct stat& status);
 

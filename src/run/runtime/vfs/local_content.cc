@@ -148,7 +148,7 @@ Description* opened_by_supervisor(const Descriptor& file) {
 long hold_through(int fd, const Descriptor& file, auto attempt) {
   LocalView view;
   File* subject;
-  AHEAD_PASS(view.add_descriptor(fd, file.id, !opened_by_supervisor(file), subject));
+  AHEAD_PASS(view.add_descriptor(fd, file.id, file.zone, !opened_by_supervisor(file), subject));
   return view.run([&]() REQUIRES_JOB_LOCK -> long { return attempt(view, subject); });
 }
 
@@ -426,15 +426,16 @@ long sync_local(int fd, const Descriptor& file) {
   if (must_hold(file)) {
     LocalView view;
     File* subject;
-    const long held =
-        view.add_descriptor(fd, file.id, file.may_write() && !opened_by_supervisor(file), subject)
-            ?: view.run([&]() REQUIRES_JOB_LOCK -> long {
-                const Risk risk = is_private(file) ? Risk::none : Risk::decisive;
-                AHEAD_PASS(view.prepare(nullptr, kAnybody, risk));
-                LocalChange& change = view.record(Action::sync_local, {}, subject, risk);
-                change.is_sync = true;
-                return finish(change, file), 0;
-              });
+    const long held = view.add_descriptor(fd, file.id, file.zone,
+                                          file.may_write() && !opened_by_supervisor(file), subject)
+                          ?: view.run([&]() REQUIRES_JOB_LOCK -> long {
+                              const Risk risk = is_private(file) ? Risk::none : Risk::decisive;
+                              AHEAD_PASS(view.prepare(nullptr, kAnybody, risk));
+                              LocalChange& change =
+                                  view.record(Action::sync_local, {}, subject, risk);
+                              change.is_sync = true;
+                              return finish(change, file), 0;
+                            });
     if (held != kMustWait) return held;
     AHEAD_PASS(wait_until_files_committed("fsync"));
   }
@@ -461,6 +462,7 @@ long size_after_local_append(const Descriptor& file, std::optional<uint64_t>& si
 long DirectChange::begin(FileId id) {
   constexpr const char* kReason = "writing a local file";
   AHEAD_PASS(wait_until_committed(kReason));
+  AHEAD_PASS(wait_until_streams_drained());
   id_ = id;
   job().local.direct_writers_of(id)++;
   if (!might_have_held_changes(id)) return 0;

@@ -270,7 +270,7 @@ long open_deferred(Target& target, int flags) {
 
   LocalView view;
   File *file, *folder;
-  AHEAD_PASS(view.add_descriptor(static_cast<int>(stand_in.get()), id, false, file));
+  AHEAD_PASS(view.add_descriptor(static_cast<int>(stand_in.get()), id, target.zone, false, file));
   AHEAD_PASS(view.add_folder_of(target, folder));
   const Mutation truncation{.verb = Verb::resize,
                             .time = read_clock(CLOCK_REALTIME),
@@ -390,6 +390,7 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   File *file, *folder;
   AHEAD_PASS(view.add_new(static_cast<int>(unnamed.get()), status, is_own, file));
   AHEAD_PASS(view.add_folder_of(target, folder));
+  file->is_as_by_mkstemp = flags & O_EXCL && (flags & O_ACCMODE) == O_RDWR && mode == 0600;
   Mutation creation{.verb = Verb::create, .folder = folder->ino, .name = target.name};
   describe_new(*file, creation);
   Description* description = nullptr;
@@ -461,6 +462,7 @@ long change_names_now(std::span<Target* const> targets, const SyscallArgs& call,
   // guesses, and this call is just another outsider's.
   AHEAD_PASS(is_worth_holding(targets) ? wait_until_files_committed(reason)
                                        : wait_until_committed(reason));
+  AHEAD_PASS(wait_until_streams_drained());
   const long result = call_with_names(targets, call);
   if (result >= 0) await_held_namesakes(targets);
   return result;

@@ -33,6 +33,21 @@ bool are_all_hidden(Ino folder, std::span<const char> entries) REQUIRES_JOB_LOCK
   return true;
 }
 
+// Whether the change is a step in the life of a ScratchFile. Any other makes it an ordinary file.
+bool track_scratch_file(const LocalChange& change, const LocalView::File& file) REQUIRES_JOB_LOCK {
+  ScratchFile& slot = job().local.scratch_slot_of(file.id);
+  Process& me = process();
+  if (file.is_as_by_mkstemp) return slot = {file.id, me.pid}, me.scratch_files++, true;
+  if (slot.id != file.id) return false;
+  const Process* maker = job().processes.find(slot.maker);
+  const bool is_live = !file.is_new && maker && maker->state == Process::State::running;
+  if (is_live && maker != &me && change.mutation.changes_bytes()) return true;
+  slot = {};
+  const bool is_cleared_up = is_live && maker == &me && change.mutation.verb == Verb::remove;
+  if (is_cleared_up && me.scratch_files > 0) me.scratch_files--;
+  return is_cleared_up;
+}
+
 }  // namespace
 
 long observe(Overlay::Node& node) {
@@ -88,8 +103,9 @@ long LocalView::ask_kernel(File& file) {
   return FileId::of(file.status) == file.id ? 0 : kRestart;
 }
 
-long LocalView::add_descriptor(int fd, FileId id, bool is_writable, File*& file) {
+long LocalView::add_descriptor(int fd, FileId id, Zone zone, bool is_writable, File*& file) {
   AHEAD_PASS(add(id, file));
+  file->zone = zone;
   file->fd = fd, file->is_writable = is_writable;
   return job().overlay.might_have(file->ino) ? 0 : ask_kernel(*file);
 }
@@ -103,6 +119,7 @@ long LocalView::add_new(int fd, const struct stat& status, bool is_writable, Fil
 
 long LocalView::add_target(const Target& target, File*& file) {
   AHEAD_PASS(add(FileId::of(target.status), file));
+  file->zone = target.zone;
   if (target.held || file->fd >= 0) return 0;
   const int flags = O_PATH | O_CLOEXEC | (target.kernel_follows ? 0 : O_NOFOLLOW);
   file->opened.reset(sys(SYS_openat, target.base, target.path, flags));
@@ -270,11 +287,24 @@ long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk ris
     return is_ours || (is_about_names && risk == Risk::none) ? error : kMustWait;
   }
   if (mutation && plan_.touch_count == 0) return kMustWait;
+  if (mutation) AHEAD_PASS(require_streams_drained());
   AHEAD_PASS(admit_effect(risk));
   for (File& file : std::span(files_, file_count_)) AHEAD_PASS(give_sink(file));
   if (!mutation || risk == Risk::none) return 0;
   for (File& file : std::span(files_, file_count_)) AHEAD_PASS(await_watch(file, *mutation));
   return 0;
+}
+
+// Whether outsiders who have seen a later change to the share cannot find this change of a private
+// file missing, or the user has said that they will not look.
+bool LocalView::may_be_overtaken(const LocalChange& change, const File& subject) const {
+  if (track_scratch_file(change, subject)) return true;
+  if (name_count_ > 0) {
+    return std::ranges::all_of(std::span(names_, name_count_),
+                               [](Name one) { return one.target->zone == Zone::declared; });
+  }
+  const Overlay::Node* node = job().overlay.find(subject.ino);
+  return subject.zone == Zone::declared || (node ? node->now.links : subject.status.st_nlink) == 0;
 }
 
 LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, File* subject,
@@ -294,6 +324,8 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
   }
   LocalChange& change = append_local_change(actor(), action, mutation, risk);
   change.plan = plan_;
+  if (risk == Risk::none && action != Output::Action::open_local)
+    actor().note_sure_output(change, may_be_overtaken(change, *subject));
   for (File& file : std::span(files_, file_count_)) file.sink->last_use = change.at;
   change.sink = subject->sink;
   if (Sink::Readers& readers = change.sink->readers;

@@ -42,8 +42,10 @@ class LocalView final : public View {
     int fd = -1;  // -1 if it is reached only through the overlay
     bool is_writable = false;
     bool is_new = false;  // the change creates it
+    bool is_as_by_mkstemp = false;
     FileId id;
     Ino ino{};
+    Zone zone{};
     bool has_status = false;
     struct stat status;
     uint64_t asked_at = 0;  // by Overlay::retired()
@@ -57,7 +59,7 @@ class LocalView final : public View {
   LocalView() {}  // leaves the statuses untouched
 
   // Each of these fills in a File that lives as long as the view, or gives kMustWait.
-  long add_descriptor(int fd, FileId id, bool is_writable, File*& file);
+  long add_descriptor(int fd, FileId id, Zone zone, bool is_writable, File*& file);
   // One that has been made without a name, for the change to create.
   long add_new(int fd, const struct stat& status, bool is_writable, File*& file);
   long add_target(const Target& target, File*& file);
@@ -101,6 +103,7 @@ class LocalView final : public View {
   static long ask_kernel(File& file);
   long validate() REQUIRES_JOB_LOCK;
   File& file_of(Ino ino);
+  bool may_be_overtaken(const LocalChange& change, const File& subject) const REQUIRES_JOB_LOCK;
   static long give_sink(File& file) REQUIRES_JOB_LOCK;
   static long await_watch(File& file, const Mutation& mutation) REQUIRES_JOB_LOCK;
 

@@ -176,7 +176,7 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     AHEAD_PASS(-plan(just_asked ? static_cast<View&>(trusting) : view, job().settings.user,
                      mutation, planned));
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
-    AHEAD_PASS(admit_change(volume_of(mutation)));
+    AHEAD_PASS(admit_change(mutation, planned));
     if (!actor().may_guess()) return need_checkpoint();
     AHEAD_PASS(adopt_inodes(planned));
     if (mutation.verb == Verb::create) job().inos.current.next++;
@@ -236,7 +236,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     write.offset = through && !appends ? through->state.offset : start;
     write.data = {bytes.data(), bytes.size()};
     AHEAD_PASS(-plan(view, job().settings.user, write, planned));
-    AHEAD_PASS(admit_change(volume_of(write)));
+    AHEAD_PASS(admit_change(write, planned));
     if (!would_fork && !actor().may_guess()) return kIsForkCheap;
     AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
     const bool is_guess = actor().may_guess();
@@ -284,7 +284,7 @@ long append_unguarded(Ino file, std::span<const char> bytes, const Change*& last
   TrustingView view;
   Plan planned;
   AHEAD_PASS(-plan(view, job().settings.user, write, planned));
-  AHEAD_PASS(admit_change(volume_of(write)));
+  AHEAD_PASS(admit_change(write, planned));
   AHEAD_PASS(adopt_inodes(planned));
   for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
     write.data = {bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData)};

@@ -71,8 +71,8 @@ long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
     risk = Risk::none;
     return 0;
   }
-  // make prints a command and starts it, and that changes the share. A guess here would therefore
-  // raise a barrier, which delays every other line too. Room comes sooner, with the next verdict.
+  // make prints a command and starts it, and that changes the share. A guess here would cost it and
+  // each child a checkpoint. Room comes sooner, with the next verdict.
   const Process& me = actor();
   if (stream.is_standard && !stream.takes_messages && size <= room &&
       me.streamed_since_fork + size <= room && journal.last_change > journal.confirmed)
@@ -117,10 +117,8 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
     program().has_held_output |= stream.is_inherited;
     sink->is_standard |= stream.is_standard;
     hold_write(*sink, bytes, risk);
-    if (S_ISREG(stream.type) && stream.id.device == job().settings.device) {
+    if (S_ISREG(stream.type) && stream.id.device == job().settings.device)
       job().journal.last_on_mount = job().journal.tail();
-      actor().wrote_output_to_share |= risk == Risk::none;
-    }
     if (risk != Risk::none && !S_ISREG(stream.type)) actor().group_stream_bytes += bytes.size();
     actor().streamed_since_fork += bytes.size();
     if (risk == Risk::none) note_in_flight(stream, *sink, bytes.size());

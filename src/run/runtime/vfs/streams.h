@@ -3,8 +3,8 @@
 //
 //   In flight  Output to the job's standard output or error that is sure to be taken: the pipe has
 //              a reader and room for all that is held, or the file has room reserved, or it is a
-//              terminal. It is held, but it is no guess, so make's log costs neither checkpoints
-//              nor barriers. If the reader goes before it arrives, it is lost as it would have been
+//              terminal. It is held, but it is no guess, so make's log costs no checkpoints.
+//              If the reader goes before it arrives, it is lost as it would have been
 //              in the pipe's buffer.
 //   A guess    Other output, as run/state/effects.h describes. A group of writes is no larger than
 //              the pipe, so `cat big | head` gets its SIGPIPE within one pipeful of the true place.

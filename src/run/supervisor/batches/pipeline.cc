@@ -14,13 +14,16 @@ constexpr size_t kMostEffectsToWaitFor = 16;
 
 const Boundary& end_of(const BatchRange& range) { return *range.boundary->as<Boundary>(); }
 
-// The changes of a batch that destroy data, and follow from output in flight of the same batch.
-std::vector<JournalStep> destruction_after_own_output(const BatchRange& range) {
-  std::vector<JournalStep> steps = steps_in(range);
-  std::erase_if(steps, [&](const JournalStep& step) {
-    return !step.change || !step.change->destroys || step.change->overtakes <= range.after->at;
+// A backlog is known by the time that its batch is released.
+bool awaits_effects(const BatchRange& range) {
+  if (end_of(range).barrier > job().journal.released) return true;
+  if (!job().streams.has_backlog()) return false;
+  Streamed streamed;
+  for_each_record(*range.after, *range.boundary, [&](Record& record) {
+    if (const Change* change = record.as<Change>()) streamed.learn(change->streamed);
   });
-  return steps;
+  const JobLock lock;
+  return job().streams.holds_up(streamed);
 }
 
 }  // namespace
@@ -52,7 +55,6 @@ bool Pipeline::advance_oldest() {
     is_late(batch.verdict) ? redate_late_batch(batch) : undo_failed_batch(batch);
     return true;
   }
-  if (batch.state == Pending::State::unsent && batch.spool_error) return undo_destruction(batch);
   if (batch.state != Pending::State::passed) return false;
   parts_.receive_sinks();
   job().journal.passed = batch.range.boundary->at;
@@ -127,28 +129,15 @@ void Pipeline::judge_recheck(const Verdict& verdict) {
 void Pipeline::send_ready() {
   if (recheck_ || last_close_ > job().journal.released) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
-    if (end_of(pending_[sent_].range).barrier > job().journal.confirmed) return;
+    if (awaits_effects(pending_[sent_].range)) return;
     if (is_held_back_ && !steps_in(pending_[sent_].range).empty()) return probe_link();
-    if (!is_output_safe(pending_[sent_])) return;
     send(pending_[sent_]);
   }
-}
-
-// If the spool cannot be written, as when the cache's disk is full, the batch waits for the output
-// of those before it. For its own, see undo_destruction().
-bool Pipeline::is_output_safe(Pending& batch) {
-  if (!batch.spool_error) batch.spool_error = parts_.spool.add(batch.range);
-  if (!batch.spool_error) return true;
-  return !parts_.spool.has_unkept_through(batch.range.after->at) &&
-         (!parts_.spool.has_unkept_through(batch.range.boundary->at) ||
-          destruction_after_own_output(batch.range).empty());
 }
 
 void Pipeline::cool(Time now) {
   contention_.cool(now);
   dates_.cool(now);
-  if (job().journal.spool_is_failing && now >= spool_paused_until_)
-    job().journal.spool_is_failing = false;
 }
 
 // An empty batch. Its verdict says at once that the link is back, and the daemon ends the job if
@@ -273,7 +262,7 @@ void Pipeline::confirm(Pending& batch) {
   std::vector<pid_t> lingering;
   {
     const JobLock lock;
-    for (Record* record : records) confirm(*record, confirmation);
+    for (Record* record : records) run::confirm(*record, confirmation);
     for (const Inode& inode : batch.verdict.inodes) job().overlay.confirm(inode);
     job().journal.confirmed = batch.range.boundary->at;
     job().looks.free_confirmed();
@@ -282,34 +271,7 @@ void Pipeline::confirm(Pending& batch) {
     lingering = parts_.checkpoints.take_lingering(confirmation.awaits_clones);
   }
   if (confirmation.awaits_clones) last_close_ = batch.range.boundary->at;
-  parts_.releaser.release(batch.range, std::move(lingering), confirmation.awaits_clones);
-}
-
-void Pipeline::confirm(Record& record, Confirmation& confirmation) {
-  if (const Change* change = record.as<Change>()) restorer_.note(*change);
-  run::confirm(record, confirmation);
-}
-
-bool Pipeline::restore_after(Position lost, const std::function<Verdict()>& await_verdict) {
-  const auto send = [&](std::string steps, uint64_t after) {
-    parts_.send(Batch{parts_.stream, ++last_id_, after, std::move(steps)});
-    return last_id_;
-  };
-  // Verdicts come in order, so once this empty batch has had its own, we know all that is saved.
-  const uint64_t last = send({}, 0);
-  for (Verdict verdict; (verdict = await_verdict()).id != last;) {
-    const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);
-    if (batch == pending_.end() || verdict.outcome != Verdict::Outcome::passed) continue;
-    batch->verdict = verdict;
-    batch->state = Pending::State::passed;
-  }
-  Record* released;
-  {
-    const JobLock lock;
-    save_passed_changes();
-    released = &job().journal.oldest();
-  }
-  return restorer_.restore({released, last_boundary_}, lost, {send, await_verdict});
+  parts_.releaser.release(batch.range, std::move(lingering));
 }
 
 void Pipeline::undo_failed_batch(const Pending& batch) {
@@ -365,29 +327,6 @@ void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
   undo(close_unconfirmed(), std::move(blame), start);
 }
 
-// A batch cannot wait for its own output. So the changes that follow from it and destroy data are
-// rolled back, and are made again in a later batch, behind a barrier. A process that has not heard
-// of the output is left alone. False if older output has to leave first.
-bool Pipeline::undo_destruction(const Pending& batch) {
-  const std::vector<JournalStep> steps = destruction_after_own_output(batch.range);
-  if (steps.empty() || parts_.spool.has_unkept_through(batch.range.after->at) ||
-      !parts_.spool.has_unkept_through(batch.range.boundary->at))
-    return false;
-  const Time start = read_clock();
-  const std::string reason = std::strerror(batch.spool_error);
-  Blame blame{.causes = {{"the copy of held output in the cache", "was refused: " + reason}}};
-  for (const JournalStep& step : steps) {
-    if (!step.change->is_guess) abandon_job("cannot keep held output in the cache: " + reason);
-    blame.wrong.push_back({.at = step.at, .process = step.process});
-  }
-  AHEAD_CHECK(sent_ == 0 && !blame.wrong.empty());
-  const JobLock lock;
-  if (!job().journal.spool_is_failing.exchange(true))
-    spool_paused_until_ = start + (spool_pause_ *= 2);
-  undo(close_unconfirmed(), std::move(blame), start);
-  return true;
-}
-
 // A rollback lays the unsaved changes over the cache again, which has these already.
 void Pipeline::save_passed_changes() {
   for (Pending& batch : pending_) {
@@ -395,7 +334,7 @@ void Pipeline::save_passed_changes() {
     Confirmation confirmation{.append_ends = batch.verdict.append_ends};
     for_each_record(*batch.range.after, *batch.range.boundary,
                     [&](Record& record) REQUIRES_JOB_LOCK {
-                      if (record.as<Change>()) confirm(record, confirmation);
+                      if (record.as<Change>()) run::confirm(record, confirmation);
                     });
     for (const Inode& inode : std::exchange(batch.verdict.inodes, {})) job().overlay.confirm(inode);
   }

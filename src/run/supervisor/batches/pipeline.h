@@ -5,9 +5,8 @@
 //                  -> failed -> (rollback) -> unsent
 //                  -> failed for being late -> (its looks are repeated) -> unsent
 //
-// A batch with a barrier is not sent until the effects that it follows from have been confirmed.
-// Nor is one that destroys data, while output that it follows from is neither made nor in the
-// spool. Only the oldest batch ever leads to a rollback, so none runs while an effect is being
+// A batch with a barrier is not sent until the effects that it follows from have been made and
+// released. Only the oldest batch ever leads to a rollback, so none runs while an effect is being
 // made. One for a failed effect first waits for the verdicts on all that has been sent, since it
 // must know which changes the server has committed.
 #pragma once
@@ -20,7 +19,6 @@
 #include "run/supervisor/batches/contention.h"
 #include "run/supervisor/batches/dates.h"
 #include "run/supervisor/batches/rechecks.h"
-#include "run/supervisor/batches/restorer.h"
 #include "run/supervisor/output/releaser.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/undo/checkpoints.h"
@@ -37,7 +35,6 @@ class Pipeline {
     CacheView cache;
     Checkpoints& checkpoints;
     Releaser& releaser;
-    Spool& spool;
     NameWatch& names;
     Account& account;
     std::function<void(Batch)> send;
@@ -48,7 +45,7 @@ class Pipeline {
 
   // `first_boundary` opens the journal.
   Pipeline(Parts parts, Record& first_boundary)
-      : parts_(std::move(parts)), last_boundary_(&first_boundary), restorer_(parts_.cache) {}
+      : parts_(std::move(parts)), last_boundary_(&first_boundary) {}
 
   // Takes on the batches up to this boundary, which is the newest.
   void admit(Position boundary);
@@ -66,10 +63,6 @@ class Pipeline {
   // Whether a batch has gone unanswered, or has been held back, since then.
   bool is_waiting_since(Time then) const;
 
-  // The output at this position has been lost, and the job is ending: see restorer.h. It blocks
-  // until the servers have answered, and returns whether all is back.
-  bool restore_after(Position lost, const std::function<Verdict()>& await_verdict);
-
   Position last_boundary() const { return last_boundary_->at; }
   uint64_t open_guesses() const;
 
@@ -84,7 +77,6 @@ class Pipeline {
     uint64_t id = 0;  // 0 if it has no steps, or is not on its way
     bool may_be_spoiled = true;
     bool has_changes = false;
-    int spool_error = 0;  // why the output that it would overtake could not be kept
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
     Time hold_asked_at = 0, held_until = 0;  // see rechecks.h
@@ -95,7 +87,6 @@ class Pipeline {
 
   void collect(Position boundary);
   void send_ready();
-  bool is_output_safe(Pending& batch);
   void send(Pending& batch);
   void add_date(const Pending& batch, const std::vector<JournalStep>& steps, Batch& message);
   void probe_link();
@@ -108,8 +99,6 @@ class Pipeline {
   void undo_failed_batch(const Pending& batch);
   void redate_late_batch(const Pending& batch);
   void undo_failed_effect(const Releaser::Outcome& outcome);
-  bool undo_destruction(const Pending& batch);
-  void confirm(Record& record, Confirmation& confirmation) REQUIRES_JOB_LOCK;
   void save_passed_changes() REQUIRES_JOB_LOCK;
   BatchRange close_unconfirmed() REQUIRES_JOB_LOCK;
   // Rolls back, and has every batch that the server has not passed sent again.
@@ -118,7 +107,6 @@ class Pipeline {
 
   Parts parts_;
   Record* last_boundary_;
-  Restorer restorer_;
   std::deque<Pending> pending_;
   size_t sent_ = 0;  // of those
   uint64_t last_id_ = 0;
@@ -131,9 +119,6 @@ class Pipeline {
   std::optional<Releaser::Outcome> failed_effect_;
   std::optional<Recheck> recheck_;  // in the oldest batch; nothing else is sent meanwhile
   Time round_trip_ = parts_.round_trip;
-  // How long the job does without a spool that has failed. It doubles each time.
-  Time spool_pause_ = 2 * kSecond;
-  Time spool_paused_until_ = 0;
   Contention contention_;
   Dates dates_;
   std::mt19937_64 random_{std::random_device()()};

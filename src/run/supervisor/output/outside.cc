@@ -1,5 +1,7 @@
 #include "run/supervisor/output/outside.h"
 
+#include "run/supervisor/start/region.h"
+
 namespace ahead::run {
 namespace {
 
@@ -29,8 +31,12 @@ int Outside::test(std::span<Output* const> group) {
 
 int Outside::make(Output& output) {
   if (is_for_stream(&output)) return streams_.make(output);
-  // Nobody can tell whether a line of the log or a compiler's temporary file came first.
-  if (output.risk != Risk::none) streams_.flush();
+  // In `cat x && rm x`, the output is about to be the only copy.
+  if (output.action == Output::Action::change_local) {
+    streams_.finish(output.streamed);
+  } else if (output.risk != Risk::none) {
+    streams_.flush();
+  }
   const int error = local_.make(output);
   if (counts_folders_ && output.group == output.at && output.risk != Risk::check)
     count_folder_of(output);
@@ -56,20 +62,13 @@ std::map<std::string, uint64_t> Outside::changed_folders() {
 
 void Outside::lose(Output& output, int error) {
   flush();
-  loss_.report(output.at, "cannot write held output to " + describe_target(output) + ": " +
-                              std::strerror(error));
+  abandon_job("cannot write held output to " + describe_target(output) + ": " +
+              std::strerror(error));
 }
 
 void Outside::flush() {
   local_.flush();
   streams_.flush();
-}
-
-void Outside::when_drained(Position position, std::function<void()> done) {
-  streams_.when_drained([this, position, done = std::move(done)] {
-    spool_.forget_through(position);
-    done();
-  });
 }
 
 }  // namespace ahead::run

@@ -12,8 +12,7 @@
 //   A guess (the first of a group)  Nothing has been made. The pipeline rolls the process back, and
 //                                   it gets the error from the kernel when it repeats the call.
 //   Room had been reserved          Reserves gives the room up, and the write is tried again.
-//   It fails all the same           The job ends, and first puts back what it destroyed: loss.h.
-//   The supervisor is killed        The Spool has a copy of output that removals have overtaken.
+//   It fails all the same           The job ends. Nothing that follows from it has been destroyed.
 //
 // Threads. Only the releaser's makes effects, so a slow disk never delays a verdict or a rollback.
 // A stream whose reader is slow gets a thread of its own. Each class that two threads use has one
@@ -25,18 +24,14 @@
 
 #include "run/supervisor/output/local_effects.h"
 #include "run/supervisor/output/reserves.h"
-#include "run/supervisor/output/spool.h"
 #include "run/supervisor/output/streams.h"
 
 namespace ahead::run {
 
 class Outside {
  public:
-  Outside(std::vector<ReservePlace> places, std::string spool_folder, OutputLoss& loss)
-      : loss_(loss),
-        reserves_(std::move(places)),
-        streams_(reserves_, loss),
-        spool_(std::move(spool_folder)) {}
+  explicit Outside(std::vector<ReservePlace> places)
+      : reserves_(std::move(places)), streams_(reserves_) {}
 
   // These are called on the releaser's thread, in the journal's order, without the job's lock. The
   // first two return 0 or an errno.
@@ -49,10 +44,10 @@ class Outside {
   [[noreturn]] void lose(Output& output, int error);
   // Ends a run of calls to make(), which may have gathered several writes into one.
   void flush();
-  // Everything up to this position has been made. Calls `done`, on any thread, once the streams
-  // that were full have taken their part of it too.
-  void when_drained(Position position, std::function<void()> done);
-  // Waits until what was written to streams on the share has been saved.
+  // Calls `done`, on any thread, once the streams that were full have taken all that has been made.
+  void when_drained(std::function<void()> done) { streams_.when_drained(std::move(done)); }
+  // What has been written to streams on the share is at first only in the mount's memory.
+  bool has_unsaved() const { return streams_.has_unsaved(); }
   void save_to_share() { streams_.save_to_share(); }
 
   // For --explain: how often the job has changed each local folder that outsiders can see. The
@@ -64,7 +59,6 @@ class Outside {
   Reserves& reserves() { return reserves_; }
   OutsideReaders& readers() { return local_.readers(); }
   NameWatch& names() { return local_.names(); }
-  Spool& spool() { return spool_; }
 
  private:
   void count_folder_of(Output& output);
@@ -72,11 +66,9 @@ class Outside {
   bool counts_folders_ = false;
   std::mutex mutex_;  // for the next
   std::map<std::string, uint64_t> changed_folders_;
-  OutputLoss& loss_;
   Reserves reserves_;
   Streams streams_;
   LocalEffects local_;
-  Spool spool_;
 };
 
 // What an effect was made on, for a message.

@@ -26,15 +26,19 @@ std::optional<Releaser::Outcome> Releaser::take_outcome() {
   return std::exchange(outcome_, std::nullopt);
 }
 
-void Releaser::release(BatchRange range, std::vector<pid_t> lingering, bool closes) {
-  worker_.post([this, range, lingering = std::move(lingering), closes] {
+void Releaser::release(BatchRange range, std::vector<pid_t> lingering) {
+  releases_queued_++;
+  worker_.post([this, range, lingering = std::move(lingering)] {
     for (const pid_t pid : lingering) await_death(pid);
     const Outcome outcome = make_effects(range);
     AHEAD_CHECK(!outcome.failed);
-    if (closes) outside_.save_to_share();
-    retire(range);
+    made_.push_back(range);
+    // Saving takes a round trip, which the batches that have queued meanwhile can share.
+    if (--releases_queued_ > 0 && outside_.has_unsaved()) return;
+    outside_.save_to_share();
+    for (const BatchRange& made : std::exchange(made_, {})) retire(made);
     channels_.tend(job().journal.released);
-    if (closes) events_.progressed();
+    events_.progressed();
   });
 }
 
@@ -94,10 +98,9 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
 void Releaser::retire(const BatchRange& range) {
   const std::vector<Record*> records = records_to_retire(*range.after, *range.boundary);
   std::optional<int> status;
-  const Position end = range.boundary->at;
   std::vector<Fd> closing;
   std::vector<Sink::Staged> abandoned;
-  bool all_ended, closes_share_file = false;
+  bool all_ended;
   {
     const OutsideReaders::Pause pause = outside_.readers().pause();
     const JobLock lock;
@@ -107,7 +110,6 @@ void Releaser::retire(const BatchRange& range) {
       outside_.readers().forget(sink, pause);
       if (sink.staged.number) abandoned.push_back(sink.staged);
       if (sink.writer_fd >= 0) closing.emplace_back(sink.writer_fd);
-      closes_share_file |= sink.id.device == job().settings.device;
       closing.emplace_back(sink.fd);
       // Its peer must see it closed by the time that this counts as released.
       if (S_ISSOCK(sink.status.st_mode) || S_ISFIFO(sink.status.st_mode)) closing.pop_back();
@@ -130,10 +132,9 @@ void Releaser::retire(const BatchRange& range) {
     }
     all_ended = job().processes.count() == 0;
   }
-  if (status || closes_share_file) outside_.save_to_share();
   closing.clear();
   for (const Sink::Staged& staged : abandoned) remove_staged(staged);
-  outside_.when_drained(end, [this, status, all_ended] {
+  outside_.when_drained([this, status, all_ended] {
     events_.progressed();
     if (status) events_.command_ended(*status);
     if (all_ended) events_.job_ended();

@@ -42,9 +42,8 @@ class Releaser {
   void attempt(BatchRange range, Time held_until);
   std::optional<Outcome> take_outcome();
 
-  // `lingering` are killed checkpoints that must be gone first. If the batch `closes` something
-  // that others can see, later ones are waiting for this.
-  void release(BatchRange range, std::vector<pid_t> lingering, bool closes);
+  // `lingering` are killed checkpoints that must be gone first.
+  void release(BatchRange range, std::vector<pid_t> lingering);
 
   // What to poll for news of the job's FIFOs, or -1; and what to call when there is some.
   int channel_events() const { return is_tending_ ? -1 : channels_.events(); }
@@ -58,6 +57,8 @@ class Releaser {
   Events events_;
   std::mutex mutex_;
   std::optional<Outcome> outcome_;
+  std::atomic<size_t> releases_queued_ = 0;
+  std::vector<BatchRange> made_;  // and not yet retired
   std::vector<Process*> ended_;
   Channels channels_;
   std::atomic<bool> is_tending_ = false;

@@ -110,6 +110,7 @@ int Streams::make(Output& output) {
   if (sink.id.device == job().settings.device && S_ISREG(sink.status.st_mode)) {
     Fd& kept = unsaved_[sink.id.inode];
     if (!kept) kept = Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0));
+    if (!kept) abandon_job("the supervisor has too many files open");
     is_awaited_by_share_ |= output.risk != Risk::none;
   }
   if (gathered_.empty()) first_gathered_ = output.at;
@@ -133,6 +134,17 @@ void Streams::gather(Sink& sink, std::string_view bytes) {
 void Streams::flush() {
   write_gathered(false);
   if (std::exchange(is_awaited_by_share_, false)) save_to_share();
+}
+
+void Streams::finish(const Streamed& streamed) {
+  flush();
+  save_to_share();
+  if (!job().streams.has_backlog()) return;
+  std::unique_lock lock(mutex_);
+  finished_.wait(lock, [&] {
+    const JobLock job_lock;
+    return !job().streams.holds_up(streamed);
+  });
 }
 
 void Streams::save_to_share() {
@@ -169,8 +181,7 @@ void Streams::write_to_file(const Sink& sink, std::string_view bytes) {
     const ssize_t written = ::write(sink.fd, bytes.data(), bytes.size());
     const int error = written < 0 ? errno : 0;
     if (error && !((error == ENOSPC || error == EDQUOT) && reserves_.give_up()))
-      loss_.report(first_gathered_,
-                   std::string("cannot write the job's output: ") + std::strerror(error));
+      abandon_job(std::string("cannot write the job's output: ") + std::strerror(error));
     bytes.remove_prefix(std::max<ssize_t>(written, 0));
   }
 }
@@ -215,6 +226,8 @@ void Streams::write_in_background(const Sink& sink, Pieces pieces) {
   const auto is_done = [&] { return task->is_done; };
   if (finished_.wait_for(lock, std::chrono::nanoseconds(patience), is_done)) return;
   if (const JobLock job_lock; (task->backlog_of = job().streams.find_or_add(sink.id))) {
+    if (task->backlog_of->backlog == 0) task->backlog_of->backlog_from = first_gathered_;
+    task->backlog_of->bit = sink.bit;
     job().streams.add_backlog(*task->backlog_of, size);
     return;
   }

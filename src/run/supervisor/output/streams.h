@@ -2,6 +2,7 @@
 // for a reader. A guessed write that finds no room fails, and its process makes it again by itself.
 // Output that can no longer be taken back, and finds that another writer has used up its room,
 // becomes that stream's backlog, which a thread of its own writes while the job goes on.
+// Only what follows from a backlog waits for it: see TroubledStreams::holds_up().
 //
 // Lock order: mutex_, then the job's lock.
 #pragma once
@@ -13,7 +14,7 @@
 #include <mutex>
 #include <span>
 
-#include "run/supervisor/output/loss.h"
+#include "run/state/job.h"
 #include "run/supervisor/output/reserves.h"
 #include "run/supervisor/output/worker.h"
 
@@ -22,11 +23,15 @@ namespace ahead::run {
 // See Outside for what each call must do.
 class Streams {
  public:
-  Streams(Reserves& reserves, OutputLoss& loss) : reserves_(reserves), loss_(loss) {}
+  explicit Streams(Reserves& reserves) : reserves_(reserves) {}
 
   int test(std::span<Output* const> group);
   int make(Output& output);
   void flush();
+  // Also waits until the output is as safe as its writer takes it to be: saved if it went to the
+  // share, and taken by its stream if it is among that which has been `streamed`.
+  void finish(const Streamed& streamed);
+  bool has_unsaved() const { return !unsaved_.empty(); }
   // Waits until the servers have what has been written to inherited files of the share.
   void save_to_share();
   void when_drained(std::function<void()> done);
@@ -50,7 +55,6 @@ class Streams {
   Writer* busy_writer_of(FileId stream);
 
   Reserves& reserves_;
-  OutputLoss& loss_;
   Sink* gathered_for_ = nullptr;
   Position first_gathered_ = 0;
   Pieces gathered_;

@@ -198,10 +198,7 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
   theirs = Fd();
 
   const std::optional<int> status = await_status(ours, signals);
-  if (!status || WIFSIGNALED(*status)) {
-    restore_terminal(supervisor);
-    mention_spool(spool_folder_of(client.welcome));
-  }
+  if (!status || WIFSIGNALED(*status)) restore_terminal(supervisor);
   if (status) return *status;
   temp.remove();
   int ending = 0;

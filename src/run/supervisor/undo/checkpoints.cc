@@ -101,6 +101,8 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   AHEAD_CHECK(!checkpoint.process->real_pid);
   Process& process = *checkpoint.process;
   const pid_t pid = checkpoint.pid;
+  // Or it would wait for the backlog of a process that it no longer follows from.
+  process.antecedents.streamed = checkpoint.streamed;
   process.handoff = std::exchange(checkpoint.start, nullptr);
   process.remove_checkpoint(checkpoint);
   // Whoever killed the clone meant to kill the process.
