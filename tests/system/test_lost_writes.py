@@ -25,12 +25,9 @@ print("saved")
 
 
 @pytest.mark.parametrize("how", ["mapped", "spliced"])
-@pytest.mark.known_bug("f1")
 def test_a_write_that_a_job_makes_through_the_mount_is_saved_or_fails(lab, how):
     """A write to a file that is mapped through the mount, or a splice from outside the job, is refused because a colleague has
-    just used up the quota. write, fsync and close all succeed, "saved" is shown and `ahead run` exits 0, but the bytes are gone.
-    pass() opens the file on the mount for that one call, and ~StandIn (src/run/runtime/syscalls/pass.cc:34) drops the result of
-    the close, which is where the mount reports the loss. The later fsync opens the file anew, and so finds nothing."""
+    just used up the quota."""
     client, centre = lab.client("client", rtt="20ms"), lab.client("centre")
     ahead(f"quota set {lab.folder} / 50MiB")
     for start in client.start_plain, client.start:
@@ -44,10 +41,8 @@ def test_a_write_that_a_job_makes_through_the_mount_is_saved_or_fails(lab, how):
         assert is_saved or (job.status != 0 and "saved" not in job.output), f"{start.__name__}: {job.status} {job.output}"
 
 
-@pytest.mark.known_bug("f1")
 def test_a_write_through_the_mount_to_a_volume_that_is_full_already_fails(lab):
-    """The same loss needs no colleague and no race, if the client has changed nothing in that volume since it started and so has not heard of its
-    quota. `source | ahead run copier`, where the copier splices, exits 0 and has saved nothing."""
+    """The client has changed nothing in that volume since it started, and so has not heard of its quota."""
     centre = lab.client("centre")
     centre.plain("touch log; truncate -s 1M ballast")
     ahead(f"quota set {lab.folder} / 1MiB")

@@ -59,13 +59,17 @@ class StandIn {
     return 0;
   }
 
-  void finish() {
+  // The mount saves in the background, and tells of a refused write when the file is closed. The
+  // program's own fsync and close will not go through this description.
+  long finish() {
     if (real_ != ours_) job().unseen_writes++;
     if (const Descriptor& file = descriptor(ours_); file.kind == Kind::local && file.may_write())
       note_direct_change(file.id);
     const long offset = ours_ < 0 ? -1 : sys(SYS_lseek, real_, 0, SEEK_CUR);
-    if (offset < 0 || static_cast<uint64_t>(offset) == offset_) return;
-    retry_on_restart([&] { return set_offset(descriptor(ours_), offset); });
+    if (real_ != ours_) AHEAD_PASS(sys(SYS_close, std::exchange(real_, ours_)));
+    if (offset >= 0 && static_cast<uint64_t>(offset) != offset_)
+      retry_on_restart([&] { return set_offset(descriptor(ours_), offset); });
+    return 0;
   }
 
  private:
@@ -94,8 +98,10 @@ class Translation {
     for (size_t i = 0, files = 0; i < roles_.size(); i++) {
       if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].open(call_.arguments[i]));
     }
-    const long result = make_call(call_);
-    for (StandIn& stand_in : stand_ins_) stand_in.finish();
+    long result = make_call(call_);
+    for (StandIn& stand_in : stand_ins_) {
+      if (const long error = stand_in.finish(); error < 0 && result >= 0) result = error;
+    }
     return result;
   }
 
