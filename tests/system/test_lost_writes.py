@@ -144,12 +144,8 @@ def test_a_job_can_append_to_a_local_file_that_allows_nothing_else(lab):
     assert log.read_text() == "one\ntwo\n"
 
 
-@pytest.mark.known_bug("f15")
 def test_an_error_that_a_local_file_system_reports_at_close_reaches_the_program(lab):
-    """A job moves a file of the share to a file system that, like NFS, reports a full quota only at close. Here that is a second mount. The
-    program's close succeeds, it removes the original and exits 0, and the copy is empty. The program's own close comes before the held writes
-    are made, and the supervisor ignores the results of its closes (src/run/supervisor/output/local_effects.cc:156, releaser.cc:134), which
-    the removal does not wait for either."""
+    """A job moves a file of the share to a file system that, like NFS, reports a full quota only at close. Here that is a second mount."""
     client, other, centre = lab.client("client", rtt="40ms"), lab.client("other", rtt="20ms"), lab.client("centre")
     lab.volume("create", "home")
     ahead(f"quota set {lab.folder} home 10MiB")
@@ -169,3 +165,17 @@ os.unlink("original")
         job.tell()
         job.finish(status=None)
         assert "precious" in centre.plain("cat original home/copy || true").output, f"{start.__name__}: status {job.status}"
+
+
+@pytest.mark.parametrize("then", ["", "; rm original"], ids=["ends", "removes"])
+def test_an_error_that_the_file_system_of_standard_output_reports_at_close_fails_the_job(lab, then):
+    client, other, centre = lab.client("client", rtt="40ms"), lab.client("other", rtt="20ms"), lab.client("centre")
+    lab.volume("create", "home")
+    ahead(f"quota set {lab.folder} home 8GiB")
+    centre.plain("printf '%5000s' precious >original")
+    script = f"printf -; echo ready >&3; read; touch flag; printf %s \"$(<original)\"{then}"
+    job = client.start_plain(f"exec {RUN} bash -ec '{script}' 3>&1 >{other.mount}/home/copy", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    centre.plain(f"truncate -s {(8 << 30) - 1024} home/ballast")
+    job.tell()
+    assert job.finish(status=None).status != 0 and "precious" in centre.plain("cat original").output

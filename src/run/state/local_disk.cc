@@ -1,6 +1,10 @@
 #include "run/state/local_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
+
+#include "run/state/job.h"
 
 #include "base/check.h"
 #include "run/state/sys.h"
@@ -36,6 +40,22 @@ FileId LocalInos::id_of(Ino ino) const {
   AHEAD_CHECK(is_local(ino));
   const auto bits = static_cast<uint64_t>(ino);
   return {devices_[(bits >> kShift) - kFirstVolume], bits & ((uint64_t{1} << kShift) - 1)};
+}
+
+bool saves_at_close(int fd, FileId id) {
+  std::atomic<uint64_t>& slot =
+      job().local.known_devices[id.device % std::size(job().local.known_devices)];
+  if (const uint64_t known = slot; known / 2 == id.device) return known % 2;
+  struct statfs system;
+  if (sys(SYS_fstatfs, fd, &system) < 0) return true;
+  constexpr long kLustre = 0x0bd00bd0, kGpfs = 0x47504653, kBeeGfs = 0x19830326;
+  constexpr long kRemote[] = {
+      NFS_SUPER_MAGIC,  FUSE_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, V9FS_MAGIC,
+      CEPH_SUPER_MAGIC, AFS_SUPER_MAGIC,  AFS_FS_MAGIC,     kLustre,          kGpfs,
+      kBeeGfs};
+  const bool is_remote = std::ranges::count(kRemote, system.f_type) > 0;
+  slot = 2 * id.device + is_remote;
+  return is_remote;
 }
 
 std::optional<uint64_t> mount_of_ordinary_folder(const char* path) {

@@ -176,6 +176,9 @@ struct StagingFolder {
 // or in /proc. Returns the id of its mount.
 std::optional<uint64_t> mount_of_ordinary_folder(const char* path);
 
+// Whether the file lies on NFS or its like, which may take a write and refuse it only at close.
+bool saves_at_close(int fd, FileId id);
+
 constexpr uint64_t device_number(uint64_t major, uint64_t minor) {
   return (minor & 0xff) | major << 8 | (minor & ~0xff) << 12;
 }
@@ -193,6 +196,8 @@ struct LocalDisk {
     return scratch_files[id.inode % std::size(scratch_files)];
   }
 
+  // What saves_at_close() has found: twice a device's number, and one more for yes.
+  std::atomic<uint64_t> known_devices[61];
   LocalInos inos;
   DeclaredClaim declared;
   // Rises whenever the job adds, moves or removes a local folder or symbolic link.

@@ -53,11 +53,12 @@ struct Descriptor {
   uint32_t epoll_set = 0;      // it is one that may have Interests
   uint32_t locked_below = 0;   // its fcntl locks on local disk end by here; the largest is endless
   bool was_mapped = false;     // of a local file, whose flock a mapping keeps
-  bool is_listed_by_us = false;   // a local folder whose offsets are vfs/listing.h's cookies
-  bool met_end = false;           // the last read was at the end of the file
-  Description* shared = nullptr;  // once it has been inherited, locked or appended to
-  Description::State own;         // until then; using this takes no lock and is no effect
-  uint64_t dup_group = 0;         // duplicates have the same, and keep `own` the same
+  bool is_listed_by_us = false;     // a local folder whose offsets are vfs/listing.h's cookies
+  bool has_unsaved_writes = false;  // of a local file: see saves_at_close()
+  bool met_end = false;             // the last read was at the end of the file
+  Description* shared = nullptr;    // once it has been inherited, locked or appended to
+  Description::State own;           // until then; using this takes no lock and is no effect
+  uint64_t dup_group = 0;           // duplicates have the same, and keep `own` the same
   ProcName proc;
   FileId id;               // local or inherited
   Position logged_at = 0;  // the anchor of the last look at a local file: see run/state/looks.h

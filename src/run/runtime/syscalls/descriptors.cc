@@ -76,9 +76,12 @@ bool only_asks(unsigned request) {
 long sys_close(int fd) {
   if (is_hidden(fd)) return -EBADF;
   AHEAD_PASS(keep_in_epoll(fd));
+  // A checkpoint that has died may have been told of a failed write in our stead. fsync tells
+  // again.
+  const long saved = descriptor(fd).has_unsaved_writes ? sys(SYS_fsync, fd) : 0;
   const long result = sys(SYS_close, fd);
   if (result != -EBADF) forget(fd);
-  return result;
+  return result < 0 || saved == -EINVAL ? result : saved;
 }
 
 long sys_close_range(unsigned first, unsigned last, unsigned flags) {

@@ -146,6 +146,7 @@ Description* opened_by_supervisor(const Descriptor& file) {
 
 // Runs `attempt(view, subject)` for a change through a writable descriptor.
 long hold_through(int fd, const Descriptor& file, auto attempt) {
+  if (saves_at_close(fd, file.id)) return kMustWait;
   LocalView view;
   File* subject;
   AHEAD_PASS(view.add_descriptor(fd, file.id, file.zone, !opened_by_supervisor(file), subject));
@@ -220,6 +221,8 @@ long write_at(int fd, const Descriptor& file, std::span<const char> bytes, uint6
 long write_now(int fd, Descriptor& file, std::span<const char> bytes,
                std::optional<uint64_t> offset) {
   AHEAD_PASS(replace_stand_in(fd));
+  // Its parent must not hear of its exit before the kernel has closed the file.
+  if (saves_at_close(fd, file.id)) program().touches_outside = file.has_unsaved_writes = true;
   if (offset) return write_at(fd, file, bytes, *offset);
   if (file.flags() & O_APPEND) return append_now(fd, file, bytes);
   return write_at_offset(file, bytes.size(),

@@ -267,6 +267,7 @@ long open_deferred(Target& target, int flags) {
   const FileId id = FileId::of(target.status);
   OwnedFd stand_in(open_as_found(target, stand_in_flags));
   if (stand_in.get() < 0) return stand_in.get() == kRestart ? kRestart : kMustWait;
+  if (writes(flags) && saves_at_close(static_cast<int>(stand_in.get()), id)) return kMustWait;
 
   LocalView view;
   File *file, *folder;
@@ -385,6 +386,7 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   struct stat status;
   if (unnamed.get() < 0 || sys(SYS_fstat, unnamed.get(), &status) < 0)
     return unnamed.get() == kRestart ? kRestart : kMustWait;
+  if (saves_at_close(static_cast<int>(unnamed.get()), FileId::of(status))) return kMustWait;
 
   LocalView view;
   File *file, *folder;

@@ -107,8 +107,9 @@ int Streams::make(Output& output) {
   }
   if (const auto promised = promised_.find(&sink); promised != promised_.end() && output.group)
     promised->second -= std::min(promised->second, output.patch.length);
-  if (sink.id.device == job().settings.device && S_ISREG(sink.status.st_mode)) {
-    Fd& kept = unsaved_[sink.id.inode];
+  if (is_file(sink) &&
+      (sink.id.device == job().settings.device || saves_at_close(sink.fd, sink.id))) {
+    Fd& kept = unsaved_[sink.id.key()];
     if (!kept) kept = Fd(::fcntl(sink.fd, F_DUPFD_CLOEXEC, 0));
     if (!kept) abandon_job("the supervisor has too many files open");
     is_awaited_by_share_ |= output.risk != Risk::none;
@@ -148,8 +149,9 @@ void Streams::finish(const Streamed& streamed) {
 }
 
 void Streams::save_to_share() {
-  for (const auto& [inode, file] : std::exchange(unsaved_, {})) {
-    if (::fsync(file.get()) < 0) abandon_job(system_error("cannot save the job's output").message);
+  for (auto& [key, file] : std::exchange(unsaved_, {})) {
+    if ((::fsync(file.get()) < 0 && errno != EINVAL) || ::close(file.release()) < 0)
+      abandon_job(system_error("cannot save the job's output").message);
   }
 }
 

@@ -32,7 +32,8 @@ class Streams {
   // share, and taken by its stream if it is among that which has been `streamed`.
   void finish(const Streamed& streamed);
   bool has_unsaved() const { return !unsaved_.empty(); }
-  // Waits until the servers have what has been written to inherited files of the share.
+  // Waits until the servers have what has been written to inherited files of the share, or of
+  // another network file system.
   void save_to_share();
   void when_drained(std::function<void()> done);
 
@@ -58,7 +59,7 @@ class Streams {
   Sink* gathered_for_ = nullptr;
   Position first_gathered_ = 0;
   Pieces gathered_;
-  std::map<uint64_t, Fd> unsaved_;  // files of the share, by inode number
+  std::map<Key, Fd> unsaved_;  // files of the share, or of NFS and its like
   bool is_awaited_by_share_ = false;
   // Of files: bytes for which test() has found room, and which have not been made yet.
   std::map<const Sink*, uint64_t> promised_;
