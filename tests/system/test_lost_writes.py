@@ -79,11 +79,8 @@ for name in sorted(os.listdir("dir")):
 
 
 @pytest.mark.parametrize("call", ["os.sendfile(log, 0, None, 100)", "os.splice(0, log, 100)"])
-@pytest.mark.known_bug("f3")
 def test_a_copy_from_standard_input_to_a_local_file_in_append_mode_overwrites_nothing(lab, call):
-    """Linux refuses sendfile and splice to a file in append mode, and callers such as Rust's io::copy then use write. In a job the
-    call succeeds and overwrites the start of the file. The kernel's description of a local file never has O_APPEND (kOurFlags,
-    src/run/runtime/vfs/local_names.cc:16), and io.cc:348 and splice.cc:81 pass the call on before they test the job's own flag."""
+    """Linux refuses sendfile and splice to a file in append mode, and callers such as Rust's io::copy then use write."""
     client, log = lab.client("client"), lab.scratch / "log"
     program = script_file(lab, f"""
 import os
@@ -129,19 +126,17 @@ def test_a_folder_whose_archive_is_lost_stays_in_any_volume(lab):
         assert office.plain("md5sum dir/* || true", cwd=top).output == sums, f"{top}: {job.errors}"
 
 
-@pytest.mark.known_bug("f14")
 def test_a_job_can_append_to_a_local_file_that_allows_nothing_else(lab):
-    """`echo >>log` fails with EPERM in a job if the file is append-only (chattr +a), as audit logs and shell histories may be. The kernel is never
-    given O_APPEND (kOurFlags, src/run/runtime/vfs/local_names.cc:16 and 305)."""
+    """Audit logs and shell histories may be append-only (chattr +a)."""
     client, log = lab.client("client"), lab.scratch / "log"
     log.touch()
     if local(f"chattr +a {log}", status=None).status != 0:
         pytest.skip("needs root, and a file system with that attribute")
     try:
-        client.plain(f"echo one >>{log}"), client.run(f"echo two >>{log}")
+        client.plain(f"echo one >>{log}"), client.run(f"echo two >>{log}; touch flag; echo three >>{log}")
     finally:
         local(f"chattr -a {log}")
-    assert log.read_text() == "one\ntwo\n"
+    assert log.read_text() == "one\ntwo\nthree\n"
 
 
 def test_an_error_that_a_local_file_system_reports_at_close_reaches_the_program(lab):

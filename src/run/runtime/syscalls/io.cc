@@ -341,9 +341,15 @@ long write_bytes(int fd, std::span<const char> bytes) {
   return sys_write(syscall_args(SYS_write, fd, bytes.data(), bytes.size()));
 }
 
+bool appends_unknown_to_kernel(int fd) {
+  const Descriptor& file = descriptor(fd);
+  return file.kind == Kind::local && file.may_write() && file.flags() & O_APPEND;
+}
+
 long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
   if (own_pipe(from) && own_pipe(to) && own_pipe(from)->socket && !offset)
     return sys_splice(from, nullptr, to, nullptr, count, 0);
+  if (appends_unknown_to_kernel(to) && descriptor(from).may_read()) return -EINVAL;
   if (!is_file(from))
     return pass(syscall_args(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
   const Descriptor &source = descriptor(from), &target = descriptor(to);

@@ -19,6 +19,9 @@ long sys_read(const SyscallArgs& call);
 long sys_write(const SyscallArgs& call);
 long sys_getdents64(int fd, char* buffer, unsigned size);
 long sys_getdents(int fd, char* buffer, unsigned size);
+// The kernel's description of a local file lacks O_APPEND, so it would not refuse a splice as it
+// must.
+bool appends_unknown_to_kernel(int fd);
 long sys_sendfile(int to, int from, int64_t* offset, size_t count);
 // `pipe_flags` are for write_pipe().
 long splice_from_file(int from, int64_t* offset, int pipe, size_t count, int pipe_flags);

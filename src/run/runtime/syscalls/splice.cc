@@ -78,6 +78,7 @@ long sys_splice(int from, int64_t* from_offset, int to, int64_t* to_offset, size
                         (target.holds_output && !S_ISCHR(target.stream_type) && !to_offset &&
                          !(flags & SPLICE_F_NONBLOCK) && !from_offset);
   const bool gives_it = is_own_pipe(from) || is_own_stream(from) || is_file(from);
+  if (appends_unknown_to_kernel(to) && count > 0 && source.may_read()) return -EINVAL;
   if (!(is_own_pipe(from) && takes_it) && !(is_own_pipe(to) && gives_it))
     return pass(syscall_args(SYS_splice, from, from_offset, to, to_offset, count, flags), "f-f",
                 "splice");

@@ -302,9 +302,14 @@ long open_now(Target& target, int flags, mode_t mode, const char* reason) {
     AHEAD_PASS(truncation.begin(FileId::of(target.status)));
   const int no_links = target.kernel_follows ? 0 : O_NOFOLLOW;
   Target* const named = &target;
-  const SyscallArgs call =
-      syscall_args(SYS_openat, target.base, target.path, (flags & ~kOurFlags) | no_links, mode);
-  OwnedFd opened(call_with_names({&named, !target.present}, call));
+  const auto open_with = [&](int real_flags) {
+    return call_with_names(
+        {&named, !target.present},
+        syscall_args(SYS_openat, target.base, target.path, real_flags | no_links, mode));
+  };
+  OwnedFd opened(open_with(flags & ~kOurFlags));
+  // After `chattr +a`, a file can be opened in no other way.
+  if (opened.get() == -EPERM && flags & O_APPEND) opened.reset(open_with(flags & ~O_DIRECT));
   // A link has been put there since we looked, which may lead into the share.
   if (opened.get() == -ELOOP && !S_ISLNK(target.status.st_mode)) return kRestart;
   AHEAD_PASS(opened.get());
@@ -322,6 +327,7 @@ long open_at_once(Target& target, int flags) {
   OwnedFd opened(open_as_found(target, real_flags));
   // A held chmod may allow it.
   if (opened.get() == -EACCES && might_have_held_changes(id)) return kMustWait;
+  if (opened.get() == -EPERM && flags & O_APPEND) return kMustWait;
   AHEAD_PASS(opened.get());
   // What we looked at may have been replaced since, which matters if the job holds writes for
   // either file. Installed software is spared the question.
