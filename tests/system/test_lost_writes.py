@@ -97,11 +97,8 @@ except OSError:
         assert log.read_text() == "old entries\nnew", launcher
 
 
-@pytest.mark.known_bug("f4")
 def test_held_output_goes_through_the_descriptor_that_it_was_written_to(lab):
-    """A job inherits two descriptions of one local file, one at its start and one in append mode. What it appends under a guess
-    overwrites the start of the file instead. Held output has one Sink for each inode, with the descriptor of whoever wrote first
-    (find_sink, src/run/runtime/vfs/held.cc:5-10), and the supervisor writes everything through that."""
+    """A job inherits two descriptions of one local file, one at its start and one in append mode."""
     client, file = lab.client("client", rtt="40ms"), lab.scratch / "file"
     for launcher in "", RUN:
         file.write_text("0 records\n")

@@ -59,6 +59,8 @@ struct Descriptor {
   Description* shared = nullptr;    // once it has been inherited, locked or appended to
   Description::State own;           // until then; using this takes no lock and is no effect
   uint64_t dup_group = 0;           // duplicates have the same, and keep `own` the same
+  uint64_t description =
+      0;  // of an inherited regular file: the same for all its duplicates in the job
   ProcName proc;
   FileId id;               // local or inherited
   Position logged_at = 0;  // the anchor of the last look at a local file: see run/state/looks.h

@@ -15,6 +15,7 @@
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/syscalls/status.h"
+#include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/streams.h"
 
@@ -182,8 +183,9 @@ long FileOps::set_flags(int fd, int flags) const {
   const long now = sys(SYS_fcntl, fd, F_GETFL);
   if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
     return std::min(now, 0L);
-  if (file.holds_output && flags == (now | O_APPEND) && !is_committed())
-    return hold_append_mode(fd, file);
+  if (file.holds_output && flags == (now | O_APPEND) && !is_committed()) {
+    if (const long held = hold_append_mode(fd, file); held != kMustWait) return held;
+  }
   AHEAD_PASS(pass(syscall_args(SYS_fcntl, fd, F_SETFL, flags), "", "fcntl"));
   if (file.kind == Kind::inherited)
     file.own.flags = (file.own.flags & ~O_APPEND) | (flags & O_APPEND);

@@ -110,6 +110,7 @@ Descriptor as_inherited(const Descriptor& file) {
           .holds_output = file.kind != Kind::share,
           .stream_type = S_IFREG,
           .own = {.flags = file.flags()},
+          .description = file.shared->opened_at,
           .id = file.kind == Kind::share ? on_share : file.id};
 }
 

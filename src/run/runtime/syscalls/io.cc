@@ -156,7 +156,8 @@ bool is_too_long_to_join(std::span<const iovec> parts) {
 
 long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const FileId id = stream.id;
-  const bool is_on_share = is_inherited_from_share(stream);
+  const uint64_t description = stream.description;
+  const bool appends = stream.flags() & O_APPEND, is_on_share = is_inherited_from_share(stream);
   program().has_held_output |= is_on_share;
   AHEAD_PASS(wait_until_committed("writing outside"));
   AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0])));
@@ -167,7 +168,8 @@ long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   // Others have output held for it, and stream_offset() counts from there.
   const JobLock lock;
   Sink* sink = job().sinks.find(id);
-  if (sink && sink->kind == Sink::Kind::stream) sink->saved_size += written;
+  if (sink && sink->kind == Sink::Kind::stream && (appends || sink->description == description))
+    sink->saved_size += written;
   return written;
 }
 

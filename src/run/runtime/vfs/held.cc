@@ -1,12 +1,17 @@
 #include "run/runtime/vfs/held.h"
 
+#include "run/runtime/vfs/effects.h"
+
 namespace ahead::run {
 
 long find_sink(int fd, FileId id, Sink*& sink) {
   sink = job().sinks.find(id);
   if (sink && sink->kind != Sink::Kind::stream)
     return need_progress("a file that is written in two ways");
+  const uint64_t description = descriptor(fd).description;
+  if (sink && sink->description != description) return kMustWait;
   if (!sink) sink = job().sinks.open_stream(fd, id);
+  if (sink) sink->description = description;
   return sink ? 0 : need_progress("too many local files with held changes");
 }
 

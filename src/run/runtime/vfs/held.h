@@ -5,7 +5,8 @@
 
 namespace ahead::run {
 
-// The sink for the stream that `fd` is open on.
+// The sink for the stream that `fd` is open on. kMustWait if that writes through another
+// description of the file, with an offset and a mode of its own.
 long find_sink(int fd, FileId id, Sink*& sink) REQUIRES_JOB_LOCK;
 
 // These follow admit_effect() with the same risk: see run/runtime/vfs/effects.h.

@@ -1,6 +1,7 @@
 #include "run/runtime/vfs/inherited.h"
 
 #include <asm/termbits.h>
+#include <linux/kcmp.h>
 #include <sys/ioctl.h>
 
 #include "run/runtime/kernel/pointers.h"
@@ -21,6 +22,18 @@ bool can_hold_output(int fd, const struct stat& status) {
   return status.st_rdev != kTerminalMasters && sys(SYS_ioctl, fd, TCGETS, &settings) == 0;
 }
 
+// Where kcmp is forbidden, no two count as the same, which costs only time.
+uint64_t number_description(int fd, FileId id) {
+  const long me = sys(SYS_getpid);
+  for (int other = 0; other < program().descriptor_end; other++) {
+    const Descriptor& known = descriptor(other);
+    if (known.description && known.id == id && sys(SYS_kcmp, me, me, KCMP_FILE, fd, other) == 0)
+      return known.description;
+  }
+  const JobLock lock;
+  return job().journal.tick();
+}
+
 }  // namespace
 
 void adopt_inherited(int fd, bool is_standard) {
@@ -33,6 +46,7 @@ void adopt_inherited(int fd, bool is_standard) {
   adopted.holds_output = can_hold_output(fd, status);
   adopted.is_standard = adopted.holds_output && is_standard;
   adopted.stream_type = status.st_mode & S_IFMT;
+  if (S_ISREG(status.st_mode)) adopted.description = number_description(fd, adopted.id);
   if (is_inherited_from_share(adopted) && adopted.may_write()) {
     const bool has_room = [&] {
       const JobLock lock;

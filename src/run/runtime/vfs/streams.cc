@@ -178,7 +178,8 @@ long stream_offset(int fd, const Descriptor& stream) {
     return wait_until_committed("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Sink* sink = job().sinks.find(stream.id);
-    if (!sink || sink->kind != Sink::Kind::stream) return sys(SYS_lseek, fd, 0, SEEK_CUR);
+    if (!sink || sink->kind != Sink::Kind::stream || sink->description != stream.description)
+      return sys(SYS_lseek, fd, 0, SEEK_CUR);
     return sink->stamp.observe(actor()) ? static_cast<long>(sink->saved_size + sink->held_bytes)
                                         : need_checkpoint();
   });
