@@ -36,11 +36,8 @@ class Watch:
 
 @pytest.mark.parametrize("use, outsider", [("echo won >>$TMPDIR/fifo", "cat fifo"), ("read -r _ <$TMPDIR/fifo", "echo request >fifo")],
                          ids=["writer", "reader"])
-@pytest.mark.known_bug("k6", race=True)
 def test_a_fifo_is_not_opened_for_a_process_that_lost_the_lock(lab, use, outsider):
-    """A job opens its FIFO only if it wins a lock file, and it loses. Yet an outsider who waits at that FIFO is woken: a reader
-    gets the end of the file, and a writer's message is accepted and never read. The supervisor opens the real FIFO for the
-    whole batch before it has tried the batch's effects, which may still fail (src/run/supervisor/output/releaser.cc:52)."""
+    """A job opens its FIFO only if it wins a lock file, and it loses. An outsider who waits at that FIFO must go on waiting."""
     scene = Scene(lab, f"""mkfifo $TMPDIR/fifo; echo ready $TMPDIR; read; read -r _ <old || :; set -C
         if : >$L/lock; then {use}; else echo lost; fi; read""")
     partner = lab.adopt(Job(outsider, scene.ready.split()[1]))

@@ -384,6 +384,7 @@ void Channels::replace_fifo(Pipe& fifo) {
 
 void Channels::tend(Position through) {
   through_ = through = std::max(through, through_);
+  has_fifos_ = false;
   if (job().channels.empty() && mirrors_.empty()) return;
   std::vector<Pipe*> fifos;
   {
@@ -401,6 +402,7 @@ void Channels::tend(Position through) {
     }
   }
 
+  has_fifos_ = !fifos.empty();
   read_news(nullptr);
   must_look_again_ = false;
   for (auto& [fifo, mirror] : mirrors_) mirror.is_wanted = false;

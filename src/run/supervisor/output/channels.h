@@ -28,6 +28,8 @@ class Channels {
   int events() const { return events_; }
   // Brings the real side up to date with what the job did up to this position.
   void tend(Position through);
+  // Whether it then found any FIFO that is still the job's own.
+  bool has_fifos() const { return has_fifos_; }
 
  private:
   // What the supervisor holds of the real FIFO.
@@ -56,6 +58,7 @@ class Channels {
   Fd inotify_, timer_, epoll_;
   std::atomic<int> events_ = -1;
   Position through_ = 0;
+  bool has_fifos_ = false;
   bool must_look_again_ = false;
 };
 

@@ -1,6 +1,6 @@
 #include "run/supervisor/output/releaser.h"
 
-#include <unordered_map>
+#include <map>
 
 #include "run/supervisor/batches/dates.h"
 #include "run/supervisor/batches/rechecks.h"
@@ -52,10 +52,8 @@ void Releaser::tend_channels() {
 }
 
 Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_until) {
-  // Whoever hears that the job has opened a FIFO must find it open.
-  channels_.tend(range.boundary->at);
   std::vector<Output*> outputs;
-  std::unordered_map<Position, std::vector<Output*>> groups;
+  std::map<Position, std::vector<Output*>> groups;
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
     auto* output = record.as<Output>();
     if (!output || output->is_made) return;
@@ -63,6 +61,13 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     outputs.push_back(output);
     if (output->group) groups[output->group].push_back(output);
   });
+  // Whoever hears that the job has opened a FIFO must find it open. But a FIFO that is opened after
+  // an effect that may yet fail may never have been.
+  const auto tend_up_to_group_after = [&](Position made) {
+    const auto next = groups.upper_bound(made);
+    channels_.tend(next == groups.end() ? range.boundary->at : next->first - 1);
+  };
+  tend_up_to_group_after(0);
   LookRepeater repeater;
   if (std::ranges::count(outputs, Risk::check, &Output::risk) > 0) {
     const JobLock lock;
@@ -90,6 +95,7 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     }
     if (error != 0) outside_.lose(*output, error);
     output->is_made = true;
+    if (is_first_of_group && channels_.has_fifos()) tend_up_to_group_after(output->at);
   }
   outside_.flush();
   return outcome;
