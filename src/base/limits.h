@@ -132,7 +132,7 @@ inline constexpr uint64_t kSmallContentJobBytes = 512 * kKiB;  // never waits be
 inline constexpr size_t kSmallContentThreads = 8, kSmallContentJobsPerUser = 6;
 inline constexpr size_t kLargeContentThreads = 4, kLargeContentJobsPerUser = 2;
 inline constexpr uint64_t kMaxPendingChunkBytes = 1 * kGiB;  // confirmed, and not yet in the store
-// A user's first leases in an epoch have a row each, and later ones share a row among so many.
+// A user's first leases in a minute have a row each, and later ones share a row among so many.
 inline constexpr uint64_t kSingleLeasesPerUser = 64, kLeasesPerExtent = 4096;
 
 // Batches that span volumes: see server/sequencer/spanning/read_locks.h. A sequencer counts on its

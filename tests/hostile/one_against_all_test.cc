@@ -130,8 +130,8 @@ TEST(OneAgainstAll, ARenameOutOfAGhostInASnapshotStopsNoServer) {
   EXPECT_TRUE(lab.connect("eve", 1)->begin_session()) << "the server is gone";
 }
 
-// A share has 2^23 leases of numbers, each somebody's for ever, and one user may take them all
-// (sequencer/number_leases.cc:11-28). After that no client can start, restart or not.
+// A share has 2^23 leases of numbers, each somebody's for ever. However many Eve asks for, Alice's
+// client can start afterwards.
 TEST(OneAgainstAll, OneUserCannotUseUpTheSharesNumbers) {
   Lab lab;
   lab.add_user("alice", "1001:1001");

@@ -1,14 +1,18 @@
 #include "server/sequencer/number_leases.h"
 
+#include "base/log.h"
+
 namespace ahead::server {
 namespace {
 
 // The bits above are kept for a snapshot and a volume.
 constexpr uint64_t kLeases = (uint64_t{1} << kSnapshotSlotShift) / kLeaseInos;
+constexpr Time kSinglesCountedFor = 60 * kSecond;
+constexpr FormatVersion kCountedNumbersVersion = 8;
 
 }  // namespace
 
-std::optional<Ino> NumberLeases::grant(uint32_t uid) {
+std::optional<Ino> NumberLeases::grant(uint32_t uid, Time now) {
   User& user = users_[uid];
   if (user.next % kLeasesPerExtent != 0) {
     // Finding the extent's row makes the answer wait until that is saved.
@@ -16,12 +20,25 @@ std::optional<Ino> NumberLeases::grant(uint32_t uid) {
     return Ino{user.next++ * kLeaseInos};
   }
 
+  if (now - user.singles_since > kSinglesCountedFor) user.singles = 0, user.singles_since = now;
   const bool is_extent = ++user.singles > kSingleLeasesPerUser;
   const uint64_t count = is_extent ? kLeasesPerExtent : 1;
   // The first range is nobody's: it holds the root.
-  const uint64_t first = (state_.find(share_key())->leases / count + 1) * count;
-  if (first + count > kLeases) return std::nullopt;
-  state_.change(share_key())->leases = first + count - 1;
+  const ShareRow& share = *state_.find(share_key());
+  const uint64_t first = (share.leases / count + 1) * count, last = first + count - 1;
+  if (const NumbersTakenRow* const row = state_.find(numbers_taken_key(uid)))
+    user.taken = std::max(user.taken, row->leases);
+  if (last >= kLeases || user.taken > (kLeases - share.leases) / 2) {
+    if (!std::exchange(user.was_refused, true)) {
+      log_warning("uid ", uid, " has had ", user.taken, " ranges of inode numbers, and only ",
+                  kLeases - share.leases - 1, " are left: no more of its clients can start");
+    }
+    return std::nullopt;
+  }
+  user.taken += last - share.leases;
+  if (share.cluster_version() >= kCountedNumbersVersion)
+    state_.change(numbers_taken_key(uid)) = NumbersTakenRow{user.taken};
+  state_.change(share_key())->leases = last;
   state_.change(lease_key(first * kLeaseInos)) = LeaseRow{uid, is_extent};
   state_.keep();
   if (is_extent) user.next = first + 1;

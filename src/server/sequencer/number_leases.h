@@ -3,8 +3,12 @@
 // So its row can never be erased.
 //
 // Rows are instead kept few. Every start of a client takes a lease, and a hostile one could take
-// 200,000 a second. After a user's first few in an epoch, his leases therefore come from an extent
-// that one row covers. The whole space of numbers has room for only a million extents.
+// 200,000 a second. After a user's first few in a minute, his leases therefore come from an extent
+// that one row covers. There is room for only 2,048 extents, so a user who merely starts a client
+// every day must never come to need one.
+//
+// Nobody can use up the numbers: a user gets no more once he has had half as many as are left. So
+// one user can have a third of them, and those who have had few are the last to be refused.
 #pragma once
 
 #include "server/sequencer/state/state_cache.h"
@@ -15,8 +19,8 @@ class NumberLeases {
  public:
   explicit NumberLeases(StateCache& state) : state_(state) {}
 
-  // The first of kLeaseInos numbers. Nothing if the share has used up its numbers.
-  std::optional<Ino> grant(uint32_t uid);
+  // The first of kLeaseInos numbers. Nothing if the user has had his share.
+  std::optional<Ino> grant(uint32_t uid, Time now);
   // Only the root volume grants. Any other takes a user's lease on the word of this signature, the
   // first time that a batch brings it, and from then on has a row for it too.
   uint64_t signature_of(uint64_t first, uint32_t uid);
@@ -24,7 +28,10 @@ class NumberLeases {
 
  private:
   struct User {
+    uint64_t taken = 0;  // as in his NumbersTakenRow, which a cluster at version 7 cannot store
     uint64_t singles = 0;
+    Time singles_since = 0;
+    bool was_refused = false;
     uint64_t next = 0;  // in the user's latest extent; a multiple of its size once that is used up
   };
 

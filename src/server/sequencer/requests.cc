@@ -52,7 +52,7 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
     return reply;
   }
   if (options_.volume != VolumeId::root) return {.id = id, .error = EINVAL};
-  const std::optional<Ino> lease = number_leases_.grant(caller.user.uid);
+  const std::optional<Ino> lease = number_leases_.grant(caller.user.uid, now_);
   if (!lease) return {.id = id, .error = ENOSPC};
   const uint64_t signature = number_leases_.signature_of(uint64_t(*lease), caller.user.uid);
   return {.id = id, .lease = lease, .lease_signature = signature};

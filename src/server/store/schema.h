@@ -25,6 +25,7 @@ enum class Table : char {
   old_inodes = 'I',  // the old_ tables are explained in history.h
   old_names = 'N',
   snapshot_plan = 'P',
+  numbers_taken = 'R',
   snapshots = 'S',
   old_xattrs = 'X',
   changes = 'a',  // only in entries
@@ -179,6 +180,13 @@ struct LeaseRow {
   AHEAD_ADDED_FIELDS(is_extent)
 };
 
+// Its key is a uid. In the root volume only, from version 8 on.
+struct NumbersTakenRow {
+  uint64_t leases = 0;  // with those that were passed over to align an extent
+
+  AHEAD_FIELDS(leases)
+};
+
 // Its key has a certificate's serial number, or else 0 and a user's name.
 struct RevokedRow {
   uint32_t generation = 0;  // for a name: certificates of earlier generations are void
@@ -309,6 +317,7 @@ inline Revoke revocation_in(std::string_view key, std::string_view value) {
 }
 // Of the lease that holds this inode or stream number.
 inline Key<LeaseRow> lease_key(uint64_t number) { return {Table::leases, number / kLeaseInos}; }
+inline Key<NumbersTakenRow> numbers_taken_key(uint32_t uid) { return {Table::numbers_taken, uid}; }
 inline Key<NameRow> name_key(Ino folder, std::string_view name) {
   return {Table::names, uint64_t(folder), name};
 }

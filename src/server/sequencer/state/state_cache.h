@@ -148,7 +148,7 @@ class StateCache {
              RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
              RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<WallChange>,
              RowCache<AppendEndsRow>, RowCache<UsageRow>, RowCache<SnapshotRow>,
-             RowCache<SnapshotPlanRow>, RowCache<LineageRow>>
+             RowCache<SnapshotPlanRow>, RowCache<LineageRow>, RowCache<NumbersTakenRow>>
       caches_;
   std::vector<NewChunk> tentative_chunks_;
   bool shares_content_ = false;

@@ -1,0 +1,36 @@
+// The numbers of inodes and streams: nobody can use them up, and none is used twice.
+#include "server/rig.h"
+
+namespace ahead::server {
+namespace {
+
+struct NumbersTest : Rig {
+  NumbersTest() { sequencer->raise_version(kNewestVersion); }
+
+  std::optional<Ino> lease(User& user) { return ask<Reply>(user, Request{1, LeaseInos{}}).lease; }
+  uint64_t leases_given() { return store->latest().get(share_key())->leases; }
+};
+
+TEST_F(NumbersTest, AUserWhoHasHadHisShareGetsNoMoreAfterAFailoverAndOthersDo) {
+  // Each term of office makes him waste the rest of an extent, which is the quickest way.
+  for (bool is_refused = false; !is_refused; take_over()) {
+    for (size_t i = 0; i < kSingleLeasesPerUser; i++) send(ann, Request{1, LeaseInos{}});
+    is_refused = !lease(ann);
+  }
+  for (size_t i = 0; i < kLeasesPerExtent; i++) send(ann, Request{1, LeaseInos{}});
+  take_over();
+  EXPECT_FALSE(lease(ann));
+  EXPECT_LT(leases_given(), (uint64_t{1} << kSnapshotSlotShift) / kLeaseInos / 2);
+  EXPECT_TRUE(lease(bob));
+}
+
+TEST_F(NumbersTest, AUserWhoStartsAClientNowAndThenNeverTakesAnExtent) {
+  for (size_t day = 0; day < 4 * kSingleLeasesPerUser; day++) {
+    pass_time(86'400 * kSecond);
+    ASSERT_TRUE(lease(ann));
+  }
+  EXPECT_LT(leases_given(), kLeasesPerExtent);
+}
+
+}  // namespace
+}  // namespace ahead::server
