@@ -144,12 +144,6 @@ class World {
   const User& intruder() const { return intruder_; }
   const std::vector<Ino>& inodes() const { return inodes_; }
   std::string private_content() const { return block_of(secret_); }
-  // The intruder's numbers are theirs for good, so making a file with one tells whether its last
-  // file has been collected. docs/security.md admits that.
-  bool reuses_a_number(const Step& step) const {
-    const auto* mutation = std::get_if<Mutation>(&step);
-    return mutation && mutation->verb == Verb::create && mutation->ino == areas_[0].file;
-  }
 
   // In the other world the owner does nothing, and as much time passes.
   void let_the_owner_work(size_t area, size_t action, bool really) {
@@ -433,8 +427,7 @@ class Siege {
   void take_a_turn() {
     const size_t turn = inventor_.below(16);
     if (turn < 6) {
-      auto steps = inventor_.make<std::vector<Step>>();
-      std::erase_if(steps, [&](const Step& step) { return busy_.reuses_a_number(step); });
+      const auto steps = inventor_.make<std::vector<Step>>();
       in_both([&](World& world) { return world.attack(steps); });
     } else if (turn < 10) {
       const ToServer message = turn < 9 ? inventor_.make<Request>() : inventor_.make<ToServer>();

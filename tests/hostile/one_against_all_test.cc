@@ -330,9 +330,8 @@ TEST(OneAgainstAll, QueuedContentJobsHoldUpNoWriterInAnotherVolume) {
       << " of Eve's batches";
 }
 
-// A removed folder's last place keeps it closed in the snapshots, but only until a live inode has
-// its number again (store/access.cc:106-109), and whoever made it may use that number once more
-// (sequencer/transaction.cc:233). Eve makes a new folder with it, and the snapshot opens.
+// A removed folder's last place keeps it closed in the snapshots. Eve tries to replace that place,
+// with a new folder that has the same number.
 TEST(OneAgainstAll, UsingANumberAgainReopensNothingInASnapshot) {
   Lab lab(1, "--set 'orphan_grace = \"1s\"'");
   const auto ann = lab.session("ann", "1001:1001"), eve = lab.session("eve", "1003:1003");
@@ -364,9 +363,8 @@ TEST(OneAgainstAll, UsingANumberAgainReopensNothingInASnapshot) {
   EXPECT_FALSE(eve->has_heard("secret design"));
 }
 
-// The same cause as above. A client takes an inode that has a version it knows for the one that it
-// has (client/cache/index.cc:125-128), and the new file with the old number starts again at 0. So
-// Ann reads the removed file's bytes under the new name, and the sequencer confirms her guess.
+// A client takes an inode with a number and version that it knows for the one that it has. So Ann
+// would read the removed file's bytes under the new name.
 TEST(OneAgainstAll, UsingANumberAgainGivesNoColleagueAWrongAnswer) {
   Lab lab(1, "--set 'orphan_grace = \"1s\"'");
   lab.mount("ann", "1001:1001");

@@ -11,8 +11,6 @@ KNOWN_BUGS = {
     "OneAgainstAll.FloorsOfEndedStreamsTakeNoGreatMemory": "s7",
     "OneAgainstAll.HandlesPassedOnTakeNoGreatMemory": "s8",
     "OneAgainstAll.QueuedContentJobsHoldUpNoWriterInAnotherVolume": "s9",
-    "OneAgainstAll.UsingANumberAgainReopensNothingInASnapshot": "s10",
-    "OneAgainstAll.UsingANumberAgainGivesNoColleagueAWrongAnswer": "s10",
     "OneAgainstAll.CostlyFetchesHoldUpNoOtherUser": "s13",
     "OneAgainstAll.AUserWhoIsShutOutKeepsNoLockByStayingAway": "s17",
     "OneAgainstAll.TheRowCacheKeepsToItsSize": "s18",

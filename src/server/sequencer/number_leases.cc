@@ -69,4 +69,17 @@ bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid) {
   return first && first->is_extent && first->uid == uid;
 }
 
+void note_collected(StateCache& state, Ino ino) {
+  if (state.find(share_key())->cluster_version() < kCountedNumbersVersion) return;
+  std::optional<UsedNumbersRow>& row = state.change(used_numbers_key(ino));
+  (row ? *row : row.emplace()).add(ino);
+}
+
+bool has_been_used(StateCache& state, Ino ino) {
+  const UsedNumbersRow* const row = state.find(used_numbers_key(ino));
+  if (state.find(ino) || (row && row->has(ino))) return true;
+  // This is the only trace of one that was collected before version 8.
+  return state.has_snapshots() && state.find(in_slot(SnapshotSlot::remains, ino));
+}
+
 }  // namespace ahead::server

@@ -41,4 +41,9 @@ class NumberLeases {
 
 bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid);
 
+// Clients' caches and the snapshots know an inode by its number alone, so a new file with an old
+// number would be taken for the old file. The first makes a tentative change.
+void note_collected(StateCache& state, Ino ino);
+bool has_been_used(StateCache& state, Ino ino);
+
 }  // namespace ahead::server

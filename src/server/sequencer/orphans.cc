@@ -1,5 +1,6 @@
 #include "server/sequencer/orphans.h"
 
+#include "server/sequencer/number_leases.h"
 #include "server/sequencer/transaction.h"
 
 namespace ahead::server {
@@ -61,6 +62,7 @@ size_t Orphans::erase(Position since, Ino ino) {
                                                  .homes = row->homes,
                                                  .named_at = row->named_at};
   }
+  note_collected(state_, ino);
   state_.change(inode_key(ino)).reset();
   state_.change(locks_key(ino)).reset();
   return has_xattrs && state_.has_snapshots() ? kWeightOfXattrs : 1;

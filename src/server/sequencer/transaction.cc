@@ -230,7 +230,7 @@ bool Transaction::takes_room(const Mutation& mutation) {
 int Transaction::check_new_ino(Ino ino) {
   if (is_volume_root(ino)) return is_server_ && ino != Ino::root && !state_.find(ino) ? 0 : EINVAL;
   const bool is_ours = is_leased_to(state_, number_within_volume(ino), user_.uid);
-  return is_ours && !state_.find(ino) ? 0 : EINVAL;
+  return is_ours && !has_been_used(state_, ino) ? 0 : EINVAL;
 }
 
 int Transaction::check_original(const Mutation& mutation) {

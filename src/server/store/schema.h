@@ -27,6 +27,7 @@ enum class Table : char {
   snapshot_plan = 'P',
   numbers_taken = 'R',
   snapshots = 'S',
+  used_numbers = 'U',
   old_xattrs = 'X',
   changes = 'a',  // only in entries
   origins = 'b',  // only in entries that version 0.1 wrote, and ignored
@@ -187,6 +188,25 @@ struct NumbersTakenRow {
   AHEAD_FIELDS(leases)
 };
 
+// Which of a run of numbers belonged to inodes that have been collected. From version 8 on.
+struct UsedNumbersRow {
+  static constexpr uint64_t kNumbers = 4096;
+
+  bool has(Ino ino) const {
+    const uint64_t place = uint64_t(ino) % kNumbers;
+    return place / 8 < bits.size() && (uint8_t(bits[place / 8]) >> place % 8 & 1);
+  }
+  void add(Ino ino) {
+    const uint64_t place = uint64_t(ino) % kNumbers;
+    bits.resize(std::max<size_t>(bits.size(), place / 8 + 1));
+    bits[place / 8] |= static_cast<char>(1 << place % 8);
+  }
+
+  std::string bits;
+
+  AHEAD_FIELDS(bits)
+};
+
 // Its key has a certificate's serial number, or else 0 and a user's name.
 struct RevokedRow {
   uint32_t generation = 0;  // for a name: certificates of earlier generations are void
@@ -318,6 +338,9 @@ inline Revoke revocation_in(std::string_view key, std::string_view value) {
 // Of the lease that holds this inode or stream number.
 inline Key<LeaseRow> lease_key(uint64_t number) { return {Table::leases, number / kLeaseInos}; }
 inline Key<NumbersTakenRow> numbers_taken_key(uint32_t uid) { return {Table::numbers_taken, uid}; }
+inline Key<UsedNumbersRow> used_numbers_key(Ino ino) {
+  return {Table::used_numbers, uint64_t(ino) / UsedNumbersRow::kNumbers};
+}
 inline Key<NameRow> name_key(Ino folder, std::string_view name) {
   return {Table::names, uint64_t(folder), name};
 }

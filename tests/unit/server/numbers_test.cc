@@ -32,5 +32,17 @@ TEST_F(NumbersTest, AUserWhoStartsAClientNowAndThenNeverTakesAnExtent) {
   EXPECT_LT(leases_given(), kLeasesPerExtent);
 }
 
+TEST_F(NumbersTest, TheNumberOfACollectedInodeIsRefusedForGoodAndItsNeighboursAreNot) {
+  const Ino before = ann.new_ino(), named = ann.new_ino(), unnamed = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "f", named), remove(Ino::root, "f"),
+                           create(Ino::root, "", unnamed)}));
+  for (int i = 0; i < 3; i++) pass_time(600 * kSecond);
+  ASSERT_FALSE(row(named) || row(unnamed));
+  take_over();
+  EXPECT_EQ(error_of(ann, create(Ino::root, "g", named)), EINVAL);
+  EXPECT_EQ(error_of(ann, create(Ino::root, "g", unnamed, S_IFDIR | 0777)), EINVAL);
+  EXPECT_TRUE(passes(ann, {create(Ino::root, "g", before), create(Ino::root, "h", ann.new_ino())}));
+}
+
 }  // namespace
 }  // namespace ahead::server

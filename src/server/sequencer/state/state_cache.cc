@@ -163,6 +163,7 @@ void StateCache::close_entry() {
   cache<LeaseRow>().trim(kFewRows, committed_);
   cache<StreamRow>().trim(kFewRows, committed_);
   cache<UsageRow>().trim(kFewRows, committed_);
+  cache<UsedNumbersRow>().trim(kFewRows, committed_);
 }
 
 }  // namespace ahead::server

@@ -148,7 +148,8 @@ class StateCache {
              RowCache<OrphanRow>, RowCache<LeaseRow>, RowCache<StreamRow>, RowCache<ShareRow>,
              RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<WallChange>,
              RowCache<AppendEndsRow>, RowCache<UsageRow>, RowCache<SnapshotRow>,
-             RowCache<SnapshotPlanRow>, RowCache<LineageRow>, RowCache<NumbersTakenRow>>
+             RowCache<SnapshotPlanRow>, RowCache<LineageRow>, RowCache<NumbersTakenRow>,
+             RowCache<UsedNumbersRow>>
       caches_;
   std::vector<NewChunk> tentative_chunks_;
   bool shares_content_ = false;
