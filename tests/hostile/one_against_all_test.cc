@@ -109,9 +109,8 @@ TEST(OneAgainstAll, ALargeBatchOfForeignGuessesStopsNoServer) {
   EXPECT_TRUE(lab.connect("eve", 1)->begin_session()) << "the server is gone";
 }
 
-// Before it judges a batch, the sequencer looks up the source of each late rename, with no check of
-// the folder (sequencer/timestamps.cc:170). In a snapshot of a volume at depth two, a ghost's name
-// is found but the ghost is not, and sequencer/transaction.cc:145 follows the null pointer.
+// The sequencer looks up the source of each late rename before it has checked the folder. In a
+// snapshot of a volume at depth two, a ghost's name is found but the ghost is not.
 TEST(OneAgainstAll, ARenameOutOfAGhostInASnapshotStopsNoServer) {
   Lab lab;
   lab.session("root")->create(kRoot, "projects", S_IFDIR | 0755);

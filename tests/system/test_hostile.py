@@ -4,7 +4,6 @@ from harness.googletest import cases_of, run_case
 
 KNOWN_BUGS = {
     "OneAgainstAll.ALargeBatchOfForeignGuessesStopsNoServer": "s1",
-    "OneAgainstAll.ARenameOutOfAGhostInASnapshotStopsNoServer": "s2",
     "OneAgainstAll.LeasesBelowAFolderCannotKeepItsOwnerFromClosingIt": "s4",
     "OneAgainstAll.AProposalOfAWallCannotKeepTheOwnerFromClosingTheFolder": "s5",
     "OneAgainstAll.RepeatedGuardsTakeNoGreatMemory": "s6",

@@ -152,7 +152,7 @@ bool BatchStamper::publishes_late(const Mutation& mutation) const {
 // Editors and `sed -i` write a new file and rename it over the source. Nobody has read the new
 // file, so only the rename is late, and yet it is the time of the write that `make` will look at.
 // So the batch's earlier changes to a file that is renamed or linked late count as late too.
-void BatchStamper::look_ahead(const Mutation& mutation, const StepReader& rest, View& share) {
+void BatchStamper::look_ahead(const Mutation& mutation, const StepReader& rest) {
   if (!all_.reads_ || std::exchange(looked_ahead_, true)) return;
   std::vector<std::tuple<Ino, std::string_view, Ino>> created;
   const auto look_at = [&](const Mutation& next) {
@@ -166,13 +166,16 @@ void BatchStamper::look_ahead(const Mutation& mutation, const StepReader& rest, 
     Ino file = next.ino;
     if (next.verb == Verb::rename && made != created.rbegin() + searched) {
       file = std::get<2>(*made);
-    } else if (next.verb == Verb::rename) {
-      share.find(next.folder, next.name, file);
+    } else if (next.verb == Verb::rename && next.name.size() <= kMaxName) {
+      // Nobody has checked the folder yet. If the user may not search it, the batch will fail.
+      if (const NameRow* const row = all_.state_.find(name_key(next.folder, next.name)))
+        file = row->ino;
     }
     published_late_.insert(file);
   };
   look_at(mutation);
   for (StepReader reader = rest; const Step* step = reader.next();) {
+    if (all_.state_.is_over_budget()) break;
     if (const auto* next = std::get_if<Mutation>(step)) look_at(*next);
   }
   published_late_.erase(Ino::none);

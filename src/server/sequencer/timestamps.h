@@ -116,7 +116,7 @@ class BatchStamper {
   // The guess has held. `row` is its subject, or for a name its folder.
   void note_read(const Guess& guess, const InodeRow& row);
   // Before each mutation. `rest` has the steps that follow it.
-  void look_ahead(const Mutation& mutation, const StepReader& rest, View& share);
+  void look_ahead(const Mutation& mutation, const StepReader& rest);
   // Returns the mutation with the time that it is to have.
   Mutation stamp(const Mutation& mutation, const Plan& plan);
   // As edit() in fs/rules.h, for the mutation that was stamped last.

@@ -53,7 +53,7 @@ bool Transaction::run(Territory& territory, bool foreign_are_checked) {
       continue;
     }
     last_mutation_ = index;
-    stamper_.look_ahead(std::get<Mutation>(*step), reader, *this);
+    stamper_.look_ahead(std::get<Mutation>(*step), reader);
     if (const int error = make(std::get<Mutation>(*step))) {
       conflicts_.push_back({index, error});
       break;
