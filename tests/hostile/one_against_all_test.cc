@@ -95,9 +95,8 @@ class TwoVolumes {
 // A guess that volume 1 must check, and finds right.
 constexpr Guess kAboutTheOtherVolume{Aspect::name, kVolumeRoot, "absent", 0};
 
-// A batch just under the largest message holds guesses about another volume. Its home wraps them in
-// a FromVolume, which is a little larger, and sends that without looking at its size
-// (frontend/volume_links.cc:48), so the server aborts at wire/net/message.cc:82.
+// A batch just under the largest message holds guesses about another volume. Wrapped in a
+// FromVolume, they would be over it.
 TEST(OneAgainstAll, ALargeBatchOfForeignGuessesStopsNoServer) {
   Lab lab;
   administer(lab, "volume create", "tools --mode 1777");

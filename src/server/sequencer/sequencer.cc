@@ -279,6 +279,7 @@ bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
 Status Sequencer::try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,
                                     Attempt& attempt) {
   const Coordinator::Admission admission = coordinator_.admit(caller, batch, time_of_day_);
+  if (admission.is_too_large) return Error{EPROTO, "a batch guesses too much about other volumes"};
   if (admission.obstacle) {
     attempt.progress = {Progress::Kind::waiting, admission.obstacle};
     return {};

@@ -31,6 +31,7 @@ class Connection {
     std::function<void()> on_drained;
     // Called once, last, also after close(). EACCES: credentials were refused, ours or theirs.
     // EPROTO: a malformed or oversized message. ECANCELED: close().
+    // EMSGSIZE: send() was given too much.
     // The message is "<peer_address()>: <reason>".
     std::function<void(Error why)> on_close;
     // Optional. Asked before the connection holds over kSmallMessageBytes of messages that it has

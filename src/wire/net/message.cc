@@ -79,8 +79,7 @@ std::vector<Piece> pieces_of(std::string_view payload) {
 }  // namespace
 
 Message::Message(std::string bytes) {
-  AHEAD_CHECK(bytes.size() <= kMaxMessageBytes);
-  auto smaller = compress(bytes);
+  auto smaller = bytes.size() <= kMaxMessageBytes ? compress(bytes) : std::nullopt;
   compressed_ = smaller.has_value();
   payload_ = std::make_shared<const std::string>(std::move(smaller ? *smaller : bytes));
 }

@@ -16,7 +16,7 @@ enum class Lane : uint8_t { urgent, bulk };
 // Copies are cheap, so one can go to many connections.
 class Message {
  public:
-  // At most kMaxMessageBytes.
+  // One of over kMaxMessageBytes closes the connection that it is given to.
   Message(std::string bytes);
 
   const std::string& payload() const { return *payload_; }

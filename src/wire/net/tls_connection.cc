@@ -203,6 +203,13 @@ void TlsConnection::resume_reading() {
 void TlsConnection::send(Message message, Lane lane) {
   const std::lock_guard lock(mutex_);
   if (refusing_) return;
+  // Its size may have been chosen by a peer, so this is no assertion. Nothing may overtake it.
+  if (message.payload().size() > kMaxMessageBytes) {
+    refusing_ = ending_ = true;
+    return asio::post(io_, [self = shared_from_this()] {
+      self->fail({EMSGSIZE, "a message is too large to send"});
+    });
+  }
   writer_.push(std::move(message), lane);
   was_backlogged_ |= writer_.queued_bytes() >= kSendBacklogBytes;
   if (!std::exchange(writing_, true)) soon(&TlsConnection::write);

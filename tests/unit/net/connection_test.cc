@@ -250,5 +250,14 @@ TEST_F(ConnectionTest, ExpiredCredentialsAreReportedAtOnce) {
   EXPECT_TRUE(expired.error().message.ends_with("expired"));
 }
 
+TEST_F(ConnectionTest, AMessageThatIsTooLargeClosesItsConnectionAndNothingFollowsIt) {
+  connect();
+  client.connection->send(std::string(kMaxMessageBytes + 1, 'x'));
+  client.connection->send(std::string("later"));
+  run_until([&] { return client.closed && server.closed; });
+  EXPECT_EQ(client.closed->code, EMSGSIZE);
+  EXPECT_TRUE(server.messages.empty());
+}
+
 }  // namespace
 }  // namespace ahead

@@ -7,6 +7,9 @@ namespace {
 
 // A writer is usually through after one of these. If not, it is waiting for a recall.
 constexpr uint32_t kQuickRetries = 8;
+// A check must fit in one message with its handles and guards, on a link that everybody shares.
+// Our own clients close a batch at a tenth of this.
+constexpr size_t kMostForeignStepBytes = kMaxMessageBytes / 2;
 
 bool has_passed(const std::optional<Judgement>& answer) {
   return answer && answer->verdict.outcome == Verdict::Outcome::passed;
@@ -38,6 +41,7 @@ Coordinator::Admission Coordinator::admit(const Caller& caller, const Batch& bat
   }
 
   Waiter& waiter = waiter_for(caller, batch, time_of_day);
+  if (waiter.step_bytes > kMostForeignStepBytes) return {.is_too_large = true};
   if (waiter.asked == 0) waiter.asked = neighbours_.now();
   if (has_foreign_date && !waiter.has_tried_to_convert) {
     // A date that cannot be converted is refused, and the job takes another. So it is not held up
@@ -122,6 +126,7 @@ void Coordinator::split(const Caller& caller, const Batch& batch, Time time_of_d
     part.batch.stream = batch.stream;
     part.batch.id = batch.id;
     part.batch.steps = std::move(gathered.writer).finish();
+    waiter.step_bytes += part.batch.steps.size();
   }
 }
 

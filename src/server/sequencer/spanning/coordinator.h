@@ -23,6 +23,7 @@ class Coordinator {
   struct Admission {
     const void* obstacle = nullptr;  // if it has to wait
     bool is_skipped = false;
+    bool is_too_large = false;            // to be sent to other volumes
     std::optional<VolumeId> unreachable;  // why, unless its predecessor did not pass
     std::optional<uint32_t> checked;      // how many foreign guesses have been judged
     std::optional<Time> date;             // by our clock, if the batch's own is by another volume's
@@ -75,7 +76,8 @@ class Coordinator {
     std::optional<Time> converted_date;
     bool has_tried_to_convert = false;
     bool mutates = false;
-    uint64_t heard = 0;  // the number of its latest answer among all the news
+    size_t step_bytes = 0;  // of all its parts
+    uint64_t heard = 0;     // the number of its latest answer among all the news
     std::vector<Part> parts;
     uint32_t refusals = 0;  // for the sake of older writers, since the last tick
   };

@@ -15,6 +15,11 @@ Time at_least(Time span) {
 
 }  // namespace
 
+size_t Neighbours::bytes_of(const CheckGuesses& check) {
+  return sizeof check + check.batch.steps.size() + sizeof(StreamId) * check.batch.guards.size() +
+         sizeof(SignedHandle) * check.handles.size();
+}
+
 Neighbours::Neighbour& Neighbours::writing_to(VolumeId volume) {
   has_unsent_ = true;
   return neighbours_[volume];
@@ -22,8 +27,7 @@ Neighbours::Neighbour& Neighbours::writing_to(VolumeId volume) {
 
 uint64_t Neighbours::ask(VolumeId volume, VolumeQuestion::Body body, OnAnswer on_answer) {
   const auto* const check = std::get_if<CheckGuesses>(&body);
-  const size_t bytes =
-      check ? check->batch.steps.size() + sizeof(SignedHandle) * check->handles.size() : 0;
+  const size_t bytes = check ? bytes_of(*check) : sizeof(AwaitBatch);
   if (neighbours_[volume].unsent_bytes + bytes > kBatchTargetBytes) flush();
   questions_[++last_question_] = {volume, check != nullptr, std::move(on_answer)};
   Neighbour& neighbour = writing_to(volume);

@@ -24,6 +24,9 @@ class Neighbours {
   void set_clock(Time now) { now_ = now; }
   Time now() const { return now_; }
 
+  // About what it takes in memory, which is more than in a message.
+  static size_t bytes_of(const CheckGuesses& check);
+
   uint64_t ask(VolumeId volume, VolumeQuestion::Body body, OnAnswer on_answer);
   // Sets `question` to 0, and releases its read locks if it has any.
   void forget(uint64_t& question);
