@@ -200,7 +200,10 @@ inline constexpr int kYoungHandshakeSeconds = 10;
 // A message up to this size is always read. A larger one counts against its user's memory.
 inline constexpr size_t kSmallMessageBytes = 160 * kKiB;
 inline constexpr size_t kMaxPeerConnections = 1024;
-inline constexpr size_t kReservedDescriptors = 6144;  // of a server: its store's, and its peers'
+inline constexpr size_t kReservedDescriptors = 6144;  // for a volume: its store's, and its peers'
+// No client is accepted while a server has only this many free, or an eighth of all.
+inline constexpr size_t kSpareDescriptors = 2048;
+inline constexpr size_t kMaxMonitorConnections = 16;  // a further one displaces the oldest
 
 // Jobs.
 inline constexpr uint64_t kLeastMaxUndo = 1 * kMiB;

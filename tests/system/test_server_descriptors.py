@@ -31,11 +31,9 @@ def stops_a_server(lab, port, connections):
 
 
 @pytest.mark.lab(servers=3, seconds=115)
-@pytest.mark.known_bug("c9")
 def test_strangers_at_the_metrics_port_do_not_stop_the_servers(lab):
-    """The clients' and the peers' ports keep a reserve of descriptors, but Monitor::accept (src/server/frontend/monitor.cc:74) takes
-    connections without limit, from anybody, and keeps each for 5 s. Once none is left, the next write of `cluster/memory` fails with
-    EMFILE, and that ends the server (src/server/cluster/node.cc:143)."""
+    """Anybody can connect to the metrics port. A server that let them have its last descriptor could not write
+    `cluster/memory`."""
     restart_with_few_descriptors(lab, 2000)
     fresh_client(lab).start_plain("while :; do touch f; sleep 0.05; done")
     for port in "listen", "metrics", "metrics", "metrics":  # the first is the control
@@ -43,11 +41,9 @@ def test_strangers_at_the_metrics_port_do_not_stop_the_servers(lab):
 
 
 @pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=115)
-@pytest.mark.known_bug("c16")
 def test_a_crowd_at_the_clients_port_does_not_stop_servers_that_have_many_volumes(lab):
-    """The reserve of descriptors is fixed, at 6,144 or half the limit (src/server/frontend/server.cc:118). But each volume takes 16 when it
-    is empty, and its store up to 4,096 more (src/server/store/database.cc:153). A crowd that takes the rest then leaves none for
-    `cluster/memory`, and EMFILE ends the server, here all three. Without the crowd they run."""
+    """Each volume takes descriptors, and these take more than half of all. A crowd must not get the rest, and clients are
+    served once it has gone."""
     restart_with_few_descriptors(lab, 800)
     for number in range(24):
         lab.volume("create", f"v{number}")
@@ -55,3 +51,4 @@ def test_a_crowd_at_the_clients_port_does_not_stop_servers_that_have_many_volume
     assert not stops_a_server(lab, "listen", 0)
     for _ in range(3):
         assert not stops_a_server(lab, "listen", 800), last_words(lab, 1, 2, 3)
+    lab.client("latecomer").plain("echo served >v0/f")

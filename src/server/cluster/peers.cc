@@ -103,11 +103,12 @@ Status Peers::start(Service service) {
   };
   const std::string address =
       config_.routed(listening(config_.local(*Address::parse(config_.address()))).text());
-  auto listener =
-      Listener::open(threads_->io, tls_,
-                     {.address = address,
-                      .on_accept = on_accept,
-                      .most_connections = std::min(kMaxPeerConnections, most_descriptors() / 8)});
+  auto listener = Listener::open(
+      threads_->io, tls_,
+      {.address = address,
+       .on_accept = on_accept,
+       .most_connections = std::min(kMaxPeerConnections, most_descriptors() / 8),
+       .spare_descriptors = std::min(most_descriptors() / 8, kSpareDescriptors) / 2});
   AHEAD_TRY(listener);
   threads_->listener = std::move(*listener);
   asio::post(threads_->io, [this] { tick(); });

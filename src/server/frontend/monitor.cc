@@ -75,12 +75,26 @@ void Monitor::accept() {
   const auto exchange = std::make_shared<Exchange>(acceptor_.get_executor());
   acceptor_.async_accept(exchange->socket, [this, exchange](std::error_code error) {
     if (!error) {
+      make_room();
+      exchanges_.push_back(exchange);
       serve(exchange);
       return accept();
     }
     exchange->timer.expires_after(100ms);
     exchange->timer.async_wait([this, exchange](std::error_code) { accept(); });
   });
+}
+
+// Anybody can connect here, and say nothing. Prometheus asks at once, so it is the oldest that
+// goes.
+void Monitor::make_room() {
+  std::erase_if(exchanges_, [](const auto& one) { return one.expired(); });
+  if (exchanges_.size() < kMaxMonitorConnections) return;
+  if (const std::shared_ptr<Exchange> oldest = exchanges_.front().lock()) {
+    std::error_code ignored;
+    oldest->socket.close(ignored);
+  }
+  exchanges_.pop_front();
 }
 
 void Monitor::serve(const std::shared_ptr<Exchange>& exchange) {

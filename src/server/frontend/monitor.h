@@ -1,6 +1,7 @@
 #pragma once
 
 #include <asio/ip/tcp.hpp>
+#include <deque>
 
 #include "server/frontend/services.h"
 
@@ -21,12 +22,14 @@ class Monitor {
       : acceptor_(std::move(acceptor)), services_(services) {}
 
   void accept();
+  void make_room();
   void serve(const std::shared_ptr<Exchange>& exchange);
   std::string respond(std::string_view request) const;
   std::string metrics() const;
 
   asio::ip::tcp::acceptor acceptor_;
   Services& services_;
+  std::deque<std::weak_ptr<Exchange>> exchanges_;  // oldest first
 };
 
 }  // namespace ahead::server

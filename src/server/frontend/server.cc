@@ -114,8 +114,8 @@ class RunningServer final : public Server, private LogListener {
          .on_accept = [this](auto connection) { return attend(std::move(connection)); },
          .place = [this]() -> asio::io_context& { return loops_[placed_++ % loops_.size()].io; },
          .offload = [this](std::function<void()> step) { asio::post(greeters_, std::move(step)); },
-         .most_connections =
-             most_descriptors() - std::min(most_descriptors() / 2, kReservedDescriptors)});
+         .reserved_descriptors = kReservedDescriptors,
+         .spare_descriptors = std::min(most_descriptors() / 8, kSpareDescriptors)});
     AHEAD_TRY(listener);
     listener_ = std::move(*listener);
     if (!config_.metrics.empty()) {

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "base/program.h"
 #include "wire/net/address.h"
 
 namespace ahead::inline wire {
@@ -19,6 +20,13 @@ Result<tcp::acceptor> listen_on(const asio::any_io_executor& io, const std::stri
   } catch (const std::system_error& error) {
     return system_error("cannot listen on " + address, error.code());
   }
+}
+
+bool has_descriptor_for(tcp::acceptor& acceptor, size_t spare) {
+  const int lowest_free = ::fcntl(acceptor.native_handle(), F_DUPFD_CLOEXEC, 0);
+  if (lowest_free < 0) return false;
+  ::close(lowest_free);
+  return lowest_free + spare < most_descriptors();
 }
 
 }  // namespace ahead::inline wire

@@ -96,6 +96,11 @@ class Listener {
     // For the whole port. Further ones wait in the kernel, so that a crowd cannot take all the
     // process's descriptors. Those that have not proved who they are may be closed to make room.
     size_t most_connections = SIZE_MAX;
+    // What its owner may come to need for files. The port leaves the sum for all its listeners, up
+    // to half of the process's descriptors.
+    size_t reserved_descriptors = 0;
+    // The port also accepts nothing while only this many are free, whoever has the others.
+    size_t spare_descriptors = 0;
   };
 
   static Result<std::unique_ptr<Listener>> open(asio::io_context& io, std::shared_ptr<Tls> tls,

@@ -3,6 +3,8 @@
 #include <asio/steady_timer.hpp>
 #include <atomic>
 
+#include "base/program.h"
+
 namespace ahead::inline wire {
 namespace {
 
@@ -33,7 +35,7 @@ void discard_input(const std::shared_ptr<Lingering>& state) {
 void close_gently(asio::ip::tcp::socket socket) {
   std::error_code ignored;
   socket.shutdown(asio::socket_base::shutdown_send, ignored);
-  if (lingering >= kMostLingering) return;
+  if (lingering >= std::min(kMostLingering, most_descriptors() / 32)) return;
   lingering++;
   const std::shared_ptr<Lingering> state(new Lingering{std::move(socket)});
   state->deadline.async_wait([state](std::error_code error) { state->socket.close(error); });

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/program.h"
 #include "wire/net/acceptor.h"
 #include "wire/net/address.h"
 #include "wire/net/tls_connection.h"
@@ -144,7 +145,9 @@ class Port {
   bool add(const std::string& name, std::shared_ptr<Route> route) {
     const std::lock_guard lock(mutex_);
     most_connections_ = std::min<size_t>(most_connections_, route->options.most_connections);
-    if (!routes_.emplace(name, std::move(route)).second) return false;
+    if (!routes_.emplace(name, route).second) return false;
+    reserved_ += route->options.reserved_descriptors;
+    spare_ = std::max<size_t>(spare_, route->options.spare_descriptors);
     if (thread_.joinable()) return true;
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "port");
@@ -160,6 +163,7 @@ class Port {
     const std::shared_ptr<Route> route = routes_.extract(name).mapped();
     const std::lock_guard stopping(route->stopping);
     route->stopped = true;
+    reserved_ -= route->options.reserved_descriptors;
   }
 
  private:
@@ -167,8 +171,14 @@ class Port {
     std::atomic<size_t> open = 0, steps_waiting = 0;
   };
 
+  bool is_full() {
+    const size_t all = most_descriptors(), unreserved = all - std::min<size_t>(reserved_, all / 2);
+    return counts_->open >= std::min<size_t>(most_connections_, unreserved) ||
+           !has_descriptor_for(acceptor_, spare_);
+  }
+
   void accept_next() {
-    if (counts_->open >= most_connections_ || handshakes_.are_too_many()) return make_room();
+    if (is_full() || handshakes_.are_too_many()) return make_room();
     // Handshakes that have begun come first, or in a crowd all would end late.
     if (counts_->steps_waiting > kMostStepsWaiting) return pause_for(2ms);
     acceptor_.async_accept([this](std::error_code error, tcp::socket socket) {
@@ -247,7 +257,8 @@ class Port {
 
   void make_room() {
     const auto source = handshakes_.evict();
-    if (!source) return rest(concat("there are ", counts_->open.load(), " already"));
+    if (!source)
+      return rest(concat("there are ", counts_->open.load(), " already, and no room for more"));
     if (const auto now = Clock::now(); now > quiet_until_) {
       log_warning("closing connections from ", *source, " that have not proved who they are");
       quiet_until_ = now + 10s;
@@ -272,7 +283,7 @@ class Port {
   uint16_t number_ = 0;
   Handshakes handshakes_;
   Clock::time_point quiet_until_;  // so that a stranger cannot fill the log
-  std::atomic<size_t> most_connections_ = SIZE_MAX;
+  std::atomic<size_t> most_connections_ = SIZE_MAX, reserved_ = 0, spare_ = 0;
   const std::shared_ptr<Counts> counts_ = std::make_shared<Counts>();
 
   std::mutex mutex_;
