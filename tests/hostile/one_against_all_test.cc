@@ -333,6 +333,7 @@ TEST(OneAgainstAll, QueuedContentJobsHoldUpNoWriterInAnotherVolume) {
 TEST(OneAgainstAll, UsingANumberAgainReopensNothingInASnapshot) {
   Lab lab(1, "--set 'orphan_grace = \"1s\"'");
   const auto ann = lab.session("ann", "1001:1001"), eve = lab.session("eve", "1003:1003");
+  eve->send(Unsubscribe{});  // or she would rightly be sent the plan while its folder is open
   const Ino team = ann->create(kRoot, "team", S_IFDIR | 0777);
   const Ino vault = ann->create(kRoot, "vault", S_IFDIR | 0700);
   const Ino work = eve->create(team, "work", S_IFDIR | 0777);
