@@ -33,13 +33,9 @@ def await_end_of_terms(lab):
 
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("builder", ["still at work", "idle"])
-@pytest.mark.known_bug("o1", controls=["still at work"])
 def test_an_edit_is_newer_than_what_was_built_under_a_lease_whose_term_is_over(lab, builder):
     """An edit waits behind a cut link, while a colleague builds from the old source under a read lease and then goes idle.
-
-    The edit keeps its first time, so `make` never compiles it. A lease counts as a read only once it has been given back, and
-    one whose term is over is given back inside clear_way(), after the batch has been stamped; as nobody is waited for, the batch
-    is not judged again (src/server/sequencer/read_leases.cc:329 and :252, sequencer.cc:315)."""
+    The edit must get a later time than his object, or `make` would never compile it."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain(r"mkdir src out; printf 'out/object: src/source\n\tcp src/source out/object\n' >Makefile; echo old >src/source")
     job = paused_job(office, "echo new >src/source", before="cat src/source >/dev/null")
@@ -54,9 +50,8 @@ def test_an_edit_is_newer_than_what_was_built_under_a_lease_whose_term_is_over(l
 
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("outsider", ["still at work", "idle"])
-@pytest.mark.known_bug("o1", controls=["still at work"])
 def test_a_batch_is_not_backdated_past_a_read_under_a_lease_whose_term_is_over(lab, outsider):
-    """The same cause, for dates: a job and an outsider each raise a flag and then look for the other's, and both miss."""
+    """The same for dates: a job and an outsider each raise a flag and then look for the other's, and one must see it."""
     office, centre = lab.client("office"), lab.client("centre")
     theirs = lab.scratch / "theirs"
     centre.plain("mkdir flags")

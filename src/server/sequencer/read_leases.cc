@@ -210,6 +210,7 @@ void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover, Clock::duration
 void ReadLeases::give_back(Holder& holder, Ino ino, Cover keeps, Clock::duration unused_for) {
   const auto lease = holder.leases.find(ino);
   if (lease == holder.leases.end() || lease->second.cover <= keeps) return;
+  given_back_++;
   set_cover(holder, ino, keeps, unused_for);
   prune(holder, ino);
 }
@@ -233,14 +234,15 @@ void ReadLeases::prune(Holder& holder, Ino ino) {
   counters_.leased_folders = records_;
 }
 
-const void* ReadLeases::clear_way(const Caller& writer, const LeasedChanges& changes) {
-  if (changes.folders_.empty()) return nullptr;
+ReadLeases::Way ReadLeases::clear_way(const Caller& writer, const LeasedChanges& changes) {
+  if (changes.folders_.empty()) return {};
   if (now_ < inherited_until_) {
     waits_for_predecessor_ = true;
-    return &inherited_until_;
+    return {&inherited_until_};
   }
-  if (holders_.empty()) return nullptr;
+  if (holders_.empty()) return {};
 
+  const uint64_t given_back_before = given_back_;
   std::vector<Ino> recalled;
   for (const auto& [ino, change] : changes.folders_) {
     recall_for(party_of(writer), ino, change);
@@ -249,13 +251,15 @@ const void* ReadLeases::clear_way(const Caller& writer, const LeasedChanges& cha
     if (change.wall != 0) recall_behind(ino, change.wall > 1, recalled);
   }
   send_recalls();
-  if (recalled.empty()) return nullptr;
+  // A later recall may have ended the very lease that an earlier one was going to wait for.
+  std::erase_if(recalled, [this](Ino ino) { return folders_.at(ino).unanswered == 0; });
+  if (recalled.empty()) return {.has_new_reads = given_back_ != given_back_before};
 
   add_alone(counters_.batches_held_by_leases, 1);
   Wait& wait = waits_.emplace_front(Wait{recalled.size()});
   wait.place = waits_.begin();
   for (const Ino ino : recalled) folders_.at(ino).waits.push_back(&wait);
-  return &wait;
+  return {&wait};
 }
 
 void ReadLeases::hold_log_for(Ino folder) {

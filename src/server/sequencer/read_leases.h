@@ -79,9 +79,15 @@ class ReadLeases {
               const Respond& respond);
   void disconnect(const Caller& caller);
 
-  // For a batch that would pass, while its changes are tentative. If it returns null, they may be
-  // kept. Otherwise the batch must be undone, and judged again once that obstacle is woken.
-  const void* clear_way(const Caller& writer, const LeasedChanges& changes);
+  // Unless both members are empty, the batch must be undone and judged again.
+  struct Way {
+    const void* obstacle = nullptr;  // to wait for first
+    // Leases whose term was over have ended just now. What was read under them has yet to be
+    // compared with the batch's times and date.
+    bool has_new_reads = false;
+  };
+  // For a batch that would pass, while its changes are tentative.
+  Way clear_way(const Caller& writer, const LeasedChanges& changes);
   // For a change to a folder that an administrator makes outside any batch, before it is kept. This
   // holds up the whole log until the folder's leases have ended.
   void hold_log_for(Ino folder);
@@ -170,8 +176,9 @@ class ReadLeases {
   Moment latest_term_;    // of any holder
   Moment forgotten_use_;  // the latest in any Folder that has been erased
   Moment next_expiry_;
-  Position marked_at_ = 0;  // the entry that says that leases are in use
-  size_t records_ = 0;      // of all holders
+  Position marked_at_ = 0;   // the entry that says that leases are in use
+  uint64_t given_back_ = 0;  // a running count
+  size_t records_ = 0;       // of all holders
 
   absl::node_hash_map<const Caller*, Holder> holders_;
   absl::node_hash_map<Ino, Folder> folders_;

@@ -347,8 +347,14 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   if (conflicts.empty()) conflicts = std::move(date_check.conflicts());
 
   const auto may_pass = [&] { return conflicts.empty() && !is_wrong_elsewhere; };
-  if (const void* const obstacle =
-          may_pass() ? read_leases_.clear_way(caller, transaction.leased_changes()) : nullptr) {
+  const ReadLeases::Way way =
+      may_pass() ? read_leases_.clear_way(caller, transaction.leased_changes()) : ReadLeases::Way{};
+  if (way.has_new_reads) {
+    state_.undo();
+    state_.reset_budget();
+    return try_batch(caller, batch, judgement, attempt);
+  }
+  if (const void* const obstacle = way.obstacle) {
     // The wait may be long, so it keeps nobody else waiting meanwhile, here or in another volume.
     state_.undo();
     coordinator_.release_locks(waiter);

@@ -179,5 +179,21 @@ TEST_F(ReadLeaseTest, ThousandsOfHoldersAreRecalledAtOnce) {
   EXPECT_TRUE(is_woken() && goes_through());
 }
 
+TEST_F(ReadLeaseTest, ReadsUnderALeaseWhoseTermIsOverMakeAnEarlierChangeLate) {
+  const Time made = std::chrono::nanoseconds(now.time_since_epoch()).count();
+  Mutation edit = append(file, "x"), creation = create(top, "new", bob.new_ino());
+  edit.time = creation.time = made;
+  take(ann, below);
+  wait(20s);
+  EXPECT_TRUE(goes_through({edit}));
+  EXPECT_GT(row(file)->inode.mtime, made + kLeaseTermNanoseconds);
+
+  bob.stream = StreamId{++bob.next};
+  take(ann, top);
+  wait(20s);
+  EXPECT_TRUE(goes_through({creation}));
+  EXPECT_GT(row(creation.ino)->inode.mtime, made + 20 * kSecond);
+}
+
 }  // namespace
 }  // namespace ahead::server
