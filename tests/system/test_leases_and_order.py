@@ -151,12 +151,9 @@ def skew_clock(lab, server, seconds):
 
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("skew", [0, -2])
-@pytest.mark.known_bug("o9", controls=["0"])
 def test_a_volume_whose_sequencers_clock_is_behind_hides_no_edit(lab, skew):
-    """The source is in a volume whose sequencer's clock is 2 s behind that of the root volume, and `make` skips an edit.
-
-    Clients take all times from the root volume's sequencer (src/client/daemon/job_server.cc:29). Any other sequencer takes a time that
-    is over 0.1 s ahead of its own clock to be in the future, and sets it back (src/server/sequencer/timestamps.cc:196-200)."""
+    """The source is in a volume whose sequencer's clock is 2 s behind that of the root volume, from which clients take all
+    times. It must not take the edit's time to be in the future, and set it back."""
     lab.volume("create", "src", group=2), skew_clock(lab, 2, skew)
     office = lab.client("office")
     office.plain(r"printf 'object: src/source\n\tcp src/source object\n' >Makefile; echo old >src/source; make")
@@ -164,10 +161,19 @@ def test_a_volume_whose_sequencers_clock_is_behind_hides_no_edit(lab, skew):
 
 
 @TWO_SINGLE_SERVERS
+def test_a_volume_whose_sequencers_clock_is_ahead_hides_no_edit(lab):
+    """Here it is the object that is in that volume. Restamped by that clock, it would be newer than the next edit."""
+    lab.volume("create", "out", group=2), skew_clock(lab, 2, 60)
+    office, centre = lab.client("office"), lab.client("centre")
+    office.plain(r"printf 'out/object: source\n\tcp source out/object\n' >Makefile; echo old >source")
+    centre.plain("[ ! -e out/object ]")
+    assert office.plain("make -s; sleep 0.1; echo new >source; make -s; cat out/object").output == "new\n"
+
+
+@TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("skew", [0, -2])
-@pytest.mark.known_bug("o9", controls=["0"])
 def test_a_volume_whose_sequencers_clock_is_behind_rolls_nobody_back(lab, skew):
-    """The same cause: every change in that volume is restamped, so a process that has only its own file is rolled back."""
+    """Nor may it restamp every change, which would roll back a process that has only its own file."""
     lab.volume("create", "work", group=2), skew_clock(lab, 2, skew)
     job = paused_job(lab.client("office", "20ms"), f"{PYTHON} {BYSTANDER} notes", before="cd work; echo calm >calm; : >notes; sleep 1")
     job.tell(), job.finish()

@@ -13,6 +13,7 @@
 #include "server/frontend/connection_handler.h"
 #include "server/frontend/monitor.h"
 #include "server/frontend/recent_entries.h"
+#include "server/frontend/share_clock.h"
 #include "server/frontend/upkeep.h"
 #include "server/frontend/volume_links.h"
 #include "server/log/stages.h"
@@ -104,6 +105,7 @@ class RunningServer final : public Server, private LogListener {
 
   Status open(std::shared_ptr<Tls> tls) {
     tls_ = std::move(tls);
+    if (config_.volume != VolumeId::root) clock_ = ShareClock::of(directory_, tls_);
     store_.latest().scan(prefix_of(Table::revoked), {}, [this](auto key, auto value) {
       shut_out(revocation_in(key, value));
       return true;
@@ -151,7 +153,7 @@ class RunningServer final : public Server, private LogListener {
                    : is_served   ? ""
                                  : now.guidance.trouble};
     describe_usage(store_.latest(), status);
-    describe_snapshots(store_.latest(), wall_time().count(), status);
+    describe_snapshots(store_.latest(), clock_ ? clock_->now() : wall_time().count(), status);
     return status;
   }
 
@@ -346,7 +348,11 @@ class RunningServer final : public Server, private LogListener {
                                .root = new_root(config_),
                                .secret = random_secret()};
     options.send_to_volume = std::bind_front(&VolumeLinks::send, links);
-    auto sequencer = std::make_shared<SequencerThread>(options, store_, log_, counters_);
+    auto sequencer = std::make_shared<SequencerThread>(
+        options, store_, log_, counters_, [clock = clock_]() -> std::optional<Time> {
+          if (!clock) return wall_time().count();
+          return clock->is_set() ? std::optional(clock->now()) : std::nullopt;
+        });
     links->start([this, epoch, weak = std::weak_ptr(sequencer)](VolumeId volume,
                                                                 std::optional<ToVolume> news) {
       const auto run = [weak](SequencerThread::Errand errand) {
@@ -387,6 +393,7 @@ class RunningServer final : public Server, private LogListener {
   Log& log_;
   const Alarms alarms_;
   std::shared_ptr<Tls> tls_;
+  std::shared_ptr<const ShareClock> clock_;  // null in the root volume
   Counters counters_;
   MemoryBudget memory_;
   UserDirectory users_{config_.directory_refresh};

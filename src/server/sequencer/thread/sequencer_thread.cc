@@ -125,7 +125,7 @@ void SequencerThread::Loop::run() {
 
     const Clock::time_point start = Clock::now();
     sequencer_.set_clock(start);
-    sequencer_.set_time_of_day(wall_time().count());
+    sequencer_.set_time_of_day(*owner_.time_of_day_());
     sequencer_.committed(news.committed);
     sequencer_.saved(news.saved);
     dispatcher_.dispatch();
@@ -301,12 +301,20 @@ void SequencerThread::Loop::run_job(Queue& queue, ContentJob& job, bool is_large
 }
 
 SequencerThread::SequencerThread(Sequencer::Options options, Store& store, Log& log,
-                                 Counters& counters)
-    : epoch_(options.epoch), news_{.committed = options.last} {
+                                 Counters& counters, TimeOfDay time_of_day)
+    : epoch_(options.epoch),
+      time_of_day_(std::move(time_of_day)),
+      news_{.committed = options.last} {
   thread_ = std::thread([=, this, &store, &log, &counters] {
     pthread_setname_np(pthread_self(), "sequencer");
-    Loop(*this, options, store, log, counters).run();
+    if (await_time_of_day()) Loop(*this, options, store, log, counters).run();
   });
+}
+
+bool SequencerThread::await_time_of_day() {
+  std::unique_lock lock(mutex_);
+  while (!news_.stopping && !time_of_day_()) changed_.wait_for(lock, 5ms);
+  return !news_.stopping;
 }
 
 void SequencerThread::submit(Work work) {

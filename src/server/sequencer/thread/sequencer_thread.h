@@ -28,7 +28,11 @@ namespace ahead::server {
 // Safe on any thread.
 class SequencerThread {
  public:
-  SequencerThread(Sequencer::Options options, Store& store, Log& log, Counters& counters);
+  // The share's. It may give nothing at first, and nothing is judged until it does.
+  using TimeOfDay = std::function<std::optional<Time>()>;
+
+  SequencerThread(Sequencer::Options options, Store& store, Log& log, Counters& counters,
+                  TimeOfDay time_of_day);
   ~SequencerThread() { stop(); }
 
   Epoch epoch() const { return epoch_; }
@@ -58,7 +62,11 @@ class SequencerThread {
   // Waits until there is any, or until `deadline`.
   News take_news(Clock::time_point deadline);
 
+  // False if it was stopped first.
+  bool await_time_of_day();
+
   const Epoch epoch_;
+  const TimeOfDay time_of_day_;
   std::mutex mutex_;
   std::condition_variable changed_;
   News news_;
