@@ -159,9 +159,8 @@ TEST(OneAgainstAll, OneUserCannotUseUpTheSharesNumbers) {
       << "after " << took << " s of Eve's requests, Alice gets no numbers";
 }
 
-// Closing or moving a folder waits until the leases below it have been recalled, but meanwhile a
-// folder below it that was not leased can be (sequencer/read_leases.cc:150-163 looks only at the
-// folder itself). Eve takes a few in turn and answers no recall, so the chmod never passes.
+// Closing or moving a folder waits until the leases below it have been recalled. Eve answers no
+// recall, and meanwhile asks for other folders there in turn.
 TEST(OneAgainstAll, LeasesBelowAFolderCannotKeepItsOwnerFromClosingIt) {
   Lab lab;
   const auto ann = lab.session("ann", "1001:1001"), eve = lab.session("eve", "1003:1003");

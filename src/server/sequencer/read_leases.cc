@@ -88,8 +88,10 @@ void ReadLeases::expire() {
     const Moment used = std::max(names.used_until.latest(), files.used_until.latest());
     const Moment busy = std::max(names.busy_until.latest(), files.busy_until.latest());
     const auto lifetime = folders_.size() > kMaxLeasedFoldersInAll ? 0min : kUseLifetime;
-    const bool matters = !names.holders.empty() || !folder.passers.empty() || busy > now_ ||
-                         (used != Moment{} && used + lifetime > now_);
+    const bool matters =
+        !names.holders.empty() || !folder.passers.empty() || busy > now_ ||
+        (folder.barred_until != Moment{} && folder.barred_until + 3 * pause_of(folder) > now_) ||
+        (used != Moment{} && used + lifetime > now_);
     if (!matters) forgotten_use_ = std::max(forgotten_use_, used);
     return !matters;
   });
@@ -161,6 +163,10 @@ Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach) {
     if (folder.part(Cover::files).busy_until.except(holder.party) > now_) cover = Cover::names;
   }
   if (!add_way_to(holder, ino)) return Cover::nothing;
+  if (is_below_a_bar(holder, ino)) {
+    prune(holder, ino);
+    return Cover::nothing;
+  }
   // From now on its job is not the only one that may have read it.
   if (const StreamId job = row->private_to; job != StreamId{} && sessions_.is_live(job)) {
     const StreamRow* const stream = state_.find(stream_key(job));
@@ -169,6 +175,22 @@ Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach) {
   }
   set_cover(holder, ino, std::max(cover, holder.leases.at(ino).cover));
   return cover;
+}
+
+bool ReadLeases::is_below_a_bar(const Holder& holder, Ino ino) const {
+  while ((ino = holder.leases.at(ino).parent) != Ino::none) {
+    state_.charge(1);
+    if (folders_.at(ino).barred_until > now_ || state_.is_over_budget()) return true;
+  }
+  return false;
+}
+
+// For longer each time, in case the batch's next turn is long in coming.
+void ReadLeases::bar(Ino wall) {
+  Folder& folder = folders_.at(wall);
+  if (now_ > folder.barred_until && now_ < folder.barred_until + 3 * pause_of(folder))
+    folder.strikes = std::min(folder.strikes + 1, kMostStrikes);
+  folder.barred_until = now_ + pause_of(folder);
 }
 
 // Makes records for the folder and for those above it.
@@ -255,6 +277,9 @@ ReadLeases::Way ReadLeases::clear_way(const Caller& writer, const LeasedChanges&
   std::erase_if(recalled, [this](Ino ino) { return folders_.at(ino).unanswered == 0; });
   if (recalled.empty()) return {.has_new_reads = given_back_ != given_back_before};
 
+  for (const auto& [ino, change] : changes.folders_) {
+    if (change.wall != 0) bar(ino);
+  }
   add_alone(counters_.batches_held_by_leases, 1);
   Wait& wait = waits_.emplace_front(Wait{recalled.size()});
   wait.place = waits_.begin();

@@ -14,7 +14,8 @@
 //  - Before any term is granted, the share's row says so. A new sequencer that finds that mark
 //    changes nothing that could be leased for the length of one term.
 //  - A folder is not leased to others until it has been quiet for a while, and for longer each time
-//    that its leases have held up a writer.
+//    that its leases have held up a writer. Nor is anything below one that a batch waits to close
+//    or move, or a reader could keep that waiting by taking other folders there in turn.
 //
 // It has no thread or clock of its own.
 #pragma once
@@ -144,13 +145,16 @@ class ReadLeases {
     size_t unanswered = 0;                 // recalls
     Moment deadline;                       // for all of those
     std::vector<Wait*> waits;
-    int strikes = 0;  // how often it has held up a writer since it was last quiet for long
+    Moment barred_until;  // nothing below it is leased, since a batch waits to close or move it
+    int strikes = 0;      // how often it has held up a writer since it was last quiet for long
   };
 
   static Party party_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
   static Clock::duration pause_of(const Folder& folder);
 
   Cover grant(Holder& holder, Ino ino, Reach& reach);
+  bool is_below_a_bar(const Holder& holder, Ino ino) const;
+  void bar(Ino wall);
   bool add_way_to(Holder& holder, Ino ino);
   void set_cover(Holder& holder, Ino ino, Cover cover, Clock::duration unused_for = {});
   void give_back(Holder& holder, Ino ino, Cover keeps, Clock::duration unused_for = {});

@@ -195,5 +195,25 @@ TEST_F(ReadLeaseTest, ReadsUnderALeaseWhoseTermIsOverMakeAnEarlierChangeLate) {
   EXPECT_GT(row(creation.ino)->inode.mtime, made + 20 * kSecond);
 }
 
+TEST_F(ReadLeaseTest, NothingBelowAFolderIsLeasedWhileABatchWaitsToCloseOrMoveIt) {
+  const Ino beside = bob.new_ino(), deeper = bob.new_ino();
+  run(bob, {create(top, "beside", beside, S_IFDIR | 0777),
+            create(beside, "deeper", deeper, S_IFDIR | 0777)});
+  const Mutation move{.verb = Verb::rename,
+                      .folder = Ino::root,
+                      .name = "top",
+                      .to_folder = Ino::root,
+                      .to_name = "moved"};
+  for (const Mutation& change : {move, chmod(top, 0700)}) {
+    wait(1h);
+    ASSERT_EQ(take(ann, below), Cover::files);
+    EXPECT_FALSE(goes_through({change}));
+    wait(kTerm / 2);
+    EXPECT_EQ(take(ann, deeper), Cover::nothing);
+    wait(kTerm / 2);
+    EXPECT_TRUE(goes_through());
+  }
+}
+
 }  // namespace
 }  // namespace ahead::server
