@@ -185,8 +185,8 @@ TEST(OneAgainstAll, LeasesBelowAFolderCannotKeepItsOwnerFromClosingIt) {
 }
 
 // A volume has one WallChange at a time, and anybody who may set an attribute of any folder above
-// another volume can propose one and never make it (sequencer/volume_orders.cc:22-28). Eve does so
-// again whenever the last has lapsed, so the owner cannot take her rights away.
+// another volume can propose one and never make it. Eve does so again whenever the last has lapsed,
+// and root must still be able to take her rights away.
 TEST(OneAgainstAll, AProposalOfAWallCannotKeepTheOwnerFromClosingTheFolder) {
   Lab lab;
   lab.mount("admin", "0:0");

@@ -313,7 +313,8 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   }
   BatchStamper stamper(timestamps_, caller, batch.stream);
   DateCheck date_check(backdating_, batch, attempt.admission.date);
-  Transaction transaction(state_, stamper, date_check, long_writes_, caller, batch, disk_full_);
+  Transaction transaction(state_, stamper, date_check, long_writes_, wall_turns_, caller, batch,
+                          disk_full_);
   if (!transaction.run(territory_, attempt.admission.checked.has_value()))
     return Error{EPROTO, "a batch is malformed"};
   const bool is_check = caller.check.asker != nullptr;
@@ -537,6 +538,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   orphans_.collect(now_);
   snapshots_.tick();
   long_writes_.tick(now_);
+  wall_turns_.tick(now_);
   tick_spanning();
   read_leases_.expire();
   timestamps_.expire();

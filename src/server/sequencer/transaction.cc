@@ -8,7 +8,6 @@
 #include "fs/blocks.h"
 #include "server/sequencer/locks.h"
 #include "server/sequencer/number_leases.h"
-#include "server/sequencer/volume_orders.h"
 #include "wire/protocol/steps.h"
 #include "wire/protocol/xattrs.h"
 
@@ -20,12 +19,13 @@ void begin_grace(StateCache& state, InodeRow& row) {
 }
 
 Transaction::Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
-                         LongWrites& long_writes, const Caller& caller, const Batch& batch,
-                         bool disk_full)
+                         LongWrites& long_writes, WallTurns& wall_turns, const Caller& caller,
+                         const Batch& batch, bool disk_full)
     : state_(state),
       stamper_(stamper),
       date_check_(date_check),
       long_writes_(long_writes),
+      wall_turns_(wall_turns),
       caller_(caller),
       user_(caller.user),
       is_server_(caller.is_server),
@@ -177,7 +177,8 @@ int Transaction::make(const Mutation& proposed) {
       return error;
   }
 
-  if (const auto outcome = guard_pinned_folders(state_, planned, proposed)) return *outcome;
+  if (const auto outcome = guard_pinned_folders(state_, wall_turns_, user_.uid, planned, proposed))
+    return *outcome;
 
   date_check_.check(last_mutation_, proposed, planned);
   const Mutation mutation = stamper_.stamp(proposed, planned);

@@ -13,6 +13,7 @@
 #include "server/sequencer/spanning/read_locks.h"
 #include "server/sequencer/spanning/territory.h"
 #include "server/sequencer/timestamps.h"
+#include "server/sequencer/volume_orders.h"
 
 namespace ahead::server {
 
@@ -21,7 +22,8 @@ class Transaction final : private View {
  public:
   // With `disk_full`, mutations that need more room are refused.
   Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
-              LongWrites& long_writes, const Caller& caller, const Batch& batch, bool disk_full);
+              LongWrites& long_writes, WallTurns& wall_turns, const Caller& caller,
+              const Batch& batch, bool disk_full);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   // Guesses about other volumes are passed over if they have been checked there. If not, it stops
@@ -88,6 +90,7 @@ class Transaction final : private View {
   BatchStamper& stamper_;
   DateCheck& date_check_;
   LongWrites& long_writes_;
+  WallTurns& wall_turns_;
   const Caller& caller_;
   const Identity& user_;
   const bool is_server_;

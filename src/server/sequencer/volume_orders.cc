@@ -7,23 +7,39 @@ namespace {
 
 using Stage = WallChange::Stage;
 
+// The mount asks again, or makes its change, within two round trips. It gives up after 15 s.
+constexpr Time kTurnKeptFor = 3 * kSecond;
+
 WallChange wall_change_in(StateCache& state) {
   const WallChange* const row = state.find(wall_change_key());
   return row ? *row : WallChange{};
 }
 
-int guard_wall(StateCache& state, const Touch& touch, const Mutation& mutation) {
+void propose(StateCache& state, WallTurns& turns, uint32_t uid, Ino folder, const Wall& wall) {
+  const WallChange present = wall_change_in(state);
+  if (present.stage == Stage::over) {
+    if (!turns.ask(uid)) return;
+    turns.leave(uid);
+    state.change(wall_change_key()) = WallChange{present.number + 1, Stage::proposed, folder, wall};
+  } else if (present.folder != folder || present.wall != wall) {
+    turns.ask(uid);
+    if (present.stage == Stage::allowed && turns.has_had_its_time(present.number))
+      state.change(wall_change_key())->stage = Stage::settling;
+  }
+}
+
+int guard_wall(StateCache& state, WallTurns& turns, uint32_t uid, const Touch& touch,
+               const Mutation& mutation) {
   const WallChange present = wall_change_in(state);
   const bool is_its = present.stage != Stage::over && present.folder == touch.ino;
-  if (!touch.changes_access) return is_its ? kWallIsChanging : 0;
+  // Its author asks whether the change has reached everywhere. Another's may have begun since.
+  if (!touch.changes_access)
+    return is_its && present.stage == Stage::settling ? kWallIsChanging : 0;
   Inode after = state.find(touch.ino)->inode;
   edit(after, touch, mutation);
   const Wall wall{after.mode, after.uid, after.gid};
   if (mutation.has(Mutation::kOnlyTests)) {
-    if (present.stage == Stage::over) {
-      state.change(wall_change_key()) =
-          WallChange{present.number + 1, Stage::proposed, touch.ino, wall};
-    }
+    propose(state, turns, uid, touch.ino, wall);
     return 0;
   }
   if (!is_its || present.stage != Stage::allowed || present.wall != wall) return kWallIsChanging;
@@ -133,8 +149,25 @@ Reply obey(StateCache& state, const UpdateGhost& order) {
 
 }  // namespace
 
-std::optional<int> guard_pinned_folders(StateCache& state, const Plan& plan,
-                                        const Mutation& mutation) {
+bool WallTurns::ask(uint32_t uid) {
+  std::erase_if(line_, [this](const Waiter& one) { return now_ - one.asked > kTurnKeptFor; });
+  auto own = std::ranges::find(line_, uid, &Waiter::uid);
+  if (own == line_.end()) own = line_.insert(uid == 0 ? line_.begin() : line_.end(), {uid});
+  own->asked = now_;
+  return own == line_.begin();
+}
+
+void WallTurns::leave(uint32_t uid) {
+  std::erase_if(line_, [uid](const Waiter& one) { return one.uid == uid; });
+}
+
+bool WallTurns::has_had_its_time(uint64_t number) {
+  if (std::exchange(awaited_, number) != number) awaited_since_ = now_;
+  return now_ - awaited_since_ > kTurnKeptFor;
+}
+
+std::optional<int> guard_pinned_folders(StateCache& state, WallTurns& turns, uint32_t uid,
+                                        const Plan& plan, const Mutation& mutation) {
   const Verb verb = mutation.verb;
   if (verb != Verb::rename && verb != Verb::set_attributes && verb != Verb::set_xattrs)
     return std::nullopt;
@@ -142,8 +175,9 @@ std::optional<int> guard_pinned_folders(StateCache& state, const Plan& plan,
     if (touch.role == Touch::Role::folder || state.find(touch.ino)->newest_below == VolumeId::root)
       continue;
     if (verb == Verb::rename) return EBUSY;
-    if (mutation.has(Mutation::kOnlyTests)) return guard_wall(state, touch, mutation);
-    if (const int refusal = touch.changes_access ? guard_wall(state, touch, mutation) : 0)
+    if (mutation.has(Mutation::kOnlyTests)) return guard_wall(state, turns, uid, touch, mutation);
+    if (const int refusal =
+            touch.changes_access ? guard_wall(state, turns, uid, touch, mutation) : 0)
       return refusal;
   }
   return std::nullopt;

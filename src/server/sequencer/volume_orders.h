@@ -2,6 +2,8 @@
 // a volume below them, and a volume's copies of those folders. See docs/volumes.md.
 #pragma once
 
+#include <deque>
+
 #include "fs/rules.h"
 #include "server/sequencer/state/state_cache.h"
 
@@ -10,10 +12,35 @@ namespace ahead::server {
 // The caller has made sure that the order comes from a server. It sets no id in the Reply.
 Reply manage_volumes(StateCache& state, const ManageVolumes& request);
 
+// A volume has one WallChange at a time, and anybody who may set an extended attribute of a pinned
+// folder can propose one and never make it. So users take turns, root first, and a change that
+// keeps another waiting must be made soon. This is in memory only: those who wait keep asking.
+class WallTurns {
+ public:
+  void tick(Time now) { now_ = now; }
+
+  // Puts the user in line, unless he is. Returns whether he is at its head.
+  bool ask(uint32_t uid);
+  void leave(uint32_t uid);
+  // For one who waits, about a change that has been allowed.
+  bool has_had_its_time(uint64_t number);
+
+ private:
+  struct Waiter {
+    uint32_t uid = 0;
+    Time asked = 0;
+  };
+
+  Time now_ = 0;
+  std::deque<Waiter> line_;
+  uint64_t awaited_ = 0;  // its number
+  Time awaited_since_ = 0;
+};
+
 // For a mutation that plan() has allowed. Nothing if it is to be made as usual, and otherwise its
 // outcome. The volumes below a pinned folder have copies of its place, mode and owner, which must
 // stay true: so it cannot be renamed, and the rest changes only as WallChange describes.
-std::optional<int> guard_pinned_folders(StateCache& state, const Plan& plan,
-                                        const Mutation& mutation);
+std::optional<int> guard_pinned_folders(StateCache& state, WallTurns& turns, uint32_t uid,
+                                        const Plan& plan, const Mutation& mutation);
 
 }  // namespace ahead::server
