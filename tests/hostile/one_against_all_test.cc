@@ -417,8 +417,8 @@ TEST(OneAgainstAll, CostlyFetchesHoldUpNoOtherUser) {
       << " of Eve's";
 }
 
-// A holder who has been shut out is fenced only if her session has a connection just when somebody
-// wants the lock (sequencer/sessions.cc:69-71). A Hello now and then keeps the lock from lapsing.
+// A holder who has been shut out is fenced once somebody wants the lock, whether or not she is
+// connected just then. A Hello now and then would keep the lock from lapsing.
 TEST(OneAgainstAll, AUserWhoIsShutOutKeepsNoLockByStayingAway) {
   Lab lab(1, "--set 'lock_lease = \"3s\"'");
   const auto ann = lab.session("ann", "1001:1001");

@@ -8,7 +8,6 @@ KNOWN_BUGS = {
     "OneAgainstAll.HandlesPassedOnTakeNoGreatMemory": "s8",
     "OneAgainstAll.QueuedContentJobsHoldUpNoWriterInAnotherVolume": "s9",
     "OneAgainstAll.CostlyFetchesHoldUpNoOtherUser": "s13",
-    "OneAgainstAll.AUserWhoIsShutOutKeepsNoLockByStayingAway": "s17",
     "OneAgainstAll.TheRowCacheKeepsToItsSize": "s18",
 }
 

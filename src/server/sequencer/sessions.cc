@@ -27,9 +27,17 @@ bool Sessions::connect(const std::shared_ptr<Caller>& caller, Time now) {
     earlier->dismiss(Refusal{.reason = "this client has made a newer connection"});
   }
   session.caller = caller;
+  session.user = remember(caller->user);
   caller->current = true;
   caller->heard = now;
   return true;
+}
+
+const Identity* Sessions::remember(const Identity& user) {
+  for (auto [known, end] = identities_.equal_range(user.uid); known != end; ++known) {
+    if (known->second == user) return &known->second;
+  }
+  return &identities_.emplace(user.uid, user)->second;
 }
 
 void Sessions::disconnect(Caller& caller) {
@@ -65,13 +73,15 @@ bool Sessions::end_stream(const Caller& caller, StreamId stream) {
 void Sessions::fence_if_shut_out(Ino file, StreamId stream) {
   const StreamRow* const row = state_.find(stream_key(stream));
   if (!row || row->fenced) return;
-  // The locks of a session that has no connection lapse by themselves.
-  const std::shared_ptr<Caller>& holder = sessions_.at({row->uid, row->session}).caller;
+  // It need not be connected just now. If it never has been in this term, its locks will lapse.
+  const Session& session = sessions_.at({row->uid, row->session});
+  const Identity* const holder = session.caller ? &session.caller->user : session.user;
   const InodeRow* const locked = state_.find(file);
   if (!holder || !locked) return;
   // A row that the budget withheld would look like a wall.
   bool saw_every_folder = true;
-  Reach reach(holder->user, *holder->handles, [&](Ino ino) {
+  const Handles none;
+  Reach reach(*holder, none, [&](Ino ino) {
     const InodeRow* const folder = state_.find_within_budget(ino);
     saw_every_folder &= folder != nullptr;
     return folder;

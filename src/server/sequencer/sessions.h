@@ -97,7 +97,8 @@ class Sessions {
     void note(Time time) { lapsed &= std::exchange(heard, time) == time; }
 
     std::shared_ptr<Caller> caller;
-    Time heard = 0;  // lags behind its caller's
+    const Identity* user = nullptr;  // on its latest connection in this term
+    Time heard = 0;                  // lags behind its caller's
     bool lapsed = false;
     std::set<StreamId> streams;
   };
@@ -105,6 +106,7 @@ class Sessions {
   enum class Fate : uint8_t { fenced, erased };
 
   static Id id_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
+  const Identity* remember(const Identity& user);
   void find_silent(Time now);
   // Returns how many streams it has fenced.
   size_t fence_waiters_for_mapping(LocksRow& row, StreamId loser);
@@ -120,6 +122,8 @@ class Sessions {
   absl::flat_hash_set<StreamId> live_;                   // all of those
   absl::flat_hash_map<uint32_t, size_t> stream_counts_;  // by uid
   std::deque<std::pair<StreamId, Fate>> retiring_;
+  // By uid. They are large, and few: only an administrator can give a user other groups.
+  std::multimap<uint32_t, Identity> identities_;
 };
 
 }  // namespace ahead::server
