@@ -288,10 +288,8 @@ TEST(OneAgainstAll, HandlesPassedOnTakeNoGreatMemory) {
   EXPECT_LT((server_bytes(lab, "VmHWM:") - before) / kMiB, 256);
 }
 
-// A batch keeps its read locks in other volumes while it waits for a content job, and a user's jobs
-// run two at a time (sequencer/sequencer.cc:346-354 releases nothing). Eve queues many slow ones
-// that guess the attributes of Ann's file, which she cannot even read, and Ann's write waits for
-// them all.
+// A user's content jobs run two at a time. Eve queues many slow ones that guess the attributes of
+// Ann's file, which she cannot even read. They must hold no read lock on it while they wait.
 TEST(OneAgainstAll, QueuedContentJobsHoldUpNoWriterInAnotherVolume) {
   Lab lab;
   administer(lab, "volume create", "tools --mode 1777");

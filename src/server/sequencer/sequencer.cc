@@ -281,6 +281,8 @@ Status Sequencer::try_when_admitted(Caller& caller, const Batch& batch, Judgemen
   const Coordinator::Admission admission = coordinator_.admit(caller, batch, time_of_day_);
   if (admission.is_too_large) return Error{EPROTO, "a batch guesses too much about other volumes"};
   if (admission.obstacle) {
+    // Its guesses are being checked for the second time, which is too short a wait to hash anew.
+    if (attempt.prepared && !admission.makes_way) hand_out(attempt.prepared, attempt);
     attempt.progress = {Progress::Kind::waiting, admission.obstacle};
     return {};
   }
@@ -391,7 +393,10 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     if (!finished && finished.error().code != E2BIG) return finished;
     if (!finished) conflicts = {{transaction.last_mutation(), E2BIG}};
     if (attempt.progress.kind != Progress::Kind::done) {
+      // The user may have any number of jobs in line, so no other volume must wait for this one.
       state_.undo();
+      coordinator_.release_locks(waiter);
+      if (attempt.progress.kind == Progress::Kind::file_reserved) read_locks_.drop_claim(waiter);
       return {};
     }
   }
@@ -465,11 +470,15 @@ Status Sequencer::finish_content(Transaction& transaction, Attempt& attempt) {
     transaction.finish(*job);
     return {};
   }
-  for (const auto& [ino, draft] : job->drafts()) reserved_.emplace(ino, job.get());
   add_alone(counters_.content_jobs, 1);
-  attempt.job = std::move(job);
+  hand_out(std::move(job), attempt);
   attempt.progress = {Progress::Kind::needs_content};
   return {};
+}
+
+void Sequencer::hand_out(std::shared_ptr<ContentJob> job, Attempt& attempt) {
+  for (const auto& [ino, draft] : job->drafts()) reserved_.emplace(ino, job.get());
+  attempt.job = std::move(job);
 }
 
 void Sequencer::record(const Caller& caller, const Batch& batch, const Transaction& transaction) {

@@ -71,7 +71,7 @@ class Sequencer {
   // Takes Hello, Batch, EndStream, KeepOpen, KeepLeases, a Request for which answers(), and Ping as
   // a sign of life. `respond` is called at most once, except that a Hello's may be given a Refusal
   // later. A Welcome's `now` is left to it. `job` starts out null, and is kept with the message
-  // from one call to the next.
+  // from one call to the next. If a call leaves it as it was, the job's results are still wanted.
   Progress try_handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
                       Respond& respond, std::shared_ptr<ContentJob>& job);
   // For a driver that never uses try_handle(), and does not mind how long this takes. It must have
@@ -189,6 +189,7 @@ class Sequencer {
   // Gives the transaction its new contents, or else says in `attempt` what they wait for. E2BIG if
   // they are over the budget.
   Status finish_content(Transaction& transaction, Attempt& attempt);
+  void hand_out(std::shared_ptr<ContentJob> job, Attempt& attempt);
   void record(const Caller& caller, const Batch& batch, const Transaction& transaction);
   Reply reply_to(const Caller& caller, const Request& request);
   // An order about quotas or snapshots. Returns 0 or an errno.

@@ -7,6 +7,7 @@ namespace {
 
 // A writer is usually through after one of these. If not, it is waiting for a recall.
 constexpr uint32_t kQuickRetries = 8;
+constexpr Time kLongestUnusedLocks = kSecond;
 // A check must fit in one message with its handles and guards, on a link that everybody shares.
 // Our own clients close a batch at a tenth of this.
 constexpr size_t kMostForeignStepBytes = kMaxMessageBytes / 2;
@@ -24,6 +25,7 @@ Coordinator::Waiter& Coordinator::waiter_for(const Caller& caller, const Batch& 
   Waiter& waiter =
       waiters_.try_emplace({batch.stream, &caller}, Waiter{batch.id, time_of_day}).first->second;
   AHEAD_CHECK(waiter.batch == batch.id);
+  if (waiter.since == 0) waiter.since = time_of_day;
   return waiter;
 }
 
@@ -59,6 +61,7 @@ Coordinator::Admission Coordinator::admit(const Caller& caller, const Batch& bat
   if (follows && !waiter.predecessor) return await_predecessor(waiter, caller, batch, date);
   if (follows && !has_passed(waiter.predecessor)) return {.is_skipped = true};
   Admission admission = check_parts(waiter, caller, date);
+  admission.makes_way = waiter.refusals > 0;
   if (admission.obstacle) return admission;
   admission.date = waiter.converted_date;
   waiter.asked = 0;
@@ -194,6 +197,7 @@ void Coordinator::ask_to_check(Waiter& waiter, Part& part, const Caller& caller)
           wake_(&waiter);
         }
         waiter.heard = heard_;
+        if (answer && waiter.locked_since == 0) waiter.locked_since = neighbours_.now();
         part.answer = std::move(answer);
         const bool is_complete =
             std::ranges::all_of(waiter.parts, [](const Part& one) { return bool(one.answer); });
@@ -218,6 +222,7 @@ Coordinator::Admission Coordinator::wait_or_give_up(Waiter& waiter, VolumeId vol
 }
 
 void Coordinator::release(Waiter& waiter) {
+  waiter.locked_since = 0;
   for (Part& part : waiter.parts) {
     neighbours_.forget(part.question);
     part.answer.reset();
@@ -297,6 +302,13 @@ void Coordinator::note_confirmation() {
 
 void Coordinator::tick() {
   for (auto& [batch, waiter] : waiters_) {
+    if (waiter.locked_since != 0 && neighbours_.now() - waiter.locked_since > kLongestUnusedLocks &&
+        std::ranges::all_of(waiter.parts, [](const Part& part) { return bool(part.answer); })) {
+      release(waiter);
+      waiter.since = 0;
+      waiter.asked = 0;
+      wake_(&waiter);
+    }
     const bool is_resting = std::exchange(waiter.refusals, 0) > kQuickRetries;
     if (is_resting ||
         (waiter.asked != 0 && neighbours_.now() - waiter.asked > kReadLockTrustNanoseconds))

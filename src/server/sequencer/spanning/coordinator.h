@@ -11,6 +11,8 @@
 //    that follow from it off every disk.
 //  - A batch waits for a silent volume for kNeighbourPatienceNanoseconds at most, and holds no lock
 //    meanwhile. It is then skipped, and its client sends it again once that volume answers.
+//  - Nor does it hold any while its content is hashed. If it has held some for long, as behind its
+//    user's other batches, it gives them up, and its seniority too.
 #pragma once
 
 #include "server/sequencer/spanning/read_locks.h"
@@ -22,6 +24,7 @@ class Coordinator {
  public:
   struct Admission {
     const void* obstacle = nullptr;  // if it has to wait
+    bool makes_way = false;  // and that is for an older writer, which may itself be waiting for us
     bool is_skipped = false;
     bool is_too_large = false;            // to be sent to other volumes
     std::optional<VolumeId> unreachable;  // why, unless its predecessor did not pass
@@ -70,6 +73,7 @@ class Coordinator {
   struct Waiter {
     uint64_t batch = 0;
     Time since = 0;         // by the time of day
+    Time locked_since = 0;  // by the steady clock, once some part has been answered
     Time asked = 0;         // when it began to wait for other volumes, by the steady clock
     uint64_t question = 0;  // about its predecessor, or a probe
     std::optional<Judgement> predecessor;

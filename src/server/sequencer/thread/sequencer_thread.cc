@@ -277,7 +277,8 @@ void SequencerThread::Loop::visit(const Group& group, const Visit& next) {
     scheduler_.charge(queue, began, now_, sequencer_.bytes_logged() - logged,
                       sequencer_.last_written());
     // Those who waited for its files go first, or a stream of large writes would starve them.
-    if (earlier_job && scheduler_.release_job(queue, earlier_job.get())) index = next.end;
+    if (earlier_job && work.job != earlier_job && scheduler_.release_job(queue, earlier_job.get()))
+      index = next.end;
 
     if (progress.kind == Kind::needs_content) return scheduler_.wait_for_own_job(queue);
     if (progress.kind == Kind::file_reserved || progress.kind == Kind::waiting)
