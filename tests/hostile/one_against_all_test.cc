@@ -376,10 +376,8 @@ TEST(OneAgainstAll, UsingANumberAgainGivesNoColleagueAWrongAnswer) {
   EXPECT_EQ(lab.on_mount("ann", "timeout -s KILL 20 cat team/new").text, "other");
 }
 
-// Fetches share one pool of threads in the order of their arrival, 16 for each connection, and
-// nothing bounds what one costs (frontend/connection_handler_reads.cc:30-41, reading/fetch.cc:23).
-// To reach the bottom of a deep tree, each reads every folder above it. Ann's look-up waits for all
-// of Eve's.
+// To reach the bottom of a deep tree, a fetch reads every folder above it. Ann's look-up must not
+// wait for all that Eve has asked for.
 TEST(OneAgainstAll, CostlyFetchesHoldUpNoOtherUser) {
   Lab lab(1, "--set 'threads = 1'");
   const auto ann = lab.session("ann", "1001:1001"), eve = lab.session("eve", "1003:1003");

@@ -6,7 +6,6 @@ KNOWN_BUGS = {
     "OneAgainstAll.RepeatedGuardsTakeNoGreatMemory": "s6",
     "OneAgainstAll.FloorsOfEndedStreamsTakeNoGreatMemory": "s7",
     "OneAgainstAll.HandlesPassedOnTakeNoGreatMemory": "s8",
-    "OneAgainstAll.CostlyFetchesHoldUpNoOtherUser": "s13",
     "OneAgainstAll.TheRowCacheKeepsToItsSize": "s18",
 }
 

@@ -1,6 +1,4 @@
 // What any server does for a client, the sequencer or not: fetches, and the change stream.
-#include <asio/post.hpp>
-
 #include "server/frontend/auditing.h"
 #include "server/frontend/connection_handler.h"
 
@@ -35,13 +33,15 @@ void ConnectionHandler::run_fetches() {
       if (jobs.running == kMaxFetchesAtOnce) break;
       if (!std::exchange(job->ready, false)) continue;
       jobs.running++;
-      asio::post(services_.readers, [self = shared_from_this(), job] { self->read_reply(job); });
+      services_.readers.run(caller_->user.uid,
+                            [self = shared_from_this(), job] { self->read_reply(job); });
     }
   }
 }
 
 // On a reader's thread.
 void ConnectionHandler::read_reply(JobRef job) {
+  if (closed_) return;
   const Request& request = job->request;
   if (!job->answer) {
     job->answer = begin_answer(services_.store, caller_->backs_up ? Identity{} : caller_->user,

@@ -4,6 +4,7 @@
 
 #include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <future>
 #include <random>
 
@@ -95,7 +96,7 @@ class RunningServer final : public Server, private LogListener {
     for (Loop& loop : loops_) loop.thread.join();
     greeters_.stop();
     greeters_.join();
-    readers_.join();
+    readers_.stop();
     changes_.stop();
     handlers_.clear();
     // A pending handler in one loop may own a socket of another.
@@ -421,7 +422,8 @@ class RunningServer final : public Server, private LogListener {
 
   std::vector<Loop> loops_;
   size_t placed_ = 0;
-  asio::thread_pool greeters_, readers_;
+  asio::thread_pool greeters_;
+  Readers readers_;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Monitor> monitor_;
   std::optional<Upkeep> upkeep_;

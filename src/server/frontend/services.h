@@ -1,12 +1,11 @@
 #pragma once
 
-#include <asio/thread_pool.hpp>
-
 #include "base/clock.h"
 #include "server/frontend/config.h"
 #include "server/frontend/directory.h"
 #include "server/frontend/memory_budget.h"
 #include "server/frontend/reading/change_stream.h"
+#include "server/frontend/reading/readers.h"
 #include "server/frontend/user_directory.h"
 #include "server/sequencer/thread/sequencer_thread.h"
 #include "wire/net/tls.h"
@@ -30,7 +29,7 @@ struct Services {
   Log& log;
   Counters& counters;
   ChangeStream& changes;
-  asio::thread_pool& readers;
+  Readers& readers;
   MemoryBudget& memory;
   UserDirectory& users;
   std::function<Standing()> standing;
