@@ -203,9 +203,8 @@ TEST(OneAgainstAll, AProposalOfAWallCannotKeepTheOwnerFromClosingTheFolder) {
   EXPECT_EQ(closing.status, 0) << closing.text;
 }
 
-// A check locks one fact for each locked file of each of its guards, outside any budget, and the
-// same guard may be named 100,000 times (sequencer/spanning/questions.cc:111-113). This batch of
-// 20 KB names it 3,000 times; the largest would take 52 GB.
+// A check locks one fact for each locked file of each of its guards. This batch of 20 KB names a
+// guard with 40,000 of them 3,000 times.
 TEST(OneAgainstAll, RepeatedGuardsTakeNoGreatMemory) {
   Lab lab;
   administer(lab, "volume create", "tools --mode 1777");

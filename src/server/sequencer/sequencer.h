@@ -208,6 +208,7 @@ class Sequencer {
   Progress try_check(Caller& caller, const Batch& batch, Attempt& attempt);
   ToClient check_guesses(Caller& caller, const Batch& batch, Attempt& attempt);
   ToVolume answer_for(const Asker& asker, uint64_t question, Judgement judgement = {}) const;
+  size_t count_guarded_files(const Batch& batch);
   bool lock_facts(const Caller& caller, const Batch& batch, const Transaction& transaction);
   // Nothing if it is too early to tell. Otherwise the entry to wait for, and whether it passed.
   std::optional<std::pair<Position, bool>> fate_of(const AwaitBatch& awaited) const;

@@ -126,6 +126,9 @@ void Coordinator::split(const Caller& caller, const Batch& batch, Time time_of_d
   for (auto& [volume, gathered] : by_volume) {
     Part& part = waiter.parts.emplace_back(std::move(gathered.part));
     part.volume = volume;
+    std::vector<StreamId>& guards = part.batch.guards;
+    std::ranges::sort(guards);
+    guards.erase(std::ranges::unique(guards).begin(), guards.end());
     part.batch.stream = batch.stream;
     part.batch.id = batch.id;
     part.batch.steps = std::move(gathered.writer).finish();

@@ -95,6 +95,9 @@ ToClient Sequencer::check_guesses(Caller& caller, const Batch& batch, Attempt& a
   if (lost_a_guard(caller, batch)) {
     judgement.fenced = true;
     judgement.verdict.outcome = Verdict::Outcome::failed;
+  } else if (count_guarded_files(batch) > kMaxReadLocksPerUser) {
+    judgement.verdict.outcome = Verdict::Outcome::failed;
+    judgement.verdict.conflicts = {{0, E2BIG}};
   } else if (const Status tried = try_batch(caller, batch, judgement, attempt); !tried) {
     state_.undo();
     return Refusal{.reason = tried.error().message};
@@ -104,6 +107,12 @@ ToClient Sequencer::check_guesses(Caller& caller, const Batch& batch, Attempt& a
   return answer_for(*caller.check.asker, caller.check.question, std::move(judgement));
 }
 
+size_t Sequencer::count_guarded_files(const Batch& batch) {
+  size_t files = 0;
+  for (const StreamId guard : batch.guards) files += state_.find(stream_key(guard))->locked.size();
+  return files;
+}
+
 // A guard may be fenced meanwhile, but nobody else gets one of its locks before the batch is saved.
 bool Sequencer::lock_facts(const Caller& caller, const Batch& batch,
                            const Transaction& transaction) {
@@ -111,7 +120,8 @@ bool Sequencer::lock_facts(const Caller& caller, const Batch& batch,
   for (const StreamId guard : batch.guards)
     std::ranges::transform(state_.find(stream_key(guard))->locked, std::back_inserter(facts),
                            fact_key_of_locks);
-  return read_locks_.grant(caller.check.asker, caller.check.question, std::move(facts),
+  return read_locks_.grant(caller.check.asker, caller.check.question,
+                           {caller.user.uid, std::move(facts)},
                            {caller.check.waiting_since, batch.stream});
 }
 

@@ -13,9 +13,11 @@ void ReadLocks::inherit() {
   }
 }
 
-bool ReadLocks::grant(const std::shared_ptr<Asker>& asker, uint64_t question,
-                      std::vector<FactKey> facts, Seniority seniority) {
+bool ReadLocks::grant(const std::shared_ptr<Asker>& asker, uint64_t question, LockedFacts wanted,
+                      Seniority seniority) {
   AHEAD_CHECK(!asker->dismissed);
+  const std::vector<FactKey>& facts = wanted.facts;
+  if (counts_[wanted.uid] > kMaxReadLocksPerUser) return false;
   const auto is_claimed = [&](FactKey fact) {
     const auto found = claimed_.find(fact);
     return found != claimed_.end() && std::ranges::min(found->second) < seniority;
@@ -30,7 +32,8 @@ bool ReadLocks::grant(const std::shared_ptr<Asker>& asker, uint64_t question,
   if (std::ranges::find(askers_, asker) == askers_.end()) askers_.push_back(asker);
   release(*asker, question);
   for (const FactKey fact : facts) locked_[fact]++;
-  asker->locks[question] = std::move(facts);
+  counts_[wanted.uid] += facts.size();
+  asker->locks[question] = std::move(wanted);
   return true;
 }
 
@@ -41,8 +44,9 @@ void ReadLocks::release(Asker& asker, uint64_t question) {
   wake_writers();
 }
 
-void ReadLocks::unlock(const std::vector<FactKey>& facts) {
-  for (const FactKey fact : facts) {
+void ReadLocks::unlock(const LockedFacts& locks) {
+  counts_[locks.uid] -= locks.facts.size();
+  for (const FactKey fact : locks.facts) {
     const auto found = locked_.find(fact);
     AHEAD_CHECK(found != locked_.end());
     if (--found->second == 0) locked_.erase(found);

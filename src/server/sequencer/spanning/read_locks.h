@@ -34,6 +34,11 @@ inline FactKey fact_key(Ino ino, Aspect aspect, std::string_view name = {}) {
 // Who holds the flock and fcntl locks on a file.
 inline FactKey fact_key_of_locks(Ino ino) { return FactKey{absl::HashOf(ino)}; }
 
+struct LockedFacts {
+  uint32_t uid = 0;
+  std::vector<FactKey> facts;
+};
+
 // A connection from another volume's sequencer. Its owner sets `respond`, and touches nothing else.
 struct Asker {
   Respond respond;
@@ -43,7 +48,7 @@ struct Asker {
   bool dismissed = false;  // it gets no more locks or answers
   uint64_t recall = 0;     // our question
   bool inherited = false;  // it stands for whatever an earlier sequencer granted to that volume
-  absl::flat_hash_map<uint64_t, std::vector<FactKey>> locks;  // by question
+  absl::flat_hash_map<uint64_t, LockedFacts> locks;  // by question
 };
 
 // Which of two batches that are in each other's way goes first: the lower.
@@ -70,8 +75,9 @@ class ReadLocks {
   // For a new sequencer: until they have been recalled, its predecessors' locks cover everything.
   void inherit();
 
-  // False if an older batch is waiting to change one of the facts. It may keep a change of state.
-  bool grant(const std::shared_ptr<Asker>& asker, uint64_t question, std::vector<FactKey> facts,
+  // False if an older batch is waiting to change one of the facts, or the user has too many
+  // locked already. It may keep a change of state.
+  bool grant(const std::shared_ptr<Asker>& asker, uint64_t question, LockedFacts wanted,
              Seniority seniority);
   void release(Asker& asker, uint64_t question);
   // Its connection has closed.
@@ -94,7 +100,7 @@ class ReadLocks {
 
   void recall(const std::shared_ptr<Asker>& asker);
   void drop(const std::shared_ptr<Asker>& asker);
-  void unlock(const std::vector<FactKey>& facts);
+  void unlock(const LockedFacts& locks);
   void wake_writers();
 
   StateCache& state_;
@@ -104,6 +110,7 @@ class ReadLocks {
   std::vector<std::shared_ptr<Asker>> askers_;  // that have been granted a lock, until dropped
   size_t inherited_ = 0;                        // how many of them
   absl::flat_hash_map<FactKey, uint32_t> locked_;
+  absl::flat_hash_map<uint32_t, size_t> counts_;  // by uid
   std::map<WaiterId, Claim> claims_;
   absl::flat_hash_map<FactKey, absl::InlinedVector<Seniority, 1>> claimed_;
 };
