@@ -156,6 +156,8 @@ inline constexpr size_t kReadTimeBuckets = 1 << 18;  // 32 MiB, for a million fa
 // patience, and if they are no further ahead than this.
 inline constexpr int64_t kClockMemoryNanoseconds = 15 * 60 * kSecond;
 inline constexpr int64_t kMaxSetbackNanoseconds = 86'400 * kSecond;
+// Of a user's floors of times (server/sequencer/timestamps.h). Beyond it his streams share one.
+inline constexpr size_t kMaxFloorBytesPerUser = 16 * kMiB;
 inline constexpr size_t kMaxReadsPerReport = 1000;
 inline constexpr size_t kMaxLocksPerFile = 10'000;
 inline constexpr size_t kLocksPerFileOnAFullDisk = 64;
@@ -165,6 +167,8 @@ inline constexpr size_t kLocksReleasedAtOnce = 50'000;
 inline constexpr uint64_t kDiskReserveBytes = 1 * kGiB;  // with less free, writes get ENOSPC
 inline constexpr size_t kMaxStreamsPerSession = 100'000;
 inline constexpr size_t kMaxStreamsPerUser = 250'000;  // that have a row; further ones get EDQUOT
+inline constexpr size_t kMaxOpenStreamsPerUser =
+    1'000'000;  // on all his connections, with a row or not
 inline constexpr int64_t kStreamLifetimeNanoseconds = kSecond * 30 * 86'400;  // if silent
 // Other writers of a file wait this long for the next part of a long write, and then go ahead.
 inline constexpr int64_t kLongWritePatienceNanoseconds = 15 * kSecond;

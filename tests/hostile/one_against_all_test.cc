@@ -228,9 +228,7 @@ TEST(OneAgainstAll, RepeatedGuardsTakeNoGreatMemory) {
   EXPECT_LT((server_bytes(lab, "VmHWM:") - before) / kMiB, 256);
 }
 
-// A batch may bring a floor of times with 1,024 authors, which the sequencer keeps for a day under
-// its stream's number, even after EndStream or a disconnect (sequencer/timestamps.cc:66-84).
-// Nothing counts them, so a user's empty batches fill the server's memory, 10 KB each.
+// A batch may bring a floor of times with 1,024 authors, which takes the sequencer 10 KB.
 TEST(OneAgainstAll, FloorsOfEndedStreamsTakeNoGreatMemory) {
   Lab lab;
   lab.add_user("eve", "1003:1003");
@@ -449,6 +447,24 @@ TEST(OneAgainstAll, TheRowCacheKeepsToItsSize) {
     while (batch.leased_reads.size() < 42'000) batch.leased_reads.push_back({Ino{number++}});
     if (n < kBatches) eve->send(batch);
     if (n >= kAhead && eve->outcome() == kNoAnswer) break;
+  }
+  EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 256);
+}
+
+TEST(OneAgainstAll, FloorsOfStreamsThatNeverEndTakeNoGreatMemory) {
+  Lab lab;
+  const auto eve = lab.session("eve", "1003:1003");
+  const uint64_t before = server_bytes(lab, "VmRSS:");
+  TimeFloor floor{wall_time().count(), wall_time().count()};
+  for (uint32_t author = 0; author < 1024; author++) floor.authors.push_back(author);
+  for (int round = 0; round < 500; round++) {
+    for (int n = 0; n < 100; n++) {
+      eve->begin_stream();
+      Batch batch = eve->next_batch({});
+      batch.crossing = Crossing{.floor = floor};
+      eve->send(batch);
+    }
+    for (int n = 0; n < 100; n++) ASSERT_EQ(eve->outcome(), 0);
   }
   EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 256);
 }

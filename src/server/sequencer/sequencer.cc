@@ -166,7 +166,8 @@ Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
   } else if (const auto* leases = std::get_if<KeepLeases>(&message)) {
     read_leases_.handle(caller, *leases, respond);
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
-    caller->streams.erase(end->stream);
+    streams_heard_of_[caller->user.uid] -= caller->streams.erase(end->stream);
+    timestamps_.forget_floor(caller->user.uid, end->stream);
     if (!sessions_.end_stream(*caller, end->stream))
       attempt.progress = {Progress::Kind::unfinished};
     caller->waits_for = std::max(caller->waits_for, state_.take_seen());
@@ -230,7 +231,10 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   if (!is_leased_to(state_, static_cast<uint64_t>(batch.stream), caller.user.uid)) {
     return refuse("that stream is not this user's");
   }
-  if (caller.streams.size() > kMaxStreamsPerSession) return refuse("too many streams");
+  size_t& heard_of = streams_heard_of_[caller.user.uid];
+  if (!caller.streams.contains(batch.stream) &&
+      (caller.streams.size() > kMaxStreamsPerSession || heard_of > kMaxOpenStreamsPerUser))
+    return refuse("too many streams");
   if (batch.guards.size() + (batch.crossing ? batch.crossing->guards.size() : 0) >
       kMaxStreamsPerSession)
     return refuse("too many guards");
@@ -241,7 +245,8 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
 
   const StreamRow* const stream = state_.find(stream_key(batch.stream));
   const uint64_t applied = stream ? stream->applied : 0;
-  Caller::Latest& latest = caller.streams[batch.stream];
+  heard_of += caller.streams.try_emplace(batch.stream).second;
+  Caller::Latest& latest = caller.streams.at(batch.stream);
   Judgement judgement{.verdict = {batch.stream, batch.id, Outcome::passed},
                       .busy = busy_,
                       .attempt = batch.attempt()};
@@ -298,9 +303,9 @@ Status Sequencer::try_when_admitted(Caller& caller, const Batch& batch, Judgemen
     attempt.progress = {Progress::Kind::waiting, coordinator_.rest({batch.stream, &caller})};
     return {};
   }
-  if (admission.floor) timestamps_.adopt_floor(batch.stream, *admission.floor);
+  if (admission.floor) timestamps_.adopt_floor(caller.user.uid, batch.stream, *admission.floor);
   if (batch.crossing && batch.crossing->floor)
-    timestamps_.adopt_floor(batch.stream, *batch.crossing->floor);
+    timestamps_.adopt_floor(caller.user.uid, batch.stream, *batch.crossing->floor);
   attempt.admission = admission;
   return try_batch(caller, batch, judgement, attempt);
 }
@@ -407,7 +412,7 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     record(caller, batch, transaction);
     if (state_.try_keep()) {
       stamper.commit();
-      judgement.floor = timestamps_.floor_of(batch.stream);
+      judgement.floor = timestamps_.floor_of(caller.user.uid, batch.stream);
       if (first) sessions_.add_stream(caller, batch.stream);
       Change change = transaction.describe(judgement.verdict);
       change.author = caller.session;

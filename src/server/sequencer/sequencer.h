@@ -91,6 +91,7 @@ class Sequencer {
   static bool is_doomed(const Caller& caller, const Batch& batch);
   static bool answers(const Request& request);
   void disconnect(Caller& caller) {
+    streams_heard_of_[caller.user.uid] -= std::exchange(caller.streams, {}).size();
     sessions_.disconnect(caller);
     read_leases_.disconnect(caller);
     coordinator_.disconnect(caller);
@@ -246,6 +247,7 @@ class Sequencer {
                           post_after(0, {asker.respond, Refusal{.reason = "it fell silent"}});
                         }};
   std::multimap<StreamId, Successor> successors_;
+  absl::flat_hash_map<uint32_t, size_t> streams_heard_of_;  // by uid: all its Callers' `streams`
   Clock::time_point clock_;
   Time time_of_day_ = 0;
   Time now_ = 0;  // since this term began

@@ -55,17 +55,44 @@ Time Timestamps::last_read(Ino ino, std::string_view name, StreamId except) cons
                   to_time(leases_.last_use(ino, writer_, except)));
 }
 
-std::optional<TimeFloor> Timestamps::floor_of(StreamId stream) const {
-  const auto found = floors_.find(stream);
-  if (found == floors_.end()) return std::nullopt;
-  const Floor& floor = found->second;
-  return TimeFloor{
-      floor.first_proposed, floor.last_given, {floor.authors.begin(), floor.authors.end()}};
+std::optional<Timestamps::Floor> Timestamps::find_floor(uint32_t uid, StreamId stream) const {
+  const auto user = floors_.find(uid);
+  if (user == floors_.end()) return std::nullopt;
+  const auto& [of_streams, bytes, common] = user->second;
+  const auto own = of_streams.find(stream);
+  if (own != of_streams.end() && own->second.last_given >= common) return own->second;
+  // This one comes before every mutation, which can only cost its user a rollback.
+  return common == 0 ? std::nullopt : std::optional(Floor{.last_given = common});
 }
 
-void Timestamps::adopt_floor(StreamId stream, const TimeFloor& floor) {
+void Timestamps::set_floor(uint32_t uid, StreamId stream, Floor floor) {
+  forget_floor(uid, stream);
+  UserFloors& user = floors_[uid];
+  if (user.bytes + floor.bytes() > kMaxFloorBytesPerUser) {
+    user.common = std::max(user.common, floor.last_given);
+    return;
+  }
+  user.bytes += floor.bytes();
+  user.of_streams.emplace(stream, std::move(floor));
+}
+
+void Timestamps::forget_floor(uint32_t uid, StreamId stream) {
+  const auto user = floors_.find(uid);
+  if (user == floors_.end()) return;
+  if (const auto own = user->second.of_streams.extract(stream))
+    user->second.bytes -= own.mapped().bytes();
+}
+
+std::optional<TimeFloor> Timestamps::floor_of(uint32_t uid, StreamId stream) const {
+  const std::optional<Floor> floor = find_floor(uid, stream);
+  if (!floor) return std::nullopt;
+  return TimeFloor{
+      floor->first_proposed, floor->last_given, {floor->authors.begin(), floor->authors.end()}};
+}
+
+void Timestamps::adopt_floor(uint32_t uid, StreamId stream, const TimeFloor& floor) {
   if (!reads_ || floor.last_given > now_ + kFutureTolerance) return;
-  Floor& own = floors_.try_emplace(stream, Floor{floor.first_proposed}).first->second;
+  Floor own = find_floor(uid, stream).value_or(Floor{floor.first_proposed});
   // A floor is spent once the stream's own times have passed it, but only the volume that got such
   // a mutation knows. Joined to a later one, it would move processes that have heard only of it.
   if (floor.last_given < own.first_proposed) return;
@@ -75,17 +102,26 @@ void Timestamps::adopt_floor(StreamId stream, const TimeFloor& floor) {
   for (const uint32_t author : floor.authors) {
     if (own.authors.size() < kMostAuthors) own.authors.insert(author);
   }
+  set_floor(uid, stream, std::move(own));
 }
 
 void Timestamps::expire() {
   if (steady_ < next_expiry_) return;
   next_expiry_ = steady_ + kExpireEvery;
-  absl::erase_if(floors_,
-                 [&](const auto& item) { return item.second.last_given < now_ - kFloorLifetime; });
+  absl::erase_if(floors_, [this](auto& item) {
+    UserFloors& user = item.second;
+    absl::erase_if(user.of_streams, [&](const auto& one) {
+      const bool is_over = one.second.last_given < now_ - kFloorLifetime;
+      if (is_over) user.bytes -= one.second.bytes();
+      return is_over;
+    });
+    return user.of_streams.empty() && user.common < now_ - kFloorLifetime;
+  });
 }
 
 BatchStamper::BatchStamper(Timestamps& timestamps, const Caller& caller, StreamId stream)
     : all_(timestamps),
+      uid_(caller.user.uid),
       stream_(stream),
       expects_rewinds_(caller.own_version >= 7),
       setback_(all_.setback_.amount()) {
@@ -93,10 +129,9 @@ BatchStamper::BatchStamper(Timestamps& timestamps, const Caller& caller, StreamI
   // Only the client knows what an earlier sequencer's clock said.
   if (all_.inherits_ && all_.steady_ - all_.took_office_ < kClockMemoryNanoseconds)
     setback_ += std::clamp<Time>(caller.setback, 0, kMaxSetbackNanoseconds);
-  const auto floor = all_.floors_.find(stream);
+  floor_ = all_.find_floor(uid_, stream);
   // One in the future is from before the server's clock was set back.
-  if (floor != all_.floors_.end() && floor->second.last_given <= all_.now_ + kFutureTolerance)
-    floor_ = floor->second;
+  if (floor_ && floor_->last_given > all_.now_ + kFutureTolerance) floor_.reset();
 }
 
 BatchStamper::~BatchStamper() {
@@ -253,9 +288,9 @@ void BatchStamper::edit(InodeRow& row, const Touch& touch, const Mutation& stamp
 void BatchStamper::commit() {
   for (const Ino file : moved_) all_.reads_->note(ReadTimes::fact_of(file), stream_, all_.steady_);
   if (floor_) {
-    all_.floors_[stream_] = *std::move(floor_);
+    all_.set_floor(uid_, stream_, *std::move(floor_));
   } else {
-    all_.floors_.erase(stream_);
+    all_.forget_floor(uid_, stream_);
   }
 }
 

@@ -67,8 +67,9 @@ class Timestamps {
     return row.private_to != StreamId{} && sessions_.is_live(row.private_to);
   }
   // A stream's floor goes with it from volume to volume.
-  std::optional<TimeFloor> floor_of(StreamId stream) const;
-  void adopt_floor(StreamId stream, const TimeFloor& floor);
+  std::optional<TimeFloor> floor_of(uint32_t uid, StreamId stream) const;
+  void adopt_floor(uint32_t uid, StreamId stream, const TimeFloor& floor);
+  void forget_floor(uint32_t uid, StreamId stream);
   // Drops what can no longer matter. It is called often, and seldom does any work.
   void expire();
 
@@ -78,11 +79,20 @@ class Timestamps {
   // A stream's restamped mutations, until its own times have caught up with theirs.
   struct Floor {
     bool comes_before(const Mutation& mutation) const;
+    size_t bytes() const { return 2 * (sizeof(Floor) + sizeof(uint32_t) * authors.size()); }
 
     Time first_proposed = 0;
     Time last_given = 0;
     absl::flat_hash_set<uint32_t> authors;
   };
+  struct UserFloors {
+    absl::flat_hash_map<StreamId, Floor> of_streams;
+    size_t bytes = 0;
+    Time common = 0;  // the last time given by any floor for which there was no room
+  };
+
+  std::optional<Floor> find_floor(uint32_t uid, StreamId stream) const;
+  void set_floor(uint32_t uid, StreamId stream, Floor floor);
 
   // Reads are kept by the steady clock, so that setting the time of day back cannot put them all
   // into the future.
@@ -99,7 +109,7 @@ class Timestamps {
   Time took_office_ = 0;  // by the steady clock
   Setback setback_;
   Time next_expiry_ = 0;
-  absl::flat_hash_map<StreamId, Floor> floors_;
+  absl::flat_hash_map<uint32_t, UserFloors> floors_;  // by uid
 };
 
 // Follows one batch through its steps.
@@ -137,6 +147,7 @@ class BatchStamper {
   bool is_late(const Mutation& mutation, const Plan& plan) const;
 
   Timestamps& all_;
+  const uint32_t uid_;
   const StreamId stream_;
   const bool expects_rewinds_;  // see rewinds_times() in fs/rules.h
   Time setback_;                // how far ahead this client's times may rightly be

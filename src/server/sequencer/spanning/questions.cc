@@ -57,7 +57,8 @@ bool Sequencer::tell_successor(const Successor& successor) {
   ToVolume answer = answer_for(*successor.asker, successor.question);
   answer.judgement.verdict.outcome =
       has_passed ? Verdict::Outcome::passed : Verdict::Outcome::skipped;
-  if (has_passed) answer.judgement.floor = timestamps_.floor_of(successor.awaited.stream);
+  if (has_passed)
+    answer.judgement.floor = timestamps_.floor_of(successor.awaited.uid, successor.awaited.stream);
   post_after(position, {successor.asker->respond, std::move(answer)});
   return true;
 }
@@ -102,7 +103,7 @@ ToClient Sequencer::check_guesses(Caller& caller, const Batch& batch, Attempt& a
     state_.undo();
     return Refusal{.reason = tried.error().message};
   }
-  if (batch.crossing) judgement.floor = timestamps_.floor_of(batch.stream);
+  if (batch.crossing) judgement.floor = timestamps_.floor_of(caller.user.uid, batch.stream);
   add_alone(counters_.foreign_checks, 1);
   return answer_for(*caller.check.asker, caller.check.question, std::move(judgement));
 }
