@@ -140,6 +140,7 @@ inline constexpr uint64_t kSingleLeasesPerUser = 64, kLeasesPerExtent = 4096;
 // after the second, if its volume gives no sign of life.
 inline constexpr int64_t kReadLockTrustNanoseconds = 300 * kMillisecond;
 inline constexpr int64_t kReadLockLapseNanoseconds = kSecond;
+inline constexpr size_t kUserCheckBytes = 8 * kMiB;  // of his checks that have yet to be answered
 inline constexpr size_t kMaxReadLocksPerUser = 2'000'000;  // in one volume; further checks wait
 // A batch that has waited this long for another volume is sent back to its client.
 inline constexpr int64_t kNeighbourPatienceNanoseconds = 2 * kSecond;

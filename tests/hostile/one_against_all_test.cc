@@ -252,10 +252,8 @@ TEST(OneAgainstAll, FloorsOfEndedStreamsTakeNoGreatMemory) {
   EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 256) << "and Eve has disconnected";
 }
 
-// Each check of foreign guesses carries all the connection's handles for that volume, up to 32,768
-// (sequencer/spanning/coordinator.cc:177), and takes no ticket
-// (frontend/connection_handler.cc:337). So a batch of 30 bytes costs the servers over a megabyte,
-// outside every budget.
+// Each check of foreign guesses carries all the connection's handles for that volume, up to 32,768.
+// So a batch of 30 bytes costs the servers over a megabyte.
 TEST(OneAgainstAll, HandlesPassedOnTakeNoGreatMemory) {
   Lab lab;
   administer(lab, "volume create", "tools --mode 1777");

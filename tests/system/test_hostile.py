@@ -3,7 +3,6 @@ import pytest
 from harness.googletest import cases_of, run_case
 
 KNOWN_BUGS = {
-    "OneAgainstAll.HandlesPassedOnTakeNoGreatMemory": "s8",
     "OneAgainstAll.TheRowCacheKeepsToItsSize": "s18",
 }
 

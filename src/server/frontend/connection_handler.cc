@@ -82,6 +82,24 @@ size_t bytes_beside_steps(std::string_view message) {
   return message.size() - steps.size();
 }
 
+size_t bytes_in_memory(const auto& items) { return items.size() * sizeof items[0]; }
+
+size_t bytes_in_memory(const std::vector<PastRead>& reads) {
+  size_t bytes = 0;
+  for (const PastRead& read : reads) bytes += sizeof read + read.name.size();
+  return bytes;
+}
+
+// What is beside its steps may be sixteen times larger than it was in the message.
+size_t bytes_in_memory(const Batch& batch) {
+  size_t bytes = batch.steps.size() + bytes_in_memory(batch.guards) +
+                 bytes_in_memory(batch.leases) + bytes_in_memory(batch.leased_reads);
+  if (batch.crossing) bytes += bytes_in_memory(batch.crossing->guards);
+  if (batch.crossing && batch.crossing->floor)
+    bytes += bytes_in_memory(batch.crossing->floor->authors);
+  return bytes;
+}
+
 }  // namespace
 
 ConnectionHandler::ConnectionHandler(Services& services, std::shared_ptr<Connection> connection)
@@ -297,7 +315,7 @@ void ConnectionHandler::pass_on(Batch batch, Ticket ticket) {
   const StreamId stream = batch.stream;
   const size_t id = batch.id, bytes = batch.steps.size();
   const auto waiting = std::make_shared<Batch>(std::move(batch));
-  ticket = issue_ticket(bytes);  // it may have been deduplicated
+  ticket = issue_ticket(bytes_in_memory(*waiting));  // it may have been deduplicated
   admission_.enter(stream, id, bytes,
                    [this, waiting, ticket] { to_sequencer(std::move(*waiting), ticket); });
 }
@@ -317,7 +335,7 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
   Work work{caller_, std::move(message)};
   if (work.batch()) {
     work.wants = Wants::of(*work.batch(), services_.config.volume);
-    ticket = issue_ticket(work.batch()->steps.size() + work.wants.bytes());
+    ticket = issue_ticket(bytes_in_memory(*work.batch()) + work.wants.bytes());
   }
   work.respond = [self = weak_from_this(), ticket, arrived](ToClient answer) {
     later(self, [answer = std::move(answer), ticket, arrived,

@@ -26,6 +26,7 @@ Coordinator::Waiter& Coordinator::waiter_for(const Caller& caller, const Batch& 
       waiters_.try_emplace({batch.stream, &caller}, Waiter{batch.id, time_of_day}).first->second;
   AHEAD_CHECK(waiter.batch == batch.id);
   if (waiter.since == 0) waiter.since = time_of_day;
+  waiter.user = &users_[caller.user.uid];
   return waiter;
 }
 
@@ -78,7 +79,9 @@ Coordinator::Admission Coordinator::await_predecessor(Waiter& waiter, const Call
   // check those guesses as soon as it has judged the predecessor, which saves an exchange.
   const auto part = std::ranges::find(waiter.parts, crossing.follows_in, &Part::volume);
   const bool is_asked = waiter.question != 0 || (part != waiter.parts.end() && part->question != 0);
-  if (!is_asked && part != waiter.parts.end() && add_date(*part, date)) {
+  // Such a check may wait for long, and must leave room for those of the batches that it follows.
+  const bool has_room = waiter.user->bytes < kUserCheckBytes / 4;
+  if (!is_asked && has_room && part != waiter.parts.end() && add_date(*part, date)) {
     part->batch.crossing = Crossing{.attempt = crossing.attempt, .follows = crossing.follows};
     ask_to_check(waiter, *part, caller);
   } else if (!is_asked) {
@@ -152,6 +155,9 @@ Coordinator::Admission Coordinator::check_parts(Waiter& waiter, const Caller& ca
     }
   }
   if (waiter.refusals > kQuickRetries) return {.obstacle = &waiter};
+  if (waiter.user->bytes > kUserCheckBytes &&
+      std::ranges::all_of(waiter.parts, [](const Part& part) { return part.question == 0; }))
+    return wait_for_room(waiter);
 
   for (Part& part : waiter.parts) {
     if (part.question != 0) continue;
@@ -183,11 +189,12 @@ bool Coordinator::add_date(Part& part, std::optional<Time> date) {
 }
 
 void Coordinator::ask_to_check(Waiter& waiter, Part& part, const Caller& caller) {
+  CheckGuesses check{caller.user, caller.session, part.batch,
+                     caller.handles->in_volume(part.volume), waiter.since};
+  waiter.user->bytes += part.bytes = Neighbours::bytes_of(check);
   part.question = neighbours_.ask(
-      part.volume,
-      CheckGuesses{caller.user, caller.session, part.batch, caller.handles->in_volume(part.volume),
-                   waiter.since},
-      [this, &waiter, &part](std::optional<Judgement> answer) {
+      part.volume, std::move(check), [this, &waiter, &part](std::optional<Judgement> answer) {
+        free_room(waiter, part);
         if (!answer) part.question = 0;
         if (std::exchange(part.batch.crossing, std::nullopt) && answer) {
           const bool is_skipped =
@@ -228,7 +235,31 @@ void Coordinator::release(Waiter& waiter) {
   waiter.locked_since = 0;
   for (Part& part : waiter.parts) {
     neighbours_.forget(part.question);
+    free_room(waiter, part);
     part.answer.reset();
+  }
+}
+
+Coordinator::Admission Coordinator::wait_for_room(Waiter& waiter) {
+  std::list<Waiter*>& line = waiter.user->waiting_for_room;
+  if (!waiter.place) waiter.place = line.insert(line.end(), &waiter);
+  waiter.asked = 0;  // no other volume is to blame for this wait
+  return {.obstacle = &waiter};
+}
+
+void Coordinator::free_room(Waiter& waiter, Part& part) {
+  if (part.bytes == 0) return;
+  waiter.user->bytes -= std::exchange(part.bytes, 0);
+  wake_for_room(*waiter.user);
+}
+
+// Two for each that ends, since they may be smaller, or ask nothing after all.
+void Coordinator::wake_for_room(User& user) {
+  std::list<Waiter*>& line = user.waiting_for_room;
+  for (int left = 2; left > 0 && user.bytes <= kUserCheckBytes && !line.empty(); left--) {
+    line.front()->place.reset();
+    wake_(line.front());
+    line.pop_front();
   }
 }
 
@@ -283,8 +314,13 @@ void Coordinator::finish(WaiterId batch, Position position) {
   if (waiters_.empty()) return;
   const auto found = waiters_.find(batch);
   if (found == waiters_.end()) return;
-  neighbours_.forget(found->second.question);
-  for (Part& part : found->second.parts) neighbours_.forget_after(part.question, position);
+  Waiter& waiter = found->second;
+  if (waiter.place) waiter.user->waiting_for_room.erase(*waiter.place);
+  neighbours_.forget(waiter.question);
+  for (Part& part : waiter.parts) {
+    neighbours_.forget_after(part.question, position);
+    free_room(waiter, part);
+  }
   waiters_.erase(found);
 }
 
@@ -304,6 +340,7 @@ void Coordinator::note_confirmation() {
 }
 
 void Coordinator::tick() {
+  for (auto& [uid, user] : users_) wake_for_room(user);
   for (auto& [batch, waiter] : waiters_) {
     if (waiter.locked_since != 0 && neighbours_.now() - waiter.locked_since > kLongestUnusedLocks &&
         std::ranges::all_of(waiter.parts, [](const Part& part) { return bool(part.answer); })) {

@@ -15,6 +15,8 @@
 //    user's other batches, it gives them up, and its seniority too.
 #pragma once
 
+#include <list>
+
 #include "server/sequencer/spanning/read_locks.h"
 #include "server/sequencer/spanning/territory.h"
 
@@ -68,7 +70,14 @@ class Coordinator {
     Batch batch;
     std::vector<uint32_t> steps;  // the index of each in the whole batch
     uint64_t question = 0;
+    size_t bytes = 0;  // of its question, until that is answered or forgotten
     std::optional<Judgement> answer;
+  };
+  struct Waiter;
+  // A check carries its connection's handles, and so may be 30,000 times the size of its batch.
+  struct User {
+    size_t bytes = 0;  // of all his parts
+    std::list<Waiter*> waiting_for_room;
   };
   struct Waiter {
     uint64_t batch = 0;
@@ -82,6 +91,8 @@ class Coordinator {
     bool mutates = false;
     size_t step_bytes = 0;  // of all its parts
     uint64_t heard = 0;     // the number of its latest answer among all the news
+    User* user = nullptr;
+    std::optional<std::list<Waiter*>::iterator> place;  // among those that wait for room
     std::vector<Part> parts;
     uint32_t refusals = 0;  // for the sake of older writers, since the last tick
   };
@@ -96,10 +107,14 @@ class Coordinator {
   Admission probe(Waiter& waiter, VolumeId volume);
   Admission wait_or_give_up(Waiter& waiter, VolumeId volume);
   void release(Waiter& waiter);
+  Admission wait_for_room(Waiter& waiter);
+  void free_room(Waiter& waiter, Part& part);
+  void wake_for_room(User& user);
 
   Neighbours& neighbours_;
   Territory& territory_;
   const ReadLocks::Wake wake_;
+  std::map<uint32_t, User> users_;  // by uid
   std::map<WaiterId, Waiter> waiters_;
   uint64_t heard_ = 0, confirmed_ = 0;
   std::vector<const void*> unconfirmed_;
