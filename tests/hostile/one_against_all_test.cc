@@ -431,9 +431,7 @@ TEST(OneAgainstAll, AUserWhoIsShutOutKeepsNoLockByStayingAway) {
   EXPECT_EQ(outcome, 0) << "after 14 s, with a lock_lease of 3 s";
 }
 
-// Each of a batch's `leased_reads` puts a row in the sequencer's cache, 40,000 at a time and with
-// no prefetch (sequencer/sequencer.cc:272-277), but a pass of the loop frees at most 16,384
-// (sequencer/state/row_cache.h:116-118). So the cache outgrows `cache_size` without end.
+// Each of a batch's `leased_reads` puts a row in the sequencer's cache, 40,000 at a time.
 TEST(OneAgainstAll, TheRowCacheKeepsToItsSize) {
   Lab lab(1, "--set 'cache_size = \"16MiB\"'");
   const auto eve = lab.session("eve", "1003:1003");

@@ -3,7 +3,6 @@ import pytest
 from harness.googletest import cases_of, run_case
 
 KNOWN_BUGS = {
-    "OneAgainstAll.TheRowCacheKeepsToItsSize": "s18",
 }
 
 

@@ -113,9 +113,10 @@ class RowCache {
 
   // Goes round the slots like a clock's hand. The further over it is, the harder it tries.
   void trim(size_t most, Position committed) {
-    constexpr size_t kMostLooks = 16 * 1024;
+    // However many rows a message has brought in, and however hot, that many can go.
+    const size_t most_looks = 16 * 1024 + 2 * kMostHeat * std::exchange(added_, 0);
     if (size() <= most) return;
-    for (size_t looks = std::min(4 * (size() - most), kMostLooks); looks > 0; looks--) {
+    for (size_t looks = std::min(4 * (size() - most), most_looks); looks > 0; looks--) {
       hand_ = (hand_ + 1) % slots_;
       Slot& slot = *at(hand_);
       if (slot.key().empty()) continue;
@@ -171,6 +172,7 @@ class RowCache {
       if (slots_ % kBlockSlots == 0) blocks_.push_back(std::make_unique<Slot[]>(kBlockSlots));
       free_.push_back(slots_++);
     }
+    added_++;
     Slot& slot = *at(free_.back());
     index_.insert(hash, free_.back());
     free_.pop_back();
@@ -196,6 +198,7 @@ class RowCache {
   std::vector<std::unique_ptr<Slot[]>> blocks_;
   uint32_t slots_ = 0;  // that have ever been used
   uint32_t hand_ = 0;
+  size_t added_ = 0;  // since the last trim()
   std::vector<uint32_t> free_;
   std::vector<std::pair<uint64_t, uint32_t>> leaving_;
   std::vector<Undo> undo_;
