@@ -465,5 +465,29 @@ TEST(OneAgainstAll, FloorsOfStreamsThatNeverEndTakeNoGreatMemory) {
   EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 256);
 }
 
+// Files that are all holes cost their owner nothing, and a volume can count only 2^62 bytes.
+TEST(OneAgainstAll, SparseFilesLeaveOthersRoomWhereThereIsNoQuota) {
+  Lab lab;
+  const auto ann = lab.session("ann", "1001:1001"), eve = lab.session("eve", "1003:1003");
+  administer(lab, "snapshot create", "/ counted");  // this waits for the version that counts usage
+  for (uint64_t size = kMaxFileSize, at_once = 1024; size >= kQuotaUnitBytes;) {
+    std::vector<Step> steps;
+    std::deque<std::string> names;
+    while (names.size() < at_once) {
+      const Ino file = eve->new_ino();
+      steps.emplace_back(Mutation{.verb = Verb::create,
+                                  .ino = file,
+                                  .folder = kRoot,
+                                  .name = names.emplace_back(concat(uint64_t(file))),
+                                  .mode = S_IFREG | 0600});
+      steps.emplace_back(Mutation{.verb = Verb::resize, .ino = file, .offset = size});
+    }
+    const int outcome = eve->run(steps);
+    ASSERT_THAT(outcome, testing::AnyOf(0, EDQUOT));
+    if (outcome != 0) (at_once > 1 ? at_once : size) /= 2;
+  }
+  ann->create(kRoot, "notes", S_IFREG | 0644, std::string(kMiB, 'x'));
+}
+
 }  // namespace
 }  // namespace ahead::hostile

@@ -95,8 +95,15 @@ int64_t UsageMeter::xattr_bytes(const Inode& inode) {
 void UsageMeter::require_room(uint32_t uid, int64_t bytes) {
   if (bytes <= 0) return;
   const std::optional<uint64_t> left = room_of(uid);
-  is_exceeded_ |=
-      (left && static_cast<uint64_t>(bytes) > *left) || (*volume_)->bytes > kMostUsageBytes - bytes;
+  is_exceeded_ |= left && static_cast<uint64_t>(bytes) > *left;
+  // Holes cost nothing, so with no quota one user could take all that the volume's row can count.
+  // The share of what is left that each may have is still far more than any disk holds.
+  constexpr int64_t kShares = 16;
+  const int64_t volume = (*volume_)->bytes,
+                countable = kMostUsageBytes - std::max<int64_t>(volume, 0);
+  if (volume + bytes <= countable / kShares) return;
+  const UsageRow* const own = state_.find(usage_key(QuotaId{uid}));
+  is_exceeded_ |= (own ? own->bytes : 0) > countable / kShares - bytes;
 }
 
 std::optional<uint64_t> UsageMeter::room() {
