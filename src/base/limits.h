@@ -180,7 +180,10 @@ inline constexpr size_t kMaxUnansweredBytes = 8 * kMiB;  // of one client, which
 inline constexpr size_t kMaxUnansweredBytesInAll = 256 * kMiB;
 // Of one user's large messages on all connections, half received or unanswered. More are not read.
 inline constexpr size_t kUserMessageBytes = 128 * kMiB;
-// One connection may go beyond that to finish its message. It is closed if it falls silent.
+// Of answers to one user that have yet to be sent. Beyond it, a connection gets one at a time.
+inline constexpr size_t kUserAnswerBytes = 128 * kMiB;
+// One connection may go beyond kUserMessageBytes to finish its message. It is closed if it falls
+// silent.
 inline constexpr int kOverdraftSilenceSeconds = 30;
 // A message below this size is too cheap to decode for its time to be counted against its user.
 inline constexpr size_t kTrivialMessageBytes = 1 * kKiB;

@@ -489,5 +489,50 @@ TEST(OneAgainstAll, SparseFilesLeaveOthersRoomWhereThereIsNoQuota) {
   ann->create(kRoot, "notes", S_IFREG | 0644, std::string(kMiB, 'x'));
 }
 
+// Eve asks for much on each of many connections, and reads nothing. Those of her connections that
+// do read must still be served.
+TEST(OneAgainstAll, UnreadAnswersTakeNoGreatMemory) {
+  Lab lab;
+  const auto eve = lab.session("eve", "1003:1003");
+  std::mt19937 random;
+  std::string noise(24 * kMiB, '\0');
+  for (char& byte : noise) byte = static_cast<char>(random());
+  const Ino file = eve->create(kRoot, "noise", S_IFREG | 0600, noise);
+  const FetchInodes whole{{file}, noise.size()};
+  const uint64_t before = server_bytes(lab, "VmRSS:");
+  std::vector<std::unique_ptr<RawClient>> deaf;
+  while (deaf.size() < 100) {
+    RawClient& one = *deaf.emplace_back(lab.connect("eve", 1));
+    one.ask(FetchSpace{});
+    one.connection().pause_reading();
+    one.send(Request{100, whole});
+    one.receive(5ms);
+  }
+  for (int round = 0; round < 4; round++) {
+    size_t bytes = 0;
+    for (const Chunk& chunk : eve->ask(whole).facts.chunks) bytes += chunk.bytes.size();
+    EXPECT_GE(bytes, noise.size() - kKiB);
+  }
+  EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 640);
+}
+
+// A wrong guess about a small file is answered with its content.
+TEST(OneAgainstAll, UnreadVerdictsTakeNoGreatMemory) {
+  Lab lab;
+  const auto eve = lab.session("eve", "1003:1003");
+  std::mt19937 random;
+  std::vector<Step> wrong;
+  for (std::string noise(kSmallContentBytes, '\0'); wrong.size() < 16;) {
+    for (char& byte : noise) byte = static_cast<char>(random());
+    const Ino file = eve->create(kRoot, concat(wrong.size()), S_IFREG | 0600, noise);
+    wrong.emplace_back(Guess{Aspect::content, file, {}, 99});
+  }
+  const uint64_t before = server_bytes(lab, "VmHWM:");
+  eve->connection().pause_reading();
+  for (int n = 0; n < 2000; n++) eve->send(eve->next_batch(wrong));
+  eve->receive(5s);
+  EXPECT_LT((server_bytes(lab, "VmHWM:") - before) / kMiB, 256);
+}
+
 }  // namespace
 }  // namespace ahead::hostile

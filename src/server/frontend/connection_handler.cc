@@ -19,6 +19,9 @@ using namespace std::chrono_literals;
 constexpr size_t kMessageOverheadBytes = 2 * kKiB;
 // Bulk answers stop at kSendBacklogBytes, so only a client that does not read gets this far.
 constexpr size_t kNotReadingBytes = 8 * kSendBacklogBytes;
+constexpr size_t kAnswerOverheadBytes = 256;
+// What each connection may have unread even when its user is over budget.
+constexpr size_t kLeastUnreadBytes = 16 * kKiB;
 
 std::string why_not(const Guidance& guidance) {
   return guidance.trouble.empty() ? "it is not the sequencer" : guidance.trouble;
@@ -165,8 +168,7 @@ void ConnectionHandler::later(const std::weak_ptr<ConnectionHandler>& weak,
 void ConnectionHandler::on_identity(const Result<Identity>& user) {
   if (!user) {
     audit(*connection_, AuditEvent::refusal, "was cut off: ", user.error().message);
-    connection_->send(
-        encode(ToClient{Refusal{.reason = user.error().message, .is_unknown_user = true}}));
+    send(encode(ToClient{Refusal{.reason = user.error().message, .is_unknown_user = true}}));
     return connection_->finish();
   }
   if (!std::exchange(awaits_identity_, false)) {
@@ -306,7 +308,7 @@ void ConnectionHandler::pong(const Ping& ping) {
     pong.sequencer = standing.guidance.sequencer;
     pong.reason = standing.guidance.trouble;
   }
-  connection_->send(encode(ToClient{pong}));
+  send(encode(ToClient{pong}));
 }
 
 void ConnectionHandler::pass_on(Batch batch, Ticket ticket) {
@@ -409,14 +411,52 @@ void ConnectionHandler::deliver(ToClient message) {
   if (auto* judgement = std::get_if<Judgement>(&message)) {
     audit_answer(*connection_, *judgement);
     admission_.leave(judgement->verdict.stream, judgement->verdict.id);
-    add_small_contents(services_.store.latest(), judgement->facts);
+    // These are optional, and can make a verdict ten thousand times larger than its batch.
+    if (memory_->unsent() < 2 * kSendBacklogBytes && !is_over_answer_budget())
+      add_small_contents(services_.store.latest(), judgement->facts);
     caller_->handles->sign(judgement->facts.inodes);
     caller_->handles->sign(judgement->verdict.inodes);
     if (subscribed_) watch(folders_told(*judgement));
   }
   std::string bytes = encode(message);
   if (bytes.size() > kMaxMessageBytes) return cut_off("a batch was too large to answer");
-  connection_->send(std::move(bytes));
+  // Its messages were taken in before it stopped reading. It will send them again.
+  if (!caller_->is_server && memory_->unsent_to_user() > 2 * kUserAnswerBytes &&
+      memory_->unsent() > kSendBacklogBytes) {
+    audit(*connection_, AuditEvent::refusal, "was cut off: it does not read its answers");
+    return close();
+  }
+  send(std::move(bytes));
+}
+
+void ConnectionHandler::send(Message message, Lane lane) {
+  const auto bytes = static_cast<ptrdiff_t>(message.payload().size() + kAnswerOverheadBytes);
+  memory_->add_unsent(bytes);
+  message.attach({nullptr, [weak = weak_from_this(), bytes](void*) {
+                    const auto self = weak.lock();
+                    if (!self) return;
+                    self->memory_->add_unsent(-bytes);
+                    if (!self->awaits_reader_.exchange(false)) return;
+                    later(weak, [](ConnectionHandler& handler) {
+                      handler.regulate();
+                      handler.run_fetches();
+                    });
+                  }});
+  connection_->send(std::move(message), lane);
+}
+
+// Other volumes are not held back, since releases of read locks come the same way.
+bool ConnectionHandler::is_over_answer_budget() const {
+  return !caller_->is_server && memory_->unsent_to_user() > kUserAnswerBytes;
+}
+
+bool ConnectionHandler::must_read_first() {
+  const auto has_too_much = [this] {
+    return memory_->unsent() > (is_over_answer_budget() ? kLeastUnreadBytes : kNotReadingBytes);
+  };
+  if (!has_too_much()) return false;
+  awaits_reader_ = true;  // before looking again, so that no message's end goes unnoticed
+  return has_too_much();
 }
 
 void ConnectionHandler::cut_off(const std::string& reason, bool final) {
@@ -426,7 +466,7 @@ void ConnectionHandler::cut_off(const std::string& reason, bool final) {
 
 void ConnectionHandler::refuse(const std::string& reason, bool final) {
   const Guidance guidance = services_.standing().guidance;
-  connection_->send(encode(ToClient{Refusal{final, reason, guidance.sequencer, guidance.servers}}));
+  send(encode(ToClient{Refusal{final, reason, guidance.sequencer, guidance.servers}}));
   connection_->finish();
 }
 
@@ -498,8 +538,7 @@ void ConnectionHandler::regulate() {
     const bool roomy = services_.counters.unanswered_bytes < kMaxUnansweredBytesInAll / 2;
     const size_t extra = roomy ? std::min(admission_.bytes(), kBulkWindowBytes) : 0;
     return awaits_identity_ || holding_a_message_ ||
-           unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) ||
-           connection_->queued_bytes() > kNotReadingBytes;
+           unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) || must_read_first();
   };
   if (!paused_ && !must_wait()) return;
   paused_ = true;  // before looking again, so that no ticket's end goes unnoticed

@@ -53,6 +53,11 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void to_sequencer(ToServer message, Ticket ticket);
   void hear_volume(FromVolume message);
   void deliver(ToClient message);
+  // These three are safe on any thread.
+  void send(Message message, Lane lane = Lane::urgent);
+  bool is_over_answer_budget() const;
+  // Whether nothing more may be asked or answered here until the client has read what it has.
+  bool must_read_first();
   void refuse(const std::string& reason, bool final = false);
   // The same, for something that the client did.
   void cut_off(const std::string& reason, bool final = false);
@@ -97,6 +102,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   absl::flat_hash_set<Ino> watched_;
   std::atomic<size_t> unanswered_bytes_ = 0;
   std::atomic<bool> paused_ = false;
+  std::atomic<bool> awaits_reader_ = false;      // must_read_first() has said so
   std::optional<MemoryBudget::Account> memory_;  // from handlers() on
   bool watching_overdraft_ = false;
   bool holding_a_message_ = false;  // until its user has rested

@@ -26,11 +26,12 @@ void ConnectionHandler::queue_fetch(Request request, Ticket ticket) {
 }
 
 void ConnectionHandler::run_fetches() {
+  if (must_read_first()) return;
   for (const bool bulk : {false, true}) {
     Jobs& jobs = jobs_[bulk];
     if (connection_->queued_bytes() >= (bulk ? 1 : 4) * kSendBacklogBytes) return;
     for (JobRef job = jobs.all.begin(); job != jobs.all.end(); ++job) {
-      if (jobs.running == kMaxFetchesAtOnce) break;
+      if (jobs.running >= (is_over_answer_budget() ? 1 : kMaxFetchesAtOnce)) break;
       if (!std::exchange(job->ready, false)) continue;
       jobs.running++;
       services_.readers.run(caller_->user.uid,
@@ -42,6 +43,14 @@ void ConnectionHandler::run_fetches() {
 // On a reader's thread.
 void ConnectionHandler::read_reply(JobRef job) {
   if (closed_) return;
+  // The user may have gone over budget while this was in line, with thousands of others.
+  if (must_read_first()) {
+    return later(weak_from_this(), [job](ConnectionHandler& self) {
+      self.jobs_[job->request.bulk].running--;
+      job->ready = true;
+      self.run_fetches();
+    });
+  }
   const Request& request = job->request;
   if (!job->answer) {
     job->answer = begin_answer(services_.store, caller_->backs_up ? Identity{} : caller_->user,
@@ -56,7 +65,7 @@ void ConnectionHandler::read_reply(JobRef job) {
   std::vector<Ino> folders = folders_told(reply);
   std::string bytes = encode(ToClient{std::move(reply)});
   services_.counters.reply_bytes += bytes.size();
-  connection_->send(std::move(bytes), bulk ? Lane::bulk : Lane::urgent);
+  send(std::move(bytes), bulk ? Lane::bulk : Lane::urgent);
 
   later(weak_from_this(), [=, folders = std::move(folders)](ConnectionHandler& self) {
     self.watch(folders);
@@ -77,7 +86,7 @@ void ConnectionHandler::subscribe(const Subscribe& wish, Ticket ticket) {
     if (!share || share->cluster != wish.cluster) return self.refuse("this is another share");
     if (!self.subscribed_) return;
     self.begin_stream(wish.session);
-    self.connection_->send(encode(ToClient{Changes{}}));
+    self.send(encode(ToClient{Changes{}}));
   });
 }
 
@@ -85,6 +94,12 @@ void ConnectionHandler::begin_stream(SessionId session) {
   if (watcher_) return;
   subscribed_ = true;
   watcher_.reset(new ChangeStream::Watcher{connection_, session, caller_->handles, caller_->user});
+  watcher_->offer = [weak = weak_from_this()](const Message& news) {
+    const auto self = weak.lock();
+    if (!self || self->must_read_first()) return false;
+    self->send(news);
+    return true;
+  };
   watched_.insert(root_of(services_.config.volume));
   services_.changes.watch(watcher_, {watched_.begin(), watched_.end()});
 }

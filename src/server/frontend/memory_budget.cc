@@ -18,6 +18,7 @@ MemoryBudget::Account::~Account() {
   std::unique_lock lock(budget_.mutex_);
   if (waiting_) std::erase(user_.waiting, this);
   if (user_.overdrawn == this) user_.overdrawn = nullptr;
+  user_.unsent -= unsent_;
   user_.partial -= partial_;
   user_.unanswered -= unanswered_;
   wake_others(lock);
@@ -49,6 +50,13 @@ void MemoryBudget::Account::add_unanswered(ptrdiff_t bytes) {
   user_.unanswered += bytes;
   if (bytes < 0) wake_others(lock);
 }
+
+void MemoryBudget::Account::add_unsent(ptrdiff_t bytes) {
+  unsent_ += bytes;
+  user_.unsent += bytes;
+}
+
+size_t MemoryBudget::Account::unsent_to_user() const { return user_.unsent; }
 
 void MemoryBudget::Account::charge_time(Clock::time_point began, Clock::time_point ended) {
   const std::lock_guard lock(budget_.mutex_);

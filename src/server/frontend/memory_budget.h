@@ -10,11 +10,14 @@
 // It also counts the time that connection threads spend on a user's costly messages, since each of
 // those threads serves many users. A user gets half of one thread.
 //
-// One mutex guards everything. `wake` is called without it.
+// And it counts the answers that the user has yet to read, for ConnectionHandler to act on.
+//
+// One mutex guards everything else. `wake` is called without it.
 #pragma once
 
 #include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <mutex>
@@ -43,6 +46,10 @@ class MemoryBudget {
     // For whole messages, which are in memory already.
     void add_unanswered(ptrdiff_t bytes);
 
+    void add_unsent(ptrdiff_t bytes);
+    size_t unsent() const { return unsent_; }
+    size_t unsent_to_user() const;
+
     void charge_time(Clock::time_point began, Clock::time_point ended);
     // The user's next costly message must wait until then.
     Clock::time_point rests_until() const;
@@ -57,6 +64,7 @@ class MemoryBudget {
     User& user_;
     const std::function<void()> wake_;
     size_t partial_ = 0, unanswered_ = 0;
+    std::atomic<size_t> unsent_ = 0;
     bool waiting_ = false;
   };
 
@@ -65,6 +73,7 @@ class MemoryBudget {
  private:
   struct User {
     size_t partial = 0, unanswered = 0;
+    std::atomic<size_t> unsent = 0;
     const Account* overdrawn = nullptr;
     std::vector<Account*> waiting;
     Clock::time_point paid_by;  // when the time that it has taken will have been made up for

@@ -21,9 +21,13 @@ class Message {
 
   const std::string& payload() const { return *payload_; }
   bool compressed() const { return compressed_; }
+  // A connection keeps `receipt` until it has sent or dropped the message. Its end must not call
+  // the connection.
+  void attach(std::shared_ptr<void> receipt) { receipt_ = std::move(receipt); }
 
  private:
   std::shared_ptr<const std::string> payload_;
+  std::shared_ptr<void> receipt_;
   bool compressed_ = false;
 };
 

@@ -190,11 +190,10 @@ uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
   for (Watcher* const watcher : audience) {
     const Message* const message = notification.for_user(watcher->user, *watcher->handles);
     if (!message) continue;
-    if (watcher->connection->queued_bytes() >= 2 * kSendBacklogBytes) {
+    if (watcher->connection->queued_bytes() >= 2 * kSendBacklogBytes || !watcher->offer(*message)) {
       note_missed(watcher);
       continue;
     }
-    watcher->connection->send(*message);
     cost += kMessageCost + message->payload().size();
     counters_.changes_sent++;
   }
@@ -210,9 +209,7 @@ void ChangeStream::note_missed(Watcher* watcher) {
 void ChangeStream::tell_missed() {
   const Message notice(encode(ToClient{Changes{.missed = true}}));
   absl::erase_if(missed_, [&](Watcher* watcher) {
-    if (watcher->connection->backlogged()) return false;
-    watcher->connection->send(notice);
-    return true;
+    return !watcher->connection->backlogged() && watcher->offer(notice);
   });
 }
 

@@ -29,6 +29,7 @@ class ChangeStream {
     SessionId session{};
     std::shared_ptr<Handles> handles;
     Identity user;
+    std::function<bool(const Message&)> offer;  // sends it, unless its user has too much unread
     // The stream's own.
     std::vector<Ino> folders;
   };
