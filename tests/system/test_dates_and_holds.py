@@ -11,13 +11,10 @@ from order_rig import TWO_SINGLE_SERVERS, go_as_far_as_it_can, metric, paused_jo
 
 
 @pytest.mark.parametrize("outsider", ["start_plain", "start"])
-@pytest.mark.known_bug("o2", controls=["start_plain"])
 def test_a_change_that_has_waited_for_a_hold_is_not_backdated_into_it(lab, outsider):
-    """Ann's job raises a local flag and then looks at the share, and Bob's job does the reverse. Both miss.
-
-    Bob's batch waits for Ann's hold, as it should, but then passes with a date that lies inside the hold, so his look at local
-    disk is never repeated. Ann's guess counts as a read when it is checked and not until its hold ends
-    (src/server/sequencer/holds.cc:52-58, backdating.cc:90-103). A Bob who waits at each call is the control."""
+    """Ann's job raises a local flag and then looks at the share, and Bob's job does the reverse. One must see the other.
+    Bob's batch waits for Ann's hold, and must not then pass with a date that lies inside it. A Bob who waits at each
+    call is the control."""
     ann, bob, mine = lab.client("ann", "240ms"), lab.client("bob"), lab.scratch / "mine"
     for attempt in range(4):
         mine.unlink(missing_ok=True)

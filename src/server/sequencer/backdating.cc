@@ -28,6 +28,23 @@ void Backdating::note_lock(Ino ino) {
   if (uses_) uses_->flush();
 }
 
+void Backdating::note_hold(const Batch& batch, Time length) {
+  if (!uses_ || length == 0) return;
+  const auto hold = [&](Use use, Ino ino, std::string_view name = {}) {
+    uses_->note(fact_of(static_cast<uint8_t>(use), ino, name), batch.stream, now_.time + length);
+  };
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const Guess* const guess = std::get_if<Guess>(step);
+    if (!guess) continue;
+    if (guess->aspect != Aspect::content) hold(Use::access, guess->ino);
+    // Of a folder's attributes only its mode is held, and a change of its names asks for no more.
+    if (guess->aspect == Aspect::attributes) hold(Use::change, guess->ino);
+    if (guess->aspect == Aspect::content || guess->aspect == Aspect::name)
+      hold(Use::held, guess->ino, guess->name);
+  }
+  uses_->flush();
+}
+
 void Backdating::note(Use use, Ino ino, std::string_view name, StreamId by) {
   if (uses_) uses_->note(fact_of(static_cast<uint8_t>(use), ino, name), by, now_.time);
 }
@@ -56,7 +73,7 @@ DateCheck::~DateCheck() {
 
 void DateCheck::judge(uint32_t step, Time last_touch) {
   if (last_touch <= date_ || late_.size() == kMaxFactsPerVerdict) return;
-  // A read lease counts as a read until it ends.
+  // A hold counts as a read until it ends.
   late_.push_back({step, last_touch > all_.now_.time ? Conflict::kTooEarly : Conflict::kLate});
 }
 
@@ -84,7 +101,8 @@ void DateCheck::note_attempt(const Mutation& mutation) {
 void DateCheck::note_emptiness_asked(Ino folder) { note(Use::name, folder); }
 
 Time DateCheck::last_touch_of_name(Ino folder, std::string_view name) const {
-  return std::max(all_.timestamps_.last_read(folder, name, stream_), last(Use::name, folder, name));
+  return std::max({all_.timestamps_.last_read(folder, name, stream_), last(Use::name, folder, name),
+                   last(Use::held, folder, name)});
 }
 
 Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
@@ -96,6 +114,7 @@ Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     if (touch.role == Touch::Role::created) continue;
     raise(all_.timestamps_.last_read(touch.ino, {}, stream_));
+    raise(last(Use::held, touch.ino));
     raise(last(touch.role == Touch::Role::folder ? Use::name : Use::change, touch.ino));
     if (touch.changes_access || touch.parent != Ino::none) raise(last(Use::access, touch.ino));
   }

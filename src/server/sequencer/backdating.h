@@ -32,6 +32,9 @@ class Backdating {
   std::optional<Date> now() const { return uses_ ? std::optional(now_) : std::nullopt; }
   // Outside any batch, somebody has tested the file's locks, or has lost one.
   void note_lock(Ino ino);
+  // The batch's job counts on its guesses until their hold is over, so they count as used till
+  // then.
+  void note_hold(const Batch& batch, Time length);
 
  private:
   friend class DateCheck;
@@ -39,6 +42,7 @@ class Backdating {
   enum class Use : uint8_t {
     access,    // of an inode: its mode or owner has been relied on
     change,    // of a file
+    held,      // of an inode or a name: a job has counted on its staying as it was
     lock,      // of a file
     name,      // a mutation has asked about it, or with no name about its folder's being empty
     restored,  // it has got a value that it may have had before; with no name, some name there has

@@ -80,7 +80,10 @@ void Sequencer::take_office(Clock::time_point now) {
   state_.hold_until(soon);
   const Clock::time_point inherited_until = read_leases_.take_office(now);
   timestamps_.distrust_until(inherited_until);
-  backdating_.distrust_until(std::max(soon, inherited_until));
+  // Its predecessor's holds count as reads until they end.
+  const Clock::time_point held_until =
+      options_.last > 0 ? now + std::chrono::nanoseconds(Holds::kLongestHold) : soon;
+  backdating_.distrust_until(std::max(held_until, inherited_until));
 }
 
 void Sequencer::set_clock(Clock::time_point now) {
@@ -352,6 +355,7 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       return {};
     }
   }
+  const bool has_only_its_date_to_pass = conflicts.empty() && !is_wrong_elsewhere;
   if (conflicts.empty()) conflicts = std::move(date_check.conflicts());
 
   const auto may_pass = [&] { return conflicts.empty() && !is_wrong_elsewhere; };
@@ -370,7 +374,8 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     attempt.progress = {Progress::Kind::waiting, obstacle};
     return {};
   }
-  if (may_pass() && transaction.mutations() > 0 && holds_.any()) {
+  // One that is late for a hold waits too, or the hold could be renewed before each of its tries.
+  if (has_only_its_date_to_pass && transaction.mutations() > 0 && holds_.any()) {
     if (const void* const obstacle = holds_.admit(batch.stream, transaction.facts_changed())) {
       state_.undo();
       coordinator_.release_locks(waiter);
@@ -434,6 +439,7 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
     // Guesses about other volumes are not this sequencer's to hold.
     if (backdating_.now() && transaction.foreign_guesses() == 0)
       judgement.verdict.held = holds_.grant(batch);
+    backdating_.note_hold(batch, judgement.verdict.held);
     add_alone(counters_.batches_passed, 1);
     add_alone(counters_.guesses_confirmed, transaction.guesses());
     add_alone(counters_.mutations_confirmed, transaction.mutations());
