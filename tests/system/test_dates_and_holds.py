@@ -84,12 +84,9 @@ def test_two_clients_never_both_miss_when_a_log_stalls_and_a_sequencer_is_paused
 
 
 @pytest.mark.parametrize("change", ["rm closing/file", "chmod 700 closing"])
-@pytest.mark.known_bug("o6", controls=["rm closing/file"])
 def test_a_hold_keeps_a_folder_open_to_the_job_that_has_looked_into_it(lab, change):
-    """A job raises a local flag and then looks into a folder. An outsider closes that folder and then finds no flag.
-
-    A guess of a name also relies on the right to search its folder. Read locks allow for that
-    (src/server/sequencer/transaction.cc:74-78), but a hold covers only the name (holds.cc:44), so the chmod does not wait."""
+    """A job raises a local flag and then looks into a folder. An outsider closes that folder and then looks for the flag. A
+    guess of a name also relies on the right to search its folder, so the chmod must wait for the hold."""
     ann, bob, mine = lab.client("ann", "240ms", user="1234:1234"), lab.client("bob"), lab.scratch / "mine"
     for attempt in range(4):
         mine.unlink(missing_ok=True)
@@ -108,12 +105,9 @@ def test_a_hold_keeps_a_folder_open_to_the_job_that_has_looked_into_it(lab, chan
 
 @pytest.mark.parametrize("shut, reopen", [("mv gate/open gate/shut", "mv gate/shut gate/open"), ("chmod 700 gate", "chmod 755 gate")],
                          ids=["a name", "a mode"])
-@pytest.mark.known_bug("o6", controls=["a name"])
 def test_a_folder_must_have_been_open_when_local_disk_was_read(lab, shut, reopen):
-    """A colleague closes a folder while a local file is half written, and has opened it again when the job's guess is checked.
-
-    The job has looked into the folder and read the half. The date check knows of names that have been restored, but not of the
-    right to search their folder (src/server/sequencer/backdating.cc:63-73)."""
+    """A colleague closes a folder while a local file is half written, and has opened it again when the job's guess is
+    checked. The job must not both look into the folder and read the half."""
     office, centre, file = lab.client("office", user="1234:1234"), lab.client("centre"), lab.scratch / "file"
     centre.plain(f"mkdir gate; : >gate/open; echo none >{file}")
     job = paused_job(office, f"if [ -e gate/open ]; then read text <{file}; echo $text; fi", before="[ -e gate/open ]")
@@ -140,10 +134,8 @@ def one_sees_the_other(lab, change, misses_it):
                                                ("chmod 700 folder", "[ $(stat -c %a folder) != 700 ]"),
                                                ("mkdir folder/new", "[ $(stat -c %h folder) = 2 ]")],
                          ids=["a file's mode", "a folder's mode", "a folder's links"])
-@pytest.mark.known_bug("o6", controls=["a file's mode"])
 def test_a_change_to_a_folder_is_not_backdated_past_a_stat_of_it(lab, change, misses_it):
-    """A guess of a folder's attributes is noted neither as a read (src/server/sequencer/timestamps.cc:111) nor as a use of its
-    mode (backdating.cc:64-65). Only a folder's times are meant to be exempt, but `stat` also shows its mode, owner and links."""
+    """Only a folder's times are exempt from the check of dates. `stat` also shows its mode, owner and links."""
     assert one_sees_the_other(lab, change, misses_it)
 
 

@@ -84,9 +84,17 @@ void DateCheck::check(uint32_t step, const Guess& guess) {
   if (std::exchange(searched_, guess.ino) != guess.ino) {
     note(Use::access, guess.ino);
     searched_has_restored_names_ = is_dated && last(Use::restored, guess.ino) > date_;
+    searched_has_its_mode_since_ = is_dated ? last(Use::new_mode, guess.ino) : 0;
   }
-  if (is_dated && searched_has_restored_names_)
-    judge(step, last(Use::restored, guess.ino, guess.name));
+  if (!is_dated) return;
+  const Time restored =
+      searched_has_restored_names_ ? last(Use::restored, guess.ino, guess.name) : 0;
+  judge(step, std::max(restored, searched_has_its_mode_since_));
+}
+
+void DateCheck::note_stat_of_folder(Ino folder) {
+  note(Use::access, folder);
+  note(Use::links, folder);
 }
 
 void DateCheck::note_attempt(const Mutation& mutation) {
@@ -116,6 +124,8 @@ Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
     raise(all_.timestamps_.last_read(touch.ino, {}, stream_));
     raise(last(Use::held, touch.ino));
     raise(last(touch.role == Touch::Role::folder ? Use::name : Use::change, touch.ino));
+    if (touch.role == Touch::Role::folder) raise(last(Use::new_mode, touch.ino));
+    if (touch.links != 0) raise(last(Use::links, touch.ino));
     if (touch.changes_access || touch.parent != Ino::none) raise(last(Use::access, touch.ino));
   }
   return latest;
@@ -128,6 +138,8 @@ void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan)
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     if (touch.role != Touch::Role::created && touch.role != Touch::Role::folder)
       note(Use::change, touch.ino);
+    if (touch.changes_access && mutation.verb == Verb::set_attributes)
+      note(Use::new_mode, touch.ino);
   }
   // A creation gives its name an inode that has never been there before.
   if (mutation.verb == Verb::create) return;

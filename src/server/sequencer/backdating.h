@@ -5,7 +5,8 @@
 // A step may be backdated if nobody could tell. It is *late* otherwise:
 //  - a mutation, if another stream has read or changed what it changes since the date;
 //  - a guess, if it has not been true all the time since. Versions only rise, so that concerns just
-//    names, such as that of a lock folder which has come and gone.
+//    names, such as that of a lock folder which has come and gone, and the right to search for
+//    them.
 //
 // Most reads are known to Timestamps already. This keeps a second table of the same kind, for what
 // cannot mislead `make` but could tell of a step's true time: uses of a mode, writes that read
@@ -43,7 +44,9 @@ class Backdating {
     access,    // of an inode: its mode or owner has been relied on
     change,    // of a file
     held,      // of an inode or a name: a job has counted on its staying as it was
+    links,     // of a folder: `stat` has shown how many subfolders it has
     lock,      // of a file
+    new_mode,  // of a folder, which may have been closed before
     name,      // a mutation has asked about it, or with no name about its folder's being empty
     restored,  // it has got a value that it may have had before; with no name, some name there has
   };
@@ -67,6 +70,8 @@ class DateCheck {
 
   // For a guess that has held.
   void check(uint32_t step, const Guess& guess);
+  // Timestamps does not count that as a read, and it shows more than the folder's times.
+  void note_stat_of_folder(Ino folder);
   // For every mutation, since a refusal tells its maker something too.
   void note_attempt(const Mutation& mutation);
   void note_emptiness_asked(Ino folder);
@@ -93,6 +98,7 @@ class DateCheck {
   uint32_t dated_steps_ = 0;
   Ino searched_{};  // by the last guess of a name
   bool searched_has_restored_names_ = false;
+  Time searched_has_its_mode_since_ = 0;
   std::vector<Conflict> late_;
 };
 

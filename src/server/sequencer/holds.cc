@@ -27,13 +27,17 @@ Clock::time_point Holds::next_due() const {
   return awaited_.empty() ? Moment::max() : awaited_.top();
 }
 
-Time Holds::grant(const Batch& batch) {
+Time Holds::grant(const Batch& batch, std::span<const Ino> passed_through) {
   const Time length = std::clamp<Time>(batch.hold, 0, kLongestHold);
   if (length == 0 || facts_.size() > kMostFacts) return 0;
   std::vector<FactKey> keys;
+  for (const Ino folder : passed_through) keys.push_back(fact_key(folder, Aspect::access));
+  Ino searched{};
   for (StepReader reader(batch.steps); const Step* step = reader.next();) {
     const Guess* const guess = std::get_if<Guess>(step);
     if (!guess) continue;
+    if (guess->aspect == Aspect::name && std::exchange(searched, guess->ino) != guess->ino)
+      keys.push_back(fact_key(guess->ino, Aspect::access));
     if (guess->aspect == Aspect::attributes) {
       const InodeRow* const row = state_.find_within_budget(guess->ino);
       if (row && row->inode.is_folder()) {

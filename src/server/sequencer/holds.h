@@ -28,7 +28,8 @@ class Holds {
   Clock::time_point next_due() const;
 
   // For a batch that has passed. Returns for how long its guesses are held, which may be 0.
-  Time grant(const Batch& batch);
+  // `passed_through` are the folders whose modes let its user get to them.
+  Time grant(const Batch& batch, std::span<const Ino> passed_through);
   bool any() const { return now_ < latest_; }
   // Null if the stream may change these facts now, and otherwise the obstacle to wait for.
   const void* admit(StreamId writer, const std::vector<FactKey>& changes);

@@ -437,8 +437,8 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   }
   if (may_pass()) {
     // Guesses about other volumes are not this sequencer's to hold.
-    if (backdating_.now() && transaction.foreign_guesses() == 0)
-      judgement.verdict.held = holds_.grant(batch);
+    if (batch.hold > 0 && backdating_.now() && transaction.foreign_guesses() == 0)
+      judgement.verdict.held = holds_.grant(batch, transaction.folders_passed_through());
     backdating_.note_hold(batch, judgement.verdict.held);
     add_alone(counters_.batches_passed, 1);
     add_alone(counters_.guesses_confirmed, transaction.guesses());

@@ -74,9 +74,15 @@ std::vector<FactKey> Transaction::facts_relied_on() const {
     if (guess.aspect == Aspect::name && std::exchange(searched, guess.ino) != guess.ino)
       facts.push_back(fact_key(guess.ino, Aspect::access));
   }
-  reach_.for_each_open_folder(
-      [&](Ino folder) { facts.push_back(fact_key(folder, Aspect::access)); });
+  for (const Ino folder : folders_passed_through())
+    facts.push_back(fact_key(folder, Aspect::access));
   return facts;
+}
+
+std::vector<Ino> Transaction::folders_passed_through() const {
+  std::vector<Ino> folders;
+  reach_.for_each_open_folder([&](Ino folder) { folders.push_back(folder); });
+  return folders;
 }
 
 std::vector<FactKey> Transaction::facts_changed() const {
@@ -116,6 +122,8 @@ bool Transaction::holds(const Guess& guess) {
     const InodeRow* const row = reach(guess.ino);
     if (!row || version_of(row->inode, guess.aspect) != guess.value) return false;
     stamper_.note_read(guess, *row);
+    if (guess.aspect == Aspect::attributes && row->inode.is_folder())
+      date_check_.note_stat_of_folder(guess.ino);
     return true;
   }
   if (!searched_ || searched_->inode.ino != guess.ino) {

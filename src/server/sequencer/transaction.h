@@ -33,6 +33,7 @@ class Transaction final : private View {
   // For read locks, once there is no conflict.
   std::vector<FactKey> facts_relied_on() const;
   std::vector<FactKey> facts_changed() const;
+  std::vector<Ino> folders_passed_through() const;
   // Once there is no conflict: the changes to the files' contents, for a ContentJob.
   const Drafts& drafts() const { return drafts_; }
   Drafts take_drafts() { return std::move(drafts_); }
