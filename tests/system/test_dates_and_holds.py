@@ -57,13 +57,10 @@ def test_dates_are_checked_after_a_single_servers_machine_has_rebooted(lab, faul
 
 @TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("fault", ["a slow disk", "a slow disk and a pause"])
-@pytest.mark.known_bug("o5", controls=["a slow disk"])
 def test_two_clients_never_both_miss_when_a_log_stalls_and_a_sequencer_is_paused(lab, fault):
-    """Ann writes one volume and reads another, Bob does the reverse, and both miss: see "What this assumes" in docs/ordering.md.
-
-    Ann's batch has been judged, and waits for a slow fsync. Her sequencer is paused for 1.5 s, so the other drops her read lock
-    (src/server/sequencer/spanning/read_locks.cc:127) and saves Bob's flag. `ahead export` then fetches her file from the store, without
-    waiting for the entry that has been judged (src/server/frontend/connection_handler_reads.cc:24)."""
+    """Ann writes one volume and reads another, Bob does the reverse, and one must see the other. Ann's batch has been
+    judged, and waits for a slow fsync. Her sequencer is paused for 1.5 s, so the other drops her read lock and saves
+    Bob's flag. His `ahead export` must then wait for her batch."""
     lab.volume("create", "far", group=2)
     disks = FaultyDisks(lab)
     ann, bob, copy = lab.client("ann"), lab.client("bob"), lab.scratch / "copy"
@@ -146,11 +143,7 @@ READERS = {"cat": "grep -q down folder/flag",
 
 
 @pytest.mark.parametrize("reader", READERS)
-@pytest.mark.known_bug("o11", controls=["cat"])
 def test_a_write_is_not_backdated_past_an_export_a_clone_or_a_snapshot(lab, reader):
-    """A job writes a file and then looks for a local flag. An outsider raises the flag, and then copies the file's old content.
-
-    A batch may be backdated only if nobody could tell, but these three read files without the sequencer's noting it: export reports
-    only the listings (src/tools/transfer/share_tree.cc:63), clone fetches a tree, and a snapshot (src/server/sequencer/snapshots.cc:56)
-    is no read at all to backdating.cc:90."""
+    """A job writes a file and then looks for a local flag. An outsider raises the flag, and then copies the file's old
+    content. These three readers make no guess about the file, and must count as reads all the same."""
     assert one_sees_the_other(lab, "echo up >folder/flag", READERS[reader])

@@ -234,10 +234,11 @@ void JobServer::handle(const JobPtr& tool, Warm warm) {
 }
 
 void JobServer::handle(const JobPtr& tool, AskServers ask) {
-  const bool is_allowed = std::holds_alternative<ListQuotas>(ask.question) ||
+  const bool is_report = std::holds_alternative<ReportReads>(ask.question);
+  const bool is_allowed = is_report || std::holds_alternative<ListQuotas>(ask.question) ||
                           std::holds_alternative<FetchTree>(ask.question);
   if (!is_allowed) return tool->send(Reply{.error = EINVAL});
-  if (engine_.link().version() < 7) {
+  if (!is_report && engine_.link().version() < 7) {
     return tool->send(
         JobRefused{"the servers were of an older release when this client connected"});
   }

@@ -28,6 +28,12 @@ void Backdating::note_lock(Ino ino) {
   if (uses_) uses_->flush();
 }
 
+void Backdating::note_tree(Ino top) {
+  note(Use::tree, top, {}, StreamId{});
+  if (uses_) uses_->flush();
+  last_tree_ = now_.time;
+}
+
 void Backdating::note_hold(const Batch& batch, Time length) {
   if (!uses_ || length == 0) return;
   const auto hold = [&](Use use, Ino ino, std::string_view name = {}) {
@@ -131,9 +137,29 @@ Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
   return latest;
 }
 
-void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan) {
+Time DateCheck::last_read_of_a_tree_above(const Plan& plan, StateCache& state) {
+  if (all_.last_tree_ <= date_) return 0;
+  std::vector<Ino> unvisited;
+  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
+    if (touch.role != Touch::Role::created) unvisited.push_back(touch.ino);
+  }
+  Time latest = 0;
+  while (!unvisited.empty()) {
+    const Ino ino = unvisited.back();
+    unvisited.pop_back();
+    if (!climbed_.insert(ino).second) continue;
+    latest = std::max(latest, last(Use::tree, ino));
+    const InodeRow* const row = is_volume_root(ino) ? nullptr : state.find_within_budget(ino);
+    if (!row) continue;
+    for (const Home& home : row->homes) unvisited.push_back(home.folder);
+  }
+  return latest;
+}
+
+void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan,
+                      StateCache& state) {
   if (step < dated_steps_ && !mutation.has(Mutation::kUndated))
-    judge(step, last_touch(mutation, plan));
+    judge(step, std::max(last_touch(mutation, plan), last_read_of_a_tree_above(plan, state)));
   if (mutation.verb == Verb::lock) return note(Use::lock, mutation.ino);
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     if (touch.role != Touch::Role::created && touch.role != Touch::Role::folder)

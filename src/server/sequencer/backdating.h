@@ -33,6 +33,8 @@ class Backdating {
   std::optional<Date> now() const { return uses_ ? std::optional(now_) : std::nullopt; }
   // Outside any batch, somebody has tested the file's locks, or has lost one.
   void note_lock(Ino ino);
+  // Somebody reads the inode and all below it, with no guess: an export, a clone or a snapshot.
+  void note_tree(Ino top);
   // The batch's job counts on its guesses until their hold is over, so they count as used till
   // then.
   void note_hold(const Batch& batch, Time length);
@@ -47,6 +49,7 @@ class Backdating {
     links,     // of a folder: `stat` has shown how many subfolders it has
     lock,      // of a file
     new_mode,  // of a folder, which may have been closed before
+    tree,      // see note_tree()
     name,      // a mutation has asked about it, or with no name about its folder's being empty
     restored,  // it has got a value that it may have had before; with no name, some name there has
   };
@@ -57,6 +60,7 @@ class Backdating {
   const Timestamps& timestamps_;
   Date now_;
   Time known_since_ = 0;
+  Time last_tree_ = 0;
   std::optional<ReadTimes> uses_;
 };
 
@@ -76,7 +80,7 @@ class DateCheck {
   void note_attempt(const Mutation& mutation);
   void note_emptiness_asked(Ino folder);
   // For one that is going to be made, and for any lock.
-  void check(uint32_t step, const Mutation& mutation, const Plan& plan);
+  void check(uint32_t step, const Mutation& mutation, const Plan& plan, StateCache& state);
 
   // The late steps, in order. See Conflict::kLate and Conflict::kTooEarly.
   std::vector<Conflict>& conflicts() { return late_; }
@@ -85,6 +89,7 @@ class DateCheck {
   using Use = Backdating::Use;
 
   Time last_touch(const Mutation& mutation, const Plan& plan) const;
+  Time last_read_of_a_tree_above(const Plan& plan, StateCache& state);
   Time last_touch_of_name(Ino folder, std::string_view name) const;
   void note(Use use, Ino ino, std::string_view name = {}) { all_.note(use, ino, name, stream_); }
   Time last(Use use, Ino ino, std::string_view name = {}) const {
@@ -99,6 +104,7 @@ class DateCheck {
   Ino searched_{};  // by the last guess of a name
   bool searched_has_restored_names_ = false;
   Time searched_has_its_mode_since_ = 0;
+  absl::flat_hash_set<Ino> climbed_;  // one late step is enough for each
   std::vector<Conflict> late_;
 };
 

@@ -62,7 +62,10 @@ int Sequencer::carry_out(const Request::Question& question) {
   if (const auto* order = std::get_if<SetQuota>(&question)) return set_quota(state_, *order);
   if (const auto* order = std::get_if<CorrectUsage>(&question))
     return correct_usage(state_, *order);
-  if (const auto* order = std::get_if<CreateSnapshot>(&question)) return snapshots_.create(*order);
+  if (const auto* order = std::get_if<CreateSnapshot>(&question)) {
+    backdating_.note_tree(root_of(options_.volume));
+    return snapshots_.create(*order);
+  }
   if (const auto* order = std::get_if<DeleteSnapshot>(&question)) return snapshots_.remove(*order);
   return snapshots_.set_schedule(std::get<ScheduleSnapshots>(question));
 }
@@ -89,7 +92,15 @@ void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& re
                           Facts* facts) {
   const auto& [ino, name, time] = read;
   const InodeRow* const row = state_.find_within_budget(ino);
-  if (!row || !reach.reaches(*row) || !(name.empty() || caller.user.may(X_OK, row->inode))) return;
+  if (!row || !reach.reaches(*row)) return;
+  if (name == ReportReads::kWholeTree) {
+    if (caller.user.owns(row->inode) || caller.user.may(R_OK, row->inode))
+      backdating_.note_tree(ino);
+    // A batch that is on its way to the log may have lost its read locks, if this server was
+    // paused. Whoever has changed those facts since must not now fetch the state before that batch.
+    return state_.depend_on(last_written());
+  }
+  if (!name.empty() && !caller.user.may(X_OK, row->inode)) return;
   timestamps_.note_reported_read(*row, name, time, reader);
   if (!facts) return;
   tell_of(state_, caller, {name.empty() ? Aspect::content : Aspect::name, ino, name}, *facts);

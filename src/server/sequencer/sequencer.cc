@@ -556,7 +556,9 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   disk_full_ = disk_full;
   sessions_.expire(now_);
   orphans_.collect(now_);
+  const SnapshotId newest = state_.newest_snapshot();
   snapshots_.tick();
+  if (state_.newest_snapshot() > newest) backdating_.note_tree(root_of(options_.volume));
   long_writes_.tick(now_);
   wall_turns_.tick(now_);
   tick_spanning();

@@ -188,7 +188,7 @@ int Transaction::make(const Mutation& proposed) {
   if (const auto outcome = guard_pinned_folders(state_, wall_turns_, user_.uid, planned, proposed))
     return *outcome;
 
-  date_check_.check(last_mutation_, proposed, planned);
+  date_check_.check(last_mutation_, proposed, planned, state_);
   const Mutation mutation = stamper_.stamp(proposed, planned);
   for (int i = 0; i < planned.touch_count; i++) touch(planned.touches[i], mutation);
   if (mutation.verb == Verb::create && mutation.has(Mutation::kCopies))
@@ -282,7 +282,8 @@ int Transaction::lock(const Mutation& mutation) {
   std::vector<Lock>& locks = row ? row->locks : row.emplace().locks;
   state_.charge(locks.size() / kItemsScannedPerWork);
   const bool held_before = holds_any(locks, batch_.stream);
-  if (held_before || mutation.mode != F_UNLCK) date_check_.check(last_mutation_, mutation, {});
+  if (held_before || mutation.mode != F_UNLCK)
+    date_check_.check(last_mutation_, mutation, {}, state_);
   if (mutation.mode == F_UNLCK) {
     unlock(locks, wanted);
   } else if (const std::optional<Lock> held = find_conflict(locks, wanted)) {

@@ -27,6 +27,7 @@ Result<std::unique_ptr<Conveyor>> open_conveyor(const Destination& to) {
 }
 
 Status fetch(Conveyor& conveyor, FetchedTree& tree) {
+  AHEAD_TRY(conveyor.report_read_of_tree(tree.top()));
   Progress progress;
   progress.begin("listing", {});
   const Status fetched = conveyor.ask_servers(tree.question(), [&](Reply reply) {

@@ -89,6 +89,11 @@ Status Conveyor::ask_servers(Request::Question question, std::function<void(Repl
   return error == 0 ? Status() : Error{error, strerror(error)};
 }
 
+Status Conveyor::report_read_of_tree(Ino top) {
+  const PastRead read{top, std::string(ReportReads::kWholeTree), ReportReads::kNow};
+  return ask_servers(ReportReads{{read}}, [](const Reply&) {});
+}
+
 Result<Ino> Conveyor::new_ino(Ino folder) {
   if (inos_.count == 0) send(MoreInos{});
   AHEAD_TRY(receive_until([&] { return inos_.count > 0; }));

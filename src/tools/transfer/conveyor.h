@@ -39,6 +39,9 @@ class Conveyor {
 
   // Gives `take` each Reply. See AskServers for what can be asked.
   Status ask_servers(Request::Question question, std::function<void(Reply)> take);
+  // Before a tree is fetched, so that no job's change to it is later dated before that. It covers
+  // one volume.
+  Status report_read_of_tree(Ino top);
 
   Result<Ino> new_ino(Ino folder);
   // Waits only if much is unsaved. A refusal, which names `path`, shows in some later call.

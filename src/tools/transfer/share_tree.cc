@@ -53,6 +53,7 @@ Result<TreeEntry> ShareTree::entry_of(Ino ino, std::string path) {
 Result<TreeEntry> ShareTree::top() {
   struct stat status;
   if (stat(path_.c_str(), &status) != 0) return system_error(path_);
+  AHEAD_TRY(conveyor_->report_read_of_tree(Ino{status.st_ino}));
   return entry_of(Ino{status.st_ino}, path_);
 }
 
@@ -85,6 +86,7 @@ Result<TreeEntries> ShareTree::cached_listing(const TreeEntry& folder) {
     const auto& listed = *reinterpret_cast<const ListedName*>(&names[at]);
     at += listed.bytes();
     if (is_snapshots_folder(listed.ino)) continue;
+    if (is_volume_root(listed.ino)) AHEAD_TRY(conveyor_->report_read_of_tree(listed.ino));
     Result<TreeEntry> entry = entry_of(listed.ino, folder.path_of(listed.name()));
     AHEAD_TRY(entry);
     entries.push_back(std::move(*entry));

@@ -220,6 +220,9 @@ struct ReportReads {
   // The time of a read that is yet to be answered. It covers the inode that a name leads to, and
   // the Reply has the facts that were noted, since an answer from before them must not be given.
   static constexpr Time kNow = INT64_MAX;
+  // In place of a name: all that is below the inode in its volume is about to be fetched. The Reply
+  // waits until whatever has been judged so far is saved. An older server takes it for a name.
+  static constexpr std::string_view kWholeTree = "/";
 
   std::vector<PastRead> reads;
   StreamId reader{};  // a job's, whose own changes these do not make late

@@ -66,6 +66,7 @@ class StateCache {
   void share_content() { shares_content_ = true; }
   // From now on, a change keeps whatever this snapshot shows. 0 if there is none.
   void set_newest_snapshot(SnapshotId id) { newest_snapshot_ = id; }
+  SnapshotId newest_snapshot() const { return newest_snapshot_; }
   bool has_snapshots() const { return newest_snapshot_ != 0; }
 
   // Puts the tentative changes in the open entry. If they are too many, undoes them instead.
@@ -97,6 +98,7 @@ class StateCache {
   Position last_committed() const { return committed_; }
   // The last entry that anything found or kept since the previous call depends on.
   Position take_seen() { return std::exchange(seen_, 0); }
+  void depend_on(Position position) { seen_ = std::max(seen_, position); }
   const State& store() const { return store_; }
 
  private:
