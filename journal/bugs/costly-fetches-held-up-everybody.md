@@ -10,6 +10,6 @@ Bug: s13
 connection that has closed are dropped. Depth is still not limited: a rename can deepen a tree whose height nobody
 knows.
 
-**Cost.** A user who is alone has one reader fewer, of 16 by default.
+**Cost.** One more thread for each volume.
 
 **Test.** `CostlyFetchesHoldUpNoOtherUser` in `tests/hostile`.

@@ -393,11 +393,12 @@ TEST(OneAgainstAll, CostlyFetchesHoldUpNoOtherUser) {
   std::atomic<int> answered = 0;
   std::list<std::jthread> fetchers;
   for (int n = 0; n < kConnections; n++) {
-    fetchers.emplace_back([&, client = std::shared_ptr(lab.connect("eve", 1))] {
-      for (uint64_t id = 1; id <= kEach; id++)
-        client->send(Request{id, FetchInodes{{bottom}}, id % 2 == 0});
-      for (int left = kEach; left > 0 && client->receive(); left--) answered++;
-    });
+    fetchers.emplace_back(
+        [&, client = std::shared_ptr(lab.connect("eve", 1))](std::stop_token stop) {
+          for (uint64_t id = 1; id <= kEach; id++)
+            client->send(Request{id, FetchInodes{{bottom}}, id % 2 == 0});
+          while (!stop.stop_requested()) answered += client->receive(10ms).has_value();
+        });
   }
   for (int tries = 0; answered < 4 && tries < 3000; tries++) std::this_thread::sleep_for(10ms);
   const int before = answered;

@@ -77,7 +77,7 @@ class RunningServer final : public Server, private LogListener {
         alarms_(std::move(alarms)),
         loops_((config.threads + 1) / 2),
         greeters_(loops_.size()),
-        readers_(2 * config.threads) {  // they wait for the disk
+        readers_(2 * config.threads + 1) {  // they wait for the disk, and one is spare
     store_.on_damage(alarms_.store_damaged);
   }
 
