@@ -331,7 +331,11 @@ class World {
     sequencer_.set_clock(now_ += std::chrono::nanoseconds(kLeaseTermNanoseconds));
     sequencer_.close_entry();
     sequencer_.committed(share_.last);
+    // How far the log has got shows that somebody has worked. docs/security.md admits that.
+    if (auto* welcome = std::get_if<Welcome>(&heard_)) welcome->point.reset();
+    if (auto* reply = std::get_if<Reply>(&heard_)) reply->point.reset();
     if (auto* judged = std::get_if<Judgement>(&heard_)) {
+      judged->point.reset();
       add_small_contents(share_, judged->facts);
       user.caller->handles->sign(judged->facts.inodes);
       user.caller->handles->sign(judged->verdict.inodes);
