@@ -71,7 +71,8 @@ def test_a_file_that_is_saved_as_a_sweep_reclaims_room_survives_a_kill(lab):
 
 
 @pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'", "sweep_every = '50ms'"], seconds=115)
-def test_a_store_with_one_flipped_bit_is_not_given_up_for_an_older_one(lab):
+@pytest.mark.parametrize("damaged", ["chunk", "manifest"])
+def test_a_store_with_one_flipped_bit_is_not_given_up_for_an_older_one(lab, damaged):
     """The last server with the saved files finds one damaged block. It must not copy the store of a server that was away when
     they were written, and delete its own."""
     ann = lab.client("ann")
@@ -84,6 +85,9 @@ def test_a_store_with_one_flipped_bit_is_not_given_up_for_an_older_one(lab):
     lab.server(2, "wipe")
     for path in data(lab, 1).glob("store/*.blob"):
         path.write_bytes(path.read_bytes().replace(b"find-this-block", b"find-this-blocK"))
+    # Such a store does not open, so only the log can tell how far it had got.
+    for path in data(lab, 1).glob("store/MANIFEST-*") if damaged == "manifest" else ():
+        path.write_bytes(path.read_bytes().replace(b"chunks", b"chunkS"))
 
     def has_the_design():
         return any(b"precious-and-undamaged" in path.read_bytes() for path in lab.folder.glob("server-*/data/store/*.sst"))
