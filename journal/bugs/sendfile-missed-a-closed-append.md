@@ -8,7 +8,8 @@ copy lacked a colleague's last append.
 **Cause.** Those calls go by the size that the kernel last took, and it ignores a look-up's reply if it has taken
 another meanwhile.
 
-**Fix.** Every open of a version that is new to the kernel makes sure that it has the size, as one with `O_APPEND` did.
+**Fix.** An open makes sure that the kernel has the size, as one with `O_APPEND` did, if it has been given a smaller one or the
+file is open for writing. We first did so at every open of a new version, which on a busy machine took 5 ms for 0.7.
 
 **Cost.** A thread and a look-up, without the servers, in each such open.
 

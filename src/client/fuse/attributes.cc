@@ -19,7 +19,8 @@ void tell_size_of_at_least(MountState& mount, Ino file, uint64_t least) {
   for (int tries = 0; tries < kTries; tries++) {
     const Result<uint64_t> size = mount.self_access.look_up(file);
     const Result<Inode> saved = mount.share.inode(file);
-    if (!saved || !size || *size >= std::min(least, saved->size)) return;
+    if (!saved || !size) return;
+    if (*size >= std::min(least, saved->size)) return mount.handles.note_size_taken(file, *size);
   }
 }
 
@@ -146,13 +147,16 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
   // The cache never goes back, and may have gained this client's own writes since `inode`.
   const Result<Inode> shown = open ? open->attributes() : request.mount.share.inode(inode.ino);
   AHEAD_TRY(shown);
+  if (inode.is_file()) request.mount.handles.note_size_given(inode.ino, shown->size);
   return to_stat(*shown, 0);
 }
 
 Result<struct stat> passing_status_of(Request& request, const Inode& inode) {
   Result<struct stat> status = status_of(request, inode);
-  if (const auto open = request.mount.handles.open_inode(inode.ino); status && open)
+  if (const auto open = request.mount.handles.open_inode(inode.ino); status && open && inode.is_file()) {
     status->st_size = static_cast<off_t>(open->kernel_size.limit(status->st_size));
+    request.mount.handles.note_size_given(inode.ino, status->st_size);
+  }
   return status;
 }
 

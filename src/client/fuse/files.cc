@@ -84,12 +84,12 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(ino_of(node))
                                                        : admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);
+  const bool needs_size =
+      !request.is_self_access() && !(file->flags & O_TRUNC) &&
+      ((file->flags & O_APPEND) || (inode->size > 0 && request.mount.handles.may_lack_size(*inode)));
   const Result<HandleId> id = open_handle(request, node, *inode, *file);
   AHEAD_TRY(id);
-  // The kernel may have ignored the size in the look-up, or not have been told all of it.
-  const bool is_news = !file->keep_cache && inode->size > 0 && !request.is_self_access();
-  if ((is_news || (file->flags & O_APPEND)) && !(file->flags & O_TRUNC))
-    tell_size(request.mount, inode->ino);
+  if (needs_size) tell_size(request.mount, inode->ino);
   if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, *id, inode->ino);
   return {};
 }

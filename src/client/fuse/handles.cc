@@ -123,6 +123,25 @@ Version Handles::newest_shown(Ino ino) {
 void Handles::forget_pages(Ino ino) {
   const std::lock_guard lock(mutex_);
   pages_.erase(ino);
+  least_sizes_.erase(ino);
+}
+
+void Handles::note_size_given(Ino ino, uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  uint64_t& least = least_sizes_.try_emplace(ino, size).first->second;
+  least = std::min(least, size);
+}
+
+void Handles::note_size_taken(Ino ino, uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  if (const auto least = least_sizes_.find(ino); least != least_sizes_.end()) least->second = size;
+}
+
+bool Handles::may_lack_size(const Inode& file) {
+  const std::lock_guard lock(mutex_);
+  // A write makes the kernel ignore a reply too.
+  const auto least = least_sizes_.find(file.ino);
+  return least == least_sizes_.end() || least->second < file.size || written_.contains(file.ino);
 }
 
 }  // namespace ahead::client::mount

@@ -74,6 +74,12 @@ class Handles {
   // The latest version of the file's content that this user counts on the kernel's pages to show.
   Version newest_shown(Ino ino);
 
+  // The kernel ignores a reply if it has taken another meanwhile, so it may have any of the sizes
+  // that it has been given. These keep the smallest, since the last write or tell_size().
+  void note_size_given(Ino ino, uint64_t size);
+  void note_size_taken(Ino ino, uint64_t size);
+  bool may_lack_size(const Inode& file);
+
  private:
   struct Pages {
     Version version = 0;
@@ -89,6 +95,7 @@ class Handles {
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;
   std::unordered_map<Ino, std::weak_ptr<OpenInode>> inodes_;
   std::unordered_map<Ino, Pages> pages_;
+  std::unordered_map<Ino, uint64_t> least_sizes_;
   std::unordered_multiset<Ino> written_;  // once for each handle that writes
 };
 
