@@ -153,7 +153,8 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
 
 Result<struct stat> passing_status_of(Request& request, const Inode& inode) {
   Result<struct stat> status = status_of(request, inode);
-  if (const auto open = request.mount.handles.open_inode(inode.ino); status && open && inode.is_file()) {
+  if (const auto open = request.mount.handles.open_inode(inode.ino);
+      status && open && inode.is_file()) {
     status->st_size = static_cast<off_t>(open->kernel_size.limit(status->st_size));
     request.mount.handles.note_size_given(inode.ino, status->st_size);
   }

@@ -33,7 +33,7 @@ Result<std::unique_ptr<AdvisoryLocks::Held>> lock_against_jobs(Request& request,
   if (made && advisory_locks.is_leased(inode.ino)) {
     for (; advisory_locks.is_leased(inode.ino);
          std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
-      if (request.interrupted()) return Error{EINTR};
+      AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));  // it may have truncated
     }
     tell_size(request.mount, inode.ino);
   }
@@ -84,9 +84,9 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(ino_of(node))
                                                        : admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);
-  const bool needs_size =
-      !request.is_self_access() && !(file->flags & O_TRUNC) &&
-      ((file->flags & O_APPEND) || (inode->size > 0 && request.mount.handles.may_lack_size(*inode)));
+  const bool needs_size = !request.is_self_access() && !(file->flags & O_TRUNC) &&
+                          ((file->flags & O_APPEND) ||
+                           (inode->size > 0 && request.mount.handles.may_lack_size(*inode)));
   const Result<HandleId> id = open_handle(request, node, *inode, *file);
   AHEAD_TRY(id);
   if (needs_size) tell_size(request.mount, inode->ino);
