@@ -22,7 +22,7 @@ def test_a_killed_daemon_frees_its_callers_and_starts_again(lab):
     assert writer.finish(None).status != 0 and reader.wait() != 0
     client.link("--heal")
 
-    # Not through the lab, which would clear the dead mount itself.
+    # As a user would start it, and not through the lab.
     with pytest.raises(OSError):
         os.listdir(client.mount)
     daemon = subprocess.Popen([BIN / "ahead", "client", "--config", client.folder / "client.toml"])
