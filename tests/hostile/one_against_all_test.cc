@@ -504,7 +504,7 @@ TEST(OneAgainstAll, UnreadAnswersTakeNoGreatMemory) {
   std::vector<std::unique_ptr<RawClient>> deaf;
   while (deaf.size() < 100) {
     RawClient& one = *deaf.emplace_back(lab.connect("eve", 1));
-    one.ask(FetchSpace{});
+    ASSERT_EQ(one.ask(FetchInodes{{kRoot}}).error, 0);
     one.connection().pause_reading();
     one.send(Request{100, whole});
     one.receive(5ms);
