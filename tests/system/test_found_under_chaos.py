@@ -26,13 +26,9 @@ def lines_until_silence(job, seconds=30):
     return lines
 
 
-@pytest.mark.known_bug("d1")
 def test_shared_memory_stays_usable_when_its_last_other_holder_ends(lab):
-    """A process that waits, or writes to a socket, first closes the memory that it shares with others. lower_access()
-    (src/run/runtime/mm/access.cc:45-71) takes the protection away in one pass and records that in a second, and asks in each
-    whether another process has the memory too (access.cc:355, with no lock). If the last other one ends in between, the page is
-    PROT_NONE while the table says that it is open, so gain_access() (access.cc:275) does nothing and the process faults for ever
-    at 100% of a core. No wrong guess is needed: any pool of processes can meet it, and the many pages only widen the gap."""
+    """A process that waits, or writes to a socket, first closes the memory that it shares with others. The last of those may
+    end just then. The many pages only widen the gap."""
     (program := lab.scratch / "program.py").write_text(SHARES_PAGES_WITH_CHILDREN)
     script = f"exec {PYTHON} {program}"
     expected = local(script, lab.scratch).output

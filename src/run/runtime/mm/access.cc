@@ -49,7 +49,9 @@ bool lower_access(Access kept, auto is_chosen) {
   if (std::ranges::none_of(all_mappings(), is_lowered)) return true;
   if (is_pinned()) return false;
   for (Mapping& mapping : all_mappings()) {
-    if (!is_lowered(mapping)) continue;
+    // Asked once, since the answer may change, as when the only other holder of a region ends.
+    mapping.is_being_lowered = is_lowered(mapping);
+    if (!mapping.is_being_lowered) continue;
     const Access before = mapping.access;
     protect(mapping, kept);
     mapping.access = before;
@@ -57,7 +59,7 @@ bool lower_access(Access kept, auto is_chosen) {
   // Only now can no other thread take such a mutex.
   const bool is_too_late = program().is_threaded() && any_holds_robust_mutex();
   for (Mapping& mapping : all_mappings()) {
-    if (!is_lowered(mapping)) continue;
+    if (!std::exchange(mapping.is_being_lowered, false)) continue;
     if (is_too_late) {
       protect(mapping, mapping.access);
     } else if (mapping.region) {

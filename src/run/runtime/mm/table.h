@@ -43,9 +43,10 @@ struct Mapping {
   size_t length = 0;  // in whole pages
   State state{};
   bool is_shared = false;
-  bool may_write = false;       // its descriptor allowed that
-  bool must_stay_open = false;  // see access.h
-  bool made_its_file = false;   // its descriptor came from the open() that created the file
+  bool may_write = false;         // its descriptor allowed that
+  bool must_stay_open = false;    // see access.h
+  bool is_being_lowered = false;  // between the two passes of lower_access()
+  bool made_its_file = false;     // its descriptor came from the open() that created the file
   bool dont_fork = false, wipe_on_fork = false;
   int protection = 0;             // as the program has set it
   Access access = Access::write;  // as far as the runtime allows it just now
