@@ -48,12 +48,9 @@ print("truncated")
 """
 
 
-@pytest.mark.known_bug("d2")
 def test_a_process_that_cannot_be_checkpointed_truncates_a_local_file_that_has_held_writes(lab):
-    """truncate() of a local file opens it, resizes it and closes it (src/run/runtime/syscalls/attributes.cc:155-158). The resize is
-    a guess if the job holds changes to that file, and a process without a clone must then hear the verdict before it changes
-    anything of its own, but the descriptor is closed first. Under --chaos that ends the job with "internal error at
-    src/run/runtime/kernel/waiting.cc:169", as it does now and then in `./dev audit differential`."""
+    """truncate() of a local file opens it, resizes it and closes it. The resize is a guess if the job holds changes to that
+    file, and a process without a clone must hear the verdict before it changes anything of its own. --chaos checks that."""
     (program := lab.scratch / "program.py").write_text(TRUNCATES_WITHOUT_A_CHECKPOINT)
     office, log = lab.client("office", "20ms"), lab.scratch / "log"
     office.run("echo text >header; cat header"), log.touch()

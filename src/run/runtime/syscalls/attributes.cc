@@ -155,8 +155,9 @@ long sys_truncate(const char* path, int64_t size) {
   const long fd = sys_openat(AT_FDCWD, path, O_WRONLY | O_CLOEXEC, 0);
   AHEAD_PASS(fd);
   const long result = sys_ftruncate(static_cast<int>(fd), size);
-  sys_close(static_cast<int>(fd));
-  return result;
+  const long verdict = await_verdict();  // closing changes the process's private state
+  retry_on_restart([&] { return sys_close(static_cast<int>(fd)); });
+  return verdict < 0 ? verdict : result;
 }
 
 long sys_fallocate(int fd, int mode, int64_t offset, int64_t length) {
