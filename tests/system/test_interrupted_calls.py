@@ -11,11 +11,9 @@ from process_rig import CASES, FAULTLESS, check_against_local_disk, compiled
 
 
 @pytest.mark.parametrize("source", ["sibling", "timer"])
-@pytest.mark.known_bug("r2", race=True)
 def test_an_interrupted_call_fails_with_eintr_and_never_returns_zero(lab, source):
-    """recv on an open, empty socket returns 0, which means the end of the stream. hide_interruption() (runtime/kernel/thread.cc:109)
-    turns any -EINTR that follows a `syscall` instruction into 0, taking it for a futex that the runtime's own signal has cut short.
-    It also hits the true EINTR of a trapped call, when that signal comes just as the program's handler returns."""
+    """recv on an open, empty socket must not return 0, which means the end of the stream. The runtime hides the EINTR that its
+    own signal gives a futex, and that signal may come just as the program's handler returns to a true one."""
     program = compiled(lab, "interrupted")
     assert local(f"{program} {source} 3", lab.scratch).output == "recv gave -1\n"
     assert lab.client("client", "20ms").run(f"{program} {source} 80").output == "recv gave -1\n"

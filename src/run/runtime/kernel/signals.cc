@@ -194,6 +194,7 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     return leave_runtime();
   }
   if (!receive_signal(signal, *info) || is_ignored(action)) return leave_runtime();
+  if (frame->interrupted_call() == Frame::kUntrapped) (*frame)[REG_R11] = SYS_futex;
   follow_writes();
   if (action.flags & SA_RESETHAND) {
     SignalAction reset = action;

@@ -105,11 +105,10 @@ void restore_kernel_state(Thread& me) {
   me.frozen.signals.restore();
 }
 
-// The only call that sleeps untrapped is futex, which may wake early but must not fail.
+// The only call that sleeps untrapped is futex, which may wake early but must not fail on account
+// of the runtime's own signal. An EINTR that the program has earned stays.
 void hide_interruption(Frame& frame) {
-  const auto* resume = reinterpret_cast<const uint8_t*>(frame[REG_RIP]);
-  const bool failed = frame[REG_RAX] == -EINTR && frame[REG_RCX] == frame[REG_RIP];
-  if (failed && resume[-2] == 0x0f && resume[-1] == 0x05) frame[REG_RAX] = 0;
+  if (frame.interrupted_call() == Frame::kUntrapped) frame[REG_RAX] = 0;
 }
 
 extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
@@ -185,6 +184,16 @@ Thread* make_thread() {
 }
 
 Thread* make_thread_with_program() { return map_thread<MemoryWithProgram>(); }
+
+std::optional<long> Frame::interrupted_call() const {
+  const greg_t* registers = machine.gregs;
+  if (registers[REG_RAX] != -EINTR || registers[REG_RCX] != registers[REG_RIP]) return {};
+  const auto* resume = reinterpret_cast<const uint8_t*>(registers[REG_RIP]);
+  if (resume[-2] != 0x0f || resume[-1] != 0x05) return {};
+  constexpr greg_t kInterruptFlag =
+      0x200;  // always set in a program, and above every call's number
+  return registers[REG_R11] & kInterruptFlag ? kUntrapped : registers[REG_R11];
+}
 
 size_t Frame::register_bytes() const {
   constexpr size_t kExtendedSizeAt = 468;  // in the kernel's note within the xsave area

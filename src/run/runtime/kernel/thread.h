@@ -45,6 +45,11 @@ struct Frame {
   greg_t& operator[](int which) { return machine.gregs[which]; }
   // Of the vector registers, which lie apart, at machine.fpregs.
   size_t register_bytes() const;
+  // If the thread has just been given EINTR, the number of that call. The `syscall` instruction
+  // leaves the flags in %r11, which no program looks at, and the runtime puts the number there. So
+  // this is kUntrapped for a call that neither the runtime nor a handler has seen.
+  static constexpr long kUntrapped = -1;
+  std::optional<long> interrupted_call() const;
 };
 
 // Why an attempt could not go on.

@@ -138,6 +138,7 @@ extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
   Frame& returning = *thread().frame;
   returning[REG_RAX] = result == kRestart ? number : result;
   if (result == kRestart) returning[REG_RIP] -= 2;
+  if (result == -EINTR) returning[REG_R11] = number;  // see Frame::interrupted_call()
   leave_runtime();
   return &returning;
 }
