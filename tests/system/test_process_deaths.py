@@ -4,11 +4,8 @@ from process_rig import FAULTLESS, check_a_wrong_guess, check_against_local_disk
 
 
 @pytest.mark.parametrize("ending", ["SIGPIPE", "SIGALRM"])
-@pytest.mark.known_bug("r1")
 def test_a_program_with_threads_that_dies_of_a_signal_does_not_end_the_job(lab, ending):
-    """One thread gets SIGPIPE, as in `program | head`, while another holds the job's lock. The whole job ends with status 125,
-    "was killed while it was changing the job's records". Only SIGHUP, SIGINT and SIGTERM are caught from the second thread on
-    (runtime/kernel/thread.cc:209, signals.h:32), so every other signal whose default is to end the process can do this."""
+    """One thread gets SIGPIPE, as in `program | head`, or SIGALRM, while another may hold the job's lock."""
     check_against_local_disk(lab, f"{compiled(lab, 'threads')} {ending}")
 
 

@@ -109,6 +109,7 @@ struct SpawnInheritedState : ExecPersistentState {
   bool has_exclusive_epoll;       // it has used EPOLLEXCLUSIVE
   uint64_t caught;                // signals that have a handler
   uint64_t endings_caught;
+  bool may_hold_renamed_mutexes;  // which must be released before it ends: see syscalls/mutexes.h
   struct {
     Key name;
     Ino file;

@@ -103,10 +103,12 @@ void note_ending(int signal) {
 
 uint64_t endings_that_need_no_care() {
   const Program& mine = program();
-  if (mine.endings_caught != kCommonEndings) return 0;  // it may have mutexes to release first
+  if (mine.may_hold_renamed_mutexes) return 0;
   uint64_t endings = 0;
-  for (const int signal : {SIGHUP, SIGINT, SIGTERM})
+  for (uint64_t left = mine.endings_caught & ~kDumpCore; left; left &= left - 1) {
+    const int signal = __builtin_ctzl(left) + 1;
     endings |= is_default(mine.actions[signal]) ? bit_of(signal) : 0;
+  }
   return endings;
 }
 
@@ -322,9 +324,9 @@ void catch_terminal_stops() {
   }
 }
 
-void catch_endings(uint64_t endings) {
+void catch_endings() {
   Program& mine = program();
-  endings &= ~mine.endings_caught;
+  const uint64_t endings = kAllEndings & ~mine.endings_caught;
   mine.endings_caught |= endings;
   for (uint64_t left = endings & ~mine.ignored; left; left &= left - 1) {
     const int signal = __builtin_ctzl(left) + 1;

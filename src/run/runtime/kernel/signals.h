@@ -28,12 +28,11 @@ void catch_reserved(int signal, void* handler);
 long set_action(int signal, const SignalAction* action, SignalAction* old);
 
 // One thread must not end the process while another has the job's lock, so these are caught from
-// the second thread on. All are caught if robust mutexes need care: see syscalls/mutexes.h.
-inline constexpr uint64_t kCommonEndings = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGTERM);
+// the second thread on. So they are if robust mutexes need care: see syscalls/mutexes.h.
 inline constexpr uint64_t kAllEndings =
     ~(kReservedSignals | bit_of(SIGKILL) | bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) |
       bit_of(SIGTTOU) | bit_of(SIGCONT) | bit_of(SIGCHLD) | bit_of(SIGURG) | bit_of(SIGWINCH));
-void catch_endings(uint64_t endings);
+void catch_endings();
 // Those of them that the program has no handler for, if all that is left to do for them is
 // end_by_signal(). That needs the Program's lock, and not the job's.
 uint64_t endings_that_need_no_care();

@@ -215,7 +215,7 @@ Frame& copy_frame(const Frame& frame, char* below) {
 long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid,
                   long tls) {
   if (flags & CLONE_THREAD && !program().is_threaded()) {
-    catch_endings(kCommonEndings);
+    catch_endings();
   }
   child.inside = child.interrupted = child.masked = child.in_lock_free_stat = false;
   // As in the kernel, a vfork child inherits the alternate stack and a thread does not.

@@ -340,7 +340,10 @@ void note_real_mapping() {
     return one.state == State::real && (one.is_of_share() || one.shows_stores()) &&
            !(one.region && one.region->privacy == Region::Privacy::job_only);
   });
-  if (thread().tid != thread().real_tid) catch_endings(kAllEndings);  // see syscalls/mutexes.h
+  if (thread().tid != thread().real_tid) {
+    program().may_hold_renamed_mutexes = true;
+    catch_endings();
+  }
 }
 
 void forget_range(char* start, size_t length, bool releases) {
