@@ -19,11 +19,9 @@ def test_a_childs_end_under_a_wrong_guess_leaves_no_trace_in_its_parent(lab, cas
     check_a_wrong_guess(lab, case)
 
 
-@pytest.mark.known_bug("r26")
 def test_a_process_that_is_killed_in_fork_leaves_no_child_that_never_was(lab):
-    """add_child() enters the child in the job's tables, with all its parent's descriptors, before the kernel has made it
-    (runtime/syscalls/processes.cc:75). If SIGKILL stops the parent there, nobody calls finish_birth(), and exit() does not look for
-    such a child (state/family.cc:207). It runs for ever with no process behind it, so its pipes never end and the supervisor stays."""
+    """A child is in the job's tables, with all its parent's descriptors, before the kernel has made it. If SIGKILL stops the
+    parent there, the child's pipes must still end."""
     check_against_local_disk(lab, f"{FAULTLESS} kill_while_forking")
 
 

@@ -125,6 +125,19 @@ void Processes::fork_failed(Process& child) {
   exit(child, 0);
 }
 
+// A parent that is killed in the middle of a fork cannot say how that went. But the kernel has
+// written the child's pid if it has made one.
+void Processes::finish_births(Process& parent) {
+  for (const State state : {State::running, State::exited, State::reaped}) {
+    for (Process& child : list_for(parent, state)) {
+      if (!std::exchange(child.being_born, false)) continue;
+      const bool was_made = child.pid || child.real_pid;
+      name(child);
+      if (!was_made) end_vfork(child), fork_failed(child);
+    }
+  }
+}
+
 void Processes::drop_newborn(const Process& process) {
   for (Newborn& newborn : newborns_) {
     if (newborn.process != &process) continue;
@@ -207,6 +220,7 @@ void Processes::enter_state(Process& process, State state) {
 void Processes::exit(Process& process, int status) {
   AHEAD_CHECK(process.state == State::running);
   end_vfork(process);
+  finish_births(process);
   set_real_pid(process, 0);
   job().regions.leave(process);
   if (std::exchange(process.is_outside, false)) {

@@ -100,6 +100,7 @@ class Processes {
 
   Birth& record_birth(Process* actor) REQUIRES_JOB_LOCK;
   void enter_state(Process& process, Process::State state);
+  void finish_births(Process& parent) REQUIRES_JOB_LOCK;
   void drop_newborn(const Process& process) REQUIRES_JOB_LOCK;
 
   IdPairs resumed_;  // the kernel may still give these, as the maker of a socket
