@@ -25,9 +25,7 @@ def test_a_process_that_is_killed_in_fork_leaves_no_child_that_never_was(lab):
     check_against_local_disk(lab, f"{FAULTLESS} kill_while_forking")
 
 
-@pytest.mark.known_bug("r27")
 def test_a_vfork_child_outlives_its_parent(lab):
-    """A parent is killed while its vfork child has yet to call execve, as when that waits for its program to be fetched. The parent is
-    forgotten, though the child still has it as its `actor` (state/family.cc:281), and the child's execve ends the whole job with
-    "internal error at src/run/state/family.cc:169: spawning > 0 && child.parent"."""
+    """A parent is killed while its vfork child, which guesses in its name, has yet to call execve, as when that waits for its
+    program to be fetched."""
     check_against_local_disk(lab, f"{FAULTLESS} kill_while_spawning")

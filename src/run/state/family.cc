@@ -179,16 +179,21 @@ void Processes::let_batch_close(Process& child) {
 
 void Processes::end_vfork(Process& child) {
   if (!child.spawning) return;
-  AHEAD_CHECK(spawning > 0 && child.parent);
+  AHEAD_CHECK(spawning > 0 && child.lender);
   child.spawning = false;
   spawning--;
   let_batch_close(child);
-  Process& parent = *child.parent;
+  Process& parent = *child.lender;
   parent.expire_checkpoint(child, job().journal.tail());
   child.horizon = std::max(child.horizon, parent.horizon);
   child.antecedents.learn(parent.antecedents);
   if (parent.anchor.at > child.anchor.at) child.anchor = parent.anchor;
   child.hear_from(parent);
+}
+
+void Processes::leave_lender(Process& child) {
+  Process* lender = std::exchange(child.lender, nullptr);
+  if (lender) lender->borrowers--;
 }
 
 void Processes::leave_job(Process& process, pid_t launcher) {
@@ -220,6 +225,7 @@ void Processes::enter_state(Process& process, State state) {
 void Processes::exit(Process& process, int status) {
   AHEAD_CHECK(process.state == State::running);
   end_vfork(process);
+  leave_lender(process);
   finish_births(process);
   set_real_pid(process, 0);
   job().regions.leave(process);
@@ -295,7 +301,8 @@ void Processes::leave_orphans(Process& process) {
 
 bool Processes::try_to_forget(Process& process) {
   AHEAD_CHECK(process.state != State::running && process.holds.empty());
-  if (process.last_record > job().journal.released || process.checkpoint) return false;
+  if (process.last_record > job().journal.released || process.checkpoint || process.borrowers > 0)
+    return false;
   for (const State state : {State::running, State::exited, State::reaped}) {
     List<Process>& orphans = list_for(process, state);
     for (Process& orphan : orphans) {
@@ -322,6 +329,7 @@ void Processes::undo_birth(Process& child) {
   spawning -= child.spawning;
   let_batch_close(child);
   child.spawning = child.being_born = false;
+  leave_lender(child);
   child.came_to_rest.notify();
   set_real_pid(child, 0);
   for (const Hold& hold : child.holds) hold.description->remove_holder(child);

@@ -51,7 +51,9 @@ class Processes {
   Process* find_relayed(pid_t relay_pid) const REQUIRES_JOB_LOCK;
   // A vfork child stops borrowing its parent's memory and place in the journal.
   void end_vfork(Process& child) REQUIRES_JOB_LOCK;
-  // It will guess no more before that.
+  // Nothing of it refers to that parent any more.
+  static void leave_lender(Process& child) REQUIRES_JOB_LOCK;
+  // It will guess no more before end_vfork().
   void let_batch_close(Process& child);
 
   // After it has changed its real group.

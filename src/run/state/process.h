@@ -201,6 +201,8 @@ struct Process {
   uint8_t child_checkpoints_due = 0;  // see run/runtime/checkpoint/child_checkpoint.h
   bool being_born = false;            // its parent has yet to return from clone
   bool spawning = false;              // a vfork child that still borrows its parent's memory
+  Process* lender = nullptr;          // that parent, whose guesses it makes until it calls execve
+  uint32_t borrowers = 0;             // those whose `lender` it is. They may outlive it.
   bool holds_up_boundary = false;     // see Processes::holding_up_boundary
 
   // Its place in the journal.

@@ -76,6 +76,7 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
     child->forked_by = thread().tid;
     child->spawning = child->holds_up_boundary = borrows_memory;
     processes.spawning += borrows_memory;
+    if (borrows_memory) child->lender = &process(), process().borrowers++;
     processes.holding_up_boundary += borrows_memory;
     if (!borrows_memory) actor().expire_checkpoint(*child, job().journal.tail());
     program().forked_lately = !borrows_memory || job().has_spare_cores;
@@ -92,6 +93,7 @@ long finish_birth(Process& child, long real_pid) {
   child.being_born = false;
   processes.name(child);
   processes.end_vfork(child);
+  Processes::leave_lender(child);
   if (real_pid < 0) processes.fork_failed(child);
   return real_pid < 0 ? real_pid : child.pid;
 }

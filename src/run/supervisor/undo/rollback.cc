@@ -113,7 +113,8 @@ class Rollback {
         process->call_failed = true;
         process->cancelled_by = 0;
         // It was killed while it waited, and there is no clone to take its place.
-        if (!process->real_pid) job().processes.exit(*process, process->status);
+        if (!process->real_pid && process->state == Process::State::running)
+          job().processes.exit(*process, process->status);
       }
     }
     job().journal.progress.notify();
