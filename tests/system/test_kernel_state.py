@@ -11,11 +11,9 @@ from process_rig import CASES, FAULTLESS, check_against_local_disk, compiled, wr
 
 @pytest.mark.parametrize("case, expected", [("refused_connection", "ECONNREFUSED\n"), ("received_folder", "has names: True\n")],
                          ids=["SO_ERROR", "getdents"])
-@pytest.mark.known_bug("r5")
 def test_what_a_call_takes_from_the_kernel_is_not_lost_in_a_rollback(lab, case, expected):
-    """getsockopt(SO_ERROR) clears the error, but counts as harmless (runtime/syscalls/process_ids.cc:86). After a rollback it gives 0,
-    and a connection that was refused passes for one that was made. getdents on a folder that came over a socket likewise moves the
-    kernel's offset at once (runtime/syscalls/file_ops.cc:279), and the folder is then empty."""
+    """getsockopt(SO_ERROR) clears the error, and getdents on a folder that came over a socket moves the kernel's offset. Made
+    twice, the first would pass a refused connection for one that was made, and the second would find the folder empty."""
     assert Stale(lab, f"{CASES} {case}").heal().output == expected
 
 

@@ -276,7 +276,11 @@ long FileOps::allocate(int fd, int mode, uint64_t offset, uint64_t length) const
 long FileOps::sync(int fd) const { return pass(syscall_args(SYS_fsync, fd), "f", "fsync"); }
 
 long FileOps::list(int fd, std::span<char> buffer) const {
-  return sys(SYS_getdents64, fd, buffer.data(), buffer.size());
+  const long refusal = sys(SYS_getdents64, fd, buffer.data(), 0);
+  if (refusal == -EBADF || refusal == -ENOTDIR) return refusal;
+  // It moves the kernel's offset, which checkpoints share.
+  return pass(syscall_args(SYS_getdents64, fd, buffer.data(), buffer.size()), "",
+              "reading outside");
 }
 
 long FileOps::watch(const SyscallArgs& call) const { return pass(call, "f", "fcntl"); }

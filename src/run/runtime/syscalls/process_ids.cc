@@ -83,8 +83,11 @@ long sys_getsid(pid_t pid) {
 
 long sys_getsockopt(const SyscallArgs& call) {
   if (const long own = get_own_option(call); own != kUseMount) return own;
-  AHEAD_PASS(call_now(call));
   const long* a = call.arguments;
+  // Asking for a socket's error also clears it, which no rollback could take back.
+  const bool takes_error =
+      static_cast<int>(a[1]) == SOL_SOCKET && static_cast<int>(a[2]) == SO_ERROR;
+  AHEAD_PASS(takes_error ? pass(call, "", "a socket") : call_now(call));
   const bool names_peer =
       static_cast<int>(a[1]) == SOL_SOCKET && static_cast<int>(a[2]) == SO_PEERCRED;
   if (names_peer && *reinterpret_cast<const socklen_t*>(a[4]) >= sizeof(pid_t)) {
