@@ -19,11 +19,9 @@ def test_an_interrupted_call_fails_with_eintr_and_never_returns_zero(lab, source
     assert lab.client("client", "20ms").run(f"{program} {source} 80").output == "recv gave -1\n"
 
 
-@pytest.mark.known_bug("r16")
 def test_a_signal_does_not_fail_a_call_on_an_inherited_regular_file(lab):
-    """A read of standard input that is a local file waits for the server, a SIGHUP is handled meanwhile, and fgets fails with EINTR. Linux
-    never does that, so stdio drops the input, or the output. is_slow() takes every inherited descriptor for a stream
-    (runtime/kernel/stall.cc:72). In a program with threads any handled signal does it, on a working link too."""
+    """A read of standard input that is a local file waits for the server, and a SIGHUP is handled meanwhile. Linux never gives
+    EINTR there, so stdio would drop the input."""
     program, client = compiled(lab, "interrupted"), lab.client("client")
     (lab.scratch / "input").write_text("the first line\n")
     with open(lab.scratch / "input") as given:

@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 
+#include <sys/stat.h>
 #include <climits>
 
 #include "run/runtime/kernel/signals.h"
@@ -63,13 +64,22 @@ bool sleep_until(EventCount::Ticket ticket, Time longest, uint64_t wanted) {
   return came;
 }
 
+bool is_stream(int fd) {
+  if (own_pipe(fd)) return true;
+  if (is_file(fd) || descriptor(fd).kind == Descriptor::Kind::harmless) return false;
+  // The kernel's own figure will do, and asking the mount for a fresh one would wait for the link.
+  struct statx status {};
+  sys(SYS_statx, fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &status);
+  return !S_ISREG(status.stx_mode) && !S_ISBLK(status.stx_mode);
+}
+
 // Whether Linux itself could have blocked in this call, so that the program expects EINTR.
 bool is_slow(const SyscallArgs& call) {
   constexpr long kOnStreams[] = {SYS_read, SYS_readv, SYS_write, SYS_writev};
   constexpr long kOthers[] = {SYS_wait4,   SYS_waitid,   SYS_accept,  SYS_accept4, SYS_connect,
                               SYS_sendmsg, SYS_recvfrom, SYS_recvmsg, SYS_sendto,  SYS_recvmmsg};
   if (std::ranges::count(kOnStreams, call.number) > 0)
-    return !is_file(static_cast<int>(call.arguments[0]));
+    return is_stream(static_cast<int>(call.arguments[0]));
   return std::ranges::count(kOthers, call.number) > 0;
 }
 
