@@ -78,11 +78,9 @@ def test_the_supervisor_does_not_abort_at_the_users_limit_on_processes(lab, call
         assert job.finish(timeout=60).output == "done\n"
 
 
-@pytest.mark.known_bug("e6")
 def test_a_process_that_cannot_be_brought_back_does_not_seem_to_have_failed(lab):
-    """A program with two threads is rolled back just when its user is at RLIMIT_NPROC. It exits with 125, its shell takes the branch for
-    failure, that is saved, and `ahead run` exits 0: a wrong guess has decided the outcome. die() (src/run/runtime/kernel/program.cc:51) ends only the one
-    process, here from revive_threads() (kernel/thread.cc:300); a failed fork from a zygote rightly ends the whole job."""
+    """A program with two threads is rolled back just when its user is at RLIMIT_NPROC. Its shell must not take the branch for
+    failure."""
     centre = lab.client("centre", user="0:0")
     centre.plain(f"chmod 1777 .; echo {OLD} >header")
     host = lab.shared_host("farm")

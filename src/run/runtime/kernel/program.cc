@@ -49,7 +49,7 @@ void complain(std::string_view first, std::string_view second, std::string_view 
 }
 
 void die(std::string_view why) {
-  complain(why);
+  job().failure.report({why});
   sys(SYS_exit_group, 125);
   __builtin_unreachable();
 }

@@ -191,6 +191,7 @@ void begin_child();
 
 // Tells the user, at once, about something that will not work.
 void complain(std::string_view first, std::string_view second = {}, std::string_view third = {});
+// Ends the whole job. A parent would take the end of one process for its program's own failure.
 [[noreturn]] void die(std::string_view why);
 
 // `number` in decimal, in a buffer that lives as long as the result.
