@@ -89,10 +89,9 @@ def test_no_two_threads_have_one_id_after_pids_wrap(lab):
     assert client.plain(f"{OWN_PIDS} {BIN}/ahead run --chaos 60 -- {program}").output == "0 other threads got the mutex\n"
 
 
-@pytest.mark.known_bug("r21")
 def test_signals_to_a_group_are_not_doubled_by_a_rollback(lab):
-    """200 real-time signals to a process's group arrive as 336. The checkpoint has its own copy of each, and only those of the first 64 are
-    dropped, since the relay hands over no more (runtime/kernel/relay.cc:24). It then passes the rest on as new."""
+    """A checkpoint has its own copy of each signal to its group, and must drop one for each that the old process hands over,
+    however many those are."""
     stale = Stale(lab, f"echo $$ >{lab.scratch}/pid; {CASES} count_group_signals")
     for _ in range(200):
         os.killpg(int((lab.scratch / "pid").read_text()), signal.SIGRTMIN)

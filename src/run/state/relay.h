@@ -26,7 +26,7 @@ enum class RelayStart : int {
   exited_with_threads,
 };
 
-// Any more that are pending at a rollback are passed on after it.
+// At one breakpoint. If there are that many, another follows.
 inline constexpr int kMostHandedOver = 64;
 
 // One process cannot send another a signal that says SI_USER in a third's name. It sends this code,

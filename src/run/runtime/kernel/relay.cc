@@ -20,13 +20,15 @@ void leave_group(pid_t supervisor) {
 
 void hand_over_pending_signals() {
   siginfo_t pending[kMostHandedOver];
-  long count = 0;
-  for (const timespec at_once{}; count < kMostHandedOver; count++) {
-    if (sys(SYS_rt_sigtimedwait, &kAllSignals, &pending[count], &at_once, sizeof kAllSignals) < 0)
-      break;
+  const timespec at_once{};
+  for (long count = kMostHandedOver; count == kMostHandedOver;) {
+    for (count = 0; count < kMostHandedOver; count++) {
+      if (sys(SYS_rt_sigtimedwait, &kAllSignals, &pending[count], &at_once, sizeof kAllSignals) < 0)
+        break;
+    }
+    asm volatile("int3" : : "D"(pending), "S"(count) : "memory");
+    set_signal_mask(kAllSignals);
   }
-  asm volatile("int3" : : "D"(pending), "S"(count) : "memory");
-  set_signal_mask(kAllSignals);
 }
 
 // Every compiler of a build comes here, and an execve would cost ten times as much. All that stays

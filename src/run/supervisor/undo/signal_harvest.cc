@@ -163,13 +163,14 @@ bool SignalHarvest::await_handover() {
     if (::waitid(P_PID, tid, &info, WEXITED | WSTOPPED | WNOWAIT | __WALL) < 0 ||
         info.si_code != CLD_TRAPPED || info.si_status >> 8 == PTRACE_EVENT_EXIT)
       return false;
-    if (info.si_status == SIGTRAP) break;
     if (info.si_status == SIGSTOP) plain_ |= bit_of(SIGSTOP);
-  }
-  user_regs_struct registers{};
-  sys(SYS_ptrace, PTRACE_GETREGS, tid, 0, &registers);
-  for (uint64_t i = 0; i < registers.rsi; i++) {
-    if (siginfo_t info; peek(tid, registers.rdi + i * sizeof info, info)) keep(info);
+    if (info.si_status != SIGTRAP) continue;
+    user_regs_struct registers{};
+    sys(SYS_ptrace, PTRACE_GETREGS, tid, 0, &registers);
+    for (uint64_t i = 0; i < registers.rsi; i++) {
+      if (siginfo_t pending; peek(tid, registers.rdi + i * sizeof pending, pending)) keep(pending);
+    }
+    if (registers.rsi < kMostHandedOver) break;
   }
   if (plain_ & bit_of(SIGSTOP)) ::kill(process_.real_pid, SIGCONT);
   return sys(SYS_ptrace, PTRACE_DETACH, tid, 0, 0) == 0;
