@@ -62,11 +62,9 @@ def test_a_blocking_write_does_not_end_short_without_a_handler(lab, disturbance)
     check_against_local_disk(lab, f"{FAULTLESS} long_write {disturbance}")
 
 
-@pytest.mark.known_bug("r25")
 def test_a_process_with_an_interval_timer_can_take_input_after_a_rollback(lab):
-    """The relay keeps the program's interval timer. In a session that the job has made it sleeps 20 ms for each signal
-    (runtime/kernel/relay.cc:48), so with a shorter tick it never reaches the marker that await_relayed_signals() has sent behind the
-    others (75), and the process hangs in its next read from outside. The leader of a terminal's session needs no rollback for this."""
+    """Before it takes input, a process waits for its relay to pass on the signals that came earlier. The relay must not be kept
+    busy by the program's old timer."""
     office, centre = lab.client("office"), lab.client("centre")
     office.plain("echo stale-value >header")
     office.run("cat header")

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
+#include <sys/time.h>
 
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
@@ -44,6 +45,7 @@ bool drop_memory() {
   sys(SYS_prctl, PR_SET_NAME, kRelayName);
   for (siginfo_t info;;) {
     if (sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals) < 0) continue;
+    if (info.si_code == SI_TIMER) continue;  // the program's old one; its successor has its own
     // If it has had to stay in the group, the successor gets time to log a copy of its own.
     constexpr timespec kTimeForCopy = to_span(20 * kMillisecond);
     if (info.si_signo != kWakeSignal && sys(SYS_getpgid, 0) != supervisor)
@@ -61,6 +63,9 @@ extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t superv
   sys(SYS_close_range, kRuntimeFd + 1, ~0u, 0);
   // Or its execve would tell of a mutex that its successor, under the same id, has taken since.
   if (how == RelayStart::rolled_back) sys(SYS_set_robust_list, 0, 3 * sizeof(void*));
+  // A process that was stopped in execve has no Program yet to say whether it has any.
+  const itimerval stopped{};
+  for (int which = 0; which < 3; which++) sys(SYS_setitimer, which, &stopped, 0);
   leave_group(supervisor);
   if (how == RelayStart::rolled_back) hand_over_pending_signals();
   if (how == RelayStart::exited && drop_memory()) pass_on_signals(supervisor);
