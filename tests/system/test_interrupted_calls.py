@@ -37,17 +37,13 @@ def test_a_signal_does_not_fail_a_call_on_an_inherited_regular_file(lab):
     assert job.finish().output == "the first line\n"
 
 
-@pytest.mark.known_bug("r22")
 def test_a_timeout_ends_while_another_thread_takes_checkpoints(lab):
-    """sigtimedwait with two seconds does not return for as long as another thread works on the share. Each checkpoint interrupts it, and
-    sleep_in() makes the call again with the whole timeout (runtime/kernel/waiting.cc:231)."""
+    """Each checkpoint of another thread interrupts sigtimedwait, which must go on with what is left of its time."""
     check_against_local_disk(lab, f"{FAULTLESS} timeout_beside_worker")
 
 
-@pytest.mark.known_bug("r22")
 def test_an_alarm_is_not_put_off_by_a_rollback(lab):
-    """An alarm of three seconds has not rung after five, by the program's own clock. A rollback sets each timer to what was left of it at
-    the checkpoint, however long ago that was (runtime/checkpoint/timers.cc:40)."""
+    """By the program's own clock five seconds have passed, so an alarm of three must have rung."""
     stale = Stale(lab, f"{CASES} alarm_across_rollback")
     time.sleep(5)
     assert stale.heal().output == "it is overdue: True it has rung: True\n"

@@ -24,19 +24,34 @@ bool can_be_saved(clockid_t clock) {
          program().timer_count < kMaxTimers;
 }
 
+// What is left of a timer that had `left` to go. One that is overdue rings at once.
+timespec still_left(timespec left, Time elapsed) {
+  if (left.tv_sec == 0 && left.tv_nsec == 0) return left;  // it is stopped
+  left = shortened(left, elapsed);
+  return left.tv_sec == 0 && left.tv_nsec < kMicrosecond ? to_span(kMicrosecond) : left;
+}
+
 }  // namespace
 
 SavedTimers::SavedTimers() {
+  if (program().has_interval_timers || program().timer_count > 0) saved_at_ = read_clock();
   for (int which = 0; which < 3 && program().has_interval_timers; which++)
     sys(SYS_getitimer, which, &intervals_[which]);
   for (size_t id = 0; id < program().timer_count; id++) sys(SYS_timer_gettime, id, &created_[id]);
 }
 
+// For the program, the call in which it took the checkpoint has lasted until now.
 void SavedTimers::restore() {
+  const Time elapsed = read_clock() - saved_at_;
   for (int which = 0; which < 3 && program().has_interval_timers; which++) {
     itimerval& timer = intervals_[which];
     // One that has just rung shows as stopped until its signal is taken.
     if (!timerisset(&timer.it_value)) timer.it_value = timer.it_interval;
+    if (which == ITIMER_REAL) {
+      const timespec left =
+          still_left({timer.it_value.tv_sec, timer.it_value.tv_usec * kMicrosecond}, elapsed);
+      timer.it_value = {left.tv_sec, left.tv_nsec / kMicrosecond};
+    }
     sys(SYS_setitimer, which, &timer, 0);
   }
   // The kernel numbers them from zero.
@@ -46,6 +61,7 @@ void SavedTimers::restore() {
     if (timer.deleted) {
       sys(SYS_timer_delete, id);
     } else {
+      created_[id].it_value = still_left(created_[id].it_value, elapsed);
       sys(SYS_timer_settime, id, 0, &created_[id], 0);
     }
   }

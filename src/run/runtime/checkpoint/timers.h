@@ -14,6 +14,7 @@ class SavedTimers {
   void restore();
 
  private:
+  Time saved_at_ = 0;
   itimerval intervals_[3] = {};
   itimerspec created_[kMaxTimers];
 };

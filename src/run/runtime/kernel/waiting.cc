@@ -78,6 +78,13 @@ uint64_t digest_private_state() {
 
 }  // namespace
 
+timespec shortened(timespec span, Time by) {
+  const timespec less = to_span(by);
+  const bool borrows = span.tv_nsec < less.tv_nsec;
+  span = {span.tv_sec - less.tv_sec - borrows, span.tv_nsec - less.tv_nsec + borrows * kSecond};
+  return span.tv_sec < 0 ? timespec{} : span;
+}
+
 void JobLock::sleep_for_lock() {
   const Time start = read_clock();
   job().lock.acquire(program().real_pid);
@@ -243,9 +250,10 @@ long ask_supervisor(Note note, const char* reason) {
   }
 }
 
-long sleep_in(const SyscallArgs& call, siginfo_t* taken) {
+long sleep_in(const SyscallArgs& call, siginfo_t* taken, timespec* timeout) {
   using Summons = Thread::Summons;
   AHEAD_PASS(await_verdict());
+  Time counted_at = timeout ? read_clock() : 0;
   for (long earlier = 0;;) {
     heed_recalls();
     attend();
@@ -265,6 +273,9 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken) {
     }
     if (result != -EINTR && (result != kRestart || summons == Summons::none)) return result;
     if (result == -EINTR || summons == Summons::in_call) earlier = result;
+    if (!timeout) continue;
+    const Time now = read_clock();
+    *timeout = shortened(*timeout, now - std::exchange(counted_at, now));
   }
 }
 

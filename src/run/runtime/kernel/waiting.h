@@ -100,6 +100,9 @@ long wait_until_streams_drained();
 // Asks the supervisor, and returns 0 or its error.
 long ask_supervisor(Note note, const char* reason);
 
+// Never below zero. A program's timeout may be too long for a Time.
+timespec shortened(timespec span, Time by);
+
 struct SyscallArgs {
   long number;
   long arguments[6];
@@ -112,7 +115,8 @@ SyscallArgs syscall_args(long number, auto... arguments) {
 // A system call that may block, during which signals come and other threads run. It returns -EINTR
 // or kRestart for a signal, as the kernel would have it.
 // If it takes a signal, that is `taken`, which is logged before anything can hold us up.
-long sleep_in(const SyscallArgs& call, siginfo_t* taken = nullptr);
+// `timeout` is one that the call takes, and that the kernel does not count down by itself.
+long sleep_in(const SyscallArgs& call, siginfo_t* taken = nullptr, timespec* timeout = nullptr);
 // The same for one that takes a signal mask, and is given `mask_slot` for it. The wake signal ends
 // it early.
 long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_t* program_mask);

@@ -74,12 +74,7 @@ long sleep_on(std::span<pollfd> fds, timespec* timeout, Time longest, const uint
   const long result = sleep_with_mask(
       syscall_args(SYS_ppoll, fds.data(), fds.size(), sliced ? &slice : timeout, &real_mask, 8),
       real_mask, mask);
-  if (sliced && timeout) {
-    const timespec slept = to_span(longest - to_time(slice));
-    const bool borrows = timeout->tv_nsec < slept.tv_nsec;
-    *timeout = {timeout->tv_sec - slept.tv_sec - borrows,
-                timeout->tv_nsec - slept.tv_nsec + borrows * kSecond};
-  }
+  if (sliced && timeout) *timeout = shortened(*timeout, longest - to_time(slice));
   return result;
 }
 

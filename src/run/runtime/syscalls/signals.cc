@@ -214,13 +214,15 @@ long sys_rt_sigpending(uint64_t* set) {
 long sys_rt_sigsuspend(const uint64_t* mask) { return sys_ppoll(nullptr, 0, nullptr, mask); }
 
 long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout) {
-  if (!readable(set)) return -EFAULT;
+  if (!readable(set) || (timeout && !readable(timeout))) return -EFAULT;
   const uint64_t wanted = *set & ~kReservedSignals;
+  timespec left = timeout ? *timeout : timespec{};
+  timespec* const limit = timeout ? &left : nullptr;
   redeliver_signals(wanted);
   siginfo_t got;
   long signal = take_pending(wanted, got);
   if (signal == -EAGAIN)
-    signal = sleep_in(syscall_args(SYS_rt_sigtimedwait, &wanted, &got, timeout, 8), &got);
+    signal = sleep_in(syscall_args(SYS_rt_sigtimedwait, &wanted, &got, limit, 8), &got, limit);
   AHEAD_PASS(signal);
 
   if (!receive_signal(static_cast<int>(signal), got)) return kRestart;
