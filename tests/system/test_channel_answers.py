@@ -13,11 +13,9 @@ from process_rig import CASES, FAULTLESS, check_a_wrong_guess, check_against_loc
 
 @pytest.mark.parametrize("case", ["poll_after_taken pipe", "poll_after_taken socket", "poll_after_taken eventfd", "write_after_filled",
                                   "read_after_unblocked"])
-@pytest.mark.known_bug("r3")
 def test_who_finds_a_channel_empty_or_full_because_of_a_wrong_guess_goes_back(lab, case):
-    """Under a wrong guess a child takes a pipe's only token, fills the pipe, or sets O_NONBLOCK. Its parent is told "not readable" or
-    EAGAIN, prints that, and is never rolled back. poll observes the reads only if bytes are left (runtime/syscalls/pipes.cc:242, 264,
-    276), a write observes nothing of what its room rests on (412), and is_nonblocking() (54) does not observe `flagged`."""
+    """Under a wrong guess a child takes a pipe's only token, fills the pipe, or sets O_NONBLOCK. Its parent is told "not
+    readable" or EAGAIN, and must not get to print that."""
     check_a_wrong_guess(lab, case)
 
 

@@ -162,6 +162,14 @@ bool Pipe::observe_contents(Process& observer, uint64_t bytes) {
   return false;
 }
 
+// A write that is missing may just be late, but a read may have taken what it should not have.
+bool Pipe::observe_emptiness(Process& observer) { return reads_.observe(observer); }
+
+// Likewise a read that is missing may just be late.
+bool Pipe::observe_fullness(Process& observer) {
+  return unread_ == 0 || observe_writes(observer, unread_);
+}
+
 bool Pipe::observe_writes(Process& observer, uint64_t bytes) {
   if (unread_ == 0) return observe_writers(observer);
   // Of a run of writes by one process, the last stands for all.

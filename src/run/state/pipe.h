@@ -113,6 +113,9 @@ class Pipe {
 
   // Each is false if `observer` must first take a checkpoint.
   [[nodiscard]] bool observe_contents(Process& observer, uint64_t bytes) REQUIRES_JOB_LOCK;
+  // What an answer of "empty" rests on, and one of "full".
+  [[nodiscard]] bool observe_emptiness(Process& observer) REQUIRES_JOB_LOCK;
+  [[nodiscard]] bool observe_fullness(Process& observer) REQUIRES_JOB_LOCK;
   // What has_ended() rests on, and what is_broken() does.
   [[nodiscard]] bool observe_writers(Process& observer) REQUIRES_JOB_LOCK;
   [[nodiscard]] bool observe_readers(Process& observer) REQUIRES_JOB_LOCK;

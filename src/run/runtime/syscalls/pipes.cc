@@ -409,8 +409,10 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
                      if (!pipe.observe_readers(actor())) return need_checkpoint();
                      if (pipe.is_broken()) return refuse_write(pipe, end);
                      if (kind == Kind::messages) return write_message(pipe, end, bytes);
+                     if (pipe.room() < least && !is_nonblocking(end, flags))
+                       return need_event(pipe.event_count);
                      if (pipe.room() < least)
-                       return is_nonblocking(end, flags) ? -EAGAIN : need_event(pipe.event_count);
+                       return pipe.observe_fullness(actor()) ? -EAGAIN : need_checkpoint();
                      const size_t size = std::min<uint64_t>(bytes.size() - done, pipe.room());
                      pipe.write(actor(), end, bytes.subspan(done, size));
                      return size;

@@ -34,8 +34,11 @@ long with_pipe(int fd, auto attempt) {
   const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Pipe* pipe = own_pipe(fd);
     if (!pipe) return kRestart;  // another thread has closed it
-    return pipe->nature == Pipe::Nature::ours ? attempt(*pipe, *descriptor(fd).shared)
-                                              : kTurningReal;
+    if (pipe->nature != Pipe::Nature::ours) return kTurningReal;
+    Description& end = *descriptor(fd).shared;
+    const long answer = attempt(*pipe, end);
+    // It tells of O_NONBLOCK, which another process may have set under a wrong guess.
+    return answer == -EAGAIN && !end.flagged.observe(actor()) ? need_checkpoint() : answer;
   });
   return result == kTurningReal ? make_pipe_real(fd) ?: kRestart : result;
 }

@@ -24,6 +24,18 @@ void stop_polling() REQUIRES_JOB_LOCK {
   }
 }
 
+// "Not ready" is an answer too, once the call returns it. One who goes to sleep has learned
+// nothing.
+bool observe_what_is_missing(const pollfd& polled) REQUIRES_JOB_LOCK {
+  Pipe* incoming = own_pipe(polled.fd);
+  if (!incoming) return true;
+  const auto lacks = [&](int events) {
+    return polled.events & events && !(polled.revents & events);
+  };
+  return (!lacks(POLLIN | POLLRDNORM) || incoming->observe_emptiness(actor())) &&
+         (!lacks(POLLOUT | POLLWRNORM) || incoming->outgoing().observe_fullness(actor()));
+}
+
 // Returns how many pipes are ready. If none is, and we `will_sleep`, asks to be woken.
 // A lone pipe counts as empty for as long as it is `kept` for another reader.
 long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep, Time& kept) {
@@ -56,7 +68,12 @@ long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep, Time& 
       incoming.polled = outgoing.polled = true;
       watched |= incoming.bit() | outgoing.bit();
     }
-    if (ready > 0 || !will_sleep) return ready;
+    if (ready > 0 || !will_sleep) {
+      for (const pollfd& polled : fds) {
+        if (!observe_what_is_missing(polled)) return need_checkpoint();
+      }
+      return ready;
+    }
     Poller& poller = job().heap.make<Poller>();
     poller = {
         .process = &process(), .thread = {program().real_pid, thread().real_tid}, .pipes = watched};
@@ -118,6 +135,8 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
       const JobLock lock;
       stop_polling();
     }
+    // The call will return, and so say that the pipes are not ready.
+    if (any_pipe && result > 0) AHEAD_PASS(check_pipes(fds, edges, false, kept = 0));
   } else if (any_theirs) {
     result = sys(SYS_poll, theirs.data(), theirs.size(), 0);
   }

@@ -198,8 +198,10 @@ long write_output(Pipe& output, Description& slave, std::span<const char> bytes)
   const bool is_taken = writer.process && writer.thread != thread().real_tid &&
                         job().processes.find_real(writer.process);
   Screen screen(modes_of(output), output.room());
-  if (is_taken || !screen.has_room())
-    return slave.state.flags & O_NONBLOCK ? -EAGAIN : need_event(output.event_count);
+  if (is_taken || !screen.has_room()) {
+    if (!(slave.state.flags & O_NONBLOCK)) return need_event(output.event_count);
+    return output.observe_fullness(actor()) ? -EAGAIN : need_checkpoint();
+  }
   size_t done = 0;
   while (done < bytes.size() && screen.has_room()) screen.show(bytes[done++]);
   output.write(actor(), slave, screen.bytes());
