@@ -10,12 +10,9 @@ def test_a_program_with_threads_that_dies_of_a_signal_does_not_end_the_job(lab, 
 
 
 @pytest.mark.parametrize("case", ["status_in_sigchld handler", "status_in_sigchld blocked", "child_while_ignored"])
-@pytest.mark.known_bug("r4")
 def test_a_childs_end_under_a_wrong_guess_leaves_no_trace_in_its_parent(lab, case):
-    """A child exits with 77 under a wrong guess. After the rollback it is alive again, but its parent still gets SIGCHLD with status 77,
-    and prints it: undo_exit() restores neither `last_child_status` nor the signal (state/family.cc:28, runtime/kernel/signals.cc:238).
-    And a parent that ignores SIGCHLD under a wrong guess loses a child's status for good, since exit() reads `reaps_automatically`
-    without depending on it (state/family.cc:229)."""
+    """A child exits with 77 under a wrong guess, and is alive again after the rollback: its parent must get no SIGCHLD. And a
+    parent that ignores SIGCHLD under a wrong guess must not lose a child's status."""
     check_a_wrong_guess(lab, case)
 
 

@@ -22,11 +22,11 @@ List<Process>& list_for(Process& parent, State state) {
   return state == State::exited ? parent.zombies : parent.former_children;
 }
 
-void tell_parent(const Process& child, int status) REQUIRES_JOB_LOCK {
+void tell_parent(const Process& child, int status,
+                 ChildNews Process::*news = &Process::last_other_news) REQUIRES_JOB_LOCK {
   Process* parent = child.parent;
   if (!parent) return;
-  parent->last_child = child.pid;
-  parent->last_child_status = status;
+  parent->*news = {++parent->child_news_count, child.pid, status};
   parent->child_events.notify();
   parent->owed_child_signal = true;
   if (parent->real_pid) job().wakeups.signal_child_event(parent->real_pid);
@@ -248,8 +248,13 @@ void Processes::exit(Process& process, int status) {
   clear_job_status(process);
   Process* parent = process.parent;
   enter_state(process, parent && parent->reaps_automatically ? State::reaped : State::exited);
-  if (parent) parent->child_exits.affect(record);
-  tell_parent(process, status);
+  process.told_of_exit = {};
+  if (parent) {
+    parent->child_exits.affect(record);
+    const ChildNews before = parent->last_exit;
+    tell_parent(process, status, &Process::last_exit);
+    process.told_of_exit = {parent, before, parent->last_exit};
+  }
   if (&process == job().first_process) job().journal.ask_to_close_batch(Journal::Urgency::urgent);
 }
 

@@ -19,8 +19,6 @@ void wake_all(const void* futex) { sys(SYS_futex, futex, FUTEX_WAKE, INT_MAX); }
 // A sender that takes longer has been stopped or killed, or the machine is overloaded.
 constexpr Time kPatienceWithSenders = 200 * kMillisecond;
 
-void send_child_signal(pid_t parent) { sys(SYS_kill, parent, SIGCHLD); }
-
 void send_wake_signal(Wakeups::Thread to) { sys(SYS_tgkill, to.process, to.thread, kWakeSignal); }
 
 }  // namespace

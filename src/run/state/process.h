@@ -66,6 +66,13 @@ struct LockAnswer {
   struct flock conflict {};  // for a test
 };
 
+// What a SIGCHLD tells.
+struct ChildNews {
+  uint64_t serial = 0;  // rises with each that one parent is told
+  pid_t child = 0;
+  int status = 0;
+};
+
 struct Hold {
   Link<Hold> link;
   Description* description = nullptr;
@@ -190,8 +197,14 @@ struct Process {
   WriterStamp life;
   WriterStamp child_exits;
   EventCount child_events;
-  pid_t last_child = 0;  // for SIGCHLD's siginfo
-  int last_child_status = 0;
+  // The real SIGCHLD only says to look at these, since a rollback could not take it back.
+  uint64_t child_news_count = 0;
+  ChildNews last_exit;        // of a child; it is undone with the Exit
+  ChildNews last_other_news;  // a stop, a continue, or a zombie that it has adopted
+  struct {
+    const Process* parent = nullptr;  // only compared
+    ChildNews before, after;
+  } told_of_exit;  // what its own Exit did to its parent's `last_exit`
   bool owed_child_signal = false;
   List<Hold> holds;
   bool has_real_pipes = false;           // which its runtime may not have noticed yet

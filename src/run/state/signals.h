@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "run/state/containers.h"
+#include "run/state/sys.h"
 
 namespace ahead::run {
 
@@ -27,6 +28,14 @@ inline constexpr uint64_t kKeySignals = bit_of(SIGINT) | bit_of(SIGQUIT) | bit_o
 inline bool is_from_key(const siginfo_t& info) {
   const bool has_no_origin = info.si_code == SI_USER && info.si_pid == 0;
   return bit_of(info.si_signo) & kKeySignals && (info.si_code == SI_KERNEL || has_no_origin);
+}
+
+// Marks the SIGCHLD that stands for the kernel's: see Process::last_exit. No program gets this
+// code.
+inline constexpr int kChildNewsCode = SI_DETHREAD;
+inline void send_child_signal(pid_t real_pid) {
+  const siginfo_t info{.si_signo = SIGCHLD, .si_code = kChildNewsCode};
+  sys(SYS_rt_sigqueueinfo, real_pid, SIGCHLD, &info);
 }
 
 inline bool names_sender(const siginfo_t& info) {

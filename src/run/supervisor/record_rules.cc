@@ -190,11 +190,23 @@ struct Rules<Birth> {
   static constexpr Nothing undo{}, redo{}, confirm{};
 };
 
+// Returns what they were.
+ChildNews set_parents_news(const Exit& exit, ChildNews news) {
+  Process* parent = exit.process->parent;
+  if (exit.undone || !parent || parent != exit.process->told_of_exit.parent) return {};
+  return std::exchange(parent->last_exit, news);
+}
+
 template <>
 struct Rules<Exit> {
+  static void undo(Exit& exit) { set_parents_news(exit, exit.process->told_of_exit.before); }
+  static void redo(Exit& exit) {
+    auto& told = exit.process->told_of_exit;
+    told.before = set_parents_news(exit, told.after);
+  }
   static void cancel(Exit& exit) REQUIRES_JOB_LOCK { job().processes.undo_exit(*exit.process); }
   static void retire(Exit& exit, Retirement& batch) { batch.exited.push_back(exit.process); }
-  static constexpr Nothing add_history{}, undo{}, redo{}, confirm{};
+  static constexpr Nothing add_history{}, confirm{};
 };
 
 template <>

@@ -72,6 +72,7 @@ struct ExecPersistentState {
   std::optional<uint64_t> size_limit;  // see calls/limits.h
   rusage children{};
   rusage used_before{};                    // by the real processes whose place it took in rollbacks
+  uint64_t child_news_taken = 0;           // the serial of the last that a SIGCHLD has told it
   int signals_taken[kSignalLogSize] = {};  // see core/signal_log.h
 };
 

@@ -93,6 +93,16 @@ void fail_to_deliver(int signal, Frame& frame) {
   queue_signal({.si_signo = SIGSEGV, .si_code = SI_KERNEL}, true);
 }
 
+// No handler runs after all, so a call that the signal has cut short goes on.
+void take_back_interruption(Frame& frame) {
+  if (const auto mask = std::exchange(thread().mask_after_handler, std::nullopt))
+    frame.mask = *mask;
+  const std::optional<long> call = frame.interrupted_call();
+  if (!call || call == Frame::kHandled) return;
+  frame[REG_RAX] = call == Frame::kUntrapped ? 0 : *call;  // a futex may wake early
+  if (call != Frame::kUntrapped) frame[REG_RIP] -= 2;
+}
+
 // The thread that gets such a signal may have to wait for the lock of one that is stalled, so it
 // leaves word for that one.
 void note_ending(int signal) {
@@ -195,8 +205,11 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     sys(SYS_rt_tgsigqueueinfo, program().real_pid, me.real_tid, signal, info);
     return leave_runtime();
   }
-  if (!receive_signal(signal, *info) || is_ignored(action)) return leave_runtime();
-  if (frame->interrupted_call() == Frame::kUntrapped) (*frame)[REG_R11] = SYS_futex;
+  if (!receive_signal(signal, *info) || is_ignored(action)) {
+    take_back_interruption(*frame);
+    return leave_runtime();
+  }
+  if (frame->interrupted_call()) (*frame)[REG_R11] = Frame::kHandled;
   follow_writes();
   if (action.flags & SA_RESETHAND) {
     SignalAction reset = action;
@@ -233,19 +246,35 @@ siginfo_t describe_child(pid_t pid, int status) {
   return info;
 }
 
+ChildNews look_for_child_news() {
+  ChildNews news;
+  retry_on_restart([&] {
+    return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+      Process& me = process();
+      const int other = me.last_other_news.status;
+      const bool is_unwanted = program().actions[SIGCHLD].flags & SA_NOCLDSTOP &&
+                               (WIFSTOPPED(other) || WIFCONTINUED(other));
+      news = is_unwanted || me.last_exit.serial > me.last_other_news.serial ? me.last_exit
+                                                                            : me.last_other_news;
+      if (news.serial <= program().child_news_taken) return news = {}, 0;
+      // The stamp also remembers exits that have been undone, whose output must hold nobody up.
+      // What this child wrote is learned as it is reaped.
+      const Streamed streamed = actor().antecedents.streamed;
+      if (!me.child_exits.observe(actor())) return need_checkpoint();
+      return actor().antecedents.streamed = streamed, 0L;
+    });
+  });
+  return news;
+}
+
 bool receive_signal(int signal, siginfo_t& info) {
   if (signal == SIGCHLD) {
-    retry_on_restart([&] {
-      return with_job_lock([&]() REQUIRES_JOB_LOCK {
-        process().owed_child_signal = false;
-        info = describe_child(process().last_child, process().last_child_status);
-        // The stamp also remembers exits that have been undone, whose output must hold nobody up.
-        // What this child wrote is learned as it is reaped.
-        const Streamed streamed = actor().antecedents.streamed;
-        if (!process().child_exits.observe(actor())) return need_checkpoint();
-        return actor().antecedents.streamed = streamed, 0L;
-      });
-    });
+    if (info.si_code != kChildNewsCode) return true;  // a program has sent it
+    const ChildNews news = look_for_child_news();
+    process().owed_child_signal = false;
+    if (news.serial == 0) return false;
+    program().child_news_taken = news.serial;
+    info = describe_child(news.child, news.status);
   } else if (from_outside(info, program().real_pid)) {
     if (!take_logged_signal(info)) return false;
     const JobLock lock;
@@ -290,6 +319,10 @@ void take_over_signals() {
   if (mine.stops_itself) catch_terminal_stops();
 }
 
+bool reaps_children(const SignalAction& action) {
+  return is_ignored(action) || action.flags & SA_NOCLDWAIT;
+}
+
 long set_action(int signal, const SignalAction* action, SignalAction* old) {
   if (signal < 1 || signal > 64 || (action && (signal == SIGKILL || signal == SIGSTOP)))
     return -EINVAL;
@@ -308,9 +341,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     }
     mine.ignored = is_ignored(*action) ? mine.ignored | bit : mine.ignored & ~bit;
     mine.actions[signal] = *action;
-    if (signal == SIGCHLD) {
-      mine.process->reaps_automatically = is_ignored(*action) || action->flags & SA_NOCLDWAIT;
-    }
+    if (signal == SIGCHLD) mine.process->reaps_automatically = reaps_children(*action);
   }
   if (old) *old = before;
   if (action) redeliver_signals(0);

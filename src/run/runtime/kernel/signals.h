@@ -25,6 +25,8 @@ inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK
 void begin_signals();
 void take_over_signals();
 void catch_reserved(int signal, void* handler);
+// Of an action for SIGCHLD: whether children then leave no zombies.
+bool reaps_children(const SignalAction& action);
 long set_action(int signal, const SignalAction* action, SignalAction* old);
 
 // One thread must not end the process while another has the job's lock, so these are caught from
@@ -47,6 +49,9 @@ void catch_terminal_stops();
 void deliver_under_mask(uint64_t mask);
 // The program learns of a signal, by a handler or by waiting for it. False if it has already.
 bool receive_signal(int signal, siginfo_t& info);
+// What a SIGCHLD would tell now. Its serial is 0 if that is nothing new, as when the exit that it
+// was sent for has been undone.
+ChildNews look_for_child_news();
 siginfo_t describe_child(pid_t pid, int status);
 
 // Every entry to the runtime is between these.

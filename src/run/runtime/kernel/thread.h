@@ -47,8 +47,9 @@ struct Frame {
   size_t register_bytes() const;
   // If the thread has just been given EINTR, the number of that call. The `syscall` instruction
   // leaves the flags in %r11, which no program looks at, and the runtime puts the number there. So
-  // this is kUntrapped for a call that neither the runtime nor a handler has seen.
-  static constexpr long kUntrapped = -1;
+  // this is kUntrapped for a call that the runtime has not seen. Once a handler has been started,
+  // it is kHandled.
+  static constexpr long kUntrapped = -1, kHandled = 511;
   std::optional<long> interrupted_call() const;
 };
 

@@ -190,6 +190,15 @@ long signal_group(pid_t group, int signal) {
 long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* old, size_t size) {
   if (size != 8) return -EINVAL;
   if ((action && !readable(action)) || (old && !writable(old))) return -EFAULT;
+  if (signal == SIGCHLD && action && reaps_children(*action) != process().reaps_automatically) {
+    // A child that ends goes by this, and no rollback of ours would bring its status back.
+    const auto has_children = [] {
+      const JobLock lock;
+      const Process& me = process();
+      return !me.children.empty() || !me.zombies.empty() || !me.former_children.empty();
+    };
+    if (has_children()) AHEAD_PASS(wait_until_committed("ignoring children"));
+  }
   return set_action(signal, action, old);
 }
 
@@ -208,6 +217,8 @@ long sys_rt_sigpending(uint64_t* set) {
   redeliver_signals(0);
   AHEAD_PASS(sys(SYS_rt_sigpending, set, 8));
   *set &= program_mask() & ~kReservedSignals;
+  if (*set & bit_of(SIGCHLD) && process().child_news_count > 0 && !look_for_child_news().serial)
+    *set &= ~bit_of(SIGCHLD);
   return 0;
 }
 

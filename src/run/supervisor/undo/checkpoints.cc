@@ -114,7 +114,8 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   if (process.signals_logged || !process.queued.empty())
     process.signals_in_checkpoint = pending_signals(pid);
   process.stops_again = process.is_stopped && signals & bit_of(SIGSTOP);
-  if (!process.zombies.empty()) signals |= uint64_t{1} << (SIGCHLD - 1);
+  if (!process.zombies.empty() || signals & bit_of(SIGCHLD)) send_child_signal(pid);
+  signals &= ~bit_of(SIGCHLD);
   for (; signals; signals &= signals - 1) ::kill(pid, std::countr_zero(signals) + 1);
   if (process.needs_attention || process.assigned_group || job().has_guessed_foreground)
     call_attention(process);
