@@ -50,11 +50,9 @@ def test_an_alarm_is_not_put_off_by_a_rollback(lab):
 
 
 @pytest.mark.parametrize("disturbance", ["timeout", "signal"])
-@pytest.mark.known_bug("r23")
 def test_a_blocking_write_does_not_end_short_without_a_handler(lab, disturbance):
-    """A blocking write of 5 MiB returns early if its channel turns real, since only the present piece of 1 MiB is finished
-    (runtime/syscalls/io.cc:133). So does one to a real socket when a process of the job sends a signal that the writer ignores, since
-    the runtime's own signal interrupts the kernel's write (runtime/kernel/waiting.cc:269)."""
+    """A blocking write of 5 MiB goes on if its channel turns real, and if the runtime's own signal interrupts it to bring one
+    that the writer ignores."""
     check_against_local_disk(lab, f"{FAULTLESS} long_write {disturbance}")
 
 

@@ -115,6 +115,7 @@ struct Thread {
   bool waits_at_end;             // this call has a Checkpoint::Kind::call
   bool awaits_verdict;           // and has come to that wait
   bool awaits_events;            // in epoll_wait
+  bool was_cut_short;            // this call, by the runtime: see syscalls/transfers.h
   bool cautious;                 // this call must not run ahead
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
   Time used_before;  // of the processor, by the threads whose place it took in rollbacks

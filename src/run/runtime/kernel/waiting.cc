@@ -271,6 +271,7 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken, timespec* timeout) {
       const bool fails = earlier == -EINTR || (earlier == kRestart && !thread().restarts);
       return result == kRestart && fails ? -EINTR : result;
     }
+    thread().was_cut_short |= summons != Summons::none;
     if (result != -EINTR && (result != kRestart || summons == Summons::none)) return result;
     if (result == -EINTR || summons == Summons::in_call) earlier = result;
     if (!timeout) continue;

@@ -15,6 +15,7 @@
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
+#include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/leased_reads.h"
 #include "run/runtime/vfs/lock_free_stat.h"
 
@@ -126,7 +127,15 @@ static long run_call(const SyscallArgs& call) {
   return result;
 }
 
-long dispatch(const SyscallArgs& call) { return end_call(call, run_call(call)); }
+long dispatch_once(const SyscallArgs& call) {
+  thread().was_cut_short = false;
+  return end_call(call, run_call(call));
+}
+
+long dispatch(const SyscallArgs& call) {
+  const long result = dispatch_once(call);
+  return result > 0 && thread().was_cut_short ? finish_transfer(call, result) : result;
+}
 
 extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
   enter_runtime(*frame);

@@ -109,6 +109,7 @@ long in_pieces(int fd, std::span<const iovec> parts, Offset offset, size_t large
       const bool insists = done > 0 && descriptor(fd).kind != Kind::pipe;
       long moved = insists ? retry_on_restart(attempt) : attempt();
       if (moved >= 0 && await_verdict() < 0) moved = kRestart;
+      thread().was_cut_short |= done > 0 && moved == kRestart;
       if (moved < 0) return partly(done, moved);
       done += moved;
       if (static_cast<size_t>(moved) < piece.size()) return done;
@@ -130,8 +131,8 @@ long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) 
   LongWrite long_write;
   const OwnOps& ops = own_ops_of(fd);
   const auto write = [&](std::span<const char> piece, Offset at, size_t done) -> long {
-    // Between two pieces a pipe or file may have become the kernel's. The write then ends short.
-    if (!descriptor(fd).is_ours()) return 0;
+    // Between two pieces a pipe or file may have become the kernel's, which then gets the rest.
+    if (!descriptor(fd).is_ours()) return thread().was_cut_short = true, 0;
     const size_t good = readable_bytes(piece.data(), piece.size());
     if (is_long && !is_for_kernel)
       AHEAD_PASS(long_write.claim(descriptor(fd).ino, done == 0,

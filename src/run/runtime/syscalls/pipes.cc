@@ -226,15 +226,6 @@ long refuse_write(const Pipe& pipe, const Description& end) {
   return -EPIPE;
 }
 
-// Of a write during which the pipe has turned real.
-long write_rest(int fd, std::span<const char> bytes, int flags) {
-  const SyscallArgs call =
-      flags ? syscall_args(SYS_sendto, fd, bytes.data(), bytes.size(), flags, 0, 0)
-            : syscall_args(SYS_write, fd, bytes.data(), bytes.size());
-  retry_on_restart([] { return wait_until_committed("writing outside"); });
-  return call_outside(call);
-}
-
 long connection_events(Pipe& pipe, const Description& end) REQUIRES_JOB_LOCK {
   Pipe& outgoing = *pipe.partner;
   if (!pipe.observe_writers(actor()) || !outgoing.observe_readers(actor()))
@@ -421,8 +412,7 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
     if (result > 0) done += result;
     // A part has been written, so the call cannot start over, and only a signal may end it early.
     if (done > 0 && result == kRestart && !thread().interrupted) {
-      if (!own_pipe(fd))
-        return static_cast<long>(done) + std::max(write_rest(fd, bytes.subspan(done), flags), 0L);
+      if (!own_pipe(fd)) return thread().was_cut_short = true, static_cast<long>(done);
       result = 0;
     }
   } while (done < bytes.size() && result >= 0 && !(flags & kWriteSome));

@@ -39,6 +39,8 @@ std::span<const Rule> all_rules();
 const Rule* rule_for(long number);
 
 long dispatch(const SyscallArgs& call);
+// The same, but it may leave a transfer unfinished: see syscalls/transfers.h.
+long dispatch_once(const SyscallArgs& call);
 long install_filter();
 // Adds a filter that traps munmap and its like at any address: see mm/table.h.
 long trap_all_memory_calls();
