@@ -20,12 +20,9 @@ def test_who_finds_a_channel_empty_or_full_because_of_a_wrong_guess_goes_back(la
 
 
 @pytest.mark.parametrize("case", ["close_under_reader", "close_under_acceptor", "close_under_terminal_reader"])
-@pytest.mark.known_bug("r8")
 def test_a_blocked_call_keeps_its_description_when_another_thread_closes_the_number(lab, case):
-    """A thread is blocked on a pipe or a listener, another closes the descriptor, and the number is used again. Linux goes on with the
-    old description. Here the call starts over by number (runtime/syscalls/pipes.h:36, own_sockets.cc:259), so the thread takes the
-    bytes of an unrelated file, whose own reader then finds it empty, or accepts another listener's client. One that was reading a
-    terminal meets a null `terminal` under the job's lock (runtime/syscalls/terminals.cc:28), and the whole job ends."""
+    """A thread is blocked on a pipe, a listener or a terminal, another closes the descriptor, and the number is used again.
+    Linux goes on with the old description."""
     check_against_local_disk(lab, f"{FAULTLESS} {case}")
 
 

@@ -130,6 +130,13 @@ struct Thread {
     PendingSignals signals;
     ThreadSettings settings;
   } frozen;
+  // The descriptor of its present call, in a program with threads: see syscalls/transfers.h.
+  struct {
+    long call;
+    std::optional<int> number;  // as the program gave it
+    std::optional<int> spare;   // a duplicate, since another thread has closed that number
+    bool has_moved;             // to the duplicate, since this try of the call began
+  } in_use;
   Need need;
   uint64_t private_state;  // its digest, as `waits_at_end` was set: see await_verdict()
   Stall stall;

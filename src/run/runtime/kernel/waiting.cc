@@ -142,8 +142,8 @@ long satisfy_need() {
     case Need::Kind::event: {
       const long result =
           sleep_in(syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
-      if (result != -EINTR && result != kRestart) return 0;
-      return thread().restarts ? kRestart : -EINTR;
+      if (result != -EINTR && result != kRestart) return thread().in_use.has_moved ? kRestart : 0;
+      return thread().restarts || !thread().interrupted ? kRestart : -EINTR;
     }
     case Need::Kind::recall:
       return await_recall(ticket, needed.reason);
@@ -255,6 +255,7 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken, timespec* timeout) {
   AHEAD_PASS(await_verdict());
   Time counted_at = timeout ? read_clock() : 0;
   for (long earlier = 0;;) {
+    if (thread().in_use.has_moved) return kRestart;
     heed_recalls();
     attend();
     const Asleep asleep;
@@ -286,8 +287,11 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
   if (process().needs_attention && !program().borrows_memory) return attend_now(), 0;
   const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
   mask_slot = mask & ~bit_of(kWakeSignal);
-  const Asleep asleep;
-  const long result = guarded_syscall(&call);
+  const long result = [&] {
+    const Asleep asleep;
+    return guarded_syscall(&call);
+  }();
+  if (!thread().interrupted && thread().in_use.has_moved) return kRestart;
   if (!thread().interrupted) return result == -EINTR ? 0 : result;
   if (wanted) deliver_under_mask(mask);
   return -EINTR;

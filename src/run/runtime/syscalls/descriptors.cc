@@ -15,6 +15,7 @@
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/syscalls/status.h"
+#include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/streams.h"
@@ -77,6 +78,7 @@ bool only_asks(unsigned request) {
 long sys_close(int fd) {
   if (is_hidden(fd)) return -EBADF;
   AHEAD_PASS(keep_in_epoll(fd));
+  keep_for_other_threads(fd, fd);
   // A checkpoint that has died may have been told of a failed write in our stead. fsync tells
   // again.
   const long saved = descriptor(fd).has_unsaved_writes ? sys(SYS_fsync, fd) : 0;
@@ -88,6 +90,7 @@ long sys_close(int fd) {
 long sys_close_range(unsigned first, unsigned last, unsigned flags) {
   if (first > last || flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) return -EINVAL;
   flags &= CLOSE_RANGE_CLOEXEC;
+  if (!flags) keep_for_other_threads(first, last);
   if (first < kFirstHiddenFd)
     AHEAD_PASS(sys(SYS_close_range, first, std::min<unsigned>(last, kFirstHiddenFd - 1), flags));
   if (last >= kHiddenFdEnd)
@@ -105,6 +108,7 @@ long sys_dup(int fd) { return sys_fcntl(fd, F_DUPFD, 0); }
 long sys_dup3(int fd, int as, int flags) {
   if (is_hidden(as)) return -EBADF;
   AHEAD_PASS(keep_in_epoll(as));
+  keep_for_other_threads(as, as);
   return duplicate(fd, flags & O_CLOEXEC, [&] { return sys(SYS_dup3, fd, as, flags); });
 }
 

@@ -132,9 +132,16 @@ long dispatch_once(const SyscallArgs& call) {
   return end_call(call, run_call(call));
 }
 
-long dispatch(const SyscallArgs& call) {
+static long dispatch_whole(const SyscallArgs& call) {
   const long result = dispatch_once(call);
   return result > 0 && thread().was_cut_short ? finish_transfer(call, result) : result;
+}
+
+long dispatch(const SyscallArgs& call) {
+  if (!program().is_threaded() && !thread().in_use.number) return dispatch_whole(call);
+  const long result = dispatch_whole(begin_using_descriptor(call));
+  if (result != kRestart) stop_using_descriptor();
+  return result;
 }
 
 extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {

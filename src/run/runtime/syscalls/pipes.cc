@@ -412,11 +412,14 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
     if (result > 0) done += result;
     // A part has been written, so the call cannot start over, and only a signal may end it early.
     if (done > 0 && result == kRestart && !thread().interrupted) {
-      if (!own_pipe(fd)) return thread().was_cut_short = true, static_cast<long>(done);
+      if (!own_pipe(fd) || thread().in_use.has_moved) {
+        thread().was_cut_short = true;
+        break;
+      }
       result = 0;
     }
   } while (done < bytes.size() && result >= 0 && !(flags & kWriteSome));
-  if (kind == Kind::terminal) end_terminal_write(fd);
+  if (kind == Kind::terminal) end_terminal_write(thread().in_use.spare.value_or(fd));
   if (result == -EPIPE && !(flags & MSG_NOSIGNAL) && kind != Kind::messages) {
     AHEAD_PASS(await_verdict());
     process().raised |= bit_of(SIGPIPE);

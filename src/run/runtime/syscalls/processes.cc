@@ -22,6 +22,7 @@
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/sessions.h"
+#include "run/runtime/syscalls/transfers.h"
 
 namespace ahead::run {
 namespace {
@@ -126,6 +127,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
     start_redelivery();
   }
   begin_mappings_of_child();
+  drop_descriptors_of_other_threads();
   if (flags & CLONE_CHILD_SETTID) give(child_tid, child->pid);
   if (stack) (*thread().frame)[REG_RSP] = as_word(stack);
   return 0;

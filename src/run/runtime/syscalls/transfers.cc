@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 #include <sys/uio.h>
 
+#include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/table.h"
 
 namespace ahead::run {
@@ -43,7 +44,61 @@ Remainder remainder_of(const SyscallArgs& call, iovec& single) {
   }
 }
 
+bool may_block_on_descriptor(const SyscallArgs& call) {
+  constexpr long kCalls[] = {SYS_read,    SYS_readv,  SYS_write,   SYS_writev, SYS_recvfrom,
+                             SYS_recvmsg, SYS_sendto, SYS_sendmsg, SYS_accept, SYS_accept4};
+  return std::ranges::count(kCalls, call.number) > 0 &&
+         !is_file(static_cast<int>(call.arguments[0]));
+}
+
+// High up, so that the program's next descriptor has the number that it would have had. -1 if there
+// is none outside the range.
+int duplicate_beyond(int fd, unsigned first, unsigned last) {
+  for (int least = 960; least > 0; least /= 2) {
+    const long made = retry_on_restart([&] { return sys_fcntl(fd, F_DUPFD_CLOEXEC, least); });
+    if (made >= 0 && (made < first || made > last)) return static_cast<int>(made);
+    if (made >= 0) sys(SYS_close, made), forget(static_cast<int>(made));
+  }
+  return -1;
+}
+
+void close_spare(Thread& user) {
+  const std::optional<int> spare = std::exchange(user.in_use, {}).spare;
+  if (spare >= 0) retry_on_restart([&] { return sys_close(*spare); });
+}
+
 }  // namespace
+
+SyscallArgs begin_using_descriptor(const SyscallArgs& call) {
+  auto& use = thread().in_use;
+  const int fd = static_cast<int>(call.arguments[0]);
+  // A handler has run before the call could start over. Linux too would then go by the number.
+  if (use.number != fd || use.call != call.number) stop_using_descriptor();
+  if (!use.number && may_block_on_descriptor(call)) use = {call.number, fd};
+  use.has_moved = false;
+  SyscallArgs redirected = call;
+  if (use.spare) redirected.arguments[0] = *use.spare;
+  return redirected;
+}
+
+void stop_using_descriptor() { close_spare(thread()); }
+
+void keep_for_other_threads(unsigned first, unsigned last) {
+  for (Thread& other : program().threads) {
+    auto& use = other.in_use;
+    if (&other == &thread() || !use.number) continue;
+    const auto fd = static_cast<unsigned>(use.spare.value_or(*use.number));
+    if (fd < first || fd > last || use.spare == -1) continue;
+    use.spare = duplicate_beyond(static_cast<int>(fd), first, last);
+    use.has_moved = true;
+    const JobLock lock;
+    job().wakeups.wake_thread({program().real_pid, other.real_tid});  // it may poll the number
+  }
+}
+
+void drop_descriptors_of_other_threads() {
+  for (Thread& other : program().ended_threads) close_spare(other);
+}
 
 long finish_transfer(const SyscallArgs& call, size_t done) {
   iovec single;
@@ -55,6 +110,8 @@ long finish_transfer(const SyscallArgs& call, size_t done) {
       if (thread().interrupted) return static_cast<long>(done);
       rest.call.arguments[1] = as_word(part.iov_base) + static_cast<long>(done - start);
       rest.call.arguments[2] = static_cast<long>(end - done);
+      thread().in_use.has_moved = false;
+      rest.call.arguments[0] = thread().in_use.spare.value_or(rest.call.arguments[0]);
       const long moved = dispatch_once(rest.call);
       if (moved == kRestart) continue;
       done += std::max(moved, 0L);

@@ -11,4 +11,14 @@ namespace ahead::run {
 // of such a call, or of a recv with MSG_WAITALL, and returns how much has been moved in all.
 long finish_transfer(const SyscallArgs& call, size_t done);
 
+// In Linux a call holds its description, so another thread may close the number and use it again.
+// Ours go by number, and start over. So that thread first makes a duplicate for the call, which
+// then starts over with that one, and closes it as it ends.
+SyscallArgs begin_using_descriptor(const SyscallArgs& call);
+void stop_using_descriptor();
+// Before the numbers from `first` to `last` are closed.
+void keep_for_other_threads(unsigned first, unsigned last);
+// In the child of a fork.
+void drop_descriptors_of_other_threads();
+
 }  // namespace ahead::run
