@@ -38,20 +38,16 @@ def test_the_groups_of_300_processes_that_went_back_can_all_be_found(lab):
     assert Stale(lab, f"{CASES} many_groups").heal().output == "under another number: 0\nnot found: 0\n"
 
 
-@pytest.mark.known_bug("r11")
 def test_a_call_on_another_process_reaches_it_though_it_goes_back_meanwhile(lab):
-    """sigqueue to a living process fails with ESRCH, and the signal is lost. pass() finds the target's real pid before it waits for the
-    server (runtime/syscalls/pass.cc:161), and a rollback during that wait gives the target another."""
+    """sigqueue waits for the server, and a rollback meanwhile gives its target another real pid."""
     stale = wrong_twice(lab, "queued_to_replaced", TRUTH)
     stale.go_on()
     assert sorted(stale.heal().output.splitlines(True)) == [f"child got: {signal.SIGUSR1.value}\n", TRUTH, "sigqueue: 0\n"]
 
 
 @pytest.mark.parametrize("what", ["priority", "affinity", "limit", "memory"])
-@pytest.mark.known_bug("r11")
 def test_a_change_to_another_process_outlasts_that_ones_rollback(lab, what):
-    """renice, taskset, prlimit and process_vm_writev wait for the caller's guesses, but not for the target's (runtime/syscalls/pass.cc:161).
-    They change its real process and not its checkpoint, so they succeed and are then silently undone."""
+    """renice, taskset, prlimit and process_vm_writev change the target's real process, and not its checkpoint."""
     check_a_wrong_guess(lab, f"change_of_other {what}")
 
 

@@ -83,6 +83,8 @@ class Translation {
  public:
   Translation(const SyscallArgs& call, std::string_view roles) : call_(call), roles_(roles) {}
 
+  const SyscallArgs& call() const { return call_; }
+
   // This may guess.
   long prepare() {
     for (size_t i = 0, files = 0, paths = 0; i < roles_.size(); i++) {
@@ -157,6 +159,50 @@ long await_input(int fd, bool nonblocking) {
   return result == -EINTR && thread().restarts ? kRestart : std::min(result, 0L);
 }
 
+bool sends_signal(const SyscallArgs& call) {
+  return call.number == SYS_rt_sigqueueinfo || call.number == SYS_rt_tgsigqueueinfo ||
+         call.number == SYS_tgkill;
+}
+
+// Another process of the job, or null.
+Process* find_other(pid_t pid) REQUIRES_JOB_LOCK {
+  return pid > 0 && !find_thread(pid) && pid != process().pid ? job().processes.find(pid) : nullptr;
+}
+
+// The call names a process in its argument `which`. If that is another of the job's, a rollback may
+// replace its real process while we wait, or later go back to a checkpoint that we have not
+// reached.
+long pass_to_process(const SyscallArgs& call, size_t which, Translation& translation) {
+  const auto pid = static_cast<pid_t>(call.arguments[which]);
+  const auto real_pid = static_cast<pid_t>(translation.call().arguments[which]);
+  bool is_other;
+  {
+    const JobLock lock;
+    Process* target = find_other(pid);
+    is_other = target != nullptr;
+    if (target && target->real_pid != real_pid) return kRestart;
+    // A rollback keeps signals. Under the lock, the target does not die or stop while holding it.
+    if (target && sends_signal(call)) {
+      const auto signal =
+          static_cast<int>(call.arguments[call.number == SYS_rt_sigqueueinfo ? 1 : 2]);
+      if (target->is_ending() && signal > 0 && signal <= 64) return target->send(signal), 0;
+      await_wakeups();
+      return call_now(translation.call());
+    }
+  }
+  const long result = translation.run(call_outside);
+  if (!is_other || result == kRestart) return result;
+  Position horizon = 0;
+  if (const JobLock lock; Process* target = find_other(pid)) {
+    target->expire_checkpoint();
+    horizon = target->horizon;
+  }
+  retry_on_restart([&] { return wait_until_committed("another process's guesses", horizon); });
+  const JobLock lock;
+  const Process* target = find_other(pid);
+  return target && target->real_pid && target->real_pid != real_pid ? kRestart : result;
+}
+
 }  // namespace
 
 long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
@@ -168,7 +214,9 @@ long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
   AHEAD_PASS(translation.prepare());
   AHEAD_PASS(roles.find_first_of("fpl") == roles.npos ? wait_until_committed(reason)
                                                       : wait_until_files_committed(reason));
-  return translation.run(call_outside);
+  const size_t which = roles.find('i');
+  return which == roles.npos ? translation.run(call_outside)
+                             : pass_to_process(call, which, translation);
 }
 
 long pass_at_once(const SyscallArgs& call, std::string_view roles) {
