@@ -76,10 +76,9 @@ def test_a_program_that_finds_pidfds_can_start_a_child(lab):
     check_against_local_disk(lab, f"{FAULTLESS} clone_with_pidfd")
 
 
-@pytest.mark.known_bug("r19")
 def test_no_two_threads_have_one_id_after_pids_wrap(lab):
-    """A thread keeps its id through a rollback, and the kernel is free to give that number to a new thread, which create_thread() takes
-    as it is (runtime/syscalls/processes.cc:49). The new thread then passes for the owner of the old one's recursive mutex."""
+    """A thread keeps its id through a rollback, and the kernel is free to give that number to a new thread. That one must not
+    pass for the owner of the old one's recursive mutex."""
     program, client = compiled(lab, "thread_ids"), lab.client("client", "2ms")
     assert local(f"{OWN_PIDS} {program}", lab.scratch).output == "0 other threads got the mutex\n"
     assert client.plain(f"{OWN_PIDS} {BIN}/ahead run --chaos 60 -- {program}").output == "0 other threads got the mutex\n"

@@ -14,9 +14,6 @@ namespace {
 
 using State = Process::State;
 
-// No real pid is this large.
-constexpr pid_t kPidLimit = 1 << 22;
-
 List<Process>& list_for(Process& parent, State state) {
   if (state == State::running) return parent.children;
   return state == State::exited ? parent.zombies : parent.former_children;

@@ -7,6 +7,9 @@ namespace ahead::run {
 
 struct Birth;
 
+// No real pid is this large.
+inline constexpr pid_t kPidLimit = 1 << 22;
+
 // Pairs of an id that the job's programs know and the one that the kernel has, or had, for the same
 // thing. The newest are kept. An id that is in no pair is the same for both.
 class IdPairs {

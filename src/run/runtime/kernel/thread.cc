@@ -213,7 +213,7 @@ Frame& copy_frame(const Frame& frame, char* below) {
 }
 
 long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid,
-                  long tls) {
+                  long tls, bool starts_frozen) {
   if (flags & CLONE_THREAD && !program().is_threaded()) {
     catch_endings();
   }
@@ -229,6 +229,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   note_signal_mask(child, frame.mask);
   child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;
   child.frozen = {.frame = &frame};
+  if (starts_frozen) child.frozen.round = program().freezing.round;
   return clone_thread(flags, reinterpret_cast<char*>(&frame) - 128, parent_tid, child_tid, tls,
                       &child);
 }

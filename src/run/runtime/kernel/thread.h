@@ -213,9 +213,10 @@ Thread* make_thread_with_program();
 // Copies a frame to the top of a thread's stack, below `used` bytes.
 Frame& copy_frame(const Frame& frame, char* below);
 
-// Starts `child` with clone's arguments. It returns to the program through `frame`.
+// Starts `child` with clone's arguments. It returns to the program through `frame`, and if it
+// `starts_frozen`, only after thaw_other_threads().
 long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, void* child_tid,
-                  long tls);
+                  long tls, bool starts_frozen = false);
 void end_this_thread();
 Thread* find_thread(pid_t tid);
 // After fork, only the caller is left.

@@ -38,16 +38,28 @@ Frame& frame_for(Thread& child, void* stack) {
   return frame;
 }
 
+bool is_id_in_use(pid_t id) {
+  const JobLock lock;
+  return find_thread(id) || job().processes.find(id);
+}
+
 long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid,
                    long tls) {
   Thread* child = make_thread();
   if (!child) return -ENOMEM;
   child->program = &program();
   Frame& frame = frame_for(*child, stack);
-  const long tid = start_thread(*child, frame, flags, parent_tid, child_tid, tls);
-  (tid < 0 ? program().ended_threads : program().threads).push(*child);
-  if (tid > 0) child->tid = child->real_tid = static_cast<pid_t>(tid);
-  return tid;
+  // A thread keeps its id through a rollback, so the kernel is free to give that to the new one.
+  const bool may_clash = job().journal.last_rollback != 0 || process().has_session_keeper;
+  const long tid = start_thread(*child, frame, flags, parent_tid, child_tid, tls, may_clash);
+  if (tid < 0) return program().ended_threads.push(*child), tid;
+  child->tid = child->real_tid = static_cast<pid_t>(tid);
+  while (may_clash && is_id_in_use(child->tid)) child->tid += kPidLimit;
+  program().threads.push(*child);
+  if (child->tid != tid && flags & CLONE_PARENT_SETTID) give(parent_tid, child->tid);
+  if (child->tid != tid && flags & CLONE_CHILD_SETTID) give(child_tid, child->tid);
+  if (may_clash) thaw_other_threads();
+  return child->tid;
 }
 
 long add_child(bool borrows_memory, Process*& child, auto then) {
