@@ -69,10 +69,8 @@ def test_relays_and_checkpoints_do_not_use_up_a_programs_pids(lab):
     assert client.plain(limited(f"{BIN}/ahead run --"), status=None).output == "done\n" * 4
 
 
-@pytest.mark.known_bug("r18")
 def test_a_program_that_finds_pidfds_can_start_a_child(lab):
-    """waitid knows P_PIDFD, from which Qt concludes that clone takes CLONE_PIDFD, but that gives EINVAL (runtime/syscalls/processes.cc:223).
-    So no QProcess can start in a job: Qt 5.15 says "Process crashed"."""
+    """waitid knows P_PIDFD, from which Qt concludes that clone takes CLONE_PIDFD."""
     check_against_local_disk(lab, f"{FAULTLESS} clone_with_pidfd")
 
 

@@ -16,31 +16,38 @@ const Pipe* own_pidfd(int fd) {
   return end && end->pipe && end->pipe->kind == Pipe::Kind::process ? end->pipe : nullptr;
 }
 
-}  // namespace
-
-long sys_pidfd_open(pid_t pid, unsigned flags) {
-  if (pid != process().pid && find_thread(pid)) return -EINVAL;
+long open_pidfd(pid_t pid, unsigned flags, bool may_be_gone) {
   // The kernel's own would name a real process, which a rollback replaces.
   OwnedFd placeholder(sys(SYS_eventfd2, 0, EFD_CLOEXEC));
   AHEAD_PASS(placeholder.get());
   Descriptor pidfd{.kind = Descriptor::Kind::pipe, .cloexec = true};
   const long found = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Process* watched = job().processes.find(pid);
-    if (!watched) return kUseMount;
-    if (!watched->life.observe(actor())) return need_checkpoint();
-    if (watched->state == Process::State::reaped) return -ESRCH;
-    watched->is_watched = true;
+    if (!may_be_gone) {
+      if (!watched) return kUseMount;
+      if (!watched->life.observe(actor())) return need_checkpoint();
+      if (watched->state == Process::State::reaped) return -ESRCH;
+    }
+    if (watched) watched->is_watched = true;
     pidfd.shared =
         &Description::open(actor(), process(), {.flags = O_RDWR | static_cast<int>(flags)});
     Pipe& pipe = Pipe::between(*pidfd.shared, *pidfd.shared, Pipe::Kind::process);
     pipe.watched = pid;
-    pipe.watched_birth = watched->born_at;
+    pipe.watched_birth = watched ? watched->born_at : 0;
     return 0;
   });
   if (found != kUseMount) return found < 0 ? found : install(placeholder, pidfd);
   placeholder.reset(-1);
   return is_hidden_process(pid) ? -ESRCH : sys(SYS_pidfd_open, pid, flags);
 }
+
+}  // namespace
+
+long sys_pidfd_open(pid_t pid, unsigned flags) {
+  return pid != process().pid && find_thread(pid) ? -EINVAL : open_pidfd(pid, flags, false);
+}
+
+long open_pidfd_of_child(pid_t pid) { return open_pidfd(pid, 0, true); }
 
 long pid_of_pidfd(int fd) {
   const Pipe* pidfd = own_pidfd(fd);

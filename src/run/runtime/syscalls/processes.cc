@@ -2,6 +2,7 @@
 
 #include <asm/prctl.h>
 #include <sched.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -21,6 +22,7 @@
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/pidfds.h"
 #include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/syscalls/transfers.h"
 
@@ -234,11 +236,21 @@ long set_death_signal(unsigned long signal) {
 
 long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid, long tls) {
   if (flags & CLONE_THREAD) return create_thread(flags, stack, parent_tid, child_tid, tls);
-  const unsigned long sharing = flags & ~(kIdFlags | CSIGNAL | CLONE_VFORK);
+  const unsigned long sharing = flags & ~(kIdFlags | CSIGNAL | CLONE_VFORK | CLONE_PIDFD);
   if (sharing != 0 && !(sharing == CLONE_VM && flags & CLONE_VFORK)) return -EINVAL;
+  if (flags & CLONE_PIDFD) {
+    if (flags & CLONE_PARENT_SETTID) return -EINVAL;
+    if (!writable(parent_tid)) return -EFAULT;
+    AHEAD_PASS(OwnedFd(sys(SYS_eventfd2, 0, EFD_CLOEXEC)).get());  // a number must be free
+  }
   const long pid = sharing && !program().borrows_memory ? spawn_child(stack)
                                                         : fork_child(flags, stack, child_tid);
   if (pid > 0 && flags & CLONE_PARENT_SETTID) give(parent_tid, static_cast<pid_t>(pid));
+  if (pid > 0 && flags & CLONE_PIDFD) {
+    const long handle =
+        retry_on_restart([&] { return open_pidfd_of_child(static_cast<pid_t>(pid)); });
+    give(parent_tid, static_cast<int>(handle));
+  }
   return pid;
 }
 
