@@ -69,11 +69,9 @@ def test_what_a_job_has_closed_during_a_pause_counts_towards_the_cap(lab, what):
     assert memory_of(supervisor) - before < 2 * (32 << 20)
 
 
-@pytest.mark.known_bug("r17")
 def test_a_private_futex_works_in_shared_memory(lab):
-    """Two threads use an ordinary mutex and condition that lie in shared memory, and another process reads beside them. libc aborts with
-    "The futex facility returned an unexpected error code". The filter lets a private futex through wherever it is
-    (runtime/syscalls/dispatch.cc:182), and the kernel gives EFAULT while the region has been taken away."""
+    """Two threads use an ordinary mutex and condition that lie in shared memory, and another process reads beside them, for
+    which the runtime takes that memory away."""
     check_against_local_disk(lab, f"{compiled(lab, 'threads')} futex")
 
 

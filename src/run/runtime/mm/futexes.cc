@@ -148,7 +148,7 @@ long futex_in_shared_memory(const SyscallArgs& call, long (*by_kernel)(const Sys
   if (found.empty() || !found[0].is_guarded())
     return has_second_word ? call_pinned(call, by_kernel) : by_kernel(call);
   Region* const region = found[0].region;
-  if (!region || call.arguments[1] & FUTEX_PRIVATE_FLAG) return call_pinned(call, by_kernel);
+  if (!region) return call_pinned(call, by_kernel);
 
   const bool has_bits = command == FUTEX_WAIT_BITSET || command == FUTEX_WAKE_BITSET;
   const Futex futex{word, region, found[0].offset + (word - found[0].start),

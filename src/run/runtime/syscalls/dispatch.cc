@@ -187,17 +187,14 @@ long install_filter() {
   const auto untrapped_count = std::ranges::count(all_rules(), untrapped, &Rule::treatment);
   auto storing = std::ranges::count(all_rules(), true, &Rule::stores);
   constexpr size_t kOperationsLength = 3 + std::size(kTrappedFutexOperations);
-  constexpr size_t kFutexLength = 6 + kOperationsLength + 1;
+  constexpr size_t kFutexLength = 3 + kOperationsLength + 1;
   constexpr size_t kPointers = 5, kPointersLength = 3 * kPointers + 1;
   size_t to_skip =
       std::size(kCommonest) + 1 + kFutexLength + 2 * untrapped_count - storing + kPointersLength;
   if (to_skip > UINT8_MAX) return -E2BIG;
   for (const uint32_t number : kCommonest) filter.unless(number, --to_skip);
   filter.when(SYS_futex, kFutexLength);
-  // A futex that other processes may share is trapped whatever the operation.
-  filter.load(offsetof(seccomp_data, args[1]));
-  filter.keep_bits(FUTEX_PRIVATE_FLAG);
-  filter.when(0, 3);
+  // A futex in memory that the runtime may have protected is trapped whatever the operation.
   filter.load_place_of_argument(0);
   filter.unless(kArena >> 32, kOperationsLength);
   filter.load(offsetof(seccomp_data, args[1]));

@@ -64,6 +64,15 @@ long lock_shared(const SyscallArgs& call, Word& word, bool waits, clockid_t cloc
   }
 }
 
+long wait_in_kernel(SyscallArgs call) {
+  const auto* timeout = reinterpret_cast<const timespec*>(call.arguments[3]);
+  if (!timeout || (call.arguments[1] & FUTEX_CMD_MASK) != FUTEX_WAIT) return sleep_in(call);
+  if (!readable(timeout)) return -EFAULT;
+  timespec left = *timeout;
+  call.arguments[3] = as_word(&left);
+  return sleep_in(call, nullptr, &left);
+}
+
 // The watcher has no Thread of its own, so this asks the kernel, rather than catching a fault.
 bool is_usable(const void* address, int advice) {
   return sys(SYS_madvise, as_word(address) & ~(kPage - 1), 1, advice) == 0;
@@ -142,11 +151,12 @@ static long futex_by_kernel(const SyscallArgs& call) {
   const bool inherits_priority =
       command != FUTEX_WAKE_OP && std::ranges::count(kTrappedFutexOperations, command) > 0;
   if (!inherits_priority) {
-    if (operation & FUTEX_PRIVATE_FLAG) return call_now(call);
+    const bool is_wait = command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET;
+    if (operation & FUTEX_PRIVATE_FLAG) return is_wait ? wait_in_kernel(call) : call_now(call);
     // A wake-up tells another process something even if no store comes with it. No rollback could
     // take one back from the process that got it, or give it to that process a second time.
     AHEAD_PASS(wait_until_committed("a futex in shared memory"));
-    return sleep_in(call);
+    return is_wait ? wait_in_kernel(call) : sleep_in(call);
   }
   if (as_word(word) % sizeof *word != 0) return -EINVAL;
   if (!writable(word)) return -EFAULT;
