@@ -27,11 +27,9 @@ threading.Thread(target=time.sleep, args=(3,)).start(), os.write(2, b"."), time.
 
 
 @pytest.mark.parametrize("case", NEEDS_A_SIGNAL)
-@pytest.mark.known_bug("e4")
 def test_a_job_does_not_hang_when_no_more_signals_can_be_queued(lab, case):
-    """The user has reached RLIMIT_SIGPENDING, as when any one of her programs leaves real-time signals pending. Programs that use no signals
-    then hang for good in a job, even after the queue has room again. Signals 63 and 64 are sent with tgkill, which now gives EAGAIN, and nobody
-    looks at the result: src/run/state/lock.cc:24 (to resume a checkpoint) and src/run/runtime/kernel/thread.cc:277 (to freeze threads)."""
+    """The user has reached RLIMIT_SIGPENDING, as when any one of her programs leaves real-time signals pending. Programs that
+    use no signals must still run, though the runtime uses some to wake and to freeze them."""
     script = f"ulimit -Si 0; {PAUSE}; {NEEDS_A_SIGNAL[case]}"
     assert local(f"echo {NEW} >header; {script} || :", lab.scratch, stdin=open("/etc/passwd")).output == f"ready\n{NEW}\n"
     stale = Stale(lab, script)

@@ -19,7 +19,12 @@ void wake_all(const void* futex) { sys(SYS_futex, futex, FUTEX_WAKE, INT_MAX); }
 // A sender that takes longer has been stopped or killed, or the machine is overloaded.
 constexpr Time kPatienceWithSenders = 200 * kMillisecond;
 
-void send_wake_signal(Wakeups::Thread to) { sys(SYS_tgkill, to.process, to.thread, kWakeSignal); }
+// At the user's RLIMIT_SIGPENDING only kill() still works. It reaches a parked clone just as well,
+// and a poller that it misses looks again by itself.
+void send_wake_signal(Wakeups::Thread to) {
+  if (sys(SYS_tgkill, to.process, to.thread, kWakeSignal) == -EAGAIN)
+    sys(SYS_kill, to.process, kWakeSignal);
+}
 
 }  // namespace
 

@@ -65,8 +65,7 @@ class Uninherited {
 bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
-  freeze_other_threads();
-  const long pid = clone_for(checkpoint.pid);
+  const long pid = freeze_other_threads() ? clone_for(checkpoint.pid) : -EAGAIN;
   if (pid == 0) {
     park();
     forget_grants();

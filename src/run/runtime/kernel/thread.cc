@@ -276,8 +276,9 @@ void stop_lock_free_stats() {
 
 void catch_freezes() { catch_reserved(kFreezeSignal, reinterpret_cast<void*>(freeze_entry)); }
 
-void freeze_other_threads() {
+bool freeze_other_threads() {
   Program& mine = program();
+  bool has_all = true;
   save_kernel_state(thread());
   for (Thread& ended : mine.ended_threads) {
     while (ended.real_tid != mine.real_pid && !is_gone(ended)) sys(SYS_sched_yield);
@@ -285,12 +286,15 @@ void freeze_other_threads() {
   for (const Thread& other : mine.threads) {
     if (&other == &thread()) continue;
     mine.freezing.awaited++;
-    sys(SYS_tgkill, mine.process->real_pid, other.real_tid, kFreezeSignal);
+    if (sys(SYS_tgkill, mine.process->real_pid, other.real_tid, kFreezeSignal) == 0) continue;
+    mine.freezing.awaited--;
+    has_all = false;
   }
   while (const uint32_t left = mine.freezing.awaited) {
     sys(SYS_futex, &mine.freezing.awaited, FUTEX_WAIT_PRIVATE, left);
   }
   thread().frozen.signals.save(true);
+  return has_all;
 }
 
 void thaw_other_threads() {

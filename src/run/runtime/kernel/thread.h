@@ -228,7 +228,8 @@ void stop_lock_free_stats();
 void catch_freezes();
 // A checkpoint stops the other threads in a signal handler, so that their registers are in the
 // memory that is cloned. The clone, if it is resumed, makes them anew, still frozen.
-void freeze_other_threads();
+// False if one could not be signalled, as at RLIMIT_SIGPENDING. The rest must still be thawed.
+bool freeze_other_threads();
 void thaw_other_threads();
 void revive_threads();
 
