@@ -9,6 +9,7 @@ Bug: e4
 **Fix.** A wake-up falls back on `kill`, which the limit does not stop. If a thread cannot be frozen no clone is made, and the
 call waits for its verdict.
 
-**Cost.** At that limit, a program with threads waits at each guess.
+**Cost.** At that limit, a program with threads waits at each guess. One that changes the protection of shared memory
+must freeze them, and ends the job with a message.
 
 **Test.** `test_a_job_does_not_hang_when_no_more_signals_can_be_queued` in `tests/system/test_job_limits.py`.

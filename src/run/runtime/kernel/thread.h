@@ -230,6 +230,7 @@ void catch_freezes();
 // memory that is cloned. The clone, if it is resumed, makes them anew, still frozen.
 // False if one could not be signalled, as at RLIMIT_SIGPENDING. The rest must still be thawed.
 bool freeze_other_threads();
+inline constexpr char kCannotFreeze[] = "cannot stop a program's threads (see `ulimit -i`)";
 void thaw_other_threads();
 void revive_threads();
 

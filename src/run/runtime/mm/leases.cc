@@ -312,7 +312,7 @@ long map_lease_for_real(Region& lease) {
 void break_own_leases() {
   if (!mapping_summary().has_leases) return;
   block_signals();
-  freeze_other_threads();
+  if (!freeze_other_threads()) die(kCannotFreeze);
   for (Mapping& mapping : all_mappings()) {
     if (mapping.state == Mapping::State::leased) give_up(*mapping.region, Access::none);
   }

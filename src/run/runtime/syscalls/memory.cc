@@ -406,7 +406,7 @@ long sys_mprotect(const SyscallArgs& call) {
     if (!std::ranges::all_of(mappings_in(start, length), &Mapping::is_guarded))
       AHEAD_PASS(wait_until_committed("shared memory"));
     block_signals();
-    freeze_other_threads();
+    if (!freeze_other_threads()) die(kCannotFreeze);
   }
   // At a hole the kernel fails, but keeps what it has changed up to there.
   const long result = call_now(call);
