@@ -23,18 +23,14 @@ def test_a_process_group_lasts_exactly_until_its_last_member_is_waited_for(lab, 
 
 
 @pytest.mark.parametrize("case", ["group_after_leader_went_back", "group_signal_after_left", "group_after_left"])
-@pytest.mark.known_bug("r7")
 def test_a_rollback_leaves_process_groups_as_the_truth_has_them(lab, case):
-    """setpgid(0, 0) is made at once and has no record (runtime/syscalls/groups.cc:46). A leader that goes back makes its group again under
-    another real number, while those who had joined stay in the old one, so killpg, Ctrl-C and Ctrl-Z miss them (state/family.cc:53).
-    A process that leaves its group under a wrong guess misses a signal to it for good, and getpgid shows the guess to others."""
+    """A leader that goes back and makes its group again must find those who had joined it. And a process that leaves its group
+    under a wrong guess must neither miss a signal to it, nor be seen to have left."""
     check_a_wrong_guess(lab, case)
 
 
-@pytest.mark.known_bug("r7")
 def test_the_groups_of_300_processes_that_went_back_can_all_be_found(lab):
-    """Only the newest 256 pairs of a known and a real group are kept (state/family.h:26), however many are in use. For the older ones
-    getpgid gives the kernel's number and killpg gives ESRCH."""
+    """Each of these groups has another number in the kernel, and the job must remember them all."""
     assert Stale(lab, f"{CASES} many_groups").heal().output == "under another number: 0\nnot found: 0\n"
 
 

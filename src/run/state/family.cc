@@ -44,16 +44,6 @@ pid_t IdPairs::translate(pid_t id, pid_t Name::*from, pid_t Name::*to) const {
   return id;
 }
 
-void Processes::note_group(Process& process) {
-  const auto real = static_cast<pid_t>(sys(SYS_getpgid, process.real_pid));
-  const bool renamed = groups.real(process.pid) != real || groups.known(real) != process.pid;
-  if (real == process.real_pid && renamed) groups.add(process.pid, real);
-  process.group = groups.known(real);
-  const Process* leader = find(process.group);
-  process.is_in_own_group = real == process.real_pid ||
-                            (leader && leader->group == process.group && leader->is_in_own_group);
-}
-
 Process* Processes::find_real(pid_t real_pid) {
   // A signal that reaches a group during a fork comes to the child with 0 for its sender. That must
   // not match a newborn whose pid the kernel has yet to write.
@@ -97,6 +87,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   parent.children.push(child);
   child.parent = &parent;
   child.group = parent.group;
+  child.session = parent.session;
   child.is_in_own_group = parent.is_in_own_group;
 
   std::ranges::copy(parent.name, child.name);

@@ -29,6 +29,29 @@ class IdPairs {
   Name names_[256];
 };
 
+// The kernel names a process group or a session by its leader's real pid, which differs from the
+// known one if the leader was rolled back before it made it. This has both ids of each that the job
+// has made, for as long as it has a member, and the last few hundred besides.
+class GroupIds {
+ public:
+  void add(pid_t known, pid_t real) REQUIRES_JOB_LOCK;
+  pid_t real(pid_t known) const;
+  pid_t known(pid_t real) const;
+  bool is_made_by_job(pid_t known) const;
+
+ private:
+  struct Pair {
+    Link<Pair> link;
+    pid_t known, real;
+    bool is_in_use;
+  };
+
+  void drop_unused(uint32_t newest_kept) REQUIRES_JOB_LOCK;
+
+  List<Pair> pairs_;  // the newest last
+  uint32_t count_, count_in_use_;
+};
+
 class Processes {
  public:
   Process* find(pid_t pid) const REQUIRES_JOB_LOCK { return by_pid_.find(pid); }
@@ -59,6 +82,8 @@ class Processes {
   // It will guess no more before end_vfork().
   void let_batch_close(Process& child);
 
+  // As setpgid does, by known ids. The caller is that process, or the supervisor.
+  long move_to_group(Process& process, pid_t group) REQUIRES_JOB_LOCK;
   // After it has changed its real group.
   void note_group(Process& process) REQUIRES_JOB_LOCK;
   void exit(Process& process, int status) REQUIRES_JOB_LOCK;
@@ -80,9 +105,7 @@ class Processes {
   bool has_newborn_in(pid_t group) const REQUIRES_JOB_LOCK;
   uint32_t count() const { return count_; }
 
-  // The kernel names a process group by its leader's real pid, which differs from the known one if
-  // the leader was rolled back before it made the group.
-  IdPairs groups;
+  GroupIds groups;
   Process* guessing;  // those with buffered guesses
   uint32_t spawning;
   std::atomic<uint32_t> outside;  // how many are running plain programs

@@ -164,9 +164,12 @@ struct Process {
   pid_t relay_pid = 0;  // the real process that it had when it left the job
   pid_t group = 0;
   bool is_in_own_group = false;  // the job has made that group, so no outsider is in it
-  pid_t assigned_group = 0;      // by its parent, in a session that the job has made
-  char name[16] = {};            // of its program, for /proc to show while it is a zombie
-  uint64_t start_ticks = 0;      // as /proc first showed them
+  pid_t session = 0;             // 0 for the one that the job was started in
+  pid_t former_group = 0;        // which a rollback of `regrouping` would put it in again
+  WriterStamp regrouping;
+  pid_t assigned_group = 0;  // by its parent, in a session that the job has made
+  char name[16] = {};        // of its program, for /proc to show while it is a zombie
+  uint64_t start_ticks = 0;  // as /proc first showed them
   State state{};
   int status = 0;      // as wait() gives it
   int job_status = 0;  // a stop or continue that wait() has not reported

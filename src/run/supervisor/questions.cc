@@ -26,15 +26,15 @@ int set_group(const Note& note) {
   // We cannot reach into a session that the job has made, so there the child moves itself.
   if (session != ::getsid(0)) {
     if (!child->is_copy_of_parent) return EACCES;
-    child->assigned_group = note.group ? job().processes.groups.known(note.group) : child->pid;
+    child->assigned_group = note.group;
     call_attention(*child);
     return 0;
   }
-  if (::setpgid(child->real_pid, note.group) < 0) return errno;
+  if (const long moved = job().processes.move_to_group(*child, note.group); moved < 0)
+    return static_cast<int>(-moved);
   for (Checkpoint* kept = child->checkpoint; kept; kept = kept->earlier) {
-    if (kept->pid > 0) ::setpgid(kept->pid, note.group ?: child->real_pid);
+    if (kept->pid > 0) ::setpgid(kept->pid, ::getpgid(child->real_pid));
   }
-  job().processes.note_group(*child);
   return 0;
 }
 

@@ -43,10 +43,7 @@ void join_assigned_group() {
   const JobLock lock;
   Process& me = process();
   if (!me.assigned_group || me.group == me.assigned_group) return;
-  const pid_t real =
-      me.assigned_group == me.pid ? 0 : job().processes.groups.real(me.assigned_group);
-  if (sys(SYS_setpgid, 0, real) < 0) me.assigned_group = 0;
-  job().processes.note_group(me);
+  if (job().processes.move_to_group(me, me.assigned_group) < 0) me.assigned_group = 0;
   note_job_control();
   job().journal.progress.notify();
 }

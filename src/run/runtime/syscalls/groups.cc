@@ -8,14 +8,22 @@
 namespace ahead::run {
 namespace {
 
-long change_group(const SyscallArgs& call) {
-  const long result = call_now(call);
-  AHEAD_PASS(result);
+long change_group(pid_t group) {
+  {
+    const JobLock lock;
+    Process& me = process();
+    const pid_t before = me.group;
+    AHEAD_PASS(job().processes.move_to_group(me, group));
+    me.assigned_group = 0;
+    if (me.group == before) return 0;
+    // A checkpoint stays behind in the old group, and so undoes this. Others must know of that.
+    Remark& step = job().journal.append<Remark>(&actor());
+    actor().note_effect(step);
+    me.regrouping.affect(step);
+    me.former_group = before;
+  }
   note_job_control();
-  const JobLock lock;
-  process().assigned_group = 0;
-  job().processes.note_group(process());
-  return result > 0 ? process().pid : 0;
+  return 0;
 }
 
 // Whether any rollback that takes back what we do to this child now also takes back its birth, as
@@ -43,21 +51,14 @@ pid_t known_group(pid_t real) {
 
 long sys_setpgid(pid_t pid, pid_t group) {
   const bool own = pid == 0 || pid == process().pid;
-  // A new group concerns nobody else yet, and a checkpoint stays behind in the old one.
-  if (own && (group == 0 || group == process().pid)) {
-    AHEAD_PASS(await_verdict());
-    return process().group == process().pid && !program().leads_session
-               ? 0
-               : change_group(syscall_args(SYS_setpgid, 0, 0));
-  }
-  if (own)
-    return wait_unless_newborn("changing the process group")
-               ?: change_group(syscall_args(SYS_setpgid, 0, real_group(group)));
+  if (group < 0) return -EINVAL;
+  if (own && (group == 0 || group == process().pid))
+    return await_verdict() ?: change_group(process().pid);
+  if (own) return wait_unless_newborn("changing the process group") ?: change_group(group);
   AHEAD_PASS(await_verdict());
   if (!dies_if_undone(pid)) AHEAD_PASS(wait_until_committed("changing the process group"));
-  AHEAD_PASS(ask_supervisor(
-      {.kind = Note::Kind::set_group, .child = pid, .group = group == pid ? 0 : real_group(group)},
-      "changing the process group"));
+  AHEAD_PASS(ask_supervisor({.kind = Note::Kind::set_group, .child = pid, .group = group ?: pid},
+                            "changing the process group"));
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     const Process* child = job().processes.find(pid);
     const bool is_moving = child && child->assigned_group && child->assigned_group != child->group;
@@ -67,10 +68,15 @@ long sys_setpgid(pid_t pid, pid_t group) {
 }
 
 long sys_getpgid(pid_t pid) {
-  long real = pid;
-  AHEAD_PASS(translate_pid(real));
-  const long group = sys(SYS_getpgid, real);
-  return group < 0 ? group : known_group(static_cast<pid_t>(group));
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Process* named = pid == 0 || find_thread(pid) ? &process() : job().processes.find(pid);
+    if (named && named != &process() &&
+        !(named->life.observe(actor()) && named->regrouping.observe(actor())))
+      return need_checkpoint();
+    if (named && !named->real_pid) return -ESRCH;
+    const long group = sys(SYS_getpgid, named ? named->real_pid : pid);
+    return group < 0 ? group : job().processes.groups.known(static_cast<pid_t>(group));
+  });
 }
 
 }  // namespace ahead::run

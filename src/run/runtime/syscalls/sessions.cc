@@ -17,6 +17,7 @@ long start_session() {
   note_job_control();
   const JobLock lock;
   process().assigned_group = 0;
+  process().session = process().pid;
   job().processes.note_group(process());
   return process().pid;
 }

@@ -111,6 +111,16 @@ long journal_signal(pid_t pid, int signal) REQUIRES_JOB_LOCK {
   return 0;
 }
 
+// Who is in the group rests on those who have made it, or left it for one of their own.
+long observe_members(pid_t group) REQUIRES_JOB_LOCK {
+  bool has_seen = true;
+  job().processes.for_each([&](Process& one) REQUIRES_JOB_LOCK {
+    if (one.group == group || one.former_group == group)
+      has_seen = has_seen && one.regrouping.observe(actor());
+  });
+  return has_seen ? kByKernel : need_checkpoint();
+}
+
 // As `timeout` sends when the time is up, and test runners do to clean up after each test.
 long journal_group_signal(pid_t group, int signal) REQUIRES_JOB_LOCK {
   Processes& processes = job().processes;
@@ -287,8 +297,12 @@ long sys_sigaltstack(const stack_t* stack, stack_t* old) {
 long sys_kill(pid_t pid, int signal) {
   if (signal < 0 || signal > 64) return -EINVAL;
   if (pid == process().pid) return signal_self(0, signal);
-  if (signal != 0 && pid != -1) {
-    const long journaled = with_job_lock([&]() REQUIRES_JOB_LOCK {
+  if (pid < -1 || pid == 0 || (signal != 0 && pid > 0)) {
+    const long journaled = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+      if (pid <= 0) {
+        const long answer = observe_members(-pid ?: process().group);
+        if (answer != kByKernel || signal == 0) return answer;
+      }
       job().processes.have_stopped |= (bit_of(signal) & kStops) != 0;
       return pid > 0 ? journal_signal(pid, signal)
                      : journal_group_signal(-pid ?: process().group, signal);
