@@ -13,12 +13,9 @@ PIPELINES = """script -qec "dash -mc 'for i in \\$(seq 100); do echo hello | tr 
 
 
 @pytest.mark.parametrize("script", [f"{FAULTLESS} zombie_group", f"{FAULTLESS} reaped_group", PIPELINES], ids=["zombie", "reaped", "dash"])
-@pytest.mark.known_bug("r6")
 def test_a_process_group_lasts_exactly_until_its_last_member_is_waited_for(lab, script):
-    """The supervisor reaps the real process at once (supervisor/reaper.cc:53), and questions about groups go to the kernel. So for a
-    zombie getpgid, getsid and killpg give ESRCH, and joining its group gives EPERM (runtime/syscalls/process_ids.cc:36, signals.cc:134,
-    groups.cc): with job control, dash loses whole pipelines to "Cannot set tty process group". And killpg(group, 0) finds a group whose
-    members have all been waited for, as long as a checkpoint is in it (runtime/syscalls/signals.cc:185)."""
+    """The supervisor reaps a real process at once, and a checkpoint may outlast it. Neither may show in getpgid, getsid, killpg
+    or setpgid. With job control, dash would lose pipelines whose first command has ended."""
     check_against_local_disk(lab, script)
 
 

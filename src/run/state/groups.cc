@@ -1,4 +1,5 @@
 // Process groups: see family.h. The kernel delivers signals to them, so each is a real one too.
+#include <fcntl.h>
 #include <sys/ioctl.h>
 #include <sys/wait.h>
 
@@ -6,6 +7,39 @@
 #include "run/state/job.h"
 
 namespace ahead::run {
+namespace {
+
+void hand_on_foreground(pid_t from, pid_t to) {
+  const long terminal = sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (terminal < 0) return;
+  const uint64_t stops = bit_of(SIGTTOU);
+  uint64_t mask;
+  sys(SYS_rt_sigprocmask, SIG_BLOCK, &stops, &mask, sizeof mask);
+  if (pid_t now = 0; sys(SYS_ioctl, terminal, TIOCGPGRP, &now) == 0 && now == from)
+    sys(SYS_ioctl, terminal, TIOCSPGRP, &to);
+  sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, sizeof mask);
+  sys(SYS_close, terminal);
+}
+
+// A zombie keeps its group, as a shell expects when the first command of a pipeline ends at once.
+// But its real process has been reaped. So a child of the caller's, which lasts just long enough,
+// makes a new real group. The one who joins must not, or it could never leave it for its own.
+long refound_group(pid_t group, pid_t real_member) REQUIRES_JOB_LOCK {
+  const long founder = sys(SYS_clone, 0, 0);
+  if (founder < 0) return founder;
+  if (founder == 0) sys(SYS_setpgid, 0, 0), sys(SYS_exit_group, 0);
+  siginfo_t end;
+  while (sys(SYS_waitid, P_PID, founder, &end, WEXITED | WNOWAIT | __WCLONE, 0) == -EINTR) continue;
+  const long result = sys(SYS_setpgid, real_member, founder);
+  if (result == 0) {
+    hand_on_foreground(job().processes.groups.real(group), static_cast<pid_t>(founder));
+    job().processes.groups.add(group, static_cast<pid_t>(founder));
+  }
+  sys(SYS_waitid, P_PID, founder, &end, WEXITED | __WCLONE, 0);
+  return result;
+}
+
+}  // namespace
 
 void GroupIds::add(pid_t known, pid_t real) {
   constexpr uint32_t kKeptBesides = 256;
@@ -74,6 +108,8 @@ long Processes::move_to_group(Process& process, pid_t group) {
   // A leader that has gone back to before it made its group finds the others still in it.
   const pid_t real = group == process.pid && !has_members ? 0 : groups.real(group);
   long result = sys(SYS_setpgid, process.real_pid, real);
+  const bool is_gone = result == -EPERM && has_members && sys(SYS_kill, -real, 0) == -ESRCH;
+  if (is_gone) result = refound_group(group, process.real_pid);
   if (result == 0) note_group(process);
   return result;
 }

@@ -73,7 +73,8 @@ long sys_getpgid(pid_t pid) {
     if (named && named != &process() &&
         !(named->life.observe(actor()) && named->regrouping.observe(actor())))
       return need_checkpoint();
-    if (named && !named->real_pid) return -ESRCH;
+    if (named && !named->real_pid)
+      return named->state == Process::State::reaped ? -ESRCH : named->group;
     const long group = sys(SYS_getpgid, named ? named->real_pid : pid);
     return group < 0 ? group : job().processes.groups.known(static_cast<pid_t>(group));
   });

@@ -76,7 +76,15 @@ long sys_clock_getres(clockid_t clock, timespec* resolution) {
 }
 
 long sys_getsid(pid_t pid) {
-  AHEAD_PASS(translate(pid));
+  const pid_t known = pid;
+  const long found = translate(pid);
+  if (found == -ESRCH) {
+    const JobLock lock;
+    const Process* zombie = job().processes.find(known);
+    if (!zombie || zombie->state != Process::State::exited) return -ESRCH;
+    return zombie->session ?: sys(SYS_getsid, job().settings.supervisor);
+  }
+  AHEAD_PASS(found);
   const long session = sys(SYS_getsid, pid);
   return session < 0 ? session : known_group(static_cast<pid_t>(session));
 }

@@ -111,6 +111,30 @@ long journal_signal(pid_t pid, int signal) REQUIRES_JOB_LOCK {
   return 0;
 }
 
+// The kernel cannot tell whether a group of the job's still exists once all its members have ended:
+// zombies have no real process, and checkpoints linger. kByKernel for any other group.
+long answer_if_ended(pid_t group) REQUIRES_JOB_LOCK {
+  Processes& processes = job().processes;
+  if (!processes.groups.is_made_by_job(group) || processes.has_newborn_in(group)) return kByKernel;
+  bool has_running = false, has_zombie = false, has_seen = true;
+  processes.for_each([&](const Process& one) {
+    has_running |= one.group == group && one.state == Process::State::running;
+    has_zombie |= one.group == group && one.state == Process::State::exited;
+  });
+  if (has_running) return kByKernel;
+  // The job does not know a plain program's children, and an outsider may have the number by now.
+  const bool may_have_others =
+      processes.have_left ||
+      (!processes.find(group) && sys(SYS_getpgid, group) == group && !is_hidden_process(group));
+  if (may_have_others && sys(SYS_kill, -processes.groups.real(group), 0) != -ESRCH)
+    return kByKernel;
+  processes.for_each([&](Process& one) REQUIRES_JOB_LOCK {
+    if (one.group == group) has_seen = has_seen && one.life.observe(actor());
+  });
+  if (!has_seen) return need_checkpoint();
+  return has_zombie ? 0 : -ESRCH;
+}
+
 // Who is in the group rests on those who have made it, or left it for one of their own.
 long observe_members(pid_t group) REQUIRES_JOB_LOCK {
   bool has_seen = true;
@@ -118,7 +142,7 @@ long observe_members(pid_t group) REQUIRES_JOB_LOCK {
     if (one.group == group || one.former_group == group)
       has_seen = has_seen && one.regrouping.observe(actor());
   });
-  return has_seen ? kByKernel : need_checkpoint();
+  return has_seen ? answer_if_ended(group) : need_checkpoint();
 }
 
 // As `timeout` sends when the time is up, and test runners do to clean up after each test.
