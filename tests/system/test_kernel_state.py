@@ -17,11 +17,9 @@ def test_what_a_call_takes_from_the_kernel_is_not_lost_in_a_rollback(lab, case, 
     assert Stale(lab, f"{CASES} {case}").heal().output == expected
 
 
-@pytest.mark.known_bug("r10")
 def test_a_rollback_does_not_release_a_semaphore_that_the_process_holds(lab):
-    """A process takes a System V semaphore with SEM_UNDO and is later rolled back. Its real process is killed, so the kernel releases the
-    semaphore, and an outsider gets in while the program believes that it holds it. could_be_cloned() does not know of SEM_UNDO
-    (runtime/checkpoint/checkpoint.cc:35). The first rollback is hidden by the relay, so this takes two."""
+    """A process takes a System V semaphore with SEM_UNDO, and then guesses wrong. If its real process were killed, the kernel
+    would let an outsider in. A relay would hide the first rollback, so this takes two."""
     libc = ctypes.CDLL(None)
     semaphore = libc.semget(0, 1, 0o600)
 
@@ -39,11 +37,9 @@ def test_a_rollback_does_not_release_a_semaphore_that_the_process_holds(lab):
 
 
 @pytest.mark.parametrize("what", ["SIGIO", "mq_notify", "mlock", "credentials"])
-@pytest.mark.known_bug("r10")
 def test_what_the_kernel_keeps_for_a_process_outlasts_a_rollback(lab, what):
-    """The owner of a descriptor, a message queue's notification and locked memory belong to the real process. A clone has none of them,
-    and they neither make a process unclonable (runtime/checkpoint/checkpoint.cc:35) nor are restored. SCM_CREDENTIALS with the
-    process's own pid, as D-Bus libraries send, gives EPERM after a rollback, since that pid is not translated."""
+    """The owner of a descriptor, a message queue's notification and locked memory belong to the real process, and a clone has
+    none of them. SCM_CREDENTIALS, as D-Bus libraries send them, name the process's own pid."""
     assert wrong_twice(lab, f"kept_by_kernel {what}", "asked\n").heal().output == "True\n"
 
 

@@ -34,8 +34,9 @@ bool controls_a_terminal() {
 
 bool could_be_cloned() {
   const Program& mine = program();
-  return !mine.unclonable && !holds_local_locks() && !mine.borrows_memory &&
-         mine.calls_outside == 0 && !thread().cautious && !controls_a_terminal();
+  return !mine.unclonable && !mine.needs_real_process && !holds_local_locks() &&
+         !mine.borrows_memory && mine.calls_outside == 0 && !thread().cautious &&
+         !controls_a_terminal();
 }
 
 bool can_be_cloned() {

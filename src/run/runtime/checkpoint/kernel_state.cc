@@ -77,7 +77,8 @@ bool holds_nothing_outside(int program_fd) {
 bool KernelState::read(int program_fd) {
   const Program& mine = program();
   if (mine.has_interval_timers || mine.took_local_locks || mine.leads_session ||
-      touches_outside() || mine.descriptor_end > kFirstHiddenFd || has_unknown_descriptors())
+      mine.needs_real_process || touches_outside() || mine.descriptor_end > kFirstHiddenFd ||
+      has_unknown_descriptors())
     return false;
   add(mine.untracked_state_tag, mine.umask, mine.ignored);
   for (int fd = 0; fd < mine.descriptor_end; fd++) {

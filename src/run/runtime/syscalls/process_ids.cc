@@ -1,6 +1,7 @@
 #include "run/runtime/syscalls/process_ids.h"
 
 #include <linux/capability.h>
+#include <sys/sem.h>
 #include <sys/socket.h>
 
 #include "run/runtime/checkpoint/usage.h"
@@ -71,6 +72,33 @@ long sys_capget(const SyscallArgs& call) {
   return result;
 }
 
+long sys_capset(const SyscallArgs& call) {
+  const auto* given = reinterpret_cast<const __user_cap_header_struct*>(call.arguments[0]);
+  SyscallArgs real = call;
+  __user_cap_header_struct own;
+  if (readable(given) && given->pid == thread().tid) {
+    own = {.version = given->version};
+    real.arguments[0] = as_word(&own);
+  }
+  program().note_untracked_state();
+  return pass(real, "", "changing capabilities");
+}
+
+long claim_for_real_process(const SyscallArgs& call) {
+  const long result = pass(call, "", "giving up checkpoints");
+  program().needs_real_process |= result >= 0;
+  return result;
+}
+
+long sys_semop(const SyscallArgs& call) {
+  const std::span steps(reinterpret_cast<const sembuf*>(call.arguments[1]),
+                        static_cast<unsigned>(call.arguments[2]));
+  const bool is_undone_at_exit =
+      readable(steps.data(), steps.size()) &&
+      std::ranges::any_of(steps, [](const sembuf& step) { return step.sem_flg & SEM_UNDO; });
+  return is_undone_at_exit ? claim_for_real_process(call) : pass(call, "", "a semaphore");
+}
+
 long sys_clock_getres(clockid_t clock, timespec* resolution) {
   return sys(SYS_clock_getres, real_clock(clock), resolution);
 }
@@ -126,7 +154,10 @@ long signal_owner(int fd, int command, long argument) {
   } else {
     AHEAD_PASS(translate(owner.pid));
   }
-  return pass(syscall_args(SYS_fcntl, fd, F_SETOWN_EX, &owner), "f", "fcntl");
+  const bool is_self = owner.type != F_OWNER_PGRP && owner.pid && find_thread(known_pid(owner.pid));
+  const long result = pass(syscall_args(SYS_fcntl, fd, F_SETOWN_EX, &owner), "f", "fcntl");
+  program().needs_real_process |= is_self && result >= 0;
+  return result;
 }
 
 }  // namespace ahead::run

@@ -18,6 +18,12 @@ pid_t known_pid(pid_t real);
 
 // getpriority, setpriority, ioprio_get and ioprio_set: a kind of id, and then the id.
 long sys_priority(const SyscallArgs& call);
+// These give the process something that the kernel keeps for the real one, and that a clone would
+// not have: locked memory, a queue's notification, a semaphore with SEM_UNDO. So it takes no more
+// checkpoints.
+long claim_for_real_process(const SyscallArgs& call);
+long sys_semop(const SyscallArgs& call);
+long sys_capset(const SyscallArgs& call);
 long sys_capget(const SyscallArgs& call);
 long sys_clock_getres(clockid_t clock, timespec* resolution);
 long sys_getsid(pid_t pid);

@@ -77,7 +77,8 @@ using enum Rule::Treatment;
 constexpr Rule kRules[] = {
     // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
     UNTRAPPED(brk), OWN(undoable, munmap), OWN(harmless, mprotect), OWN(harmless, mremap), Rule{SYS_mincore, "mincore", untrapped, handle<sys_mincore>, "", true},
-    BY(undoable, msync, call_now), STORES(mlock), STORES(mlock2), UNTRAPPED(munlock), UNTRAPPED(mlockall),
+    BY(undoable, msync, call_now), BY(waits, mlock, claim_for_real_process), BY(waits, mlock2, claim_for_real_process),
+    BY(waits, mlockall, claim_for_real_process), UNTRAPPED(munlock),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), BY(harmless, pkey_mprotect, sys_mprotect),
     OWN(undoable, mmap), OWN(harmless, madvise), BY(waits, shmat, give_up_cloning), OWN(waits, remap_file_pages),
@@ -160,8 +161,10 @@ constexpr Rule kRules[] = {
     WAITS(process_vm_readv, "i"), WAITS(process_vm_writev, "i"), OWN(refused, ptrace),
     REFUSED(rseq), OWN(undoable, pidfd_open), OWN(undoable, pidfd_send_signal), REFUSED(seccomp), REFUSED(unshare), REFUSED(setns),
     REFUSED(chroot), REFUSED(pivot_root), REFUSED(landlock_create_ruleset), REFUSED(futex_waitv),
+    OWN(waits, semop), BY(waits, semtimedop, sys_semop), BY(waits, mq_notify, claim_for_real_process),
 
     // Users, and the machine.
+    OWN(waits, capset),
     UNTRAPPED(getuid), UNTRAPPED(geteuid), UNTRAPPED(getgid), UNTRAPPED(getegid), STORES(getresuid),
     STORES(getresgid), STORES(getgroups), OWN(harmless, capget), OWN(harmless, setuid),
     OWN(harmless, setreuid), OWN(harmless, setresuid), OWN(harmless, setfsuid), UNTRAPPED(setgid), UNTRAPPED(setregid),

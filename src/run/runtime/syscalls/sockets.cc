@@ -13,6 +13,7 @@
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/local.h"
@@ -81,12 +82,15 @@ long make_passable(int fd) {
 }
 
 // Visits the descriptors in a message's control data, until `visit` gives an error.
-long for_each_passed(std::span<char> control, auto visit) {
+long for_each_passed(std::span<char> control, auto translate, auto visit) {
   for (size_t at = 0; at + sizeof(cmsghdr) <= control.size();) {
     auto* header = reinterpret_cast<cmsghdr*>(&control[at]);
     if (header->cmsg_len < sizeof *header || header->cmsg_len > control.size() - at) return -EINVAL;
     at += CMSG_ALIGN(header->cmsg_len);
-    if (header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_RIGHTS) continue;
+    if (header->cmsg_level != SOL_SOCKET) continue;
+    if (header->cmsg_type == SCM_CREDENTIALS && header->cmsg_len == CMSG_LEN(sizeof(ucred)))
+      translate(reinterpret_cast<ucred*>(header + 1)->pid);
+    if (header->cmsg_type != SCM_RIGHTS) continue;
     for (const int fd : std::span(reinterpret_cast<int*>(header + 1),
                                   (header->cmsg_len - sizeof *header) / sizeof(int))) {
       AHEAD_PASS(visit(fd));
@@ -111,7 +115,8 @@ long use_socket(const SyscallArgs& call, bool nonblocking) {
 
 void count_received(msghdr& message, bool cloexec) {
   const std::span control(static_cast<char*>(message.msg_control), message.msg_controllen);
-  for_each_passed(control, [&](int fd) {
+  const auto to_known = [](pid_t& pid) { pid = known_pid(pid); };
+  for_each_passed(control, to_known, [&](int fd) {
     struct stat status;
     sys(SYS_fstat, fd, &status);
     if (S_ISSOCK(status.st_mode) || S_ISFIFO(status.st_mode)) count_holders(fd, cloexec, true);
@@ -224,7 +229,8 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   if (copy.msg_controllen > sizeof control) return -ENOBUFS;
   if (readable_bytes(copy.msg_control, copy.msg_controllen) < copy.msg_controllen) return -EFAULT;
   copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);
-  AHEAD_PASS(for_each_passed({control, copy.msg_controllen}, make_passable));
+  const auto to_real = [](pid_t& pid) { pid = pid == process().pid ? program().real_pid : pid; };
+  AHEAD_PASS(for_each_passed({control, copy.msg_controllen}, to_real, make_passable));
   return use_socket(syscall_args(SYS_sendmsg, fd, &copy, flags), flags & MSG_DONTWAIT);
 }
 
