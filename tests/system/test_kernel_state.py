@@ -72,10 +72,8 @@ def test_a_private_futex_works_in_shared_memory(lab):
 
 
 @pytest.mark.parametrize("case", ["wait_after_exec", "seal", "no_signal_for_stop", "stopped_orphan", "pipe_by_sendmmsg", "resize_then_erase"])
-@pytest.mark.known_bug("r24")
 def test_with_no_fault_these_act_as_on_local_disk(lab, case):
-    """SA_NOCLDWAIT outlasts execve, so the next program's wait gives ECHILD (runtime/kernel/signals.cc:305), and SA_NOCLDSTOP is ignored
-    (state/family.cc:28). F_SEAL_WRITE gives EBUSY after munmap, since a checkpoint still has the mapping. A stopped group gets no SIGHUP
-    and SIGCONT when it is orphaned (state/family.cc, leave_orphans). sendmmsg passes a descriptor without making it real
-    (runtime/syscalls/rules.cc:137), and a terminal that turns real sends SIGWINCH a second time (supervisor/output/channels.cc:202)."""
+    """SA_NOCLDWAIT ends at execve. A file can be sealed once it is unmapped, though a checkpoint had the mapping. SA_NOCLDSTOP
+    holds. A stopped group is hung up when it is orphaned. sendmmsg passes a pipe that works, and a terminal that turns real
+    sends no second SIGWINCH."""
     check_against_local_disk(lab, f"{FAULTLESS} {case}")

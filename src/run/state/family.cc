@@ -277,6 +277,14 @@ void Processes::leave_orphans(Process& process) {
   if (process.forget_session_keeper()) sys(SYS_kill, process.pid, SIGKILL);
   process.adopts_orphans = false;
   Process* adopter = adopter_above(process);
+  const auto is_shell_of = [](const Process* parent, const Process& child) {
+    return parent && parent->group != child.group && parent->session == child.session;
+  };
+  if (have_stopped && is_shell_of(process.parent, process)) hang_up_if_orphaned(process.group);
+  for (const Process& child : process.children) {
+    if (have_stopped && is_shell_of(&process, child) && !is_shell_of(adopter, child))
+      hang_up_if_orphaned(child.group);
+  }
   for (const State state : {State::running, State::exited}) {
     List<Process>& orphans = list_for(process, state);
     for (Process& orphan : orphans) {

@@ -128,6 +128,7 @@ class Processes {
 
   Birth& record_birth(Process* actor) REQUIRES_JOB_LOCK;
   void enter_state(Process& process, Process::State state);
+  void hang_up_if_orphaned(pid_t group) REQUIRES_JOB_LOCK;
   void finish_births(Process& parent) REQUIRES_JOB_LOCK;
   void drop_newborn(const Process& process) REQUIRES_JOB_LOCK;
 

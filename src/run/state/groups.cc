@@ -97,6 +97,30 @@ void Processes::note_group(Process& process) {
   process.is_in_own_group = groups.is_made_by_job(process.group);
 }
 
+// Nobody is left who could continue a stopped member. The kernel cannot tell, since the supervisor
+// is the real parent of them all.
+void Processes::hang_up_if_orphaned(pid_t group) {
+  bool has_stopped = false, has_shell = false;
+  const auto is_member = [&](const Process& one) {
+    return one.group == group && one.is_in_own_group && one.state == Process::State::running;
+  };
+  for_each([&](const Process& one) {
+    if (!is_member(one)) return;
+    has_stopped |= one.is_stopped;
+    const Process* parent = one.parent;
+    has_shell |=
+        &one == job().first_process || (parent && parent->state == Process::State::running &&
+                                        parent->group != group && parent->session == one.session);
+  });
+  if (!has_stopped || has_shell) return;
+  for_each([&](Process& one) REQUIRES_JOB_LOCK {
+    if (!is_member(one)) return;
+    one.send(SIGHUP);
+    one.send(SIGCONT);
+    one.is_stopped = false;
+  });
+}
+
 long Processes::move_to_group(Process& process, pid_t group) {
   if (process.session == process.pid) return -EPERM;
   if (process.group == group) return 0;

@@ -217,6 +217,7 @@ bool receive_handoff(Launch& launch) {
     discard(me.handoff);
     job().processes.end_vfork(me);
     me.is_copy_of_parent = false;
+    me.reaps_automatically = mine.ignored & bit_of(SIGCHLD);  // SA_NOCLDWAIT ends here
     release_mappings_at_exec();
   }
   for (int fd = 0; fd < mine.descriptor_end; fd++) {

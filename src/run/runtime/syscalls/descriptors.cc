@@ -65,6 +65,24 @@ long answer_query(const SyscallArgs& call) {
                      : file.dup_group && file.dup_group == other.dup_group;
 }
 
+// The kernel refuses to seal a file that is mapped for writing, and a checkpoint may still have a
+// mapping that its process has dropped.
+long add_seals(const SyscallArgs& call) {
+  const long result = pass(call, "f", "fcntl");
+  if (result != -EBUSY) return result;
+  {
+    const JobLock lock;
+    for (Checkpoint& checkpoint : job().checkpoints) {
+      checkpoint.holds_outside = true;
+      checkpoint.process->expire_checkpoint();
+    }
+    Remark& remark = job().journal.append<Remark>(&actor());
+    remark.awaits_clones = true;
+    actor().horizon = remark.at;
+  }
+  return retry_on_restart([&] { return pass(call, "f", "fcntl"); });
+}
+
 bool only_asks(unsigned request) {
   constexpr unsigned kTcgets2 = 0x802c542a;
   for (const unsigned asking : {TCGETS, TIOCGWINSZ, TIOCOUTQ, FIONREAD}) {
@@ -146,6 +164,8 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_OFD_SETLK:
     case F_OFD_SETLKW:
       return ops_of(fd).lock_range(fd, command, reinterpret_cast<struct flock*>(argument));
+    case F_ADD_SEALS:
+      return add_seals(call);
     case F_SETLEASE:
     case F_NOTIFY:
       return ops_of(fd).watch(call);

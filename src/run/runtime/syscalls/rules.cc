@@ -135,7 +135,7 @@ constexpr Rule kRules[] = {
 
     // Sockets.
     OWN(undoable, socket), OWN(undoable, socketpair), OWN(undoable, setsockopt),
-    OWN(undoable, shutdown), BY(waits, sendmmsg, sys_use_socket),
+    OWN(undoable, shutdown), OWN(waits, sendmmsg),
     BY(harmless, getsockname, sys_get_address), BY(harmless, getpeername, sys_get_address), OWN(harmless, getsockopt),
     OWN(waits, listen), OWN(waits, bind), OWN(undoable, connect), OWN(undoable, sendto),
     OWN(undoable, sendmsg), BY(undoable, accept, sys_receive), BY(undoable, accept4, sys_receive),

@@ -132,6 +132,11 @@ long bind_now(const SyscallArgs& call) {
   return pass(call, "", "a socket");
 }
 
+long leave_to_kernel(const SyscallArgs& call) {
+  AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
+  return use_socket(call, false);
+}
+
 }  // namespace
 
 long sys_socket(int domain, int type, int protocol) {
@@ -151,17 +156,12 @@ long sys_socketpair(int domain, int type, int protocol, int* ends) {
 
 long sys_setsockopt(const SyscallArgs& call) {
   const long own = set_own_option(call);
-  return own == kUseMount ? sys_use_socket(call) : own;
+  return own == kUseMount ? leave_to_kernel(call) : own;
 }
 
 long sys_shutdown(int fd, int how) {
   const long own = shut_down_own(fd, how);
-  return own == kUseMount ? sys_use_socket(syscall_args(SYS_shutdown, fd, how)) : own;
-}
-
-long sys_use_socket(const SyscallArgs& call) {
-  AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
-  return use_socket(call, false);
+  return own == kUseMount ? leave_to_kernel(syscall_args(SYS_shutdown, fd, how)) : own;
 }
 
 long sys_memfd_create(const char* name, unsigned flags) {
@@ -232,6 +232,23 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   const auto to_real = [](pid_t& pid) { pid = pid == process().pid ? program().real_pid : pid; };
   AHEAD_PASS(for_each_passed({control, copy.msg_controllen}, to_real, make_passable));
   return use_socket(syscall_args(SYS_sendmsg, fd, &copy, flags), flags & MSG_DONTWAIT);
+}
+
+// Each message may pass descriptors, or name a socket by its path.
+long sys_sendmmsg(int fd, mmsghdr* messages, unsigned count, int flags) {
+  AHEAD_PASS(require_socket(fd));
+  long sent = 0;
+  for (mmsghdr& message : std::span(messages, std::min<unsigned>(count, UIO_MAXIOV))) {
+    const long size = writable(&message) ? sys_sendmsg(fd, &message.msg_hdr, flags) : -EFAULT;
+    if (size < 0) return sent ?: size;
+    message.msg_len = static_cast<unsigned>(size);
+    sent++;
+    size_t whole = 0;
+    for (const iovec& part : std::span(message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen))
+      whole += part.iov_len;
+    if (message.msg_len < whole) break;
+  }
+  return sent;
 }
 
 long sys_receive(const SyscallArgs& call) {

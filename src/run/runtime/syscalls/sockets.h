@@ -10,7 +10,7 @@ namespace ahead::run {
 long sys_socket(int domain, int type, int protocol);
 long sys_socketpair(int domain, int type, int protocol, int* ends);
 long sys_setsockopt(const SyscallArgs& call);
-long sys_use_socket(const SyscallArgs& call);
+long sys_sendmmsg(int fd, mmsghdr* messages, unsigned count, int flags);
 long sys_memfd_create(const char* name, unsigned flags);
 long sys_bind(const SyscallArgs& call);
 long sys_connect(int fd, const sockaddr* address, socklen_t length);

@@ -243,18 +243,23 @@ long set_window(int fd, const char* given) {
   if (!readable(given, sizeof window)) return -EFAULT;
   memcpy(&window, given, sizeof window);
   pid_t foreground = 0;
-  // A process that has it for another's terminal is not told who is to get the signal.
-  const bool knows_foreground = sys(SYS_ioctl, fd, TIOCGPGRP, &foreground) == 0;
-  const long has_changed = with_pipe(fd, [&](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
-    AHEAD_PASS(observe_terminal(pipe));
-    if (window == pipe.terminal->window) return 0;
-    if (!knows_foreground && pipe.terminal->has_had_session) return kTurningReal;
-    return master_of(pipe)->edit(actor(), pipe.terminal->window, window), 1;
-  });
-  if (has_changed <= 0 || foreground == 0) return std::min(has_changed, 0L);
-  AHEAD_PASS(await_verdict());
-  retry_on_restart([&] { return sys_kill(-known_group(foreground), SIGWINCH); });
-  return 0;
+  sys(SYS_ioctl, fd, TIOCGPGRP, &foreground);
+  // The kernel signals the foreground whenever it is told of a new size, as it must be if the
+  // terminal turns real. So it is told now, and the runtime sends no signal of its own.
+  constexpr long kMustCommit = 1;
+  for (bool has_waited = false;; has_waited = true) {
+    const long result = with_pipe(fd, [&](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
+      AHEAD_PASS(observe_terminal(pipe));
+      if (window == pipe.terminal->window) return 0;
+      const bool is_heard = foreground != 0 || pipe.terminal->has_had_session;
+      if (is_heard && !(has_waited && is_committed())) return kMustCommit;
+      master_of(pipe)->edit(actor(), pipe.terminal->window, window);
+      if (is_heard) actor().expire_checkpoint();
+      return sys(SYS_ioctl, fd, TIOCSWINSZ, &window);
+    });
+    if (result != kMustCommit) return result;
+    AHEAD_PASS(wait_until_committed("resizing a terminal"));
+  }
 }
 
 // A shell does this twice for each command. Only the job can tell, so the kernel is told at once,

@@ -198,7 +198,7 @@ void refill_terminal(Pipe& input) REQUIRES_JOB_LOCK {
     for (int look = 0; look < 2 && !typed.empty(); look++) ::poll(&taken, 1, 0), ::usleep(500);
   }
   ::ioctl(master, TCSETS, terminal.modes);
-  // The foreground has been told of the size already, and now hears of it once more.
+  // The kernel has this size already, unless a rollback has taken back a change.
   ::ioctl(master, TIOCSWINSZ, &terminal.window);
 }
 
