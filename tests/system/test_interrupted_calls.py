@@ -72,3 +72,8 @@ def test_a_process_with_an_interval_timer_can_take_input_after_a_rollback(lab):
     assert job.read_line() == "stale: False\n"
     time.sleep(1)
     assert job.finish(timeout=20).output == "got the line\n"
+
+
+def test_a_signal_interrupts_a_read_whose_socket_is_just_turning_real(lab):
+    """The read starts over, to be made by the kernel. For the program it has been blocked all along."""
+    check_against_local_disk(lab, f"{FAULTLESS} signal_while_turning_real")

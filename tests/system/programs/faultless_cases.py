@@ -1,4 +1,5 @@
 """Programs that need neither a fault nor a wrong guess to tell a job from the kernel. The first argument names one."""
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -260,6 +261,28 @@ def long_write(disturbance):
             pass
         os._exit(0)
     say(os.write(near.fileno(), bytes(5 << 20)))
+
+
+def signal_while_turning_real():
+    """Python's handler only sets a flag, and counts on EINTR to end the read."""
+    def handle(*_):
+        raise KeyboardInterrupt
+    signal.signal(signal.SIGUSR1, handle)
+    for number in range(100):
+        (near, far), (heard, tell) = socket.socketpair(), os.pipe()
+        if not (child := os.fork()):
+            with contextlib.suppress(KeyboardInterrupt):
+                os.write(tell, b"x")
+                os.read(near.fileno(), 1)
+            os._exit(0)
+        os.close(tell), os.read(heard, 1), time.sleep(0.1)
+        receive_timeout(far, 60)
+        os.kill(child, signal.SIGUSR1)
+        if not select.select([heard], [], [], 15)[0]:
+            os.kill(child, signal.SIGKILL)
+            return say("the read went on, in round", number)
+        os.wait(), os.close(heard)
+    say("every read ended")
 
 
 def wait_after_exec():

@@ -209,6 +209,7 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     take_back_interruption(*frame);
     return leave_runtime();
   }
+  interrupt_restarted_call(*frame, action.flags & SA_RESTART);
   if (frame->interrupted_call()) (*frame)[REG_R11] = Frame::kHandled;
   follow_writes();
   if (action.flags & SA_RESETHAND) {

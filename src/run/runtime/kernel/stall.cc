@@ -195,6 +195,18 @@ long end_yielded_call(const SyscallArgs& call) {
   return me.interrupted ? result_for_signal(call) : kRestart;
 }
 
+void interrupt_restarted_call(Frame& frame, bool has_sa_restart) {
+  const std::optional<long> number = std::exchange(thread().restarted_call, std::nullopt);
+  thread().has_blocked = false;
+  if (!number || frame[REG_RAX] != *number) return;
+  const SyscallArgs call = syscall_args(*number, frame[REG_RDI]);
+  const auto* next = reinterpret_cast<const uint8_t*>(frame[REG_RIP]);
+  if (next[0] != 0x0f || next[1] != 0x05) return;
+  if (!is_never_restarted(call) && (has_sa_restart || !is_slow(call))) return;
+  frame[REG_RAX] = -EINTR;
+  frame[REG_RCX] = frame[REG_RIP] += 2;
+}
+
 void act_on_interrupt(int signal) {
   set_signal_mask(program_mask() | ~bit_of(signal));
   set_signal_mask(kAllSignals);

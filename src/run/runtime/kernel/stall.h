@@ -36,10 +36,17 @@ long end_yielded_call(const SyscallArgs& call);
 inline long end_call(const SyscallArgs& call, long result) {
   Stall& state = thread().stall;
   state.since = 0;
-  if (std::exchange(state.has_yielded, false) && result == kRestart) return end_yielded_call(call);
-  if (result != kRestart) state.lost_waits = 0, thread().pauses = 0;
+  if (std::exchange(state.has_yielded, false) && result == kRestart)
+    result = end_yielded_call(call);
+  if (result != kRestart) state.lost_waits = 0, thread().pauses = 0, thread().has_blocked = false;
+  thread().restarted_call = thread().has_blocked ? std::optional(call.number) : std::nullopt;
   return result;
 }
+
+// A handler is about to start. If the thread is between two tries of a call that had blocked, as
+// when its pipe has turned real, then for the program the signal has come in the middle of the
+// call.
+void interrupt_restarted_call(Frame& frame, bool has_sa_restart);
 
 // Another thread is in a call that the world can see, which bars a checkpoint. Most such calls end
 // within microseconds, and only need the Program's lock for that. True if this call is to yield.

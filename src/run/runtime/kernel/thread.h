@@ -116,7 +116,14 @@ struct Thread {
   bool awaits_verdict;           // and has come to that wait
   bool awaits_events;            // in epoll_wait
   bool was_cut_short;            // this call, by the runtime: see syscalls/transfers.h
-  bool cautious;                 // this call must not run ahead
+  bool has_blocked;              // this call, where Linux's would have; it may have started over
+  std::optional<long> restarted_call;  // such a call, until it is made again: see handle_signal()
+  struct FastCallEnd {
+    long result;
+    uint64_t mask;
+  };
+  std::optional<FastCallEnd> left_to_trap;     // see handle_fast_call()
+  bool cautious;                               // this call must not run ahead
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
   Time used_before;  // of the processor, by the threads whose place it took in rollbacks
   Thread* spawn;     // lent to each of its vfork children in turn

@@ -140,6 +140,7 @@ long satisfy_need() {
       return ask_supervisor({.kind = Note::Kind::miss, .miss = needed.miss},
                             reason_for(needed.miss));
     case Need::Kind::event: {
+      thread().has_blocked = true;
       const long result =
           sleep_in(syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
       if (result != -EINTR && result != kRestart) return thread().in_use.has_moved ? kRestart : 0;
@@ -287,6 +288,7 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
   if (process().needs_attention && !program().borrows_memory) return attend_now(), 0;
   const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
   mask_slot = mask & ~bit_of(kWakeSignal);
+  thread().has_blocked = true;
   const long result = [&] {
     const Asleep asleep;
     return guarded_syscall(&call);

@@ -148,9 +148,12 @@ extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
   enter_runtime(*frame);
   Frame& given = *frame;
   const long number = given[REG_RAX];
-  const long result = dispatch({number,
-                                {given[REG_RDI], given[REG_RSI], given[REG_RDX], given[REG_R10],
-                                 given[REG_R8], given[REG_R9]}});
+  const auto ended = std::exchange(thread().left_to_trap, std::nullopt);
+  if (ended) given.mask = ended->mask;
+  const long result = ended ? ended->result
+                            : dispatch({number,
+                                        {given[REG_RDI], given[REG_RSI], given[REG_RDX],
+                                         given[REG_R10], given[REG_R8], given[REG_R9]}});
   Frame& returning = *thread().frame;
   returning[REG_RAX] = result == kRestart ? number : result;
   if (result == kRestart) returning[REG_RIP] -= 2;
@@ -171,7 +174,12 @@ extern "C" [[gnu::used]] long handle_fast_call(const SyscallArgs* call) {
       (call->number == SYS_wait4 || (transfers && !is_file(static_cast<int>(call->arguments[0]))));
   const long result = may_be_cancelled ? kRestart : dispatch(*call);
   unlock_program();
-  return result;
+  Thread& me = thread();
+  if (!me.masked || (result != -EINTR && (result != kRestart || !me.restarted_call))) return result;
+  // The signal must find the thread at the program's own instruction, where handle_signal() can
+  // change how the call ends. So it stays blocked, and the call ends by way of the trap.
+  me.left_to_trap = {result, std::exchange(me.fast_frame.mask, ~bit_of(SIGSYS))};
+  return kRestart;
 }
 
 long install_filter() {
