@@ -1,7 +1,6 @@
 """What long runs under faults turned up, each reduced to a small case."""
 import select
 
-import pytest
 from harness import PYTHON, local
 
 SHARES_PAGES_WITH_CHILDREN = """

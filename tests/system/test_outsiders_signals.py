@@ -31,7 +31,7 @@ def test_killing_one_process_from_outside_leaves_the_rest_of_the_job_alive(lab):
 
 
 @pytest.mark.parametrize("how", ["protect", "truncate"])
-@pytest.mark.known_bug("k5")
+@pytest.mark.known_bug("k5", race=True)
 def test_a_buffer_that_goes_during_a_write_gives_efault(lab, how):
     """A program writes to the share from memory that becomes unreadable meanwhile: another thread protects it, or it is a
     mapping of a local file that an outsider truncates. Linux gives EFAULT or a short count. The runtime tries the buffer first,
