@@ -59,8 +59,12 @@ inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait abov
 inline constexpr size_t kMaxUnsavedBytesOverBudget = 8 * kMiB;
 inline constexpr int kOpenFileRefreshSeconds = 1;    // a file in use is checked at least this often
 inline constexpr unsigned kMaxMountThreads = 10000;  // one for each call that waits
-inline constexpr size_t kMaxJobsOfUser = 4096;
 inline constexpr unsigned kIdleMountThreads = 64;
+
+// The daemon's socket: see client/daemon/job_server.h. These are for all jobs of one user together.
+inline constexpr size_t kMaxJobsOfUser = 4096;
+inline constexpr size_t kJobMessageBytes = 64 * kMiB;  // being read, unanswered, or answered unread
+inline constexpr size_t kMaxWarmingsOfUser = 16;
 
 // Import and export.
 inline constexpr size_t kTransferWindowBytes = 32 * kMiB;  // on their way at once

@@ -129,20 +129,15 @@ def misbehave(lab, host, what):
     time.sleep(3)
 
 
-@pytest.mark.known_bug("s14")
 def test_one_users_job_cannot_stop_the_daemon_of_a_host(lab, host):
-    """The root daemon takes a job's messages on trust (src/client/daemon/job_server.cc:151-187), and its assertions end it
-    for every user of the machine. A name of nearly 32 MiB in a Want is passed on in a message that is too large, which
-    aborts at src/wire/net/message.cc:82."""
+    """A name of nearly 32 MiB in a Want would be passed on in a message that is too large to send."""
     Login(host, ALICE).plain("echo text >file")
     misbehave(lab, host, "long-name")
     assert Login(host, ALICE).plain("cat file", status=None).output == "text\n"
 
 
-@pytest.mark.known_bug("s15")
 def test_one_users_job_cannot_fill_the_memory_of_a_hosts_daemon(lab, host):
-    """The daemon goes on reading a job's socket however many answers it has yet to send there, and keeps them all
-    (src/wire/net/plain_socket.cc:33 and 51-56). Eve's 5 KB of questions make root's process take a gigabyte, and nothing bounds it."""
+    """Eve asks 5 KB of questions whose answers repeat her long command, and reads none of them."""
     def most_megabytes():
         return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{host.pid}/status").read_text())[1]) // 1024
     Login(host, EVE).plain("ls")

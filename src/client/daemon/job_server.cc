@@ -2,16 +2,20 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
+#include <asio/post.hpp>
 #include <bit>
 
 #include "base/clock.h"
 #include "base/log.h"
 #include "base/program.h"
+#include "client/daemon/job_messages.h"
 
 namespace ahead::client {
 namespace {
 
 constexpr uint64_t kJobInos = 16 * 1024;
+constexpr size_t kQuestionBytes = 8 * kKiB;  // about the most that the engine keeps for one
+constexpr size_t kMostUses = 1'000'000;      // that are noted for all running jobs together
 
 std::optional<ucred> peer_of(int socket) {
   ucred peer{};
@@ -66,27 +70,92 @@ void JobServer::serve(asio::local::stream_protocol::socket socket, pid_t pid) {
   const auto job = std::make_shared<Job>(std::make_shared<PlainSocket>(std::move(socket)));
   job->status.pid = pid;
   const auto place = jobs_.insert(jobs_.end(), job);
-  const auto on_message = [this, place](std::string_view bytes) {
-    auto message = decode<ToDaemon>(bytes);
-    if (message) std::visit([&](auto& body) { handle(*place, std::move(body)); }, *message);
-    return message.has_value();
-  };
   const auto on_close = [this, place] {
     finish(**place);
     jobs_.erase(place);
     share_undo();
   };
-  job->socket->start({on_message, on_close});
+  job->socket->start({.on_message = [this, place](auto bytes) { return receive(*place, bytes); },
+                      .on_close = on_close,
+                      .on_sent = [this, place] { count_unread(**place); },
+                      .admit = [this, place](size_t length) { return admit(**place, length); }});
+}
+
+bool JobServer::admit(Job& job, size_t length) {
+  const bool owes = job.unanswered_bytes + job.unread_bytes > 0;
+  job.is_paused =
+      job.unread_bytes > kSendBacklogBytes || charged_bytes_ >= (owes ? 1 : 2) * kJobMessageBytes;
+  has_paused_ |= job.is_paused;
+  if (!job.is_paused) set_charge(job.arriving_bytes, length);
+  return !job.is_paused;
+}
+
+bool JobServer::receive(const JobPtr& job, std::string_view bytes) {
+  set_charge(job->arriving_bytes, 0);
+  std::optional<ToDaemon> message = decode_job_message(bytes);
+  if (!message) {
+    send(*job, JobRefused{"the client cannot use what the job has sent it"});
+    return false;
+  }
+  std::visit([&](auto& body) { handle(job, std::move(body)); }, *message);
+  return true;
+}
+
+JobServer::Charge JobServer::charge(const JobPtr& job, size_t bytes) {
+  set_charge(job->unanswered_bytes, job->unanswered_bytes + bytes);
+  return {nullptr, [weak = std::weak_ptr(self_), job, bytes](void*) {
+            if (const auto self = weak.lock())
+              (*self)->set_charge(job->unanswered_bytes, job->unanswered_bytes - bytes);
+          }};
+}
+
+void JobServer::set_charge(size_t& part, size_t bytes) {
+  const size_t before = std::exchange(part, bytes);
+  charged_bytes_ += bytes - before;
+  // Not at once, since the engine may be in the middle of something.
+  if (bytes < before && std::exchange(has_paused_, false))
+    asio::post(retry_.get_executor(), [this] { resume_paused(); });
+}
+
+void JobServer::resume_paused() {
+  std::vector<std::list<JobPtr>::iterator> paused;
+  for (auto job = jobs_.begin(); job != jobs_.end(); ++job) {
+    if ((*job)->is_paused) paused.push_back(job);
+  }
+  // They take turns at being first.
+  if (!paused.empty()) jobs_.splice(jobs_.end(), jobs_, paused.front());
+  for (const auto job : paused) (*job)->socket->resume();
+}
+
+void JobServer::send(Job& job, const ToJob& message) {
+  if (!job.socket) return;
+  job.socket->send(encode(message));
+  count_unread(job);
+  if (unread_bytes_ <= 2 * kJobMessageBytes) return;
+  const JobPtr& worst = std::ranges::max(jobs_, {}, &Job::unread_bytes);
+  worst->socket->close();
+  count_unread(*worst);
+}
+
+void JobServer::count_unread(Job& job) {
+  const size_t bytes = job.socket ? job.socket->unsent_bytes() : 0;
+  unread_bytes_ += bytes - job.unread_bytes;
+  set_charge(job.unread_bytes, bytes);
 }
 
 // The batches that it sent still go to the server: whole ones in order, so a consistent prefix.
 void JobServer::finish(Job& job) {
+  job.socket.reset();
+  count_unread(job);
+  set_charge(job.arriving_bytes, 0);
+  uses_ -= job.usage.size();
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
   engine_.router().end_stream(*job.stream);
   if (job.status.misses > 0 || !history_.knows(job.hello)) {
     history_.learn(job.hello, std::move(job.usage), engine_.cache().index());
   }
+  job.usage = {};  // unanswered questions may keep the job for long
 }
 
 void JobServer::share_undo() {
@@ -96,17 +165,19 @@ void JobServer::share_undo() {
     if (!runs(job)) continue;
     // In powers of two, so that most arrivals change nothing.
     const uint64_t bytes = max_undo_ / std::bit_ceil(count);
-    if (std::exchange(job->undo_share, bytes) != bytes) job->send(UndoShare{bytes});
+    if (std::exchange(job->undo_share, bytes) != bytes) send(*job, UndoShare{bytes});
   }
 }
 
 void JobServer::handle(const JobPtr& job, JobHello hello) {
-  if (hello.version != kLocalProtocolVersion || std::exchange(job->greeted, true)) {
-    return job->send(JobRefused{"the client is of another version: restart it"});
+  const bool is_served =
+      hello.version == kLocalProtocolVersion || hello.version == kFormerLocalProtocolVersion;
+  if (!is_served || std::exchange(job->greeted, true)) {
+    return send(*job, JobRefused{"the client is of another version: restart it"});
   }
   const Result<Fd> index = open_file(engine_.cache().index().path(), O_RDONLY);
   if (!index || !job->socket->send_descriptor(index->get()))
-    return job->send(JobRefused{"the client has too many files open to start a job"});
+    return send(*job, JobRefused{"the client has too many files open to start a job"});
   Leases& leases = engine_.leases();
   if (leases.uses_fd() >= 0 && job->socket->send_descriptor(leases.uses_fd()))
     job->lease_reader = leases.new_reader();
@@ -116,23 +187,24 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   Link& link = engine_.link();
   job->sent_before = engine_.router().bytes_sent();
   job->received_before = engine_.router().bytes_received();
-  engine_.take_numbers(kJobInos, [this, job, &link](Result<InoRange> numbers) {
-    if (!numbers) return job->send(JobRefused{numbers.error().message});
+  engine_.take_numbers(kJobInos, [this, job, &link, charged = charge(job, 4 * kQuestionBytes)](
+                                     Result<InoRange> numbers) {
+    if (!numbers) return send(*job, JobRefused{numbers.error().message});
     job->stream = StreamId{numbers->first};
-    job->send(JobWelcome{.stream = *job->stream,
-                         .user = engine_.user(),
-                         .segments_folder = engine_.cache().segments().folder(),
-                         .clock_offset = clock_offset_for_jobs(link),
-                         .round_trip = link.timing().round_trip(),
-                         .space = space_,
-                         .private_folders = private_folders_,
-                         .plain_programs = plain_programs_,
-                         .user_namespace = own_user_namespace(),
-                         .clock = engine_.sequencer_clock(),
-                         .lease_reader = static_cast<uint16_t>(job->lease_reader),
-                         .boot_time = boot_time()});
+    send(*job, JobWelcome{.stream = *job->stream,
+                          .user = engine_.user(),
+                          .segments_folder = engine_.cache().segments().folder(),
+                          .clock_offset = clock_offset_for_jobs(link),
+                          .round_trip = link.timing().round_trip(),
+                          .space = space_,
+                          .private_folders = private_folders_,
+                          .plain_programs = plain_programs_,
+                          .user_namespace = own_user_namespace(),
+                          .clock = engine_.sequencer_clock(),
+                          .lease_reader = static_cast<uint16_t>(job->lease_reader),
+                          .boot_time = boot_time()});
     share_undo();
-    job->send(InoRange{numbers->first + 1, numbers->count - 1});
+    send(*job, InoRange{numbers->first + 1, numbers->count - 1});
     if (!engine_.router().trouble().empty()) handle(job, AskLink{});
   });
   link.measure_round_trip();
@@ -149,7 +221,9 @@ void JobServer::refresh_space() {
 }
 
 void JobServer::handle(const JobPtr& job, Batch batch) {
-  if (batch.stream != job->stream) return job->send(JobRefused{"not the job's stream"});
+  if (batch.stream != job->stream) return send(*job, JobRefused{"not the job's stream"});
+  if (batch.id <= job->last_batch) return send(*job, JobRefused{"a batch is out of order"});
+  job->last_batch = batch.id;
   job->status.open_batches++;
   // The job could not tell when a hold had ended. Without one, it has those guesses checked again.
   if (!clock_keeps_running_) batch.hold = 0;
@@ -161,15 +235,20 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
     }
   }
   batch.guards = job->guards = locks.still_held(std::move(job->guards));
+  const Charge charged = charge(job, kQuestionBytes + batch.steps.size());
+  Usage unnoted;
+  const size_t uses_before = job->usage.size();
   engine_.submit(
-      std::move(batch), &job->usage,
-      [job, &locks, number = locks.note_jobs_batch(job->guards)](Result<Verdict> verdict) {
+      std::move(batch), uses_ < kMostUses ? &job->usage : &unnoted,
+      [this, job, charged, &locks,
+       number = locks.note_jobs_batch(job->guards)](Result<Verdict> verdict) {
         locks.note_verdict(number);
         job->status.open_batches--;
-        if (!verdict) return job->send(JobRefused{verdict.error().message});
-        job->send(std::move(*verdict));
+        if (!verdict) return send(*job, JobRefused{verdict.error().message});
+        send(*job, std::move(*verdict));
       },
       job->lease_reader);
+  uses_ += job->usage.size() - uses_before;
   refresh_space();
 }
 
@@ -182,35 +261,38 @@ void JobServer::handle(const JobPtr& job, Want want) {
   const uint64_t id = want.id;
   engine_.want(
       std::move(want),
-      [this, job, id](int error) {
-        if (error == EIO) return job->send(JobRefused{engine_.explain(error).message});
-        job->send(Supplied{id, error});
+      [this, job, id, charged = charge(job, kQuestionBytes)](int error) {
+        if (error == EIO) return send(*job, JobRefused{engine_.explain(error).message});
+        send(*job, Supplied{id, error});
       },
       job->stream.value_or(StreamId{}));
 }
 
 void JobServer::handle(const JobPtr& job, MoreInos) {
-  engine_.take_numbers(kJobInos, [job](Result<InoRange> numbers) {
-    job->send(numbers ? ToJob(*numbers) : JobRefused{numbers.error().message});
-  });
+  engine_.take_numbers(
+      kJobInos, [this, job, charged = charge(job, kQuestionBytes)](Result<InoRange> numbers) {
+        send(*job, numbers ? ToJob(*numbers) : JobRefused{numbers.error().message});
+      });
 }
 
 void JobServer::handle(const JobPtr& job, AskLock ask) {
   ask.test.wanted.stream = job->stream.value_or(StreamId{});
-  engine_.fetcher().fetch({ask.test}, [job, id = ask.id](Fetcher::Outcome& outcome) {
-    job->send(LockReport{id, outcome.error, outcome.last.conflict});
-  });
+  engine_.fetcher().fetch(
+      {ask.test},
+      [this, job, id = ask.id, charged = charge(job, kQuestionBytes)](Fetcher::Outcome& outcome) {
+        send(*job, LockReport{id, outcome.error, outcome.last.conflict});
+      });
 }
 
 void JobServer::handle(const JobPtr& job, AskLink) {
   const Link& link = engine_.link();
-  job->send(LinkReport{.round_trip = link.timing().round_trip(),
-                       .bytes_sent = engine_.router().bytes_sent() - job->sent_before,
-                       .bytes_received = engine_.router().bytes_received() - job->received_before,
-                       .trouble = engine_.router().trouble(),
-                       .space = std::exchange(job->space, {}),
-                       .clock_offset = clock_offset_for_jobs(link),
-                       .user = engine_.user()});
+  send(*job, LinkReport{.round_trip = link.timing().round_trip(),
+                        .bytes_sent = engine_.router().bytes_sent() - job->sent_before,
+                        .bytes_received = engine_.router().bytes_received() - job->received_before,
+                        .trouble = engine_.router().trouble(),
+                        .space = std::exchange(job->space, {}),
+                        .clock_offset = clock_offset_for_jobs(link),
+                        .user = engine_.user()});
 }
 
 void JobServer::handle(const JobPtr& tool, AskStatus) {
@@ -222,28 +304,28 @@ void JobServer::handle(const JobPtr& tool, AskStatus) {
     shown.command = job->hello.command;
     shown.age = (Clock::now() - job->started) / std::chrono::nanoseconds(1);
   }
-  tool->send(std::move(status));
+  send(*tool, std::move(status));
 }
 
 void JobServer::handle(const JobPtr& tool, Warm warm) {
   if (tool->warmer) return;
-  tool->warmer =
-      std::make_shared<Warmer>(engine_.fetcher(), engine_.demand_fetcher(),
-                               [tool](const WarmProgress& progress) { tool->send(progress); });
+  const auto warms = [](const JobPtr& job) { return job->warmer != nullptr; };
+  if (static_cast<size_t>(std::ranges::count_if(jobs_, warms)) >= kMaxWarmingsOfUser)
+    return send(*tool, JobRefused{"too many `ahead warm` commands are running"});
+  tool->warmer = std::make_shared<Warmer>(
+      engine_.fetcher(), engine_.demand_fetcher(),
+      [this, tool](const WarmProgress& progress) { send(*tool, progress); });
   tool->warmer->start(warm.ino);
 }
 
 void JobServer::handle(const JobPtr& tool, AskServers ask) {
-  const bool is_report = std::holds_alternative<ReportReads>(ask.question);
-  const bool is_allowed = is_report || std::holds_alternative<ListQuotas>(ask.question) ||
-                          std::holds_alternative<FetchTree>(ask.question);
-  if (!is_allowed) return tool->send(Reply{.error = EINVAL});
-  if (!is_report && engine_.link().version() < 7) {
-    return tool->send(
-        JobRefused{"the servers were of an older release when this client connected"});
+  if (!std::holds_alternative<ReportReads>(ask.question) && engine_.link().version() < 7) {
+    return send(*tool,
+                JobRefused{"the servers were of an older release when this client connected"});
   }
-  engine_.router().ask(std::move(ask.question), Lane::bulk,
-                       [tool](Reply reply) { tool->send(std::move(reply)); });
+  engine_.router().ask(
+      std::move(ask.question), Lane::bulk,
+      [this, tool, charged = charge(tool, kMiB)](Reply reply) { send(*tool, std::move(reply)); });
 }
 
 void JobServer::report_trouble() {

@@ -1,4 +1,10 @@
 // Serves `ahead run` and the other commands on the Unix socket in the client's folder.
+//
+// On a shared host, one user's jobs must not use up the memory of everybody's daemon. So a message
+// is charged to its job from when its length is known until it has been answered, and the answer
+// until the job has read it. Above kJobMessageBytes for the user, only jobs that owe nothing are
+// heard, and above twice that none is. If unread answers alone come to that much, the worst reader
+// is cut off.
 #pragma once
 
 #include <asio/local/stream_protocol.hpp>
@@ -44,12 +50,23 @@ class JobServer {
     std::optional<uint64_t> guards_generation;  // of the locks, when `guards` was last added to
     uint64_t sent_before = 0, received_before = 0;
     uint64_t undo_share = 0;
-
-    void send(const ToJob& message) const { socket->send(encode(message)); }
+    uint64_t last_batch = 0;
+    size_t unanswered_bytes = 0, arriving_bytes = 0, unread_bytes = 0;
+    bool is_paused = false;
   };
   using JobPtr = std::shared_ptr<Job>;
 
+  // Charges a job for as long as it lives.
+  using Charge = std::shared_ptr<void>;
+
   void accept();
+  bool admit(Job& job, size_t length);
+  bool receive(const JobPtr& job, std::string_view bytes);
+  Charge charge(const JobPtr& job, size_t bytes);
+  void set_charge(size_t& part, size_t bytes);
+  void send(Job& job, const ToJob& message);
+  void count_unread(Job& job);
+  void resume_paused();
   void finish(Job& job);
   void share_undo();
   void refresh_space();
@@ -72,6 +89,11 @@ class JobServer {
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;
+  // Outlived by charges that the engine's callbacks hold.
+  const std::shared_ptr<JobServer*> self_ = std::make_shared<JobServer*>(this);
+  size_t charged_bytes_ = 0, unread_bytes_ = 0;
+  bool has_paused_ = false;
+  size_t uses_ = 0;  // in all the jobs' Usages
   std::atomic<uint64_t> running_ = 0;
   std::optional<Space> space_;
   Clock::time_point next_space_;

@@ -27,6 +27,7 @@ class Usage {
   void exclude(Ino ino) { is_new(ino); }
 
   const WorkingSet& working_set() const { return working_set_; }
+  size_t size() const { return count_; }
 
  private:
   bool is_new(Ino ino);

@@ -230,8 +230,10 @@ void SharedHost::accept_jobs() {
     const auto socket = std::make_shared<Fd>(accepted.release());
     ucred peer{};
     socklen_t size = sizeof peer;
-    if (::getsockopt(socket->get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0)
-      place_job(socket, peer);
+    if (::getsockopt(socket->get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return;
+    if (waiting_jobs_[peer.uid] == kMaxJobsOfUser) return;
+    waiting_jobs_[peer.uid]++;
+    place_job(socket, peer);
   });
 }
 
@@ -240,11 +242,14 @@ void SharedHost::place_job(const std::shared_ptr<Fd>& socket, ucred peer) {
   if (!user) {
     const auto refusing = std::make_shared<PlainSocket>(
         Socket(io_, asio::local::stream_protocol(), socket->release()));
-    refusing->start({[](std::string_view) { return true; }, [] {}});
     refusing->send(encode(ToJob(JobRefused{user.error().message})));
-    after(io_.get_executor(), 1s, [refusing] { refusing->close(); });
+    after(io_.get_executor(), 1s, [this, refusing, peer] {
+      refusing->close();
+      waiting_jobs_[peer.uid]--;
+    });
   } else if (*user) {
     (*user)->share.client().serve_job(std::move(*socket), peer.pid);
+    waiting_jobs_[peer.uid]--;
   } else {
     after(io_.get_executor(), kPause, [this, socket, peer] { place_job(socket, peer); });
   }

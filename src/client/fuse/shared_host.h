@@ -71,6 +71,7 @@ class SharedHost {
   std::unique_ptr<Cache> cache_;
   std::optional<office::OfficeCache> office_;
   asio::local::stream_protocol::acceptor office_acceptor_{io_}, job_acceptor_{io_};
+  std::map<uid_t, size_t> waiting_jobs_;  // for their client, or to read that they are refused
   std::thread thread_;
 
   std::unique_ptr<Client> roots_client_;

@@ -119,7 +119,14 @@ Status Conveyor::save() {
 }
 
 void Conveyor::send(const ToDaemon& message) {
-  if (broken_) broken_ = socket_.send(message);
+  if (broken_) broken_ = socket_.send(message, [this] { return receive_one(); });
+}
+
+Status Conveyor::receive_one() {
+  Result<ToJob> message = socket_.receive();
+  AHEAD_TRY(message);
+  received_.push_back(std::move(*message));
+  return {};
 }
 
 void Conveyor::send_batch() {
@@ -146,17 +153,18 @@ void Conveyor::on_verdict(const Verdict& verdict) {
 
 Status Conveyor::receive_until(const std::function<bool()>& done) {
   while (broken_ && !done()) {
-    Result<ToJob> message = socket_.receive();
-    if (!message) return broken_ = message.error();
-    if (const auto* welcome = std::get_if<JobWelcome>(&*message)) welcome_ = *welcome;
-    if (const auto* inos = std::get_if<InoRange>(&*message)) inos_ = *inos;
-    if (const auto* verdict = std::get_if<Verdict>(&*message)) on_verdict(*verdict);
-    if (auto* reply = std::get_if<Reply>(&*message); reply && take_reply_)
+    if (received_.empty() && !(broken_ = receive_one())) break;
+    ToJob message = std::move(received_.front());
+    received_.pop_front();
+    if (const auto* welcome = std::get_if<JobWelcome>(&message)) welcome_ = *welcome;
+    if (const auto* inos = std::get_if<InoRange>(&message)) inos_ = *inos;
+    if (const auto* verdict = std::get_if<Verdict>(&message)) on_verdict(*verdict);
+    if (auto* reply = std::get_if<Reply>(&message); reply && take_reply_)
       take_reply_(std::move(*reply));
-    if (const auto* supplied = std::get_if<Supplied>(&*message)) {
+    if (const auto* supplied = std::get_if<Supplied>(&message)) {
       if (tickets_.contains(supplied->id)) tickets_[supplied->id] = supplied->error;
     }
-    if (const auto* link = std::get_if<LinkReport>(&*message); link && !link->trouble.empty()) {
+    if (const auto* link = std::get_if<LinkReport>(&message); link && !link->trouble.empty()) {
       fprintf(stderr, "\nwaiting for the servers: %s\n", link->trouble.c_str());
     }
   }

@@ -63,11 +63,13 @@ class Conveyor {
   explicit Conveyor(DaemonSocket socket) : socket_(std::move(socket)) {}
 
   void send(const ToDaemon& message);
+  Status receive_one();
   void send_batch();
   void on_verdict(const Verdict& verdict);
   Status receive_until(const std::function<bool()>& done);
 
   DaemonSocket socket_;
+  std::deque<ToJob> received_;  // by send(), and not yet looked at
   Status broken_;
   JobWelcome welcome_;
   void* index_ = nullptr;

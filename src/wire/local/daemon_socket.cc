@@ -1,6 +1,7 @@
 #include "wire/local/daemon_socket.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -32,18 +33,22 @@ Result<DaemonSocket> DaemonSocket::connect(const std::string& client_folder) {
     return Error{EPERM, "the socket in " + client_folder + " is served by another user, uid " +
                             std::to_string(peer.uid)};
   }
+  const timeval until_reading{.tv_sec = 5};  // see send()
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &until_reading, sizeof until_reading);
   return DaemonSocket(std::move(socket));
 }
 
-Status DaemonSocket::send(const ToDaemon& message) {
+Status DaemonSocket::send(const ToDaemon& message, const std::function<Status()>& receive_one) {
   std::string frame(sizeof(uint32_t), '\0');
   if (const auto* batch = std::get_if<Batch>(&message)) frame.reserve(batch->steps.size() + kKiB);
   append_encoded(frame, message);
   const uint32_t length = frame.size() - sizeof length;
   memcpy(frame.data(), &length, sizeof length);
   for (std::string_view rest = frame; !rest.empty();) {
+    for (pollfd answers{socket_.get(), POLLIN}; receive_one && ::poll(&answers, 1, 0) > 0;)
+      AHEAD_TRY(receive_one());
     const ssize_t sent = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
-    if (sent < 0 && errno != EINTR) return daemon_gone();
+    if (sent < 0 && errno != EINTR && errno != EAGAIN) return daemon_gone();
     rest.remove_prefix(std::max<ssize_t>(sent, 0));
   }
   return {};

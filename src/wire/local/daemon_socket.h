@@ -1,6 +1,8 @@
 // A blocking connection to a client's daemon: wire/protocol/local.h from the job's side.
 #pragma once
 
+#include <functional>
+
 #include "base/fd.h"
 #include "wire/protocol/local.h"
 
@@ -10,7 +12,10 @@ class DaemonSocket {
  public:
   static Result<DaemonSocket> connect(const std::string& client_folder);
 
-  Status send(const ToDaemon& message);
+  // The daemon stops reading while many of its answers are unread. So unless another thread reads
+  // them, give `receive_one`, which is called for each that has come, first and whenever sending
+  // stalls.
+  Status send(const ToDaemon& message, const std::function<Status()>& receive_one = {});
   // A JobRefused comes as an error.
   Result<ToJob> receive();
   // The file to map for a CacheView, as a new description. Needs a JobWelcome to have come.

@@ -1,5 +1,6 @@
 #include "wire/net/plain_socket.h"
 
+#include <asio/post.hpp>
 #include <asio/write.hpp>
 
 #include "base/fd.h"
@@ -9,6 +10,8 @@ namespace ahead::inline wire {
 namespace {
 
 constexpr size_t kReadBytes = 64 * kKiB;
+// One user may have thousands of such sockets, so an idle one keeps only this much.
+constexpr size_t kAdmittedReadBytes = 4 * kKiB;
 
 }  // namespace
 
@@ -22,14 +25,21 @@ void PlainSocket::deliver() {
   while (filled_ - taken_ >= sizeof length) {
     std::memcpy(&length, &in_[taken_], sizeof length);
     if (length > kMaxMessageBytes) return finish();
+    is_admitted_ = is_admitted_ || !handlers_.admit || handlers_.admit(length);
+    if (!is_admitted_) {
+      if (!socket_.is_open()) return finish();
+      is_paused_ = true;
+      return make_room(filled_ - taken_);
+    }
     if (filled_ - taken_ - sizeof length < length) break;
     const std::string_view message(&in_[taken_ + sizeof length], length);
     taken_ += sizeof length + length;
+    is_admitted_ = false;
     if (!handlers_.on_message(message)) return finish();
   }
-  if (taken_ > 0) std::memmove(in_.data(), in_.data() + taken_, filled_ -= taken_);
-  taken_ = 0;
-  if (in_.size() < filled_ + kReadBytes) in_.resize(2 * filled_ + kReadBytes);
+  // Unless somebody answers for the memory, a mere length must not be enough to take it.
+  const size_t have = filled_ - taken_;
+  make_room(handlers_.admit ? (is_admitted_ ? length : 0) + kAdmittedReadBytes : have + kReadBytes);
   socket_.async_read_some(asio::buffer(in_) + filled_,
                           [this, self = shared_from_this()](std::error_code error, size_t got) {
                             filled_ += got;
@@ -38,9 +48,30 @@ void PlainSocket::deliver() {
                           });
 }
 
+// Keeps what has not been taken, which must fit.
+void PlainSocket::make_room(size_t bytes) {
+  if (taken_ > 0) std::memmove(in_.data(), in_.data() + taken_, filled_ -= taken_);
+  taken_ = 0;
+  if (!handlers_.admit) {
+    if (in_.size() < bytes) in_.resize(bytes + filled_);
+  } else if (in_.size() != bytes) {
+    in_.resize(bytes);
+    in_.shrink_to_fit();
+  }
+}
+
+void PlainSocket::resume() {
+  const auto self = shared_from_this();
+  if (std::exchange(is_paused_, false)) deliver();
+}
+
 void PlainSocket::close() {
   std::error_code ignored;
   socket_.close(ignored);
+  std::string().swap(out_);
+  // No read is under way that would fail.
+  if (is_paused_)
+    asio::post(socket_.get_executor(), [self = shared_from_this()] { self->resume(); });
 }
 
 void PlainSocket::finish() {
@@ -67,9 +98,10 @@ void PlainSocket::write() {
   asio::async_write(socket_, asio::buffer(writing_),
                     [this, self = shared_from_this()](std::error_code error, size_t) {
                       writing_.clear();
-                      if (error) out_.clear();
+                      if (error) std::string().swap(out_);
+                      if (handlers_.admit) writing_.shrink_to_fit();
                       if (!out_.empty()) write();
-                      if (!error && handlers_.on_sent) handlers_.on_sent();
+                      if (handlers_.on_sent) handlers_.on_sent();
                     });
 }
 

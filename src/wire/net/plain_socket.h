@@ -14,7 +14,9 @@ class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
   struct Handlers {
     std::function<bool(std::string_view)> on_message;  // false closes the socket
     std::function<void()> on_close;  // once, after every whole message that arrived
-    std::function<void()> on_sent;   // some of what was unsent has left
+    std::function<void()> on_sent;   // some of what was unsent has left, or has been dropped
+    // Asked before a message of this length is read. After false, nothing is until resume().
+    std::function<bool(size_t)> admit;
   };
 
   explicit PlainSocket(Socket socket) : socket_(std::move(socket)) {}
@@ -24,10 +26,12 @@ class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
   // Sends an empty message that carries a descriptor. Nothing else may be waiting to be sent.
   bool send_descriptor(int fd);
   size_t unsent_bytes() const { return out_.size() + writing_.size(); }
+  void resume();
   void close();
 
  private:
   void deliver();
+  void make_room(size_t bytes);
   void finish();
   void write();
 
@@ -35,6 +39,8 @@ class PlainSocket : public std::enable_shared_from_this<PlainSocket> {
   Handlers handlers_;
   std::string in_;
   size_t taken_ = 0, filled_ = 0;
+  bool is_admitted_ = false;  // the message at `taken_`
+  bool is_paused_ = false;
   std::string out_, writing_;
 };
 

@@ -21,6 +21,9 @@ inline constexpr char kSocketName[] = "socket";
 // A job reads its daemon's memory, so the two must match exactly; nothing is negotiated here. These
 // messages carry the servers' batches and verdicts, so their version is part of this one.
 inline constexpr uint32_t kLocalProtocolVersion = 101 * kNewestVersion + 3;
+// That of format version 7, whose jobs are still served. It must go as soon as cache_layout.h or
+// lease_table.h changes, or a ToJob does other than by added fields.
+inline constexpr uint32_t kFormerLocalProtocolVersion = 101 * 7 + 3;
 
 // The first message. Answered at once, from what the daemon knows.
 struct JobHello {

@@ -1,0 +1,87 @@
+#include "client/daemon/job_messages.h"
+
+#include <algorithm>
+
+#include "wire/protocol/steps.h"
+
+namespace ahead::client {
+namespace {
+
+constexpr size_t kMostWaitingReasons = 64;
+// Leases::withhold may add three PastReads for each mutation.
+constexpr size_t kBytesAddedForMutation = 64;
+
+// Decoded, a byte of anything else can take dozens.
+size_t bytes_beside_steps(std::string_view message) {
+  Decoder decode(message);
+  uint64_t kind = 0;
+  Batch head;
+  std::string_view steps;
+  decode(kind);
+  if (kind == ToDaemon(std::in_place_type<Batch>).index())
+    decode(head.stream, head.id, head.after, steps);
+  return message.size() - steps.size();
+}
+
+void cut(std::string& text, size_t most) {
+  text.resize(std::min(text.size(), most));
+  text.shrink_to_fit();
+}
+
+bool vet(JobHello& hello) {
+  cut(hello.folder, kMaxPath);
+  cut(hello.command, kMaxPath);
+  return true;
+}
+
+bool vet(JobReport& report) {
+  report.waiting.resize(std::min(report.waiting.size(), kMostWaitingReasons));
+  report.waiting.shrink_to_fit();
+  for (WaitingProcesses& waiting : report.waiting) cut(waiting.reason, kMaxName);
+  return true;
+}
+
+bool vet(const Batch& batch) {
+  const bool has_daemons_parts = !batch.guards.empty() || !batch.leases.empty() || batch.crossing ||
+                                 !batch.leased_reads.empty();
+  if (has_daemons_parts || batch.after >= batch.id) return false;
+  size_t count = 0, bytes = batch.steps.size();
+  StepReader reader(batch.steps);
+  while (const Step* step = reader.next()) {
+    const auto* mutation = std::get_if<Mutation>(step);
+    const size_t longest_name = mutation ? std::max(mutation->name.size(), mutation->to_name.size())
+                                         : std::get<Guess>(*step).name.size();
+    if (++count > kMaxBatchSteps || longest_name > kMaxName) return false;
+    if (mutation) bytes += kBytesAddedForMutation;
+  }
+  return !reader.malformed() && bytes <= kMaxMessageBytes - kMaxRequestBytes;
+}
+
+bool vet(Want& want) {
+  if (want.rest.size() > kMaxPath) cut(want.rest, 0);  // it is a hint
+  return want.kind <= Want::Kind::xattrs && want.name.size() <= kMaxName;
+}
+
+bool vet(const AskServers& ask) {
+  if (const auto* report = std::get_if<ReportReads>(&ask.question)) {
+    const auto fits = [](const PastRead& read) { return read.name.size() <= kMaxName; };
+    return report->reads.size() <= kMaxReadsPerReport && std::ranges::all_of(report->reads, fits);
+  }
+  const auto* tree = std::get_if<FetchTree>(&ask.question);
+  return tree ? !tree->folders.empty() && tree->folders.size() <= kTransferFoldersAtOnce
+              : std::holds_alternative<ListQuotas>(ask.question);
+}
+
+// The others hold only numbers.
+bool vet(const auto&) { return true; }
+
+}  // namespace
+
+std::optional<ToDaemon> decode_job_message(std::string_view bytes) {
+  if (bytes_beside_steps(bytes) > kMaxRequestBytes) return std::nullopt;
+  std::optional<ToDaemon> message = decode<ToDaemon>(bytes);
+  if (message && std::visit([](auto& body) { return vet(body); }, *message)) return message;
+  return std::nullopt;
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,151 @@
+"""Speaks to a client daemon's socket as no job would: random_job.py FOLDER VERSION (SEED INODES... | FLOOD)"""
+import contextlib
+import os
+import random
+import socket
+import struct
+import sys
+import time
+
+HELLO, BATCH, WANT, MORE_INOS, ASK_LINK, REPORT, ASK_STATUS, WARM, ASK_LOCK, ASK_SERVERS = range(10)
+CREATE, LINK, REMOVE, RENAME, SET_ATTRIBUTES, RESIZE, WRITE, ZERO, SET_XATTRS, LOCK = range(10)
+FIRST_VERB, FETCH_TREE, LIST_QUOTAS, WORD = 8, 3, 16, 2**64
+address, version = f"/proc/self/fd/{os.open(sys.argv[1], os.O_PATH)}/socket", int(sys.argv[2])
+
+
+def number(value):
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + number(value >> 7)
+
+
+def encode(*parts):
+    return b"".join(number(part) if isinstance(part, int) else number(len(part)) + part for part in parts)
+
+
+def frame(body):
+    return struct.pack("<I", len(body)) + body
+
+
+def connect():
+    daemon = socket.socket(socket.AF_UNIX)
+    daemon.connect(address)
+    return daemon
+
+
+def greet(daemon, command=b"x"):
+    """Returns the job's stream."""
+    daemon.sendall(frame(encode(HELLO, version, b"", command)))
+    while not (length := struct.unpack("<I", daemon.recv(4, socket.MSG_WAITALL))[0]):
+        continue
+    kind, *body = daemon.recv(length, socket.MSG_WAITALL)
+    assert kind == 0, "not welcomed"
+    end = next(at for at, byte in enumerate(body) if byte < 128)
+    return sum((byte & 127) << 7 * at for at, byte in enumerate(body[:end + 1]))
+
+
+class Inventor:
+    """Most of what it makes up is plausible, or nothing would get past the first check."""
+
+    def __init__(self, seed, inodes):
+        self.random, self.known = random.Random(seed), inodes
+
+    def begin(self, stream):
+        self.stream, self.batch, self.made = stream, 0, [stream + 1]
+
+    def rarely(self, odd, usual):
+        return odd if self.random.random() < 0.01 else usual
+
+    def count(self):
+        return self.random.choice([0, 0, 1, 2, 100, 65536, 70000, self.rarely(2**self.random.randrange(65) - 1, 3)])
+
+    def inode(self):
+        usual = self.random.choice(self.random.choice([self.known, self.made]))
+        return self.rarely(self.random.choice([0, self.count(), usual | 1 << self.random.choice([47, 50, 62, 63])]), usual)
+
+    def name(self):
+        return self.rarely(self.random.choice([b"", b"..", b".", b"a/b", b"\0", b"n" * 255, b"n" * 256]), b"%d" % self.random.randrange(6))
+
+    def data(self):
+        return self.random.randbytes(self.random.choice([0, 1, 32, 64, 5000, 65536, 140000]))
+
+    def steps(self):
+        last, out = {"ino": 0, "folder": 0, "time": 0}, b""
+
+        def relative(which, value):
+            change, last[which] = (value - last[which]) % WORD, value
+            return (change << 1 ^ -(change >> 63)) % WORD
+        for _ in range(self.random.choice([0, 1, 1, 1, 2, 5])):
+            verb = self.random.choice([None, CREATE, WRITE, *range(10)])
+            if verb is None:
+                out += self.random.choice([lambda: encode(0, relative("folder", self.inode()), self.name(), 0), lambda: encode(
+                    self.random.randrange(1, 4), relative("ino", self.inode()), self.count())])()
+                continue
+            flags = self.random.choice([0, 0, 1 << self.random.randrange(14), self.rarely(self.random.getrandbits(23), 0)])
+            out += encode(FIRST_VERB + verb, flags, relative("time", self.rarely(self.count(), time.time_ns())))
+            if verb == CREATE:
+                self.made.append(self.made[-1] + 1)
+            if verb not in (REMOVE, RENAME):
+                out += encode(relative("ino", self.made[-1] if verb == CREATE else self.inode()))
+            if verb <= RENAME:
+                out += encode(relative("folder", self.inode()), self.name())
+            out += encode(*{CREATE: lambda: [self.random.choice([0o100644, 0o40755, 0o120777, 0o10644]), self.rarely(b"x", b"")],
+                            RENAME: lambda: [relative("folder", self.inode()), self.name()],
+                            SET_ATTRIBUTES: lambda: [0o755, *(self.count() for _ in range(4))], RESIZE: lambda: [self.count()],
+                            WRITE: lambda: [self.count(), self.data()], ZERO: lambda: [self.count(), self.count()],
+                            SET_XATTRS: lambda: [self.data()],
+                            LOCK: lambda: [self.random.randrange(3), 1, self.count(), self.count()]}.get(verb, list)())
+        return out
+
+    def message(self):
+        kind = self.random.choice([BATCH] * 12 + [WANT] * 8 + [MORE_INOS, ASK_LINK, REPORT, ASK_STATUS, WARM, ASK_LOCK, ASK_SERVERS])
+        if kind == BATCH:
+            self.batch += 1
+            after = self.random.choice([0, 0, self.batch - 1, self.random.randrange(self.batch)])
+            body = encode(self.stream, self.rarely(self.count(), self.batch), self.rarely(self.count(), after), self.steps(), 0)
+        elif kind == WANT:
+            root = self.random.choice([b"\0", b"\1" + self.random.randbytes(32)])
+            body = encode(self.count(), self.rarely(9, self.random.randrange(5)), self.random.randrange(2), self.inode(), self.name(),
+                          self.count()) + root + encode(self.count(), self.count(), self.count(), self.name() + b"/" + self.name())
+        elif kind == ASK_SERVERS:
+            body = self.random.choice([encode(FETCH_TREE, 1, self.inode(), self.count(), self.count(), self.random.randrange(2)),
+                                       encode(LIST_QUOTAS, self.inode())])
+        else:
+            body = encode(*{REPORT: [*(1 for _ in range(8)), 1, self.data(), 1], WARM: [self.inode()],
+                            ASK_LOCK: [1, self.inode(), 0, 1, 0, 1, self.count(), self.count(), 0]}.get(kind, []))
+        whole = bytearray(number(kind) + body)
+        if self.rarely(True, False):
+            whole[self.random.randrange(min(len(whole), 60))] = self.random.randrange(256)
+        return frame(bytes(whole))
+
+
+def talk_at_random(seed, inodes):
+    inventor = Inventor(seed, inodes)
+    for _ in range(150):
+        with connect() as daemon:
+            inventor.begin(greet(daemon))
+            with contextlib.suppress(ConnectionError):
+                for _ in range(inventor.random.randrange(120)):
+                    daemon.sendall(inventor.message())
+                    time.sleep(inventor.random.choice([0, 0, 0, 0.002]))
+                    with contextlib.suppress(BlockingIOError):
+                        daemon.recv(2**20, socket.MSG_DONTWAIT)
+
+
+def flood(how):
+    """Sends until the daemon takes no more, or has been sent a gigabyte's worth."""
+    jobs = [(daemon := connect(), greet(daemon, b"x" * 4096)) for _ in range(1000 if how == "statuses" else 40)]
+    print("connected", flush=True), input()
+    for daemon, stream in jobs:
+        write = encode(FIRST_VERB + WRITE, 0, 0, 2, 0, bytes(2**20))
+        daemon.settimeout(0.05)
+        with contextlib.suppress(OSError):
+            daemon.sendall({"halves": lambda: frame(bytes(2**25))[:-1],
+                            "statuses": lambda: frame(encode(ASK_STATUS)),
+                            "wants": lambda: frame(encode(WANT, 1, 1, 1, 1, b"name", 0, 0, 0, 0, 0, b"")) * 30000,
+                            "batches": lambda: b"".join(frame(encode(BATCH, stream, n + 1, 0, write, 0)) for n in range(25))}[how]())
+    print("sent", flush=True), sys.stdin.read()
+
+
+if sys.argv[3].isdigit():
+    talk_at_random(int(sys.argv[3]), [*map(int, sys.argv[4:])])
+else:
+    flood(sys.argv[3])

@@ -1,0 +1,52 @@
+"""Nothing that one user sends to the socket of a shared host's daemon ends it, or fills its memory."""
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import PYTHON, ROOT
+from test_shared_host import ALICE, EVE, Login
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+
+
+@pytest.fixture
+def host(lab):
+    lab.client("centre", user="0:0").plain("chmod 1777 .")
+    return lab.shared_host("farm")
+
+
+def random_job(host, arguments):
+    newest = re.search(r"kNewestVersion = (\d+)", (ROOT / "src/wire/protocol/version.h").read_text())[1]
+    version = re.search(r"kLocalProtocolVersion = (.*);", (ROOT / "src/wire/protocol/local.h").read_text())[1]
+    program = shutil.copy(ROOT / "tests/system/programs/random_job.py", host.lab.scratch)
+    return Login(host, EVE).start(f"ulimit -n 2048; {PYTHON} {program} {host.folder}/state "
+                                  f"$(({version.replace('kNewestVersion', newest)})) {arguments}", stdin=subprocess.PIPE)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("AHEAD_SEEDS", 3))))
+def test_random_messages_leave_the_daemon_serving(host, seed):
+    Login(host, ALICE).plain("mkdir -m 700 home; echo text >home/file")
+    inodes = Login(host, EVE).plain("mkdir own own/1; seq 99999 >own/2; cat own/2 >/dev/null; stat -c %i . home own own/*").output
+    random_job(host, f"{seed} {' '.join(inodes.split())}").finish()
+    assert Login(host, ALICE).run("cat home/file").output == "text\n"
+    assert Login(host, EVE).run("echo more >more; cat more").output == "more\n"
+
+
+@pytest.mark.parametrize("flood", ["halves", "statuses", "wants", "batches"])
+def test_many_sockets_of_one_user_share_one_budget(host, flood):
+    def most_megabytes():
+        return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{host.pid}/status").read_text())[1]) // 1024
+    Login(host, EVE).plain("ls")
+    before, eve = most_megabytes(), random_job(host, flood)
+    assert eve.read_line() == "connected\n", eve.errors
+    host.link("--cut")
+    eve.tell()
+    assert eve.read_line() == "sent\n", eve.errors
+    assert most_megabytes() - before < 512
+    host.link("--heal")
+    assert Login(host, ALICE).run("echo text >file; cat file").output == "text\n"
+    eve.finish()
+    assert Login(host, EVE).run("cat file").output == "text\n"
