@@ -95,3 +95,18 @@ def test_a_flock_is_free_once_its_holder_has_ended(lab):
     for way in far.run, far.plain:
         way("flock lock true")
         assert near.plain("flock -n lock echo free || echo busy").output == "free\n", way.__name__
+
+
+def test_a_waiting_run_answers_for_a_lost_store_to_a_mapping_and_for_nobody_elses(lab):
+    client = lab.client("client", settings=["patience = '2s'"])
+    writer = client.start(python("""import mmap, os
+file = os.open("file", os.O_RDWR | os.O_CREAT)
+os.write(file, b"old"), os.fsync(file)
+view = mmap.mmap(file, 0)
+print(view[:]), input(), view.write(b"new"), os._exit(0)"""), "--wait", stdin=subprocess.PIPE)
+    bystander = client.start("echo; read -r _", "--wait", stdin=subprocess.PIPE)
+    writer.read_line(), bystander.read_line()
+    lab.server(1, "kill")
+    writer.tell()
+    assert "was saved" in writer.finish(125).errors
+    bystander.tell(), bystander.finish()

@@ -109,11 +109,9 @@ def test_a_job_can_end_while_two_groups_cannot_reach_each_other(lab, end):
 
 
 @pytest.mark.parametrize("inside_a_job", [False, True])
-@pytest.mark.known_bug("a13")
 def test_a_waiting_run_does_not_succeed_without_its_writes(lab, inside_a_job):
-    """README.md: "`ahead run` returns when the command has ended, its output is out and its writes are saved". With `--wait`, and so for all that a
-    job starts on the plain mount, only `close` hears of a lost write, which neither a shell nor `exit` looks at. run_waiting()
-    (src/run/supervisor/start/front.cc:121) then returns 0. A job that runs ahead returns 125."""
+    """With `--wait`, and for all that a job starts on the plain mount, only `close` hears of a lost write. Neither a shell nor
+    `exit` looks at that, so `ahead run` must."""
     ann = lab.client("ann", settings=["patience = '3s'"])
     script = "sh -c 'exec 3>f; echo opened; read go; echo precious >&3'"
     job = (ann.start(f"{BIN}/ahead run --wait -- {script}", stdin=subprocess.PIPE) if inside_a_job

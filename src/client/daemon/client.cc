@@ -75,6 +75,10 @@ class Daemon final : public Client {
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
   bool has_jobs() const override { return jobs_.running() > 0; }
+  void note_lost_writes(pid_t thread, int error) override {
+    asio::post(io_,
+               [this, lineage = lineage_of(thread), error] { jobs_.note_loss(lineage, error); });
+  }
   void serve_job(Fd socket, pid_t peer) override {
     asio::post(io_, [this, socket = std::move(socket), peer]() mutable {
       jobs_.serve({io_, asio::local::stream_protocol(), socket.release()}, peer);

@@ -43,6 +43,9 @@ class Client {
   virtual CacheView cache() const = 0;
   virtual std::string index_path() const = 0;
   virtual bool has_jobs() const = 0;
+  // A program on the mount has been told, in a way that it may not notice, that writes were lost.
+  // So the jobs that it descends from must not end with 0.
+  virtual void note_lost_writes(pid_t thread, int error) = 0;
   // A connection from one of this user's processes, `peer`, to a shared host's socket.
   virtual void serve_job(Fd socket, pid_t peer) = 0;
 

@@ -15,7 +15,8 @@ namespace {
 
 constexpr uint64_t kJobInos = 16 * 1024;
 constexpr size_t kQuestionBytes = 8 * kKiB;  // about the most that the engine keeps for one
-constexpr size_t kMostUses = 1'000'000;      // that are noted for all running jobs together
+constexpr size_t kMostLosers = 1000;
+constexpr size_t kMostUses = 1'000'000;  // that are noted for all running jobs together
 
 std::optional<ucred> peer_of(int socket) {
   ucred peer{};
@@ -34,6 +35,23 @@ Time clock_offset_for_jobs(const Link& link) {
 }
 
 }  // namespace
+
+std::vector<Ancestor> lineage_of(pid_t thread) {
+  std::vector<Ancestor> lineage;
+  for (pid_t at = thread; at > 0;) {
+    const Result<std::string> status = read_file(concat("/proc/", at, "/status"));
+    if (!status) break;
+    const auto last_number_of = [&](const char* key) -> pid_t {
+      const size_t line = status->find(key);
+      if (line == std::string::npos) return 0;
+      return std::stoi(status->substr(status->rfind('\t', status->find('\n', line + 1))));
+    };
+    const pid_t pid = last_number_of("\nTgid:");
+    lineage.push_back({pid, last_number_of("\nNStgid:") ?: pid});
+    at = last_number_of("\nPPid:");
+  }
+  return lineage;
+}
 
 Status JobServer::listen(const Fd& folder) {
   // The folder's own path may be longer than a socket's address.
@@ -284,7 +302,7 @@ void JobServer::handle(const JobPtr& job, AskLock ask) {
       });
 }
 
-void JobServer::handle(const JobPtr& job, AskLink) {
+void JobServer::handle(const JobPtr& job, AskLink ask) {
   const Link& link = engine_.link();
   send(*job, LinkReport{.round_trip = link.timing().round_trip(),
                         .bytes_sent = engine_.router().bytes_sent() - job->sent_before,
@@ -292,7 +310,11 @@ void JobServer::handle(const JobPtr& job, AskLink) {
                         .trouble = engine_.router().trouble(),
                         .space = std::exchange(job->space, {}),
                         .clock_offset = clock_offset_for_jobs(link),
-                        .user = engine_.user()});
+                        .user = engine_.user(),
+                        .is_final = ask.is_final,
+                        .loss = ask.is_final ? job->loss : 0,
+                        .losers = {job->losers.begin(),
+                                   ask.is_final ? job->losers.end() : job->losers.begin()}});
 }
 
 void JobServer::handle(const JobPtr& tool, AskStatus) {
@@ -326,6 +348,17 @@ void JobServer::handle(const JobPtr& tool, AskServers ask) {
   engine_.router().ask(
       std::move(ask.question), Lane::bulk,
       [this, tool, charged = charge(tool, kMiB)](Reply reply) { send(*tool, std::move(reply)); });
+}
+
+void JobServer::note_loss(const std::vector<Ancestor>& lineage, int error) {
+  for (const JobPtr& job : jobs_) {
+    const auto own =
+        std::ranges::find(lineage, static_cast<pid_t>(job->status.pid), &Ancestor::pid);
+    if (own == lineage.end()) continue;
+    job->loss = error;
+    for (auto one = lineage.begin(); one != own && job->losers.size() < kMostLosers; ++one)
+      job->losers.insert(one->own_pid);
+  }
 }
 
 void JobServer::report_trouble() {

@@ -16,6 +16,13 @@
 
 namespace ahead::client {
 
+struct Ancestor {
+  pid_t pid = 0;
+  pid_t own_pid = 0;  // in its own namespace
+};
+// The thread's process, its parent, and so on.
+std::vector<Ancestor> lineage_of(pid_t thread);
+
 class JobServer {
  public:
   JobServer(asio::io_context& io, Engine& engine, const ClientConfig& config)
@@ -32,6 +39,7 @@ class JobServer {
   Status listen(const Fd& folder);
   void serve(asio::local::stream_protocol::socket socket, pid_t pid);
   void report_trouble();
+  void note_loss(const std::vector<Ancestor>& lineage, int error);
   uint64_t running() const { return running_; }  // for any thread
 
  private:
@@ -53,6 +61,8 @@ class JobServer {
     uint64_t last_batch = 0;
     size_t unanswered_bytes = 0, arriving_bytes = 0, unread_bytes = 0;
     bool is_paused = false;
+    int loss = 0;  // see LinkReport
+    std::set<uint32_t> losers;
   };
   using JobPtr = std::shared_ptr<Job>;
 
@@ -74,7 +84,7 @@ class JobServer {
   void handle(const JobPtr& job, Batch batch);
   void handle(const JobPtr& job, Want want);
   void handle(const JobPtr& job, MoreInos);
-  void handle(const JobPtr& job, AskLink);
+  void handle(const JobPtr& job, AskLink ask);
   void handle(const JobPtr& job, AskLock ask);
   void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
   void handle(const JobPtr& tool, AskStatus);

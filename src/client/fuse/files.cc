@@ -211,10 +211,13 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   // The kernel's pages hold these bytes already, and a refusal leaves the version as it is.
   for (MountState* user : request.mount.all_users())
     user->handles.forget_pages(handle.inode->ino());
-  AHEAD_TRY(taken);
   // A mapping can outlast its descriptor, so no close need follow the writing of its pages. And
   // the kernel sends no FSYNC after a synchronous write that has passed by the page cache.
-  if (file->writepage || (handle.direct && (file->flags & O_DSYNC))) AHEAD_TRY(save(handle));
+  if (taken && (file->writepage || (handle.direct && (file->flags & O_DSYNC))))
+    taken = save(handle);
+  if (const std::lock_guard lock(handle.mutex); !taken && file->writepage)
+    request.mount.share.client().note_lost_writes(handle.writer, taken.error().code);
+  AHEAD_TRY(taken);
   request.reply(fuse_reply_write, size);
   return {};
 }
@@ -236,6 +239,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
                 ? save(handle)
                 : handle.inode->report_loss_since(handle.earlier_losses);
   }
+  if (!saved) request.mount.share.client().note_lost_writes(request.thread, saved.error().code);
   const Status unlocked = releasing ? release_locks(request.mount, handle, owner) : Status();
   return saved ? unlocked : saved;
 }

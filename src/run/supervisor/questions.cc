@@ -39,17 +39,18 @@ int set_group(const Note& note) {
 }
 
 // If this fails, the process that asked finds its socket closed, and says so.
-void start_launcher(const Fd& socket) {
+pid_t start_launcher(const Fd& socket) {
   const char* const arguments[] = {"ahead-runtime", kLauncherOption, nullptr};
   const std::string program = "/proc/self/fd/" + std::to_string(kRuntimeFd);
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  pid_t launcher;
+  pid_t launcher = 0;
   if (::posix_spawn_file_actions_adddup2(&actions, socket.get(), STDIN_FILENO) == 0) {
     ::posix_spawn(&launcher, program.c_str(), &actions, nullptr, const_cast<char**>(arguments),
                   nullptr);
   }
   ::posix_spawn_file_actions_destroy(&actions);
+  return launcher;
 }
 
 AskLock to_ask_lock(const Note& note) {
@@ -103,7 +104,7 @@ void Questions::hear() {
   for (int fd; receive_with_descriptor(notes_.get(), bytes, fd, MSG_DONTWAIT) == sizeof note;) {
     const Fd passed(fd);
     if (note.kind == Note::Kind::start_launcher) {
-      start_launcher(passed);
+      launchers_.insert(start_launcher(passed));
     } else if (note.kind == Note::Kind::relayed && note.relayed.si_signo == kWakeSignal) {
       note.question = reinterpret_cast<uint64_t>(note.relayed.si_ptr);  // await_relayed_signals()
       answer(note, 0);

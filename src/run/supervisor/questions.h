@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "base/fd.h"
 #include "run/state/notes.h"
@@ -19,6 +20,8 @@ class Questions {
   int fd() const { return notes_.get(); }
   // How many the daemon has yet to answer.
   size_t open() const { return open_.size(); }
+  // Whether that process was started for a plain program: see runtime/loader/plain_program.h.
+  bool has_launched(pid_t pid) const { return launchers_.contains(pid); }
 
   // Takes every note that has come.
   void hear();
@@ -30,6 +33,7 @@ class Questions {
   std::function<void(ToDaemon)> send_;
   std::function<void(pid_t, int)> on_key_;
   std::unordered_map<uint64_t, Note> open_;  // by question
+  std::unordered_set<pid_t> launchers_;
 };
 
 }  // namespace ahead::run

@@ -99,7 +99,8 @@ void Supervisor::run() {
         for (const pid_t pid : spent) ::kill(pid, SIGKILL);
       });
     }
-    if (status_ != kRunning && !std::exchange(asked_for_totals_, true)) send(AskLink{});
+    if (status_ != kRunning && !std::exchange(asked_for_totals_, true))
+      send(AskLink{.is_final = true});
     if (ended_ && !front_) end_supervisor(0);
   }
 }
@@ -236,7 +237,7 @@ void Supervisor::hear_daemon() {
       const JobLock lock;
       note_space(*link->space);
     }
-    if (asked_for_totals_ && front_) finish_command(*link);
+    if (link->is_final && front_) finish_command(*link);
   }
 }
 
@@ -327,6 +328,13 @@ void Supervisor::finish_command(const LinkReport& link) {
     if (reason.total) account_.waits[reason.name] = reason.total;
   }
   int status = status_;
+  const auto is_plain = [this](uint32_t pid) {
+    return questions_.has_launched(static_cast<pid_t>(pid));
+  };
+  if (status == 0 && std::ranges::any_of(link.losers, is_plain)) {
+    tell_user(lost_writes(link.loss).message);
+    status = W_EXITCODE(125, 0);
+  }
   if (const Status published = account_.publish(options_); !published) {
     tell_user(published.error().message);
     status = W_EXITCODE(125, 0);

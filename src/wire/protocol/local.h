@@ -125,7 +125,10 @@ struct UndoShare {
 
 // Asks for a LinkReport, which the daemon also sends whenever `trouble` changes.
 struct AskLink {
+  bool is_final = false;  // the job's command has ended
+
   AHEAD_FIELDS()
+  AHEAD_ADDED_FIELDS(is_final)
 };
 
 struct LinkReport {
@@ -136,8 +139,15 @@ struct LinkReport {
   std::optional<Space> space;  // if the servers have told of it since the last report
   Time clock_offset = 0;       // as in JobWelcome
   Identity user;               // likewise
+  // The rest is only in the answer to a final AskLink.
+  bool is_final = false;
+  // Writes on the plain mount that were lost, which only a `close` has heard of: an errno, and the
+  // processes that closed, with their ancestors below the job. Each is as it numbers itself.
+  int32_t loss = 0;
+  std::vector<uint32_t> losers;
 
   AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space, clock_offset, user)
+  AHEAD_ADDED_FIELDS(is_final, loss, losers)
 };
 
 // The job cannot go on, as when no server has answered for too long.

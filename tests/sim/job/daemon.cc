@@ -78,7 +78,8 @@ void Daemon::handle(const ToDaemon& message) {
     const uint64_t count = one_of({3, 1000});
     send(InoRange{std::exchange(next_ino_, next_ino_ + count), count});
   }
-  if (std::holds_alternative<AskLink>(message)) send(LinkReport{.round_trip = round_trip()});
+  if (const auto* ask = std::get_if<AskLink>(&message))
+    send(LinkReport{.round_trip = round_trip(), .is_final = ask->is_final});
   if (const auto* batch = std::get_if<Batch>(&message)) submit(*batch);
   if (const auto* want = std::get_if<Want>(&message)) fetch(*want);
 }

@@ -46,4 +46,9 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   return JobClient{std::move(mount), std::move(*mounts), std::move(*socket), std::move(*welcome)};
 }
 
+Error lost_writes(int error) {
+  return {EIO, std::string("not all that the command wrote to the share was saved: ") +
+                   std::strerror(error)};
+}
+
 }  // namespace ahead::run

@@ -16,4 +16,7 @@ struct JobClient {
   JobWelcome welcome;
 };
 
+// For LinkReport::loss.
+Error lost_writes(int error);
+
 }  // namespace ahead::run

@@ -82,11 +82,11 @@ int end_like(int status) {
 }
 
 Result<LinkReport> ask_link(DaemonSocket& daemon) {
-  AHEAD_TRY(daemon.send(AskLink{}));
+  AHEAD_TRY(daemon.send(AskLink{.is_final = true}));
   for (;;) {
     const auto message = daemon.receive();
     AHEAD_TRY(message);
-    if (const auto* link = std::get_if<LinkReport>(&*message)) return *link;
+    if (const auto* link = std::get_if<LinkReport>(&*message); link && link->is_final) return *link;
   }
 }
 
@@ -126,6 +126,7 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   account.bytes_sent = link->bytes_sent;
   account.bytes_received = link->bytes_received;
   AHEAD_TRY(account.publish(options));
+  if (status == 0 && link->loss) return lost_writes(link->loss);
   return status;
 }
 
