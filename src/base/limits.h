@@ -65,6 +65,8 @@ inline constexpr unsigned kIdleMountThreads = 64;
 inline constexpr size_t kMaxJobsOfUser = 4096;
 inline constexpr size_t kJobMessageBytes = 64 * kMiB;  // being read, unanswered, or answered unread
 inline constexpr size_t kMaxWarmingsOfUser = 16;
+inline constexpr size_t kMaxOpenFilesOfJob = 200'000,
+                        kMaxOpenFilesOfJobs = 1'000'000;  // on the share
 
 // Import and export.
 inline constexpr size_t kTransferWindowBytes = 32 * kMiB;  // on their way at once

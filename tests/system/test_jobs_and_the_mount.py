@@ -31,11 +31,8 @@ door = socket.socket(socket.AF_UNIX); door.connect("home/door"), door.send(b"int
 
 
 @pytest.mark.lab(settings=['orphan_grace = "2s"', 'sweep_every = "300ms"'])
-@pytest.mark.known_bug("k4")
 def test_a_removed_file_lasts_while_a_job_has_it_open(lab):
-    """A program keeps an unlinked scratch file on the share open for longer than `orphan_grace`, ten minutes by default. On the
-    plain mount it lasts. In a job the servers collect it, with what had been synced to it, and the program gets ESTALE: the
-    daemon sends KeepOpen only for files that are open on the mount (src/client/daemon/engine.cc:273)."""
+    """A program keeps an unlinked scratch file on the share open for longer than `orphan_grace`, ten minutes by default."""
     client = lab.client("client")
     script = python("""import os, time
 file = os.open(name := f"scratch-{os.getpid()}", os.O_RDWR | os.O_CREAT)
@@ -110,3 +107,40 @@ print(view[:]), input(), view.write(b"new"), os._exit(0)"""), "--wait", stdin=su
     writer.tell()
     assert "was saved" in writer.finish(125).errors
     bystander.tell(), bystander.finish()
+
+
+@pytest.mark.lab(settings=['orphan_grace = "3s"', 'sweep_every = "300ms"'])
+def test_a_removed_file_lasts_while_a_stopped_child_maps_it_or_has_it_open_and_no_longer(lab):
+    client, colleague = lab.client("client"), lab.client("colleague")
+    colleague.plain("echo rotated >log; echo done >closed; head -c 4096 /dev/zero >mapped")
+    numbers = {name: (colleague.mount / name).stat().st_ino for name in ("log", "closed", "mapped")}
+    job = client.start(python("""import ctypes, os, signal
+log, closed, mapped = (os.open(name, os.O_RDWR) for name in ("log", "closed", "mapped"))
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+view = libc.mmap(None, 4096, 3, 1, mapped, 0)
+os.close(mapped)
+if not (child := os.fork()):
+    os.close(closed), os.kill(os.getpid(), signal.SIGSTOP)
+    os.write(log, b"R"), os.fsync(log), print(os.pread(log, 7, 0).decode()), os._exit(0)
+os.waitpid(child, os.WUNTRACED), os.close(log), os.close(closed), print(), input()
+os.kill(child, signal.SIGCONT), os.wait()"""), stdin=subprocess.PIPE)
+    job.read_line()
+    colleague.plain("rm log closed mapped")
+    time.sleep(10)
+    assert [name for name, number in numbers.items() if os.path.exists(colleague.mount / f".ahead-inodes/{number}")] == ["log", "mapped"]
+    job.tell()
+    assert job.finish().output == "Rotated\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+@pytest.mark.lab(settings=['orphan_grace = "2s"', 'sweep_every = "300ms"'])
+@pytest.mark.known_bug("host4")
+def test_a_removed_file_lasts_while_an_undumpable_process_has_it_open(lab):
+    """Unless the supervisor is root's, it cannot read the tables of such a process."""
+    lab.client("centre", user="0:0").plain("chmod 1777 .")
+    assert Login(lab.shared_host("farm"), ALICE).run(python("""import ctypes, os, time
+ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE
+file = os.open("scratch", os.O_RDWR | os.O_CREAT)
+os.unlink("scratch"), os.write(file, b"early "), os.fsync(file), time.sleep(8)
+os.write(file, b"late"), os.fsync(file), print(os.pread(file, 99, 0).decode())""")).output == "early late\n"

@@ -167,6 +167,7 @@ void JobServer::finish(Job& job) {
   count_unread(job);
   set_charge(job.arriving_bytes, 0);
   uses_ -= job.usage.size();
+  keep_open(job, {});
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
   engine_.router().end_stream(*job.stream);
@@ -315,6 +316,19 @@ void JobServer::handle(const JobPtr& job, AskLink ask) {
                         .loss = ask.is_final ? job->loss : 0,
                         .losers = {job->losers.begin(),
                                    ask.is_final ? job->losers.end() : job->losers.begin()}});
+}
+
+void JobServer::handle(const JobPtr& job, OpenFiles files) {
+  if (open_files_ - job->open_files.size() + files.inos.size() > kMaxOpenFilesOfJobs)
+    return send(*job, JobRefused{"your jobs have too many files of the share open"});
+  keep_open(*job, std::move(files.inos));
+}
+
+void JobServer::keep_open(Job& job, std::vector<Ino> inos) {
+  for (const Ino ino : inos) engine_.hold(ino);
+  for (const Ino ino : job.open_files) engine_.release(ino);
+  open_files_ += inos.size() - job.open_files.size();
+  job.open_files = std::move(inos);
 }
 
 void JobServer::handle(const JobPtr& tool, AskStatus) {

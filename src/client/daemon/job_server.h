@@ -61,6 +61,7 @@ class JobServer {
     uint64_t last_batch = 0;
     size_t unanswered_bytes = 0, arriving_bytes = 0, unread_bytes = 0;
     bool is_paused = false;
+    std::vector<Ino> open_files;
     int loss = 0;  // see LinkReport
     std::set<uint32_t> losers;
   };
@@ -78,6 +79,7 @@ class JobServer {
   void count_unread(Job& job);
   void resume_paused();
   void finish(Job& job);
+  void keep_open(Job& job, std::vector<Ino> inos);
   void share_undo();
   void refresh_space();
   void handle(const JobPtr& job, JobHello hello);
@@ -87,6 +89,7 @@ class JobServer {
   void handle(const JobPtr& job, AskLink ask);
   void handle(const JobPtr& job, AskLock ask);
   void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
+  void handle(const JobPtr& job, OpenFiles files);
   void handle(const JobPtr& tool, AskStatus);
   void handle(const JobPtr& tool, Warm warm);
   void handle(const JobPtr& tool, AskServers ask);
@@ -103,6 +106,7 @@ class JobServer {
   const std::shared_ptr<JobServer*> self_ = std::make_shared<JobServer*>(this);
   size_t charged_bytes_ = 0, unread_bytes_ = 0;
   bool has_paused_ = false;
+  size_t open_files_ = 0;
   size_t uses_ = 0;  // in all the jobs' Usages
   std::atomic<uint64_t> running_ = 0;
   std::optional<Space> space_;

@@ -15,6 +15,7 @@
 #include "run/state/id_map.h"
 #include "run/state/local_locks.h"
 #include "run/state/looks.h"
+#include "run/state/open_files.h"
 #include "run/state/overlay.h"
 #include "run/state/own_locks.h"
 #include "run/state/records.h"
@@ -187,8 +188,9 @@ struct Job {
   Heap heap, bulk;
   std::atomic<size_t> huge_bytes;  // at the start of the job's memory
   Process* first_process;
-  uintptr_t signal_entry;  // where a thread of the runtime is as it gets a signal
-  uintptr_t relay_entry;   // see state/relay.h
+  uintptr_t signal_entry;           // where a thread of the runtime is as it gets a signal
+  uintptr_t relay_entry;            // see state/relay.h
+  OpenFilePlaces open_file_places;  // zeros until the first process has started
   List<Checkpoint> checkpoints;
   bool has_idle_zygotes;
   std::atomic<bool> has_spare_cores;  // so a checkpoint that is taken early holds nobody up

@@ -174,6 +174,7 @@ void Supervisor::keep_house(Time now) {
     give_up_if_told_to(now);
   }
   if (status_ == kRunning) send(AskLink{});
+  if (std::optional<OpenFiles> files = open_files_.take()) send(std::move(*files));
   send([&] {
     const JobLock lock;
     checkpoints_.collect(now);

@@ -8,6 +8,7 @@
 #include "run/policy/cuts.h"
 #include "run/supervisor/batches/pipeline.h"
 #include "run/supervisor/interrupts.h"
+#include "run/supervisor/open_files.h"
 #include "run/supervisor/output/declared_folders.h"
 #include "run/supervisor/output/outside.h"
 #include "run/supervisor/questions.h"
@@ -53,6 +54,7 @@ class Supervisor {
   Fd front_;
   Fd wake_;  // an eventfd for the releaser's news
   Account account_;
+  OpenFileSurvey open_files_;
   Checkpoints checkpoints_;
   Worker sender_;
   Worker killer_;

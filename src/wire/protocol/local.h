@@ -166,11 +166,19 @@ struct AskServers {
   AHEAD_FIELDS(question)
 };
 
+// All that the job's processes have open or mapped, which the servers must keep even if it is
+// removed. It replaces the last one. Unanswered.
+struct OpenFiles {
+  std::vector<Ino> inos;
+
+  AHEAD_FIELDS(inos)
+};
+
 // Every Batch gets one Verdict, in order, across reconnects and failovers. By the time the job has
 // it, the cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that
 // a failed batch was wrong about.
 using ToDaemon = std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm,
-                              AskLock, AskServers>;
+                              AskLock, AskServers, OpenFiles>;
 using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused,
                            ClientStatus, WarmProgress, LockReport, UndoShare, Reply>;
 

@@ -406,6 +406,8 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
     case SYS_sigaltstack:
     case SYS_umask:
       return 0;
+    case SYS_process_vm_readv:  // as under Yama; the simulated share collects no removed file
+      return -EPERM;
     default:
       return files_.call(number, arguments);
   }

@@ -7,7 +7,7 @@ import struct
 import sys
 import time
 
-HELLO, BATCH, WANT, MORE_INOS, ASK_LINK, REPORT, ASK_STATUS, WARM, ASK_LOCK, ASK_SERVERS = range(10)
+HELLO, BATCH, WANT, MORE_INOS, ASK_LINK, REPORT, ASK_STATUS, WARM, ASK_LOCK, ASK_SERVERS, OPEN_FILES = range(11)
 CREATE, LINK, REMOVE, RENAME, SET_ATTRIBUTES, RESIZE, WRITE, ZERO, SET_XATTRS, LOCK = range(10)
 FIRST_VERB, FETCH_TREE, LIST_QUOTAS, WORD = 8, 3, 16, 2**64
 address, version = f"/proc/self/fd/{os.open(sys.argv[1], os.O_PATH)}/socket", int(sys.argv[2])
@@ -96,7 +96,7 @@ class Inventor:
         return out
 
     def message(self):
-        kind = self.random.choice([BATCH] * 12 + [WANT] * 8 + [MORE_INOS, ASK_LINK, REPORT, ASK_STATUS, WARM, ASK_LOCK, ASK_SERVERS])
+        kind = self.random.choice([BATCH] * 12 + [WANT] * 8 + [*range(MORE_INOS, OPEN_FILES + 1)])
         if kind == BATCH:
             self.batch += 1
             after = self.random.choice([0, 0, self.batch - 1, self.random.randrange(self.batch)])
@@ -109,7 +109,7 @@ class Inventor:
             body = self.random.choice([encode(FETCH_TREE, 1, self.inode(), self.count(), self.count(), self.random.randrange(2)),
                                        encode(LIST_QUOTAS, self.inode())])
         else:
-            body = encode(*{REPORT: [*(1 for _ in range(8)), 1, self.data(), 1], WARM: [self.inode()],
+            body = encode(*{REPORT: [*(1 for _ in range(8)), 1, self.data(), 1], WARM: [self.inode()], OPEN_FILES: [1, self.inode()],
                             ASK_LOCK: [1, self.inode(), 0, 1, 0, 1, self.count(), self.count(), 0]}.get(kind, []))
         whole = bytearray(number(kind) + body)
         if self.rarely(True, False):

@@ -5,6 +5,7 @@
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/kernel/folder_reader.h"
+#include "run/runtime/mm/table.h"
 #include "run/runtime/syscalls/limits.h"
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/table.h"
@@ -58,6 +59,18 @@ void adopt_cwd() {
   sys(SYS_chdir, "/");
 }
 
+void tell_open_file_places() {
+  const auto at = [](const auto& member) { return reinterpret_cast<uintptr_t>(&member); };
+  const Program& mine = program();
+  const JobLock lock;
+  job().open_file_places = {
+      .descriptors = {at(mine.descriptor_end), at(mine.descriptors[0].ino), sizeof(Descriptor)},
+      .mappings_at = at(mine.mappings),
+      .mappings = MappingTable::ino_table(),
+      .cwd_at = at(mine.cwd),
+      .executable_at = at(mine.executable.ino)};
+}
+
 std::string_view search_path(const char** environment) {
   for (; *environment; environment++) {
     const std::string_view entry = *environment;
@@ -102,6 +115,7 @@ void start_first_program(const InitialStack& stack) {
   take_over_core_limit();
   learn_size_limit();
   adopt_descriptors();
+  tell_open_file_places();
   if (install_filter() < 0)
     die("this kernel does not allow seccomp filters; use `ahead run --wait`");
   checkpoint_in_advance(true);

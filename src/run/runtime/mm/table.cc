@@ -24,6 +24,12 @@ MappingTable* MappingTable::with_room() {
   return table->count_ + kEntriesForOneCall <= kMaxMappings ? table : nullptr;
 }
 
+InoTable MappingTable::ino_table() {
+  const auto* any = reinterpret_cast<const MappingTable*>(kArena);
+  return {reinterpret_cast<uintptr_t>(&any->count_) - kArena,
+          reinterpret_cast<uintptr_t>(&any->entries_[0].ino) - kArena, sizeof(Mapping)};
+}
+
 std::span<Mapping> MappingTable::overlapping(const void* start, size_t length) {
   const auto from = reinterpret_cast<uintptr_t>(start), to = from + std::min(length, ~from);
   const std::span<Mapping> entries = all();

@@ -81,6 +81,8 @@ class MappingTable {
 
   // The process's own, which is made when it is first needed. Null if there is no room for more.
   static MappingTable* with_room();
+  // Relative to a table's address.
+  static InoTable ino_table();
 
   std::span<Mapping> all() { return {entries_, count_}; }
   std::span<Mapping> overlapping(const void* start, size_t length);

@@ -1,0 +1,74 @@
+#include "run/supervisor/open_files.h"
+
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+bool read_memory(pid_t pid, uintptr_t address, void* into, size_t bytes) {
+  const iovec here{into, bytes}, there{reinterpret_cast<void*>(address), bytes};
+  return ::process_vm_readv(pid, &here, 1, &there, 1, 0) == static_cast<ssize_t>(bytes);
+}
+
+bool read_table(pid_t pid, uintptr_t base, const InoTable& table, std::vector<Ino>& inos) {
+  uint32_t count = 0;
+  if (!read_memory(pid, base + table.count_at, &count, sizeof count)) return false;
+  if (count == 0) return true;
+  if (count > std::max<size_t>(kMaxDescriptors, kMaxMappings)) return false;
+  std::string entries((count - 1) * table.stride + sizeof(Ino), '\0');
+  if (!read_memory(pid, base + table.first_at, entries.data(), entries.size())) return false;
+  for (size_t at = 0; at < entries.size(); at += table.stride) {
+    Ino ino;
+    std::memcpy(&ino, &entries[at], sizeof ino);
+    if (ino != Ino::none) inos.push_back(ino);
+  }
+  return true;
+}
+
+std::optional<std::vector<Ino>> files_of(pid_t pid, const OpenFilePlaces& places) {
+  std::vector<Ino> inos(2);
+  uintptr_t mappings = 0;
+  const bool is_read = read_memory(pid, places.cwd_at, &inos[0], sizeof(Ino)) &&
+                       read_memory(pid, places.executable_at, &inos[1], sizeof(Ino)) &&
+                       read_table(pid, 0, places.descriptors, inos) &&
+                       read_memory(pid, places.mappings_at, &mappings, sizeof mappings) &&
+                       (!mappings || read_table(pid, mappings, places.mappings, inos));
+  return is_read ? std::optional(std::move(inos)) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<OpenFiles> OpenFileSurvey::take() {
+  OpenFilePlaces places;
+  std::map<pid_t, pid_t> real_pids;
+  {
+    const JobLock lock;
+    places = job().open_file_places;
+    job().processes.for_each([&](const Process& process) {
+      // One that has ended may yet be rolled back.
+      if (!process.is_outside && (process.state == Process::State::running || process.checkpoint))
+        real_pids[process.pid] = process.real_pid;
+    });
+  }
+  if (places.cwd_at == 0) return std::nullopt;
+  std::erase_if(by_process_, [&](const auto& known) { return !real_pids.contains(known.first); });
+  std::vector<Ino> all;
+  for (const auto& [pid, real_pid] : real_pids) {
+    // If it cannot be read just now, as in execve, it is taken to have what it had.
+    std::vector<Ino>& files = by_process_[pid];
+    if (auto now = real_pid ? files_of(real_pid, places) : std::nullopt) files = std::move(*now);
+    all.insert(all.end(), files.begin(), files.end());
+  }
+  std::erase_if(all, [](Ino ino) { return ino == Ino::none || ino == Ino::root; });
+  std::ranges::sort(all);
+  all.resize(std::min<size_t>(std::ranges::unique(all).begin() - all.begin(), kMaxOpenFilesOfJob));
+  if (all == all_) return std::nullopt;
+  return OpenFiles{all_ = std::move(all)};
+}
+
+}  // namespace ahead::run
