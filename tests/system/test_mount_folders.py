@@ -98,3 +98,14 @@ def test_seekdir_invents_no_name(lab):
         print(len({read_at(place) for place in places} - {b".", b"..", None, *os.listdir(b"folder")}))""")
     assert local(program, lab.scratch).output == "0\n"
     assert lab.client("client").plain(program).output == "0\n"
+
+
+@pytest.mark.parametrize("user", ["owner", "visitor"])
+def test_a_cached_name_gets_nobody_through_a_closed_folder(lab, user):
+    lab.client("root", user="0:0").plain("chmod 777 .")
+    clients = {"owner": lab.client("owner", user="1001:1001"), "visitor": lab.client("visitor", user="1002:1002")}
+    clients["owner"].plain("mkdir -p d/e; echo text >d/e/a; chmod 666 d/e/a")
+    clients[user].plain("cat d/e/a")
+    clients["owner"].plain("chmod 0 d")
+    for attempt in ["cat d/e/a", "echo more >>d/e/a", "ls d/e"]:
+        assert "Permission denied" in clients[user].plain(attempt, status=None).errors, attempt

@@ -57,7 +57,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                  demand_fetcher_.look_again();
                }),
       prefetcher_(fetcher_, user_),
-      demand_fetcher_(fetcher_, prefetcher_),
+      demand_fetcher_(fetcher_, prefetcher_, user_),
       read_leases_(io, config.read_leases && config.clock_keeps_running, fetcher_,
                    std::bind_front(&Router::link, &router_)),
       held_locks_(config.folder + "/locks"),

@@ -105,11 +105,13 @@ void DemandFetcher::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order or
 std::optional<int> DemandFetcher::advance(const std::shared_ptr<Waiter>& waiter) {
   const Want& want = waiter->want;
   const bool names_only = want.kind == Want::Kind::name;
-  // The rest of a path may lead through a folder that is closed.
-  if (waiter->error &&
-      !(names_only && waiter->error == EACCES && !want.rest.empty() && has_metadata(want))) {
-    return waiter->error;
-  }
+  // The rest of a path may lead through a folder that is closed. The answer has brought the first
+  // folder's inode, and if that is the closed one, the cached name must not stand in for an answer.
+  Inode folder;
+  const bool is_refused_further_on =
+      names_only && waiter->error == EACCES && !want.rest.empty() && has_metadata(want) &&
+      cache_.view().find_inode(want.ino, folder) && user_.may(X_OK, folder);
+  if (waiter->error && !is_refused_further_on) return waiter->error;
   if (!want.fresh) {
     if (want.kind == Want::Kind::content) return advance_content(waiter);
     if (has_metadata(want)) return 0;

@@ -14,8 +14,12 @@ class DemandFetcher {
  public:
   using Done = std::function<void(int error)>;
 
-  DemandFetcher(Fetcher& fetcher, Prefetcher& prefetcher)
-      : fetcher_(fetcher), cache_(fetcher.cache()), prefetcher_(prefetcher), read_ahead_(fetcher) {}
+  DemandFetcher(Fetcher& fetcher, Prefetcher& prefetcher, const Identity& user)
+      : fetcher_(fetcher),
+        cache_(fetcher.cache()),
+        prefetcher_(prefetcher),
+        user_(user),
+        read_ahead_(fetcher) {}
 
   // `done` may be called before this returns.
   void want(Want want, Done done);
@@ -49,6 +53,7 @@ class DemandFetcher {
   Fetcher& fetcher_;
   Cache& cache_;
   Prefetcher& prefetcher_;
+  const Identity& user_;
   ReadAhead read_ahead_;
   uint64_t misses_ = 0;
   std::list<std::shared_ptr<Waiter>> waiters_;
