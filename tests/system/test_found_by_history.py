@@ -21,11 +21,9 @@ def ask(program, expression):
 
 
 @pytest.mark.parametrize("way", ["plain", "job"])
-@pytest.mark.known_bug("p1")
 def test_a_file_whose_folder_is_being_closed_is_never_said_to_be_missing(lab, way):
-    """P1. A file always exists, and its owner closes a folder above it while a visitor's call is under way. The call may work, or be
-    refused, but it gets ENOENT, on which `rm -f` and `make` act. The mount takes "out of reach" for "the folder is gone"
-    (src/client/fuse/walk.cc:127), and does the same for an inode by number (names.cc:65), to which a job turns when a file keeps changing."""
+    """P1. A file always exists, and its owner closes a folder above it while a visitor's call is under way. The call may work, or
+    be refused, but must not get ENOENT, on which `rm -f` and `make` act."""
     owner, visitor = lab.client("owner", user="1001:1001"), lab.client("visitor", rtt="100ms", user="1002:1002")
     lab.client("root", user="0:0").plain("chmod 777 .")
     owner.plain("mkdir -p gate/deep; echo >gate/deep/note; setfattr -n user.a -v x gate/deep/note")

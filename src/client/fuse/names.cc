@@ -71,11 +71,8 @@ Status look_up_by_number(Request& request, const char* name) {
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(Ino{number})
                                                        : request.walk().look_up(Ino{number});
-  // ESTALE may also mean that a guess about the call's other path was wrong, as when the source of
-  // a link has gained another link meanwhile. The kernel must then try again.
-  const bool is_gone = !inode && inode.error().code == ESTALE &&
-                       (request.is_self_access() || !request.mount.share.inode(Ino{number}, true));
-  if (is_gone || (inode && is_removed_and_closed(request.mount, *inode))) return Error{ENOENT};
+  // One that is gone gives ESTALE, since the servers say the same of one that is out of reach.
+  if (inode && is_removed_and_closed(request.mount, *inode)) return Error{ENOENT};
   return reply_found(request, kByInodeNode, name, inode);
 }
 

@@ -118,14 +118,19 @@ bool Walk::goes_on(Ino folder, std::string_view name, const Inode& found) const 
 Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
   std::future<Result<Verdict>> earlier;
   if (!open_guesses_.empty()) earlier = share_.submit(steps_of(open_guesses_.take()));
+  Inode known;
+  const bool is_removed = share_.cache().find_inode(folder, known) && known.links == 0;
   Result<Inode> found = share_.fresh_name(folder, name, names_after(paths_, name));
   if (earlier.valid()) {
     const Result<Verdict> verdict = earlier.get();
     AHEAD_TRY(verdict);
     if (!open_guesses_.judge(*verdict)) return start_again();
   }
-  if (!found && found.error().code == ESTALE) return Inode{};  // the folder is gone
-  return found;
+  if (found || found.error().code != ESTALE) return found;
+  // The servers do not say whether the folder is gone or has been closed from above, but a new walk
+  // shows which. If the name is to be made, the kernel walks again only once that has been refused.
+  if (is_removed || goes_on(folder, name, {})) return Inode{};
+  return start_again();
 }
 
 Result<bool> Walk::may_move_folder() {
