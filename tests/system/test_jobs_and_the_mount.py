@@ -56,11 +56,9 @@ def test_a_job_and_a_plain_program_cannot_both_lock_a_folder(lab):
     assert client.run(attempt).output == "busy\n"
 
 
-@pytest.mark.known_bug("k22")
 def test_of_two_clients_that_claim_a_file_by_renaming_it_one_wins_though_the_daemon_cannot_inspect_them(lab):
-    """Two clients rename one file to one new name, as workers claim a task, and both are told that they did. This needs a daemon
-    that may not read its caller's /proc/PID/syscall (src/client/fuse/system_call.cc:144), as under Ubuntu's default Yama setting.
-    The two names are then looked up at different moments, both lead to the file, and the kernel reports success without asking."""
+    """Two clients rename one file to one new name, as workers claim a task. The daemon may not read its caller's
+    /proc/PID/syscall, as under Ubuntu's default Yama setting, so nothing tells it that two look-ups belong to one rename."""
     if os.geteuid() == 0:
         lab.launcher = ["setpriv", "--bounding-set=-sys_ptrace"]
     far, near = lab.client("far", rtt="100ms"), lab.client("near")

@@ -109,3 +109,30 @@ def test_a_cached_name_gets_nobody_through_a_closed_folder(lab, user):
     clients["owner"].plain("chmod 0 d")
     for attempt in ["cat d/e/a", "echo more >>d/e/a", "ls d/e"]:
         assert "Permission denied" in clients[user].plain(attempt, status=None).errors, attempt
+
+
+def test_a_caller_that_cannot_be_inspected_follows_moves_and_wins_no_race_twice(lab):
+    lab.launcher = ["setpriv", "--bounding-set=-sys_ptrace"] * (os.geteuid() == 0)
+    far, near = lab.client("far", rtt="60ms"), lab.client("near")
+    worker = far.start_plain(python(lab, """
+        import mmap
+        ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE
+        while line := input():
+            try: print(eval(line))
+            except OSError as error: print(error.strerror)"""), stdin=subprocess.PIPE)
+
+    def ask(expression):
+        return worker.tell(expression + "\n"), worker.read_line().strip()
+    near.plain("echo -n text >file; mkdir folder")
+    ask("os.stat('file')"), near.plain("mv file moved")
+    assert ask("mmap.mmap(os.open('moved', os.O_RDWR), 0)[:]")[1] == "b'text'"
+    ask("os.stat('folder')"), near.plain("mv folder renamed")
+    assert ask("os.listdir('renamed')")[1] == "[]"
+    for turn in range(12):
+        (near.mount / f"task{turn}").mkdir()
+        time.sleep(0.1), worker.tell(f"os.rename('task{turn}', 'claimed{turn}')\n"), time.sleep(0.025 * turn)
+        try:
+            os.rename(near.mount / f"task{turn}", near.mount / f"claimed{turn}")
+            assert worker.read_line() == "No such file or directory\n"
+        except FileNotFoundError:
+            assert worker.read_line() == "None\n"

@@ -76,6 +76,8 @@ void undo_open(Handles& handles, HandleId id, Ino ino) {
 }
 
 Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
+  // A stand-in is meant for a rename, and has none of the file's pages.
+  if (alias_of(node) && request.walk().met_source_again()) return request.walk().start_again();
   // The kernel lets a writer come this far only if nobody runs the program. It will walk again.
   if (const Node program = node_at(node); program.program && (access_for(file->flags) & W_OK)) {
     AHEAD_TRY(presume_access(request, program.ino, access_for(file->flags)));

@@ -40,11 +40,13 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   if (std::exchange(may_have_ended_, false) && !again) careful_ = false;
   if (doomed_ && again) return Inode{};
   if (!again) found_before_ = found_.ino;
-  folder_ = folder;
-  name_ = name;
+  const Place before{std::exchange(folder_, folder), std::exchange(name_, std::string(name))};
   guess_dot_dots();
   const bool may_doom = !open_guesses_.empty() && goes_on(folder, name, {});
   Result<Inode> found = is_astray(folder) ? start_again() : answer(folder, name);
+  if (!again) has_moved_ = false;
+  if (found && !call_ && !again) found = notice_move(before, *found);
+  last_found_ = found ? *found : Inode{};
   if (found) open_guesses_.note_look_up({folder, name_}, found->ino);
   doomed_ = may_doom && !found && found.error().code == ESTALE;
   if (doomed_) found = Inode{};
@@ -54,7 +56,22 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   return found;
 }
 
+// The two look-ups may be those of a rename that somebody else has just made: see
+// met_source_again(). Only a file can be given a stand-in, since its open can be sent round again.
+Result<Inode> Walk::notice_move(const Place& before, const Inode& found) {
+  if (found.ino == Ino::none || found.ino != last_found_.ino) return found;
+  if (!found.is_folder() && found.links > 1) {
+    const Result<Inode> still = share_.fresh_name(before.folder, before.name);
+    if (still && still->ino == found.ino) return found;
+  }
+  if (!found.is_file() && !found.is_symlink()) return start_again();
+  has_moved_ = true;
+  return found;
+}
+
 Result<Inode> Walk::look_up(Ino ino) {
+  has_moved_ = false;
+  last_found_ = {};
   answer_ = Answer::none;
   Result<Inode> found = confirmed(ino);
   if (found) {
@@ -142,6 +159,7 @@ Result<bool> Walk::may_move_folder() {
 }
 
 bool Walk::met_source_again() const {
+  if (!call_) return has_moved_;
   return !paths_.empty() && paths_[0].goal == Goal::rename_source && found_.ino == found_before_;
 }
 
@@ -212,7 +230,8 @@ Status Walk::change(std::vector<Mutation> mutations) {
     steps.add(mutation);
   }
   answer_ = Answer::none;
-  some_confirmed_ = careful_ = false;
+  some_confirmed_ = careful_ = has_moved_ = false;
+  last_found_ = {};
   Guards guards = share_.client().held_locks().guards_of(thread_);
   const Result<Verdict> verdict = share_.submit(std::move(steps), std::move(guards)).get();
   if (!verdict) return Error{EIO};
@@ -238,7 +257,7 @@ Error Walk::start_again() {
   open_guesses_.take();
   dot_dot_.correct();
   careful_ = true;
-  may_have_ended_ = false;
+  may_have_ended_ = has_moved_ = false;
   answer_ = Answer::none;
   return {ESTALE};
 }

@@ -65,6 +65,8 @@ class Walk {
   bool goes_on(Ino folder, std::string_view name, const Inode& found) const;
   Result<Inode> answer(Ino folder, std::string_view name);
   Result<Inode> fetch(Ino folder, std::string_view name);
+  // For a caller whose call cannot be seen.
+  Result<Inode> notice_move(const Place& before, const Inode& found);
   // How many of `more` held too, from the first on.
   Result<size_t> settle_with(std::span<const Guess> more);
   bool opens_folder() const { return call_ && call_->opens_folder; }
@@ -89,6 +91,9 @@ class Walk {
   Inode found_;
   Ino found_before_{};  // under another name
   enum class Answer : uint8_t { none, guessed, confirmed } answer_{};
+  // These outlast a call, since it may not be known where one ends.
+  Inode last_found_;
+  bool has_moved_ = false;  // `last_found_`, from the name that was looked up before
   // A guess was wrong, and the name was said to be absent so that change() could give the ESTALE.
   bool doomed_ = false;
 };
