@@ -58,12 +58,9 @@ def test_a_moved_folder_is_followed_below_one_that_cannot_be_listed(lab):
         assert shell.finish(None).output == f"{client.mount}/{mode}/home/new/work\nhere\n"
 
 
-@pytest.mark.known_bug("m20")
 def test_a_folder_that_a_rename_did_not_replace_stays_alive(lab):
     """A client renames folder x onto the empty folder y. Just before that is judged, a colleague moves y to z and puts a file in
-    it. The rename passes, since it carries no guess about its target (Goal::rename_target, src/client/fuse/lookup_prediction.cc:80,
-    confirms that look-up by itself). The kernel then marks the folder that it took for y as dead. While anything on that client
-    has it open or stands in it, z is listed as empty there, and its files give ENOENT."""
+    it. The kernel marks as dead whichever folder it took for y, and would list z as empty."""
     near, far = lab.client("near"), lab.client("far", rtt="400ms")
     for delay in 0.3, 0.5, 0.7:
         near.plain(f"mkdir -p {delay}/x {delay}/y")

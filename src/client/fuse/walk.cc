@@ -224,21 +224,45 @@ Status Walk::change(std::vector<Mutation> mutations) {
     open_guesses_ = {};  // from here, the kernel does begin the whole call again
     return start_again();
   }
-  StepWriter steps = steps_of(open_guesses_.take());
-  for (Mutation& mutation : mutations) {
-    mutation.time = share_.client().now();
-    steps.add(mutation);
-  }
+  std::vector<Guess> guesses = open_guesses_.take();
+  const std::optional<Guess> victim = guess_about_victim(mutations[0]);
+  if (victim) guesses.push_back(*victim);
   answer_ = Answer::none;
   some_confirmed_ = careful_ = has_moved_ = false;
   last_found_ = {};
-  Guards guards = share_.client().held_locks().guards_of(thread_);
-  const Result<Verdict> verdict = share_.submit(std::move(steps), std::move(guards)).get();
+  const auto submit = [&] {
+    StepWriter steps = steps_of(guesses);
+    for (Mutation& mutation : mutations) {
+      mutation.time = share_.client().now();
+      steps.add(mutation);
+    }
+    return share_.submit(std::move(steps), share_.client().held_locks().guards_of(thread_)).get();
+  };
+  Result<Verdict> verdict = submit();
+  // The kernel walks again only once, so that is saved for a victim that has been moved.
+  if (victim && verdict && !verdict->conflicts.empty() &&
+      verdict->conflicts.front().step == guesses.size() - 1) {
+    const Result<Inode> now = share_.inode(Ino{victim->value}, true);
+    if (now && now->links == 0) {
+      guesses.pop_back();
+      verdict = submit();
+    }
+  }
   if (!verdict) return Error{EIO};
   open_guesses_ = {};
   if (passed(*verdict)) return {};
   const int error = first_error(*verdict);
   return error == 0 ? start_again() : Error{error};
+}
+
+// After an rmdir, or a rename onto a folder, the kernel marks as dead the folder that it last found
+// under that name. It never lists that one again, so it must be the one that is removed.
+std::optional<Guess> Walk::guess_about_victim(const Mutation& mutation) const {
+  const bool replaces = mutation.verb == Verb::rename && !mutation.has(Mutation::kExchange);
+  if (!last_found_.is_folder() || (!replaces && mutation.verb != Verb::remove)) return std::nullopt;
+  const Guess guess{Aspect::name, replaces ? mutation.to_folder : mutation.folder,
+                    replaces ? mutation.to_name : mutation.name, uint64_t(last_found_.ino)};
+  return guess.ino == folder_ && guess.name == name_ ? std::optional(guess) : std::nullopt;
 }
 
 // They go with every batch, since one call cannot be told from the next that is just like it.

@@ -67,6 +67,7 @@ class Walk {
   Result<Inode> fetch(Ino folder, std::string_view name);
   // For a caller whose call cannot be seen.
   Result<Inode> notice_move(const Place& before, const Inode& found);
+  std::optional<Guess> guess_about_victim(const Mutation& mutation) const;
   // How many of `more` held too, from the first on.
   Result<size_t> settle_with(std::span<const Guess> more);
   bool opens_folder() const { return call_ && call_->opens_folder; }
