@@ -40,12 +40,9 @@ def test_one_users_refused_look_up_does_not_fail_anothers_getcwd(lab, host):
     assert alice.finish().output == f"{host.mount}/home/project/work\n"
 
 
-@pytest.mark.known_bug("m14")
 def test_a_moved_folder_is_followed_below_one_that_cannot_be_listed(lab):
     """Homes lie in a folder of mode 0711. Another client moves the folder in which a program stands, within one home. Its getcwd
-    then gives the old path for good, and every path through `..` fails with ESTALE for good. DentryTracker::place_of lists each
-    folder up to the root to learn the new path (src/client/fuse/dentry_tracker.cc:194-199), and gives up at EACCES. In the
-    control the mode is 0755."""
+    and its paths through `..` must follow. In the control the mode is 0755."""
     root, mover, client = lab.client("root", user="0:0"), lab.client("mover", user="1000:1000"), lab.client("client", user="1000:1000")
     for mode in "755", "711":
         root.plain(f"chmod 755 .; mkdir -m {mode} {mode}; mkdir {mode}/home; chown 1000 {mode}/home")

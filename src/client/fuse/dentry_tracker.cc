@@ -65,7 +65,9 @@ bool DentryTracker::saw(const Place& place, Ino found) {
   const auto occupant = occupants_.find(place);
   if (occupant != occupants_.end() && occupant->second != found) doubt(take(place));
   const auto known = folders_.find(found);
-  if (known == folders_.end() || known->second.place == place) return false;
+  if (known == folders_.end()) return false;
+  known->second.last_seen = place;
+  if (known->second.place == place) return false;
   doubt(found);
   return true;
 }
@@ -100,7 +102,7 @@ void DentryTracker::put(Ino folder, const Place& place) {
   take(known.place);
   if (place == Place{}) return;
   if (const Ino displaced = take(place); displaced != Ino::none) doubt(displaced);
-  occupants_[known.place = place] = folder;
+  occupants_[known.last_seen = known.place = place] = folder;
 }
 
 Ino DentryTracker::take(const Place& place) {
@@ -196,6 +198,7 @@ Result<Place> DentryTracker::place_of(const Inode& folder) {
     const Result<Inode> parent = share_.inode(folder.parent, fresh);
     AHEAD_TRY(parent);
     const Result<std::vector<char>> names = share_.listing(*parent);
+    if (!names && names.error().code == EACCES) return recall_place_of(folder);
     AHEAD_TRY(names);
     for (size_t at = 0; at < names->size();) {
       const auto& name = reinterpret_cast<const ListedName&>((*names)[at]);
@@ -205,6 +208,20 @@ Result<Place> DentryTracker::place_of(const Inode& folder) {
   }
   AHEAD_TRY(share_.inode(folder.ino, true));
   return Error{EAGAIN};
+}
+
+// Its parent cannot be listed, as is usual for the folder that holds everybody's homes. Then the
+// user can reach it only by a name that they have given.
+Result<Place> DentryTracker::recall_place_of(const Inode& folder) {
+  std::unique_lock lock(mutex_);
+  const auto known = folders_.find(folder.ino);
+  if (known == folders_.end()) return Error{EACCES};
+  Place place{folder.parent, known->second.last_seen.name};
+  lock.unlock();
+  const Result<Inode> found = share_.name(place.folder, place.name);
+  AHEAD_TRY(found);
+  if (found->ino != folder.ino) return Error{EACCES};
+  return place;
 }
 
 }  // namespace ahead::client::mount

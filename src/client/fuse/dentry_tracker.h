@@ -42,6 +42,7 @@ class DentryTracker {
  private:
   struct Known {
     Place place;
+    Place last_seen;  // which a doubt does not take away
     uint64_t times = 0;
     int tries_left = 0;  // in doubt, unless 0
     uint64_t tries = 0;
@@ -57,6 +58,7 @@ class DentryTracker {
   // Where the kernel has it afterwards. ENOENT if it has been removed.
   Result<Place> correct(Ino folder, bool fresh);
   Result<Place> place_of(const Inode& folder);
+  Result<Place> recall_place_of(const Inode& folder);
 
   Share& share_;
   SelfAccess& self_access_;
