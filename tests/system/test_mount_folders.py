@@ -73,11 +73,9 @@ def test_a_folder_that_a_rename_did_not_replace_stays_alive(lab):
         os.close(inside), os.close(folder)
 
 
-@pytest.mark.known_bug("m23")
 def test_seekdir_invents_no_name(lab):
     """A program notes its places in a folder with telldir, names are added, and it goes back with seekdir, first to the start and
-    then to the others. readdir gives names that never existed. A place is a byte offset in a copy of the listing, a read at place 0
-    replaces that copy (src/client/fuse/folders.cc:70), and name_at then takes the middle of a record for a name (folders.cc:32-37)."""
+    then to the others."""
     program = python(lab, """
         libc = ctypes.CDLL(None)
         libc.opendir.restype = libc.readdir.restype = ctypes.c_void_p

@@ -5,7 +5,7 @@
 namespace ahead::client::mount {
 namespace {
 
-// A place in a listing: 0 and 1 are "." and "..", and then come the snapshot's byte offsets.
+// A place in a listing: 0 and 1 are "." and "..", and then come the snapshot's entries.
 constexpr off_t kFirstName = 2;
 
 class EntryBuffer {
@@ -28,12 +28,26 @@ class EntryBuffer {
   size_t used_ = 0;
 };
 
-// Empty unless a whole name starts there: seekdir can ask for any place.
-const ListedName* name_at(const Snapshot& snapshot, size_t at) {
-  const size_t size = snapshot.names.size();
-  if (at % alignof(ListedName) != 0 || at >= size || size - at < sizeof(ListedName)) return nullptr;
-  const auto* name = reinterpret_cast<const ListedName*>(&snapshot.names[at]);
-  return name->bytes() <= size - at ? name : nullptr;
+// A seekdir to the start cannot be told from a rewind, and the places that telldir gave must
+// outlast it. So names keep theirs, unless a folder is gone through for so long that most are
+// vacant.
+void renew(std::vector<Snapshot::Entry>& entries, const std::vector<char>& listing) {
+  constexpr size_t kVacanciesKept = 10'000;
+  std::vector<const ListedName*> names;
+  for (size_t at = 0; at < listing.size(); at += names.back()->bytes())
+    names.push_back(reinterpret_cast<const ListedName*>(&listing[at]));
+  if (entries.size() > 2 * names.size() + kVacanciesKept) entries.clear();
+  std::unordered_map<std::string, size_t> places;
+  for (size_t place = 0; place < entries.size(); place++) {
+    entries[place].ino = Ino::none;
+    places[entries[place].name] = place;
+  }
+  for (const ListedName* name : names) {
+    if (is_snapshots_folder(name->ino)) continue;
+    Snapshot::Entry entry{std::string(name->name()), name->ino, name->type};
+    const auto old = places.find(entry.name);
+    (old == places.end() ? entries.emplace_back() : entries[old->second]) = std::move(entry);
+  }
 }
 
 Status open_folder(Request& request, fuse_ino_t node, fuse_file_info* file) {
@@ -55,9 +69,11 @@ Status take_snapshot(Request& request, Handle& handle) {
   const Result<Inode> folder = share.inode(ino);
   AHEAD_TRY(folder);
   if (folder->links == 0) return Error{ENOENT};
-  Result<std::vector<char>> names = share.listing(*folder);
+  const Result<std::vector<char>> names = share.listing(*folder);
   AHEAD_TRY(names);
-  handle.snapshot = {folder->parent, std::move(*names)};
+  if (!handle.snapshot) handle.snapshot.emplace();
+  handle.snapshot->parent = folder->parent;
+  renew(handle.snapshot->entries, *names);
   return {};
 }
 
@@ -72,10 +88,10 @@ Status read_folder(Request& request, fuse_ino_t node, size_t size, off_t place,
   EntryBuffer entries(size);
   if (place == 0 && entries.add(".", ino_of(node), DT_DIR, 1)) place++;
   if (place == 1 && entries.add("..", handle.snapshot->parent, DT_DIR, kFirstName)) place++;
-  while (const ListedName* name = name_at(*handle.snapshot, place - kFirstName)) {
-    place += name->bytes();
-    if (is_snapshots_folder(name->ino)) continue;
-    if (!entries.add(name->name(), name->ino, name->type, place)) break;
+  const std::vector<Snapshot::Entry>& all = handle.snapshot->entries;
+  for (; place >= kFirstName && place - kFirstName < std::ssize(all); place++) {
+    const auto& [name, ino, type] = all[place - kFirstName];
+    if (ino != Ino::none && !entries.add(name, ino, type, place + 1)) break;
   }
   request.reply(fuse_reply_buf, entries.bytes().data(), entries.bytes().size());
   return {};

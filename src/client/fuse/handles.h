@@ -11,8 +11,14 @@ namespace ahead::client::mount {
 
 // A folder's names, as one reader goes through them.
 struct Snapshot {
+  struct Entry {
+    std::string name;
+    Ino ino{};  // none if the name has gone since an earlier pass
+    uint8_t type = 0;
+  };
+
   Ino parent{};
-  std::vector<char> names;  // ListedNames
+  std::vector<Entry> entries;
 };
 
 // The dropping of a file's old pages, which others may count on only once it is over.
