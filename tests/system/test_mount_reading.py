@@ -42,11 +42,9 @@ def test_a_copy_by_the_kernel_has_all_that_was_closed_before_the_open(lab, call)
     assert near.plain("cat copy").output == "first\nsecond\n"
 
 
-@pytest.mark.known_bug("m13")
 def test_a_cache_file_that_was_emptied_is_not_served_as_zeros(lab):
-    """The cache's files are emptied while the daemon runs, as by somebody who is short of disk. The next chunk is written at the
-    descriptor's old offset (src/client/cache/segments.cc:121), which gives the file its expected size again, with a hole. So
-    neither read() nor check() notices that it was cut short, and the chunks in the hole are served as zeros."""
+    """The cache's files are emptied while the daemon runs, as by somebody who is short of disk. The next chunk must not bring one
+    back to its expected size, with a hole."""
     near, far = lab.client("near"), lab.client("far")
     near.plain("seq 5000 >first")
     far.plain("cat first >/dev/null")

@@ -81,7 +81,8 @@ Status Segments::start_segment() {
   while (std::ranges::any_of(segments_, shares_its_slot));
 
   const auto create = [&] {
-    return open_file(path_of(last_number_), O_RDWR | O_CREAT | O_EXCL, reader_ ? 0644 : 0600);
+    return open_file(path_of(last_number_), O_RDWR | O_CREAT | O_EXCL | O_APPEND,
+                     reader_ ? 0644 : 0600);
   };
   auto file = create();
   // Whoever deleted the folder may still be at it.
@@ -99,7 +100,9 @@ Status Segments::start_segment() {
 
 // Writes some of `chunks` with one call, and takes them off its front.
 Status Segments::append(std::span<const ChunkBytes>& chunks) {
-  if (!head_ || segments_.at(head_).size >= segment_bytes()) AHEAD_TRY(start_segment());
+  // If it has been cut short, growing again would hide that.
+  if (!head_ || !check(head_) || segments_.at(head_).size >= segment_bytes())
+    AHEAD_TRY(start_segment());
   Segment& head = segments_.at(head_);
   std::vector<layout::PlacedChunk> placed;
   buffer_.clear();
@@ -123,6 +126,10 @@ Status Segments::append(std::span<const ChunkBytes>& chunks) {
     bytes_ += size - std::exchange(head.size, size);
     head_ = 0;
     return Error{written.error().code, folder_ + ": " + written.error().message};
+  }
+  if (lseek(head.file->get(), 0, SEEK_END) != static_cast<off_t>(end())) {  // just now
+    evict(head_);
+    return {};
   }
   head.size += buffer_.size();
   bytes_ += buffer_.size();
