@@ -45,13 +45,9 @@ def test_a_cache_does_not_outlast_the_history_that_it_came_from(lab):
 
 
 @pytest.mark.lab(servers=2, groups=2, settings=['directory_refresh = "6s"'])
-@pytest.mark.known_bug("x3")
 def test_joining_a_group_opens_its_files_in_every_volume(lab):
-    """Each server asks the directory in its own time. Alice joins a group, and reads a file in a volume whose server has not heard
-    yet, so its inode is cached with hidden content. The client forgets such inodes only at the first Welcome with the new groups
-    (src/client/daemon/engine.cc:106-110), which was the other server's, and refuses hidden content without asking
-    (src/client/fetch/demand_fetcher.cc:30). The file gives EACCES until somebody changes it, even after her client restarts.
-    The control is the same client with its cache emptied."""
+    """Each server asks the directory in its own time. Alice joins a group, and reads a file in a volume whose server has not
+    heard yet, so its inode is cached with hidden content. That must not last."""
     lab.volume("create", "tools", group=2)
     lab.client("root", user="0:0").plain(f"""chmod 755 tools; echo notes | tee first tools/file
         chmod 640 first tools/*; chgrp {PROJECT} first tools/*""")

@@ -114,13 +114,14 @@ Status Engine::on_welcome(const Welcome& welcome) {
     log_info("the user's groups have changed");
     user_.regroup(welcome.user);
     cache_.set_owner(owner_ = owner);
-    cache_.index().forget_hidden_content();
     on_news_();
   }
   if (welcome.has_gone_back && unchecked_.contains(volume))
     log_warning("volume ", uint32_t(volume),
                 " has lost changes that the cache had seen: forgetting it");
   finish_checking(volume, !welcome.has_gone_back);
+  // Each server asks the directory in its own time, so this one may only now know of a new group.
+  cache_.index().forget_hidden_content();
   std::vector<Ino> folders = cache_.index().folders_with_names();
   if (volume == VolumeId::root) {
     for (const Ino folder : folders) router_.expect_use_of(volume_of(folder));

@@ -28,7 +28,7 @@ std::vector<std::string> names_on_path(const Want& want) {
 
 void DemandFetcher::want(Want want, Done done) {
   if (want.kind == Want::Kind::content) {
-    if (want.root == kHiddenContent) return done(EACCES);
+    if (want.root == kHiddenContent) return reveal(want.ino, std::move(done));
     if (want.size > kMaxFileSize) return done(EINVAL);
     want.offset = std::min(want.offset, want.size);
     want.length =
@@ -43,6 +43,19 @@ void DemandFetcher::want(Want want, Done done) {
   }
   if (const auto outcome = advance(waiter)) return waiter->done(*outcome);
   waiters_.push_back(waiter);
+}
+
+// The server that hid it may not yet have heard that the user has joined the file's group.
+void DemandFetcher::reveal(Ino file, Done done) {
+  const auto is_hidden = [this, file] {
+    const auto known = cache_.index().last_known(file);
+    return !known || known->content == kHiddenContent;
+  };
+  if (!is_hidden()) return done(EACCES);
+  fetcher_.fetch({FetchInodes{{file}}},
+                 [is_hidden, done = std::move(done)](Fetcher::Outcome& outcome) {
+                   done(outcome.error ?: is_hidden() ? EACCES : 0);
+                 });
 }
 
 void DemandFetcher::look_again() {

@@ -44,6 +44,7 @@ class DemandFetcher {
   std::optional<int> advance(const std::shared_ptr<Waiter>& waiter);
   std::optional<int> advance_content(const std::shared_ptr<Waiter>& waiter);
 
+  void reveal(Ino file, Done done);
   bool has_metadata(const Want& want) const;
   std::optional<TreeNode> first_missing(Want& want);
   Request::Question question_for(const Want& want) const;
