@@ -98,13 +98,9 @@ class SlowAnswers:
 
 @pytest.mark.lab(servers=2, groups=2, leases=True)
 @pytest.mark.parametrize("verdicts", ["in order", "overtaking"])
-@pytest.mark.known_bug("o7", controls=["in order"])
 def test_a_file_that_its_own_client_has_moved_is_not_left_under_the_lease_of_its_old_folder(lab, verdicts):
-    """A read that starts after a colleague's write has been saved returns the old content.
-
-    A job moves a file, and that verdict waits behind one from another volume. Meanwhile a program on the same client writes the
-    file, and its verdict renews the file's lease under the old folder (src/client/link/lease_holder.cc:244-249). The verdict of
-    the move is then passed over as older (:233), so no recall of the new folder withdraws the file."""
+    """A job moves a file, and that verdict waits behind one from another volume. Meanwhile a program on the same client writes
+    the file, and its verdict renews the file's lease under the old folder. A read after a colleague's write must not be stale."""
     lab.volume("create", "far", group=2)
     office, centre = lab.client("office", "150ms"), lab.client("centre")
     far = SlowAnswers(office, 2)

@@ -230,7 +230,11 @@ void LeaseHolder::take_verdict(const Withheld& withheld, const Judgement& judgem
   const absl::flat_hash_set<Ino> may_have_left(withheld.files_of.begin(), withheld.files_of.end());
   for (const Inode& inode : judgement.verdict.inodes) {
     Version& newest = newest_[inode.ino];
-    if (inode.version < newest) continue;
+    if (inode.version < newest) {
+      // This batch may have moved a file that the later verdict has held under its old folder.
+      if (!inode.is_folder()) drop(inode.ino);
+      continue;
+    }
     newest = inode.version;
     const auto held = inodes_.find(inode.ino);
     if (inode.is_folder()) {
