@@ -121,12 +121,9 @@ def test_a_file_that_its_own_client_has_moved_is_not_left_under_the_lease_of_its
 
 @pytest.mark.lab(settings=['lock_lease = "2s"'])
 @pytest.mark.parametrize("leases", [pytest.param(leases, marks=pytest.mark.lab(leases=leases)) for leases in (False, True)])
-@pytest.mark.known_bug("o8", controls=["False"])
 def test_a_job_that_has_lost_its_lock_shows_nothing_that_it_reads_afterwards(lab, leases):
-    """A job holds a lock, is cut off for longer than `lock_lease`, and comes back. It prints a pair that the lock should have kept whole.
-
-    Only a batch tells a job that it has been fenced (src/server/sequencer/sequencer.cc:219), and a read under a lease makes none
-    (src/run/runtime/vfs/leased_reads.cc:93). Without leases the job ends with an error before it shows anything."""
+    """A job holds a lock, is cut off for longer than `lock_lease`, and comes back. Only a batch tells it that it has been fenced,
+    so it must not go on reading under leases what the lock should have kept whole."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("mkdir books; echo 100 >books/debit; echo 100 >books/credit; : >lock")
     job = paused_job(office, "read credit <books/credit; echo $debit $credit", before="exec 3<lock; flock 3; read debit <books/debit")

@@ -198,11 +198,13 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   if (!index || !job->socket->send_descriptor(index->get()))
     return send(*job, JobRefused{"the client has too many files open to start a job"});
   Leases& leases = engine_.leases();
-  if (leases.uses_fd() >= 0 && job->socket->send_descriptor(leases.uses_fd()))
+  job->guards = engine_.held_locks().guards_of(job->status.pid);
+  // A read under a lease would not tell it that one of those locks has been lost.
+  if (job->guards.empty() && leases.uses_fd() >= 0 &&
+      job->socket->send_descriptor(leases.uses_fd()))
     job->lease_reader = leases.new_reader();
   leases.note_activity();
   job->hello = std::move(hello);
-  job->guards = engine_.held_locks().guards_of(job->status.pid);
   Link& link = engine_.link();
   job->sent_before = engine_.router().bytes_sent();
   job->received_before = engine_.router().bytes_received();

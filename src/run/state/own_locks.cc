@@ -54,7 +54,7 @@ void OwnLocks::apply(Change& change) {
     held.is_whole &= !joins && !overlaps(held, lock);
     if (!overlaps(held, lock)) continue;
     if (held.start < lock.offset) {
-      has_forgotten(lock.owner) |= end_of(lock) < held.end;
+      if (end_of(lock) < held.end) is_unsure_ = has_forgotten(lock.owner) = true;
       held.end = lock.offset;
     } else if (end_of(lock) < held.end) {
       held.start = end_of(lock);
@@ -64,8 +64,10 @@ void OwnLocks::apply(Change& change) {
   }
   freed.notify();
   if (lock.mode == F_UNLCK) return;
-  has_forgotten(lock.owner) |= count_ == kMaxOwnLocks;
-  if (count_ == kMaxOwnLocks) return;
+  if (count_ == kMaxOwnLocks) {
+    is_unsure_ = has_forgotten(lock.owner) = true;
+    return;
+  }
   Held& held = job().heap.make<Held>() = {.ino = lock.ino,
                                           .owner = lock.owner,
                                           .start = lock.offset,
@@ -79,7 +81,7 @@ void OwnLocks::apply(Change& change) {
 }
 
 void OwnLocks::forget_owner(uint64_t owner) {
-  has_forgotten(owner) = true;
+  is_unsure_ = has_forgotten(owner) = true;
   for (Held& held : all_) {
     if (held.owner == owner) drop(held);
   }

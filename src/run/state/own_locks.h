@@ -32,6 +32,10 @@ class OwnLocks {
   void apply(Change& lock) REQUIRES_JOB_LOCK;
   // One of its locks or unlocks has been undone.
   void forget_owner(uint64_t owner) REQUIRES_JOB_LOCK;
+  // It has asked for one on the mount, through a descriptor from outside.
+  void note_untracked() REQUIRES_JOB_LOCK { is_unsure_ = true; }
+  // Needs no lock, and errs towards true.
+  bool may_hold_any() const { return count_ > 0 || is_unsure_; }
 
   EventCount freed;
 
@@ -40,8 +44,9 @@ class OwnLocks {
   bool& has_forgotten(uint64_t owner) { return forgotten_[owner % std::size(forgotten_)]; }
 
   List<Held> all_;
-  uint32_t count_;
-  bool forgotten_[1021];  // by owner: it may have locks that are not here
+  std::atomic<uint32_t> count_;
+  std::atomic<bool> is_unsure_;  // it may have locks that are not here
+  bool forgotten_[1021];         // by owner: it may have locks that are not here
 };
 
 }  // namespace ahead::run

@@ -19,6 +19,10 @@ namespace {
 
 long take(int fd, Mutation lock, bool by_process, bool waits) {
   Descriptor& file = descriptor(fd);
+  if (file.kind != Descriptor::Kind::share && file.id.device == job().settings.device) {
+    const JobLock lock_of_job;
+    job().locks.note_untracked();
+  }
   if (file.kind != Descriptor::Kind::share) return lock_local(fd, lock, by_process, waits);
   lock.ino = file.ino;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {

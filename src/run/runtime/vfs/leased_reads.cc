@@ -89,9 +89,11 @@ bool has_unconfirmed_effects() {
   return std::max(past.change, past.effect) > job().journal.confirmed;
 }
 
-// One more guess costs next to nothing while the process has some in the open batch.
+// One more guess costs next to nothing while the process has some in the open batch. And only a
+// verdict can tell a job that it has lost a lock, under which it believes that it is reading.
 bool may_use_leases() {
-  return thread().leases.are_allowed && !actor().guessing && !has_unconfirmed_effects() &&
+  return thread().leases.are_allowed && !job().locks.may_hold_any() && !actor().guessing &&
+         !has_unconfirmed_effects() &&
          actor().antecedents.doubtful_name <= job().journal.confirmed &&
          lease_clock() >= job().leases_paused_until;
 }
