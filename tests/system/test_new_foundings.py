@@ -25,11 +25,10 @@ def found_again_on_server_3(lab):
 
 @pytest.mark.lab(servers=3, seconds=115)
 @pytest.mark.parametrize("disk", ["repaired", "restored from a copy"])
-@pytest.mark.known_bug("a1")
 def test_a_disk_from_before_a_new_founding_is_not_served(lab, disk):
-    """Nothing ties a store to a log but a position (src/server/cluster/cluster_log.cc:122, etcd_log.cc:117). After "Most disks are lost
-    for good", positions past the survivor's are used again. A server that then gets its old disk back keeps that store, applies the new
-    log on top of it, and votes. Once it leads, files that were saved since are gone or old, and `cluster status` finds nothing wrong."""
+    """After "Most disks are lost for good", positions past the survivor's are used again. A server that then gets its old
+    disk back must not apply the new log on top of that store, or files that were saved since would be gone once it
+    leads."""
     ann = lab.client("ann")
     ann.plain("echo first >f")
     await_spare(lab.folder, 1)

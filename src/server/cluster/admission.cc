@@ -57,6 +57,12 @@ Admission judge_return(const PeerView& view, bool wait_for_all) {
   if (!view.settled) return {wait, "it is asking the other servers about its disk"};
   if (others_work(view)) return {resume};
 
+  // Whichever of the two foundings is the later, this server cannot tell.
+  if (!view.strangers.empty()) {
+    return {wait, concat("the disk of server ", view.strangers.front(),
+                         " is of another founding: empty the data folder of whichever is older")};
+  }
+
   size_t members = 0, witnesses = 0;
   for (const Member& member : view.membership().members) {
     if (!member.votes && member.id != view.self.id) continue;
@@ -89,6 +95,24 @@ Admission judge_founding(const PeerView& view, bool runs_member) {
   });
   if (all_here && my_turn) return {resume};
   return {wait, "every server must be up to found the cluster"};
+}
+
+LogPoint newest_store(const PeerView& view) {
+  const Report* newest = &view.self;
+  for (const Report& peer : view.heard) {
+    if (peer.store_open && peer.applied > newest->applied) newest = &peer;
+  }
+  return {newest->opened_at.value_or(LogPoint{}).term, newest->applied};
+}
+
+std::optional<LogPoint> start_of_volume(const PeerView& view, const ClusterConfig::Guest& volume) {
+  const LogPoint newest = newest_store(view);
+  const bool has_just_come =
+      newest.position == volume.first_position && (newest.position > 0 || !volume.is_attached);
+  const bool hears_all = std::ranges::all_of(view.membership().members, [&](const Member& member) {
+    return view.find(member.id) && view.find(member.id)->store_open;
+  });
+  return has_just_come || hears_all ? std::optional(newest) : std::nullopt;
 }
 
 }  // namespace ahead::server::cluster

@@ -32,4 +32,10 @@ bool others_work(const PeerView& view);
 // waits for it.
 std::string why_no_majority(const PeerView& view);
 
+// Where the newest of the open stores is. The others will copy it.
+LogPoint newest_store(const PeerView& view);
+// Where a volume's log is to begin, or nothing if a server that is not heard may have a newer
+// store.
+std::optional<LogPoint> start_of_volume(const PeerView& view, const ClusterConfig::Guest& volume);
+
 }  // namespace ahead::server::cluster

@@ -22,10 +22,12 @@ constexpr int kMostDoublings = 4;  // of the time that a read of the log may tak
 void ClusterLog::start(Position applied, LogListener& listener) {
   listener_ = &listener;
   applied_ = applied;
-  readers_.reached(applied);
+  readers_.turn_away(true);
   context_.peers.publish([&](Report& self) {
     self.store_open = true;
-    self.applied = self.released = applied;
+    self.opened_at = origin_.point;
+    self.applied = applied;
+    self.released = 0;
   });
   asker_ = std::jthread([this](std::stop_token stop) {
     pthread_setname_np(pthread_self(), "asker");
@@ -92,12 +94,40 @@ void ClusterLog::release(Position position) {
 Status ClusterLog::run(std::stop_token stop) {
   do {
     guide();
+    const auto accepted = accept_store();
+    AHEAD_TRY(accepted);
+    if (!*accepted) continue;
     const auto level = apply_up_to(context_.peers.head(), stop);
     AHEAD_TRY(level);
     if (!*level) continue;
     if (const auto won = try_claim()) AHEAD_TRY(lead(*won, stop));
   } while (readers_.rest(stop, vacant_since_ ? 10ms : context_.config.failure_timeout / 12));
   return {};
+}
+
+Result<bool> ClusterLog::accept_store() {
+  static const Error other_history{EXDEV, "its store is from before the cluster was founded again"};
+  if (accepted_in_ == context_.peers.view().self.founding_id) return true;
+  if (accepted_in_) return other_history;
+  const auto control =
+      context_.etcd_log.control(context_.config.failure_timeout * (1 << read_timeouts_));
+  const bool timed_out = !control && control.error().code == ETIMEDOUT;
+  read_timeouts_ = timed_out ? std::min(read_timeouts_ + 1, kMostDoublings) : 0;
+  if (!control) return false;
+  const auto& [id, start] = control->founding;
+  if (!context_.config.guest && context_.peers.view().self.has_no_past) context_.peers.join(id);
+  if (const Report self = context_.peers.view().self; self.has_no_past || self.founding_id != id)
+    return false;
+  // One that is merely behind the start is replaced like any that the log no longer reaches.
+  if (id != FoundingId::none && origin_.founding != id && origin_.point != start &&
+      origin_.point.position >= start.position) {
+    return other_history;
+  }
+  accepted_in_ = id;
+  readers_.reached(applied_);
+  context_.peers.learn_head(control->head.position);
+  release(applied_);
+  return true;
 }
 
 void ClusterLog::ask_for_readers(std::stop_token stop) {

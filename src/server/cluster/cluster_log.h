@@ -1,7 +1,8 @@
 // The log of a cluster. One thread follows what has committed, claims the sequencer's office when
 // it falls vacant, and makes every call to the listener.
 //
-// It fails with ESTALE when the log no longer reaches back to this server's store.
+// It fails with ESTALE when the log no longer reaches back to this server's store, and with EXDEV
+// when that store is of another history.
 #pragma once
 
 #include "base/clock.h"
@@ -12,9 +13,16 @@ namespace ahead::server::cluster {
 
 class ClusterLog final : public Log {
  public:
-  ClusterLog(const Context& context, std::function<bool()> has_stuck_read,
+  // The store as it is when the log starts.
+  struct Origin {
+    LogPoint point;
+    FoundingId founding{};  // see LineageRow
+  };
+
+  ClusterLog(const Context& context, Origin origin, std::function<bool()> has_stuck_read,
              std::function<void()> on_destroyed)
       : context_(context),
+        origin_(origin),
         has_stuck_read_(std::move(has_stuck_read)),
         on_destroyed_(std::move(on_destroyed)) {}
   ~ClusterLog() override {
@@ -29,6 +37,7 @@ class ClusterLog final : public Log {
   void catch_up(std::function<void(bool)> done) override;
   bool has_room() const override;
   FormatVersion common_version() const override { return context_.peers.view().common_version(); }
+  FoundingId founding() const override { return accepted_in_.value_or(FoundingId::none); }
   void release(Position position) override;
 
   // For a follower's AskHead. It waits.
@@ -36,6 +45,9 @@ class ClusterLog final : public Log {
 
  private:
   Status run(std::stop_token stop);
+  // Nothing is read from the store, or added to it, until this has found it to belong to the log.
+  // False if that cannot be told yet.
+  Result<bool> accept_store();
   // Finds out how far the log reaches, for the readers who enlist.
   void ask_for_readers(std::stop_token stop);
   // False if it must wait for something before it can get to `goal`.
@@ -51,10 +63,12 @@ class ClusterLog final : public Log {
   void guide();
 
   const Context context_;
+  const Origin origin_;
   const std::function<bool()> has_stuck_read_;  // of the store
   const std::function<void()> on_destroyed_;
   LogListener* listener_ = nullptr;
   Position applied_ = 0;
+  std::optional<FoundingId> accepted_in_;
   std::string obstacle_;  // why it is behind
   std::optional<Guidance> guidance_;
   Epoch watched_epoch_{};

@@ -69,6 +69,11 @@ class Reader {
     if (status_) status_ = Error{ENOENT, "etcd holds no cluster: see 'ahead cluster init'"};
     return {};
   }
+  template <class T>
+  T value_if_any() {
+    const api::Found& found = range();
+    return found.pairs().empty() ? T{} : value<T>(found.pairs(0));
+  }
   Epoch epoch() const { return Epoch(revision_); }  // if the last value was the sequencer
 
   template <class T>
@@ -91,6 +96,7 @@ Result<Control> parse_control(const api::TxnResponse& response) {
   control.head = reader.value<Head>();
   control.trimmed = reader.value<Position>();
   control.membership = reader.value<Membership>();
+  control.founding = reader.value_if_any<Founding>();
   return reader.finish(control);
 }
 
@@ -141,9 +147,11 @@ Status EtcdLog::run(const api::TxnRequest& request) {
   return {};
 }
 
-Status EtcdLog::found(const Membership& membership, Position start) {
+Status EtcdLog::found(const Membership& membership, const Founding& founding) {
+  const Position start = founding.start.position;
   api::TxnRequest request;
   require_epoch(request, Epoch::none);
+  if (founding.id != FoundingId::none) put(request, key("founding"), founding);
   put(request, key("sequencer"), ServerId{0});
   put(request, key("head"), Head{.position = start});
   put(request, key("trimmed"), start);
@@ -399,6 +407,7 @@ void EtcdLog::require_epoch(api::TxnRequest& request, Epoch epoch) const {
 void EtcdLog::get_control(Operations* operations) const {
   for (const char* name : {"sequencer", "head", "trimmed"}) get(operations, key(name));
   get(operations, roster_key_);
+  get(operations, key("founding"));
 }
 
 // Records never change, so any member's copy will do. etcd counts every key in a range, whatever

@@ -3,6 +3,7 @@
 //   sequencer    the server that last claimed the office; the key's revision is its epoch
 //   head         where the log ends
 //   trimmed      the log holds only what comes after this position
+//   founding     what the log began with; absent if that was before version 8
 //   roster       the servers
 //   log/<last>   a record: consecutive entries, up to position <last>
 //
@@ -45,12 +46,21 @@ struct LogRecord {
 // it in another place, or even in another volume's log.
 bool are_in_sequence(std::span<const LogRecord> records, Position applied, Head head);
 
+// A store belongs to a log if it is the one that the log began with, or has an entry from it.
+struct Founding {
+  FoundingId id{};  // the same for all the logs of a group
+  LogPoint start;
+
+  AHEAD_FIELDS(id, start)
+};
+
 struct Control {
   Epoch epoch{};
   ServerId holder = 0;
   Head head;
   Position trimmed = 0;
   Membership membership;
+  Founding founding;
 };
 
 class EtcdLog {
@@ -66,8 +76,8 @@ class EtcdLog {
         roster_key_(prefix + "roster"),
         home_(std::move(home)) {}
 
-  // Makes the keys, with a log that starts after `start`, unless they exist.
-  Status found(const Membership& membership, Position start);
+  // Makes the keys, with a log that starts after `founding.start`, unless they exist.
+  Status found(const Membership& membership, const Founding& founding);
 
   // These two are linearizable.
   Result<Control> control(Timeout timeout);

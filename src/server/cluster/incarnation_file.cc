@@ -25,8 +25,11 @@ struct Remembered {
   std::vector<Sighting> sightings;
   Membership membership;
   Birth birth;
+  FoundingId founding_id{};
+  bool has_no_past = false;
 
   AHEAD_FIELDS(id, trusted, mark, sightings, membership, birth)
+  AHEAD_ADDED_FIELDS(founding_id, has_no_past)
 };
 
 Result<Birth> birth_of(const std::string& path) {
@@ -41,6 +44,7 @@ Result<Birth> birth_of(const std::string& path) {
 }  // namespace
 
 Result<std::string> IncarnationFile::recall(const std::string& path, Report& self) {
+  self.has_no_past = true;
   const auto bytes = read_file(path);
   if (!bytes && bytes.error().code == ENOENT) return std::string("its disk is empty");
   AHEAD_TRY(bytes);
@@ -50,6 +54,8 @@ Result<std::string> IncarnationFile::recall(const std::string& path, Report& sel
   if (remembered->id != self.id) {
     return Error{EINVAL, concat(path, " is server ", remembered->id, "'s, not ", self.id, "'s")};
   }
+  self.founding_id = remembered->founding_id;
+  self.has_no_past = remembered->has_no_past;
   self.mark = remembered->mark;
   self.sightings = remembered->sightings;
   if (remembered->membership.version > 0) self.membership = remembered->membership;
@@ -84,6 +90,8 @@ Status IncarnationFile::refresh(Position heads) {
 Status IncarnationFile::save(bool trusted, bool raise) {
   const PeerView view = peers_.view();
   Remembered now{view.self.id, trusted, view.self.mark, view.self.sightings, view.membership()};
+  now.founding_id = view.self.founding_id;
+  now.has_no_past = view.self.has_no_past;
   if (raise) {
     for (const Report& peer : view.heard) now.mark = std::max(now.mark, peer.mark_of(now.id));
     now.mark++;

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <random>
+
 #include "base/clock.h"
 #include "base/durable.h"
 #include "base/log.h"
@@ -19,10 +21,18 @@ constexpr int kGoodLooksToHandOver = 3;
 constexpr int kFailuresToRebuild = 2;
 constexpr int kSilencesToRestart = 20;
 constexpr int64_t kDefragmentAbove = 256 * kMiB;
+constexpr char kLeftBehind[] = "its disk is from before the cluster was founded again";
 
 bool exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0; }
 
 std::string name_of(ServerId id) { return concat("server-", id); }
+
+// An older server could not log it.
+FoundingId new_founding_id(const PeerView& view) {
+  if (view.common_version() < kLineageVersion) return FoundingId::none;
+  std::random_device random;
+  return FoundingId{uint64_t{random()} << 32 | random() | 1};
+}
 
 }  // namespace
 
@@ -32,7 +42,9 @@ Status LocalMember::run(std::stop_token stop) {
   context_.peers.publish([](Report& self) { self.admitted = true; });
   while (rest(stop, context_.peers.view().self.votes ? 500ms : 20ms)) {
     const auto control = context_.etcd_log.control(kCallTimeout);
+    if (control) context_.peers.join(control->founding.id);
     if (control) context_.peers.learn(control->membership);
+    if (context_.peers.take_left_behind()) AHEAD_TRY(incarnation_.trust());
     AHEAD_TRY(start_voting(0, bool(control)));
     if (!control && !founding_) say(control.error().message);
   }
@@ -49,6 +61,12 @@ Status LocalMember::admit(std::stop_token stop) {
     if (!etcd::Process::has_state(places_.member)) {
       if (doubt_.empty()) doubt_ = "its etcd member's files are gone";
     } else if (exists(vouch)) {
+      // No word makes an etcd member of another founding fit to join this one.
+      while (!context_.peers.view().settled && rest(stop, 10ms)) continue;
+      if (!context_.peers.view().strangers.empty()) {
+        AHEAD_TRY(remove_tree(vouch));
+        return doubt_.empty() ? consult_peers(stop) : incarnation_.distrust();
+      }
       log_warning("taking the operator's word that this disk is the latest");
       doubt_.clear();
       AHEAD_TRY(incarnation_.trust());
@@ -60,9 +78,17 @@ Status LocalMember::admit(std::stop_token stop) {
   return consult_peers(stop);
 }
 
+Status LocalMember::check_founding() {
+  if (!context_.peers.take_left_behind()) return {};
+  doubt_ = kLeftBehind;
+  return incarnation_.distrust();
+}
+
 Status LocalMember::consult_peers(std::stop_token stop) {
   do {
     const PeerView view = context_.peers.view();
+    AHEAD_TRY(check_founding());
+    if (!founding_ && !doubt_.empty()) return {};
     const bool wait_for_all = context_.config.wait_for_all && !exists(in_data(kVouchFile));
     const Admission admission = founding_ ? judge_founding(view, context_.config.runs_member())
                                           : judge_return(view, wait_for_all);
@@ -79,9 +105,7 @@ Status LocalMember::consult_peers(std::stop_token stop) {
     doubt_.clear();
     if (founding_) {
       // A founder may bring a store, from a backup or a single server. The others will copy it.
-      founding_start_ = view.self.applied;
-      for (const Report& peer : view.heard)
-        founding_start_ = std::max(founding_start_, peer.applied);
+      proposed_ = {new_founding_id(view), newest_store(view)};
       return {};
     }
     // Once the others have committed alone, nothing rests on what this member ever acknowledged.
@@ -92,6 +116,7 @@ Status LocalMember::consult_peers(std::stop_token stop) {
 
 Status LocalMember::keep_member(std::stop_token stop) {
   while (!stop.stop_requested()) {
+    AHEAD_TRY(check_founding());
     std::string members;
     for (const Member& member : context_.config.membership().members) {
       members += concat(members.empty() ? "" : ",", name_of(member.id), "=", etcd_peer_url(member));
@@ -99,6 +124,7 @@ Status LocalMember::keep_member(std::stop_token stop) {
     if (!doubt_.empty() || (failures_ >= kFailuresToRebuild && !founding_)) {
       if (auto joined = rejoin()) {
         members = *joined;
+        std::ignore = context_.peers.take_left_behind();  // it may only just have happened
         AHEAD_TRY(remove_tree(places_.member));
         context_.etcd.set_damaged(context_.config.own_member(), false);
       } else if (!doubt_.empty()) {
@@ -202,6 +228,10 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
     }
     // The operator's word must not linger until some later start.
     AHEAD_TRY(remove_tree(in_data(kVouchFile)));
+    if (context_.peers.take_left_behind()) {
+      doubt_ = kLeftBehind;
+      return incarnation_.distrust();
+    }
     if (founding_ && !etcd::Process::has_state(places_.member)) continue;
     context_.peers.publish([](Report& self) { self.member_made = true; });
     if (context_.etcd.is_damaged(context_.config.own_member()) &&
@@ -259,11 +289,13 @@ void LocalMember::tend(const etcd::api::StatusResponse& status) {
 Status LocalMember::start_voting(uint64_t learner, bool etcd_works) {
   const PeerView view = context_.peers.view();
   if (founding_) {
-    if (const Status made = context_.etcd_log.found(context_.config.membership(), founding_start_);
-        !made) {
-      say(made.error().message);
+    const Status made = context_.etcd_log.found(context_.config.membership(), proposed_);
+    const auto control = made ? context_.etcd_log.control(kCallTimeout) : made.error();
+    if (!control) {
+      say(control.error().message);
       return {};
     }
+    context_.peers.join(control->founding.id);  // another founder may have been first
     AHEAD_TRY(incarnation_.trust());
     set_founding(false);
     return remove_tree(in_data(kFoundFile));

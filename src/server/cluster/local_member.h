@@ -32,6 +32,8 @@ class LocalMember {
  private:
   // Decides whether this disk is to be trusted: by its own signs, or else by what the peers know.
   Status admit(std::stop_token stop);
+  // Distrusts the disk if the others have turned out to be of another founding.
+  Status check_founding();
   Status consult_peers(std::stop_token stop);
   Status keep_member(std::stop_token stop);
   // Swaps this server's member for a learner. Returns etcd's members, as "name=url,...".
@@ -53,7 +55,7 @@ class LocalMember {
   const Places places_;
   std::string doubt_;
   bool founding_ = false;
-  Position founding_start_ = 0;
+  Founding proposed_;              // while it is founding
   uint64_t sequencer_probes_ = 0;  // at the last look
   int good_looks_ = 0;  // in a row, at which the sequencer's disk had finished another probe
   int failures_ = 0;    // of the member, in a row

@@ -5,6 +5,7 @@
 
 #include "base/durable.h"
 #include "base/log.h"
+#include "server/cluster/admission.h"
 #include "server/cluster/cluster_log.h"
 #include "server/cluster/disk_health.h"
 #include "server/cluster/etcd/tip.h"
@@ -174,6 +175,7 @@ struct Node::Parts {
   Status keep_following_host(std::stop_token stop) {
     do {
       const Report own = host.peers.view().self;
+      if (!own.has_no_past) peers.join(own.founding_id);
       peers.learn(own.membership);
       peers.publish([&](Report& self) {
         std::tie(self.trusted, self.admitted, self.member, self.votes, self.full, self.trouble,
@@ -182,6 +184,12 @@ struct Node::Parts {
       });
     } while (rest(stop, config.failure_timeout / 12));
     return {};
+  }
+
+  bool found_guest_log() {
+    const PeerView view = peers.view();
+    const auto start = start_of_volume(view, *config.guest);
+    return start && !view.self.has_no_past && etcd_log.found({}, {view.self.founding_id, *start});
   }
 
   // Finds out when its store has caught up, and founds a guest's log if that is new.
@@ -197,9 +205,8 @@ struct Node::Parts {
         auto control = etcd_log.control(1s);
         // While the host votes, its own keys show that this etcd has not just lost everything.
         if (!control && control.error().code == ENOENT && config.guest && self.votes &&
-            etcd_log.found({}, std::max(config.guest->first_position, self.applied))) {
+            found_guest_log())
           control = etcd_log.control(1s);
-        }
         if (!control) continue;
         goal = control->head.position;
         peers.learn(control->epoch);
@@ -259,7 +266,12 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   Report self{.id = config.id,
               .client_address = public_address(options),
               .membership = config.membership()};
-  if (options.host) self.membership = options.host->parts_->peers.view().membership();
+  if (options.host) {
+    const Report host = options.host->parts_->peers.view().self;
+    self.membership = host.membership;
+    self.founding_id = host.founding_id;
+    self.has_no_past = host.has_no_past;
+  }
   self.lacks_volumes = !options.host;  // until set_guests()
   const auto doubt =
       options.host ? std::string() : IncarnationFile::recall(folder + "/memory", self);
@@ -316,7 +328,8 @@ Status Node::erase_log_of_guest(const std::string& name) {
 std::unique_ptr<Log> Node::open_log(Store& store) {
   parts_->lender.set_store(&store);
   store.mend_from([this](const Hash& hash) { return borrow_chunk(parts_->peers, hash); });
-  auto log = std::make_unique<ClusterLog>(parts_->context,
+  const ClusterLog::Origin origin{store.point(), store.founding()};
+  auto log = std::make_unique<ClusterLog>(parts_->context, origin,
                                           std::bind_front(&Store::has_stuck_read, &store), [this] {
                                             parts_->set_log(nullptr, nullptr);
                                             parts_->lender.set_store(nullptr);

@@ -132,6 +132,7 @@ PeerView Peers::view() const {
   PeerView view{.self = self_, .settled = true};
   for (const auto& [id, peer] : peers_) {
     if (peer.report) view.heard.push_back(*peer.report);
+    if (peer.stranger) view.strangers.push_back(id);
     view.settled &= peer.tried;
   }
   return view;
@@ -155,6 +156,38 @@ void Peers::learn(Epoch epoch) {
       self.leading = false;
     }
   });
+}
+
+void Peers::join(FoundingId founding) {
+  std::lock_guard lock(mutex_);
+  enter(founding);
+}
+
+bool Peers::take_left_behind() {
+  std::lock_guard lock(mutex_);
+  return std::exchange(is_left_behind_, false);
+}
+
+void Peers::enter(FoundingId founding) {
+  const FoundingId before = std::exchange(self_.founding_id, founding);
+  if (std::exchange(self_.has_no_past, false) || before == founding) return;
+  is_left_behind_ = true;
+  self_.trusted = self_.informed = self_.leading = false;
+  self_.epoch = Epoch::none;
+  self_.head = self_.membership.version = 0;
+  self_.sightings.clear();
+  for (auto& [id, peer] : peers_) peer.report.reset();
+}
+
+// An empty disk has nothing to lose. Any other goes over only to a majority that works without it.
+void Peers::consider_joining(const Report& report) {
+  if (config_.guest || report.has_no_past) return;  // a guest follows its host
+  const size_t voters = std::ranges::count_if(peers_, [&](const auto& entry) {
+    const std::optional<Report>& other = entry.second.stranger;
+    return other && other->votes && other->founding_id == report.founding_id;
+  });
+  if (self_.has_no_past || (!self_.votes && voters >= report.membership.majority()))
+    enter(report.founding_id);
 }
 
 void Peers::learn_head(Position committed) {
@@ -181,7 +214,7 @@ void Peers::tick() {
   std::lock_guard lock(mutex_);
   for (auto& [id, peer] : peers_) {
     if (!std::exchange(peer.asked, true)) {
-      AskReport ask;
+      AskReport ask{.founding_id = self_.founding_id};
       if (peer.report && peer.report->membership.version < self_.membership.version)
         ask.membership = self_.membership;
       peer.link->call(Question(ask), [this, id](auto body) { on_report(id, body); });
@@ -190,6 +223,7 @@ void Peers::tick() {
     } else if (peer.silent_ticks >= kTicksToFail) {
       if (peer.report) log_warning("server ", id, " has fallen silent");
       peer.report.reset();
+      peer.stranger.reset();
       peer.tried = true;
     }
   }
@@ -205,7 +239,13 @@ void Peers::on_report(ServerId id, const Result<std::string>& body) {
   auto report = body ? decode<Report>(*body) : std::nullopt;
   if (report && report->id != id) report.reset();
   if (peer.report && !body) log_warning("lost server ", id, ": ", body.error().message);
-  peer = {.link = peer.link, .report = report, .tried = true};
+  peer = {.link = peer.link, .stranger = report, .tried = true};
+  if (report) consider_joining(*report);
+  if (report && !report->has_no_past &&
+      (self_.has_no_past || report->founding_id != self_.founding_id)) {
+    return find_sequencer();
+  }
+  std::swap(peer.report, peer.stranger);
   if (report) {
     auto seen = std::ranges::find(self_.sightings, id, &Sighting::id);
     if (seen == self_.sightings.end()) seen = self_.sightings.insert(seen, {.id = id});
@@ -240,13 +280,19 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
   if (serial < self_.membership.next_id && self_.membership.was_removed(serial)) {
     // The membership is all that it gets, so that it stops by itself.
     const Error refusal{EINVAL, concat("server ", serial, "'s credentials have been revoked")};
-    const Report bare{.id = self_.id, .membership = self_.membership, .trouble = refusal.message};
+    const Report bare{.id = self_.id,
+                      .membership = self_.membership,
+                      .trouble = refusal.message,
+                      .founding_id = self_.founding_id};
     return connection->send(
         encode(wants_report ? reply_with(call->id, encode(bare)) : reply_with(call->id, refusal)));
   }
   if (wants_report) {
-    const std::optional<Membership>& told = std::get<AskReport>(call->request).membership;
-    if (told && told->version > self_.membership.version && told->find(self_.id)) adopt(*told);
+    const auto& [told, founding] = std::get<AskReport>(call->request);
+    if (told && told->version > self_.membership.version && told->find(self_.id)) {
+      if (self_.has_no_past && !config_.guest) enter(founding);
+      if (founding == self_.founding_id) adopt(*told);
+    }
     return connection->send(encode(reply_with(call->id, encode(self_))));
   }
   lock.unlock();

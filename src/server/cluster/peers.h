@@ -18,6 +18,8 @@ struct PeerView {
   Report self;
   std::vector<Report> heard;  // from the other members, within the failure timeout
   bool settled = false;       // each of the others has answered, refused or timed out at least once
+  // Members that answer, but from another founding. For all other purposes they are silent.
+  std::vector<ServerId> strangers;
 
   const Membership& membership() const { return self.membership; }
   const Report* find(ServerId id) const;
@@ -54,6 +56,10 @@ class Peers {
   // Ignored unless it is newer than what is known.
   void learn(const Membership& membership);
   void learn(Epoch epoch);
+  // Unless it is of that founding already, it forgets all that it knew of the one before.
+  void join(FoundingId founding);
+  // Whether that has happened since the last call, to a server whose disk was not empty.
+  bool take_left_behind();
   void learn_head(Position committed);
   Position head() const;
   Position applied() const;
@@ -83,7 +89,8 @@ class Peers {
   struct Threads;
   struct Peer {
     std::shared_ptr<PeerLink> link;
-    std::optional<Report> report;  // dropped when it falls silent
+    std::optional<Report> report;    // dropped when it falls silent
+    std::optional<Report> stranger;  // in its place, if it is of another founding
     bool asked = false;
     bool tried = false;
     // Silence is counted in this server's own ticks, so that its own pause is not the peer's.
@@ -94,6 +101,8 @@ class Peers {
   void on_report(ServerId id, const Result<std::string>& body);
   void on_call(const std::shared_ptr<Connection>& connection, std::string message);
   void adopt(const Membership& membership);
+  void enter(FoundingId founding);
+  void consider_joining(const Report& report);
   void find_sequencer();
 
   const ClusterConfig& config_;
@@ -103,6 +112,7 @@ class Peers {
 
   mutable std::mutex mutex_;
   Report self_;
+  bool is_left_behind_ = false;
   std::map<ServerId, Peer> peers_;
 };
 

@@ -93,6 +93,14 @@ Status serve_in_cluster(const Instance& instance, Node& node, std::stop_token st
     const Status served =
         serve(instance, stop, [&](Store& store) { return Result(node.open_log(store)); });
     if (served) break;
+    if (served.error().code == EXDEV) {
+      // It may be the only copy of writes that the new founding lacks.
+      const std::string store = store_folder(instance.config);
+      const std::string aside = concat(store, ".set-aside-", wall_time() / 1ms);
+      log_warning(served.error().message, ", so it is now ", aside, ": delete that when you like");
+      AHEAD_TRY(rename_path(store, aside));
+      continue;
+    }
     if (served.error().code != ESTALE) return served;
     log_warning(served.error().message);
     const Status replaced = node.replace_store(store_folder(instance.config), stop);

@@ -73,6 +73,7 @@ Result<std::unique_ptr<Store>> Store::load(Result<std::unique_ptr<Database>> dat
   if (share) AHEAD_TRY(check_cluster_version(*share));
   store->applied_ = progress->applied;
   store->point_ = {last_term_of(lineage), progress->applied};
+  store->founding_ = lineage.founding;
   store->continued_ = progress->continued;
   return store;
 }

@@ -39,6 +39,7 @@ class Store {
   Position applied() const { return applied_; }
   // No read that has finished shows anything later.
   LogPoint point() const;
+  FoundingId founding() const { return founding_; }  // as it was when the store was opened
   // Returns the position up to which it is now durable.
   Result<Position> flush();
   // Makes `folder`, mostly of hard links, which opens as a store with the present state.
@@ -82,6 +83,7 @@ class Store {
 
   mutable std::mutex point_mutex_;
   LogPoint point_;
+  FoundingId founding_{};
 
   // Making one takes the database's lock, so readers share it until the next write.
   mutable std::mutex sharing_;

@@ -77,7 +77,8 @@ Status Resident::serve(std::stop_token stop) {
   if (!premises_.node) return cluster::serve_alone(instance, stop);
 
   cluster::ClusterConfig peers = *premises_.cluster;
-  peers.guest = {name_of(entry_.id, generation_), entry_.first_position, entry_.seat};
+  peers.guest = {name_of(entry_.id, generation_), entry_.first_position, entry_.seat,
+                 entry_.is_attached};
   const auto node = cluster::Node::start({.config = peers,
                                           .data = folder_,
                                           .credentials = config.credentials,

@@ -56,6 +56,7 @@ struct ClusterConfig {
     std::string name;  // of the volume and its generation: a route, and part of its keys in etcd
     uint64_t first_position = 0;
     uint32_t seat = 0;
+    bool is_attached = false;
   };
   std::optional<Guest> guest;
 

@@ -6,6 +6,7 @@
 
 #include "server/cluster/peers/membership.h"
 #include "server/log/log.h"
+#include "wire/protocol/lineage.h"
 #include "wire/protocol/volumes.h"
 
 namespace ahead::server::cluster {
@@ -60,6 +61,11 @@ struct Report {
   // after two more it has all that they hold now. 0 if there are no such volumes.
   uint64_t volume_laps = 0;
 
+  // All the above is about the logs of this founding, and means nothing in another.
+  FoundingId founding_id{};
+  bool has_no_past = false;           // its disk was empty, and it has yet to hear of any founding
+  std::optional<LogPoint> opened_at;  // where its store was, for a log that is to be founded on it
+
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
   bool holds(Position position) const {
@@ -74,7 +80,7 @@ struct Report {
   AHEAD_FIELDS(id, client_address, membership, trusted, founding, mark, sightings, tip_term,
                tip_index, admitted, member_made, member, votes, informed, epoch, leading, sequencer,
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
-  AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps)
+  AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at)
 };
 
 struct Nothing {
@@ -86,9 +92,10 @@ struct AskReport {
   // For a server that knows an older one. With an empty disk it knows only its configuration, and
   // all the peers that are named there may have been replaced.
   std::optional<Membership> membership;
+  FoundingId founding_id{};  // of that
 
   AHEAD_FIELDS()
-  AHEAD_ADDED_FIELDS(membership)
+  AHEAD_ADDED_FIELDS(membership, founding_id)
 };
 
 // Only the sequencer answers, once it has confirmed that it is one: no server had applied more than
