@@ -11,7 +11,9 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           action: "`ahead cluster status` says how many more may fail."
       - alert: AheadVolumeHasNoSequencer
-        expr: max by (volume) (ahead_volume_sequencer) == 0 or absent(ahead_volume_sequencer{volume="0"})
+        expr: >
+          max by (volume) (ahead_volume_sequencer) == 0 or absent(ahead_volume_sequencer{volume="0"})
+          or (max by (volume) (ahead_volume_exists) unless max by (volume) (ahead_volume_sequencer))
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -89,3 +91,17 @@ groups:
         annotations:
           summary: "Over a fifth of all batches fail, so many jobs are being rolled back."
           action: "`ahead run --explain` on a slow job names the files."
+      - alert: AheadVolumeIsLost
+        expr: max by (volume) (ahead_volume_lost) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Volume {{ $labels.volume }} has an empty store, so all work in it fails."
+          action: "Put its disk back, or run `ahead restore --volume`."
+      - alert: AheadServerHasNoVote
+        expr: ahead_votes == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is up, but does not count towards its group's majority."
+          action: "`ahead cluster status` says what it waits for."

@@ -6,6 +6,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="aheadfs", instance="a"}', values: 1x120}
+      - {series: 'ahead_volume_exists{instance="a", volume="0"}', values: 1x120}
+      - {series: 'ahead_votes{instance="a"}', values: 1x50 0x3 1x66}
       - {series: 'ahead_volume_sequencer{instance="a", volume="0"}', values: 1x50 0x69}
       - {series: 'ahead_volume_sequencer{instance="b", volume="0"}', values: 0x50 1x69}
       - {series: 'ahead_volume_log_position{instance="a", volume="0"}', values: 100+100x120}
@@ -26,6 +28,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="aheadfs", instance="c"}', values: 0x120}
+      - {series: 'ahead_volume_lost{instance="a", volume="1"}', values: 1x120}
+      - {series: 'ahead_votes{instance="a"}', values: 0x120}
       - {series: 'ahead_volume_sequencer{instance="a", volume="0"}', values: 0x120}
       - {series: 'ahead_volume_sequencer{instance="a", volume="1"}', values: 1x109 0 1 0 1 0 1 0 1 0 1 1}
       - {series: 'ahead_volume_log_position{instance="a", volume="0"}', values: 100+100x120}
@@ -56,3 +60,5 @@ tests:
           - {labels: '{alertname="AheadSequencerIsSaturated"}', value: 1}
           - {labels: '{alertname="AheadAnswersAreSlow"}', value: 1}
           - {labels: '{alertname="AheadClientsAreFighting"}', value: 1}
+          - {labels: '{alertname="AheadVolumeIsLost"}', value: 1}
+          - {labels: '{alertname="AheadServerHasNoVote"}', value: 1}

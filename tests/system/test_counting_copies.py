@@ -110,11 +110,8 @@ def test_a_server_that_is_removed_with_another_servers_folder_is_revoked_in_ever
         assert is_shut_out, removal.output
 
 
-@pytest.mark.known_bug("c11")
 def test_a_lone_server_whose_disk_is_empty_does_not_serve_an_empty_share(lab):
-    """docs/cluster.md says that without the file `found` a server never starts a new cluster, "so a disk that failed to mount cannot
-    come up as an empty share". For one host, `init` writes no such file (src/tools/admin/cluster_commands.cc:111) and serve_alone()
-    asks for none (src/server/cluster/serve.cc:63). Saved files are then reported absent, and new ones are saved under the mount point."""
+    """Saved files would be reported absent, and new ones saved under the mount point."""
     lab.client("ann").plain("echo saved >f")
     lab.server(1, "wipe")
     with server(lab.folder, 1):

@@ -2,10 +2,12 @@
 import re
 import shutil
 import time
+import urllib.error
+import urllib.request
 
 import pytest
 from cluster_rig import await_spare, data, fresh_client, server, spare_host
-from harness import BIN, Job, ahead
+from harness import BIN, Job, ahead, eventually
 from operator_rig import HASTY, ends_within
 
 
@@ -23,11 +25,8 @@ def lose_every_disk_of_group_2(lab):
 
 
 @pytest.mark.lab(servers=6, groups=2, seconds=115)
-@pytest.mark.known_bug("a7")
 def test_a_volume_whose_group_was_lost_can_be_restored_from_a_backup(lab):
-    """A group that is founded again with no store makes an empty one for each of its volumes, without a root, which only `volume create` gives
-    it. That refuses, since the table has the volume (src/tools/admin/volume_commands.cc:162), `restore --volume` fails with ESTALE
-    (restore.cc:228), and a volume cannot be deleted. So the path is dead for good, and every later backup of the share fails too."""
+    """A group that is founded again with no store has an empty one for each of its volumes, without a root."""
     lose_every_disk_of_group_2(lab)
     lab.volume("create", "chip", group=2, status=None)
     ahead(f"restore {lab.folder} file --volume chip --patience 15s", lab.scratch)
@@ -36,11 +35,9 @@ def test_a_volume_whose_group_was_lost_can_be_restored_from_a_backup(lab):
 
 
 @pytest.mark.lab(seconds=115)
-@pytest.mark.known_bug("a8")
 def test_a_single_server_keeps_its_volumes_when_it_becomes_a_cluster(lab):
-    """docs/cluster.md says to move `data/store`, which is only the root volume. The new servers make empty stores for the others
-    (src/server/cluster/node.cc:184), and `cluster status` calls them "served" (src/tools/admin/volumes.cc:64) and ends with status 0,
-    though every call there fails with EIO. Their only copy is on the server that the operator now believes to be spare."""
+    """The operator moves only `data/store`, which is the root volume. The others must not then be called served, since
+    their only copy is on a server that is believed to be spare."""
     lab.volume("create", "chip")
     ann = lab.client("ann")
     ann.plain("echo a >a; echo b >chip/b")
@@ -57,11 +54,9 @@ def test_a_single_server_keeps_its_volumes_when_it_becomes_a_cluster(lab):
 
 
 @pytest.mark.lab(servers=2, groups=2, seconds=115)
-@pytest.mark.known_bug("a19")
 def test_draining_a_server_whose_disk_is_not_mounted_loses_nothing(lab):
-    """A single server that starts without its disk makes an empty store for each of its volumes, and a move takes that for the volume, though it
-    has no root (src/server/volumes/resident.cc:77, mover.cc). So `group drain`, the obvious answer to a sick server, succeeds. When the disk is
-    mounted again, the server finds its true copy obsolete, and deletes it (src/server/volumes/host.cc:208)."""
+    """`group drain` is the obvious answer to a sick server. If it moved an empty store, the server would delete the true
+    copy as obsolete once its disk was mounted again."""
     lab.volume("create", "chip", group=2)
     ann = lab.client("ann")
     ann.plain("echo precious >chip/f")
@@ -78,3 +73,84 @@ def test_draining_a_server_whose_disk_is_not_mounted_loses_nothing(lab):
     time.sleep(3)
     assert lab.on_server_disk("precious"), re.findall("removing .*", lab.logs()["server-2"])
     assert fresh_client(lab, settings=HASTY).plain("cat chip/f").output == "precious\n"
+
+
+def health(lab, number):
+    try:
+        return urllib.request.urlopen(f"http://{lab.server_config(number)['metrics']}/health", timeout=10).read().decode()
+    except urllib.error.HTTPError as error:
+        return f"{error.code} {error.read().decode()}"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_volume_without_its_folder_is_said_to_be_lost_until_that_is_back(lab):
+    lab.volume("create", "chip", group=2)
+    fresh_client(lab).plain("echo precious >chip/f")
+    lab.server(2, "kill")
+    disk = (data(lab, 2) / "volumes").rename(lab.scratch / "disk")
+    lab.server(2, "start")
+    eventually(lambda: health(lab, 2) == "503 volume 1 is lost\n")
+    assert "/chip is lost" in ahead(f"cluster status {lab.folder}", status=1).errors
+    for words in "volume move DIR chip --group 1", "group drain DIR 2", "volume create DIR chip":
+        assert "/chip is lost" in ahead(words.replace("DIR", str(lab.folder)), status=1).errors
+    assert "No such file" not in fresh_client(lab, settings=HASTY).plain("cat chip/f", status=1).errors
+
+    lab.server(2, "kill")
+    shutil.rmtree(data(lab, 2) / "volumes")
+    disk.rename(data(lab, 2) / "volumes")
+    lab.server(2, "start")
+    assert fresh_client(lab).plain("cat chip/f").output == "precious\n"
+
+
+@pytest.mark.lab(servers=6, groups=2)
+def test_a_lost_volume_is_restored_above_one_that_has_survived(lab):
+    """It has been moved, so its log did not begin at the start. Another lost one is in no backup."""
+    lab.volume("create", "projects", group=1)
+    fresh_client(lab).plain("mkdir projects/live; echo old >projects/f")
+    lab.volume("create", "projects/live/chip", group=1)
+    lab.volume("move", "projects", group=2)
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lab.volume("create", "scratch", group=2)
+    fresh_client(lab).plain("echo later >projects/live/chip/f")
+    lab.server("4,5,6", "wipe")
+    for number in 4, 5, 6:
+        (data(lab, number) / "found").touch()
+    lab.server("4,5,6", "start")
+    eventually(lambda: all(health(lab, number).endswith("is lost\n") for number in (4, 5, 6)))
+
+    ahead(f"restore {lab.folder} file --volume projects", lab.scratch)
+    ahead(f"volume create {lab.folder} scratch --empty")
+    work = "cat projects/f projects/live/chip/f | tee scratch/g; cd projects/live/chip; touch g; ls -a ..; chmod 755 .."
+    assert fresh_client(lab).run(work).output == "old\nlater\n.\n..\nchip\n"
+    ahead(f"cluster status {lab.folder}"), ahead(f"fsck {lab.folder}"), ahead(f"backup {lab.folder} later", lab.scratch)
+
+
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_single_server_becomes_a_cluster_with_all_its_volumes(lab, end):
+    """ "Turn a single server into a cluster" in docs/cluster.md."""
+    lab.volume("create", "chip")
+    ann = lab.client("ann")
+    ann.plain("echo a >a; echo b >chip/b")
+    ann.daemon("stop")
+    lab.server(1, end)
+    site = lab.scratch / "site"
+    ahead(f"cluster init {site} " + " ".join(spare_host(lab, number) for number in (1, 2, 3)))
+    for entry in data(lab, 1).iterdir():
+        entry.rename(site / "server-2/data" / entry.name)
+    with server(site, 1), server(site, 2), server(site, 3):
+        await_spare(site, 1)
+        eventually(lambda: spare_host(lab, 3) in ahead(f"group list {site}").output)
+        ahead(f"fsck {site}"), ahead(f"cluster status {site}"), ahead(f"backup {site} file", lab.scratch)
+    lab.server(1, "wipe"), (data(lab, 1) / "found").touch(), lab.server(1, "start")
+    ahead(f"restore {lab.folder} file", lab.scratch)
+    assert fresh_client(lab).plain("cat a chip/b").output == "a\nb\n"
+
+
+def test_a_new_single_server_needs_no_further_step_and_is_founded_once(lab):
+    site = lab.scratch / "site"
+    ahead(f"cluster init {site} {spare_host(lab, 1)}")
+    with server(site, 1):
+        ahead(f"fsck {site}")
+    assert not (site / "server-1/data/found").exists()
+    shutil.rmtree(site / "server-1/data")
+    assert "is its disk mounted?" in ahead(f"server --config {site}/server-1/server.toml", status=1).errors

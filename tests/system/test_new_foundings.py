@@ -5,13 +5,13 @@ import shutil
 import time
 
 import pytest
-from cluster_rig import await_spare, data, fresh_client
-from harness import PYTHON, ahead
+from cluster_rig import await_spare, data, fresh_client, log, make_leader, server, state
+from harness import PYTHON, ahead, eventually, local
 from operator_rig import HASTY
 
 
 def found_again_on_server_3(lab):
-    """ "Most disks are lost for good" in docs/cluster.md, with the last limit of docs/volumes.md. Servers 1 and 2 are empty."""
+    """ "Most disks are lost for good" as the guide used to describe it, with a copy of each volume on every server. Servers 1 and 2 are empty."""
     shutil.rmtree(data(lab, 3) / "cluster")
     for store in data(lab, 3).glob("volumes/volume-*/store"):
         shutil.rmtree(store.parent / "cluster")
@@ -95,12 +95,10 @@ for number in range(10):
 
 @pytest.mark.parametrize("survivor", [pytest.param("was away", marks=pytest.mark.lab(servers=6, groups=2, seconds=115)),
                                       pytest.param("lost power", marks=pytest.mark.lab(servers=3, seconds=115))])
-@pytest.mark.known_bug("a3")
 def test_what_is_saved_after_a_new_founding_is_saved_and_spoils_no_other_file(lab, survivor):
-    """The numbers of inodes and of streams are leased from the root volume (src/server/sequencer/number_leases.cc:22). If the first group is founded
-    again on a root store that lacks the last leases, it gives them out again, though other volumes know them. There, a new client's batches are
-    taken for repeats of the old stream's and pass without being applied (sequencer.cc:214). So fsync succeeds for files that never exist,
-    and a write that is applied lands in the colleague's file that has the same number. Later creations fail with EINVAL."""
+    """The numbers of inodes and streams are leased from the root volume. Founded again on a store that lacks the last
+    leases, it must not give them out again: other volumes would take a new client's batches for repeats, and its files for
+    a colleague's."""
     lab.volume("create", "chip", group=2 if survivor == "was away" else 1)
     await_spare(lab.folder / "server-1", 1)
     lab.server(3, "stop")
@@ -122,11 +120,9 @@ def test_what_is_saved_after_a_new_founding_is_saved_and_spoils_no_other_file(la
 
 
 @pytest.mark.lab(servers=6, groups=2, seconds=115)
-@pytest.mark.known_bug("a17")
 def test_a_volume_is_not_served_from_two_groups_after_a_new_founding(lab):
-    """The first group takes the table of volumes only from its own store, and never asks the others for a later one (src/server/volumes/host.cc:82,131).
-    Founded again on a store from before a move, it serves its old copy of the volume while the other group serves the true one. Clients of the
-    two read and save different files, and `cluster status`, which goes by the latest table, finds nothing wrong."""
+    """The first group is founded again on a store from before a move. It still has its old copy of the volume, and must
+    learn from the other group that the true one is there."""
     lab.volume("create", "chip", group=1)
     ann = lab.client("ann")
     ann.plain("echo old >chip/f")
@@ -146,10 +142,9 @@ def test_a_volume_is_not_served_from_two_groups_after_a_new_founding(lab):
 
 
 @pytest.mark.lab(servers=3, seconds=115)
-@pytest.mark.known_bug("a20")
 def test_a_user_who_is_listed_as_revoked_is_shut_out_after_a_new_founding(lab):
-    """A revocation that the surviving store had not flushed is lost with the rest, and the recipe does not say to repeat it. `user list` still says
-    "revoked", since the folder's own note is enough for that (src/tools/admin/user_commands.cc:57)."""
+    """A revocation that the surviving store had not flushed is lost with the rest, but the cluster's folder has noted
+    it."""
     ahead(f"user add {lab.folder} eve --ids 5:5", lab.scratch)
     lab.server(3, "stop"), lab.server(3, "start")  # its next flush is 10 s away
     await_spare(lab.folder, 1)
@@ -165,3 +160,124 @@ def test_a_user_who_is_listed_as_revoked_is_shut_out_after_a_new_founding(lab):
     listed = ahead(f"user list {lab.folder}", status=None)
     if listed.status == 0 and re.search(r"^eve +\d+ +revoked +5:5$", listed.output, re.M):
         assert not is_admitted()
+
+
+def found_again(lab, servers=(1, 2, 3)):
+    """ "Most disks are lost for good" in docs/cluster.md."""
+    for number in servers:
+        shutil.rmtree(data(lab, number) / "cluster", ignore_errors=True)
+        (data(lab, number) / "found").touch()
+    lab.server(",".join(map(str, servers)), "start")
+
+
+def go_back_in_time(lab, lost_work):
+    """Server 3 misses that work and survives. Returns the disks of servers 1 and 2, which had been taken for lost."""
+    await_spare(lab.folder / "server-1", 1)
+    lab.server(3, "stop")
+    lost_work()
+    lab.server("1,2", "stop")
+    disks = [data(lab, number).rename(lab.scratch / f"disk-{number}") for number in (1, 2)]
+    for number in 1, 2:
+        data(lab, number).mkdir()
+    return disks
+
+
+@pytest.mark.lab(servers=3)
+@pytest.mark.parametrize("survivor", [1, 3])
+def test_every_volume_is_founded_on_the_one_store_that_was_killed_and_survives(lab, survivor):
+    for path in "chip", "board":
+        lab.volume("create", path)
+    fresh_client(lab).plain("echo kept | tee f chip/f board/f")
+    await_spare(lab.folder, 1)
+    lab.server(survivor, "stop"), lab.server(survivor, "start")
+    fresh_client(lab).plain("echo unflushed | tee g chip/g board/g")
+    lab.server("all", "kill")
+    lab.server(",".join(map(str, {1, 2, 3} - {survivor})), "wipe")
+    found_again(lab)
+    await_spare(lab.folder, 1)
+    lab.server(survivor, "kill")
+    assert fresh_client(lab).plain("echo new | tee h chip/h >board/h; cat f chip/f board/f chip/h").output == "kept\n" * 3 + "new\n"
+    ahead(f"fsck {lab.folder}")
+
+
+@pytest.mark.lab(servers=3)
+@pytest.mark.parametrize("part", ["the whole disk", "the whole disk, vouched for", "only its stores"])
+def test_stores_from_before_a_new_founding_are_set_aside(lab, part):
+    lab.volume("create", "chip")
+    ann = lab.client("ann")
+    old, _ = go_back_in_time(lab, lambda: ann.plain("for i in $(seq 50); do echo lost | tee -a f >>chip/f; done"))
+    found_again(lab)
+    fresh_client(lab).plain("echo saved | tee f >chip/f")
+    await_spare(lab.folder, 1)
+    lab.server(1, "stop")
+    for path in ["store", "volumes/volume-1-0/store"] if part == "only its stores" else ["."]:
+        shutil.rmtree(data(lab, 1) / path)
+        (old / path).rename(data(lab, 1) / path)
+    if "vouched" in part:
+        (data(lab, 1) / "vouch").touch()
+    lab.server(1, "start")
+    eventually(lambda: len(list(data(lab, 1).glob("**/store.set-aside-*"))) == 2)
+    await_spare(lab.folder, 1)
+    for number in 2, 3:  # so that all that is left has come through server 1, or been there
+        lab.server(number, "wipe"), lab.server(number, "start")
+        await_spare(lab.folder, 1)
+    make_leader(lab, 1)
+    assert fresh_client(lab).plain("cat f chip/f").output == "saved\n" * 2
+    assert "restart the client" in eventually(lambda: ahead(f"status {ann.mount}", status=None).output)
+
+
+@pytest.mark.lab(servers=3, settings=["cluster.wait_for_all = false"])
+def test_two_disks_from_before_a_new_founding_do_not_outvote_the_third(lab):
+    disks = go_back_in_time(lab, lambda: fresh_client(lab).plain("echo lost >f"))
+    found_again(lab)
+    fresh_client(lab).plain("echo saved >f")
+    lab.server("1,2", "stop")
+    for number, disk in enumerate(disks, 1):
+        shutil.rmtree(data(lab, number))
+        disk.rename(data(lab, number))
+    with server(lab.folder, 1), server(lab.folder, 2):
+        eventually(lambda: all("another founding" in state(lab.folder, number) for number in (1, 2)))
+        time.sleep(2)
+        assert "Serving" not in ahead(f"cluster status {lab.folder}", status=1).output
+
+
+@pytest.mark.lab(servers=6, groups=2)
+def test_a_new_founding_waits_to_hear_what_the_other_groups_know(lab):
+    def lost_work():
+        lab.volume("move", "chip", group=2)
+        lab.volume("create", "board", group=2)
+        fresh_client(lab).plain("echo saved | tee chip/f >board/f")
+
+    lab.volume("create", "chip", group=1)
+    fresh_client(lab).plain("echo old >chip/f")
+    go_back_in_time(lab, lost_work)
+    lab.server("4,5,6", "kill")
+    found_again(lab)
+    eventually(lambda: "until it has heard from group 2" in log(lab, 3))
+    assert "served" not in ahead(f"volume list {lab.folder}").output
+    lab.server("4,5,6", "start")
+    assert "had lost its name" in lab.volume("create", "board").output
+    lab.volume("move", "chip", group=1)
+    assert fresh_client(lab).run("cat chip/f board/f | tee board/g").output == "saved\n" * 2
+    ahead(f"fsck {lab.folder}")
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("group_2", ["up", "down"])
+def test_a_single_server_with_an_older_disk_spoils_nothing_in_other_groups(lab, group_2):
+    """Nothing tells it that it has gone back. While group 2 is down it even leases Ann's numbers again."""
+    lab.volume("create", "chip", group=2)
+    lab.server(1, "stop"), local(f"cp -a {data(lab, 1)} copy", lab.scratch), lab.server(1, "start")
+    lab.client("ann").plain("echo ann >chip/ann")
+    lab.server("all" if group_2 == "down" else 1, "kill")
+    local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
+    lab.server(1, "start")
+    bob = lab.client("bob")
+    lab.server(2, "start")
+    save = "echo bob | dd of=chip/bob conv=fsync"
+    if group_2 == "down":
+        assert bob.plain(save, status=None).status != 0
+        eventually(lambda: (bob.daemon("stop"), bob.daemon("start")) and bob.plain(save, status=None).status == 0)
+    else:
+        bob.plain(save)
+    assert fresh_client(lab).plain("cat chip/ann chip/bob").output == "ann\nbob\n"

@@ -151,10 +151,8 @@ def no_alert_fires(lab, selector):
 
 
 @pytest.mark.lab(servers=2, groups=2)
-@pytest.mark.known_bug("a14")
 def test_a_critical_alert_fires_when_a_whole_group_is_down(lab):
-    """AheadVolumeHasNoSequencer notices that a volume's figures are absent only for volume 0 (packaging/monitoring/alerts.yml:14). When all
-    servers of a later group are down, there is just the warning of which docs/monitoring.md says "Work goes on"."""
+    """No server of a later group is then left to say that its volumes have no sequencer."""
     lab.volume("create", "chip", group=2)
     assert no_alert_fires(lab, 'severity="critical"')
     lab.server(1, "kill")
@@ -165,10 +163,9 @@ def test_a_critical_alert_fires_when_a_whole_group_is_down(lab):
 
 
 @pytest.mark.lab(servers=3)
-@pytest.mark.known_bug("a15")
 def test_monitoring_notices_a_server_that_has_lost_its_vote(lab):
-    """A server whose etcd member cannot run still follows the log, so it is neither down nor behind. No metric says whether it votes, and /health
-    does not look (src/server/frontend/monitor.cc:104). The cluster then has no spare, for as long as nobody types `cluster status`."""
+    """A server whose etcd member cannot run still follows the log, so it is neither down nor behind. But the cluster has no
+    spare."""
     await_spare(lab.folder, 1)
     assert no_alert_fires(lab, 'severity=~"warning|critical"')
     lab.server(3, "stop")

@@ -64,6 +64,7 @@ def test_a_client_refuses_servers_that_come_back_with_another_share(lab):
     client = lab.client("client")
     client.plain("echo old >f")
     lab.server(1, "wipe")
+    (lab.folder / "server-1/data/found").touch()
     lab.server(1, "start")
     lab.client("newcomer").plain("echo new >f")
     with pytest.raises(OSError):

@@ -1,4 +1,4 @@
-"""Upgrades: from what 0.1 left on disk, and one server at a time to a later release. See docs/formats.md."""
+"""Upgrades: from what 0.1 and format version 7 left on disk, and one server at a time to a later release. See docs/formats.md."""
 import re
 import subprocess
 from pathlib import Path
@@ -42,6 +42,26 @@ def test_a_backup_from_0_1_is_restored_though_it_holds_a_symlink_to_a_nul(lab):
     check_holds_what_was_filled(lab)
     ahead("fsck", lab.folder)
     assert "a backup from 0.1" in ahead("backup", lab.folder, lab.scratch / "backup", status=1)
+
+
+def test_a_store_log_and_cache_from_version_7_open_with_everything_in_them(lab):
+    client = lab.client("earlier", user="1001:1001")
+    client.daemon("stop")
+    lab.server(1, "wipe")
+    local(f"tar -xf {RELEASES}/version-7.tar.xz --no-same-owner data", lab.folder / "server-1")
+    local(f"rm -r cache; tar -xf {RELEASES}/version-7.tar.xz --no-same-owner cache", client.folder / "state")
+    lab.server(1, "start")
+    client.daemon("start")
+    assert client.plain("cat late note .snapshot/monday/note").output == "late\nafter\nbefore\n"
+    check_holds_what_was_filled(lab)
+    ahead("fsck", lab.folder)
+
+
+def test_a_chain_of_backups_from_version_7_is_restored(lab):
+    local(f"tar -xf {RELEASES}/version-7.tar.xz --no-same-owner full incremental", lab.scratch)
+    ahead("restore", lab.folder, lab.scratch / "incremental")
+    assert check_holds_what_was_filled(lab).plain("cat late chip/f").output == "late\none\ntwo\n"
+    ahead("fsck", lab.folder)
 
 
 @pytest.fixture(scope="module")

@@ -1,5 +1,7 @@
 #include "server/cluster/node.h"
 
+#include <unistd.h>
+
 #include <filesystem>
 #include <shared_mutex>
 
@@ -62,6 +64,8 @@ struct Node::Parts {
 
   const ClusterConfig& config = options.config;
   const std::string folder = options.data + "/cluster";
+  const bool is_founder =
+      recalled.mark == 0 && ::access((options.data + "/" + kFoundFile).c_str(), F_OK) == 0;
   Peers peers{config, peer_tls, recalled};
   Parts& host = options.host ? *options.host->parts_ : *this;
   etcd::Client own_etcd{etcd_credentials, [this] { return live_members(config, peers.view()); }};
@@ -315,6 +319,23 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
 
 bool Node::has_caught_up() const { return parts_->has_caught_up; }
 bool Node::votes() const { return parts_->peers.view().self.votes; }
+
+Result<Position> Node::founded_on() {
+  if (!parts_->is_founder) return Position{0};
+  const auto control = parts_->etcd_log.control(1s);
+  AHEAD_TRY(control);
+  return control->founding.start.position;
+}
+
+std::vector<std::string> Node::client_addresses() const {
+  const PeerView view = parts_->peers.view();
+  std::vector<std::string> addresses;
+  for (const Member& member : view.membership().members) {
+    if (!view.find(member.id)) return {};
+    addresses.push_back(view.find(member.id)->client_address);
+  }
+  return addresses;
+}
 
 void Node::set_guests(unsigned count, bool have_all_caught_up) {
   parts_->guests = count;

@@ -53,6 +53,12 @@ class Node {
   bool has_caught_up() const;
   bool votes() const;
 
+  // How many entries the store had that this server has helped to found its group on since it
+  // started. 0 if it has not, and an error while it is still at it.
+  Result<Position> founded_on();
+  // Of all the members; none unless they all answer.
+  std::vector<std::string> client_addresses() const;
+
   // The rest are for a host. A server that has lost its disk does not vote while it lacks volumes.
   void set_guests(unsigned count, bool have_all_caught_up);
   Status erase_log_of_guest(const std::string& name);

@@ -1,6 +1,9 @@
 #include "server/cluster/serve.h"
 
+#include <unistd.h>
+
 #include <condition_variable>
+#include <future>
 
 #include "base/clock.h"
 #include "base/log.h"
@@ -84,8 +87,38 @@ Status serve_alone(const Instance& instance, std::stop_token stop) {
     AHEAD_TRY(epoch);
     auto log = LocalLog::open(instance.config.data + "/log", *epoch);
     AHEAD_TRY(log);
+    AHEAD_TRY(remove_tree(instance.config.data + "/" + kFoundFile));
     return std::unique_ptr<Log>(std::move(*log));
   });
+}
+
+Status absorb_local_log(const std::string& data) {
+  struct Feeder final : LogListener {
+    void committed(Position first, std::vector<std::string> entries) override {
+      if (applied) applied = store->apply(first, entries);
+    }
+    void lead(Epoch, Position) override { done.set_value(applied); }
+    void follow(const Guidance&) override {}
+    void failed(const Error& error) override { done.set_value(error); }
+
+    std::unique_ptr<Store> store;
+    Status applied;
+    std::promise<Status> done;
+  } feeder;
+  if (::access((data + "/log").c_str(), F_OK) != 0) {
+    return errno == ENOENT || errno == ENOTDIR ? Status() : system_error(data + "/log");
+  }
+  AHEAD_TRY(assign(feeder.store, Store::open(data + "/store")));
+  const auto log = LocalLog::open(data + "/log");
+  AHEAD_TRY(log);
+  std::future<Status> replayed = feeder.done.get_future();
+  (*log)->start(feeder.store->applied(), feeder);
+  AHEAD_TRY(replayed.get());
+  (*log)->stop();
+  AHEAD_TRY(feeder.store->flush());
+  AHEAD_TRY(remove_tree(data + "/log.absorbed"));
+  AHEAD_TRY(rename_path(data + "/log", data + "/log.absorbed"));
+  return remove_tree(data + "/log.absorbed");
 }
 
 Status serve_in_cluster(const Instance& instance, Node& node, std::stop_token stop) {

@@ -19,6 +19,13 @@ class Directory {
   // The volumes in this process.
   virtual std::vector<VolumeStatus> hosted() const { return {}; }
 
+  // False while it asks the other groups what this one may have lost: see volumes/inquiry.h.
+  virtual bool may_serve() const { return true; }
+  // Of those that the other volumes had seen when they were asked.
+  virtual uint64_t highest_lease() const { return 0; }
+  // Whether this server counts towards its group's majority. A single server does.
+  virtual bool votes() const { return true; }
+
   // Addresses to dial, of which one is the volume's sequencer. They change when it moves.
   std::vector<std::string> servers_of(VolumeId volume) const {
     std::vector<std::string> servers = table()->servers_of(volume);

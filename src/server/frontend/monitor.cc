@@ -31,6 +31,7 @@ std::string describe_volumes(const std::vector<VolumeStatus>& volumes) {
     }
   };
   add("sequencer", &VolumeStatus::is_sequencer, "Whether this server is the volume's sequencer.");
+  add("lost", &VolumeStatus::is_lost, "Whether it has been made, and yet its store has no root.");
   add("inodes", &VolumeStatus::inodes, "An estimate of the number of its files and folders.");
   add("chunk_bytes", &VolumeStatus::content_bytes, "Its content on disk, garbage included.");
   add("used_bytes", &VolumeStatus::used_bytes, "The size of its files, as quotas count it.");
@@ -49,6 +50,18 @@ std::string describe_volumes(const std::vector<VolumeStatus>& volumes) {
       "sequencer_busy_seconds_total",
       [](const VolumeStatus& one) { return one.busy_nanoseconds / 1e9; },
       "Time that its sequencer's one thread spent working.");
+  return text;
+}
+
+// So that a volume is missed when no server of its group is there to say so.
+std::string describe_table(const VolumeTable& table) {
+  std::string text =
+      "# HELP ahead_volume_exists Each volume of the share, wherever it is.\n# TYPE "
+      "ahead_volume_exists gauge\nahead_volume_exists{volume=\"0\"} 1\n";
+  for (const VolumeEntry& volume : table.volumes) {
+    if (volume.is_attached && volume.id != VolumeId::root)
+      text += concat("ahead_volume_exists{volume=\"", static_cast<uint32_t>(volume.id), "\"} 1\n");
+  }
   return text;
 }
 
@@ -119,8 +132,13 @@ std::string Monitor::respond(std::string_view request) const {
   constexpr std::string_view kUnwell = "503 Service Unavailable";
   const auto [sequencer, guidance, is_frozen] = services_.standing();
   if (!services_.store.latest().sound()) return http(kUnwell, "the store is damaged\n");
+  for (const VolumeStatus& volume : services_.directory.hosted()) {
+    if (volume.is_lost)
+      return http(kUnwell, concat("volume ", static_cast<uint32_t>(volume.id), " is lost\n"));
+  }
   if (sequencer) return http("200 OK", "sequencer\n");
   if (guidance.sequencer.empty()) return http(kUnwell, guidance.trouble + "\n");
+  if (!services_.directory.votes()) return http(kUnwell, "it has no vote in its group\n");
   return http("200 OK", "following " + guidance.sequencer + "\n");
 }
 
@@ -135,6 +153,8 @@ std::string Monitor::metrics() const {
   const Store& store = services_.store;
   const Space space = store.space();
   add("sequencer", services_.standing().sequencer ? 1 : 0, "Whether this server is the sequencer.");
+  add("votes", services_.directory.votes() ? 1 : 0,
+      "Whether it counts towards its group's majority.");
   add("connections", +count.connections, "Open connections from clients.");
   add("unanswered_bytes", +count.unanswered_bytes, "Messages received and not yet answered.");
   add("batches_passed_total", +count.batches_passed, "Batches that passed.");
@@ -167,7 +187,8 @@ std::string Monitor::metrics() const {
   add("chunk_bytes", store.chunk_bytes(), "Content on disk, garbage included.");
   add("disk_free_bytes", space.free_bytes, "Room on the store's disk.");
   add("inodes", space.inodes, "An estimate of the number of files and folders.");
-  return text + describe_volumes(services_.directory.hosted()) + describe_stages();
+  return text + describe_volumes(services_.directory.hosted()) +
+         describe_table(*services_.directory.table()) + describe_stages();
 }
 
 }  // namespace ahead::server

@@ -111,6 +111,12 @@ class RunningServer final : public Server, private LogListener {
       shut_out(revocation_in(key, value));
       return true;
     });
+    if (config_.volume != VolumeId::root) {
+      store_.latest().scan(prefix_of(Table::leases), {}, [this](auto key, auto) {
+        highest_lease_ = number_of(key);
+        return true;
+      });
+    }
     auto listener = Listener::open(
         loops_[0].io, tls_,
         {.address = config_.listen,
@@ -153,6 +159,7 @@ class RunningServer final : public Server, private LogListener {
         .trouble = now.is_frozen ? kVolumeIsMoving
                    : is_served   ? ""
                                  : now.guidance.trouble};
+    status.highest_lease = highest_lease_;
     describe_usage(store_.latest(), status);
     describe_snapshots(store_.latest(), clock_ ? clock_->now() : wall_time().count(), status);
     return status;
@@ -193,6 +200,13 @@ class RunningServer final : public Server, private LogListener {
     std::unique_lock lock(office_mutex_);
     const Epoch epoch = epoch_;
     if (epoch == Epoch::none) return Error{EAGAIN, "it is not the sequencer"};
+    // Its old group would delete the true copy, once the disk that holds that is back.
+    if (!store_.latest().get(inode_key(root_of(config_.volume))))
+      return Error{ENOENT, "it has no root"};
+    // A log's first entry must name its founding, as a sequencer's does.
+    if (store_.latest().get(lineage_key()).value_or(LineageRow{}).founding != log_.founding() &&
+        log_.founding() != FoundingId::none)
+      return Error{EAGAIN, "it has only just come"};
     if (number < table_freeze_) return Error{ESTALE, "that move has been given up"};
     if (frozen_by_ < number && !std::exchange(is_freezing_, true)) {
       // Its thread has ended when this returns, so no entry can follow ours.
@@ -297,6 +311,8 @@ class RunningServer final : public Server, private LogListener {
       // So nothing that was saved after a revocation can be sent to that user.
       for (const Row& row : entry.rows) {
         if (table_of(row.key) == Table::revoked) shut_out(revocation_in(row.key, *row.value));
+        if (table_of(row.key) == Table::leases && config_.volume != VolumeId::root)
+          highest_lease_ = std::max(highest_lease_.load(), number_of(row.key));
         if (table_of(row.key) == Table::freeze) freeze = decode<FreezeRow>(*row.value)->number;
       }
     });
@@ -334,6 +350,12 @@ class RunningServer final : public Server, private LogListener {
     const Epoch epoch = epoch_;
     if (epoch == Epoch::none || is_freezing_ || is_frozen() || standing().sequencer) return;
     if (!store_.latest().sound()) return;
+    if (config_.volume == VolumeId::root && config_.group == kFirstGroup &&
+        !directory_.may_serve() && store_.latest().get(volume_table_key())) {
+      const std::lock_guard lock(mutex_);
+      standing_.guidance.trouble = "it has yet to hear from every other group";
+      return;
+    }
     const Position last = store_.applied();
     const auto links = std::make_shared<VolumeLinks>(loops_.back().io, tls_, directory_);
     Sequencer::Options options{.epoch = epoch,
@@ -348,6 +370,10 @@ class RunningServer final : public Server, private LogListener {
                                .cluster = ClusterId{random_id()},
                                .root = new_root(config_),
                                .secret = random_secret()};
+    if (config_.volume == VolumeId::root && config_.group == kFirstGroup) {
+      if (const auto table = directory_.table(); table->version > 0) options.table = *table;
+      options.highest_lease = [this] { return directory_.highest_lease(); };
+    }
     options.send_to_volume = std::bind_front(&VolumeLinks::send, links);
     auto sequencer = std::make_shared<SequencerThread>(
         options, store_, log_, counters_, [clock = clock_]() -> std::optional<Time> {
@@ -404,6 +430,7 @@ class RunningServer final : public Server, private LogListener {
                      tls_};
 
   RecentEntries recent_;
+  std::atomic<uint64_t> highest_lease_ = 0;
 
   // For starting and stopping the sequencer, which the log and a move both do. It is taken first.
   std::mutex office_mutex_;

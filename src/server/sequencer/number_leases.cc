@@ -54,12 +54,26 @@ uint64_t NumberLeases::signature_of(uint64_t first, uint32_t uid) {
   return signature;
 }
 
-void NumberLeases::adopt(std::span<const SignedLease> leases, uint32_t uid) {
+bool NumberLeases::adopt(std::span<const SignedLease> leases, uint32_t uid, SessionId session) {
   for (const auto& [first, signature] : leases.first(std::min(leases.size(), kMaxLeasesPerBatch))) {
-    if (is_leased_to(state_, first, uid) || signature != signature_of(first, uid)) continue;
-    state_.change(lease_key(first)) = LeaseRow{uid};
+    const LeaseRow* const row = state_.find(lease_key(first));
+    const bool is_own =
+        row && row->uid == uid && (row->session == session || row->session == SessionId{});
+    if (is_own || signature != signature_of(first, uid)) continue;
+    if (row) return false;
+    if (is_leased_to(state_, first, uid)) continue;
+    const bool keeps_session = state_.find(share_key())->cluster_version() >= kLineageVersion;
+    state_.change(lease_key(first)) =
+        LeaseRow{.uid = uid, .session = keeps_session ? session : SessionId{}};
     state_.keep();
   }
+  return true;
+}
+
+void NumberLeases::skip_past(uint64_t lease) {
+  if (state_.find(share_key())->leases >= std::min(lease, kLeases - 1)) return;
+  state_.change(share_key())->leases = std::min(lease, kLeases - 1);
+  state_.keep();
 }
 
 bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid) {

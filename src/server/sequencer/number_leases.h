@@ -24,7 +24,10 @@ class NumberLeases {
   // Only the root volume grants. Any other takes a user's lease on the word of this signature, the
   // first time that a batch brings it, and from then on has a row for it too.
   uint64_t signature_of(uint64_t first, uint32_t uid);
-  void adopt(std::span<const SignedLease> leases, uint32_t uid);
+  // False if one of them is another session's, as when the root volume has lost that grant.
+  [[nodiscard]] bool adopt(std::span<const SignedLease> leases, uint32_t uid, SessionId session);
+  // Neither that lease, counting from 1, nor any before it is granted from now on.
+  void skip_past(uint64_t lease);
 
  private:
   struct User {

@@ -48,10 +48,12 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
     if (const auto* update = std::get_if<UpdateGhost>(&order->order); update && !reply.error) {
       read_leases_.hold_log_for_wall(update->folder.inode.ino);
     }
+    if (std::holds_alternative<AnchorVolume>(order->order)) territory_.forget_the_way();
     reply.id = id;
     return reply;
   }
   if (options_.volume != VolumeId::root) return {.id = id, .error = EINVAL};
+  number_leases_.skip_past(options_.highest_lease());
   const std::optional<Ino> lease = number_leases_.grant(caller.user.uid, now_);
   if (!lease) return {.id = id, .error = ENOSPC};
   const uint64_t signature = number_leases_.signature_of(uint64_t(*lease), caller.user.uid);

@@ -12,6 +12,10 @@ namespace {
 
 using Outcome = Verdict::Outcome;
 
+constexpr char kLeasedTwice[] =
+    "this client's inode numbers were given to another before the root volume went back in time: "
+    "restart the client";
+
 std::optional<LogPoint>* point_in(ToClient& answer) {
   if (auto* const judgement = std::get_if<Judgement>(&answer)) return &judgement->point;
   if (auto* const check = std::get_if<ToVolume>(&answer)) return &check->judgement.point;
@@ -42,7 +46,22 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
     state_.change(share_key())->raised_to = kLineageVersion;
     state_.keep();
   }
+  if (options.last > 0 && options.founding != FoundingId::none &&
+      options.founding != lineage_.founding)
+    skip_lost_numbers();
+  if (options.table) manage_volumes(state_, {WriteVolumeTable{*options.table, true}});
   log_term();
+}
+
+// A log that begins with a store may lack the end of the one before, from which other volumes still
+// have numbers. Those that answer say which leases they have seen; this is for the rest.
+void Sequencer::skip_lost_numbers() {
+  constexpr uint64_t kLostLeases = 4 * kLeasesPerExtent, kLostWallChanges = 1'000'000;
+  if (options_.volume == VolumeId::root)
+    number_leases_.skip_past(state_.find(share_key())->leases + kLostLeases);
+  std::optional<WallChange>& change = state_.change(wall_change_key());
+  (change ? *change : change.emplace()).number += kLostWallChanges;
+  state_.keep();
 }
 
 void Sequencer::log_term() {
@@ -190,7 +209,8 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   if (!share || (!root && options_.volume == VolumeId::root)) {
     return Refusal{.reason = "the server's store is damaged"};
   }
-  if (!root && !caller->is_server) return Refusal{.reason = "the volume is still being made"};
+  if (!root && !caller->is_server)
+    return Refusal{.reason = "the volume has no root: it is still being made, or has been lost"};
   if (hello.oldest_version > share->cluster_version()) {
     return Refusal{.final = true,
                    .reason = concat("the client speaks protocol ", hello.oldest_version,
@@ -225,12 +245,13 @@ std::optional<Date> Sequencer::clock_for(const Caller& caller) const {
 }
 
 ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) {
-  const auto refuse = [&](const std::string& why) {
+  const auto refuse = [&](const std::string& why, bool is_final = false) {
     state_.undo();
     sessions_.disconnect(caller);
-    return Refusal{.reason = why};
+    return Refusal{.final = is_final, .reason = why};
   };
-  number_leases_.adopt(batch.leases, caller.user.uid);
+  if (!number_leases_.adopt(batch.leases, caller.user.uid, caller.session))
+    return refuse(kLeasedTwice, true);
   if (!is_leased_to(state_, static_cast<uint64_t>(batch.stream), caller.user.uid)) {
     return refuse("that stream is not this user's");
   }
@@ -247,6 +268,9 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
     caller.version = std::min(caller.own_version, state_.find(share_key())->cluster_version());
 
   const StreamRow* const stream = state_.find(stream_key(batch.stream));
+  // For a lease that was adopted before version 8, whose row has no session.
+  if (stream && stream->session != caller.session && !batch.leases.empty())
+    return refuse(kLeasedTwice, true);
   const uint64_t applied = stream ? stream->applied : 0;
   heard_of += caller.streams.try_emplace(batch.stream).second;
   Caller::Latest& latest = caller.streams.at(batch.stream);

@@ -55,6 +55,9 @@ class Sequencer {
     uint32_t generation = 0;  // see VolumeEntry
     TermId term{};            // random; without one it logs none
     FoundingId founding{};    // of its log
+    // What other servers know, and the root volume will have lost if it has gone back in time.
+    std::optional<VolumeTable> table;
+    std::function<uint64_t()> highest_lease = [] { return uint64_t{0}; };
     // For a share that is new.
     ClusterId cluster{};
     Inode root;
@@ -179,6 +182,7 @@ class Sequencer {
   };
 
   void found_share();
+  void skip_lost_numbers();
   void log_term();
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
   ToClient judge(Caller& caller, const Batch& batch, Attempt& attempt);

@@ -61,7 +61,9 @@ Reply obey(StateCache& state, const WriteVolumeTable& order) {
   const VolumeTable* const present = state.find(volume_table_key());
   const bool is_repeat = present && encode(*present) == encode(order.table);
   if (!is_repeat) {
-    if (order.table.version != (present ? present->version : 0) + 1) return {.error = EAGAIN};
+    const uint64_t next = (present ? present->version : 0) + 1;
+    if (order.is_recovered ? order.table.version < next : order.table.version != next)
+      return {.error = EAGAIN};
     state.change(volume_table_key()) = order.table;
     state.keep();
   }
@@ -94,9 +96,10 @@ Reply obey(StateCache& state, const PinFolders& order) {
 }
 
 Reply obey(StateCache& state, const AnchorVolume& order) {
-  const auto& [inheritance, root] = order;
+  const auto& [inheritance, root, has_new_site] = order;
   const VolumeId volume = state.find(share_key())->volume;
-  if (state.find(root_of(volume))) return {};
+  const InodeRow* const present = state.find(root_of(volume));
+  if (present && !has_new_site) return {};
   if (root.ino != root_of(volume) || inheritance.above.empty() ||
       inheritance.above.front().inode.ino != root.parent ||
       inheritance.above.back().inode.ino != Ino::root) {
@@ -104,6 +107,15 @@ Reply obey(StateCache& state, const AnchorVolume& order) {
   }
   if (std::ranges::any_of(inheritance.above, check_name, &Ancestor::name_below))
     return {.error = EINVAL};
+  // The path is the same, and so are the names on it.
+  Ino old = present ? present->inode.parent : Ino::none;
+  for (const Ancestor& folder : inheritance.above) {
+    const InodeRow* const ghost = old == Ino::none ? nullptr : state.find(old);
+    if (!ghost || !ghost->is_ghost) break;
+    const Ino next = ghost->inode.parent;
+    state.change(name_key(old, folder.name_below)).reset();
+    state.change(inode_key(std::exchange(old, next))).reset();
+  }
   ShareRow& share = *state.change(share_key());
   share.cluster = ClusterId{inheritance.cluster};
   share.secret = inheritance.secret;
@@ -117,7 +129,10 @@ Reply obey(StateCache& state, const AnchorVolume& order) {
     if (ghost && ghost->inode.access_version >= folder.inode.access_version) continue;
     ghost = InodeRow{.inode = folder.inode, .named_at = folder.named_at, .is_ghost = true};
   }
-  state.change(inode_key(root.ino)) = InodeRow{.inode = root, .homes = {{root.parent, 1}}};
+  std::optional<InodeRow>& row = state.change(inode_key(root.ino));
+  if (!row) row = InodeRow{.inode = root};
+  if (std::exchange(row->inode.parent, root.parent) != root.parent) row->inode.version++;
+  row->homes = {{root.parent, 1}};
   state.keep();
   return {};
 }

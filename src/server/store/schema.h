@@ -176,9 +176,10 @@ struct OrphanRow {
 struct LeaseRow {
   uint32_t uid = 0;
   bool is_extent = false;  // it stands for kLeasesPerExtent leases, of which it is the first
+  SessionId session{};     // that brought it, in any volume but the root volume
 
   AHEAD_FIELDS(uid)
-  AHEAD_ADDED_FIELDS(is_extent)
+  AHEAD_ADDED_FIELDS(is_extent, session)
 };
 
 // Its key is a uid. In the root volume only, from version 8 on.

@@ -43,6 +43,10 @@ Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
       volume.with_server([&](Server& server, Store&) { return server.entries_after(get.after); }));
 }
 Result<std::string> serve(Resident& volume, const cluster::LendSnapshot& ask) {
+  AHEAD_TRY(volume.with_server([&](Server&, Store& store) -> Status {
+    if (store.latest().get(inode_key(root_of(volume.volume())))) return {};
+    return Error{ENOENT, "that server's store lacks the volume's root"};
+  }));
   // The borrower has just given this server the table, and will want the entries from here on.
   // Asking for those also shows that this server is current.
   AHEAD_TRY(volume.with_server([](Server& server, Store&) {
@@ -83,11 +87,16 @@ Status Host::run(std::stop_token stop) {
     const std::lock_guard lock(mutex_);
     base_ = base;
   }
+  std::jthread inquiry([&](std::stop_token ending) {
+    pthread_setname_np(pthread_self(), "inquiry");
+    inquiry_.run(*base, ending);
+  });
   std::jthread errands([&](std::stop_token ending) {
     pthread_setname_np(pthread_self(), "volumes");
     if (premises_.config.group != kFirstGroup) return keep_asking_for_table(ending);
     std::optional<Mover> mover;  // a server that never moves a volume needs no thread for it
     for (bool moves = false; rest(ending, moves ? 20ms : 100ms);) {
+      mend_true_table();
       moves = std::ranges::any_of(table()->volumes, &VolumeEntry::moving_to);
       if (moves && !mover) mover.emplace(premises_, *base, std::bind_front(&Host::adopt, this));
       if (moves) mover->turn();
@@ -96,6 +105,7 @@ Status Host::run(std::stop_token stop) {
   std::jthread walls(std::bind_front(&Host::keep_walls, this));
   const Status kept = keep_residents(stop);
 
+  inquiry.request_stop();
   errands.request_stop();
   walls.request_stop();
   Residents all = residents();
@@ -112,6 +122,23 @@ Status Host::open() {
   const ServerConfig& config = premises_.config;
   if (!premises_.cluster && exists(config.data + "/cluster")) {
     return Error{EINVAL, config.data + " belongs to a cluster, but there is no [cluster] table"};
+  }
+  const bool may_found = exists(config.data + "/" + cluster::kFoundFile);
+  if (!premises_.cluster && !may_found && !exists(config.data + "/store/CURRENT") &&
+      !exists(config.data + "/log/saved")) {
+    return Error{
+        ENOENT,
+        concat(
+            config.data,
+            " is empty: is its disk mounted? To start afresh, as for a restore, create the file '",
+            cluster::kFoundFile, "' in it")};
+  }
+  if (premises_.cluster && may_found) {
+    const auto names = exists(folder_) ? list_folder(folder_) : std::vector<std::string>();
+    AHEAD_TRY(names);
+    for (const std::string& name : *names)
+      AHEAD_TRY(cluster::absorb_local_log(folder_ + "/" + name));
+    AHEAD_TRY(cluster::absorb_local_log(config.data));
   }
   if (premises_.cluster && exists(config.data + "/log")) {
     return Error{EINVAL, config.data + " has a single server's log: see docs/cluster.md"};
@@ -133,7 +160,9 @@ Status Host::open() {
 
 Status Host::keep_residents(std::stop_token stop) {
   std::shared_ptr<const VolumeTable> saved = table_at_start_;
+  bool is_serving = false;
   for (auto next_tidying = Clock::now(); !stop.stop_requested();) {
+    const bool may_serve = inquiry_.may_serve();  // first, so that the table below is as new
     if (premises_.config.group == kFirstGroup) {
       VolumeTable read;
       bool knows_table = false;
@@ -157,14 +186,17 @@ Status Host::keep_residents(std::stop_token stop) {
             [](Server& server, Store&) { return server.note_table(), Status(); });
       }
     }
-    match(*saved);
-    if (saved->version > 0 && Clock::now() >= next_tidying) {
+    if (may_serve && !std::exchange(is_serving, true))
+      std::ignore =
+          base_->with_server([](Server& server, Store&) { return server.note_table(), Status(); });
+    if (may_serve) match(*saved);
+    if (may_serve && saved->version > 0 && Clock::now() >= next_tidying) {
       remove_obsolete(*saved);
       next_tidying = Clock::now() + 1s;
     }
 
     const bool is_settled =
-        has_asked_for_table_ && std::ranges::all_of(residents(), [](const auto& one) {
+        may_serve && has_asked_for_table_ && std::ranges::all_of(residents(), [](const auto& one) {
           return one.second->has_caught_up();
         });
     std::unique_lock lock(mutex_);
@@ -226,11 +258,31 @@ void Host::remove_obsolete(const VolumeTable& table) {
   }
 }
 
+// The root volume's row is behind another group's copy only if that volume has gone back in time.
+// It names one server for a cluster if a single server has been turned into that.
+void Host::mend_true_table() {
+  if (table()->version == 0) return;
+  std::ignore = base_->with_server([&](Server& server, Store& store) -> Status {
+    if (server.office() == Epoch::none) return {};
+    VolumeTable known = *table();
+    if (known.version > store.latest().get(volume_table_key()).value_or(VolumeTable{}).version) {
+      AHEAD_TRY(server.manage(ManageVolumes{WriteVolumeTable{known, true}}));
+    }
+    const auto group = std::ranges::find(known.groups, kFirstGroup, &GroupEntry::id);
+    if (!premises_.node || group == known.groups.end() || group->servers.size() > 1) return {};
+    group->servers = premises_.node->client_addresses();
+    known.version++;
+    if (group->servers.size() > 1) AHEAD_TRY(server.manage(ManageVolumes{WriteVolumeTable{known}}));
+    return {};
+  });
+}
+
 void Host::keep_walls(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "walls");
   WallKeeper keeper(premises_);
   for (bool is_busy = false; rest(stop, is_busy ? 10ms : table()->version > 0 ? 100ms : 1s);) {
     is_busy = table()->version > 0 && keeper.turn(*base_);
+    if (premises_.config.group == kFirstGroup) keeper.catch_up_with_revocations(*base_);
     for (const auto& [name, resident] : residents()) {
       keeper.catch_up_with_revocations(*resident);
       is_busy |= keeper.turn(*resident);
@@ -254,6 +306,9 @@ void Host::keep_asking_for_table(std::stop_token stop) {
     const auto answer =
         std::move(caller.ask_all({address}, cluster::ExchangeTables{known->version}, 500ms)[0]);
     if (answer) adopt(*answer);
+    // The first group may have lost the very entry that added this one.
+    if (answer && answer->version < known->version)
+      caller.ask_all({address}, cluster::ExchangeTables{known->version, *known}, 500ms);
     if (answer && table()->version > 0) has_asked_for_table_ = true;
   }
 }
@@ -327,7 +382,7 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerRe
   if (const auto* exchange = std::get_if<cluster::ExchangeTables>(&request)) {
     if (exchange->offered) adopt(*exchange->offered);
     const auto own = table();
-    return encode(own->version > exchange->known ? *own : VolumeTable{});
+    return encode(own->version > exchange->known ? *own : VolumeTable{.version = own->version});
   }
   if (std::holds_alternative<cluster::AskVolumes>(request)) return encode(hosted());
   const Residents present = residents();

@@ -15,6 +15,7 @@
 
 #include <condition_variable>
 
+#include "server/volumes/inquiry.h"
 #include "server/volumes/resident.h"
 
 namespace ahead::server::volumes {
@@ -32,12 +33,16 @@ class Host final : private Directory {
 
   std::shared_ptr<const VolumeTable> table() const override;
   std::vector<VolumeStatus> hosted() const override;
+  bool may_serve() const override { return inquiry_.may_serve(); }
+  uint64_t highest_lease() const override { return inquiry_.highest_lease(); }
+  bool votes() const override { return !premises_.node || premises_.node->votes(); }
   Residents residents() const;
 
   Status open();
   Status keep_residents(std::stop_token stop);
   void match(const VolumeTable& table);
   void remove_obsolete(const VolumeTable& table);
+  void mend_true_table();
   void keep_walls(std::stop_token stop);
   void keep_asking_for_table(std::stop_token stop);
   void ask_for_missed_revocations();
@@ -50,6 +55,7 @@ class Host final : private Directory {
   Premises premises_;
   const std::string folder_ = premises_.config.data + "/volumes";
   std::shared_ptr<Resident> base_;
+  Inquiry inquiry_{premises_, [this](const VolumeTable& table) { adopt(table); }};
   std::shared_ptr<const VolumeTable> table_at_start_;  // as its disk had it
   std::atomic<bool> has_asked_for_table_ = false;      // and been answered, since it started
 

@@ -51,7 +51,16 @@ bool Resident::has_caught_up() const {
 
 VolumeStatus Resident::status() const {
   const std::shared_lock lock(mutex_);
-  return server_ ? server_->status() : progress_;
+  if (!server_) return progress_;
+  // A follower's store lags, so it can speak only of a root that was made before it caught up.
+  const bool has_caught_up = entry_.is_attached && node_ && node_->has_caught_up();
+  VolumeStatus status = server_->status();
+  const auto table = premises_.directory.table();
+  const VolumeEntry* const now = table->find(entry_.id);
+  status.is_lost = role_ == Role::serving &&
+                   (has_caught_up || (status.is_sequencer && now && now->is_attached)) &&
+                   !store_->latest().get(inode_key(root_of(entry_.id))) && store_->latest().sound();
+  return status;
 }
 
 Status Resident::serve(std::stop_token stop) {

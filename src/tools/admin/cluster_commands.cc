@@ -110,7 +110,6 @@ Status init(const Arguments& arguments) {
     AHEAD_TRY(authority.save(draft + "/authority"));
     for (ServerId id = 1; id <= addresses.size(); id++) {
       AHEAD_TRY(write_server(draft, authority, id, addresses));
-      if (addresses.size() == 1) break;
       AHEAD_TRY(replace_file(concat(draft, "/server-", id, "/data/", kFoundFile), ""));
     }
     return {};
@@ -206,6 +205,7 @@ Status status(const Arguments& arguments) {
   AHEAD_TRY(measured);
   measured->print();
   for (const VolumeSurvey::Row& row : measured->rows) {
+    if (outcome && row.is_lost) outcome = Error{ENOENT, "/" + row.entry.path + " is lost"};
     if (outcome && row.entry.is_attached && row.sequencer.empty()) {
       outcome = Error{EAGAIN, "/" + row.entry.path + " has no sequencer"};
     }
@@ -394,8 +394,7 @@ Status add_group(const Arguments& arguments) {
   addresses.insert(addresses.end(), given->begin(), given->end());
   for (ServerId id = *first; id <= addresses.size(); id++) {
     AHEAD_TRY(write_server(folder, *authority, id, addresses, group_settings(*table, added.id)));
-    if (given->size() > 1)
-      AHEAD_TRY(replace_file(concat(folder, "/server-", id, "/data/", kFoundFile), ""));
+    AHEAD_TRY(replace_file(concat(folder, "/server-", id, "/data/", kFoundFile), ""));
     say_where_to_copy(folder, id, addresses);
   }
   std::cout << kHowToStart << "They are group " << added.id

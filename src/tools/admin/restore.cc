@@ -214,6 +214,7 @@ class ShareRestore {
                                " could not be restored: clear the way, and run this again"};
     }
     if (has_several_) AHEAD_TRY(remove_marker());
+    if (!has_several_) AHEAD_TRY(name_volumes_in(volumes.front()));
     return names_;
   }
 
@@ -288,16 +289,37 @@ class ShareRestore {
     return read_volume_table(arguments_, **link);
   }
 
+  // Those that have outlived it. One that is lost too gets its name when it is restored itself.
+  Status name_volumes_in(const BackupVolume& restored) const {
+    const auto all = table();
+    AHEAD_TRY(all);
+    for (const VolumeEntry& volume : all->volumes) {
+      const bool is_below = restored.path.empty() || volume.path.starts_with(restored.path + "/");
+      if (!volume.is_attached || volume.id == VolumeId::root || !is_below) continue;
+      const auto link = reach_as_administrator(arguments_, volume.id);
+      if (link && !(*link)->welcome().root.is_folder()) continue;
+      if (const Status mended = link ? mend_volume(arguments_, volume) : link.error(); !mended) {
+        std::cerr << "/" << volume.path << " may be without its name (" << mended.error().message
+                  << "): `ahead volume create` gives it that again.\n";
+      }
+    }
+    return {};
+  }
+
   // A new one goes on the group of the same number, if this cluster has one. It is closed to users.
   Result<VolumeId> find_or_create(const BackupVolume& volume) {
     const auto before = table();
     AHEAD_TRY(before);
-    if (const auto found = volume_at(*before, volume.path)) return found->id;
+    if (const auto found = volume_at(*before, volume.path)) {
+      AHEAD_TRY(mend_volume(arguments_, *found));
+      return found->id;
+    }
     Arguments::Values order = {{"DIR", {arguments_.text("DIR")}},
                                {"--patience", {arguments_.text("--patience")}},
                                {"PATH", {volume.path}},
                                {"--owner", {"0:0"}},
                                {"--mode", {"700"}},
+                               {"--empty", {}},
                                {"--group", {}}};
     // Another group than an earlier run chose would use up a volume's number.
     const auto begun = std::ranges::find(before->volumes, volume.path, &VolumeEntry::path);

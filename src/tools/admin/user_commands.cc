@@ -36,6 +36,7 @@ class Revocations {
     AHEAD_TRY(reply);
     Revocations known;
     known.all_ = std::move(reply->revocations);
+    known.are_the_servers_ = true;
     return known;
   }
 
@@ -53,13 +54,16 @@ class Revocations {
     const auto found = std::ranges::find(all_, name, &Revoke::name);
     return found == all_.end() ? 0 : found->generation;
   }
-  bool cover(const Issued& one) const {
-    return one.revoked || one.generation < generation_of(one.name) ||
+  bool are_the_servers() const { return are_the_servers_; }
+  bool cover(const Issued& one) const { return one.revoked || have_heard_of(one); }
+  bool have_heard_of(const Issued& one) const {
+    return one.generation < generation_of(one.name) ||
            std::ranges::count(all_, static_cast<uint64_t>(one.serial), &Revoke::serial) > 0;
   }
 
  private:
   std::vector<Revoke> all_;
+  bool are_the_servers_ = false;
 };
 
 // An administrator who takes somebody out of a group by issuing new credentials has not finished.
@@ -189,10 +193,36 @@ Status revoke(const Arguments& arguments) {
   return {};
 }
 
+// The folder notes a revocation only once the servers have it, but they may have gone back in time.
+Status repeat_lost_revocations(const Arguments& arguments, const std::vector<Issued>& all,
+                               const Revocations& known) {
+  std::vector<Revoke> lost;
+  for (const Issued& one : all) {
+    const auto generation = read_generation(authority_of(arguments), one.name);
+    AHEAD_TRY(generation);
+    Revoke order{.name = one.name, .generation = *generation};
+    if (*generation <= known.generation_of(one.name)) {
+      if (!one.revoked || known.have_heard_of(one)) continue;
+      order = {.serial = static_cast<uint64_t>(one.serial)};
+    }
+    if (std::ranges::count(lost, order) == 0) lost.push_back(order);
+  }
+  if (lost.empty()) return {};
+  const auto servers = reach_as_administrator(arguments);
+  AHEAD_TRY(servers);
+  for (const Revoke& order : lost) AHEAD_TRY((*servers)->ask(order));
+  std::cerr << "The servers had lost " << format_count(lost.size(), "revocation")
+            << ", and have been told again.\n";
+  for (const Revoke& order : lost)
+    AHEAD_TRY(revoke_in_other_volumes(arguments, **servers, {order}));
+  return {};
+}
+
 Status list(const Arguments& arguments) {
   const auto all = read_register(authority_of(arguments));
   AHEAD_TRY(all);
   const Revocations revoked = Revocations::ask_if_up(arguments);
+  if (revoked.are_the_servers()) AHEAD_TRY(repeat_lost_revocations(arguments, *all, revoked));
   for (const Issued& one : *all) {
     std::cout << std::left << std::setw(17) << one.name + " " << static_cast<uint64_t>(one.serial)
               << "  " << std::setw(18)

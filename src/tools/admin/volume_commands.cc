@@ -71,11 +71,15 @@ struct Site {
 Result<Site> look_at_site(DirectLink& link, const std::vector<std::string>& names) {
   std::vector<Name> found;
   std::map<Ino, Inode> inodes;
-  AHEAD_TRY(link.ask(FetchPath{Ino::root, names}, [&](const Reply& reply, bool) {
+  const Status walked = link.ask(FetchPath{Ino::root, names}, [&](const Reply& reply, bool) {
     for (const Names& step : reply.facts.names) found.push_back(step.names.at(0));
     for (const Inode& inode : reply.facts.inodes) inodes[inode.ino] = inode;
     return Status();
-  }));
+  });
+  // A volume that is lost still has its name.
+  if (!walked && (walked.error().code != ESTALE || found.size() != names.size() ||
+                  !is_volume_root(found.back().ino)))
+    return walked.error();
   Site site{{Ino::root}};
   for (size_t i = 0; i + 1 < names.size(); i++) {
     if (i >= found.size() || found[i].type != DT_DIR) {
@@ -158,6 +162,43 @@ Status attach(DirectLink& link, const Site& site, const std::string& name, Ino r
   return link.save();
 }
 
+// Returns whether there was anything to do. A volume that is lost gets `root`.
+Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
+                  std::optional<Inode> root) {
+  if (volume.id == VolumeId::root) return false;
+  const auto names = names_on(volume.path);
+  AHEAD_TRY(names);
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto own = reach_as_administrator(arguments, volume.id);
+  AHEAD_TRY(own);
+  const auto site = look_at_site(**link, *names);
+  AHEAD_TRY(site);
+  const bool is_lost = !(*own)->welcome().root.is_folder();
+  if (!is_lost && site->occupant == root_of(volume.id)) return false;
+  if (is_lost && !root) {
+    return Error{
+        EEXIST, "/" + volume.path + " is " + kVolumeIsLost + "; to give its files up, add --empty"};
+  }
+  if (!is_lost && (*own)->welcome().version < kLineageVersion)
+    return Error{EPROTONOSUPPORT, "upgrade every server first"};
+  AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) {
+    table.volumes[static_cast<size_t>(volume.id)].above = site->above;
+    return Status();
+  }));
+  const auto inheritance = pin(arguments, *site, *names, volume.id);
+  AHEAD_TRY(inheritance);
+  if (!is_lost) root = (*own)->welcome().root;
+  root->ino = root_of(volume.id);
+  root->parent = site->above.front();
+  AHEAD_TRY(anchor(arguments, **link, {*inheritance, *root, !is_lost}));
+  AHEAD_TRY(attach(**link, *site, names->back(), root->ino, ParentTime::kept));
+  std::cout << "/" << volume.path
+            << (is_lost ? " was lost, and has a new root.\n"
+                        : " had lost its name, and has it again.\n");
+  return true;
+}
+
 Status create(const Arguments& arguments, ParentTime parent_time) {
   const auto names = names_on(arguments.text("PATH"));
   AHEAD_TRY(names);
@@ -169,7 +210,12 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
   const auto unchanged =
       change_volume_table(arguments, **link, [](VolumeTable&) { return Status(); });
   AHEAD_TRY(unchanged);
-  if (volume_at(*unchanged, path)) return Error{EEXIST, "/" + path + " is a volume already"};
+  if (const auto present = volume_at(*unchanged, path)) {
+    const auto mended =
+        mend(arguments, *present, arguments.has("--empty") ? std::optional(*root) : std::nullopt);
+    AHEAD_TRY(mended);
+    return *mended ? Status() : Error{EEXIST, "/" + path + " is a volume already"};
+  }
   const auto site = look_at_site(**link, *names);
   AHEAD_TRY(site);
 
@@ -224,6 +270,15 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
   return {};
 }
 
+// The servers would not move it either, but would wait until it is back.
+Status check_not_lost(const Arguments& arguments, const VolumeEntry& volume) {
+  const auto survey = VolumeSurvey::take(arguments, false);
+  if (!survey || !survey->table.find(volume.id) ||
+      !survey->rows[static_cast<size_t>(volume.id)].is_lost)
+    return {};
+  return Error{ENOENT, "/" + volume.path + " is " + kVolumeIsLost};
+}
+
 // The servers do the moving. Naming the group that it is on gives up a move that is under way.
 Status order_move(VolumeEntry& volume, GroupId group) {
   if ((volume.moving_to ?: volume.group) == group) return {};
@@ -276,6 +331,7 @@ Status move(const Arguments& arguments) {
     AHEAD_TRY(group);
     id = volume->id;
     target = *group;
+    if (target != volume->group) AHEAD_TRY(check_not_lost(arguments, *volume));
     return order_move(table.volumes[static_cast<size_t>(id)], target);
   }));
   return await_move(arguments, **link, id, target);
@@ -299,6 +355,7 @@ Status drain(const Arguments& arguments) {
       if (volume == table.volumes.end()) return {};
       const GroupId target = volume->group != *group ? volume->group : volume->moving_to ?: emptiest_group(table, *group);
       if (target == 0) return Error{EINVAL, "there is no other group: see `ahead group add`"};
+      if (target != volume->group) AHEAD_TRY(check_not_lost(arguments, *volume));
       AHEAD_TRY(order_move(*volume, target));
       leaving = *volume;
       return {};
@@ -325,6 +382,14 @@ Status create_volume(const Arguments& arguments, ParentTime parent_time) {
   return create(arguments, parent_time);
 }
 
+Status mend_volume(const Arguments& arguments, const VolumeEntry& volume) {
+  const Time now = wall_time().count();
+  AHEAD_TRY(
+      mend(arguments, volume,
+           Inode{.mode = S_IFDIR | 0700, .links = 2, .atime = now, .mtime = now, .ctime = now}));
+  return {};
+}
+
 std::vector<Command> volume_commands() {
   const Parameter folder = {"DIR", "The folder that `ahead cluster init` made"};
   const Parameter path = {"PATH", "The volume's root, relative to the share's"};
@@ -338,6 +403,7 @@ std::vector<Command> volume_commands() {
         {"--group G", "The group of servers to hold it; by default, the one with the fewest"},
         {"--owner IDS", "Of its root, as UID:GID; by default root, or in a lab you"},
         {"--mode MODE", "Of its root, in octal; by default 755, or in a lab 777"},
+        {"--empty", "If PATH is a volume that has been lost, give its files up"},
         patience},
        [](const Arguments& arguments) { return create(arguments, ParentTime::now); }},
       {"volume move",

@@ -48,7 +48,8 @@ VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::strin
   for (size_t i = 0; i < servers.size(); i++) {
     const VolumeStatus* const now = find_status(after[i], entry.id, entry.generation);
     if (!now) continue;
-    row.copies += now->applied > 0;
+    row.is_lost |= now->is_lost;
+    row.copies += now->applied > 0 && !now->is_lost;
     if (row.sequencer.empty()) row.status = *now;
     if (now->is_sequencer) row.sequencer = servers[i];
     const VolumeStatus* const then = find_status(before[i], entry.id, entry.generation);
@@ -61,6 +62,7 @@ VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::strin
     row.busy += rate(&VolumeStatus::busy_nanoseconds) / 1e9;
   }
   row.state = !entry.is_attached           ? "half made: run `ahead volume create` again"
+              : row.is_lost                ? kVolumeIsLost
               : !row.sequencer.empty()     ? "served"
               : row.status.trouble.empty() ? "down"
                                            : "down: " + row.status.trouble;

@@ -33,6 +33,9 @@ Result<VolumeEntry> volume_at(const VolumeTable& table, const std::string& path)
 // As `ahead volume create`, whose parameters `arguments` must have.
 enum class ParentTime : uint8_t { now, kept };  // the mtime of the folder in which it gets its name
 Status create_volume(const Arguments& arguments, ParentTime parent_time);
+// For a volume that the table has. Gives it its name again if the volume above has lost that. If it
+// is lost itself, it gets an empty root, which is closed to users.
+Status mend_volume(const Arguments& arguments, const VolumeEntry& volume);
 
 // The names on a path of the share. EINVAL if it has "..", or a name that no folder may hold.
 Result<std::vector<std::string>> names_on(const std::string& path);
@@ -43,6 +46,8 @@ std::string joined(std::span<const std::string> names);
 Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& root,
                                const std::vector<Revoke>& orders);
 
+inline constexpr char kVolumeIsLost[] = "lost: put its disk back, or run `ahead restore --volume`";
+
 // What the servers say of their volumes, whether or not the first group is up.
 struct VolumeSurvey {
   struct Row {
@@ -50,7 +55,8 @@ struct VolumeSurvey {
     VolumeStatus status;    // its sequencer's, or else any server's
     std::string sequencer;  // "host:port"; empty if it has none
     size_t copies = 0;      // servers that have its store open
-    std::string state;      // for a person
+    bool is_lost = false;
+    std::string state;  // for a person
     // Over a moment, in all its servers.
     double operations_per_second = 0, mutations_per_second = 0, fetches_per_second = 0;
     double busy = 0;  // the share of its sequencer's thread

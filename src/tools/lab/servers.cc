@@ -54,8 +54,8 @@ Status create_server(const Lab& lab, int server, const Authority& authority,
     lines.push_back(concat("cluster.id = ", server));
     lines.push_back("cluster.servers = " + toml_list(peers));
     if (lab.peers_relayed) lines.push_back("cluster.bind = '" + lab.host(server) + "'");
-    AHEAD_TRY(replace_file(folder + "/data/" + server::cluster::kFoundFile, ""));
   }
+  AHEAD_TRY(replace_file(folder + "/data/" + server::cluster::kFoundFile, ""));
   return write_toml(folder + "/server.toml", lines);
 }
 

@@ -169,8 +169,11 @@ struct ReadVolumeTable {
 // EAGAIN unless its version is one higher than the present one's.
 struct WriteVolumeTable {
   VolumeTable table;
+  // It was written before, and the root volume may have lost it. Any higher version will do.
+  bool is_recovered = false;
 
   AHEAD_FIELDS(table)
+  AHEAD_ADDED_FIELDS(is_recovered)
 };
 
 // Marks the folder, and all above it in its own volume, as having that volume below them. Answered
@@ -186,8 +189,12 @@ struct PinFolders {
 struct AnchorVolume {
   Inheritance inheritance;
   Inode root;
+  // From version 8: the folders above it have been lost and made again, so one that has a root
+  // keeps that, and takes the new ones.
+  bool has_new_site = false;
 
   AHEAD_FIELDS(inheritance, root)
+  AHEAD_ADDED_FIELDS(has_new_site)
 };
 
 // Does nothing unless the volume's WallChange has that number, and is at stage `from`.
@@ -238,10 +245,13 @@ struct VolumeStatus {
   uint64_t users_near_quota = 0;
   uint64_t snapshots = 0;
   uint64_t snapshot_overdue_seconds = 0;  // for the schedule that is furthest behind
+  bool is_lost = false;                   // it has been made, and yet its store has no root
+  uint64_t highest_lease = 0;             // of inode numbers, that any batch has brought to it
 
   AHEAD_FIELDS(id, generation, is_arriving, is_sequencer, applied, durable, inodes, content_bytes,
                connections, guesses, mutations, fetches, busy_nanoseconds, trouble)
-  AHEAD_ADDED_FIELDS(used_bytes, quota_bytes, users_near_quota, snapshots, snapshot_overdue_seconds)
+  AHEAD_ADDED_FIELDS(used_bytes, quota_bytes, users_near_quota, snapshots, snapshot_overdue_seconds,
+                     is_lost, highest_lease)
 };
 
 }  // namespace ahead::inline wire

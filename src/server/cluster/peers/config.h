@@ -12,7 +12,8 @@
 
 namespace ahead::server::cluster {
 
-// An empty file of this name in the data folder lets a server help found a cluster, once.
+// An empty file of this name in the data folder lets a server help found a cluster, or start alone
+// with an empty disk, once.
 inline constexpr char kFoundFile[] = "found";
 // With this one, the operator vouches, once, that the disk is the server's latest.
 inline constexpr char kVouchFile[] = "vouch";

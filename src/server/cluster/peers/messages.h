@@ -201,7 +201,7 @@ struct RemoveServer {
 // The rest go to control_address_of() a server, which even one without peers answers.
 
 // Offers a table, which the server takes if it is newer than its own. The answer is the server's,
-// or an empty one if that is no newer than `known`.
+// or only its version if that is no newer than `known`.
 struct ExchangeTables {
   using Answer = VolumeTable;
   uint64_t known = 0;

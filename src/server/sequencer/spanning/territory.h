@@ -27,6 +27,9 @@ class Territory {
     return volume_of(guess) == volume_ ? Owner::here : owner_of_foreign(guess, user);
   }
 
+  // The folders above the volume's root have been replaced.
+  void forget_the_way() { above_.clear(); }
+
  private:
   Owner owner_of_foreign(const Guess& guess, const Identity& user);
   bool is_right_about_the_way(const Guess& guess, const Identity& user);

@@ -1,0 +1,88 @@
+#include "server/volumes/inquiry.h"
+
+#include "base/log.h"
+
+namespace ahead::server::volumes {
+namespace {
+
+using namespace std::chrono_literals;
+using cluster::rest;
+
+constexpr auto kAnswerWithin = 300ms;
+
+bool has_no_table_by(const Resident& base, Position position) {
+  const auto has_none = base.with_server([&](Server&, Store& store) {
+    return Result(store.applied() >= position && !store.latest().get(volume_table_key()) &&
+                  store.latest().sound());
+  });
+  return has_none && *has_none;
+}
+
+}  // namespace
+
+void Inquiry::run(const Resident& base, std::stop_token stop) {
+  Result<Position> founded_on = Position{0};
+  while (premises_.node && !(founded_on = premises_.node->founded_on())) {
+    if (!rest(stop, 10ms)) return;
+  }
+  const bool is_first = premises_.config.group == kFirstGroup, must_hear_all = *founded_on > 0;
+  while (premises_.directory.table()->version == 0) {
+    if (!must_hear_all || (is_first && has_no_table_by(base, *founded_on))) may_serve_ = true;
+    if (!rest(stop, may_serve_ ? 100ms : 10ms)) return;
+  }
+  if (!is_first && !must_hear_all) may_serve_ = true;
+  if (!is_first && may_serve_) return;
+
+  cluster::Caller caller(premises_.tls);
+  GroupId said = 0;
+  for (auto pause = 20ms;; pause = std::min(2 * pause, 1000ms)) {
+    ask(caller, *premises_.directory.table());
+    const auto table = premises_.directory.table();
+    const GroupId silent = silent_group(*table);
+    if (silent == 0 || !must_hear_all) may_serve_ = true;
+    if (!may_serve_ && std::exchange(said, silent) != silent) {
+      log_warning("it serves nothing until it has heard from group ", silent,
+                  ", which may know of moves that this group has lost");
+    }
+    const auto has_answered = [&](const VolumeEntry& volume) {
+      return volume.id == VolumeId::root || !volume.is_attached ||
+             volumes_heard_.contains(volume.id);
+    };
+    if (silent == 0 && (!is_first || std::ranges::all_of(table->volumes, has_answered))) return;
+    if (!rest(stop, pause)) return;
+  }
+}
+
+void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table) {
+  std::vector<std::string> addresses, answering;
+  std::vector<GroupId> groups;
+  for (const GroupEntry& group : table.groups) {
+    std::ranges::copy(control_addresses(group.servers), std::back_inserter(addresses));
+    groups.resize(addresses.size(), group.id);
+  }
+  const auto tables =
+      caller.ask_all(addresses, cluster::ExchangeTables{table.version}, kAnswerWithin);
+  for (size_t i = 0; i < tables.size(); i++) {
+    if (!tables[i]) continue;
+    adopt_(*tables[i]);
+    groups_heard_.insert(groups[i]);
+    answering.push_back(addresses[i]);
+  }
+  for (const auto& all : caller.ask_all(answering, cluster::AskVolumes{}, kAnswerWithin)) {
+    for (const VolumeStatus& volume : all ? *all : std::vector<VolumeStatus>()) {
+      highest_lease_ = std::max(highest_lease_.load(), volume.highest_lease);
+      if (volume.is_sequencer) volumes_heard_.insert(volume.id);
+    }
+  }
+}
+
+GroupId Inquiry::silent_group(const VolumeTable& table) const {
+  const GroupId own = premises_.config.group;
+  for (const GroupEntry& group : table.groups) {
+    const bool matters = group.id != own && (own == kFirstGroup || group.id == kFirstGroup);
+    if (matters && !groups_heard_.contains(group.id)) return group.id;
+  }
+  return 0;
+}
+
+}  // namespace ahead::server::volumes

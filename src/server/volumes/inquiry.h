@@ -1,0 +1,42 @@
+// A group that comes back may have gone back in time, and then knows less than the other groups do:
+// where a volume has moved to, and which inode numbers have been leased. So a server of the first
+// group asks all the others when it starts, before it serves anything.
+//
+// One that is silent is not waited for, but asked again until it answers. Only after "Most disks
+// are lost for good" (docs/cluster.md), when a loss is to be expected, must every group be heard
+// first. A later group that has been founded again likewise waits for the first.
+#pragma once
+
+#include <set>
+
+#include "server/volumes/resident.h"
+
+namespace ahead::server::volumes {
+
+class Inquiry {
+ public:
+  // `adopt` gives this server a newer table.
+  Inquiry(const Premises& premises, std::function<void(const VolumeTable&)> adopt)
+      : premises_(premises), adopt_(std::move(adopt)) {}
+
+  // Returns once there is nothing more to find out. `base` serves the group's own log.
+  void run(const Resident& base, std::stop_token stop);
+
+  // These are safe on any thread.
+  bool may_serve() const { return may_serve_; }
+  uint64_t highest_lease() const { return highest_lease_; }
+
+ private:
+  void ask(cluster::Caller& caller, const VolumeTable& table);
+  // The first group that should have answered and has not, or 0.
+  GroupId silent_group(const VolumeTable& table) const;
+
+  const Premises& premises_;
+  const std::function<void(const VolumeTable&)> adopt_;
+  std::set<GroupId> groups_heard_;
+  std::set<VolumeId> volumes_heard_;  // from their sequencers
+  std::atomic<bool> may_serve_ = false;
+  std::atomic<uint64_t> highest_lease_ = 0;
+};
+
+}  // namespace ahead::server::volumes
