@@ -131,12 +131,10 @@ def family_of(pid):
     return [pid, *(one for child in children for one in family_of(child))]
 
 
-@pytest.mark.known_bug("x5")
 def test_a_job_that_was_suspended_while_its_client_restarted_prints_no_other_files_bytes(lab):
-    """All processes of a job are stopped, as a batch system does, and the client is killed and starts again. Having no saved index, it
-    numbers its segments from 1 again (src/client/cache/segments.cc:36, 80). The job still maps the old index, and opens segments
-    by path (src/run/runtime/vfs/content.cc:23-26). So when it is continued it reads another file's bytes, and prints them, until
-    its supervisor runs and ends it."""
+    """All processes of a job are stopped, as a batch system does, and the client is killed and starts again. Having no
+    saved index, it numbers its segments from 1 again. The job still maps the old index, and runs for a moment before its
+    supervisor ends it."""
     lab.client("near").plain('for i in a b; do mkdir $i; seq -f "$i%09.0f" 400000 >$i/file; done')
     far = lab.client("far", settings=['cache_size = "16MiB"'])
     far.plain("cat a/file >/dev/null")

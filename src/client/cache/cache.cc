@@ -4,6 +4,8 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <filesystem>
+#include <random>
 
 #include "base/durable.h"
 #include "base/log.h"
@@ -65,9 +67,29 @@ Result<std::unique_ptr<Cache>> Cache::open(const std::string& folder, uint64_t c
 
 Cache::Cache(const std::string& folder, uint64_t capacity, std::unique_ptr<Index> index)
     : snapshot_path_(folder + "/index"),
+      folder_for_jobs_(folder),
       index_(std::move(index)),
       segments_(folder, capacity, *index_) {
   read_saved_points();
+}
+
+Status Cache::name_this_run() {
+  const std::filesystem::path folder = segments_.folder(), above = folder.parent_path();
+  const std::string prefix = folder.filename().string() + "-of-run-";
+  const auto names = list_folder(above);
+  AHEAD_TRY(names);
+  std::random_device random;
+  const std::string own = above / concat(prefix, std::hex, random(), random());
+  // An old name is used if there is one, since a new one needs room on the disk.
+  bool has_name = false;
+  for (const std::string& name : *names) {
+    if (!name.starts_with(prefix)) continue;
+    if (rename((above / name).c_str(), own.c_str()) < 0) return system_error(own);
+    has_name = true;
+  }
+  if (!has_name && symlink(folder.filename().c_str(), own.c_str()) < 0) return system_error(own);
+  folder_for_jobs_ = own;
+  return {};
 }
 
 void Cache::read_saved_points() {

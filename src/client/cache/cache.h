@@ -28,6 +28,12 @@ class Cache {
   // Lets one other user's jobs read the content, as on a shared host.
   Status admit_reader(uid_t reader) { return segments_.admit_reader(reader); }
 
+  // Gives the segments' folder a second name, which only this run has, and takes away those of
+  // earlier runs. Numbers come round again after a restart, and a job that was suspended meanwhile
+  // must not find another file's bytes under the number that its old index has.
+  Status name_this_run();
+  const std::string& folder_for_jobs() const { return folder_for_jobs_; }
+
   // Unless the save is `final`, the content is not synced, and restore() hashes all of it.
   Status save(bool final, const std::map<VolumeId, LogPoints>& seen = {});
 
@@ -47,6 +53,7 @@ class Cache {
   void verify_chunks();
 
   std::string snapshot_path_;
+  std::string folder_for_jobs_;
   std::optional<std::map<VolumeId, LogPoints>> saved_points_;  // none if they could not be read
   std::string owner_;
   std::unique_ptr<Index> index_;

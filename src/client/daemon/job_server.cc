@@ -214,7 +214,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     job->stream = StreamId{numbers->first};
     send(*job, JobWelcome{.stream = *job->stream,
                           .user = engine_.user(),
-                          .segments_folder = engine_.cache().segments().folder(),
+                          .segments_folder = engine_.cache().folder_for_jobs(),
                           .clock_offset = clock_offset_for_jobs(link),
                           .round_trip = link.timing().round_trip(),
                           .space = space_,
