@@ -46,12 +46,7 @@ def test_a_job_is_in_its_folder_when_it_has_started(lab):
 
 
 @pytest.mark.parametrize("seed", [102959, 114052, 116257])
-@pytest.mark.known_bug("h2")
 def test_the_servers_simulator_passes(seed):
-    """These seeds end with "an ended stream has left its row", and the judge is right. EndStream has no answer: the client
-    stops repeating it once a batch that it sent later has been judged (src/client/link/session.cc:112-114, 130-131). But while a
-    stream waits for a content job or a lease, its batches have a queue of their own, and overtake an EndStream in the
-    connection's main queue (src/server/sequencer/thread/scheduler.cc:25-29). So that verdict can leave before the ending is
-    in the log, and after an election nobody sends the ending again: the row, and any lock that the stream still had, stay for as
-    long as that client is connected. A change to the code can change what a seed does, so run 100,000 seeds after the fix."""
+    """With these seeds a batch that waits in a queue of its own overtakes an EndStream, and an election follows. The client
+    must send the ending again, or the stream's row and locks stay. A change to the code can change what a seed does."""
     local(f"{BIN.parent}/tests/simulate-servers {seed} | tail -n 1 >&2")

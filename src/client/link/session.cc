@@ -121,14 +121,17 @@ void Session::send_batch(Stream& stream, OpenBatch& open) {
 
 void Session::send_ending(Ending& ending) {
   ending.witness.reset();
+  ending.number = ++endings_sent_;
   if (connected_) send_(to_server(EndStream{ending.stream}), Lane::urgent);
 }
 
 void Session::receive(Judgement judgement) {
   const StreamId id = judgement.verdict.stream;
   const uint64_t batch = judgement.verdict.id;
-  std::erase_if(endings_,
-                [&](const Ending& ending) { return ending.witness == std::pair(id, batch); });
+  std::erase_if(endings_, [&](const Ending& ending) {
+    return judgement.endings ? ending.number <= *judgement.endings
+                             : ending.witness == std::pair(id, batch);
+  });
   const auto found = streams_.find(id);
   if (found == streams_.end()) return;
   Stream& stream = found->second;
@@ -196,6 +199,7 @@ void Session::receive(Reply reply) {
 void Session::connected() {
   disconnected();
   connected_ = true;
+  endings_sent_ = 0;
   for (Ending& ending : endings_) send_ending(ending);
   for (const auto& [id, open] : requests_) send_(to_server(open.request), Lane::urgent);
   for (const StreamId id : stream_ids()) advance(id);

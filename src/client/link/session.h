@@ -99,10 +99,12 @@ class Session {
     OnReply on_reply;
   };
 
-  // Kept until a batch sent after it has been judged, in case the connection loses it.
+  // Kept until a verdict counts it, in case the connection loses it. An older server counts none,
+  // so there the verdict on a batch that was sent after it must do, though that can overtake it.
   struct Ending {
     StreamId stream{};
     std::optional<std::pair<StreamId, uint64_t>> witness;
+    uint64_t number = 0;  // among those sent on this connection, from 1
   };
 
   std::vector<StreamId> stream_ids() const;
@@ -122,6 +124,7 @@ class Session {
   std::vector<StreamId> held_back_;  // by kBulkWindowBytes
   size_t open_batches_ = 0;
   std::vector<Ending> endings_;
+  uint64_t endings_sent_ = 0;  // on this connection
   std::map<uint64_t, OpenRequest> requests_;
   uint64_t last_request_ = 0;
 };

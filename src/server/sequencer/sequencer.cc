@@ -192,6 +192,7 @@ Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
     timestamps_.forget_floor(caller->user.uid, end->stream);
     if (!sessions_.end_stream(*caller, end->stream))
       attempt.progress = {Progress::Kind::unfinished};
+    caller->endings += attempt.progress.kind == Progress::Kind::done;
     caller->waits_for = std::max(caller->waits_for, state_.take_seen());
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
     orphans_.keep(*caller, open->inos);
@@ -532,7 +533,8 @@ void Sequencer::record(const Caller& caller, const Batch& batch, const Transacti
 
 Position Sequencer::answer(Caller& caller, Respond respond, ToClient&& message) {
   // Only a stream's own verdicts keep their order, so a look-up need not wait for another's upload.
-  const auto* judgement = std::get_if<Judgement>(&message);
+  auto* const judgement = std::get_if<Judgement>(&message);
+  if (judgement) judgement->endings = caller.endings;
   Position& waits_for =
       judgement ? caller.streams[judgement->verdict.stream].waits_for : caller.waits_for;
   waits_for = std::max({waits_for, caller.waits_for, state_.take_seen()});

@@ -43,6 +43,7 @@ struct Caller {
   Respond dismiss;
   Respond tell;  // for a message that answers nothing; the sequencer must post it
   absl::flat_hash_map<StreamId, Latest> streams;
+  uint64_t endings = 0;    // EndStreams that have been carried out
   Position waits_for = 0;  // the entry that all its later answers wait for
   // For the Scheduler: it had better wait until this time, and until this entry is saved.
   Clock::time_point rests_until;

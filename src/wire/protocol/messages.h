@@ -116,11 +116,14 @@ struct Judgement {
   std::optional<TimeFloor> floor;  // if it passed, and its stream's times have had to be moved
   std::optional<LogPoint> point;
   std::vector<VolumePoint> foreign_points;  // for its facts about other volumes
+  // How many of this connection's EndStreams have taken effect for good. An older server does not
+  // say.
+  std::optional<uint64_t> endings;
   // Set by the client's Session: the sequencer may have judged this batch before.
   bool was_sent_again = false;
 
   AHEAD_FIELDS(verdict, facts, fenced, busy)
-  AHEAD_ADDED_FIELDS(deferred, attempt, unreachable, floor, point, foreign_points)
+  AHEAD_ADDED_FIELDS(deferred, attempt, unreachable, floor, point, foreign_points, endings)
 };
 
 // A block of a file that the user may read.
@@ -153,7 +156,7 @@ struct DeduplicatedBatch {
 };
 
 // Frees the stream's locks and its exactly-once record. None of its batches may be sent after it.
-// Unanswered; a later Judgement shows that it has taken effect.
+// Unanswered; a later Judgement says that it has taken effect.
 struct EndStream {
   StreamId stream{};
 
