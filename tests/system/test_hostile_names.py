@@ -112,11 +112,8 @@ def test_a_removed_server_is_kept_out_of_a_group_that_is_added_later(lab):
         assert not answers_a_ping(address, removed)
 
 
-@pytest.mark.known_bug("s22")
 def test_a_job_follows_no_symlink_that_the_kernel_would_refuse(lab):
-    """Eve plants a symlink in a sticky folder, where root's script writes. The runtime reads a last symlink with readlink
-    and goes on by itself (src/run/runtime/vfs/walk_local.cc:202-208; walk.cc:58 on the share), so the kernel's rules on
-    following it never apply, and root's file is overwritten. This shows it with the mount option nosymfollow, and also with
+    """Eve plants a symlink in a sticky folder, where root's script writes. This shows it with the mount option nosymfollow, and also with
     fs.protected_symlinks on a machine where that is 1, as on Debian."""
     client, results = lab.client("client"), {}
     script = f"""mount -t tmpfs -o mode=1777$OPTION none {lab.scratch}/tmp; echo intact >{lab.scratch}/precious

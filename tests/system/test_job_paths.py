@@ -70,11 +70,8 @@ def test_held_creations_do_not_go_into_a_folder_that_their_path_no_longer_leads_
 
 
 @pytest.mark.parametrize("guard", ["nosymfollow", "fs.protected_symlinks"])
-@pytest.mark.known_bug("f17")
 def test_a_job_follows_no_local_link_that_the_kernel_would_refuse_to(lab, guard):
-    """Linux refuses to follow a link on a nosymfollow mount, and, by default in every distribution, another user's link in /tmp. A job follows both,
-    so a link that somebody has planted there makes it overwrite any of its user's files. The runtime reads local links and follows their text
-    itself (src/run/runtime/vfs/walk_local.cc:177 and 202), so the kernel is never asked."""
+    """Linux refuses to follow a link on a nosymfollow mount, and, by default in every distribution, another user's link in /tmp."""
     if guard != "nosymfollow" and Path("/proc/sys/fs/protected_symlinks").read_text() == "0\n":
         pytest.skip("this machine has it off")
     client, victim, public = lab.client("client"), script_file(lab, "precious", "victim"), lab.scratch / "public"

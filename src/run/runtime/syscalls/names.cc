@@ -6,6 +6,7 @@
 #include "run/runtime/syscalls/change.h"
 #include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/protections.h"
 
 namespace ahead::run {
 namespace {
@@ -85,12 +86,22 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
                   old));
   AHEAD_PASS(find_vacancy(to_base, to, false, added));
   if (crosses_share_mounts(old, added)) return refuse_if_folder_is_gone(added) ?: -EXDEV;
+  const auto by_kernel = [&] {
+    return syscall_args(SYS_linkat, old.base, old.path, added.base, added.path,
+                        old.kernel_follows ? AT_SYMLINK_FOLLOW : 0);
+  };
+  const long needs_kernel = might_refuse_to_link(old);
+  AHEAD_PASS(needs_kernel);
+  if (needs_kernel && !old.in_share)
+    return change_names_now(std::array{&old, &added}, by_kernel(), "a link to another user's file");
+  if (needs_kernel && !is_read_only(old.mount)) {
+    AHEAD_PASS(wait_until_files_committed("a link to another user's file"));
+    old.use_mount(), added.use_mount();
+    return call_outside(by_kernel());
+  }
   return change(
       {.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
-      {&old, &added}, "a link on local disk", [&] {
-        return syscall_args(SYS_linkat, old.base, old.path, added.base, added.path,
-                            old.kernel_follows ? AT_SYMLINK_FOLLOW : 0);
-      });
+      {&old, &added}, "a link on local disk", by_kernel);
 }
 
 long sys_unlinkat(int base, const char* path, int flags) {

@@ -10,6 +10,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/proc_view.h"
+#include "run/runtime/vfs/protections.h"
 
 namespace ahead::run {
 namespace {
@@ -58,7 +59,10 @@ bool is_control_file(const Target& target) {
 // A FIFO, a device, or a control file: even opening it can be seen.
 long open_outside(Target& target, int flags, mode_t mode) {
   const bool is_fifo = S_ISFIFO(target.in_share ? target.inode.mode : target.status.st_mode);
-  if (const long own = is_fifo ? open_own_fifo(target, flags) : kUseMount; own != kUseMount)
+  const long needs_kernel = is_fifo && flags & O_CREAT ? might_refuse_to_create(target) : 0;
+  AHEAD_PASS(needs_kernel);
+  if (const long own = is_fifo && !needs_kernel ? open_own_fifo(target, flags) : kUseMount;
+      own != kUseMount)
     return own;
   target.use_mount();
   AHEAD_PASS(wait_until_files_committed("opening a FIFO or device"));
@@ -107,6 +111,9 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   if (!inode.is_folder() && !inode.is_file()) return open_outside(target, flags, mode);
   const int reading = (flags & O_ACCMODE) == O_WRONLY ? 0 : R_OK;
   AHEAD_PASS(require(reading | (writes(flags) || flags & O_TRUNC ? W_OK : 0), target));
+  const long needs_kernel = flags & O_CREAT ? might_refuse_to_create(target) : 0;
+  AHEAD_PASS(needs_kernel);
+  if (needs_kernel) AHEAD_PASS(check_creation_on_mount(target, flags, mode));
   if (!(flags & O_TRUNC)) return open_shared(target, flags);
 
   OwnedFd placeholder(make_placeholder(flags));

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "run/runtime/vfs/local_view.h"
+#include "run/runtime/vfs/protections.h"
 
 namespace ahead::run {
 namespace {
@@ -477,7 +478,9 @@ long change_names_now(std::span<Target* const> targets, const SyscallArgs& call,
 }
 
 long open_local_file(Target& target, int flags, mode_t mode) {
-  const long opened = try_to_open(target, flags);
+  // Only open_now() gives the kernel the program's O_CREAT.
+  const bool needs_kernel = flags & O_CREAT && might_refuse_to_create(target);
+  const long opened = needs_kernel ? kMustWait : try_to_open(target, flags);
   return opened == kMustWait ? open_now(target, flags, mode, "opening a local file") : opened;
 }
 

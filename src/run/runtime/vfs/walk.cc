@@ -5,6 +5,7 @@
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/memo.h"
+#include "run/runtime/vfs/protections.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
@@ -57,6 +58,7 @@ long Walk::go_on(std::initializer_list<std::string_view> parts) {
 
 [[gnu::noinline]] long Walk::follow_link(const Inode& link) {
   if (++links_ > kMaxSymlinks) return -ELOOP;
+  AHEAD_PASS(check_share_link(target_, rest_.find_first_not_of('/') == rest_.npos));
   Path text;
   AHEAD_PASS(read_symlink(link, text));
   return go_on({text.text(), rest_});

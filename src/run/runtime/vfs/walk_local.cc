@@ -7,6 +7,7 @@
 #include <linux/stat.h>
 
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/protections.h"
 #include "run/runtime/vfs/walk.h"
 
 namespace ahead::run {
@@ -176,6 +177,8 @@ class Walk::Cursor {
 
   [[gnu::noinline]] long follow_link(bool is_held, FileId id, size_t route_before) {
     if (++links_ > kMaxSymlinks) return -ELOOP;
+    AHEAD_PASS(check_local_link(base_, route.c_str(), is_held, id,
+                                rest.find_first_not_of('/') == rest.npos));
     const OwnedFd held(is_held ? open_held(id, O_PATH | O_CLOEXEC) : -1);
     if (is_held) AHEAD_PASS(held.get());
     Path text;
@@ -201,6 +204,8 @@ class Walk::Cursor {
 
 [[gnu::noinline]] long Walk::follow_local_link() {
   if (++links_ > kMaxSymlinks) return -ELOOP;
+  AHEAD_PASS(
+      check_local_link(target_.base, target_.path, target_.held, FileId::of(target_.status), true));
   Path link;
   AHEAD_PASS(read_local_link(target_, link));
   const std::string_view folder = rest_.substr(0, rest_.rfind('/') + 1);
