@@ -9,11 +9,8 @@ from harness import PYTHON, ahead, local
 from harness.stale import await_rest
 
 
-@pytest.mark.known_bug("f5")
 def test_a_job_that_starts_in_a_file_system_mounted_inside_the_share_works_there(lab):
-    """With a tmpfs on project/build, `cd project/build; ahead run rm ...` removes files in the root of the share. JobClient::connect()
-    takes the folder for the share's by its path, and adopt_cwd() (src/run/runtime/loader/first.cc:55) takes its inode number for one
-    of the share's without looking at its device. The top of a tmpfs has number 1, as has the share's root. Refusing to start would do."""
+    """The top of a tmpfs has inode number 1, as has the share's root."""
     client = lab.client("client")
     client.plain("mkdir -p project/build")
     for launcher in "", RUN:
@@ -22,10 +19,8 @@ def test_a_job_that_starts_in_a_file_system_mounted_inside_the_share_works_there
         assert (client.mount / "notes.o").exists(), launcher
 
 
-@pytest.mark.known_bug("f5")
 def test_a_job_sees_a_file_system_that_is_mounted_inside_the_share(lab):
-    """A job reads and writes the folder of the share that lies hidden under a mount, and not what every other program finds at that path.
-    Walk::in_share() (src/run/runtime/vfs/walk.cc:95) never leaves the share at a mount point. An error would do."""
+    """A job finds at that path what every other program does, and not the folder of the share that lies hidden there."""
     client = lab.client("client")
     client.plain("mkdir build; echo hidden >build/config")
     for launcher in "", RUN:

@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <cstdio>
+#include <map>
 
 #include "base/fd.h"
 #include "wire/protocol/local.h"
@@ -36,18 +37,29 @@ Result<std::vector<MountEntry>> list_mounts_and_parts() {
   AHEAD_TRY(table);
   const std::string ours = ",user_id=" + std::to_string(::getuid()) + ",";
   std::vector<MountEntry> mounts;
+  std::vector<std::string_view> ids;
+  std::multimap<std::string_view, std::string_view> points_by_parent;
   for (std::string_view lines = *table; !lines.empty();) {
     // id parent major:minor root point options... - type source options
     std::string_view after = take_until(lines, "\n"), before = take_until(after, " - ");
-    if (take_until(after, " ") != kMountType) continue;
     std::string_view fields[6];
     for (std::string_view& field : fields) field = take_until(before, " ");
+    points_by_parent.emplace(fields[1], fields[4]);
+    if (take_until(after, " ") != kMountType) continue;
     unsigned major = 0, minor = 0;
     if (sscanf(fields[2].data(), "%u:%u", &major, &minor) != 2) continue;
     const std::string_view source = take_until(after, " ");
     mounts.push_back({unescaped(fields[4]), unescaped(source), makedev(major, minor),
                       after.find(ours) != after.npos || after.find(",allow_other") != after.npos,
-                      unescaped(fields[3]), fields[5].starts_with("ro")});
+                      unescaped(fields[3]), fields[5].starts_with("ro"),
+                      fields[5].find(",nosymfollow") == std::string_view::npos});
+    ids.push_back(fields[0]);
+  }
+  for (size_t i = 0; i < mounts.size(); i++) {
+    for (auto [child, end] = points_by_parent.equal_range(ids[i]); child != end; ++child) {
+      if (const std::string point = unescaped(child->second); point != mounts[i].point)
+        mounts[i].inner_mount = point;
+    }
   }
   return mounts;
 }

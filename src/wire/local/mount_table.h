@@ -19,6 +19,8 @@ struct MountEntry {
   // For a bind mount of one file or folder of the share, its path there. Otherwise "/".
   std::string root;
   bool is_read_only = false;
+  bool follows_links = true;  // false with the option nosymfollow
+  std::string inner_mount;    // where something else is mounted inside it, if anywhere
 };
 
 // Every AheadFS mount that this process sees, oldest first.

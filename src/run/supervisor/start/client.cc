@@ -1,5 +1,9 @@
 #include "run/supervisor/start/client.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
 #include <algorithm>
 #include <climits>
 
@@ -49,6 +53,21 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
 Error lost_writes(int error) {
   return {EIO, std::string("not all that the command wrote to the share was saved: ") +
                    std::strerror(error)};
+}
+
+std::string JobClient::why_paths_need_kernel() const {
+  std::vector<MountEntry> all = aliases;
+  all.push_back(mount);
+  for (const MountEntry& one : all) {
+    if (!one.inner_mount.empty())
+      return "something is mounted inside the share, at " + one.inner_mount;
+    if (!one.follows_links) return one.point + " is mounted with nosymfollow";
+  }
+  struct statx cwd;
+  if (::statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &cwd) == 0 &&
+      makedev(cwd.stx_dev_major, cwd.stx_dev_minor) != mount.device)
+    return "the current folder is on another file system than the share";
+  return "";
 }
 
 }  // namespace ahead::run

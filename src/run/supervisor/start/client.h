@@ -10,6 +10,11 @@ namespace ahead::run {
 struct JobClient {
   static Result<JobClient> connect(const JobOptions& options);
 
+  // The runtime walks the share's paths by itself, and knows nothing of what the kernel would do
+  // differently on the way. Empty unless that matters here, so that the job must use the plain
+  // mount.
+  std::string why_paths_need_kernel() const;
+
   MountEntry mount;                 // of the whole share
   std::vector<MountEntry> aliases;  // the other places where it, or a part of it, is mounted
   DaemonSocket socket;

@@ -223,8 +223,11 @@ Result<int> run_job(const JobOptions& options) {
   }
   ::signal(SIGCHLD, SIG_DFL);
   const Signals signals;
-  const Result<int> status = options.wait ? run_waiting(options, *client, signals)
-                                          : run_ahead(options, std::move(*client), signals, start);
+  const std::string obstacle = options.wait ? "" : client->why_paths_need_kernel();
+  if (!obstacle.empty()) tell_user(obstacle + ", so this job does not run ahead");
+  const Result<int> status = options.wait || !obstacle.empty()
+                                 ? run_waiting(options, *client, signals)
+                                 : run_ahead(options, std::move(*client), signals, start);
   AHEAD_TRY(status);
   return end_like(*status);
 }
