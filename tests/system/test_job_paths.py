@@ -44,12 +44,9 @@ def test_getcwd_works_after_entering_a_folder_by_a_link(lab, place):
 
 
 @pytest.mark.parametrize("swap", ["mv inbox taken; mkdir inbox", "mkdir next; ln -sfn next link"])
-@pytest.mark.known_bug("f16")
 def test_held_creations_do_not_go_into_a_folder_that_their_path_no_longer_leads_to(lab, swap):
-    """A job makes three files in a local folder under a guess. An outsider swaps the folder for a new one, as one who empties a spool does, and
-    finds the old one empty. All three then appear in the old one, where at most one that was under way could have. A creation is made through a
-    descriptor of its folder (give_name, src/run/supervisor/output/local_effects.cc:73), and the look that is repeated for its path says only
-    ENOENT (src/run/runtime/vfs/looks.cc:174), which is as true of the new folder."""
+    """A job makes three files in a local folder under a guess. An outsider swaps the folder for a new one, as one who empties a spool does,
+    and finds the old one empty. At most the one that was under way may then appear there."""
     client = lab.client("client")
     client.run("echo x >header; cat header")
     local("mkdir inbox; ln -s inbox link", lab.scratch)

@@ -105,6 +105,9 @@ long read_local_link(const Target& link, Path& text);
 
 // After the kernel has said which file a name leads to, and with what mode, or given that `error`.
 long note_look_at_name(Target& target, long error);
+// Before a held change gives that folder the target's name. The look at an absent name would come
+// out the same if an outsider swapped the folder for another.
+long note_look_at_folder_of(Target& target, FileId folder);
 // After it has told a file's or a folder's size and times.
 long note_look_at_content(Target& target);
 // Before an open file is read or mapped, and before an open folder is listed.

@@ -400,6 +400,7 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   AHEAD_PASS(view.add_new(static_cast<int>(unnamed.get()), status, is_own, file));
   AHEAD_PASS(view.add_folder_of(target, folder));
   file->is_as_by_mkstemp = flags & O_EXCL && (flags & O_ACCMODE) == O_RDWR && mode == 0600;
+  AHEAD_PASS(note_look_at_folder_of(target, folder->id));
   Mutation creation{.verb = Verb::create, .folder = folder->ino, .name = target.name};
   describe_new(*file, creation);
   Description* description = nullptr;
@@ -449,6 +450,9 @@ long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
     // As between two subvolumes of btrfs.
     if (to_folder->id.device != folder->id.device) return kMustWait;
   }
+  if (!last.present)
+    AHEAD_PASS(note_look_at_folder_of(*targets.back(),
+                                      (mutation.verb == Verb::rename ? to_folder : folder)->id));
 
   const Identity user = local_user();
   const Risk risk = is_own ? Risk::none : Risk::decisive;

@@ -91,6 +91,17 @@ long log_by_path(const Look& look, Target& target) {
                                        : log_by_relative_path(look, target);
 }
 
+[[gnu::noinline]] long log_folder_of(Target& target, FileId folder) {
+  Path path;
+  path.assign(target.given.substr(0, target.given.rfind('/') + 1));
+  if (!path.append(".")) return kMustWait;
+  const std::string_view given = std::exchange(target.given, path.text());
+  const long logged = log_by_path({.id = folder, .mode = S_IFDIR}, target);
+  target.given = given;
+  target.logged_at = 0;
+  return logged;
+}
+
 [[gnu::noinline]] long log_by_descriptor(Look look, Target& target) {
   Path path;
   const long found = path_of_open_file(target.fd, path);
@@ -178,6 +189,11 @@ long note_look_at_name(Target& target, long error) {
   AHEAD_PASS(log_by_path(Look::of(target.status, is_held ? 0 : parts), target));
   target.logged_at = 0;  // this does not cover its content
   return 0;
+}
+
+long note_look_at_folder_of(Target& target, FileId folder) {
+  if (!may_be_changed_by_others(target.zone, is_private(target.zone)) || !begin_look()) return 0;
+  return log_folder_of(target, folder);
 }
 
 long note_look_at_content(Target& target) {
