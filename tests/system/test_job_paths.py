@@ -30,11 +30,9 @@ def test_a_job_sees_a_file_system_that_is_mounted_inside_the_share(lab):
 
 
 @pytest.mark.parametrize("place", ["below a folder that cannot be listed", "in a snapshot"])
-@pytest.mark.known_bug("f7")
 def test_getcwd_works_after_entering_a_folder_by_a_link(lab, place):
-    """After `cd link`, or fchdir, getcwd fails with EACCES below a folder of mode 711, such as /home often is, and with ENOENT in a snapshot.
-    So git, make and Python's imports fail there. The path that chdir was given is only a hint, and if it has a link in it, get_cwd()
-    looks for each name in a listing of its parent (src/run/runtime/vfs/listing.cc:199-218), which needs the right to read and hides .snapshot."""
+    """Neither a folder of mode 711, such as /home often is, nor `.snapshot` shows in a listing. git, make and Python's imports all need
+    getcwd."""
     centre, ann = lab.client("centre", user="0:0"), lab.client("ann", user="7001:7001")
     target = ".snapshot/first/home/ann" if "snapshot" in place else "home/ann"
     centre.plain(f"mkdir -p home/ann; chown 7001 home/ann; chmod {755 if 'snapshot' in place else 711} home; ln -s {target} link")

@@ -168,6 +168,27 @@ struct PatchedCode {
   Source source;                 // set before `offset`
 };
 
+// The names by which walks have entered folders of the share whose parents the user may not list.
+// getcwd has no other way to find those. They are only hints, so they need no lock.
+class UnlistedNames {
+ public:
+  static constexpr size_t kSlots = 256;
+
+  void note(Ino folder, std::string_view name) {
+    char* const slot = names_[slot_of(folder)];
+    slot[name.copy(slot, kMaxName)] = '\0';
+  }
+  std::string_view recall(Ino folder, char (&buffer)[kMaxName + 1]) const {
+    std::ranges::copy(names_[slot_of(folder)], buffer);
+    return buffer;
+  }
+
+ private:
+  static size_t slot_of(Ino folder) { return key_of(folder, Aspect::access) % kSlots; }
+
+  char names_[kSlots][kMaxName + 1];
+};
+
 struct Job {
   uint64_t undo_bytes() const { return journal.bytes() + checkpoint_bytes; }
   // Before it falls.
@@ -245,6 +266,7 @@ struct Job {
   Looks looks;
   TroubledStreams streams;
   DiskReserves reserves;
+  UnlistedNames unlisted_names;
 };
 
 inline Job& job() { return *reinterpret_cast<Job*>(kJobAddress); }

@@ -206,6 +206,22 @@ long append_name_of(SharedFile file, Path& path) {
   return -ENOENT;
 }
 
+// For a folder that no listing shows. It tries the names by which the job may have come there.
+[[gnu::noinline]] long append_unlisted_name_of(Ino folder, Ino parent, Path& path, long error) {
+  char buffer[kMaxName + 1];
+  for (std::string_view names :
+       {is_snapshots_folder(folder) ? kSnapshotsFolder
+                                    : job().unlisted_names.recall(folder, buffer),
+        program().cwd_path.text()}) {
+    for (std::string_view name; !(name = next_name(names)).empty();) {
+      Ino found = Ino::none;
+      if (!plain_last_name(name).empty()) AHEAD_PASS(look_up_and_guess(parent, name, name, found));
+      if (found == folder) return path.append("/") && path.append(name) ? 0 : -ENAMETOOLONG;
+    }
+  }
+  return error;
+}
+
 long append_path_of_folder(Ino folder, ShareMount::Id mount, Path& path, size_t depth) {
   constexpr size_t kMaxDepth = 512;  // for the stack's sake
   if (folder == root_of(mount)) return path.append(point_of(mount)) ? 0 : -ENAMETOOLONG;
@@ -214,7 +230,9 @@ long append_path_of_folder(Ino folder, ShareMount::Id mount, Path& path, size_t 
   Ino parent;
   AHEAD_PASS(look_up_and_guess(folder, "..", {}, parent));
   AHEAD_PASS(append_path_of_folder(parent, mount, path, depth + 1));
-  return append_name_of({folder, parent}, path);
+  const long listed = append_name_of({folder, parent}, path);
+  const bool is_unlisted = listed == -EACCES || (listed == -ENOENT && is_snapshots_folder(folder));
+  return is_unlisted ? append_unlisted_name_of(folder, parent, path, listed) : listed;
 }
 
 }  // namespace

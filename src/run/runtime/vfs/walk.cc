@@ -119,8 +119,11 @@ long Walk::in_share() {
     }
     if (recalled == Ino::none) AHEAD_PASS(require_search(target_.inode));
     const Ino folder = target_.inode.ino;
+    const bool is_unlisted = recalled == Ino::none && !job().settings.user.may(R_OK, target_.inode);
     AHEAD_PASS(look_up(folder, name));
-    if (name.data() == last.data() && guesses_all) memo.note(folder);
+    if (is_unlisted && target_.present && target_.inode.is_folder() && target_.has_plain_name())
+      job().unlisted_names.note(target_.inode.ino, name);
+    if (name.data() == last.data() && guesses_all && !is_unlisted) memo.note(folder);
     target_.ends_in_slash = !rest_.empty();
     if (target_.present && target_.inode.is_symlink() && (follow_ || !rest_.empty())) {
       folder_ = target_.folder;
