@@ -79,11 +79,8 @@ def put_a_firewall_between_the_servers(lab, clients_port_is_closed):
 
 
 @pytest.mark.lab(servers=2, groups=2, seconds=115)
-@pytest.mark.known_bug("a11")
 def test_the_ports_that_the_guide_lists_are_enough(lab):
-    """docs/install.md opens port 7440 only to users' machines and the administrator's. But servers call each other there, to check guesses
-    in other volumes, pass the table on and move volumes (src/server/frontend/volume_links.cc:90, src/server/volumes/host.cc:239).
-    Behind such a firewall no job that uses two volumes ends."""
+    """Servers call each other on port 7440, to check guesses in other volumes, pass the table on and move volumes."""
     row = re.search(r"^\| 7440 \|(.*?)\|", (ROOT / "docs/install.md").read_text(), re.M)[1]
     switch = put_a_firewall_between_the_servers(lab, "servers" not in row)
     job = lab.client("ann").start(ACROSS_VOLUMES)
@@ -95,11 +92,8 @@ def test_the_ports_that_the_guide_lists_are_enough(lab):
 
 @pytest.mark.lab(servers=2, groups=2, seconds=115)
 @pytest.mark.parametrize("end", ["patience", "SIGTERM"])
-@pytest.mark.known_bug("a12")
 def test_a_job_can_end_while_two_groups_cannot_reach_each_other(lab, end):
-    """The sequencer skips the batch, since the other volume is out of its reach (src/server/sequencer/spanning/coordinator.cc:209). The client
-    does reach that volume, and sends the batch again, without limit (src/client/link/batch_router.cc:147). So `patience` never runs out. SIGTERM
-    ends a job only while a link has trouble (give_up_if_told_to in src/run/supervisor/supervisor.cc), so `timeout` waits for ever too."""
+    """The client reaches both, so neither of its links has any trouble. Still `patience` runs out, and SIGTERM ends the job."""
     put_a_firewall_between_the_servers(lab, True)
     job = lab.client("ann", settings=HASTY if end == "patience" else ()).start(ACROSS_VOLUMES)
     if end == "SIGTERM":

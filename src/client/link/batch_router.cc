@@ -125,6 +125,7 @@ bool BatchRouter::settle_first(StreamId id, Stream& stream) {
 bool BatchRouter::deliver_first(Stream& stream, Result<Judgement> answer) {
   const OpenBatch first = std::move(stream.open.front());
   stream.open.pop_front();
+  std::ignore = volumes_.note_unreachable(first.batch->stream, std::nullopt);
   if (!answer) {
     stream.broken = answer.error();
   } else if (answer->verdict.outcome == Outcome::passed) {
@@ -154,6 +155,10 @@ void BatchRouter::try_again(StreamId id, Stream& stream) {
     open.answer.reset();
   }
   if (!unreachable) return;
+  if (const Status patient = volumes_.note_unreachable(id, unreachable); !patient) {
+    stream.broken = patient.error();
+    return;
+  }
   // Its own link to that volume tells the user what the job is waiting for, and knows when to stop.
   stream.awaits_volume = true;
   volumes_.await(*unreachable, [this, id](const Status& answered) {

@@ -34,6 +34,10 @@ class BatchRouter {
     std::function<void(VolumeId, StreamId)> end_stream;
     // Calls `done` once that volume's sequencer has answered something, or has been given up on.
     std::function<void(VolumeId, std::function<void(Status)> done)> await;
+    // Hears each time that a stream's sequencer could not reach that volume, and with none once the
+    // stream is past that. An error ends the stream.
+    std::function<Status(StreamId, std::optional<VolumeId>)> note_unreachable =
+        [](StreamId, std::optional<VolumeId>) { return Status(); };
   };
 
   explicit BatchRouter(Volumes volumes) : volumes_(std::move(volumes)) {}

@@ -1,5 +1,8 @@
 #include "client/link/router.h"
 
+#include <asio/post.hpp>
+
+#include "base/log.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
@@ -158,7 +161,28 @@ BatchRouter::Volumes Router::links_for_batches() {
                                         ? Status(Error{EIO, link(volume).failure().message})
                                         : Status());
                              });
-          }};
+          },
+      .note_unreachable = std::bind_front(&Router::note_unreachable, this)};
+}
+
+Status Router::note_unreachable(StreamId stream, std::optional<VolumeId> volume) {
+  const auto announce = [this] {
+    if (options_.on_trouble) asio::post(io_, options_.on_trouble);
+  };
+  if (!volume) {
+    if (const auto over = impasses_.extract(stream); over && !over.mapped().trouble.empty())
+      announce();
+    return {};
+  }
+  const auto [at, is_new] = impasses_.try_emplace(stream, Impasse{Clock::now()});
+  if (is_new) return {};
+  Impasse& impasse = at->second;
+  if (impasse.trouble.empty()) {
+    impasse.trouble =
+        concat("the servers of another volume cannot reach those of volume ", uint32_t(*volume));
+    announce();
+  }
+  return Clock::now() - impasse.since < options_.patience ? Status() : Error{EIO, impasse.trouble};
 }
 
 std::shared_ptr<const Batch> Router::submit_to(VolumeId volume, Batch batch,
@@ -208,6 +232,9 @@ std::map<VolumeId, LogPoints> Router::seen() const {
 std::string Router::trouble() const {
   for (const auto& [volume, link] : links_) {
     if (!link.trouble().empty() && link.session().waiting()) return link.trouble();
+  }
+  for (const auto& [stream, impasse] : impasses_) {
+    if (!impasse.trouble.empty()) return impasse.trouble;
   }
   const bool is_busy = open_batches() + open_requests() > 0;
   return is_busy && links_.size() > 1 ? "" : links_.at(options_.volume).trouble();

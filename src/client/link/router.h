@@ -68,6 +68,8 @@ class Router {
                                          Deduplication deduplication);
 
   BatchRouter::Volumes links_for_batches();
+  // This client may reach two groups that cannot reach each other, so that no link has any trouble.
+  Status note_unreachable(StreamId stream, std::optional<VolumeId> volume);
 
   asio::io_context& io_;
   Link::Options options_;
@@ -75,6 +77,11 @@ class Router {
   std::optional<Error> stopped_;
   std::map<Ino, Junction> junctions_;              // by the volume's root
   std::map<uint64_t, uint64_t> lease_signatures_;  // by the lease's first number
+  struct Impasse {
+    Clock::time_point since;
+    std::string trouble;  // empty until it has happened twice
+  };
+  std::map<StreamId, Impasse> impasses_;
   BatchRouter batches_{links_for_batches()};
 };
 
