@@ -192,11 +192,8 @@ def test_no_option_of_an_fstab_line_is_dropped_without_a_word(tmp_path, words, s
     assert ("is not supported" in done.errors) == bool(status)
 
 
-@pytest.mark.known_bug("a18")
 def test_renewed_credentials_are_used(lab):
-    """docs/install.md renews credentials with `ahead user add` alone, but the daemon reads them only when it starts (src/client/daemon/client.cc:243).
-    So at its first new connection
-    after the old ones have expired, every call fails with EIO, while `ahead doctor`, which reads the new files, finds no fault."""
+    """A daemon runs for longer than its credentials last, and docs/install.md renews them with `ahead user add` alone."""
     skew = lab.scratch / "skew"
     skew.symlink_to("0")
     lab.launcher = ["env", f"LD_PRELOAD={BIN}/ahead-skewed-clock.so", f"AHEAD_SKEW_LINK={skew}"]
@@ -216,3 +213,15 @@ def test_renewed_credentials_are_used(lab):
     ann.daemon("stop"), ann.daemon("start")
     assert ann.plain("cat f").output == "kept\n"
     assert seen == "kept\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
+def test_a_shared_host_uses_renewed_credentials_for_old_and_new_users(lab):
+    lab.client("centre", user="0:0").plain("chmod 755 .; echo kept >f")
+    host = lab.shared_host("farm", policy="host;root", settings=HASTY)
+    host.plain("cat f")
+    old = int(local(f"openssl x509 -noout -serial -in {host.folder}/credentials/cert.pem").output.split("=")[1], 16)
+    ahead(f"host add {lab.folder} farm --root --local-users --out renewed", lab.scratch)
+    shutil.copytree(lab.scratch / "renewed/credentials", host.folder / "credentials", dirs_exist_ok=True)
+    ahead(f"user revoke {lab.folder} {old} --unlisted")
+    assert host.plain("cat f; setpriv --reuid=65534 --regid=65534 --clear-groups cat f").output == "kept\n" * 2

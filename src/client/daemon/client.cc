@@ -268,6 +268,7 @@ class Daemon final : public Client {
 Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
   auto tls = config.guest ? Tls::create(config.guest->credentials) : Tls::load(config.credentials);
   AHEAD_TRY(tls);
+  (*tls)->follow_renewals_in(std::filesystem::absolute(config.credentials));
   auto folder = open_private_folder(config.folder);
   AHEAD_TRY(folder);
   if (flock(folder->get(), LOCK_EX | LOCK_NB) < 0) {

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/private_folder.h"
 #include "client/fuse/system_call.h"
+#include "wire/net/tls.h"
 #include "wire/trust/authority.h"
 
 namespace ahead::client::mount {
@@ -78,8 +79,13 @@ Identity local_identity(uid_t uid, pid_t caller) {
   return user;
 }
 
-Result<std::unique_ptr<Client>> start_client(ClientConfig config, const Credentials& host,
-                                             uid_t uid, pid_t caller) {
+Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials host, uid_t uid,
+                                             pid_t caller) {
+  // They may have been renewed since the daemon started.
+  if (const auto now = Credentials::load(config.credentials);
+      now && now->servers_authority == host.servers_authority && Tls::create(*now) &&
+      now->holder()->host)
+    host = *now;
   const auto holder = host.holder();
   AHEAD_TRY(holder);
   AHEAD_CHECK(holder->host);

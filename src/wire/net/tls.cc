@@ -9,6 +9,7 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
+#include "wire/trust/authority.h"
 #include "wire/trust/x509.h"
 
 namespace ahead::inline wire {
@@ -46,6 +47,8 @@ Result<std::shared_ptr<Tls>> Tls::create(const Credentials& credentials) {
 
   std::shared_ptr<Tls> tls(new Tls);
   tls->self_ = *self;
+  tls->newest_certificate_ =
+      credentials.issuer.empty() ? credentials.certificate : credentials.issuer;
   const auto authority = parse_certificate(credentials.servers_authority);
   AHEAD_TRY(authority);
   tls->authority_ = concat(std::hex, X509_subject_name_hash(authority->get()));
@@ -80,6 +83,26 @@ Result<std::shared_ptr<Tls>> Tls::load(const std::string& credentials_folder) {
 }
 
 Tls::~Tls() { SSL_CTX_free(context_); }
+
+void Tls::follow_renewals_in(std::string credentials_folder) {
+  const std::lock_guard lock(renewal_mutex_);
+  credentials_folder_ = std::move(credentials_folder);
+}
+
+std::shared_ptr<const Tls> Tls::renewed() const {
+  const std::lock_guard lock(renewal_mutex_);
+  if (credentials_folder_.empty()) return nullptr;
+  const auto found = Credentials::load(credentials_folder_);
+  if (!found || found->certificate == newest_certificate_) return renewed_;
+  const auto own = self_.host ? issue_proxy(*found, self_.user) : found;
+  const auto tls = own ? create(*own) : own.error();
+  if (!tls || (*tls)->authority_ != authority_ || (*tls)->self_.user.uid != self_.user.uid ||
+      (*tls)->self_.role != self_.role) {
+    return renewed_;
+  }
+  newest_certificate_ = found->certificate;
+  return renewed_ = *tls;
+}
 
 void Tls::revoke(Serial serial) {
   const std::lock_guard lock(mutex_);

@@ -33,6 +33,12 @@ class Tls {
   // Reads that list from a file in `folder`, and writes it there whenever it grows.
   Status keep_retired_servers_in(const std::string& folder);
 
+  // From now on each connection that is dialled presents what that folder then holds, if that is
+  // valid and for the same user. A daemon runs for longer than its credentials last.
+  void follow_renewals_in(std::string credentials_folder);
+  // Null unless there has been such a renewal.
+  std::shared_ptr<const Tls> renewed() const;
+
   ssl_ctx_st* context() const { return context_; }
 
  private:
@@ -46,6 +52,11 @@ class Tls {
   std::set<uint32_t> retired_;
   std::string authority_;  // names the servers' one: under another, the numbers mean other servers
   std::string retired_file_;
+
+  mutable std::mutex renewal_mutex_;
+  std::string credentials_folder_;
+  mutable std::string newest_certificate_;
+  mutable std::shared_ptr<const Tls> renewed_;
 };
 
 }  // namespace ahead::inline wire

@@ -65,6 +65,13 @@ TlsSession::TlsSession(const Tls& tls, Side side) : ssl_(SSL_new(tls.context()))
   SSL_set_app_data(ssl_.get(), &refused_name);
   SSL_set_bio(ssl_.get(), bio, bio);
   if (side == Side::dialing) {
+    if (const auto renewed = tls.renewed()) {
+      SSL_CTX* const from = renewed->context();
+      STACK_OF(X509)* chain = nullptr;
+      SSL_CTX_get0_chain_certs(from, &chain);
+      SSL_use_cert_and_key(ssl_.get(), SSL_CTX_get0_certificate(from),
+                           SSL_CTX_get0_privatekey(from), chain, 1);
+    }
     SSL_set_connect_state(ssl_.get());
   } else {
     SSL_set_accept_state(ssl_.get());
