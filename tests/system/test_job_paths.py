@@ -70,3 +70,15 @@ def test_a_job_follows_no_local_link_that_the_kernel_would_refuse_to(lab, guard)
         in_own_mounts(client, f"""mount -t tmpfs -o mode=1777{",nosymfollow" * (guard == "nosymfollow")} public {public}
             ln -s {victim} {public}/log; chown -h 4203 {public}/log; {launcher} sh -c 'echo oops >{public}/log'""", None)
         assert victim.read_text() == "precious", launcher
+
+
+@pytest.mark.known_bug("admin5")
+def test_a_job_sees_a_file_system_that_is_mounted_inside_the_share_while_it_runs(lab):
+    """A job looks in the mount table only when it starts, so it goes on using the folder that a later mount hides."""
+    client = lab.client("client")
+    client.plain(f"mkdir build; echo hidden >build/config; mkfifo {lab.scratch}/there {lab.scratch}/back")
+    for launcher in "", RUN:
+        done = in_own_mounts(client, f"""L={lab.scratch}
+            (read x <$L/there; mount -t tmpfs build build; echo mounted >build/config; echo >$L/back) &
+            {launcher} sh -c "echo >$L/there; read x <$L/back; cat build/config" || exit 0""")
+        assert done.output in ("mounted\n", ""), launcher
