@@ -154,3 +154,36 @@ def test_a_new_single_server_needs_no_further_step_and_is_founded_once(lab):
     assert not (site / "server-1/data/found").exists()
     shutil.rmtree(site / "server-1/data")
     assert "is its disk mounted?" in ahead(f"server --config {site}/server-1/server.toml", status=1).errors
+
+
+@pytest.mark.lab(servers=3)
+def test_a_store_that_turns_up_is_preferred_to_a_lost_volumes_longer_one(lab):
+    def entries():
+        pages = (urllib.request.urlopen(f"http://{lab.server_config(number)['metrics']}/metrics").read() for number in (1, 2, 3))
+        return max(int(re.search(rb'log_position{volume="1"} (\d+)', page)[1]) for page in pages)
+
+    def found_again():
+        for number in 1, 2, 3:
+            shutil.rmtree(data(lab, number) / "cluster")
+            (data(lab, number) / "found").touch()
+        lab.server("all", "start")
+        await_spare(lab.folder, 1)
+
+    lab.volume("create", "chip")
+    fresh_client(lab).plain("echo precious >chip/f")
+    await_spare(lab.folder, 1)
+    true_entries = entries()
+    lab.server("all", "stop")
+    disk = (data(lab, 1) / "volumes").rename(lab.scratch / "disk")
+    for number in 2, 3:
+        shutil.rmtree(data(lab, number) / "volumes")
+    found_again()
+    for serial in range(true_entries + 3):  # each is an entry in every volume
+        ahead(f"user revoke {lab.folder} {7000000000000000000 + serial} --unlisted")
+    assert entries() > true_entries
+
+    lab.server("all", "stop")
+    shutil.rmtree(data(lab, 1) / "volumes")
+    disk.rename(data(lab, 1) / "volumes")
+    found_again()
+    assert fresh_client(lab, settings=HASTY).plain("cat chip/f").output == "precious\n"

@@ -98,9 +98,15 @@ Admission judge_founding(const PeerView& view, bool runs_member) {
 }
 
 LogPoint newest_store(const PeerView& view) {
+  // The store of a lost volume has no root, and yet grows by an entry with each sequencer.
+  const auto merit = [](const Report& server) {
+    return std::pair(
+        server.applied > 0 && (server.opened_at || server.newest_version < kLineageVersion),
+        server.applied);
+  };
   const Report* newest = &view.self;
   for (const Report& peer : view.heard) {
-    if (peer.store_open && peer.applied > newest->applied) newest = &peer;
+    if (peer.store_open && merit(peer) > merit(*newest)) newest = &peer;
   }
   return {newest->opened_at.value_or(LogPoint{}).term, newest->applied};
 }

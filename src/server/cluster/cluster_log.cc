@@ -25,7 +25,7 @@ void ClusterLog::start(Position applied, LogListener& listener) {
   readers_.turn_away(true);
   context_.peers.publish([&](Report& self) {
     self.store_open = true;
-    self.opened_at = origin_.point;
+    self.opened_at = origin_.has_root ? std::optional(origin_.point) : std::nullopt;
     self.applied = applied;
     self.released = 0;
   });

@@ -17,6 +17,7 @@ class ClusterLog final : public Log {
   struct Origin {
     LogPoint point;
     FoundingId founding{};  // see LineageRow
+    bool has_root = false;
   };
 
   ClusterLog(const Context& context, Origin origin, std::function<bool()> has_stuck_read,

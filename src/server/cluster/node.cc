@@ -349,7 +349,9 @@ Status Node::erase_log_of_guest(const std::string& name) {
 std::unique_ptr<Log> Node::open_log(Store& store) {
   parts_->lender.set_store(&store);
   store.mend_from([this](const Hash& hash) { return borrow_chunk(parts_->peers, hash); });
-  const ClusterLog::Origin origin{store.point(), store.founding()};
+  const auto share = store.latest().get(share_key());
+  const bool has_root = share && store.latest().get(inode_key(root_of(share->volume)));
+  const ClusterLog::Origin origin{store.point(), store.founding(), has_root};
   auto log = std::make_unique<ClusterLog>(parts_->context, origin,
                                           std::bind_front(&Store::has_stuck_read, &store), [this] {
                                             parts_->set_log(nullptr, nullptr);
