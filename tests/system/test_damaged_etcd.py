@@ -24,7 +24,7 @@ def flip(lab, number, key, part):
 @pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=150)
 @pytest.mark.parametrize("key, part", [
     ("sequencer", "revision"), ("volume-1-0/sequencer", "revision"), ("volume-1-0/sequencer", "name"),
-    ("volume-1-0/trimmed", "value"), ("roster", "name")])
+    ("volume-1-0/trimmed", "value"), ("roster", "name"), ("founding", "name")])
 def test_the_member_is_rebuilt_and_nothing_is_lost(lab, key, part):
     lab.volume("create", "work")
     with load(lab) as work:

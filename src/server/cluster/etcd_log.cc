@@ -171,12 +171,12 @@ Result<Control> EtcdLog::control(Timeout timeout) {
 }
 
 Result<Control> EtcdLog::control_at(etcd::Endpoint& member, Timeout timeout,
-                                    uint64_t* revision) const {
+                                    api::TxnResponse* answer) const {
   api::TxnRequest request;
   get_control(request.mutable_success());
   const auto response = member.txn(request, timeout);
   AHEAD_TRY(response);
-  if (revision) *revision = response->header().revision();
+  if (answer) *answer = *response;
   return parse_control(*response);
 }
 
@@ -213,12 +213,18 @@ void EtcdLog::audit_home() {
   std::vector<std::string> others = client_.addresses();
   if (std::erase(others, home_) == 0 || others.size() < 2 || client_.is_damaged(home_)) return;
 
-  using Counts = std::array<uint64_t, 5>;
+  using Counts = std::array<uint64_t, 6>;
   const auto counts_at = [this](const std::string& address) -> Result<Counts> {
-    uint64_t revision = 0;
-    const auto seen = control_at(client_.at(address), 500ms, &revision);
+    api::TxnResponse answer;
+    const auto seen = control_at(client_.at(address), 500ms, &answer);
     AHEAD_TRY(seen);
-    return Counts{revision, static_cast<uint64_t>(seen->epoch), seen->head.position, seen->trimmed,
+    uint64_t keys = 0;  // the lack of one that is optional is no error in itself
+    for (const api::Outcome& outcome : answer.outcomes()) keys += outcome.found().pairs_size();
+    return Counts{static_cast<uint64_t>(answer.header().revision()),
+                  keys,
+                  static_cast<uint64_t>(seen->epoch),
+                  seen->head.position,
+                  seen->trimmed,
                   seen->membership.version};
   };
   const auto rises = [](const Counts& from, const Counts& to) {

@@ -126,9 +126,9 @@ class EtcdLog {
   Result<T> run(const etcd::api::TxnRequest& request, Timeout timeout, const Parse<T>& parse);
   Status run(const etcd::api::TxnRequest& request);
 
-  // One member's view, on its word alone. `revision` is how many changes it has made.
+  // One member's view, on its word alone. `answer` gets all that it said.
   Result<Control> control_at(etcd::Endpoint& member, Timeout timeout,
-                             uint64_t* revision = nullptr) const;
+                             etcd::api::TxnResponse* answer = nullptr) const;
   // Succeeds once two members have shown this epoch and holder, or the only sound one has.
   Status corroborate(const Control& control, Timeout timeout);
   bool has_one_member(Timeout timeout);
