@@ -50,13 +50,11 @@ def test_a_fifo_is_not_opened_for_a_process_that_lost_the_lock(lab, use, outside
 
 
 @pytest.mark.parametrize("mode", [">", ">>"], ids=["writing", "appending"])
-@pytest.mark.known_bug("k9")
-def test_the_size_of_standard_output_includes_what_the_job_has_written(lab, mode):
-    """Two programs in a row each print a heading if their standard output, a local file, is empty. In a job both do. No
-    outsider and no wrong guess is involved: fstat leaves out held output for a program that has not written any itself
-    (src/run/runtime/vfs/local_content.cc:100)."""
+@pytest.mark.parametrize("place", ["local", "share"])
+def test_the_size_of_standard_output_includes_what_the_job_has_written(lab, place, mode):
+    """Two programs in a row each print a heading if their standard output, a file, is empty."""
     client = lab.client("client", "200ms")
-    log = lab.scratch / "log"
+    log = (lab.scratch if place == "local" else client.mount) / "log"
     script = "ls >/dev/null; for row in 1 2; do perl -e \"print qq(heading\\n) unless -s STDOUT; print qq(row $row\\n)\"; done"
 
     def outcome(launcher):

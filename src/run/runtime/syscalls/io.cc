@@ -159,7 +159,7 @@ long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const FileId id = stream.id;
   const uint64_t description = stream.description;
   const bool appends = stream.flags() & O_APPEND, is_on_share = is_inherited_from_share(stream);
-  program().has_held_output |= is_on_share;
+  if (is_on_share) job().has_output_on_share = program().has_held_output = true;
   AHEAD_PASS(wait_until_committed("writing outside"));
   AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0])));
   const long written = pass(call, "", "writing outside");

@@ -81,15 +81,15 @@ long append_to_log(int fd, std::span<const char> bytes) {
     follower.appended = last;
     follower.patch = {.verb = Verb::write, .length = bytes.size()};
     job().sinks.apply(follower);
-    program().has_held_output = true;
+    job().has_output_on_share = program().has_held_output = true;
     return std::ssize(bytes);
   });
 }
 
 // Nearly every program asks this of its standard output as it starts, to choose a buffer. The mount
-// would first save the log, so such a program gets what the kernel remembers.
+// would ask the servers, so until the job has written there, it gets what the kernel remembers.
 long stat_inherited_from_share(int fd, struct stat& status) {
-  if (descriptor(fd).may_write() && !program().has_held_output)
+  if (descriptor(fd).may_write() && !job().has_output_on_share)
     return stat_without_asking(fd, status);
   if (descriptor(fd).may_write())
     AHEAD_PASS(wait_until_committed("the status of the job's output"));

@@ -95,9 +95,9 @@ long add_own_output(Target& target, Position& until) REQUIRES_JOB_LOCK {
   struct stat& status = target.status;
   Sink* sink = job().sinks.find(FileId::of(status));
   if (!sink || sink->kind == Sink::Kind::file || !S_ISREG(status.st_mode)) return 0;
-  // Programs ask for the status of their standard output to choose a buffer, and must not wait.
+  // Programs ask for the status of their standard output to choose a buffer, and should not wait.
   if (descriptor(target.fd).kind != Descriptor::Kind::inherited) return until = sink->last_use, 0;
-  if (!program().has_held_output) return 0;
+  if (descriptor(target.fd).description != sink->description) return until = sink->last_use, 0;
   if (!sink->stamp.observe(actor())) return need_checkpoint();
   status.st_size = std::max<off_t>(status.st_size, sink->saved_size + sink->held_bytes);
   return 0;

@@ -117,8 +117,10 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
     program().has_held_output |= stream.is_inherited;
     sink->is_standard |= stream.is_standard;
     hold_write(*sink, bytes, risk);
-    if (S_ISREG(stream.type) && stream.id.device == job().settings.device)
+    if (S_ISREG(stream.type) && stream.id.device == job().settings.device) {
       job().journal.last_on_mount = job().journal.tail();
+      job().has_output_on_share = true;
+    }
     if (risk != Risk::none && !S_ISREG(stream.type)) actor().group_stream_bytes += bytes.size();
     actor().streamed_since_fork += bytes.size();
     if (risk == Risk::none) note_in_flight(stream, *sink, bytes.size());
