@@ -97,12 +97,9 @@ print(seen + os.read(reading, 100))
 
 
 @pytest.mark.parametrize("flags", [["--wait"], []], ids=["control", "ahead"])
-@pytest.mark.known_bug("p4", controls=["control"])
 def test_a_job_reads_a_local_log_as_it_is_though_a_sibling_and_an_outsider_append(lab, flags):
-    """P1, P21. One process of a job holds an append to a local log, an outsider appends, and a second process, which has no open
-    guess, reads the log. It gets "old, job, job" of a file that holds "old, out, job". read_local() decides that the read needs no check
-    (src/run/runtime/vfs/looks.cc:17, 159) before read_held() makes the reader depend on the held append, which it lays over the
-    outsider's bytes without looking at the file's size (src/run/runtime/vfs/local_content.cc:107, 375)."""
+    """One process of a job holds an append to a local log, an outsider appends, and a second process, which has no open guess,
+    reads the log."""
     office, log = lab.client("office"), lab.scratch / "log"
     office.run("echo calm >calm; cat calm")
     log.write_text("old\n")

@@ -378,10 +378,17 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
   AHEAD_PASS(note_look_through(fd));
   size_t done = 0;
   while (job().sinks.might_have(file.id)) {
+    const Position known = actor().horizon;
+    const uint64_t asked_at = job().overlay.retired().now();
     const std::span<char> piece = bytes.subspan(done, std::min(bytes.size() - done, kLargestHeld));
     const long got = read_held(fd, file.id, piece, offset + done);
     if (got == kNothingHeld) break;
     if (got < 0) return got == -EFAULT && done > 0 ? static_cast<long>(done) : got;
+    // The reader has only now come to depend on a held write, which an outsider's may precede.
+    if (actor().horizon != known && !is_private(file)) {
+      AHEAD_PASS(note_look_through(fd));
+      if (job().overlay.retired().has_changed(local_ino(file.id), asked_at)) return kRestart;
+    }
     done += got;
     if (static_cast<size_t>(got) < kLargestHeld) return static_cast<long>(done);
   }
