@@ -61,10 +61,8 @@ def test_a_local_program_can_be_run_once_ahead_run_has_returned(lab):
         client.plain(f"for to in {lab.scratch}/{number}-{{1..10}}; do {launcher} {PYTHON} {program} $to; $to; done")
 
 
-@pytest.mark.known_bug("f13")
 def test_truncating_an_empty_temporary_file_gives_it_a_new_time(lab):
-    """`: >stamp` is a common way to touch a file. In $TMPDIR or a private folder it leaves the old time, for the job and on disk, if the file is
-    empty and its name is still held: open_at_once() skips the truncation (src/run/runtime/vfs/local_names.cc:337)."""
+    """`: >stamp` is a common way to touch a file."""
     client = lab.client("client", rtt="200ms")
     script = """touch flag; cd $TMPDIR; : >stamp; sleep 0.02; echo x >source; sleep 0.02; : >stamp
         if [ source -nt stamp ]; then echo stale; else echo current; fi; rm stamp source"""
@@ -72,11 +70,8 @@ def test_truncating_an_empty_temporary_file_gives_it_a_new_time(lab):
         assert run(script, env={"TMPDIR": str(lab.scratch)}).output == "current\n"
 
 
-@pytest.mark.known_bug("f19")
 def test_every_descriptor_of_a_local_folder_shows_its_new_time(lab):
-    """After a held mkdir, fstat of a duplicate of a folder's descriptor still gives the time from before it. steady_folder_times() keeps the times
-    in each Descriptor, but notes in the shared Description which change they are for (src/run/runtime/vfs/local_content.cc:245-247). So only the
-    first descriptor to ask is brought up to date."""
+    """A duplicate is asked after a held mkdir, and after the first descriptor."""
     client = lab.client("client", rtt="200ms")
     program = script_file(lab, """
 import os, sys

@@ -96,6 +96,7 @@ struct Description {
   // the kernel's change time once that has been made, and that time.
   struct {
     Position change = 0, note = 0;
+    Time modified = 0, changed = 0;  // as the job has been shown them
     std::atomic<Time> real = 0;
   } folder_times;
   bool is_lent = false;           // a holder has sent the supervisor `kernel_fd`, to lock it with

@@ -234,7 +234,7 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
 // did.
 long steady_folder_times(Descriptor& folder, Target& target) {
   struct stat& status = target.status;
-  if (!target.has_held_changes && !folder.times_seen.changed) return 0;
+  if (!target.has_held_changes && !(folder.shared && folder.shared->folder_times.note)) return 0;
   AHEAD_PASS(await_verdict());
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     const Overlay::Node* node = job().overlay.find(local_ino(folder.id));
@@ -246,13 +246,12 @@ long steady_folder_times(Descriptor& folder, Target& target) {
       note.opened = folder.shared, note.sink = job().sinks.find(folder.id);
       times.note = note.sink->last_use = folder.shared->last_use = note.at;
       const bool is_new = std::exchange(times.change, node->last_change) != node->last_change;
-      if (is_new || !folder.times_seen.changed)
-        folder.times_seen = {to_time(status.st_mtim), to_time(status.st_ctim)};
+      if (is_new) times.modified = to_time(status.st_mtim), times.changed = to_time(status.st_ctim);
     }
     if (!node && times.note > job().journal.released) return need_progress("held output");
-    if (folder.times_seen.changed && (node || times.real == to_time(status.st_ctim))) {
-      status.st_mtim = to_span(folder.times_seen.modified);
-      status.st_ctim = to_span(folder.times_seen.changed);
+    if (times.changed && (node || times.real == to_time(status.st_ctim))) {
+      status.st_mtim = to_span(times.modified);
+      status.st_ctim = to_span(times.changed);
     }
     return 0;
   });

@@ -337,13 +337,9 @@ long open_at_once(Target& target, int flags) {
   if (!target.held && (writes(flags) || may_be_written))
     AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
   if (flags & O_TRUNC && S_ISREG(target.status.st_mode)) {
-    // A temporary file is often made by one process and truncated by the next, which need not
-    // count.
-    if (target.held) AHEAD_PASS(add_held_changes(target));
     const Descriptor file{
         .zone = target.zone, .found_at = target.found_at, .id = FileId::of(target.status)};
-    if (!target.held || target.status.st_size > 0)
-      AHEAD_PASS(resize_local(static_cast<int>(opened.get()), file, 0));
+    AHEAD_PASS(resize_local(static_cast<int>(opened.get()), file, 0));
   }
   return install_file(opened, target, flags);
 }
