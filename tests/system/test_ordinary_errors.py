@@ -74,11 +74,8 @@ print(len(files))
 
 
 @pytest.mark.parametrize("redirection", [">", ">>"])
-@pytest.mark.known_bug("f18")
 def test_standard_output_on_the_share_gives_its_program_the_error_of_a_full_quota(lab, redirection):
-    """`ahead run program >log`, with the log in a volume whose quota is full, ends the whole job with status 125. The program never gets EDQUOT, and so
-    cannot clean up, though this is none of the three cases that docs/system-calls.md allows. Output to the share takes no checkpoint if
-    share_has_room() (src/run/runtime/vfs/inherited.cc:60, effects.cc:96), which goes by the first volume until a verdict has told the job of the quota."""
+    """`ahead run program >log`, with the log in a volume whose quota is full. The program must be able to clean up."""
     client = lab.client("client", rtt="20ms")
     lab.volume("create", "project")
     ahead(f"quota set {lab.folder} project 64KiB")

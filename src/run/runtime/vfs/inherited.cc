@@ -71,6 +71,7 @@ long append_to_log(int fd, std::span<const char> bytes) {
   if (sys(SYS_fsync, fd) < 0) return kMustWait;
 
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(require_known_quota(Ino{log.id.inode}));
     if (!share_has_room()) return kMustWait;
     Sink* sink;
     AHEAD_PASS(find_sink(fd, log.id, sink));

@@ -275,6 +275,26 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   return bytes.size();
 }
 
+long require_known_quota(Ino file) {
+  const VolumeId volume = volume_of(file);
+  // The share's free space is that of its first volume.
+  if (volume == VolumeId{} || job().has_changed_volume[static_cast<size_t>(volume)]) return 0;
+  if (job().quota_probe > job().journal.confirmed) return need_progress("the quota of a volume");
+  Mutation probe{
+      .verb = Verb::write, .flags = Mutation::kAppend, .time = share_time(), .ino = file};
+  TrustingView view;
+  Plan planned;
+  if (actor().refusal.error) return kMustWait;
+  AHEAD_PASS(-plan(view, job().settings.user, probe, planned));
+  AHEAD_PASS(admit_change(probe, planned));
+  if (!actor().may_guess()) return need_checkpoint();
+  AHEAD_PASS(adopt_inodes(planned));
+  Change& change = record_change(actor(), probe, planned);
+  change.is_guess = true;
+  job().quota_probe = change.at;
+  return need_progress("the quota of a volume");
+}
+
 long append_unguarded(Ino file, std::span<const char> bytes, const Change*& last) {
   Mutation write{.verb = Verb::write,
                  .flags = Mutation::kAppend,

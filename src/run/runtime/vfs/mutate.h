@@ -36,4 +36,9 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
 // writes between any two of its forks. `last` is the last of its records.
 long append_unguarded(Ino file, std::span<const char> bytes, const Change*& last) REQUIRES_JOB_LOCK;
 
+// Comes before output to an inherited file of the share, which takes no checkpoint. Only a verdict
+// on a change in its volume tells of a quota there, so the first appends nothing and waits for
+// that.
+long require_known_quota(Ino file) REQUIRES_JOB_LOCK;
+
 }  // namespace ahead::run

@@ -6,6 +6,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/mutate.h"
 
 namespace ahead::run {
 namespace {
@@ -104,6 +105,8 @@ void note_in_flight(const Stream& stream, Sink& sink, uint64_t bytes) REQUIRES_J
 long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Risk risk = Risk::testable;
+    if (S_ISREG(stream.type) && stream.id.device == job().settings.device)
+      AHEAD_PASS(require_known_quota(Ino{stream.id.inode}));
     if (!S_ISREG(stream.type)) {
       AHEAD_PASS(assess(stream, bytes.size(), risk));
     } else if (stream.id.device == job().settings.device && !share_has_room()) {
