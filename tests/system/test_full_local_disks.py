@@ -75,11 +75,8 @@ with open(os.environ["SMALL"] + "/large", "wb") as file:
         assert job.status == 0, job.errors
 
 
-@pytest.mark.known_bug("e11")
 def test_scattered_writes_that_fill_the_temporary_disk_fail_at_their_call(lab):
-    """A program writes single bytes all over a sparse temporary file until the disk is full. It should get ENOSPC; instead the whole job is
-    ended with 125, though the disk is healthy. reserve_room() (src/run/runtime/vfs/effects.cc:101) reserves a block for a file's first
-    write only, and after that just the bytes, while each of these writes takes a block."""
+    """A program writes single bytes all over a sparse temporary file until the disk is full. Each takes a block."""
     client = lab.client("client", rtt="100ms")
     client.run("touch header; ls")
     program = python(lab, """

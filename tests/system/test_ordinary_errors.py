@@ -22,18 +22,15 @@ def test_a_job_on_a_shared_host_may_print_while_it_uses_sqlite(lab):
 REFUSED = {
     "a size beyond the file system's": "os.ftruncate(os.open(os.environ['TMPDIR'] + '/big', os.O_RDWR | os.O_CREAT), 1 << 45)",
     "the same outside $TMPDIR": "os.ftruncate(os.open(os.environ['OUT'] + '/big', os.O_RDWR | os.O_CREAT), 1 << 45)",
+    "a write there": "os.pwrite(os.open(os.environ['TMPDIR'] + '/big', os.O_RDWR | os.O_CREAT), b'x', 1 << 45)",
     "a write to a sealed memfd": "os.write(sealed, b'x')",
     "a link to another mount": "os.link(os.environ['CACHE'] + '/file', os.environ['TMPDIR'] + '/link')",
 }
 
 
 @pytest.mark.parametrize("call", REFUSED)
-@pytest.mark.known_bug("f10")
 def test_a_local_call_that_the_kernel_refuses_gives_its_error_to_the_program(lab, call):
-    """Each of these calls fails on a healthy local disk, and programs go on. In a job it seems to work, and then the whole job is ended with
-    "cannot write held output". They are held with Risk::none (src/run/runtime/vfs/local_content.cc:407, effects.cc:95, local_names.cc:444), or
-    as testable though LocalEffects::test() tests only writes (src/run/supervisor/output/local_effects.cc:192). sys_linkat() lacks the
-    are_on_one_mount() that a rename has."""
+    """Each of these calls fails on a healthy local disk, and programs go on."""
     client = lab.client("client", rtt="40ms")
     program = script_file(lab, f"""
 import errno, fcntl, os
@@ -98,11 +95,8 @@ PRIVATE_RIGHTS = {
 
 
 @pytest.mark.parametrize("case", PRIVATE_RIGHTS)
-@pytest.mark.known_bug("f22")
 def test_modes_in_the_temporary_folder_do_not_end_an_ordinary_users_job(lab, case):
-    """Both scripts work on local disk, and end a job of anybody but root with "cannot write held output: Permission denied". In the first, change() leaves
-    the chmod to the kernel (src/run/runtime/syscalls/change.h:44-47) without the NameChanger that keeps other processes from holding more names
-    meanwhile. In the second, the supervisor has only an O_PATH descriptor and opens the file again (src/run/supervisor/output/local_effects.cc:136)."""
+    """Both scripts work on local disk. Root would pass them anyway."""
     lab.client("centre", user="0:0").plain("chmod 1777 .")
     alice = Login(lab.shared_host("farm", rtt="100ms"), 4201)
     local("mkdir -m 1777 tmp", lab.scratch)

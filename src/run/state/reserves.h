@@ -23,7 +23,7 @@ struct DiskReserve {
   bool cannot_grow = false;          // the disk is nearly full, or takes no unnamed files
   // These only rise. A batch boundary notes `taken`, which is `returned` once it is released.
   uint64_t taken = 0, returned = 0;
-  uint64_t last_inode = 0;  // that was written
+  uint64_t last_inode = 0, last_end = 0;  // of the last write
 };
 
 struct DiskReserves {

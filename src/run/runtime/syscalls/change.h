@@ -34,6 +34,10 @@ long change(Mutation mutation, std::initializer_list<Target*> targets, const cha
   } else if (mutation.verb <= Verb::rename) {
     const long held = hold_name_change(mutation, targets);
     return held == kMustWait ? change_names_now(targets, by_kernel(), reason) : held;
+  } else if (const Target& file = **targets.begin();
+             file.is_folder() && is_own_or_declared(file.zone)) {
+    // Others' held names in it are no guesses, and its new mode or owner may forbid them.
+    return change_names_now(targets, by_kernel(), reason);
   }
   for (Target* target : targets) target->use_mount();
   // Bazel sets the mode of each output, which has nothing to do with what its other actions hold.

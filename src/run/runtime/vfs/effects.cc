@@ -98,15 +98,16 @@ long open_guess_check() {
   return 0;
 }
 
-long reserve_room(FileId file, uint64_t bytes, Risk& risk) {
+long reserve_room(FileId file, uint64_t offset, uint64_t bytes, Risk& risk) {
   DiskReserves& reserves = job().reserves;
   const bool is_certain = file.device == reserves.memory_device ||
                           (file.device == job().settings.device && share_has_room());
   risk = is_certain ? Risk::none : Risk::testable;
   DiskReserve* reserve = reserves.find(file.device);
   if (is_certain || !reserve) return 0;
-  // A file's last block is only partly used.
-  const uint64_t cost = bytes + (reserve->last_inode == file.inode ? 0 : kPage);
+  // Unless it goes on where the last write ended, it may take all of the blocks at its two ends.
+  const bool goes_on = reserve->last_inode == file.inode && reserve->last_end == offset;
+  const uint64_t cost = bytes + (goes_on ? 0 : 2 * kPage);
   const uint64_t needed = reserve->in_use() + cost;
   if (2 * needed > reserve->reserved && !reserve->cannot_grow && reserve->wanted < needed) {
     reserve->wanted = needed;
@@ -116,6 +117,7 @@ long reserve_room(FileId file, uint64_t bytes, Risk& risk) {
     return reserve->cannot_grow ? 0 : need_progress("reserving local room", reserves.changes);
   reserve->taken += cost;
   reserve->last_inode = file.inode;
+  reserve->last_end = offset == kAtEndOfFile ? offset : offset + bytes;
   risk = Risk::none;
   return 0;
 }

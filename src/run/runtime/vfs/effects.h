@@ -26,7 +26,8 @@ long admit_barrier() REQUIRES_JOB_LOCK;
 
 // Sets `risk` for a write to a private file or to the job's log: none if room has been reserved for
 // it, and otherwise testable.
-long reserve_room(FileId file, uint64_t bytes, Risk& risk) REQUIRES_JOB_LOCK;
+long reserve_room(FileId file, uint64_t offset, uint64_t bytes, Risk& risk) REQUIRES_JOB_LOCK;
+inline constexpr uint64_t kAtEndOfFile = UINT64_MAX;  // as an offset for that
 
 // Whether the servers are known to have so much room that a write will not be refused for want of
 // it.

@@ -18,6 +18,8 @@ using File = LocalView::File;
 constexpr long kNothingHeld = -ENODATA;
 constexpr size_t kLargestHeld = 1 * kMiB;  // a read or write is copied under the job's lock
 
+constexpr uint64_t kSizeThatAnyDiskAllows = UINT32_MAX;  // FAT's limit
+
 // open() has checked the right to write, so the rules need not ask who the user is.
 constexpr Identity kAnybody{};
 
@@ -147,6 +149,8 @@ Description* opened_by_supervisor(const Descriptor& file) {
 // Runs `attempt(view, subject)` for a change through a writable descriptor.
 long hold_through(int fd, const Descriptor& file, auto attempt) {
   if (saves_at_close(fd, file.id)) return kMustWait;
+  const bool is_memfd = file.id.device == job().reserves.memory_device;
+  if (is_memfd && sys(SYS_fcntl, fd, F_GET_SEALS) & ~F_SEAL_SEAL) return kMustWait;
   LocalView view;
   File* subject;
   AHEAD_PASS(view.add_descriptor(fd, file.id, file.zone, !opened_by_supervisor(file), subject));
@@ -170,14 +174,15 @@ long hold_write(int fd, Descriptor& file, std::span<const char> bytes,
   AHEAD_PASS(hold_through(fd, file, [&](LocalView& view, File* subject) REQUIRES_JOB_LOCK -> long {
     if (through) AHEAD_PASS(require_offset(*through));
     if (through && !appends && !through->moved.observe(actor())) return need_checkpoint();
-    Risk risk = Risk::testable;
-    if (is_private(file)) AHEAD_PASS(reserve_room(file.id, bytes.size(), risk));
     Mutation write{.verb = Verb::write,
                    .flags = appends ? Mutation::kAppend : 0u,
                    .time = read_clock(CLOCK_REALTIME),
                    .ino = subject->ino,
                    .offset = through && !appends ? through->state.offset : start,
                    .data = {bytes.data(), bytes.size()}};
+    Risk risk = Risk::testable;
+    if (is_private(file) && write.offset + bytes.size() <= kSizeThatAnyDiskAllows)
+      AHEAD_PASS(reserve_room(file.id, appends ? kAtEndOfFile : write.offset, bytes.size(), risk));
     AHEAD_PASS(view.prepare(&write, kAnybody, risk));
     for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
       write.offset = appends ? 0 : start + done;
@@ -350,12 +355,13 @@ long hold_attributes(Target& target, Mutation mutation) {
   AHEAD_PASS(view.add_target(target, subject));
   mutation.ino = subject->ino;
   mutation.time = read_clock(CLOCK_REALTIME);
-  // Where the job has been able to change the file, its owner can also set its attributes. Any
-  // other may be immutable, or on a read-only disk.
+  // The owner can set the attributes of a file that the job has made. Any other may be append-only,
+  // or on a read-only disk.
   return view.run([&]() REQUIRES_JOB_LOCK -> long {
-    const Risk risk = is_private(target)                 ? Risk::none
-                      : job().overlay.find(subject->ino) ? Risk::testable
-                                                         : Risk::decisive;
+    const Overlay::Node* node = job().overlay.find(subject->ino);
+    const Risk risk = is_private(target)         ? Risk::none
+                      : node && node->created_at ? Risk::testable
+                                                 : Risk::decisive;
     AHEAD_PASS(view.prepare(&mutation, user, risk));
     job().overlay.apply(view.record(Action::change_local, mutation, subject, risk));
     return 0;
@@ -413,7 +419,8 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
 long resize_local(int fd, const Descriptor& file, uint64_t size) {
   if (must_hold(file)) {
     const long held = hold_through(fd, file, [&](LocalView& view, File* subject) REQUIRES_JOB_LOCK {
-      const Risk risk = is_private(file) ? Risk::none : Risk::testable;
+      const Risk risk =
+          is_private(file) && size <= kSizeThatAnyDiskAllows ? Risk::none : Risk::decisive;
       const Mutation resize{.verb = Verb::resize,
                             .time = read_clock(CLOCK_REALTIME),
                             .ino = subject->ino,
@@ -435,16 +442,22 @@ long sync_local(int fd, const Descriptor& file) {
   if (must_hold(file)) {
     LocalView view;
     File* subject;
-    const long held = view.add_descriptor(fd, file.id, file.zone,
-                                          file.may_write() && !opened_by_supervisor(file), subject)
-                          ?: view.run([&]() REQUIRES_JOB_LOCK -> long {
-                              const Risk risk = is_private(file) ? Risk::none : Risk::decisive;
-                              AHEAD_PASS(view.prepare(nullptr, kAnybody, risk));
-                              LocalChange& change =
-                                  view.record(Action::sync_local, {}, subject, risk);
-                              change.is_sync = true;
-                              return finish(change, file), 0;
-                            });
+    const long held =
+        view.add_descriptor(fd, file.id, file.zone, file.may_write() && !opened_by_supervisor(file),
+                            subject)
+            ?: view.run([&]() REQUIRES_JOB_LOCK -> long {
+                // The supervisor may have to open the file again, which its mode may forbid by
+                // then.
+                const Overlay::Node* node = job().overlay.find(subject->ino);
+                const mode_t mode = node ? node->now.mode : subject->status.st_mode;
+                if (!subject->is_writable && !opened_by_supervisor(file) && !(mode & S_IRUSR))
+                  return kMustWait;
+                const Risk risk = is_private(file) ? Risk::none : Risk::decisive;
+                AHEAD_PASS(view.prepare(nullptr, kAnybody, risk));
+                LocalChange& change = view.record(Action::sync_local, {}, subject, risk);
+                change.is_sync = true;
+                return finish(change, file), 0;
+              });
     if (held != kMustWait) return held;
     AHEAD_PASS(wait_until_files_committed("fsync"));
   }

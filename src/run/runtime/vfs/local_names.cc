@@ -423,6 +423,10 @@ long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
       mutation.verb == Verb::rename && (first.is_folder() || (last.present && last.is_folder()));
   if (moves_folder && is_private(first.zone) != is_private(last.zone)) return kMustWait;
 
+  // On overlayfs, a folder from a lower layer cannot be renamed.
+  if (moves_folder && first.zone == Zone::declared && !first.held) return kMustWait;
+  if (mutation.verb == Verb::link && !are_on_one_mount(first, last)) return kMustWait;
+
   LocalView view;
   Staged staged;
   File *subject = nullptr, *folder, *to_folder, *replaced = nullptr;

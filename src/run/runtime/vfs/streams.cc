@@ -112,7 +112,7 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
     } else if (stream.id.device == job().settings.device && !share_has_room()) {
       return kMustWait;  // a file on the mount cannot be given blocks beforehand
     } else if (stream.is_standard) {
-      AHEAD_PASS(reserve_room(stream.id, bytes.size(), risk));
+      AHEAD_PASS(reserve_room(stream.id, kAtEndOfFile, bytes.size(), risk));
     }
     AHEAD_PASS(admit_effect(risk));
     Sink* sink;
