@@ -35,30 +35,26 @@ FITS = {
     "here-strings": ("size=10M", "text=$(printf '%6000000s' .); for n in $(seq 100); do wc -c <<<$text >header; done"),
     "temporary files": ("size=10M", "PROGRAM $TMPDIR 6000000 200"),
     "other local files": ("size=10M", "PROGRAM $SMALL 6000000 200"),
-    "inodes": ("nr_inodes=30", "PROGRAM $TMPDIR 1 15000"),
+    "inodes": ("nr_inodes=30", "PROGRAM $SMALL 1 15000"),
 }
 
 
 @pytest.mark.parametrize("case", FITS)
-@pytest.mark.known_bug("e9", race=True)
 def test_the_room_of_a_removed_local_file_is_there_for_the_next(lab, case):
-    """With no fault at all, a script that has one scratch file at a time, which fits, fails with ENOSPC. Removed files still take their room:
-    the supervisor closes them only after it has told the waiting process to go on (src/run/supervisor/output/releaser.cc:121-134), and spent
-    checkpoints that have them open are killed in the background (supervisor.cc:101). The program is given the kernel's ENOSPC at once."""
+    """A script has one scratch file at a time, which fits. Checkpoints and the supervisor may still have the last one open."""
     client = lab.client("client")
     client.run("touch header; ls")
     options, script = FITS[case]
-    for launcher, rtt in ("", "0ms"), (RUN, "20ms"):
+    # In $TMPDIR each of so many rounds would take a round trip, and no removed files would pile up.
+    run = f"{BIN}/ahead run --private $SMALL --" if case == "inodes" else RUN
+    for launcher, rtt in ("", "0ms"), (run, "20ms"):
         client.link("--rtt", rtt)
         job = on_small_disk(lab, client, options, script.replace("PROGRAM", python(lab, ONE_AT_A_TIME)), launcher)
         assert job.status == 0, job.errors
 
 
-@pytest.mark.known_bug("e10")
 def test_the_supervisors_reserve_does_not_take_room_that_a_program_needs(lab):
-    """A job writes 3 MiB to $TMPDIR and then 56 MiB to another file, on a disk of 64 MiB, and gets ENOSPC. The supervisor has reserved up to a
-    quarter of the disk for held writes (src/run/supervisor/output/reserves.cc:19,72), and gives it up only when a write of its own fails
-    (outside.cc:38), not when one that the program makes itself does."""
+    """A job writes 3 MiB to $TMPDIR, for which the supervisor reserves up to a quarter of the disk, and then fills most of the rest."""
     client = lab.client("client", rtt="300ms")
     client.run("touch header; ls")
     program = python(lab, """

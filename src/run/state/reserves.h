@@ -35,8 +35,9 @@ struct DiskReserves {
   }
 
   DiskReserve each[kMaxDiskReserves];
-  uint64_t memory_device;  // that of every memfd, which has no size to run out of
-  EventCount changes;      // notified when the supervisor has answered what was wanted
+  uint64_t memory_device;            // that of every memfd, which has no size to run out of
+  std::atomic<bool> are_in_the_way;  // a process has found a disk full
+  EventCount changes;                // notified when the supervisor has answered what was wanted
 };
 
 }  // namespace ahead::run

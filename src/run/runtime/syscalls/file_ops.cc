@@ -270,7 +270,9 @@ long FileOps::truncate(int fd, int64_t size) const {
 }
 
 long FileOps::allocate(int fd, int mode, uint64_t offset, uint64_t length) const {
-  return pass(syscall_args(SYS_fallocate, fd, mode, offset, length), "f", "fallocate");
+  return with_all_room([&] {
+    return pass(syscall_args(SYS_fallocate, fd, mode, offset, length), "f", "fallocate");
+  });
 }
 
 long FileOps::sync(int fd) const { return pass(syscall_args(SYS_fsync, fd), "f", "fsync"); }

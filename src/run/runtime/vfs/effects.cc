@@ -122,6 +122,20 @@ long reserve_room(FileId file, uint64_t offset, uint64_t bytes, Risk& risk) {
   return 0;
 }
 
+// The supervisor closes a batch's files just after it has released it, and so before it releases
+// the next.
+void free_local_room() {
+  for (const bool is_last : {false, true}) {
+    {
+      const JobLock lock;
+      job().processes.for_each([](Process& one) REQUIRES_JOB_LOCK { one.expire_checkpoint(); });
+      record_visible_close(actor());
+      if (is_last) job().reserves.are_in_the_way = true;
+    }
+    retry_on_restart([] { return wait_until_committed("room on local disk"); });
+  }
+}
+
 bool share_has_room() {
   const struct statfs& space = job().space.answer;
   return read_clock() >= job().writes_refused_until && !job().is_near_quota &&

@@ -29,6 +29,15 @@ long admit_barrier() REQUIRES_JOB_LOCK;
 long reserve_room(FileId file, uint64_t offset, uint64_t bytes, Risk& risk) REQUIRES_JOB_LOCK;
 inline constexpr uint64_t kAtEndOfFile = UINT64_MAX;  // as an offset for that
 
+// Makes a call that takes room on local disk, for a committed process. Files that the job has
+// removed may still be open in checkpoints or in the supervisor, whose reserves take room too. So
+// if the disk is full, the call is made once more when all those have let go.
+void free_local_room();
+long with_all_room(auto call) {
+  const long result = call();
+  return result == -ENOSPC || result == -EDQUOT ? (free_local_room(), call()) : result;
+}
+
 // Whether the servers are known to have so much room that a write will not be refused for want of
 // it.
 bool share_has_room() REQUIRES_JOB_LOCK;

@@ -201,11 +201,22 @@ long hold_write(int fd, Descriptor& file, std::span<const char> bytes,
   return static_cast<long>(bytes.size());
 }
 
+// The kernel ends a write short when the disk fills.
+long write_with_all_room(int fd, std::span<const char> bytes, off_t offset, int flags) {
+  const auto write_from = [&](size_t done) {
+    const iovec part{const_cast<char*>(bytes.data() + done), bytes.size() - done};
+    return sys(SYS_pwritev2, fd, &part, 1, offset < 0 ? offset : offset + done, 0, flags);
+  };
+  const long written = with_all_room([&] { return write_from(0); });
+  // Another write at the size limit would raise SIGXFSZ.
+  if (written <= 0 || written == std::ssize(bytes) || program().size_limit) return written;
+  return written + std::max(with_all_room([&] { return write_from(written); }), 0L);
+}
+
 long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
   DirectChange change;
   AHEAD_PASS(change.begin(file.id));
-  const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
-  const long written = sys(SYS_pwritev2, fd, &part, 1, -1, 0, RWF_APPEND);
+  const long written = write_with_all_room(fd, bytes, -1, RWF_APPEND);
   AHEAD_PASS(written);
   {
     // Under the lock, so that of two who share the description the later has the last word.
@@ -219,8 +230,8 @@ long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
 long write_at(int fd, const Descriptor& file, std::span<const char> bytes, uint64_t offset) {
   DirectChange change;
   AHEAD_PASS(change.begin(file.id));
-  const iovec part{const_cast<char*>(bytes.data()), bytes.size()};
-  return sys(SYS_pwritev2, fd, &part, 1, offset, 0, file.flags() & O_APPEND ? RWF_APPEND : 0);
+  return write_with_all_room(fd, bytes, static_cast<off_t>(offset),
+                             file.flags() & O_APPEND ? RWF_APPEND : 0);
 }
 
 long write_now(int fd, Descriptor& file, std::span<const char> bytes,

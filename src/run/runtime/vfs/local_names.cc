@@ -134,7 +134,7 @@ long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) 
     expose(targets, call.number == SYS_linkat);
   };
   expose_if_crossing();
-  const long result = sys(call.number, a[0], a[1], a[2], a[3], a[4]);
+  const long result = with_all_room([&] { return sys(call.number, a[0], a[1], a[2], a[3], a[4]); });
   expose_if_crossing();
   const auto moves_paths = [](const Target* target) {
     return target->present && !S_ISREG(target->status.st_mode);

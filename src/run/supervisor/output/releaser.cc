@@ -36,6 +36,7 @@ void Releaser::release(BatchRange range, std::vector<pid_t> lingering) {
     // Saving takes a round trip, which the batches that have queued meanwhile can share.
     if (--releases_queued_ > 0 && outside_.has_unsaved()) return;
     outside_.save_to_share();
+    outside_.reserves().make_way();
     for (const BatchRange& made : std::exchange(made_, {})) retire(made);
     channels_.tend(job().journal.released);
     events_.progressed();

@@ -98,6 +98,18 @@ void Reserves::drop_idle() {
   }
 }
 
+void Reserves::make_way() {
+  if (!job().reserves.are_in_the_way.exchange(false)) return;
+  const std::lock_guard lock(mutex_);
+  for (Ballast& ballast : ballasts_) {
+    Fd dropped;  // closed after the job's lock has been released
+    const JobLock job_lock;
+    if (ballast.place.reserve->in_use() > 0) continue;
+    ballast.place.reserve->reserved = 0;
+    dropped = std::move(ballast.file);
+  }
+}
+
 // All disks' reserves go, since a file that is being created does not say which disk it is on.
 bool Reserves::give_up() {
   const std::lock_guard lock(mutex_);

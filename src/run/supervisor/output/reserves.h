@@ -33,6 +33,8 @@ class Reserves {
   // On the main thread. Allocating can take a while, so it is done on another.
   void grow_as_wanted();
   void drop_idle();
+  // Before a batch is released: gives up those that are unused, if a process has found a disk full.
+  void make_way();
   // A write that had room reserved has found the disk full. False if there was nothing to give.
   bool give_up();
 
