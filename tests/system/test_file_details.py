@@ -31,11 +31,8 @@ for call in (lambda: os.splice(0, fd, 100), lambda: subprocess.run(["unshare", "
         assert ann.plain(f"rm -f file; echo data | {launcher} {PYTHON} {program}").output == "done\n" * 3, launcher
 
 
-@pytest.mark.known_bug("f9")
 def test_a_local_program_can_be_run_once_the_job_has_said_that_it_is_built(lab):
-    """A job copies a program to local disk and then says so. An outsider who runs it at once gets ETXTBSY, which cannot happen once cp has
-    ended. The supervisor's descriptor of a new file is the O_RDWR one that it was made with (src/run/runtime/vfs/local_names.cc:384), and it is
-    closed only when the last batch that concerns the file is retired (src/run/supervisor/output/releaser.cc:106-134), after later output."""
+    """A job copies a program to local disk and then says so. An outsider who runs it at once must not get ETXTBSY."""
     client = lab.client("client", rtt="40ms")
     for number, start in enumerate([client.start_plain, client.start]):
         job = start(f"for n in $(seq 30); do touch flag; cp /bin/true {lab.scratch}/{number}-$n; echo $n; read; done", stdin=subprocess.PIPE)
@@ -49,11 +46,8 @@ def test_a_local_program_can_be_run_once_the_job_has_said_that_it_is_built(lab):
         assert failures == [], start.__name__
 
 
-@pytest.mark.known_bug("f9")
 def test_a_local_program_can_be_run_once_ahead_run_has_returned(lab):
-    """`ahead run install-it && program` fails with ETXTBSY. The installer's own descriptor of a new local file is the O_RDWR one that it was made
-    with (src/run/runtime/vfs/local_names.cc:384 and 405), so a checkpoint keeps the file open for writing, and `ahead run` returns before its
-    checkpoints have died (src/run/supervisor/supervisor.cc:100-105). A large process takes longest to die; with gcc it is one run in forty."""
+    """As in `ahead run install-it && program`. The installer is large, so that its checkpoints take long to die."""
     client = lab.client("client", rtt="40ms")
     client.plain("cp /bin/true built")
     program = script_file(lab, "import os, shutil, sys; heap = bytearray(b'1') * (50 << 20); os.utime('.'); shutil.copy('built', sys.argv[1])")

@@ -205,8 +205,12 @@ struct Rules<Exit> {
     told.before = set_parents_news(exit, told.after);
   }
   static void cancel(Exit& exit) REQUIRES_JOB_LOCK { job().processes.undo_exit(*exit.process); }
+  // What runs after `ahead run` must not find a file still open in a checkpoint.
+  static void confirm(Exit& exit, Confirmation& batch) REQUIRES_JOB_LOCK {
+    batch.awaits_clones |= exit.process == job().first_process;
+  }
   static void retire(Exit& exit, Retirement& batch) { batch.exited.push_back(exit.process); }
-  static constexpr Nothing add_history{}, confirm{};
+  static constexpr Nothing add_history{};
 };
 
 template <>

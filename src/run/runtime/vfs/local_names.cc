@@ -375,6 +375,14 @@ long open_unnamed(const Target& target, const char* path, int flags, mode_t mode
   return sys(SYS_open, staging->path, flags, mode);
 }
 
+// Under the same number.
+long reopen_for_reading(const OwnedFd& file, int flags) {
+  Path link;
+  set_path_by_descriptor(link, static_cast<int>(file.get()));
+  const OwnedFd reader(sys(SYS_open, link.c_str(), O_RDONLY | O_CLOEXEC));
+  return reader.get() < 0 || sys(SYS_dup3, reader.get(), file.get(), flags) < 0 ? kMustWait : 0;
+}
+
 long hold_creation(Target& target, int flags, mode_t mode) {
   const bool is_own = is_private(target.zone);
   const Identity user = local_user();
@@ -390,6 +398,10 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   if (unnamed.get() < 0 || sys(SYS_fstat, unnamed.get(), &status) < 0)
     return unnamed.get() == kRestart ? kRestart : kMustWait;
   if (saves_at_close(static_cast<int>(unnamed.get()), FileId::of(status))) return kMustWait;
+
+  // Checkpoints and the supervisor keep this descriptor for a while, and nobody can run a program
+  // that is open for writing.
+  if (!is_own) AHEAD_PASS(reopen_for_reading(unnamed, flags & O_CLOEXEC));
 
   LocalView view;
   File *file, *folder;

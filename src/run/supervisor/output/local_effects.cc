@@ -26,8 +26,7 @@ bool is_write(const Output& output) {
   return output.action == Action::change_local && output.patch.verb == Verb::write;
 }
 
-// A writable descriptor, if the change has one. A file that the job has created has one from the
-// start, before it can be opened by name.
+// A writable descriptor, if the change has one.
 int descriptor_for(const LocalChange& change) {
   if (change.opened && change.opened->kernel_fd >= 0) return change.opened->kernel_fd;
   return change.sink->writer_fd >= 0 ? change.sink->writer_fd : change.sink->fd;
@@ -127,6 +126,13 @@ int open_description(const LocalChange& change) {
   return 0;
 }
 
+// Before a new file has its name, or if an outsider has moved it since.
+Fd open_without_name(const LocalChange& creation) {
+  const OwnOpen own(*creation.sink);
+  return Fd(
+      ::open(link_to(creation.sink->fd).c_str(), (creation.open_flags & ~O_NOFOLLOW) | O_CLOEXEC));
+}
+
 int sync(const LocalChange& change) {
   const int fd = descriptor_for(change);
   if (::fsync(fd) == 0) return 0;
@@ -184,13 +190,19 @@ int LocalEffects::test(std::span<Output* const> group) {
   const bool opens = first && first->opens && first->mutation.verb != Verb::create;
   if (const int error = opens ? open_description(*first) : 0) return error;
 
+  Fd unnamed;
+  const bool creates = first && first->opens && first->mutation.verb == Verb::create;
+  if (creates && group.size() > 1 && !(unnamed = open_without_name(*first))) return errno;
+
   // Writes that follow on from each other are tested as one.
   int fd = -1, error = 0;
   uint64_t start = 0, end = 0;
   for (Output* output : group) {
     const Patch& patch = output->patch;
     if (!is_write(*output)) continue;
-    const int its_fd = descriptor_for(*as_local_change(*output));
+    const int its_fd = creates && output->sink == first->sink
+                           ? unnamed.get()
+                           : descriptor_for(*as_local_change(*output));
     if (its_fd != fd || patch.offset < start || patch.offset > end) {
       if (end > start) error = error ?: allocate_blocks(fd, start, end - start);
       fd = its_fd;
@@ -251,9 +263,8 @@ int LocalEffects::mutate(LocalChange& change) {
     case Verb::create:
     case Verb::link: {
       if (const int error = give_name(change, name); error != 0 || !change.opens) return error;
-      // If an outsider has moved it already, the descriptor that it was made with will do.
       if (open_description(change) != 0)
-        change.opened->kernel_fd = ::fcntl(change.sink->fd, F_DUPFD_CLOEXEC, 0);
+        change.opened->kernel_fd = open_without_name(change).release();
       return 0;
     }
     case Verb::remove:
