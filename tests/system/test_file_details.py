@@ -108,11 +108,9 @@ os.close(counter)
 """
 
 
-@pytest.mark.known_bug("f21")
 def test_an_open_file_is_read_afresh_under_a_lock_that_a_child_has_taken(lab):
-    """A process has a counter open, has flock(1) lock it as `flock 9` does, and adds one. A colleague's earlier update under the same lock is lost. The
-    read is answered from the stale cache and never sent as a guess, since the descriptor has validated that version before. take() forgets that only in
-    the process that makes the call (src/run/runtime/syscalls/locks.cc:33), though docs/mount.md says that taking a lock shows the latest content."""
+    """A process has a counter open, has flock(1) lock it as `flock 9` does, and adds one. A colleague's earlier update under the same lock must count,
+    though the descriptor has read the old version."""
     office, centre = lab.client("office"), lab.client("centre")
     for start in office.start_plain, office.start:
         centre.plain("printf 1 >counter")
@@ -127,11 +125,9 @@ def test_an_open_file_is_read_afresh_under_a_lock_that_a_child_has_taken(lab):
         assert centre.plain("cat counter").output == "3", start.__name__
 
 
-@pytest.mark.known_bug("f21")
 def test_an_open_file_of_the_share_is_read_afresh_under_a_local_lock(lab):
-    """Two programs on one client add to a counter on the share under a lock on local disk, and one update is lost. The job guesses that the lock is
-    free and reads the counter at once, through a descriptor that has validated the old version, so that no guess is made that could be checked under
-    the lock. take() returns for a local lock before it forgets those versions (src/run/runtime/syscalls/locks.cc:22)."""
+    """Two programs on one client add to a counter on the share under a lock on local disk. The job guesses that the lock is free and reads the counter
+    at once, so that read must be a guess which is checked under the lock."""
     client, lock = lab.client("client", rtt="600ms"), script_file(lab, "", "lock")
     for start in client.start_plain, client.start:
         client.plain("printf 1 >counter")

@@ -198,6 +198,7 @@ struct Job {
 
   Settings settings;
   Failure failure;
+  std::atomic<uint64_t> locks_taken;  // on any file: see notice_locks()
   std::atomic<uint64_t> real_pipes;         // how many have turned real
   std::atomic<uint64_t> handed_over_files;  // how many have become the kernel's
   alignas(64) Mutex lock;

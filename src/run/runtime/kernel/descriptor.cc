@@ -36,6 +36,13 @@ Descriptor& descriptor(int fd) {
   return none;
 }
 
+void notice_locks() {
+  Program& mine = program();
+  const uint64_t taken = job().locks_taken;
+  if (std::exchange(mine.locks_noticed, taken) == taken) return;
+  for (Descriptor& file : std::span(mine.descriptors, mine.descriptor_end)) file.validated = {};
+}
+
 void notice_real_pipes() {
   Program& mine = program();
   if (mine.real_pipes_noticed == job().real_pipes) return;

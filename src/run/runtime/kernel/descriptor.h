@@ -96,6 +96,10 @@ Descriptor& descriptor(int fd);
 // Another process may turn a pipe real at any moment. Our descriptors for it become outside ones
 // only here, at the start of a call or when the call itself turns it, so none changes unawares.
 void notice_real_pipes();
+// What was read before a lock says nothing about what is there under it, in any file of the share.
+// The lock may be on local disk, or a child may have taken it, as `flock 9` does for a shell. So
+// after any lock in the job, each call begins by forgetting which versions have been validated.
+void notice_locks();
 inline bool is_file(int fd) {
   const Descriptor::Kind kind = descriptor(fd).kind;
   return kind == Descriptor::Kind::local || kind == Descriptor::Kind::share;

@@ -89,6 +89,7 @@ struct SpawnInheritedState : ExecPersistentState {
   CacheView cache;
   bool has_lease_uses;  // it has mapped them
   uint64_t real_pipes_noticed;
+  uint64_t locks_noticed;
   uint64_t handed_over_files_noticed;  // or kCouldNotAdopt
   struct {
     uint64_t pages, faults;

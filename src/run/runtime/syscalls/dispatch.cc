@@ -111,6 +111,7 @@ class Filter {
 static long run_call(const SyscallArgs& call) {
   attend();
   notice_real_pipes();
+  notice_locks();
   notice_handed_over_files();
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
   if (program().mappings) mappings_before_call(call);

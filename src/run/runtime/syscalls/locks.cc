@@ -17,13 +17,7 @@
 namespace ahead::run {
 namespace {
 
-long take(int fd, Mutation lock, bool by_process, bool waits) {
-  Descriptor& file = descriptor(fd);
-  if (file.kind != Descriptor::Kind::share && file.id.device == job().settings.device) {
-    const JobLock lock_of_job;
-    job().locks.note_untracked();
-  }
-  if (file.kind != Descriptor::Kind::share) return lock_local(fd, lock, by_process, waits);
+long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits) {
   lock.ino = file.ino;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
     if (!by_process) share_description(file);
@@ -33,9 +27,6 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
     lock.owner = owner.opened_at;
     return 0;
   }));
-  // What was read before the lock says nothing about what is there under it, in any file.
-  for (Descriptor& other : std::span(program().descriptors, program().descriptor_end))
-    other.validated = {};
   if (lock.mode != F_WRLCK) AHEAD_PASS(save_real_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     if (waits)
@@ -53,6 +44,19 @@ long take(int fd, Mutation lock, bool by_process, bool waits) {
     const long slept = sleep_in(syscall_args(SYS_nanosleep, &left, &left));
     if (slept < 0) return thread().restarts ? kRestart : slept;
   }
+}
+
+long take(int fd, const Mutation& lock, bool by_process, bool waits) {
+  Descriptor& file = descriptor(fd);
+  if (file.kind != Descriptor::Kind::share && file.id.device == job().settings.device) {
+    const JobLock lock_of_job;
+    job().locks.note_untracked();
+  }
+  const long result = file.kind == Descriptor::Kind::share
+                          ? lock_on_share(file, lock, by_process, waits)
+                          : lock_local(fd, lock, by_process, waits);
+  if (result == 0 && lock.mode != F_UNLCK) job().locks_taken++;
+  return result;
 }
 
 // The process that one of the job's lock owners is, or -1 if it is an open file.
@@ -148,7 +152,9 @@ long lock_on_disk(const SyscallArgs& call) {
   }
   if (file.kind == Descriptor::Kind::local && file.shared) file.shared->has_kernel_lock = true;
   program().touches_outside = true;
-  return pass(call, "f", "a lock on local disk");
+  const long result = pass(call, "f", "a lock on local disk");
+  if (result == 0) job().locks_taken++;
+  return result;
 }
 
 }  // namespace
