@@ -13,12 +13,9 @@ from outsider_rig import Scene, python
 
 
 @pytest.mark.parametrize("lock", ["flock", "mkdir"])
-@pytest.mark.known_bug("k2")
 def test_a_lock_on_the_share_guards_a_mapped_local_counter(lab, lock):
     """A job and a plain program each take a lock on the share, add one to a counter in a shared mapping of a local file, and
-    let go. The counter ends at 1. The job loads it under a lock that is only guessed: the mapping stays readable while guesses
-    are open (src/run/runtime/mm/access.cc:275), and a load is no look, so the late batch passes with nothing repeated. Only
-    locks on local disk allow for this (src/run/runtime/syscalls/local_locks.cc:25)."""
+    let go. The job must not load the counter while its lock is only guessed."""
     take, free = {"flock": ("fcntl.flock(lock, fcntl.LOCK_EX)", "fcntl.flock(lock, fcntl.LOCK_UN)"),
                   "mkdir": ('os.mkdir("held")', 'os.rmdir("held")')}[lock]
     start = 'import fcntl, mmap, os; lock = open("lock"); counter = mmap.mmap(os.open(os.environ["L"] + "/counter", os.O_RDWR), 1)'
@@ -27,6 +24,23 @@ def test_a_lock_on_the_share_guards_a_mapped_local_counter(lab, lock):
     scene.colleague(python(f"{start}; {count}"))
     scene.heal()
     assert (scene.local / "counter").read_bytes()[0] == 2
+
+
+@pytest.mark.parametrize("place", ["$L", "/dev/shm"])
+@pytest.mark.parametrize("mode", ["O_RDWR", "O_RDONLY", "O_RDWR | os.O_CREAT"])
+def test_a_load_from_a_mapped_local_file_follows_the_change_before_it(lab, place, mode):
+    """Each side raises its flag and then looks at the other's, wherever the file is and however it was opened."""
+    path = f"{place}/flag-{lab.folder.parent.name}"
+    try:
+        scene = Scene(lab, python(f"""import mmap, os
+file = os.open(os.path.expandvars("{path}"), os.{mode})
+{"" if mode == "O_RDONLY" else "os.ftruncate(file, 1)"}
+theirs = mmap.mmap(file, 1, prot={"mmap.PROT_READ" if mode == "O_RDONLY" else "mmap.PROT_READ | mmap.PROT_WRITE"})
+print("ready", theirs[0]), input(), os.mkdir("mine"), print(theirs[0])"""), before=":" if "CREAT" in mode else f"truncate -s 1 {path}")
+        assert scene.colleague(f"printf A 1<>{path}; [ -e mine ] || echo first") == "first\n"
+        assert scene.heal().output == "65\n"
+    finally:
+        Path(path).unlink(missing_ok=True)
 
 
 @pytest.mark.parametrize("where", ["moved into $TMPDIR", "standard output", "made in $TMPDIR"])

@@ -104,6 +104,7 @@ struct SpawnInheritedState : ExecPersistentState {
   MappingTable* mappings;          // null until it has one: see mm/table.h
   MappingTable* parents_mappings;  // in a vfork child
   bool shares_memory;    // it has a mapping that is guarded (mm/access.h), or real and of the share
+  bool sees_outsiders;   // through a shared mapping that is not guarded
   bool has_held_output;  // to a stream that the job inherited
   size_t timer_count;
   size_t interest_count;

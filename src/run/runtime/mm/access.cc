@@ -130,6 +130,7 @@ long grant_memory(Region& memory, bool to_store, bool may_fork, Access& granted)
     if (memory.recall(&me, Access::read)) return need_recall();
     granted = Access::own;
   } else {
+    if (memory.privacy != Privacy::job_only && !is_committed()) return kMustCommit;
     granted = mine ? mine->access : Access::read;
   }
   memory.grant(me, granted);
@@ -164,7 +165,7 @@ long gain_memory(Mapping& mapping, char* address, bool to_store) {
   const bool is_new = mapping.access == Access::none;
   // Processes that do nothing but pass the memory to and fro are better off sharing it for real.
   const bool is_thrashing = is_new && note_transfer(memory) > kMostIdleTransfers;
-  if (to_store && !is_committed()) is_job_only(memory);
+  if (!is_committed()) is_job_only(memory);
   Access granted = Access::none;
   long result = kMustCommit;
   const auto attempt = [&](bool may_fork) {
@@ -294,7 +295,8 @@ bool handle_memory_fault(int signal, const siginfo_t& info) {
   // Another thread may have broken its lease since the fault.
   if (found.empty() || !found[0].is_shared || !(found[0].protection & needed)) return false;
   const Region* const region = found[0].region;
-  if (to_store && (!region || region->privacy == Privacy::exposed)) let_other_threads_run_ahead();
+  if ((to_store || found[0].shows_outsiders()) && (!region || region->privacy == Privacy::exposed))
+    let_other_threads_run_ahead();
   thread().pauses = 0;
   retry_on_restart([&] { return gain_access(static_cast<char*>(info.si_addr), to_store); });
   settle_shared_memory();
@@ -311,15 +313,18 @@ void open_shared_memory() {
 }
 
 // The program's next store could tell others of its last call, before that call's output has left.
+// And its next load could be of a counter whose lock it has only guessed to be free.
 void settle_shared_memory() {
-  if (program().has_system_v_memory && !is_committed())
+  if ((program().has_system_v_memory || program().sees_outsiders) && !is_committed())
     retry_on_restart([] { return wait_until_committed("shared memory"); });
   if (!program().mappings || !program().shares_memory) return;
   if (mapping_summary().has_closed && (cannot_fault() || holds_robust_mutex(thread())))
     open_shared_memory();
   if (is_committed()) return;
   const auto shows_stores = [](const Mapping& one) { return one.access == Access::write; };
-  if (mapping_summary().has_real_share_files || !lower_access(Access::read, shows_stores))
+  const auto shows_outsiders = [](const Mapping& one) { return one.shows_outsiders(); };
+  if (mapping_summary().has_real_share_files || !lower_access(Access::none, shows_outsiders) ||
+      !lower_access(Access::read, shows_stores))
     retry_on_restart([] { return wait_until_committed("shared memory"); });
 }
 

@@ -4,12 +4,14 @@
 // JVM's counters in /tmp are. Its real protection is then no more than its Access allows, and a
 // fault gets it more:
 //
-//   none   Another process may own the region.
+//   none   Another process may own the region. Or outsiders can store there, and the process is
+//          not committed: a load would come before its lock is real, and cannot be repeated.
 //   read   Loads need no more care: after a rollback the process has merely been slow.
-//   write  The process is committed, so it stores as any program does. It goes back to `read`
-//   before
-//          it guesses or holds output. Without a region, a store waits for this.
+//   write  The process is committed, so it stores as any program does. It gives that up when it
+//          guesses or holds output. Without a region, a store waits for this.
 //   own    Its stores can be undone. Memory is opened piece by piece, as the old bytes are saved.
+//
+// A read-only mapping that outsiders can store to is not guarded. Its process waits at every guess.
 //
 // Some accesses cannot fault. While one of them is possible the process is *pinned*: it has `write`
 // to all its memory and owns all its leases, gives up none of that, and so waits at every guess.

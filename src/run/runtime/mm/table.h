@@ -34,6 +34,11 @@ struct Mapping {
   bool is_of_local_file() const { return id != FileId{}; }
   // Whether others could see a store at once.
   bool shows_stores() const { return state == State::real && protection & PROT_WRITE; }
+  // Whether a load could see a store from outside the job.
+  bool shows_outsiders() const {
+    if (state != State::real) return false;
+    return region ? region->privacy != Region::Privacy::job_only : may_change_outside;
+  }
   // Whether the runtime decides how far it may be touched: see access.h.
   bool is_guarded() const { return region || (shows_stores() && !is_of_share()); }
   // It was asked for as MAP_SHARED, and is not the kernel's yet.
@@ -43,10 +48,11 @@ struct Mapping {
   size_t length = 0;  // in whole pages
   State state{};
   bool is_shared = false;
-  bool may_write = false;         // its descriptor allowed that
-  bool must_stay_open = false;    // see access.h
-  bool is_being_lowered = false;  // between the two passes of lower_access()
-  bool made_its_file = false;     // its descriptor came from the open() that created the file
+  bool may_write = false;           // its descriptor allowed that
+  bool must_stay_open = false;      // see access.h
+  bool is_being_lowered = false;    // between the two passes of lower_access()
+  bool made_its_file = false;       // its descriptor came from the open() that created the file
+  bool may_change_outside = false;  // its file, which is not of the share
   bool dont_fork = false, wipe_on_fork = false;
   int protection = 0;             // as the program has set it
   Access access = Access::write;  // as far as the runtime allows it just now

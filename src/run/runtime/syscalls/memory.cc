@@ -332,6 +332,10 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
     mapping.id = file.id, mapping.made_its_file = file.was_created;
   }
   if (file.is_ours()) mapping.may_write = file.may_write();
+  // Installed files, such as the gconv cache that libc maps, are replaced and never stored to.
+  const bool is_steady = file.kind == Kind::local && !mapping.may_write &&
+                         (file.zone == Zone::system || is_private(file));
+  mapping.may_change_outside = !mapping.is_of_share() && !is_steady;
   const bool has_held_writes =
       file.kind == Kind::local && !file.is_folder && job().sinks.might_have(file.id);
   return is_shared || mapping.is_of_share() || has_held_writes ? map_and_track(call, mapping, fd)
