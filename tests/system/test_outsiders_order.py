@@ -103,16 +103,15 @@ def test_a_flag_on_the_share_is_not_seen_before_the_output_behind_it(lab, kind):
     assert job.returncode == 0 and not is_early
 
 
-@pytest.mark.known_bug("k12")
-def test_an_open_local_file_is_read_after_a_large_process_has_saved_its_write(lab):
-    """A process of 200 MiB writes a flag on the share, syncs and closes it, and then reads a local file that it has open. An
-    outsider does the reverse, and neither sees the other. Such a write has no checkpoint and no date, and reads through
-    descriptors are not checked for it even after fsync and close (src/run/runtime/vfs/looks.cc:64 and 137). With a heap of 1
-    MiB the answer is right."""
-    scene = Scene(lab, python("""import os, time
-heap, flag, theirs = b"x" * (200 << 20), os.open("old", os.O_WRONLY), os.open(os.environ["L"] + "/file", os.O_RDONLY)
+@pytest.mark.parametrize("flags, finish", [("0", "os.fsync(flag), os.close(flag)"), ("0", "os.fdatasync(flag)"), ("0", "os.close(flag)"),
+                                           ("os.O_SYNC", "None")])
+def test_an_open_local_file_is_read_after_a_large_process_has_saved_its_write(lab, flags, finish):
+    """A process of 200 MiB writes a flag on the share, which takes no checkpoint, and then reads a local file that it has open.
+    An outsider does the reverse. Once the write has been synced or closed, one must see the other."""
+    scene = Scene(lab, python(f"""import os, time
+heap, flag, theirs = b"x" * (200 << 20), os.open("old", os.O_WRONLY | {flags}), os.open(os.environ["L"] + "/file", os.O_RDONLY)
 os.statvfs("."), os.mkdir("begun"), print("ready"), input(), time.sleep(0.2)
-os.write(flag, b"up"), os.fsync(flag), os.close(flag)
+os.write(flag, b"up"), {finish}
 print(os.pread(theirs, 4, 0).decode())"""), before="echo none >$L/file")
     assert scene.colleague("echo seen 1<>$L/file; [ -s old ] || echo first") == "first\n"
     assert scene.heal().output == "seen\n"

@@ -75,6 +75,9 @@ struct Antecedents {
     undated_write = std::max(undated_write, more.undated_write);
   }
 
+  // The writes so far have been closed, synced or unlocked, so everybody must be able to see them.
+  void finish_writes() { undated = std::max(undated, undated_write); }
+
   Position effect = 0;     // an effect that changes to the share must wait for
   Position in_flight = 0;  // output that only those which destroy something must wait for
   Position risk = 0;       // the first of a group of effects that may cause a rollback
@@ -84,7 +87,7 @@ struct Antecedents {
   Position undated = 0;
   // A write to the share that has no checkpoint, as a simulator of 20 GB makes them. Reads of files
   // that are open already are not checked for it, which would take a fork for each. Close-to-open
-  // consistency does not promise that anybody sees the write before its file is closed.
+  // consistency does not promise that anybody sees the write before finish_writes().
   Position undated_write = 0;
   // Until these are confirmed, reads are guessed though they are leased:
   // runtime/vfs/leased_reads.h.

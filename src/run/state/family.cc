@@ -225,6 +225,7 @@ void Processes::exit(Process& process, int status) {
   // mktemp(1) leaves its file for others to find.
   if (process.scratch_files > 0)
     process.antecedents.learn({.effect = process.antecedents.in_flight});
+  process.antecedents.finish_writes();
   Exit& record = job().journal.append<Exit>(&process);
   process.note_effect(record);
   if (!process.children.empty() || !process.zombies.empty()) last_orphaning = record.at;

@@ -108,6 +108,29 @@ class Filter {
 
 }  // namespace
 
+// Whether others may count on seeing the process's writes to the share once this call is over.
+static bool may_finish_writes(const SyscallArgs& call) {
+  constexpr long kFinishing[] = {
+      SYS_close,  SYS_close_range, SYS_dup2,  SYS_dup3,    SYS_execve,          SYS_execveat,
+      SYS_fsync,  SYS_fdatasync,   SYS_sync,  SYS_syncfs,  SYS_sync_file_range, SYS_msync,
+      SYS_munmap, SYS_flock,       SYS_fcntl, SYS_pwritev2};
+  constexpr long kWriting[] = {SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_sendfile};
+  const auto syncs = [&](int which) {
+    return (descriptor(static_cast<int>(call.arguments[which])).flags() & O_DSYNC) != 0;
+  };
+  if (call.number == SYS_splice || call.number == SYS_copy_file_range) return syncs(2);
+  if (std::ranges::count(kWriting, call.number) > 0) return syncs(0);
+  return std::ranges::count(kFinishing, call.number) > 0;
+}
+
+// Comes before a call, since execve does not return, and after it, since the call may write.
+static void note_finished_writes(const SyscallArgs& call) {
+  Antecedents& past = actor().antecedents;
+  if (past.undated_write <= past.undated || !may_finish_writes(call)) return;
+  const JobLock lock;
+  past.finish_writes();
+}
+
 static long run_call(const SyscallArgs& call) {
   attend();
   notice_real_pipes();
@@ -115,6 +138,7 @@ static long run_call(const SyscallArgs& call) {
   notice_handed_over_files();
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
   if (program().mappings) mappings_before_call(call);
+  note_finished_writes(call);
   begin_call();
   const LeasedReads leased_reads(call);
   const long result =
@@ -122,6 +146,7 @@ static long run_call(const SyscallArgs& call) {
   thread().stall.may_yield = false;
   if (await_verdict() < 0 || result == kRestart) return settle_shared_memory(), kRestart;
   AHEAD_CHECK(result != kAgain && result != kUseMount);  // results that no program may see
+  note_finished_writes(call);
   tend_mutex_watcher(call);
   if (actor().refusal.is_fresh) actor().refusal = {};
   program().mappings ? mappings_after_call(call, result) : settle_shared_memory();
