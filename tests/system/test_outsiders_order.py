@@ -117,16 +117,24 @@ print(os.pread(theirs, 4, 0).decode())"""), before="echo none >$L/file")
     assert scene.heal().output == "seen\n"
 
 
-@pytest.mark.known_bug("k13")
-def test_a_look_at_proc_follows_the_change_before_it(lab):
-    """A job leaves a request on the share, and then finds in /proc that the worker is alive. But the worker had ended, and the
-    share had no request even afterwards. Looks at /proc and /sys are neither logged nor repeated
-    (src/run/runtime/vfs/looks.cc:12)."""
+@pytest.mark.parametrize("before, look", [(":", "[ -e /proc/$W/status ]"), ("exec 3</proc/$W/stat", "read -r line <&3"),
+                                          (":", "(cd /proc; [ -e $W ])"), ("exec 3</proc/$W", "[ -e /dev/fd/3/status ]")])
+def test_a_look_at_proc_follows_the_change_before_it(lab, before, look):
+    """A job leaves a request on the share, and then looks in /proc for the worker. That has ended, and the share had no request
+    even afterwards, so the job must find it gone."""
     worker = subprocess.Popen(["sleep", "100"])
     try:
-        scene = Scene(lab, f"{PAUSE}; : >request; if [ -e /proc/{worker.pid}/status ]; then echo it will be served; fi")
+        scene = Scene(lab, f"W={worker.pid}; {before}; {PAUSE}; : >request; if {look}; then echo it will be served; fi")
     finally:
         worker.kill(), worker.wait()
+    assert scene.colleague("[ -e request ] || echo none") == "none\n"
+    assert scene.heal().output == ""
+
+
+def test_a_look_at_the_machines_sockets_follows_the_change_before_it(lab):
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(str(lab.scratch / "socket"))
+        scene = Scene(lab, f"{PAUSE}; : >request; if grep -q {lab.scratch}/socket /proc/net/unix; then echo it will be served; fi")
     assert scene.colleague("[ -e request ] || echo none") == "none\n"
     assert scene.heal().output == ""
 

@@ -31,11 +31,16 @@ enum class Zone : uint8_t {
   // /proc and /sys. What they show is a measurement of the machine, like the time of day, and could
   // not be repeated.
   kernel,
+  // The parts of those that tell what outsiders have done: their processes, locks, sockets and
+  // devices. A look there waits until its process is committed.
+  live,
   // Only the job, as in its $TMPDIR. Nothing needs confirming.
   own,
   // The user has declared it private. It counts as the job's own while no other job is using it.
   declared,
 };
+
+constexpr bool is_kernels(Zone zone) { return zone == Zone::kernel || zone == Zone::live; }
 
 inline bool is_own_or_declared(Zone zone) { return zone >= Zone::own; }
 

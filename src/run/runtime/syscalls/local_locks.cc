@@ -181,7 +181,7 @@ long try_once(Request& request, bool must_ask) {
 
 bool can_hold_locks(int fd) {
   const Descriptor& file = descriptor(fd);
-  return file.zone != Zone::kernel && !program().took_local_locks &&
+  return !is_kernels(file.zone) && !program().took_local_locks &&
          job().local.inos.assign(file.id) != Ino::none;
 }
 

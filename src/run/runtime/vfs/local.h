@@ -113,6 +113,8 @@ long note_look_at_content(Target& target);
 // Before an open file is read or mapped, and before an open folder is listed.
 long note_look_through(int fd);
 long note_listing(int fd);
+// Comes before a look. One in Zone::live could not be repeated, so it must not be made early.
+long await_live_look(Zone zone);
 
 // local_names.cc: changing names, and opening. Those that open return a descriptor.
 

@@ -333,7 +333,7 @@ long open_at_once(Target& target, int flags) {
   // What we looked at may have been replaced since, which matters if the job holds writes for
   // either file. Installed software is spared the question.
   const bool may_be_written =
-      target.zone != Zone::system && target.zone != Zone::kernel && S_ISREG(target.status.st_mode);
+      target.zone != Zone::system && !is_kernels(target.zone) && S_ISREG(target.status.st_mode);
   if (!target.held && (writes(flags) || may_be_written))
     AHEAD_PASS(sys(SYS_fstat, opened.get(), &target.status));
   if (flags & O_TRUNC && S_ISREG(target.status.st_mode)) {

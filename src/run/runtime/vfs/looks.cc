@@ -9,7 +9,7 @@ namespace {
 constexpr uint32_t kMostChecksForReads = 8;
 
 bool may_be_changed_by_others(Zone zone, bool is_private) {
-  return zone != Zone::kernel && !is_private;
+  return !is_kernels(zone) && !is_private;
 }
 
 // Whether the process has anything unconfirmed in its past.
@@ -207,13 +207,19 @@ long note_look_at_content(Target& target) {
   return target.kernel_follows ? log_by_descriptor(look, target) : log_by_path(look, target);
 }
 
+long await_live_look(Zone zone) {
+  return zone == Zone::live ? wait_until_committed("a look at an outsider in /proc or /sys") : 0;
+}
+
 long note_look_through(int fd) {
+  AHEAD_PASS(await_live_look(descriptor(fd).zone));
   if (needs_entry(descriptor(fd))) AHEAD_PASS(log_open_file(fd));
   return await_made_writes(descriptor(fd).id);
 }
 
 long note_listing(int fd) {
   const Descriptor& folder = descriptor(fd);
+  AHEAD_PASS(await_live_look(folder.zone));
   if (!needs_entry(folder)) return 0;
   if (!might_have_held_changes(folder.id)) return log_open_file(fd);
   return wait_until_committed("listing a local folder with held names");

@@ -1,9 +1,11 @@
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/proc_view.h"
 #include "run/runtime/vfs/walk.h"
 
 namespace ahead::run {
 
 long Walk::leave_to_kernel() {
+  AHEAD_PASS(await_live_look(target_.zone));
   target_.base = AT_FDCWD;
   target_.given = target_.path = rest_.data();
   target_.kernel_follows = follow_;
@@ -22,6 +24,7 @@ long Walk::in_own_proc(std::string_view path) {
   const int fd = static_cast<int>(std::clamp<int64_t>(number, -1, kMaxDescriptors));
   if (fd == kMaxDescriptors || is_hidden(fd)) return -ENOENT;
 
+  if (name == "net") target_.zone = Zone::live;
   if (path.empty() && !follow_) {
     if (name == "cwd") target_.own_link = OwnLink::cwd;
     if (name == "exe") target_.own_link = OwnLink::executable;
@@ -70,8 +73,12 @@ long Walk::in_proc() {
     return in_own_proc(path);
   }
   const uint64_t pid = parse_decimal(who).value_or(0);
+  if (who == "locks" || who == "net" || who == "sysvipc") target_.zone = Zone::live;
   if (pid == 0 || pid > INT32_MAX) return leave_to_kernel();
   Path real;
+  if (const JobLock lock; !job().processes.find(static_cast<pid_t>(pid)) &&
+                          !job().processes.find_real(static_cast<pid_t>(pid)))
+    target_.zone = Zone::live;
   bool is_own;
   AHEAD_PASS(locate_process(static_cast<pid_t>(pid), path, real, target_.proc, is_own));
   AHEAD_PASS(go_on({real.text()}));
