@@ -139,12 +139,9 @@ def test_a_look_at_the_machines_sockets_follows_the_change_before_it(lab):
     assert scene.heal().output == ""
 
 
-@pytest.mark.known_bug("k14")
 def test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow(lab):
     """A parent makes `mine` on local disk and then finds no `theirs` on the share, which its child makes a moment later. An
-    outsider finds `theirs` and no `mine`, which no order of the calls gives. The hold on the parent's guess does not bind its
-    own job (src/server/sequencer/holds.cc:68), and the child, which has not heard of the effect, raises no barrier
-    (src/run/runtime/vfs/effects.cc:68)."""
+    outsider must not find `theirs` and no `mine`, though the child has not heard of that effect."""
     client, other = lab.client("client", "240ms"), lab.client("other")
     for attempt in range(5):
         mine, folder = lab.scratch / f"mine-{attempt}", other.mount / str(attempt)

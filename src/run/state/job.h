@@ -198,7 +198,7 @@ struct Job {
 
   Settings settings;
   Failure failure;
-  std::atomic<uint64_t> locks_taken;  // on any file: see notice_locks()
+  std::atomic<uint64_t> locks_taken;        // on any file: see notice_locks()
   std::atomic<uint64_t> real_pipes;         // how many have turned real
   std::atomic<uint64_t> handed_over_files;  // how many have become the kernel's
   alignas(64) Mutex lock;
@@ -257,6 +257,8 @@ struct Job {
   PatchedCode patched_code[256];
   uint64_t patched_bytes;
   ContendedFacts contended;
+  // By the hash of a fact: the last effect on local disk after which some process has guessed it.
+  Position effects_before_guesses[16384];
   Processes processes;
   Table<Zygote> zygotes;
   Regions regions;

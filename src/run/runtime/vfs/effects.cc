@@ -35,6 +35,10 @@ bool had_better_wait(Process& me) REQUIRES_JOB_LOCK {
   return false;
 }
 
+Position& effect_before_guess(Key fact) REQUIRES_JOB_LOCK {
+  return job().effects_before_guesses[fact % std::size(job().effects_before_guesses)];
+}
+
 }  // namespace
 
 long admit_effect(Risk risk) {
@@ -66,6 +70,9 @@ long admit_barrier() {
 
 long admit_change(const Mutation& mutation, const Plan& plan) {
   Journal& journal = job().journal;
+  for_each_changed_fact(mutation, plan, [](Key fact) REQUIRES_JOB_LOCK {
+    actor().antecedents.learn({.effect = effect_before_guess(fact)});
+  });
   AHEAD_PASS(require_streams_drained());
   if (journal.close_batch_unless_it_may_change(volume_of(mutation))) return need_nothing();
   // The overlay may not have the file yet, and so not know that the write only adds to it.
@@ -96,6 +103,15 @@ long open_guess_check() {
   check.guesses_follow = me.antecedents.local;
   me.last_guess_check = check.at;
   return 0;
+}
+
+void note_guess_after_effect(const Guess& guess) {
+  const auto note = [](Key fact) REQUIRES_JOB_LOCK {
+    Position& effect = effect_before_guess(fact);
+    effect = std::max(effect, actor().antecedents.local);
+  };
+  note(key_of(guess));
+  if (guess.aspect == Aspect::name) note(key_of(guess.ino, Aspect::access));
 }
 
 long reserve_room(FileId file, uint64_t offset, uint64_t bytes, Risk& risk) {

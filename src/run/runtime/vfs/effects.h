@@ -16,6 +16,12 @@ long admit_effect(Risk risk) REQUIRES_JOB_LOCK;
 // Comes before a guess if Process::must_check_guesses(), in the same attempt.
 long open_guess_check() REQUIRES_JOB_LOCK;
 
+// Whoever changes a fact that a sibling has guessed comes after that guess, and so after the effect
+// on local disk before it, without having heard of either. The servers' hold binds only other jobs.
+// So such guesses are noted, and admit_change() puts the change behind that effect.
+inline bool follows_local_effect() { return actor().antecedents.local > job().journal.confirmed; }
+void note_guess_after_effect(const Guess& guess) REQUIRES_JOB_LOCK;
+
 // Comes before a change to the share is journaled. If the change follows from an effect in the open
 // batch, or that batch has changed another volume, it is closed and the attempt starts again.
 long admit_change(const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;

@@ -56,7 +56,7 @@ bool overlay_might_have(Ino folder, std::string_view name, Key key) {
 // worst that can come of that is its being rolled back with us.
 bool guess_quickly(const Guess& guess, Key key, Position after) {
   thread().guesses++;
-  if (actor().must_check_guesses()) return false;
+  if (follows_local_effect()) return false;
   GuessMemo memo(key);
   if (memo.has(guess) || read_under_lease(guess)) return true;
   if (casts_doubt(guess)) return false;
@@ -68,6 +68,7 @@ long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   Process& me = actor();
   const Key key = key_of(guess);
   if (me.must_check_guesses()) AHEAD_PASS(open_guess_check());
+  if (follows_local_effect()) note_guess_after_effect(guess);
   if (!overlay_stamp && (GuessMemo(key).has(guess) || read_under_lease(guess))) return 0;
   if (!me.may_guess()) return need_checkpoint();
   thread().guesses +=
