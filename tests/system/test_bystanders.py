@@ -8,13 +8,9 @@ from order_rig import BYSTANDER, go_as_far_as_it_can, metric, paused_job
 
 
 @pytest.mark.parametrize("outages", [1, 2])
-@pytest.mark.known_bug("o4", controls=["1"])
 def test_a_job_that_waits_out_two_outages_is_not_rolled_back(lab, outages):
-    """This is the audit's finding 6: nobody else uses the share, and yet every process with a guess in the batch is rolled back.
-
-    Each new sequencer, after a failover or a move, refuses its predecessor's dates as too early. The supervisor gives up if a second
-    such verdict comes over 5 s after the first, though that time was an outage, and then blames all of the batch's steps
-    (src/run/supervisor/batches/dates.cc:96-98 and :136)."""
+    """Each new sequencer refuses its predecessor's dates as too early. Nobody else uses the share, so that must roll nobody back,
+    however long the outages last."""
     office = lab.client("office", "400ms")
     job = paused_job(office, f"{PYTHON} {BYSTANDER} notes; /bin/true", before="echo calm >calm; : >notes")
     office.link("--cut"), job.tell(), time.sleep(1.5), await_rest(job)

@@ -10,6 +10,8 @@ namespace {
 constexpr int kTriesWhileLate = 3;
 // A new sequencer knows of every read once its predecessor's leases have run out.
 constexpr Time kLongestTooEarly = 5 * kSecond;
+// A longer gap between two tries was an outage, during which nobody refused anything.
+constexpr Time kLongestTry = 250 * kMillisecond;
 constexpr int kMostDoublings = 5;
 
 bool has_running_processes() REQUIRES_JOB_LOCK {
@@ -92,11 +94,14 @@ bool Dates::may_go_without(Position first_late, Remedy& remedy) {
   return true;
 }
 
-bool Dates::is_hopeless(const Verdict& verdict, Time now, Time round_trip) {
-  if (late_since_ == 0) late_since_ = now;
-  if (std::ranges::count(verdict.conflicts, Conflict::kLate, &Conflict::error) == 0)
-    return now - late_since_ > kLongestTooEarly + 4 * round_trip;
-  return ++late_in_a_row_ >= kTriesWhileLate || now < paused_until_;
+bool Dates::is_hopeless(const Verdict& verdict, Time now) {
+  if (std::ranges::count(verdict.conflicts, Conflict::kLate, &Conflict::error) > 0)
+    return ++late_in_a_row_ >= kTriesWhileLate || now < paused_until_;
+  const Date clock = verdict.clock.value_or(Date{});
+  auto& [known, last, total] = too_early_;
+  const bool is_same = last != 0 && clock.volume == known.volume && clock.epoch == known.epoch;
+  too_early_ = {clock, now, is_same ? total + std::min(now - last, kLongestTry) : 0};
+  return total > kLongestTooEarly;
 }
 
 void Dates::stop_dating(Time now, Time round_trip) {
@@ -128,7 +133,7 @@ Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<Journ
   if (may_go_without(steps[verdict.conflicts.front().step].at, remedy)) return remedy;
 
   const Time now = read_clock();
-  if (is_hopeless(verdict, now, round_trip)) {
+  if (is_hopeless(verdict, now)) {
     stop_dating(now, round_trip);
     const auto blame = [&](const JournalStep& step) {
       if (!step.change || !step.change->is_undated) remedy.blame.wrong.push_back(step);

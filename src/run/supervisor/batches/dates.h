@@ -57,17 +57,21 @@ class Dates {
   // `steps` are those of the oldest batch, as they were sent.
   Remedy find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps,
                      Time round_trip);
-  void note_pass() { late_in_a_row_ = 0, late_since_ = 0; }
+  void note_pass() { late_in_a_row_ = 0, too_early_ = {}; }
   // Goes back to dating batches, if it is time to try again.
   void cool(Time now);
 
  private:
   static bool may_go_without(Position first_late, Remedy& remedy);
-  bool is_hopeless(const Verdict& verdict, Time now, Time round_trip);
+  bool is_hopeless(const Verdict& verdict, Time now);
   void stop_dating(Time now, Time round_trip);
 
   int late_in_a_row_ = 0;
-  Time late_since_ = 0;
+  // For how long one sequencer has kept saying that our dates are too early.
+  struct {
+    Date clock;
+    Time last = 0, total = 0;
+  } too_early_;
   int pauses_ = 0;
   Time paused_until_ = 0;
 };
