@@ -42,13 +42,9 @@ def test_a_colleagues_looks_at_other_names_roll_nobody_back(lab, looks):
 
 
 @pytest.mark.parametrize("fault", ["a cut link", "a restart"])
-@pytest.mark.known_bug("o12", controls=["a cut link"])
 def test_a_failover_does_not_roll_back_a_reader_of_a_removed_local_file(lab, fault):
-    """Nothing has changed, on the share or on local disk, and yet the process is rolled back.
-
-    A new sequencer refuses the batch's date, so the supervisor repeats the job's looks at local disk. One at a file that has no
-    name, or was under 10 ms old, cannot be repeated (src/run/runtime/vfs/looks.cc:99 and :130), and counts as changed
-    (src/run/state/looks.cc:27)."""
+    """A new sequencer refuses the batch's date, so the supervisor repeats the job's looks at local disk. One at a file that has
+    no name cannot be repeated, and must not count as changed."""
     office, file = lab.client("office"), lab.scratch / "file"
     file.write_text("text\n")
     job = paused_job(office, "read x <calm; read text <&3; echo $text", before=f"echo calm >calm; exec 3<{file}; rm {file}; sleep 0.2")

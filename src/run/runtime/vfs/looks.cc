@@ -56,13 +56,22 @@ long wait_instead() {
   return wait_until_committed("a look at local disk after a change") ?: kRestart;
 }
 
+// A look that cannot be repeated would be rolled back whenever its batch needs a new date, as after
+// any failover. But a call whose own path leads through the share guesses again as it starts over,
+// so it waits only once.
+bool had_better_wait(const Look& look, const Target& target, Position undated) {
+  if (!(look.parts & Look::kUnrepeatable) || target.is_folder()) return false;
+  return undated || (actor().anchor.at > job().journal.confirmed &&
+                     !std::exchange(thread().has_waited_to_look, true));
+}
+
 // Sets `target.logged_at`.
 long log(Look look, std::string_view path, Target& target) {
   const bool is_by_descriptor = target.kernel_follows;
   for (;;) {
     Process& me = actor();
     const Position undated = me.last_undated(!is_by_descriptor);
-    if (undated && look.parts & Look::kUnrepeatable && !target.is_folder()) return wait_instead();
+    if (had_better_wait(look, target, undated)) return wait_instead();
     if (undated && !has_open_check(undated)) {
       const long opened = open_check(is_by_descriptor);
       if (opened < 0) return opened == kMustWait ? wait_instead() : opened;
