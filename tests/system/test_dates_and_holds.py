@@ -132,7 +132,7 @@ def one_sees_the_other(lab, change, misses_it):
                                                ("mkdir folder/new", "[ $(stat -c %h folder) = 2 ]")],
                          ids=["a file's mode", "a folder's mode", "a folder's links"])
 def test_a_change_to_a_folder_is_not_backdated_past_a_stat_of_it(lab, change, misses_it):
-    """Only a folder's times are exempt from the check of dates. `stat` also shows its mode, owner and links."""
+    """`stat` shows a folder's mode, owner and links."""
     assert one_sees_the_other(lab, change, misses_it)
 
 

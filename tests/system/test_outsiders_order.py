@@ -1,6 +1,7 @@
 """Outsiders see a job's changes and looks in the order of a run that waited."""
 import os
 import select
+import signal
 import socket
 import subprocess
 import time
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, Job, eventually
-from harness.stale import PAUSE
+from harness.stale import PAUSE, supervisor_of
 from outsider_rig import Scene, python
 
 
@@ -158,11 +159,24 @@ os.stat("old"), open("{mine}", "w").close(), print(os.path.exists("theirs")), os
         assert not (theirs_came_first and job.finish().output == "False\n"), f"attempt {attempt}"
 
 
-@pytest.mark.known_bug("k15")
 def test_a_folders_time_is_ordered_with_a_look_at_local_disk(lab):
     """A job makes a file in a folder of the share and then reads a local file. An outsider changes that file and then asks for
-    the folder's time, by its path, which docs/mount.md says is never stale. Neither sees the other, since a read of a folder's
-    times does not make a batch late (src/server/sequencer/backdating.h:12)."""
+    the folder's time, by its path. One must see the other."""
     scene = Scene(lab, f"{PAUSE}; : >out/new; cat $L/file", before="echo none >$L/file; touch -d 2001-01-01 out")
     seen = scene.colleague("echo seen >$L/file; date -r out +%Y")
     assert (seen, scene.heal().output) != ("2001\n", "none\n")
+
+
+@pytest.mark.lab(leases=True)
+def test_a_folders_time_is_ordered_when_the_jobs_own_machine_reads_it_under_a_lease(lab):
+    """The job's client keeps its lease, and so must tell of that read. A stopped supervisor keeps the batch back."""
+    client, flag = lab.client("client"), lab.scratch / "flag"
+    flag.write_text("none\n")
+    client.plain("mkdir out; touch -d 2001-01-01 out")
+    job = client.start(f": >begun; ls out; {PAUSE}; : >out/new; read x <{flag}; echo $x", stdin=subprocess.PIPE)
+    job.read_line()
+    client.plain("for i in $(seq 20); do stat out; sleep 0.1; done")
+    os.kill(supervisor_of(job), signal.SIGSTOP), job.tell(), time.sleep(0.3)
+    seen = client.plain(f"echo seen >{flag}; date -r out +%Y").output
+    os.kill(supervisor_of(job), signal.SIGCONT)
+    assert (seen, job.finish().output) != ("2001\n", "none\n")

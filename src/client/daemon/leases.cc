@@ -235,6 +235,15 @@ void Leases::add_reads(Batch& batch, LeaseReader writer) const {
     if (name.empty() && !told.insert(ino).second) return;
     batch.leased_reads.push_back({ino, std::string(name), last + to_share_time});
   };
+  absl::flat_hash_set<Ino> changed_folders;
+  const auto add_status = [&](Ino folder) {
+    if (folder == Ino::none || !changed_folders.insert(folder).second) return;
+    const uint32_t slot = table_.slot_of(folder);
+    const Time last =
+        table_.entries[slot].ino == folder ? uses_->uses[slot].status.last(except) : 0;
+    if (last != 0 && last + to_share_time >= *since)
+      batch.leased_reads.push_back({folder, std::string(PastRead::kStatus), last + to_share_time});
+  };
   for (StepReader reader(batch.steps); const Step* step = reader.next();) {
     const auto* mutation = std::get_if<Mutation>(step);
     if (!mutation || mutation->verb == Verb::lock) continue;
@@ -243,6 +252,8 @@ void Leases::add_reads(Batch& batch, LeaseReader writer) const {
     if (mutation->verb != Verb::create) add(mutation->ino, {}, true);
     add(mutation->folder, mutation->name, takes_a_name_away(*mutation));
     add(mutation->to_folder, mutation->to_name, true);
+    add_status(mutation->folder);
+    add_status(mutation->to_folder);
     if (!takes_a_name_away(*mutation)) continue;
     add(index_.view().find_name(mutation->folder, mutation->name).value_or(Ino::none), {}, true);
   }

@@ -43,8 +43,7 @@ void Backdating::note_hold(const Batch& batch, Time length) {
     const Guess* const guess = std::get_if<Guess>(step);
     if (!guess) continue;
     if (guess->aspect != Aspect::content) hold(Use::access, guess->ino);
-    // Of a folder's attributes only its mode is held, and a change of its names asks for no more.
-    if (guess->aspect == Aspect::attributes) hold(Use::change, guess->ino);
+    if (guess->aspect == Aspect::attributes) hold(Use::status, guess->ino);
     if (guess->aspect == Aspect::content || guess->aspect == Aspect::name)
       hold(Use::held, guess->ino, guess->name);
   }
@@ -98,10 +97,7 @@ void DateCheck::check(uint32_t step, const Guess& guess) {
   judge(step, std::max(restored, searched_has_its_mode_since_));
 }
 
-void DateCheck::note_stat_of_folder(Ino folder) {
-  note(Use::access, folder);
-  note(Use::links, folder);
-}
+void DateCheck::note_stat_of_folder(Ino folder) { note(Use::status, folder); }
 
 void DateCheck::note_attempt(const Mutation& mutation) {
   if (mutation.verb > Verb::rename) return;
@@ -131,7 +127,9 @@ Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
     raise(last(Use::held, touch.ino));
     raise(last(touch.role == Touch::Role::folder ? Use::name : Use::change, touch.ino));
     if (touch.role == Touch::Role::folder) raise(last(Use::new_mode, touch.ino));
-    if (touch.links != 0) raise(last(Use::links, touch.ino));
+    raise(last(Use::status, touch.ino));
+    if (touch.role == Touch::Role::folder)
+      raise(all_.timestamps_.last_read(touch.ino, PastRead::kStatus, stream_));
     if (touch.changes_access || touch.parent != Ino::none) raise(last(Use::access, touch.ino));
   }
   return latest;

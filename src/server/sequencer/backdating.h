@@ -10,8 +10,8 @@
 //
 // Most reads are known to Timestamps already. This keeps a second table of the same kind, for what
 // cannot mislead `make` but could tell of a step's true time: uses of a mode, writes that read
-// nothing, and locks. A folder's times do not count, since close-to-open consistency lets every
-// client see stale ones. Both tables err only towards later times, which costs a round trip.
+// nothing, locks, and a `stat` of a folder. Both tables err only towards later times, which costs a
+// round trip.
 //
 // Everything here runs on the sequencer's thread.
 #pragma once
@@ -46,9 +46,9 @@ class Backdating {
     access,    // of an inode: its mode or owner has been relied on
     change,    // of a file
     held,      // of an inode or a name: a job has counted on its staying as it was
-    links,     // of a folder: `stat` has shown how many subfolders it has
     lock,      // of a file
     new_mode,  // of a folder, which may have been closed before
+    status,    // `stat` has shown a folder's times and links, or any inode's are held
     tree,      // see note_tree()
     name,      // a mutation has asked about it, or with no name about its folder's being empty
     restored,  // it has got a value that it may have had before; with no name, some name there has
@@ -74,7 +74,7 @@ class DateCheck {
 
   // For a guess that has held.
   void check(uint32_t step, const Guess& guess);
-  // Timestamps does not count that as a read, and it shows more than the folder's times.
+  // Timestamps does not count that as a read.
   void note_stat_of_folder(Ino folder);
   // For every mutation, since a refusal tells its maker something too.
   void note_attempt(const Mutation& mutation);

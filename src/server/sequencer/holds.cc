@@ -38,13 +38,6 @@ Time Holds::grant(const Batch& batch, std::span<const Ino> passed_through) {
     if (!guess) continue;
     if (guess->aspect == Aspect::name && std::exchange(searched, guess->ino) != guess->ino)
       keys.push_back(fact_key(guess->ino, Aspect::access));
-    if (guess->aspect == Aspect::attributes) {
-      const InodeRow* const row = state_.find_within_budget(guess->ino);
-      if (row && row->inode.is_folder()) {
-        keys.push_back(fact_key(guess->ino, Aspect::access));
-        continue;
-      }
-    }
     keys.push_back(fact_key(guess->ino, guess->aspect, guess->name));
   }
   const auto is_wanted = [&](FactKey key) {

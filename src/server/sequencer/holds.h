@@ -8,7 +8,7 @@
 //
 // A hold is short, is never renewed past a waiting writer, and needs no release, so a client that
 // is cut off delays a writer once, by at most kLongestHold. Holds are in memory only, and a new
-// sequencer changes nothing for that long. As in backdating.h, a folder's times do not count.
+// sequencer changes nothing for that long.
 #pragma once
 
 #include <queue>
@@ -22,7 +22,7 @@ class Holds {
   // Long enough for a link of 250 ms. Over a slower one, each turn takes a round trip.
   static constexpr Time kLongestHold = 350 * kMillisecond;
 
-  Holds(StateCache& state, ReadLocks::Wake wake) : state_(state), wake_(std::move(wake)) {}
+  explicit Holds(ReadLocks::Wake wake) : wake_(std::move(wake)) {}
 
   void set_clock(Clock::time_point now);
   Clock::time_point next_due() const;
@@ -42,7 +42,6 @@ class Holds {
     Moment wanted_until;  // by a writer, so that it is not held again
   };
 
-  StateCache& state_;
   const ReadLocks::Wake wake_;
   Moment now_, latest_, next_sweep_;
   absl::flat_hash_map<FactKey, Fact> facts_;

@@ -246,7 +246,7 @@ class Sequencer {
   Territory territory_{state_, options_.volume};
   Neighbours neighbours_{options_.volume, options_.send_to_volume};
   Coordinator coordinator_{neighbours_, territory_, wake_};
-  Holds holds_{state_, wake_};
+  Holds holds_{wake_};
   ReadLocks read_locks_{state_, neighbours_, wake_, [this](Asker& asker) {
                           post_after(0, {asker.respond, Refusal{.reason = "it fell silent"}});
                         }};

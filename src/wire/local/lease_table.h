@@ -92,6 +92,7 @@ struct LeaseUses {
     // They are apart so that a new name in a folder is not late for every path that leads through.
     Stamp read;    // its content or listing, or that a name is absent from it
     Stamp passed;  // its attributes, or a name that is in it
+    Stamp status;  // its attributes alone, which a new name in a folder does change
   };
 
   std::atomic<Time> last_use;  // roughly; the daemon renews its leases for a while after that
@@ -112,6 +113,7 @@ class LeaseView {
     const bool passes =
         guess.aspect == Aspect::name ? guess.value != 0 : guess.aspect != Aspect::content;
     (passes ? uses.uses[slot].passed : uses.uses[slot].read).note(reader, now);
+    if (guess.aspect == Aspect::attributes) uses.uses[slot].status.note(reader, now);
     if (now - uses.last_use.load(std::memory_order_relaxed) > kSecond / 10) uses.last_use = now;
     // The daemon withdraws an entry before it looks at the stamps, so one of us sees the other.
     const LeaseTable::Entry& entry = table_.entries[slot];

@@ -57,6 +57,9 @@ struct Crossing {
 
 // A read that was no guess: see server/sequencer/timestamps.h.
 struct PastRead {
+  // In place of a name: the folder's own attributes. An older server takes it for a name.
+  static constexpr std::string_view kStatus = ".";
+
   Ino ino{};
   std::string name;  // in the folder `ino`; if empty, the file's content or the folder's listing
   Time time = 0;
