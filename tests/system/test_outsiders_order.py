@@ -140,7 +140,9 @@ def test_a_look_at_the_machines_sockets_follows_the_change_before_it(lab):
     assert scene.heal().output == ""
 
 
-def test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow(lab):
+@pytest.mark.parametrize("look", ['os.path.exists("theirs")', '"theirs" in os.listdir(".")',
+                                  pytest.param('os.stat(".").st_mtime_ns != before', marks=pytest.mark.known_bug("order1", race=True))])
+def test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow(lab, look):
     """A parent makes `mine` on local disk and then finds no `theirs` on the share, which its child makes a moment later. An
     outsider must not find `theirs` and no `mine`, though the child has not heard of that effect."""
     client, other = lab.client("client", "240ms"), lab.client("other")
@@ -148,9 +150,10 @@ def test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow(lab):
         mine, folder = lab.scratch / f"mine-{attempt}", other.mount / str(attempt)
         other.plain(f"mkdir {attempt}; : >{attempt}/old")
         job = client.start(python(f"""import os, time
+before = os.stat(".").st_mtime_ns
 os.listdir("."), os.stat("old"), print("ready"), input()
 if not os.fork(): time.sleep(0.03), open("theirs", "w").close(), os._exit(0)
-os.stat("old"), open("{mine}", "w").close(), print(os.path.exists("theirs")), os.wait()"""), cwd=str(attempt), stdin=subprocess.PIPE)
+os.stat("old"), open("{mine}", "w").close(), print({look}), os.wait()"""), cwd=str(attempt), stdin=subprocess.PIPE)
         assert job.read_line() == "ready\n", job.errors
         before = folder.stat().st_mtime_ns
         job.tell()

@@ -35,8 +35,17 @@ bool had_better_wait(Process& me) REQUIRES_JOB_LOCK {
   return false;
 }
 
-Position& effect_before_guess(Key fact) REQUIRES_JOB_LOCK {
-  return job().effects_before_guesses[fact % std::size(job().effects_before_guesses)];
+// A folder's own times are left out when it gains or loses a name. bash asks for those of its
+// working folder at every search of the PATH, and each change there would wait for all its
+// siblings' effects.
+void follow_siblings_guesses(const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK {
+  const auto& effects = job().effects_before_guesses;
+  Position last = 0;
+  for_each_changed_fact(mutation, plan, [&](Key fact) {
+    if (fact != key_of(mutation.folder, Aspect::attributes))
+      last = std::max(last, effects[fact % std::size(effects)]);
+  });
+  actor().antecedents.learn({.effect = last});
 }
 
 }  // namespace
@@ -70,9 +79,7 @@ long admit_barrier() {
 
 long admit_change(const Mutation& mutation, const Plan& plan) {
   Journal& journal = job().journal;
-  for_each_changed_fact(mutation, plan, [](Key fact) REQUIRES_JOB_LOCK {
-    actor().antecedents.learn({.effect = effect_before_guess(fact)});
-  });
+  follow_siblings_guesses(mutation, plan);
   AHEAD_PASS(require_streams_drained());
   if (journal.close_batch_unless_it_may_change(volume_of(mutation))) return need_nothing();
   // The overlay may not have the file yet, and so not know that the write only adds to it.
@@ -106,9 +113,10 @@ long open_guess_check() {
 }
 
 void note_guess_after_effect(const Guess& guess) {
-  const auto note = [](Key fact) REQUIRES_JOB_LOCK {
-    Position& effect = effect_before_guess(fact);
-    effect = std::max(effect, actor().antecedents.local);
+  auto& effects = job().effects_before_guesses;
+  const auto note = [&, local = actor().antecedents.local](Key fact) {
+    Position& effect = effects[fact % std::size(effects)];
+    effect = std::max(effect, local);
   };
   note(key_of(guess));
   if (guess.aspect == Aspect::name) note(key_of(guess.ino, Aspect::access));
