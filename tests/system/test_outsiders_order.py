@@ -135,7 +135,7 @@ def test_a_look_at_proc_follows_the_change_before_it(lab, before, look):
 def test_a_look_at_the_machines_sockets_follows_the_change_before_it(lab):
     with socket.socket(socket.AF_UNIX) as listener:
         listener.bind(str(lab.scratch / "socket"))
-        scene = Scene(lab, f"{PAUSE}; : >request; if grep -q {lab.scratch}/socket /proc/net/unix; then echo it will be served; fi")
+        scene = Scene(lab, f"{PAUSE}; : >request; if [[ $(</proc/net/unix) = *{lab.scratch}/socket* ]]; then echo it will be served; fi")
     assert scene.colleague("[ -e request ] || echo none") == "none\n"
     assert scene.heal().output == ""
 
