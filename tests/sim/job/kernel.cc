@@ -401,6 +401,7 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
     case SYS_prctl:
     case SYS_seccomp:
     case SYS_set_robust_list:
+    case SYS_setitimer:
     case SYS_setpgid:
     case SYS_setrlimit:
     case SYS_sigaltstack:
