@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from harness import BIN, eventually
+from harness import BIN, PYTHON, eventually
 from harness.faulty_disks import FaultyDisks
 from harness.stale import PAUSE
 from order_rig import TWO_SINGLE_SERVERS, go_as_far_as_it_can, metric, paused_job
@@ -147,3 +147,35 @@ def test_a_write_is_not_backdated_past_an_export_a_clone_or_a_snapshot(lab, read
     """A job writes a file and then looks for a local flag. An outsider raises the flag, and then copies the file's old
     content. These three readers make no guess about the file, and must count as reads all the same."""
     assert one_sees_the_other(lab, "echo up >folder/flag", READERS[reader])
+
+
+LOOKS = {  # how a file is given a number, and one call that reads it
+    "getxattr": ("setfattr -n user.number -v {} file", "os.getxattr('file', 'user.number')"),
+    "stat": ("truncate -s {} file", "os.stat('file').st_size"),
+    "read": ("echo {} >file", "os.read(os.open('file', os.O_RDONLY), 1)"),
+}
+
+
+@pytest.mark.parametrize("cache", ["current", "stale"])
+@pytest.mark.parametrize("look", LOOKS)
+@pytest.mark.known_bug("checker3", controls=[f"{look}-current" for look in LOOKS])
+def test_a_change_is_not_backdated_past_a_look_whose_guess_was_wrong(lab, look, cache):
+    """Ann's job changes a file and then looks for a local flag. Bob raises the flag and then looks at the file on his mount. His
+    client has not heard of an earlier change, so its guess of the attributes is wrong, and it answers with those that the verdict
+    brings. That must count as a read, like a guess that holds, which is the control."""
+    ann, bob, flag = lab.client("ann"), lab.client("bob"), lab.scratch / "flag"
+    give, call = LOOKS[look]
+    ann.plain(": >file; " + give.format(1))
+    program = f"import os; {call}; print('ready'); input(); open('{flag}', 'w'); print(int({call}))"
+    outsider = bob.start_plain(f'{PYTHON} -uc "{program}"', stdin=subprocess.PIPE)
+    assert outsider.read_line() == "ready\n", outsider.errors
+    if cache == "stale":
+        bob.link("--cut")
+    ann.plain(give.format(2))
+    job = paused_job(ann, f"{give.format(3)}; [ -e {flag} ] || echo first", before="cat file >/dev/null; getfattr -d file >/dev/null; sleep 1")
+    ann.link("--cut"), go_as_far_as_it_can(job)
+    outsider.tell(), eventually(flag.exists), time.sleep(0.3)
+    bob.link("--heal")
+    seen = outsider.finish().output
+    ann.link("--heal")
+    assert (job.finish().output, seen) != ("first\n", "2\n"), "each was before the other"
