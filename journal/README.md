@@ -15,6 +15,9 @@ Some words recur:
 [docs/architecture.md](../docs/architecture.md) explains guesses, batches, checkpoints and the other terms. The first
 three entries below are the place to start.
 
+[bugs/](bugs) has a short entry for each bug: how it showed, what caused it, how it was fixed and at what cost, and which test shows it.
+`grep -rw 'Bug: ID' journal/bugs` finds one by its id.
+
 ## Running ahead
 
 | Entry | The question |
