@@ -3,13 +3,14 @@
 Bug: checker3. **Open.**
 
 **How it showed.** A job set an attribute of a file on the share and then read a local file. An outsider changed that local file and then
-asked for the attribute on the plain mount. Each missed the other, against P1, P20 and P21. `./dev history` found it on `41fcc8c1`, in
-two runs. It needs no fault, only a file that has changed within the last half round trip. `stat`, and `open` with `read`,
+asked for the attribute on the plain mount. Each missed the other, against P1, P20 and P21. `./dev history` found it on `41fcc8c1`, four
+times in two runs. It needs no fault, only a file that has changed within the last half round trip. `stat`, and `open` with `read`,
 do the same, and so does `6784f15`.
 
 **Cause.** The outsider's client guessed the file's old attributes. `Transaction::holds()` notes a read only for a guess that holds, and
 `Walk::answer()` then answers with the attributes that the verdict has brought, without asking again. So the sequencer knows of no
-read, and backdates the job's change past it. A fresh fetch is reported, and has no such hole.
+read, and backdates the job's change past it. A fresh fetch is reported, and has no such hole. The test bears this out, but
+it does not explain why all four findings were of `getxattr` and none of `stat`. So run `./dev history --trials litmus` after a fix.
 
 **Fix.** None yet. `Walk::answer()` could fetch whenever a guess has failed, for one more round trip. Or the sequencer could count
 what a verdict tells as read. By reading, `Engine::want()` leaves a like hole, since it reports no fresh fetch of a folder's attributes.
