@@ -101,3 +101,10 @@ def test_what_differs_is_reported_and_kept(lab):
     assert "not on an AheadFS mount" in ahead("import tree elsewhere", lab.scratch, 1).errors
     assert "not a folder" in ahead(f"export {client.mount}/absent out", lab.scratch, 1).errors
     assert not any((lab.scratch / name).exists() for name in ("elsewhere", "out"))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root checks that what it has made is still there")
+def test_root_exports_folders_that_do_not_get_the_mode_that_they_are_made_with(lab):
+    """As on a removable disk or an SMB share, for which the umask stands in."""
+    lab.client("client").plain(f"mkdir -p a/b/c; echo x >a/b/c/f; umask 277; {BIN}/ahead export a {lab.scratch}/out")
+    assert (lab.scratch / "out/b/c/f").read_text() == "x\n"

@@ -260,13 +260,19 @@ Result<TreeEntry> LocalTree::create(const TreeEntry& folder, std::string_view na
                     : S_ISLNK(mode) ? symlinkat(std::string(target).c_str(), at, last.c_str())
                                     : mknodat(at, last.c_str(), mode, 0),
                     path));
-  Result<TreeEntry> made = entry_of(open_in(*parent, name, O_PATH, path), path);
+  const Result<Fd> opened = open_in(*parent, name, O_PATH, path);
+  Result<TreeEntry> made = entry_of(opened, path);
   AHEAD_TRY(made);
-  // The folder's owner may have put something else there, which root would then give away.
+  // The folder's owner may have put something else there, which root would then give away. Some
+  // file systems keep no modes, but an empty folder is one that she could have replaced anyway.
+  const auto is_empty_folder = [&] {
+    const auto names = list_folder(route_to(*opened));
+    return names && names->empty();
+  };
   const Inode& inode = made->inode;
   const bool is_new = ((inode.mode ^ mode) & S_IFMT) == 0 &&
                       (inode.is_folder() || inode.links == 1) &&
-                      (inode.is_symlink() || is_unfinished(inode));
+                      (inode.is_symlink() || is_unfinished(inode) || is_empty_folder());
   if (!is_new && user().is_root()) return replaced(path);
   return made;
 }
