@@ -118,3 +118,27 @@ def test_a_removed_servers_key_cannot_pose_as_a_server_to_a_client(lab):
         finally:
             subprocess.run(["fusermount3", "-uzq", ann.mount])
     assert "connected to" not in daemon.errors and daemon.status == 1, daemon.errors
+
+
+@pytest.mark.lab(servers=2, groups=2, seconds=115)
+def test_a_single_server_becomes_a_cluster_whose_servers_have_numbers_that_it_had_revoked(lab):
+    """`init` counts from 1 again, under a new authority. The guide says to remove the other groups first, which revokes their numbers."""
+    lab.volume("create", "chip", group=2)
+    ann = lab.client("ann")
+    ann.plain("echo a >a; echo b >chip/b")
+    ann.daemon("stop")
+    ahead(f"group drain {lab.folder} 2"), ahead(f"group remove {lab.folder} 2")
+    lab.server("all", "stop")
+    site = lab.scratch / "site"
+    ahead(f"cluster init {site} " + " ".join(spare_host(lab, number) for number in (1, 2, 3)))
+    for entry in data(lab, 1).iterdir():
+        entry.rename(site / "server-1/data" / entry.name)
+    with server(site, 1), server(site, 2), server(site, 3):
+        await_spare(site, 1)
+        eventually(lambda: spare_host(lab, 3) in ahead(f"group list {site}").output)
+        ahead(f"group add {site} {spare_host(lab, 4)}")
+        with server(site, 4):
+            ahead(f"volume move {site} chip --group 3"), ahead(f"volume create {site} new --group 3"), ahead(f"fsck {site}")
+            assert all(admits((spare_host(lab, number), 7440), site / "server-2/credentials") for number in (1, 2, 3, 4))
+            ahead(f"cluster remove {site} 2")
+            eventually(lambda: not any(admits((spare_host(lab, number), 7440), site / "server-2/credentials") for number in (1, 3, 4)))

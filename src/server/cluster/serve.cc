@@ -79,6 +79,55 @@ Status serve(const Instance& instance, std::stop_token stop,
   return {};
 }
 
+Result<bool> exists(const std::string& path) {
+  if (::access(path.c_str(), F_OK) == 0) return true;
+  return errno == ENOENT || errno == ENOTDIR ? Result(false) : system_error(path);
+}
+
+Status replay_local_log(const std::string& data) {
+  struct Feeder final : LogListener {
+    void committed(Position first, std::vector<std::string> entries) override {
+      if (applied) applied = store->apply(first, entries);
+    }
+    void lead(Epoch, Position) override { done.set_value(applied); }
+    void follow(const Guidance&) override {}
+    void failed(const Error& error) override { done.set_value(error); }
+
+    std::unique_ptr<Store> store;
+    Status applied;
+    std::promise<Status> done;
+  } feeder;
+  AHEAD_TRY(assign(feeder.store, Store::open(data + "/store")));
+  const auto log = LocalLog::open(data + "/log");
+  AHEAD_TRY(log);
+  std::future<Status> replayed = feeder.done.get_future();
+  (*log)->start(feeder.store->applied(), feeder);
+  AHEAD_TRY(replayed.get());
+  (*log)->stop();
+  AHEAD_TRY(feeder.store->flush());
+  return {};
+}
+
+Status reinstate_in_store(const std::string& folder, const Membership& founders) {
+  const auto store = Store::open(folder);
+  AHEAD_TRY(store);
+  const State& state = (*store)->latest();
+  EntryWriter entry;
+  for (const Member& member : founders.members) {
+    const auto key = revoked_key({.serial = member.id});
+    if (state.get(key)) entry.add({key, std::nullopt});
+  }
+  if (auto table = state.get(volume_table_key()); table && reinstate(*table, founders)) {
+    table->version++;
+    entry.add({volume_table_key(), encode(*table)});
+  }
+  if (!state.sound()) return Error{EIO, folder + " is damaged"};
+  if (entry.empty()) return {};
+  AHEAD_TRY((*store)->apply((*store)->applied() + 1, std::array{entry.finish()}));
+  AHEAD_TRY((*store)->flush());
+  return {};
+}
+
 }  // namespace
 
 Status serve_alone(const Instance& instance, std::stop_token stop) {
@@ -92,33 +141,27 @@ Status serve_alone(const Instance& instance, std::stop_token stop) {
   });
 }
 
-Status absorb_local_log(const std::string& data) {
-  struct Feeder final : LogListener {
-    void committed(Position first, std::vector<std::string> entries) override {
-      if (applied) applied = store->apply(first, entries);
-    }
-    void lead(Epoch, Position) override { done.set_value(applied); }
-    void follow(const Guidance&) override {}
-    void failed(const Error& error) override { done.set_value(error); }
+bool reinstate(VolumeTable& table, const Membership& founders) {
+  return 0 < std::erase_if(table.revocations, [&](const Revoke& order) {
+           return order.is_of_server() && founders.find(order.serial);
+         });
+}
 
-    std::unique_ptr<Store> store;
-    Status applied;
-    std::promise<Status> done;
-  } feeder;
-  if (::access((data + "/log").c_str(), F_OK) != 0) {
-    return errno == ENOENT || errno == ENOTDIR ? Status() : system_error(data + "/log");
+Status absorb_local_log(const std::string& data, const Membership& founders) {
+  const std::string log = data + "/log", absorbed = data + "/log.absorbed";
+  const auto has_log = exists(log);
+  AHEAD_TRY(has_log);
+  if (*has_log) {
+    AHEAD_TRY(replay_local_log(data));
+    AHEAD_TRY(remove_tree(absorbed));
+    AHEAD_TRY(rename_path(log, absorbed));
   }
-  AHEAD_TRY(assign(feeder.store, Store::open(data + "/store")));
-  const auto log = LocalLog::open(data + "/log");
-  AHEAD_TRY(log);
-  std::future<Status> replayed = feeder.done.get_future();
-  (*log)->start(feeder.store->applied(), feeder);
-  AHEAD_TRY(replayed.get());
-  (*log)->stop();
-  AHEAD_TRY(feeder.store->flush());
-  AHEAD_TRY(remove_tree(data + "/log.absorbed"));
-  AHEAD_TRY(rename_path(data + "/log", data + "/log.absorbed"));
-  return remove_tree(data + "/log.absorbed");
+  // Only now may the store go beyond that log. A start that was interrupted comes here again.
+  const auto is_unfinished = exists(absorbed);
+  AHEAD_TRY(is_unfinished);
+  if (!*is_unfinished) return {};
+  AHEAD_TRY(reinstate_in_store(data + "/store", founders));
+  return remove_tree(absorbed);
 }
 
 Status serve_in_cluster(const Instance& instance, Node& node, std::stop_token stop) {

@@ -19,8 +19,12 @@ struct Instance {
 Status serve_alone(const Instance& instance, std::stop_token stop);
 
 // Brings the store in `data` up to date from a single server's log, if there is one, and removes
-// that. The server may have been killed, and a cluster is to be founded on its store.
-Status absorb_local_log(const std::string& data);
+// that. The server may have been killed, and a cluster is to be founded on its store. A server's
+// serial number is just its number, so whatever revokes one of the `founders` is dropped: it meant
+// another server, under the old authority.
+Status absorb_local_log(const std::string& data, const Membership& founders);
+// Drops those revocations from a table, and returns whether there were any.
+bool reinstate(VolumeTable& table, const Membership& founders);
 
 // A store that is damaged or too old is replaced with a copy of a peer's.
 Status serve_in_cluster(const Instance& instance, Node& node, std::stop_token stop);

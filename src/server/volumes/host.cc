@@ -133,13 +133,7 @@ Status Host::open() {
             " is empty: is its disk mounted? To start afresh, as for a restore, create the file '",
             cluster::kFoundFile, "' in it")};
   }
-  if (premises_.cluster && may_found) {
-    const auto names = exists(folder_) ? list_folder(folder_) : std::vector<std::string>();
-    AHEAD_TRY(names);
-    for (const std::string& name : *names)
-      AHEAD_TRY(cluster::absorb_local_log(folder_ + "/" + name));
-    AHEAD_TRY(cluster::absorb_local_log(config.data));
-  }
+  if (premises_.cluster && may_found) AHEAD_TRY(take_over_from_single_server());
   if (premises_.cluster && exists(config.data + "/log")) {
     return Error{EINVAL, config.data + " has a single server's log: see docs/cluster.md"};
   }
@@ -156,6 +150,22 @@ Status Host::open() {
   AHEAD_TRY(node);
   premises_.node = std::move(*node);
   return {};
+}
+
+// The root volume's log goes last, since it shows that there is something to do.
+Status Host::take_over_from_single_server() {
+  const std::string &data = premises_.config.data, path = folder_ + "/table";
+  const cluster::Membership founders = premises_.cluster->membership();
+  if (const auto saved = read_file(path); saved && exists(data + "/log")) {
+    auto table = cluster::decode_checksummed<VolumeTable>(*saved, path);
+    if (table && cluster::reinstate(*table, founders))
+      AHEAD_TRY(replace_file(path, cluster::encode_checksummed(*table)));
+  }
+  const auto names = exists(folder_) ? list_folder(folder_) : std::vector<std::string>();
+  AHEAD_TRY(names);
+  for (const std::string& name : *names)
+    AHEAD_TRY(cluster::absorb_local_log(folder_ + "/" + name, founders));
+  return cluster::absorb_local_log(data, founders);
 }
 
 Status Host::keep_residents(std::stop_token stop) {

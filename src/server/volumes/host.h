@@ -39,6 +39,7 @@ class Host final : private Directory {
   Residents residents() const;
 
   Status open();
+  Status take_over_from_single_server();
   Status keep_residents(std::stop_token stop);
   void match(const VolumeTable& table);
   void remove_obsolete(const VolumeTable& table);
