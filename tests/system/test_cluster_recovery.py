@@ -140,3 +140,39 @@ def test_a_server_that_was_away_rejoins_though_its_disk_is_half_full(lab):
     with contextlib.suppress(AssertionError):
         disks.start(3)
     assert within(30, lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output), last_words(lab, 3)
+
+
+def wrap_etcd(lab, numbers, before):
+    """Those servers start their members through a script, which runs `before` first."""
+    program = lab.scratch / "etcd"
+    program.write_text(f'#!/bin/sh\n{before}\nexec {shutil.which("etcd")} "$@"\n')
+    program.chmod(0o755)
+    for number in numbers:
+        with open(lab.folder / f"server-{number}/server.toml", "a") as config:
+            config.write(f"cluster.etcd_program = '{program}'\n")
+
+
+@pytest.mark.known_bug("storeb3")
+@pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=115)
+def test_a_member_of_etcd_that_hangs_as_it_starts_is_started_again(lab):
+    """A member says nothing until it has found a majority, so its silence counts only after its first answer."""
+    lab.server(3, "stop")
+    wrap_etcd(lab, [3], f"mkdir {lab.scratch}/once 2>/dev/null && exec sleep 100")
+    with server(lab.folder, 3):
+        assert within(20, lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output), state(lab.folder, 3)
+
+
+@pytest.mark.known_bug("storeb4", race=True)
+@pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=115)
+def test_a_group_whose_etcd_once_reached_its_quota_works_again_when_there_is_room(lab):
+    """The previous release could take etcd that far. Its alarm outlasts every restart, and nothing disarms it."""
+    full = lab.scratch / "full"
+    full.touch()
+    lab.server("all", "stop")
+    wrap_etcd(lab, [1, 2, 3], f'[ -e {full} ] && set -- "$@" --quota-backend-bytes=1')
+    with server(lab.folder, 1), server(lab.folder, 2), server(lab.folder, 3):
+        eventually(lambda: all(state(lab.folder, number).startswith(("follower", "sequencer")) for number in (1, 2, 3)))
+        time.sleep(3)  # for a claim of the office, which raises the alarm
+    full.unlink()
+    with server(lab.folder, 1), server(lab.folder, 2), server(lab.folder, 3):
+        assert within(15, lambda: ahead(f"cluster status {lab.folder}", status=None).status == 0), state(lab.folder, 1)
