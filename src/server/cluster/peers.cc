@@ -215,7 +215,9 @@ void Peers::tick() {
   for (auto& [id, peer] : peers_) {
     if (!std::exchange(peer.asked, true)) {
       AskReport ask{.founding_id = self_.founding_id};
-      if (peer.report && peer.report->membership.version < self_.membership.version)
+      // An empty disk enters the founding that comes with a membership, so that must be known.
+      if (!self_.has_no_past && peer.report &&
+          peer.report->membership.version < self_.membership.version)
         ask.membership = self_.membership;
       peer.link->call(Question(ask), [this, id](auto body) { on_report(id, body); });
     } else if (++peer.silent_ticks % kTicksToRedial == 0) {
