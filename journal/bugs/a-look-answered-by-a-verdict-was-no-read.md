@@ -1,6 +1,6 @@
 # A look that a verdict answered did not count as a read
 
-Bug: checker3. **Open.**
+Bug: checker3
 
 **How it showed.** A job set an attribute of a file on the share and then read a local file. An outsider changed that local file and then
 asked for the attribute on the plain mount. Each missed the other, against P1, P20 and P21. `./dev history` found it on `41fcc8c1`, four
@@ -12,9 +12,8 @@ do the same, and so does `6784f15`.
 read, and backdates the job's change past it. A fresh fetch is reported, and has no such hole. The test bears this out, but
 it does not explain why all four findings were of `getxattr` and none of `stat`. So run `./dev history --trials litmus` after a fix.
 
-**Fix.** None yet. `Walk::answer()` could fetch whenever a guess has failed, for one more round trip. Or the sequencer could count
-what a verdict tells as read. By reading, `Engine::want()` leaves a like hole, since it reports no fresh fetch of a folder's attributes.
+**Fix.** `Walk::answer()` fetches whenever a guess about the name or its attributes has failed. By reading, `Engine::want()` leaves a like hole, since it reports no fresh fetch of a folder's attributes.
 
-**Cost.** None.
+**Cost.** One more round trip on the mount for the first look at a file that has changed within the last one.
 
 **Test.** `test_a_change_is_not_backdated_past_a_look_whose_guess_was_wrong` in `tests/system/test_dates_and_holds.py`.

@@ -158,7 +158,6 @@ LOOKS = {  # how a file is given a number, and one call that reads it
 
 @pytest.mark.parametrize("cache", ["current", "stale"])
 @pytest.mark.parametrize("look", LOOKS)
-@pytest.mark.known_bug("checker3", controls=[f"{look}-current" for look in LOOKS])
 def test_a_change_is_not_backdated_past_a_look_whose_guess_was_wrong(lab, look, cache):
     """Ann's job changes a file and then looks for a local flag. Bob raises the flag and then looks at the file on his mount. His
     client has not heard of an earlier change, so its guess of the attributes is wrong, and it answers with those that the verdict

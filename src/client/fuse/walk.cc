@@ -105,10 +105,9 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const Result<size_t> held = settle_with(guesses);
   AHEAD_TRY(held);
   listed_ = lists && *held == guesses.size() ? found->ino : Ino::none;
-  // If only its attributes were wrong, the verdict has brought them.
-  if (*held < guesses.size() && (*held < 2 || !share_.cache().find_inode(found->ino, *found))) {
-    return fetch(ino, name);
-  }
+  // The verdict has brought the true attributes, but the sequencer does not count that as a read,
+  // and might backdate a job's change past it. A listing is asked for again anyway.
+  if (*held < guesses.size() - (lists ? 1 : 0)) return fetch(ino, name);
   const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
   may_have_ended_ = only_looks && !found->is_folder() && !found->is_symlink();
   return *found;
