@@ -100,7 +100,11 @@ void take_back_interruption(Frame& frame) {
   const std::optional<long> call = frame.interrupted_call();
   if (!call || call == Frame::kHandled) return;
   frame[REG_RAX] = call == Frame::kUntrapped ? 0 : *call;  // a futex may wake early
-  if (call != Frame::kUntrapped) frame[REG_RIP] -= 2;
+  if (call == Frame::kUntrapped) return;
+  frame[REG_RIP] -= 2;
+  // The next signal may be pending already, and must still find the call blocked.
+  thread().restarted_call = call;
+  thread().has_blocked = true;
 }
 
 // The thread that gets such a signal may have to wait for the lock of one that is stalled, so it
@@ -211,6 +215,7 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
   }
   interrupt_restarted_call(*frame, action.flags & SA_RESTART);
   if (frame->interrupted_call()) (*frame)[REG_R11] = Frame::kHandled;
+  me.in_use.call = -1;  // after a handler, a call that starts over goes by its descriptor's number
   follow_writes();
   if (action.flags & SA_RESETHAND) {
     SignalAction reset = action;
@@ -234,7 +239,9 @@ siginfo_t describe_child(pid_t pid, int status) {
   siginfo_t info{.si_signo = SIGCHLD};
   info.si_pid = pid;
   info.si_uid = static_cast<uid_t>(sys(SYS_getuid));
-  if (WIFCONTINUED(status)) {
+  if (status == kSentByProgram) {
+    info.si_code = SI_USER;
+  } else if (WIFCONTINUED(status)) {
     info.si_code = CLD_CONTINUED;
     info.si_status = SIGCONT;
   } else if (WIFSIGNALED(status)) {
@@ -270,8 +277,11 @@ ChildNews look_for_child_news() {
 
 bool receive_signal(int signal, siginfo_t& info) {
   if (signal == SIGCHLD) {
-    if (info.si_code != kChildNewsCode) return true;  // a program has sent it
     const ChildNews news = look_for_child_news();
+    if (info.si_code != kChildNewsCode) {  // a program has sent it
+      if (news.status == kSentByProgram) program().child_news_taken = news.serial;
+      return true;
+    }
     process().owed_child_signal = false;
     if (news.serial == 0) return false;
     program().child_news_taken = news.serial;

@@ -87,7 +87,8 @@ bool is_slow(const SyscallArgs& call) {
 bool is_never_restarted(const SyscallArgs& call) {
   constexpr long kPolls[] = {SYS_poll,       SYS_ppoll,       SYS_select,      SYS_pselect6,
                              SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2};
-  return std::ranges::count(kPolls, call.number) > 0;
+  constexpr long kSleeps[] = {SYS_pause, SYS_nanosleep, SYS_clock_nanosleep, SYS_rt_sigtimedwait};
+  return std::ranges::count(kPolls, call.number) + std::ranges::count(kSleeps, call.number) > 0;
 }
 
 // A call on a file just starts over after a handler, as it does on local disk. But the handlers of

@@ -223,7 +223,11 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.disarmed = flags & CLONE_VFORK && thread().disarmed;
   frame.alternate_stack = signal_stack_of(child);
   child.mask_after_handler.reset();
+  // In the child of a fork, its Thread may be that of one which was in the middle of a call.
   child.in_use = {};
+  child.has_blocked = false;
+  child.restarted_call.reset();
+  child.left_to_trap.reset();
   child.may_block_faults_unseen = child.pins_memory = false;
   child.seems_to_block_segv = thread().seems_to_block_segv;
   note_signal_mask(child, frame.mask);

@@ -9,6 +9,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/poll.h"
+#include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/local.h"
 
 namespace ahead::run {
@@ -285,6 +286,7 @@ long receive(int fd, std::span<char> bytes, int flags) {
   AHEAD_PASS(await_verdict());
   size_t done = first;
   while (done < bytes.size()) {
+    fd = follow_descriptor(fd);
     const std::span<char> rest = bytes.subspan(done);
     const long more =
         is_own(fd, Kind::stream)

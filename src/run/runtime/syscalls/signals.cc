@@ -18,10 +18,31 @@ namespace {
 
 constexpr uint64_t kStops = bit_of(SIGSTOP) | bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
 
+// A group is hung up if it has a stopped member when it is orphaned, which is looked at only as the
+// parent's end is released. A stop that comes after that end must not be seen there.
+long wait_before_sending(int signal, const char* reason) {
+  Position orphaning = 0;
+  if (bit_of(signal) & kStops) {
+    const JobLock lock;
+    orphaning = std::min(job().journal.published(), job().processes.last_orphaning);
+  }
+  return wait_until_committed(reason, orphaning);
+}
+
+// It may merge with a SIGCHLD of ours that has nothing new to tell, and must not be dropped too.
+void note_sent_child_signal(Process& target) REQUIRES_JOB_LOCK {
+  target.last_other_news = {++target.child_news_count, process().pid, kSentByProgram};
+}
+
 // It concerns nobody else, and a rollback undoes it along with its sender.
 long signal_self(pid_t real_tid, int signal) {
   if (signal < 0 || signal > 64 || (signal && bit_of(signal) & kReservedSignals)) return -EINVAL;
-  if (signal && bit_of(signal) & kStops) AHEAD_PASS(wait_until_committed("stopping"));
+  if (signal && bit_of(signal) & kStops) AHEAD_PASS(wait_before_sending(signal, "stopping"));
+  if (signal == SIGCHLD) {
+    AHEAD_PASS(wait_until_committed("a signal"));  // since no rollback takes the news back
+    const JobLock lock;
+    note_sent_child_signal(process());
+  }
   const bool is_for_caller = real_tid == 0 || real_tid == thread().real_tid;
   if (signal && is_for_caller && process().speculative() && would_end_process(signal))
     end_process(signal);
@@ -177,7 +198,7 @@ long journal_group_signal(pid_t group, int signal) REQUIRES_JOB_LOCK {
 // A signal is sent under the job's lock, so that no process dies or stops while holding it.
 long signal_other(pid_t pid, int signal) {
   for (;;) {
-    if (signal != 0) AHEAD_PASS(wait_until_committed("a signal"));
+    if (signal != 0) AHEAD_PASS(wait_before_sending(signal, "a signal"));
     constexpr long kUncommitted = 1;
     const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
       Process* target = job().processes.find(pid);
@@ -191,6 +212,7 @@ long signal_other(pid_t pid, int signal) {
       if (signal && target->is_ending()) return target->send(signal), 0;
       if (signal != 0) await_wakeups();
       if (signal == SIGCONT) withdraw_stop(*target);
+      if (signal == SIGCHLD) note_sent_child_signal(*target);
       // It may merge with one that the target has sent itself, and that a rollback takes back.
       if (signal && signal < kFirstRealTimeSignal && target->checkpoint)
         target->checkpoint->signals_due |= bit_of(signal) & target->raised;
@@ -201,7 +223,7 @@ long signal_other(pid_t pid, int signal) {
 }
 
 long signal_group(pid_t group, int signal) {
-  if (signal != 0) AHEAD_PASS(wait_until_committed("a signal"));
+  if (signal != 0) AHEAD_PASS(wait_before_sending(signal, "a signal"));
   group = real_group(group);
   const auto own = static_cast<pid_t>(sys(SYS_getpgid, 0));
   const bool includes_us = group == 0 || group == own;
@@ -217,6 +239,27 @@ long signal_group(pid_t group, int signal) {
     });
   }
   return sys(SYS_kill, -group, signal);
+}
+
+long take_signal(const uint64_t* set, siginfo_t* info, const timespec* timeout, bool by_signalfd) {
+  if (!readable(set) || (timeout && !readable(timeout))) return -EFAULT;
+  const uint64_t wanted = *set & ~kReservedSignals;
+  timespec left = timeout ? *timeout : timespec{};
+  timespec* const limit = timeout ? &left : nullptr;
+  redeliver_signals(wanted);
+  siginfo_t got;
+  long signal = take_pending(wanted, got);
+  if (signal == -EAGAIN)
+    signal = sleep_in(syscall_args(SYS_rt_sigtimedwait, &wanted, &got, limit, 8), &got, limit);
+  AHEAD_PASS(signal);
+
+  // Two children have ended, and the first one's SIGCHLD has told of the second. A poll may have
+  // found the signalfd readable for the second's, so that one tells it again.
+  uint64_t& taken = program().child_news_taken;
+  const bool is_news = signal == SIGCHLD && got.si_code == kChildNewsCode;
+  if (by_signalfd && is_news && taken > 0 && taken == process().child_news_count) taken--;
+  if (!receive_signal(static_cast<int>(signal), got)) return kRestart;
+  return give_if_wanted(info, got) ?: signal;
 }
 
 }  // namespace
@@ -259,19 +302,7 @@ long sys_rt_sigpending(uint64_t* set) {
 long sys_rt_sigsuspend(const uint64_t* mask) { return sys_ppoll(nullptr, 0, nullptr, mask); }
 
 long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout) {
-  if (!readable(set) || (timeout && !readable(timeout))) return -EFAULT;
-  const uint64_t wanted = *set & ~kReservedSignals;
-  timespec left = timeout ? *timeout : timespec{};
-  timespec* const limit = timeout ? &left : nullptr;
-  redeliver_signals(wanted);
-  siginfo_t got;
-  long signal = take_pending(wanted, got);
-  if (signal == -EAGAIN)
-    signal = sleep_in(syscall_args(SYS_rt_sigtimedwait, &wanted, &got, limit, 8), &got, limit);
-  AHEAD_PASS(signal);
-
-  if (!receive_signal(static_cast<int>(signal), got)) return kRestart;
-  return give_if_wanted(info, got) ?: signal;
+  return take_signal(set, info, timeout, false);
 }
 
 long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags) {
@@ -304,7 +335,7 @@ long read_signals(const SyscallArgs& call) {
     const timespec at_once{};
     siginfo_t info;
     const long signal =
-        sys_rt_sigtimedwait(&wanted, &info, blocks && count == 0 ? nullptr : &at_once);
+        take_signal(&wanted, &info, blocks && count == 0 ? nullptr : &at_once, true);
     if (signal < 0 && count == 0) return signal == -EINTR && thread().restarts ? kRestart : signal;
     if (signal < 0) break;
     records[count++] = to_record(info);

@@ -6,6 +6,7 @@
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/transfers.h"
 
 namespace ahead::run {
 namespace {
@@ -63,7 +64,7 @@ long splice_from_pipe(int from, int to, int64_t* to_offset, size_t count, int fl
                                      to_offset ? *to_offset : 0));
   }
   if (await_verdict() < 0) written = kRestart;
-  finish_splice(from, end, written);
+  finish_splice(follow_descriptor(from), end, written);
   if (written > 0 && to_offset) *to_offset += written;
   return written;
 }

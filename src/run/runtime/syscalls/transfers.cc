@@ -46,7 +46,8 @@ Remainder remainder_of(const SyscallArgs& call, iovec& single) {
 
 bool may_block_on_descriptor(const SyscallArgs& call) {
   constexpr long kCalls[] = {SYS_read,    SYS_readv,  SYS_write,   SYS_writev, SYS_recvfrom,
-                             SYS_recvmsg, SYS_sendto, SYS_sendmsg, SYS_accept, SYS_accept4};
+                             SYS_recvmsg, SYS_sendto, SYS_sendmsg, SYS_accept, SYS_accept4,
+                             SYS_splice,  SYS_tee,    SYS_recvmmsg};
   return std::ranges::count(kCalls, call.number) > 0 &&
          !is_file(static_cast<int>(call.arguments[0]));
 }
@@ -83,6 +84,11 @@ SyscallArgs begin_using_descriptor(const SyscallArgs& call) {
 
 void stop_using_descriptor() { close_spare(thread()); }
 
+int follow_descriptor(int fd) {
+  thread().in_use.has_moved = false;
+  return thread().in_use.spare.value_or(fd);
+}
+
 void keep_for_other_threads(unsigned first, unsigned last) {
   for (Thread& other : program().threads) {
     auto& use = other.in_use;
@@ -110,8 +116,7 @@ long finish_transfer(const SyscallArgs& call, size_t done) {
       if (thread().interrupted) return static_cast<long>(done);
       rest.call.arguments[1] = as_word(part.iov_base) + static_cast<long>(done - start);
       rest.call.arguments[2] = static_cast<long>(end - done);
-      thread().in_use.has_moved = false;
-      rest.call.arguments[0] = thread().in_use.spare.value_or(rest.call.arguments[0]);
+      rest.call.arguments[0] = follow_descriptor(static_cast<int>(rest.call.arguments[0]));
       const long moved = dispatch_once(rest.call);
       if (moved == kRestart) continue;
       done += std::max(moved, 0L);
