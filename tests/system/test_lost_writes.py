@@ -171,3 +171,49 @@ def test_an_error_that_the_file_system_of_standard_output_reports_at_close_fails
     centre.plain(f"truncate -s {(8 << 30) - 1024} home/ballast")
     job.tell()
     assert job.finish(status=None).status != 0 and "precious" in centre.plain("cat original").output
+
+
+STORES = """
+import ctypes, os, subprocess, sys, time
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+SIZE = 40 << 20  # too large for a lease
+fd = os.open("db", os.O_RDWR)
+def store():
+    memory = libc.mmap(None, ctypes.c_size_t(SIZE), 3, 1, fd, ctypes.c_long(0))
+    print("ready", flush=True), os.read(0, 1)
+    ctypes.memmove(memory + SIZE - 6, b"record", 6)
+    return ctypes.c_void_p(memory)
+def store_and_unmap():
+    libc.munmap(store(), ctypes.c_size_t(SIZE)), time.sleep(0.3)
+def in_child(then):
+    if os.fork() == 0:
+        store(), then()
+    os.wait(), time.sleep(0.3)
+exec(sys.argv[1])
+print("saved")
+"""
+ENDINGS = {
+    "fsync": "store(), os.fsync(fd)",
+    "close": "store(), os.close(fd)",
+    "munmap and fsync": "store_and_unmap(), os.fsync(fd)",
+    "munmap and close": "store_and_unmap(), os.close(fd)",
+    "fsync after another's": "store(), subprocess.run(['sync', 'db']), os.fsync(fd)",
+    "fsync after a child's exit": "in_child(lambda: os._exit(0)), os.fsync(fd)",
+    "fsync after a child's exec": "in_child(lambda: os.execv('/bin/true', ['true'])), os.fsync(fd)",
+    "exit": "store(), os._exit(0)",
+}
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_stores_to_a_file_that_is_mapped_through_the_mount_are_saved_or_fail(lab, ending):
+    """The servers refuse them, because a colleague has taken away the right to write."""
+    client, centre = lab.client("client", rtt="20ms", user="4321:4321"), lab.client("centre")
+    for options in ["--wait"], []:
+        centre.plain("rm -f db; truncate -s 40M db; chmod 666 db")
+        job = client.start(f'exec {PYTHON} -c "$PROGRAM" "$ENDING"', *options, stdin=subprocess.PIPE, env={"PROGRAM": STORES, "ENDING": ENDINGS[ending]})
+        assert job.read_line() == "ready\n", job.errors
+        centre.plain("chmod 644 db")
+        job.tell(), job.finish(status=None)
+        assert centre.plain("tail -c 6 db").output != "record"
+        assert job.status != 0 and "saved" not in job.output, f"{options}: {job.status} {job.output}"

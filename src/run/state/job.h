@@ -241,6 +241,14 @@ struct Job {
     Position began;  // no record of it is older
     uint32_t flags;  // of the piece that is being written: kUnfinished and kContinues
   } long_write;
+  // The latest times that the mount could not save stores to a mapped file.
+  struct {
+    std::atomic<uint32_t> count;
+    struct {
+      Ino ino;
+      int error;
+    } latest[64];
+  } lost_stores;
   Statistics statistics;
   struct {
     Time asked;

@@ -332,8 +332,10 @@ void Supervisor::finish_command(const LinkReport& link) {
   const auto is_plain = [this](uint32_t pid) {
     return questions_.has_launched(static_cast<pid_t>(pid));
   };
-  if (status == 0 && std::ranges::any_of(link.losers, is_plain)) {
-    tell_user(lost_writes(link.loss).message);
+  int loss = std::ranges::any_of(link.losers, is_plain) ? link.loss : 0;
+  if (const JobLock lock; job().lost_stores.count > 0) loss = job().lost_stores.latest[0].error;
+  if (status == 0 && loss != 0) {
+    tell_user(lost_writes(loss).message);
     status = W_EXITCODE(125, 0);
   }
   if (const Status published = account_.publish(options_); !published) {

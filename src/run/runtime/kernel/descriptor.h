@@ -56,6 +56,7 @@ struct Descriptor {
   bool is_listed_by_us = false;     // a local folder whose offsets are vfs/listing.h's cookies
   bool has_unsaved_writes = false;  // of a local file: see saves_at_close()
   bool met_end = false;             // the last read was at the end of the file
+  uint32_t earlier_losses = 0;      // Job::lost_stores, when a file of the share was opened
   Description* shared = nullptr;    // once it has been inherited, locked or appended to
   Description::State own;           // until then; using this takes no lock and is no effect
   uint64_t dup_group = 0;           // duplicates have the same, and keep `own` the same

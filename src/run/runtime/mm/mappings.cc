@@ -103,13 +103,56 @@ Ino file_opened_by(const SyscallArgs& call, long result) {
   return opens && result >= 0 ? descriptor(static_cast<int>(result)).ino : Ino::none;
 }
 
+std::span<Mapping> mappings_ended_by(const SyscallArgs& call) {
+  const bool replaces = call.number == SYS_mmap && call.arguments[3] & MAP_FIXED;
+  if (call.number == SYS_munmap || replaces)
+    return mappings_in(reinterpret_cast<char*>(call.arguments[0]), call.arguments[1]);
+  const bool ends = call.number == SYS_exit_group || call.number == SYS_execve ||
+                    call.number == SYS_execveat ||
+                    (call.number == SYS_exit && !program().is_threaded());
+  return ends && !program().borrows_memory ? all_mappings() : std::span<Mapping>();
+}
+
+// The mount tells of a refused store only through the description that was mapped, which is none of
+// the program's. So we ask whenever the kernel would write the pages back for it.
+void save_real_stores(const SyscallArgs& call) {
+  const Descriptor& file = descriptor(static_cast<int>(call.arguments[0]));
+  const bool is_about_file = call.number == SYS_fsync || call.number == SYS_fdatasync ||
+                             (call.number == SYS_close && file.may_write());
+  for (const Mapping& mapping : is_about_file ? all_mappings() : mappings_ended_by(call)) {
+    if (mapping.state != State::real || !mapping.is_of_share() || !mapping.may_write) continue;
+    if (is_about_file && mapping.ino != file.ino) continue;
+    long saved;
+    do saved = sys(SYS_msync, mapping.start, mapping.length, MS_SYNC);
+    while (saved == -EINTR);
+    if (saved == 0 || saved == -ENOMEM) continue;
+    const JobLock lock;
+    auto& [count, latest] = job().lost_stores;
+    latest[count % std::size(latest)] = {mapping.ino, static_cast<int>(-saved)};
+    count++;
+  }
+}
+
 }  // namespace
+
+long lost_stores_of(const Descriptor& file) {
+  auto& [count, latest] = job().lost_stores;
+  if (file.kind != Descriptor::Kind::share || file.earlier_losses == count) return 0;
+  const JobLock lock;
+  for (uint32_t i = file.earlier_losses; i < count; i++) {
+    const auto& loss = latest[i % std::size(latest)];
+    const bool is_forgotten = count - i > std::size(latest);
+    if (is_forgotten || loss.ino == file.ino) return -loss.error;
+  }
+  return 0;
+}
 
 void mappings_before_call(const SyscallArgs& call) {
   MappingTable& table = *program().mappings;
   table.has_made_call |= call.number != SYS_futex;
   heed_recalls();
   if (table.summary.has_leases && !only_looks(call)) write_stores();
+  if (table.summary.has_real_share_files) save_real_stores(call);
 }
 
 void mappings_after_call(const SyscallArgs& call, long result) {

@@ -36,6 +36,9 @@ void mappings_after_call(const SyscallArgs& call, long result);
 
 // Before a lock on the share is given up: stores to real mappings are saved.
 long save_real_mappings();
+// For fsync and close: the error with which stores to this file of the share were lost while the
+// descriptor was open, or 0.
+long lost_stores_of(const Descriptor& file);
 // After a lock on this file is taken: shared mappings show what other clients have written.
 long refresh_mappings(Ino locked);
 bool is_mapped_for_writing(Ino ino);

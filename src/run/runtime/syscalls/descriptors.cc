@@ -3,6 +3,7 @@
 #include <linux/fs.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/groups.h"
@@ -99,7 +100,10 @@ long sys_close(int fd) {
   keep_for_other_threads(fd, fd);
   // A checkpoint that has died may have been told of a failed write in our stead. fsync tells
   // again.
-  const long saved = descriptor(fd).has_unsaved_writes ? sys(SYS_fsync, fd) : 0;
+  const Descriptor& file = descriptor(fd);
+  const long saved = file.has_unsaved_writes ? sys(SYS_fsync, fd)
+                     : file.may_write()      ? lost_stores_of(file)
+                                             : 0;
   const long result = sys(SYS_close, fd);
   if (result != -EBADF) forget(fd);
   return result < 0 || saved == -EINVAL ? result : saved;

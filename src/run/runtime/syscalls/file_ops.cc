@@ -148,8 +148,8 @@ class ShareOps final : public SeekableOps {
   // It returns at once: nobody can learn that it has returned until the write is saved.
   long sync(int fd) const override {
     const Descriptor& file = descriptor(fd);
-    if (job().overlay.is_mapped(file.ino)) return FileOps::sync(fd);
-    return file.flags() & O_PATH ? -EBADF : 0;
+    if (job().overlay.is_mapped(file.ino)) AHEAD_PASS(FileOps::sync(fd));
+    return file.flags() & O_PATH ? -EBADF : lost_stores_of(file);
   }
 
   long read_names(int fd, std::span<char> buffer, uint64_t& offset) const override {

@@ -39,6 +39,7 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
                                .cloexec = (flags & O_CLOEXEC) != 0,
                                .is_folder = is_folder,
                                .mount = file.mount,
+                               .earlier_losses = job().lost_stores.count,
                                .own = {.flags = flags & ~kOnlyForOpen},
                                .ino = file.ino,
                                .folder = file.folder});
