@@ -2,6 +2,7 @@
 import contextlib
 import ctypes
 import os
+import pty
 import signal
 import subprocess
 import time
@@ -191,6 +192,50 @@ os.utime("."), os.write(1, text), time.sleep({pause})
     assert not seen.exists() or seen.read_text() != PRECIOUS
 
 
+@pytest.mark.parametrize("place", ["share", "local disk", "$TMPDIR"])
+@pytest.mark.known_bug("outputb3", controls=["share", "local disk"], race=True)
+def test_a_removal_that_waits_for_a_full_terminal_holds_up_no_other_process(lab, place):
+    """The terminal is not read until the other process has set a flag."""
+    office, centre = lab.client("office"), lab.client("centre")
+    old = {"share": "old", "local disk": lab.scratch / "old", "$TMPDIR": "$TMPDIR/old"}[place]
+    office.run("touch old header; ls -l; cat old header")
+    (lab.scratch / "program.py").write_text(f"""
+import os
+old = os.path.expandvars("{old}")
+open(old, "a").close(), os.write(3, b"\\n"), os.read(0, 1), os.utime("header")
+if os.fork() == 0:
+    os.write(1, bytes(200_000)), os.unlink(old), os._exit(0)
+os.read(0, 1), os.utime("header"), os.write(3, b"on"), open("flag", "w").close(), os.wait()
+""")
+    with contextlib.ExitStack() as ends:
+        reader, terminal = (ends.enter_context(open(fd, "rb", 0)) for fd in pty.openpty())
+        job = office.start_plain(f"exec {RUN} {PYTHON} {lab.scratch}/program.py 3>&1 >{os.ttyname(terminal.fileno())}", stdin=subprocess.PIPE)
+        job.read_line(), office.link("--cut"), job.tell(), await_rest(job), job.tell(), await_rest(job), office.link("--heal")
+        eventually((centre.mount / "flag").exists, seconds=5 if place == "$TMPDIR" else 60)
+        assert place == "$TMPDIR" or (centre.mount / old).exists()
+        left = 200_000
+        while left:
+            left -= len(reader.read(left))
+        job.finish()
+    assert place == "$TMPDIR" or not (centre.mount / old).exists()
+
+
+def kill(victim, job, supervisor, office):
+    if victim == "daemon":
+        os.kill(office.pid, signal.SIGKILL)
+        office.daemon("kill"), office.daemon("start")
+    elif victim == "program":
+        for pid in processes(job).keys() - {supervisor, job.process.pid}:
+            if proc_file(pid, "comm") != "ahead-parked\n":
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+    else:
+        os.kill(supervisor if victim == "supervisor" else job.process.pid, signal.SIGKILL)
+    job.finish(status=None)
+    eventually(lambda: not processes(job))
+    office.plain("touch later")  # whatever the job has sent is saved by now
+
+
 MOVERS = {
     "mv to local disk": "mv dir/* $LOCAL",
     "mv to $TMPDIR and back": "for n in 1 2 3 4; do mv dir/$n $TMPDIR; mv $TMPDIR/$n dir/back$n; done",
@@ -222,17 +267,30 @@ def test_every_byte_is_somewhere_whenever_a_move_is_killed(lab, mover, victim):
         assert job.read_line() == "\n", job.errors
         supervisor = supervisor_of(job)
         job.tell(), time.sleep(delay)
-        if victim == "daemon":
-            os.kill(office.pid, signal.SIGKILL)
-            office.daemon("kill"), office.daemon("start")
-        elif victim == "program":
-            for pid in processes(job).keys() - {supervisor, job.process.pid}:
-                if proc_file(pid, "comm") != "ahead-parked\n":
-                    with contextlib.suppress(ProcessLookupError):
-                        os.kill(pid, signal.SIGKILL)
-        else:
-            os.kill(supervisor if victim == "supervisor" else job.process.pid, signal.SIGKILL)
-        job.finish(status=None)
-        eventually(lambda: not processes(job))
-        office.plain("touch later")  # whatever the job has sent is saved by now
+        kill(victim, job, supervisor, office)
         assert [n for n, text in texts.items() if text not in job.output and not places_with(text, centre.mount / str(step), here)] == []
+
+
+GIT = "git -c user.name=ann -c user.email=ann@example.com"
+REWRITERS = {  # what makes the data, rewrites it, and lists what must be left
+    "git gc": (f"git init -q --template=; for n in 1 2; do seq ${{n}}000 >$n; git add .; {GIT} commit -qm $n; done",
+               "git gc --prune=now", "git fsck --full; git log -p"),
+    "sqlite": ("sqlite3 db 'create table t(a, b); insert into t select 0, randomblob(3000) from generate_series(1, 40)'",
+               "for n in {1..50}; do sqlite3 db 'update t set a = a + 1, b = randomblob(3000)'; done",
+               "sqlite3 -cmd '.timeout 60000' db 'pragma integrity_check; select count(distinct a), count(*) from t'"),
+}
+
+
+@pytest.mark.parametrize("victim", ["supervisor", "program"])
+@pytest.mark.parametrize("rewriter", REWRITERS)
+def test_a_repository_or_a_database_is_whole_whenever_its_rewriting_is_killed(lab, rewriter, victim):
+    office, centre = lab.client("office", rtt="20ms"), lab.client("centre")
+    make, rewrite, check = REWRITERS[rewriter]
+    for step, delay in enumerate([0.02, 0.08, 0.2, 0.5]):
+        expected = centre.plain(f"mkdir {step}; cd {step}; {make}; {check}").output
+        job = office.start(f"{PAUSE}; {rewrite}; read", cwd=str(step), stdin=subprocess.PIPE)
+        assert job.read_line() == "ready\n", job.errors
+        supervisor = supervisor_of(job)
+        job.tell(), time.sleep(delay)
+        kill(victim, job, supervisor, office)
+        assert centre.plain(check, cwd=str(step)).output == expected

@@ -55,6 +55,7 @@ bool Pipeline::advance_oldest() {
     is_late(batch.verdict) ? redate_late_batch(batch) : undo_failed_batch(batch);
     return true;
   }
+  if (batch.state == Pending::State::unsent) return undo_changes_behind_backlog(batch);
   if (batch.state != Pending::State::passed) return false;
   parts_.receive_sinks();
   job().journal.passed = batch.range.boundary->at;
@@ -325,6 +326,23 @@ void Pipeline::undo_failed_effect(const Releaser::Outcome& outcome) {
   save_passed_changes();
   parts_.account.wrong_guesses++;
   undo(close_unconfirmed(), std::move(blame), start);
+}
+
+// In a run that waited, their processes would be blocked in a write and the others would go on. So
+// they go back and wait by themselves, out of the queue. False if there are none.
+bool Pipeline::undo_changes_behind_backlog(const Pending& batch) {
+  if (!job().streams.has_backlog() || failed_effect_) return false;
+  const Time start = read_clock();
+  const std::vector<JournalStep> steps = steps_in(batch.range);
+  const JobLock lock;
+  Blame blame{.causes = {{"the job's output", "was not taken by its reader"}}};
+  for (const JournalStep& step : steps) {
+    if (step.change && step.change->is_guess && job().streams.holds_up(step.change->streamed))
+      blame.wrong.push_back({.at = step.at, .process = step.process});
+  }
+  if (blame.wrong.empty()) return false;
+  undo(close_unconfirmed(), std::move(blame), start);
+  return true;
 }
 
 // A rollback lays the unsaved changes over the cache again, which has these already.
