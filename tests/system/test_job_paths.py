@@ -41,6 +41,15 @@ def test_getcwd_works_after_entering_a_folder_by_a_link(lab, place):
         assert run(f"{PYTHON} -c 'import os; os.chdir(\"link\"); print(os.getcwd())'").output == f"{ann.mount}/{target}\n"
 
 
+@pytest.mark.known_bug("f7")
+def test_getcwd_works_in_each_of_many_folders_that_no_listing_shows(lab):
+    """The job forgets by which names it came to them."""
+    centre, ann = lab.client("centre", user="0:0"), lab.client("ann", user="7001:7001")
+    centre.run("mkdir -p home/{1..300}; chmod 711 home")
+    program = 'import os; [os.fchdir(fd) or print(os.getcwd()) for fd in [os.open(f"home/{n}", 0) for n in range(1, 301)]]'
+    assert ann.run(f"{PYTHON} -c '{program}'").output.split() == [f"{ann.mount}/home/{n}" for n in range(1, 301)]
+
+
 @pytest.mark.parametrize("swap", ["mv inbox taken; mkdir inbox", "mkdir next; ln -sfn next link"])
 def test_held_creations_do_not_go_into_a_folder_that_their_path_no_longer_leads_to(lab, swap):
     """A job makes three files in a local folder under a guess. An outsider swaps the folder for a new one, as one who empties a spool does,
