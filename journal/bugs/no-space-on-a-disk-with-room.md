@@ -13,5 +13,11 @@ closed what it is done with, and unused reserves are given up. Then it tries onc
 
 **Cost.** A true `ENOSPC` takes up to two round trips.
 
-**Test.** The first two tests of `tests/system/test_full_local_disks.py`. The case for inodes uses a declared folder: since
-[changes wait for `$TMPDIR`](flag-before-the-log.md), its 15,000 rounds there take five minutes.
+**Test.** The first three tests of `tests/system/test_full_local_disks.py`. The case that first showed it for inodes made 15,000
+temporary files, and changed the share while each existed. Since [changes wait for `$TMPDIR`](flag-before-the-log.md), that
+takes a round trip for each, five minutes in all, and so overruns its limit of 200 s. Removed files no longer pile up there, so
+the test makes 300 in `$TMPDIR`, and the 15,000 in a declared folder, where the old code still fails.
+
+To be exact and faster, a file that is made and removed within one batch would have to get no name at all. But when the change
+between the two is journaled, nobody knows yet that the file will go. So the change would have to be rolled back whenever its
+batch closed first. We did not build that.
