@@ -12,4 +12,5 @@ so a job that walks through hundreds of such folders between the two calls can s
 
 **Cost.** Paths that end in such a parent are walked anew each time.
 
-**Test.** `test_getcwd_works_after_entering_a_folder_by_a_link` in `tests/system/test_job_paths.py`.
+**Test.** `test_getcwd_works_after_entering_a_folder_by_a_link` in `tests/system/test_job_paths.py`. The next test shows
+what is left, and is an expected failure.

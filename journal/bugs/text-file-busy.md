@@ -12,4 +12,5 @@ waited, and so had the file open for real, can still outlast a line of output by
 
 **Cost.** Two more calls for each new local file, and a few milliseconds at a job's end.
 
-**Test.** The two `test_a_local_program_can_be_run_once_...` in `tests/system/test_file_details.py`.
+**Test.** The two `test_a_local_program_can_be_run_once_...` in `tests/system/test_file_details.py`. The test between
+them shows what is left, and is an expected failure.

@@ -46,6 +46,26 @@ def test_a_local_program_can_be_run_once_the_job_has_said_that_it_is_built(lab):
         assert failures == [], start.__name__
 
 
+@pytest.mark.known_bug("f9", race=True)
+def test_a_local_program_can_be_run_though_a_checkpoint_was_taken_while_it_was_written(lab):
+    """The installer has waited, so the kernel opens the file for it. It is large, so that its checkpoints take long to die."""
+    client = lab.client("client", rtt="40ms")
+    client.plain("touch flag")
+    program = script_file(lab, """
+import os, sys
+heap, data = bytearray(b"1") * (50 << 20), open("/bin/true", "rb").read()
+for n in range(30):
+    os.read(0, 1)
+    fd = os.open(f"{sys.argv[1]}/{n}", os.O_WRONLY | os.O_CREAT, 0o755)
+    os.write(fd, data), os.utime("flag"), os.close(fd), os.write(1, b"built\\n")
+""")
+    job = client.start(f"exec {PYTHON} {program} {lab.scratch}", stdin=subprocess.PIPE)
+    for n in range(30):
+        job.tell(), job.read_line()
+        os.waitpid(os.posix_spawn(lab.scratch / str(n), ["true"], {}), 0)
+    job.finish()
+
+
 def test_a_local_program_can_be_run_once_ahead_run_has_returned(lab):
     """As in `ahead run install-it && program`. The installer is large, so that its checkpoints take long to die."""
     client = lab.client("client", rtt="40ms")

@@ -104,6 +104,21 @@ def test_a_flag_on_the_share_is_not_seen_before_the_output_behind_it(lab, kind):
     assert job.returncode == 0 and not is_early
 
 
+@pytest.mark.known_bug("outputb4", race=True)
+def test_of_a_job_that_prints_and_looks_for_a_flag_and_a_colleague_who_does_the_reverse_one_sees_the_other(lab):
+    """The look is confirmed before the output before it is written."""
+    client, other = lab.client("client"), lab.client("other")
+    client.run(": >old; ls -l")
+    log = lab.scratch / "log"
+    script = "echo begun; echo >&3; read; [ -e old ]; echo ready; [ ! -e flag ] || echo seen >&3"
+    job = client.start_plain(f"exec {BIN}/ahead run -- bash -c '{script}' 3>&1 >{log}", stdin=subprocess.PIPE)
+    job.read_line(), client.link("--cut-down"), job.tell(), time.sleep(1)
+    other.plain(": >flag")
+    is_ready = "ready" in log.read_text()
+    client.link("--heal")
+    assert job.finish().output == "seen\n" or is_ready
+
+
 @pytest.mark.parametrize("flags, finish", [("0", "os.fsync(flag), os.close(flag)"), ("0", "os.fdatasync(flag)"), ("0", "os.close(flag)"),
                                            ("os.O_SYNC", "None")])
 def test_an_open_local_file_is_read_after_a_large_process_has_saved_its_write(lab, flags, finish):
