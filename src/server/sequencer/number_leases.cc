@@ -10,6 +10,11 @@ constexpr uint64_t kLeases = (uint64_t{1} << kSnapshotSlotShift) / kLeaseInos;
 constexpr Time kSinglesCountedFor = 60 * kSecond;
 constexpr FormatVersion kCountedNumbersVersion = 8;
 
+// Nothing stops an inode and a stream from having the same number, so they are recorded apart.
+Ino as_used_number(StreamId stream) {
+  return in_slot(SnapshotSlot::remains, Ino{static_cast<uint64_t>(stream)});
+}
+
 }  // namespace
 
 std::optional<Ino> NumberLeases::grant(uint32_t uid, Time now) {
@@ -94,6 +99,16 @@ bool has_been_used(StateCache& state, Ino ino) {
   if (state.find(ino) || (row && row->has(ino))) return true;
   // This is the only trace of one that was collected before version 8.
   return state.has_snapshots() && state.find(in_slot(SnapshotSlot::remains, ino));
+}
+
+void note_ended(StateCache& state, StreamId stream) {
+  note_collected(state, as_used_number(stream));
+}
+
+bool is_private_to(StateCache& state, const InodeRow& row, StreamId stream) {
+  if (stream == StreamId{} || row.private_to != stream) return false;
+  const UsedNumbersRow* const ended = state.find(used_numbers_key(as_used_number(stream)));
+  return !ended || !ended->has(as_used_number(stream));
 }
 
 }  // namespace ahead::server

@@ -49,4 +49,9 @@ bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid);
 void note_collected(StateCache& state, Ino ino);
 bool has_been_used(StateCache& state, Ino ino);
 
+// A stream's marks stay on its inodes when it ends, and colleagues may then lease those. So the
+// marks must count for nothing if its number comes back. The first makes a tentative change.
+void note_ended(StateCache& state, StreamId stream);
+bool is_private_to(StateCache& state, const InodeRow& row, StreamId stream);
+
 }  // namespace ahead::server

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "fs/snapshot.h"
+#include "server/sequencer/number_leases.h"
 #include "server/store/access.h"
 
 namespace ahead::server {
@@ -398,7 +399,7 @@ void ReadLeases::note_answered(Folder& folder) {
 Clock::time_point ReadLeases::last_use(Ino ino, const Caller* except, StreamId stream) const {
   if (folders_.empty() && forgotten_use_ == Moment{}) return {};
   const InodeRow* const row = state_.find(ino);
-  if (!row || (stream != StreamId{} && row->private_to == stream)) return {};
+  if (!row || is_private_to(state_, *row, stream)) return {};
   const bool is_folder = row->inode.is_folder();
   if (!is_folder && row->homes.empty()) return {};
   const auto found = folders_.find(is_folder ? ino : row->homes.front().folder);

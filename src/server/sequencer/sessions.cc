@@ -1,8 +1,18 @@
 #include "server/sequencer/sessions.h"
 
 #include "server/sequencer/append_ends.h"
+#include "server/sequencer/number_leases.h"
 
 namespace ahead::server {
+namespace {
+
+// Of rewriting a row with that many locks.
+void spend(size_t& budget, size_t locks) {
+  constexpr size_t kCostOfARow = 16;
+  budget -= std::min(budget, kCostOfARow + locks);
+}
+
+}  // namespace
 
 Sessions::Sessions(StateCache& state, Time lock_lease) : state_(state), lock_lease_(lock_lease) {
   const State& store = state.store();
@@ -167,9 +177,10 @@ bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
   }
   const bool done = row->locked.empty();
   if (done && fate == Fate::erased) {
-    spend(row->next_ends - row->oldest_ends);
+    spend(budget, row->next_ends - row->oldest_ends);
     forget_append_ends(state_, *row, stream);
     row.reset();
+    note_ended(state_, stream);
     AHEAD_CHECK(sessions_.at(owner).streams.erase(stream) == 1);
     live_.erase(stream);
     stream_counts_[owner.first]--;

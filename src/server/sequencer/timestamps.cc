@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "server/sequencer/number_leases.h"
+
 namespace ahead::server {
 namespace {
 
@@ -139,6 +141,10 @@ BatchStamper::~BatchStamper() {
   if (all_.reads_) all_.reads_->flush();
 }
 
+bool BatchStamper::is_own(const InodeRow& row) const {
+  return is_private_to(all_.state_, row, stream_) && all_.is_private(row);
+}
+
 // Every path passes through folders, and every shell asks for the attributes of its own. Nothing is
 // built from those, so of a folder only a listing counts.
 void BatchStamper::note_read(const Guess& guess, const InodeRow& row) {
@@ -174,7 +180,7 @@ bool BatchStamper::was_read_by_predecessor_since(Time time, Ino ino) const {
   const bool has_caught_up = all_.took_office_ + setback_ <= all_.steady_;
   if (all_.to_steady(time) >= all_.took_office_ + (has_caught_up ? setback_ : 0)) return false;
   const InodeRow* const row = all_.state_.find(ino);
-  return !row || row->private_to != stream_;
+  return !row || !is_private_to(all_.state_, *row, stream_);
 }
 
 bool BatchStamper::publishes_late(const Mutation& mutation) const {
@@ -249,7 +255,7 @@ Mutation BatchStamper::stamp(const Mutation& mutation, const Plan& plan) {
 // until it is saved.
 bool BatchStamper::stays_private(const InodeRow& row, const Touch& touch,
                                  const Mutation& mutation) const {
-  if (row.private_to == stream_) return true;
+  if (is_private_to(all_.state_, row, stream_)) return true;
   if (!mutation.has(Mutation::kHasAuthor)) return false;
   if (all_.state_.find(share_key())->cluster_version() < kPrivateInodesVersion) return false;
   if (touch.role == Touch::Role::created) return true;

@@ -120,9 +120,7 @@ class BatchStamper {
   ~BatchStamper();
 
   // Whether the inode is private to the batch's stream.
-  bool is_own(const InodeRow& row) const {
-    return row.private_to == stream_ && all_.is_private(row);
-  }
+  bool is_own(const InodeRow& row) const;
   // The guess has held. `row` is its subject, or for a name its folder.
   void note_read(const Guess& guess, const InodeRow& row);
   // Before each mutation. `rest` has the steps that follow it.

@@ -165,6 +165,21 @@ TEST_F(ReadLeaseTest, AJobsPrivateFileIsNotLeasedToOthersAndItsWritesRecallNothi
   EXPECT_TRUE(goes_through({edit}));
 }
 
+TEST_F(ReadLeaseTest, AStreamThatEndsAndComesBackHasNoPrivateFiles) {
+  Mutation edit = append(file, "x");
+  edit.flags |= Mutation::kHasAuthor;
+  edit.time = std::chrono::nanoseconds(now.time_since_epoch()).count();
+  EXPECT_TRUE(goes_through({edit}));
+  send(bob, EndStream{bob.stream});
+  commit();
+  take_over();
+  wait(1min);
+  EXPECT_EQ(take(ann, below), Cover::files);
+  EXPECT_EQ(fetch(ann, FetchVersions{{{below, Cover::files}}}).versions.at(0).files.size(), 1);
+  EXPECT_TRUE(goes_through({append(other, "x")}));
+  EXPECT_FALSE(goes_through({edit}));
+}
+
 TEST_F(ReadLeaseTest, ThousandsOfHoldersAreRecalledAtOnce) {
   std::deque<User> readers;
   for (uint32_t uid = 2000; uid < 4400; uid++) {
