@@ -134,28 +134,33 @@ void Sessions::find_silent(Time now) {
 // too, though not what it has synced to other files. SQLite rebuilds its index from its log only if
 // nobody has the index locked. So a connection on another machine, which has been waiting with a
 // shared lock, must lose that and start again.
-size_t Sessions::fence_waiters_for_mapping(LocksRow& row, StreamId loser) {
+bool Sessions::fence_waiters_for_mapping(LocksRow& row, StreamId loser, size_t& budget) {
   const auto lost = std::ranges::find_if(row.locks, [&](const Lock& lock) {
     return lock.stream == loser && lock.exclusive && lock.mapped_on != SessionId{};
   });
-  if (lost == row.locks.end()) return 0;
+  if (lost == row.locks.end()) return true;
   std::set<StreamId> waiters;
+  bool has_all = true;
   for (const Lock& lock : row.locks) {
     const StreamRow* const other = lock.flock ? nullptr : state_.find(stream_key(lock.stream));
-    if (other && other->session != lost->mapped_on) waiters.insert(lock.stream);
+    if (!other || other->session == lost->mapped_on || lock.stream == loser) continue;
+    // Each one's row lists all the files that it has locked, so they may not fit in one entry.
+    if (budget == 0 && !waiters.empty() && !waiters.contains(lock.stream)) {
+      has_all = false;
+      break;
+    }
+    if (waiters.insert(lock.stream).second) spend(budget, other->locked.size());
   }
   for (const StreamId waiter : waiters) {
     state_.change(stream_key(waiter))->fenced = true;
     retiring_.emplace_back(waiter, Fate::fenced);
   }
   std::erase_if(row.locks, [&](const Lock& lock) { return waiters.contains(lock.stream); });
-  return waiters.size();
+  return has_all;
 }
 
 bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
-  constexpr size_t kCostOfARow = 16;  // in locks
-  const auto spend = [&](size_t locks) { budget -= std::min(budget, kCostOfARow + locks); };
-  spend(0);
+  spend(budget, 0);
   const StreamRow* const found = state_.find(stream_key(stream));
   if (!found || (fate == Fate::fenced && found->locked.empty())) return true;
   const Id owner{found->uid, found->session};
@@ -168,10 +173,10 @@ bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
   row->fenced = true;
   for (; !row->locked.empty() && budget > 0; row->locked.pop_back()) {
     std::optional<LocksRow>& held = state_.change(locks_key(row->locked.back()));
-    spend(held ? held->locks.size() : 0);
+    spend(budget, held ? held->locks.size() : 0);
     if (!held) continue;
     hear_of_lost_lock_(row->locked.back());
-    for (size_t others = fence_waiters_for_mapping(*held, stream); others > 0; others--) spend(0);
+    if (!fence_waiters_for_mapping(*held, stream, budget)) break;
     std::erase_if(held->locks, [&](const Lock& lock) { return lock.stream == stream; });
     if (held->locks.empty()) held.reset();
   }

@@ -109,9 +109,8 @@ class Sessions {
   static Id id_of(const Caller& caller) { return {caller.user.uid, caller.session}; }
   const Identity* remember(const Identity& user);
   void find_silent(Time now);
-  // Returns how many streams it has fenced.
-  size_t fence_waiters_for_mapping(LocksRow& row, StreamId loser);
-  // Returns whether it is done. It counts the locks that it looks at off `budget`.
+  // These return whether they are done. They count the locks that they look at off `budget`.
+  bool fence_waiters_for_mapping(LocksRow& row, StreamId loser, size_t& budget);
   bool retire(StreamId stream, Fate fate, size_t& budget);
 
   StateCache& state_;

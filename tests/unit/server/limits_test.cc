@@ -90,6 +90,43 @@ TEST_F(ManyLocks, AreFreedAFewAtEachTickAndAcrossAFailover) {
   EXPECT_EQ(files_still_locked(), 0);
 }
 
+TEST_F(LimitTest, WaitersForALostMappingAreFencedThoughTheirRowsFillMoreThanAnEntry) {
+  const Ino index = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "index", index)}));
+  StreamRow busy{bob.identity.uid, SessionId{2}};
+  while (busy.locked.size() < kMaxLockedFilesPerStream)
+    busy.locked.push_back(Ino{UINT64_MAX - busy.locked.size()});
+  const std::string value = encode(busy);
+  LocksRow waiters;
+  EntryWriter entry;
+  std::vector<std::string> planted;
+  while (waiters.locks.size() * value.size() <= kMaxEntryBytes) {
+    const StreamId stream{uint64_t(bob.new_ino())};
+    waiters.locks.push_back({.stream = stream, .offset = 1, .length = 1});
+    entry.add({stream_key(stream), value});
+    planted.push_back(entry.finish());
+  }
+  entry.add({locks_key(index), encode(waiters)});
+  planted.push_back(entry.finish());
+  ASSERT_TRUE(store->apply(store->applied() + 1, planted));
+  take_over();
+  sequencer->disconnect(*ann.caller);
+  ann.caller = std::make_shared<Caller>(Caller{ann.identity});
+  ask<Welcome>(ann, Hello{.session = SessionId{1}, .connection = 1});
+  ann.stream = StreamId{uint64_t(ann.new_ino())};
+  ASSERT_TRUE(passes(ann, {Mutation{.verb = Verb::lock,
+                                    .flags = Mutation::kMapped,
+                                    .ino = index,
+                                    .mode = F_WRLCK,
+                                    .length = 1}}));
+
+  send(ann, EndStream{ann.stream});
+  commit();
+  EXPECT_FALSE(store->latest().get(locks_key(index)));
+  for (const Lock& lock : waiters.locks)
+    EXPECT_TRUE(store->latest().get(stream_key(lock.stream))->fenced);
+}
+
 TEST_F(LimitTest, AFullDiskTakesOnlyWhatCannotFillIt) {
   const Ino ino = ann.new_ino();
   const std::string small = encode_xattrs({{"user.a", "1"}});
