@@ -13,6 +13,6 @@ Eve who owns another such folder, which letting the owner displace a proposal wo
 no longer takes somebody else's proposal for its own.
 
 **Cost.** Over a round trip of more than 1.4 s, such a change can fail with `EBUSY` while another user is making one.
-Five users together can still keep out anybody but root.
+For several users together, see serverb6.
 
 **Test.** `AProposalOfAWallCannotKeepTheOwnerFromClosingTheFolder` in `tests/hostile`.

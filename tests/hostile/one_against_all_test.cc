@@ -203,6 +203,41 @@ TEST(OneAgainstAll, AProposalOfAWallCannotKeepTheOwnerFromClosingTheFolder) {
   EXPECT_EQ(closing.status, 0) << closing.text;
 }
 
+// Ann's folders d, d/d and so on have a volume below them. For each, another member of her group
+// proposes a change again and again. Returns their threads.
+std::list<std::jthread> keep_proposing(Lab& lab, int members) {
+  lab.mount("ann", "1001:2000");
+  std::vector<std::string> paths = {"d"};
+  while (std::ssize(paths) < members) paths.push_back(paths.back() + "/d");
+  EXPECT_EQ(lab.on_mount("ann", "umask 007; mkdir -p " + paths.back()).status, 0);
+  administer(lab, "volume create", paths.back() + "/chip");
+  std::list<std::jthread> threads;
+  for (int uid = 3000; const std::string& path : paths) {
+    const std::shared_ptr eve = lab.session(concat("eve", uid), concat(uid, ":2000"));
+    const Mutation proposal{
+        .verb = Verb::set_xattrs, .flags = Mutation::kOnlyTests, .ino = eve->look_up(path).ino};
+    EXPECT_EQ(eve->run({proposal}), 0);
+    threads.emplace_back([=](std::stop_token stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) eve->run({proposal});
+    });
+    uid++;
+  }
+  return threads;
+}
+
+TEST(OneAgainstAll, ProposalsOfManyMembersCannotKeepAnOrdinaryOwnerFromClosingTheFolder) {
+  Lab lab;
+  const auto proposing = keep_proposing(lab, 8);
+  const Output closing = lab.on_mount("ann", "chmod 700 d");
+  EXPECT_EQ(closing.status, 0) << closing.text;
+}
+
+TEST(OneAgainstAll, ProposalsOfAWallCannotKeepAVolumeFromBeingMadeBelowIt) {
+  Lab lab;
+  const auto proposing = keep_proposing(lab, 1);
+  administer(lab, "volume create", "d/board");
+}
+
 // A check locks one fact for each locked file of each of its guards. This batch of 20 KB names a
 // guard with 40,000 of them 3,000 times.
 TEST(OneAgainstAll, RepeatedGuardsTakeNoGreatMemory) {

@@ -15,16 +15,22 @@ WallChange wall_change_in(StateCache& state) {
   return row ? *row : WallChange{};
 }
 
+void wait_in_line(StateCache& state, WallTurns& turns, uint32_t uid, bool owns) {
+  const WallChange present = wall_change_in(state);
+  turns.ask(uid, owns);
+  if (present.stage == Stage::allowed && turns.has_had_its_time(present.number))
+    state.change(wall_change_key())->stage = Stage::settling;
+}
+
 void propose(StateCache& state, WallTurns& turns, uint32_t uid, Ino folder, const Wall& wall) {
   const WallChange present = wall_change_in(state);
+  const bool owns = state.find(folder)->inode.uid == uid;
   if (present.stage == Stage::over) {
-    if (!turns.ask(uid)) return;
+    if (!turns.ask(uid, owns)) return;
     turns.leave(uid);
     state.change(wall_change_key()) = WallChange{present.number + 1, Stage::proposed, folder, wall};
   } else if (present.folder != folder || present.wall != wall) {
-    turns.ask(uid);
-    if (present.stage == Stage::allowed && turns.has_had_its_time(present.number))
-      state.change(wall_change_key())->stage = Stage::settling;
+    wait_in_line(state, turns, uid, owns);
   }
 }
 
@@ -164,10 +170,19 @@ Reply obey(StateCache& state, const UpdateGhost& order) {
 
 }  // namespace
 
-bool WallTurns::ask(uint32_t uid) {
+void await_turn_to_pin(StateCache& state, WallTurns& turns) {
+  wait_in_line(state, turns, 0, true);
+  state.keep();
+}
+
+bool WallTurns::ask(uint32_t uid, bool owns) {
   std::erase_if(line_, [this](const Waiter& one) { return now_ - one.asked > kTurnKeptFor; });
   auto own = std::ranges::find(line_, uid, &Waiter::uid);
-  if (own == line_.end()) own = line_.insert(uid == 0 ? line_.begin() : line_.end(), {uid});
+  if (own == line_.end()) {
+    const auto first_guest = std::ranges::find(line_, false, &Waiter::owns);
+    const auto place = uid == 0 ? line_.begin() : owns ? first_guest : line_.end();
+    own = line_.insert(place, {uid, owns || uid == 0});
+  }
   own->asked = now_;
   return own == line_.begin();
 }

@@ -13,14 +13,15 @@ namespace ahead::server {
 Reply manage_volumes(StateCache& state, const ManageVolumes& request);
 
 // A volume has one WallChange at a time, and anybody who may set an extended attribute of a pinned
-// folder can propose one and never make it. So users take turns, root first, and a change that
-// keeps another waiting must be made soon. This is in memory only: those who wait keep asking.
+// folder can propose one and never make it. So users take turns, first root and then those who own
+// their folders, and a change that keeps another waiting must be made soon. This is in memory only:
+// those who wait keep asking.
 class WallTurns {
  public:
   void tick(Time now) { now_ = now; }
 
   // Puts the user in line, unless he is. Returns whether he is at its head.
-  bool ask(uint32_t uid);
+  bool ask(uint32_t uid, bool owns);
   void leave(uint32_t uid);
   // For one who waits, about a change that has been allowed.
   bool has_had_its_time(uint64_t number);
@@ -28,6 +29,7 @@ class WallTurns {
  private:
   struct Waiter {
     uint32_t uid = 0;
+    bool owns = false;
     Time asked = 0;
   };
 
@@ -36,6 +38,9 @@ class WallTurns {
   uint64_t awaited_ = 0;  // its number
   Time awaited_since_ = 0;
 };
+
+// For a PinFolders that a WallChange was in the way of. No other begins while it is being retried.
+void await_turn_to_pin(StateCache& state, WallTurns& turns);
 
 // For a mutation that plan() has allowed. Nothing if it is to be made as usual, and otherwise its
 // outcome. The volumes below a pinned folder have copies of its place, mode and owner, which must

@@ -104,8 +104,12 @@ Result<Inheritance> pin(const Arguments& arguments, const Site& site,
     const auto link = reach_as_administrator(arguments, volume_of(folder));
     AHEAD_TRY(link);
     auto reply = (*link)->ask(ManageVolumes{PinFolders{folder, below}});
-    if (!reply && reply.error().code == EAGAIN)
-      return Error{EAGAIN, "a folder above it is being changed: try again"};
+    const auto is_busy = [&] { return !reply && reply.error().code == EAGAIN; };
+    for (const auto end = Clock::now() + 15s; is_busy() && Clock::now() < end;) {
+      std::this_thread::sleep_for(100ms);
+      reply = (*link)->ask(ManageVolumes{PinFolders{folder, below}});
+    }
+    if (is_busy()) return Error{EAGAIN, "a folder above it is being changed: try again"};
     AHEAD_TRY(reply);
     if (!reply->inheritance) return Error{EPROTO, "a malformed answer"};
     reply->inheritance->above.insert(reply->inheritance->above.begin(), whole.above.begin(),
