@@ -11,6 +11,6 @@ store, which did not have her batch yet. Guesses were right, since their answers
 **Fix.** Export and clone first report their read to the sequencer, and that answer waits until all that it has judged
 is saved. So the lapse costs time and no answer. Making every fetch wait would have sent them all through the sequencer.
 
-**Cost.** An export or a clone waits for one commit. A backup of a live volume can still overtake such a batch.
+**Cost.** An export or a clone waits for one commit. For a backup of a live volume, see serverb3.
 
 **Test.** `test_two_clients_never_both_miss_when_a_log_stalls_and_a_sequencer_is_paused`.

@@ -12,6 +12,6 @@ clone report the top of each volume's part before they fetch. The tree is climbe
 the last such read.
 
 **Cost.** One more round trip for an export or a clone, and for each job with a dated change on its way below it. An
-older server ignores the report. A backup of a live volume still reports nothing.
+older server ignores the report. For a backup of a live volume, see serverb3.
 
 **Test.** `test_a_write_is_not_backdated_past_an_export_a_clone_or_a_snapshot`.

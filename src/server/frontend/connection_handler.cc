@@ -267,6 +267,9 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
     return pass_on(std::move(*batch), std::move(ticket));
   } else if (auto* request = std::get_if<Request>(&message);
              request && !Sequencer::answers(*request)) {
+    const auto* const backup = std::get_if<FetchBackup>(&request->question);
+    if (backup && !in_snapshot(backup->top))
+      return queue_live_backup(std::move(*request), std::move(ticket));
     queue_fetch(std::move(*request), std::move(ticket));
   } else if (const auto* open = std::get_if<KeepOpen>(&message)) {
     return keep_open(open->inos, ticket);

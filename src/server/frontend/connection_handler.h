@@ -66,6 +66,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   // Runs `call` once the store shows all that has been saved, or that anybody has been shown.
   void once_current(std::function<void(ConnectionHandler&)> call);
   void queue_fetch(Request request, Ticket ticket);
+  void queue_live_backup(Request request, Ticket ticket);
   void run_fetches();
   void read_reply(JobRef job);
   void subscribe(const Subscribe& wish, Ticket ticket);

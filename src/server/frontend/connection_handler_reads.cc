@@ -25,6 +25,22 @@ void ConnectionHandler::queue_fetch(Request request, Ticket ticket) {
   });
 }
 
+// Like an export, it first tells the sequencer that it reads everything, and so waits for whatever
+// has been judged. That is done here, since a backup's credentials may report no reads.
+void ConnectionHandler::queue_live_backup(Request request, Ticket ticket) {
+  const PastRead read{root_of(services_.config.volume), std::string(ReportReads::kWholeTree),
+                      ReportReads::kNow};
+  Work report{caller_, Request{request.id, ReportReads{{read}}}};
+  report.respond = [weak = weak_from_this(), request = std::move(request),
+                    ticket = std::move(ticket)](const ToClient&) {
+    later(weak, [request, ticket](ConnectionHandler& self) { self.queue_fetch(request, ticket); });
+  };
+  services_.log.confirm(sequencer_->epoch(),
+                        [sequencer = sequencer_, report = std::move(report)]() mutable {
+                          sequencer->submit(std::move(report));
+                        });
+}
+
 void ConnectionHandler::run_fetches() {
   if (must_read_first()) return;
   for (const bool bulk : {false, true}) {

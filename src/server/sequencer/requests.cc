@@ -96,9 +96,9 @@ void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& re
                           Facts* facts) {
   const auto& [ino, name, time] = read;
   const InodeRow* const row = state_.find_within_budget(ino);
-  if (!row || !reach.reaches(*row)) return;
+  if (!row || !(caller.backs_up || reach.reaches(*row))) return;
   if (name == ReportReads::kWholeTree) {
-    if (caller.user.owns(row->inode) || caller.user.may(R_OK, row->inode))
+    if (caller.backs_up || caller.user.owns(row->inode) || caller.user.may(R_OK, row->inode))
       backdating_.note_tree(ino);
     // A batch that is on its way to the log may have lost its read locks, if this server was
     // paused. Whoever has changed those facts since must not now fetch the state before that batch.
