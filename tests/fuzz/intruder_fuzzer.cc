@@ -131,7 +131,12 @@ class World {
     return told;
   }
 
-  void pass_time() { sequencer_.tick(1, false); }
+  // An answer that waits for what a tick has changed takes longer, which is not defended against.
+  void pass_time() {
+    sequencer_.tick(1, false);
+    sequencer_.close_entry();
+    sequencer_.committed(share_.last);
+  }
   std::string present_kept_handles() { return attack(PresentHandles{kept_}); }
 
   // Writes `bytes` to a file of the intruder's without sending them.
@@ -275,16 +280,21 @@ class World {
   // As the connection handler does, which passes on only what is the sequencer's to answer.
   ToClient send(const User& user, const ToServer& message) {
     if (user.caller->current && std::holds_alternative<Hello>(message)) return {};
+    const Position start = share_.last;
     sequencer_.handle(user.caller, message,
                       [this](ToClient answer) { heard_ = std::move(answer); });
     sequencer_.set_clock(now_ += std::chrono::nanoseconds(kLeaseTermNanoseconds));
     sequencer_.close_entry();
     sequencer_.committed(share_.last);
-    // How far the log has got shows that somebody has worked. docs/security.md admits that.
-    if (auto* welcome = std::get_if<Welcome>(&heard_)) welcome->point.reset();
-    if (auto* reply = std::get_if<Reply>(&heard_)) reply->point.reset();
+    // The log's length, like the count of files in `df`, shows that somebody has worked: see
+    // docs/security.md. Counted from there, an answer's point must show nothing more.
+    const auto count_from_start = [start](std::optional<LogPoint>& point) {
+      if (point) point->position -= start;
+    };
+    if (auto* welcome = std::get_if<Welcome>(&heard_)) count_from_start(welcome->point);
+    if (auto* reply = std::get_if<Reply>(&heard_)) count_from_start(reply->point);
     if (auto* judged = std::get_if<Judgement>(&heard_)) {
-      judged->point.reset();
+      count_from_start(judged->point);
       add_small_contents(share_, judged->facts);
       user.caller->handles->sign(judged->facts.inodes);
       user.caller->handles->sign(judged->verdict.inodes);
