@@ -164,6 +164,37 @@ def test_a_volume_whose_sequencers_clock_is_ahead_hides_no_edit(lab):
 
 
 @TWO_SINGLE_SERVERS
+@pytest.mark.known_bug("serverb4", race=True)
+def test_a_server_that_starts_while_the_root_volume_is_down_hides_no_edit(lab):
+    """Its clock is ahead, and it has nobody to ask for the share's time. An object that has waited for it is restamped."""
+    lab.volume("create", "work", group=2)
+    office = lab.client("office")
+    office.plain("echo old >work/source")
+    job = paused_job(office, "echo old >object", before="cd work; ls >/dev/null")
+    lab.server("all", "kill"), go_as_far_as_it_can(job)
+    skew_clock(lab, 2, 600)
+    job.finish()
+    lab.server(1, "start")
+    assert office.plain("cd work; sleep 1; echo new >source; [ source -nt object ] || echo hidden").output == ""
+
+
+@TWO_SINGLE_SERVERS
+@pytest.mark.known_bug("serverb4", race=True)
+def test_a_step_of_the_root_volumes_clock_hides_no_edit(lab):
+    """The client hears of the step before the source's server does. A pause stands in for the 0.1 s that this can take."""
+    lab.volume("create", "src", group=2), skew_clock(lab, 1, 0)
+    office = lab.client("office")
+    office.plain("echo old >src/source")
+    job = paused_job(office, "echo new >src/source", before="cat src/source >/dev/null")
+    lab.server(2, "pause")
+    os.symlink("600", lab.scratch / "step"), os.replace(lab.scratch / "step", lab.scratch / "skew-1")
+    eventually(lambda: int(office.plain("rm -f object; : >object; stat -c %Y object").output) > time.time() + 300)
+    go_as_far_as_it_can(job)
+    lab.server(2, "resume"), job.finish()
+    assert office.plain("[ src/source -nt object ] || echo hidden").output == ""
+
+
+@TWO_SINGLE_SERVERS
 @pytest.mark.parametrize("skew", [0, -2])
 def test_a_volume_whose_sequencers_clock_is_behind_rolls_nobody_back(lab, skew):
     """Nor may it restamp every change, which would roll back a process that has only its own file."""

@@ -52,3 +52,14 @@ def test_a_crowd_at_the_clients_port_does_not_stop_servers_that_have_many_volume
     for _ in range(3):
         assert not stops_a_server(lab, "listen", 800), last_words(lab, 1, 2, 3)
     lab.client("latecomer").plain("echo served >v0/f")
+
+
+@pytest.mark.lab(servers=3)
+@pytest.mark.known_bug("serverb5", race=True)
+def test_a_server_outlasts_a_spell_without_descriptors(lab):
+    """Connections cannot take the last ones, but too many volumes for the limit can. Lowering the limit stands in for that."""
+    fresh_client(lab).start_plain("while :; do touch f; sleep 0.05; done")
+    follower = lab.leader() % 3 + 1
+    pid = lab.pid(f"server-{follower}")
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, resource.prlimit(pid, resource.RLIMIT_NOFILE)[1]))
+    assert not within(15, lambda: not is_running(lab, follower)), last_words(lab, follower)
