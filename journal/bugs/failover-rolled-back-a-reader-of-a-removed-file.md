@@ -13,3 +13,4 @@ be rolled back without need: a look at a *folder* that has just changed, and one
 **Cost.** A round trip for each read of such a file that follows a guess.
 
 **Test.** `test_a_failover_does_not_roll_back_a_reader_of_a_removed_local_file` in `tests/system/test_bystanders.py`.
+What is left has an expected failure, `test_a_failover_does_not_roll_back_a_job_that_has_looked_at_a_removed_local_folder`.

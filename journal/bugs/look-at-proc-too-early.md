@@ -15,3 +15,4 @@ them as nearly every program starts, so each process of a build would wait.
 **Cost.** A round trip for such a look after a guess.
 
 **Test.** `test_a_look_at_proc_follows_the_change_before_it` and the test after it, in `tests/system/test_outsiders_order.py`.
+What is left has an expected failure, `test_a_look_at_the_table_of_mounts_follows_the_change_before_it`.

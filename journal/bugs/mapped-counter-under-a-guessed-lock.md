@@ -16,3 +16,4 @@ read-only mappings of the job's private files and of installed files, such as li
 read-only, outside the system's folders, no longer runs ahead: a JVM in `/opt` is one.
 
 **Test.** `test_a_lock_on_the_share_guards_a_mapped_local_counter` and the test after it, in `tests/system/test_outsiders_order.py`.
+What is left has an expected failure, `test_a_load_from_a_mapped_installed_file_follows_the_change_before_it`.

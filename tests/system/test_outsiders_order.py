@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, Job, eventually
-from harness.stale import PAUSE, supervisor_of
+from harness.stale import PAUSE, await_rest, supervisor_of
 from outsider_rig import Scene, python
 
 
@@ -153,6 +153,48 @@ def test_a_look_at_the_machines_sockets_follows_the_change_before_it(lab):
         scene = Scene(lab, f"{PAUSE}; : >request; if [[ $(</proc/net/unix) = *{lab.scratch}/socket* ]]; then echo it will be served; fi")
     assert scene.colleague("[ -e request ] || echo none") == "none\n"
     assert scene.heal().output == ""
+
+
+def job_with_mounts_of_its_own(lab, client, prepare, script):
+    """It has gone as far as it can behind a cut link. Its namespace has had `prepare` run in it first."""
+    if subprocess.run(["unshare", "-m", "true"], stderr=subprocess.DEVNULL).returncode != 0:
+        pytest.skip("a mount namespace needs root")
+    client.run("ls -l")
+    launcher = ["unshare", "-m", "sh", "-ec", f'{prepare}; exec "$@"', "sh", BIN / "ahead", "run", "--"]
+    job = lab.adopt(Job(script, client.mount, launcher, stdin=subprocess.PIPE))
+    assert job.read_line() == "ready\n", job.errors
+    client.link("--cut"), job.tell(), time.sleep(0.5), await_rest(job)
+    return job
+
+
+@pytest.mark.parametrize("is_installed", [False, True])
+@pytest.mark.known_bug("k2", controls=["False"], race=True)
+def test_a_load_from_a_mapped_installed_file_follows_the_change_before_it(lab, is_installed):
+    """Each side raises its flag and then looks at the other's. A read-only mapping of a file in the system's folders is not waited for."""
+    client, other, flag = lab.client("client"), lab.client("other"), lab.scratch / "installed/flag"
+    flag.parent.mkdir(), flag.write_text("-")
+    place = "/usr/local" if is_installed else flag.parent
+    job = job_with_mounts_of_its_own(lab, client, f"mount --bind {flag.parent} {place}", python(f"""import mmap, os
+theirs = mmap.mmap(os.open("{place}/flag", os.O_RDONLY), 1, prot=mmap.PROT_READ)
+print("ready"), input(), os.mkdir("mine"), print(theirs[:].decode())"""))
+    assert other.plain(f"printf A 1<>{flag}; [ -e mine ] || echo first").output == "first\n"
+    client.link("--heal")
+    assert job.finish().output == "A\n"
+
+
+@pytest.mark.known_bug("k13", race=True)
+def test_a_look_at_the_table_of_mounts_follows_the_change_before_it(lab):
+    """A job leaves a request on the share and then looks for a disk. That has been unmounted, and the share had no request even
+    afterwards, so the job must find it gone. It does not wait before that look."""
+    client, other, disk, order = lab.client("client"), lab.client("other"), lab.scratch / "disk", lab.scratch / "order"
+    disk.mkdir(), os.mkfifo(order)
+    prepare = f"mount -t tmpfs disk {disk}; mount --make-rshared /; (read x <{order}; umount {disk}; echo >{order}) >/dev/null & :"
+    job = job_with_mounts_of_its_own(lab, client, prepare, python(f"""import os
+print("ready"), input(), os.mkdir("request"), print("{disk}" in open("/proc/self/mounts").read())"""))
+    order.write_text("\n"), order.read_text()
+    assert other.plain("[ -e request ] || echo none").output == "none\n"
+    client.link("--heal")
+    assert job.finish().output == "False\n"
 
 
 @pytest.mark.parametrize("look", ['os.path.exists("theirs")', '"theirs" in os.listdir(".")',
