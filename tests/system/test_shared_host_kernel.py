@@ -113,12 +113,82 @@ def test_a_closed_folder_cannot_be_watched_by_any_way_round(host):
     eventually(lambda: alice("os.getcwd()") == f"{host.mount}/home")
 
 
+def test_one_users_refusal_hides_no_change_from_a_watch(host):
+    Login(host, ALICE).plain("mkdir -m 711 hall; mkdir hall/open")
+    alice, eve = session(host, ALICE), session(host, EVE)
+    eve("(watcher := watch('hall/open'))")
+    host.link("--rtt=20ms")
+    for number in range(20):
+        assert eve("watch('hall')") == "EACCES"
+        assert alice(f"os.mkdir('hall/open/news{number}')") == "None"
+        assert f"news{number}" in eve("os.read(watcher, 999)")
+
+
 def test_users_who_take_turns_at_one_file_all_succeed(host):
     Login(host, ALICE).plain("mkdir -m 777 common; echo text >common/file; cp /bin/true common/true; install -m 666 /dev/null common/log")
     script = "for n in $(seq 60); do test $(cat common/file) = text; common/true; echo $n >>common/log; ln common/log common/$$; rm common/$$; done"
     for job in [Login(host, ALICE + n).start(script) for n in range(4)]:
         job.finish()
     assert Login(host, BOB).plain("wc -l <common/log").output == "240\n"
+
+
+@pytest.mark.parametrize("look", ["os.access('tool', os.X_OK)", "os.chmod('tool', 0o755)"])
+def test_a_look_by_somebody_who_has_an_older_version_open_does_not_cut_a_running_program_short(host, look):
+    Login(host, BOB).plain("cp /bin/true tool; chmod 777 tool")
+    bob = session(host, BOB)
+    bob("os.open('tool', os.O_RDONLY)")
+    Login(host, ALICE).plain("cp /bin/bash tool")
+    program = Login(host, ALICE).start("exec ./tool -c 'echo; read; echo alive'", stdin=subprocess.PIPE)
+    program.read_line()
+    assert bob(look) in ("True", "None")
+    program.tell()
+    assert program.finish().output == "alive\n"
+
+
+def test_a_script_that_others_keep_running_is_never_stale_to_a_writer(host):
+    Login(host, ALICE).plain("echo '#!/bin/true' >script; chmod 777 script")
+    runners = [Login(host, uid).start("echo; until [ -e enough ]; do ./script || :; done") for uid in (ALICE, EVE)]
+    for runner in runners:
+        runner.read_line()
+    bob = session(host, BOB)
+    assert {bob("os.close(os.open('script', os.O_RDWR))") for _ in range(500)} <= {"None", "ETXTBSY"}
+    bob("open('enough', 'w').close()")
+    for runner in runners:
+        runner.finish()
+
+
+MAP_COUNTER = "(view := mmap.mmap(counter := os.open('counter', os.O_RDWR), 0))[:]"
+
+
+@pytest.mark.parametrize("lock", ["fcntl.flock(counter, {})", "fcntl.lockf(counter, {})", "fcntl.flock(lock, {})"])
+def test_users_hand_a_mapping_over_with_a_lock(host, lock):
+    Login(host, ALICE).plain("umask 0; truncate -s 1 counter lock")
+    alice, bob = session(host, ALICE), session(host, BOB)
+    for user in alice, bob:
+        user(f"{MAP_COUNTER}, (lock := os.open('lock', 0))")
+
+    def count(user, then="None"):
+        user(lock.format("fcntl.LOCK_EX"))
+        counted = user("view.__setitem__(0, view[0] + 1) or view[0]")
+        user(f"{then}, {lock.format('fcntl.LOCK_UN')}")
+        return int(counted)
+    assert [count(alice), count(bob), count(alice), count(bob, "view.close()")] == [1, 2, 3, 4]
+    bob("os.close(counter)")
+    assert count(alice) == 5
+    assert session(host, EVE)("open('counter', 'rb').read()[0]") == "5"
+
+
+@pytest.mark.known_bug("hostb4")
+def test_users_who_store_to_one_page_without_a_lock_keep_each_others_bytes(host):
+    Login(host, ALICE).plain("umask 0; printf .. >counter")
+    users = session(host, ALICE), session(host, BOB)
+    for user in users:
+        user(MAP_COUNTER)
+    for place, user in enumerate(users):
+        user(f"view.__setitem__({place}, ord('x'))")
+    for user in users:
+        user("view.flush()")
+    assert Login(host, EVE).plain("cat counter").output == "xx"
 
 
 @pytest.mark.known_bug("host1")

@@ -108,8 +108,9 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
   }
   const Result<Inode> inode = share.inode(ino);
   AHEAD_TRY(inode);
-  const auto status = passing_status_of(request, *inode);
+  auto status = status_of(request, *inode);
   AHEAD_TRY(status);
+  withhold_growth(request.mount, node, *status);
   request.reply(fuse_reply_attr, &*status, 0.0);
   return {};
 }
@@ -151,14 +152,14 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
   return to_stat(*shown, 0);
 }
 
-Result<struct stat> passing_status_of(Request& request, const Inode& inode) {
-  Result<struct stat> status = status_of(request, inode);
-  if (const auto open = request.mount.handles.open_inode(inode.ino);
-      status && open && inode.is_file()) {
-    status->st_size = static_cast<off_t>(open->kernel_size.limit(status->st_size));
-    request.mount.handles.note_size_given(inode.ino, status->st_size);
+void withhold_growth(MountState& mount, fuse_ino_t number, struct stat& status) {
+  // A node that others use may have heard more than this user's, and would be cut short.
+  const Node node = node_at(number);
+  if (!S_ISREG(status.st_mode) || node.user != own_node(mount, node.ino).user) return;
+  if (const auto open = mount.handles.open_inode(node.ino)) {
+    status.st_size = static_cast<off_t>(open->kernel_size.limit(status.st_size));
+    mount.handles.note_size_given(node.ino, status.st_size);
   }
-  return status;
 }
 
 void tell_size(MountState& mount, Ino file) {

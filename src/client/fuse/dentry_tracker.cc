@@ -72,6 +72,12 @@ bool DentryTracker::saw(const Place& place, Ino found) {
   return true;
 }
 
+void DentryTracker::refused(const Place& place) {
+  const std::lock_guard lock(mutex_);
+  if (const auto occupant = occupants_.find(place); occupant != occupants_.end())
+    doubt(occupant->second);
+}
+
 void DentryTracker::correct_now(Ino folder) {
   const auto patience = 1s + 8 * std::chrono::nanoseconds(share_.client().round_trip());
   std::unique_lock lock(mutex_);

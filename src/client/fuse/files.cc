@@ -46,7 +46,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
                                                    : std::unique_ptr<AdvisoryLocks::Held>();
   AHEAD_TRY(locked);
   Handles& handles = request.mount.handles;
-  const auto handle = handles.open(inode.ino, node, (file.flags & O_ACCMODE) != O_RDONLY);
+  const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
   handle->advisory_lock = std::move(*locked);
   handle->writer = request.thread;
   file.fh = static_cast<uint64_t>(handle->id);
@@ -81,8 +81,11 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   // The kernel lets a writer come this far only if nobody runs the program. It will walk again.
   if (const Node program = node_at(node); program.program && (access_for(file->flags) & W_OK)) {
     AHEAD_TRY(presume_access(request, program.ino, access_for(file->flags)));
-    if (request.mount.host->programs().retire(program)) return request.walk().start_again();
+    if (request.mount.host->programs().retire(program) && !request.walk().may_be_last())
+      return request.walk().start_again();
   }
+  if (!request.is_self_access() && save_other_users_stores(request.mount, ino_of(node)))
+    AHEAD_TRY(catch_up_with_other_users(request.mount, ino_of(node)));
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(ino_of(node))
                                                        : admit(request, ino_of(node), file->flags);
   AHEAD_TRY(inode);

@@ -53,7 +53,7 @@ void renew(std::vector<Snapshot::Entry>& entries, const std::vector<char>& listi
 Status open_folder(Request& request, fuse_ino_t node, fuse_file_info* file) {
   if (node == kByInodeNode) return Error{EACCES};
   AHEAD_TRY(presume_access(request, ino_of(node), R_OK));
-  const auto handle = request.mount.handles.open(ino_of(node), node, false);
+  const auto handle = request.mount.handles.open(ino_of(node), node, O_RDONLY);
   handle->listed_by_open = request.walk().has_listed(ino_of(node));
   const HandleId id = handle->id;
   file->fh = static_cast<uint64_t>(id);

@@ -1,16 +1,19 @@
 #include "client/fuse/handles.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 namespace ahead::client::mount {
 
-std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, bool writes) {
+std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, int access_mode) {
   auto handle = std::make_shared<Handle>();
   const std::lock_guard lock(mutex_);
   handle->id = HandleId{++last_id_};
   handle->node = node;
-  handle->writes = writes;
-  if (writes) written_.insert(ino);
+  handle->reads = access_mode != O_WRONLY;
+  handle->writes = access_mode != O_RDONLY;
+  if (handle->writes) written_.insert(ino);
   handle->inode = inodes_[ino].lock();
   if (!handle->inode)
     inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, ino);
@@ -47,6 +50,14 @@ std::shared_ptr<OpenInode> Handles::open_inode(Ino ino) {
 bool Handles::is_open_for_writing(Ino ino) {
   const std::lock_guard lock(mutex_);
   return written_.contains(ino);
+}
+
+bool Handles::may_have_stores(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  return written_.contains(ino) && std::ranges::any_of(handles_, [&](const auto& open) {
+           const Handle& handle = *open.second;
+           return handle.reads && handle.writes && handle.inode->ino() == ino;
+         });
 }
 
 bool Handles::has_node_open(uint64_t node) {

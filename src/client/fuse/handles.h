@@ -33,7 +33,7 @@ struct Handle {
   std::shared_ptr<OpenInode> inode;
   std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it could be mapped for writing
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
-  bool writes = false;
+  bool reads = false, writes = false;
   bool direct = false;  // its writes pass by the page cache
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.
   uint64_t earlier_losses = 0;
@@ -55,13 +55,15 @@ class Handles {
  public:
   Handles(Share& share, uint64_t ids_from) : share_(share), last_id_(ids_from) {}
 
-  std::shared_ptr<Handle> open(Ino ino, uint64_t node, bool writes);
+  std::shared_ptr<Handle> open(Ino ino, uint64_t node, int access_mode);
   void close(HandleId id);
   // EBADF if it has been closed, which an interrupted request may find.
   Result<std::shared_ptr<Handle>> find(uint64_t id);
   // Null unless the inode is open.
   std::shared_ptr<OpenInode> open_inode(Ino ino);
   bool is_open_for_writing(Ino ino);
+  // It is open for both reading and writing, so the kernel may have stores that it has not sent.
+  bool may_have_stores(Ino ino);
   bool has_node_open(uint64_t node);
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);

@@ -2,6 +2,7 @@
 #include <sys/file.h>
 
 #include "client/fuse/operations.h"
+#include "client/fuse/shared_host.h"
 #include "client/fuse/system_call.h"
 
 namespace ahead::client::mount {
@@ -50,6 +51,23 @@ Status show_others_latest(MountState& mount, bool is_mapped) {
   return {};
 }
 
+// Programs on one machine hand a mapping over with a lock, on any file, and no msync. But each user
+// of a shared host has pages of their own.
+Status show_other_users_stores(MountState& mount) {
+  if (!mount.host) return {};
+  for (const auto& open : mount.handles.open_inodes()) {
+    const Ino ino = open->ino();
+    if (!save_other_users_stores(mount, ino) && !mount.handles.may_have_stores(ino)) continue;
+    const Version theirs = newest_of_other_users(mount, ino);
+    Result<Inode> own = mount.share.inode(ino);
+    if (own && own->content_version < theirs) own = mount.share.inode(ino, true);
+    // A file that has gone out of reach must not keep its user from every lock.
+    if (!own && own.error().code == EIO) return own.error();
+    if (own && theirs != 0) AHEAD_TRY(show_latest(mount, ino));
+  }
+  return {};
+}
+
 // A lock is released, or weakened, only after the writes that it guards. They are in other streams,
 // and could otherwise land on top of the next holder's.
 //
@@ -87,6 +105,7 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   Status taken = inode.lock(turn, lock, handle.id, guards);
   if (takes && is_mapped) inode.mapping_may_be_stale = !taken;
   if (taken && takes) taken = mount.share.client().held_locks().write_note(lock.ino);
+  if (taken && takes) taken = show_other_users_stores(mount);
   if (taken && takes) taken = show_latest(mount, lock.ino);
   if (taken && takes) taken = show_others_latest(mount, is_mapped);
   if (taken) taken = request.set_interruptible(Interruptible::if_killed);

@@ -33,7 +33,12 @@ Status reply_entry(Request& request, fuse_ino_t folder, const char* name,
   // that folder until it is looked up again.
   if ((!inode || inode->ino == Ino::none) && request.mount.host && !request.is_self_access()) {
     for (MountState* user : request.mount.all_users()) {
-      if (user != &request.mount) user->dentries.saw({ino_of(folder), name}, Ino::none);
+      if (user == &request.mount) continue;
+      if (inode) {
+        user->dentries.saw({ino_of(folder), name}, Ino::none);
+      } else {
+        user->dentries.refused({ino_of(folder), name});
+      }
     }
   }
   AHEAD_TRY(inode);
@@ -161,11 +166,13 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
 
 Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
                                   const Inode& inode) {
-  const auto status = passing_status_of(request, inode);
+  auto status = status_of(request, inode);
   AHEAD_TRY(status);
   const Result<Node> node = node_of(request, folder, name, inode);
   AHEAD_TRY(node);
-  return fuse_entry_param{.ino = number_of(*node), .attr = *status};
+  const fuse_ino_t number = number_of(*node);
+  withhold_growth(request.mount, number, *status);
+  return fuse_entry_param{.ino = number, .attr = *status};
 }
 
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,

@@ -33,7 +33,7 @@ inline struct stat by_inode_status() {
 // What stat shows, unsaved writes included.
 Result<struct stat> status_of(Request& request, const Inode& inode);
 // For a reply other than GETATTR's, which no program sees. It may leave out an open file's growth.
-Result<struct stat> passing_status_of(Request& request, const Inode& inode);
+void withhold_growth(MountState& mount, fuse_ino_t number, struct stat& status);
 // The kernel may keep neither the name nor the attributes.
 Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
                                   const Inode& inode);

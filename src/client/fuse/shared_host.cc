@@ -261,6 +261,27 @@ void SharedHost::place_job(const std::shared_ptr<Fd>& socket, ucred peer) {
   }
 }
 
+bool save_other_users_stores(MountState& mount, Ino file) {
+  if (!mount.host) return false;
+  bool may_have_saved = false;
+  for (MountState* other : mount.host->users()) {
+    if (other == &mount || !other->handles.may_have_stores(file)) continue;
+    // If they cannot be saved, it is that user who must hear of it.
+    std::ignore = other->self_access.drop_pages(file);
+    may_have_saved = true;
+  }
+  return may_have_saved;
+}
+
+Version newest_of_other_users(MountState& mount, Ino file) {
+  Version newest = 0;
+  for (MountState* other : mount.all_users()) {
+    if (Inode known; other != &mount && other->share.cache().find_inode(file, known))
+      newest = std::max(newest, known.content_version);
+  }
+  return newest;
+}
+
 Status catch_up_with_other_users(MountState& mount, Ino file) {
   if (!mount.host) return {};
   Version shown = 0;

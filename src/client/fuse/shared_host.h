@@ -86,4 +86,11 @@ class SharedHost {
 // shown it a later version, or has written to it, this brings the caller's cache as far.
 Status catch_up_with_other_users(MountState& mount, Ino file);
 
+// Saves what the host's other users have stored in their mappings of the file. False if none can
+// have any.
+bool save_other_users_stores(MountState& mount, Ino file);
+
+// The latest version of the file's content that another user's client has heard of, or 0.
+Version newest_of_other_users(MountState& mount, Ino file);
+
 }  // namespace ahead::client::mount

@@ -21,6 +21,12 @@ bool is_forbidden(const Identity& user, const Inode& found, const Walk& walk) {
   return S_ISSOCK(found.mode) && call->connects && !user.may(W_OK, found);
 }
 
+bool is_open(MountState& mount, const Node& node) {
+  return std::ranges::any_of(mount.all_users(), [number = number_of(node)](MountState* user) {
+    return user->handles.has_node_open(number);
+  });
+}
+
 bool may_still_read(MountState& user, Ino file) {
   const Result<Inode> now = user.share.inode(file, true);
   return now && (user.share.user().may(R_OK, *now) || user.share.user().may(X_OK, *now));
@@ -69,8 +75,12 @@ Node node_to_give(Request& request, const Inode& inode, bool by_number) {
     return own;
   const std::optional<SystemCall>& call = request.walk().call();
   const bool runs = call && call->runs && mount.share.user().may(X_OK, inode);
-  if (!mount.host->programs().look_up(inode, runs)) return own;
-  return {.ino = inode.ino, .program = inode.content_version};
+  const Node program{.ino = inode.ino, .program = inode.content_version};
+  // A writer gets the program's node only to be refused if it runs, and is otherwise sent round
+  // again. It cannot be twice, and would then be unable to map the file.
+  const bool is_writers_last = call && (call->opens_for & W_OK) && request.walk().may_be_last();
+  if (is_writers_last && !is_open(mount, program)) return own;
+  return mount.host->programs().look_up(inode, runs) ? program : own;
 }
 
 Status check_unasked_use(Request& request, const Inode& found) {

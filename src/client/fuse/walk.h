@@ -57,6 +57,8 @@ class Walk {
   Status settle();
   // Saves the mutations if the open guesses hold. Gives them their time.
   Status change(std::vector<Mutation> mutations);
+  // Whether the kernel may have begun the path again already, and would pass ESTALE to the caller.
+  bool may_be_last() const { return careful_; }
   // The error on which the kernel walks the path once more.
   Error start_again();
 
