@@ -1,4 +1,5 @@
 """Stores that are flushed, copied or given up keep all that was saved."""
+import contextlib
 import re
 import subprocess
 import time
@@ -79,7 +80,12 @@ def test_a_store_with_one_flipped_bit_is_not_given_up_for_an_older_one(lab, dama
     await_spare(lab.folder, 1)
     lab.server(3, "stop")
     ann.plain("echo precious-and-undamaged >design; (echo find-this-block; head -c 70M /dev/urandom) >scratch")
-    eventually(lambda: not any(list(data(lab, number).glob("cluster/parcels/*")) for number in (1, 2)))
+
+    def is_trimmed(number):
+        """The log keeps its last `retained_log` for the server that is away, and the last write may fit in that."""
+        with contextlib.suppress(FileNotFoundError):
+            return sum(path.stat().st_size for path in data(lab, number).glob("cluster/parcels/*")) <= 1 << 20
+    eventually(lambda: is_trimmed(1) and is_trimmed(2))
     time.sleep(3)
     lab.server(1, "stop")
     lab.server(2, "wipe")
