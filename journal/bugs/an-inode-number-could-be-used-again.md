@@ -18,6 +18,6 @@ creation takes one more look-up, and two in a volume with snapshots.
 **Test.** The two `UsingANumberAgain` cases in `tests/hostile`, and `tests/unit/server/numbers_test.cc`. The intruder's fuzzer no
 longer avoids the case.
 
-The first reproduction also assumed that Eve had not been sent the file while its folder was open to her, which the change
-stream did. That broke no promise, and she could always ask for it. A connection that has only written is now sent no
-contents all the same, since it has no use for them, and so that reproduction passes as it was written.
+The first reproduction also assumed that Eve had not been sent the file while its folder was open to her. The change stream does
+send it, which breaks no promise, so that test failed at its precondition with and without the fix. In its replacement she
+unsubscribes first, and 6784f15 fails at the last assertion. A second reader confirmed both.

@@ -13,7 +13,6 @@ struct Refusals : testing::Test {
   Lab lab;
   const std::unique_ptr<RawClient> alice = lab.session("alice", "1001:1001:500");
   const std::unique_ptr<RawClient> eve = lab.session("eve", "1003:1003");
-  const Reply space = eve->ask(FetchSpace{});  // so that the change stream brings contents
   const Ino closed = alice->create(Ino::root, "closed", S_IFDIR | 0700);
   const Ino inside = alice->create(closed, "secret-name", S_IFREG | 0666, "secret-inside");
   const Ino own = alice->create(Ino::root, "own", S_IFREG | 0600, "secret-own");

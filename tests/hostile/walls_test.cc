@@ -148,15 +148,6 @@ struct Walls : testing::Test {
   const Ino file = alice->create(hidden, "file", S_IFREG | 0644, "secret");
 };
 
-TEST_F(Walls, TheStreamBringsContentsOnlyOnceASessionHasAskedForSomething) {
-  alice->create(kRoot, "early", S_IFREG | 0644, "first content");
-  ASSERT_TRUE(eve->wait_until([&] { return eve->has_heard("early"); }));
-  EXPECT_FALSE(eve->has_heard("first content"));
-  eve->ask(FetchInodes{{kRoot}});
-  alice->create(kRoot, "late", S_IFREG | 0644, "second content");
-  EXPECT_TRUE(eve->wait_until([&] { return eve->has_heard("second content"); }));
-}
-
 TEST_F(Walls, WhatIsBelowAnUnlistedNameNeedsThatName) {
   EXPECT_FALSE(reaches(*eve, hidden));
   EXPECT_FALSE(reaches(*eve, file));
@@ -196,7 +187,6 @@ TEST_F(Walls, ARemovedFileIsOnlyForThoseWhoWereShownItWhileItHadAName) {
   EXPECT_EQ(alice->run({Mutation{.verb = Verb::remove, .folder = kRoot, .name = "removed"}}), 0);
 
   const auto latecomer = lab.session("mallory", "1004:1004");
-  latecomer->ask(FetchSpace{});  // so that the change stream brings contents
   const Ino unnamed = alice->create(kRoot, "", S_IFREG | 0644, "secret");
   wait_for_the_stream(*alice, *latecomer);
   for (const Changes& changes : latecomer->changes()) {

@@ -249,7 +249,6 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   } else if (std::holds_alternative<Unsubscribe>(message)) {
     end_stream();
   } else if (const auto* watched = std::get_if<Watch>(&message)) {
-    note_reading();
     watch(watched->folders);
   } else if (const auto* presented = std::get_if<PresentHandles>(&message)) {
     caller_->handles->load_secret(services_.store.latest());
@@ -420,7 +419,6 @@ void ConnectionHandler::deliver(ToClient message) {
       add_small_contents(services_.store.latest(), judgement->facts);
     caller_->handles->sign(judgement->facts.inodes);
     caller_->handles->sign(judgement->verdict.inodes);
-    if (judgement->verdict.outcome == Verdict::Outcome::failed) note_reading();
     if (subscribed_) watch(folders_told(*judgement));
   }
   std::string bytes = encode(message);

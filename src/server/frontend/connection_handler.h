@@ -72,7 +72,6 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void subscribe(const Subscribe& wish, Ticket ticket);
   void begin_stream(SessionId session);
   void end_stream();
-  void note_reading();
   void watch(const std::vector<Ino>& folders);
 
   Ticket issue_ticket(size_t bytes);
@@ -100,7 +99,6 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
 
   Jobs jobs_[2];  // by whether they are bulk
   bool subscribed_ = false;
-  bool reads_ = false;                              // see Watcher
   std::shared_ptr<ChangeStream::Watcher> watcher_;  // once the stream has begun
   absl::flat_hash_set<Ino> watched_;
   std::atomic<size_t> unanswered_bytes_ = 0;

@@ -17,7 +17,6 @@ void ConnectionHandler::once_current(std::function<void(ConnectionHandler&)> cal
 
 void ConnectionHandler::queue_fetch(Request request, Ticket ticket) {
   services_.counters.requests++;
-  note_reading();
   std::list<Job>& jobs = jobs_[request.bulk].all;
   const JobRef job = jobs.insert(jobs.end(), {std::move(request), std::move(ticket)});
   once_current([job](ConnectionHandler& self) {
@@ -98,7 +97,6 @@ void ConnectionHandler::read_reply(JobRef job) {
 
 void ConnectionHandler::subscribe(const Subscribe& wish, Ticket ticket) {
   subscribed_ = true;
-  note_reading();
   once_current([wish, ticket](ConnectionHandler& self) {
     const auto share = self.services_.store.latest().get(share_key());
     if (!share || share->cluster != wish.cluster) return self.refuse("this is another share");
@@ -112,7 +110,6 @@ void ConnectionHandler::begin_stream(SessionId session) {
   if (watcher_) return;
   subscribed_ = true;
   watcher_.reset(new ChangeStream::Watcher{connection_, session, caller_->handles, caller_->user});
-  watcher_->reads = reads_;
   watcher_->offer = [weak = weak_from_this()](const Message& news) {
     const auto self = weak.lock();
     if (!self || self->must_read_first()) return false;
@@ -127,10 +124,6 @@ void ConnectionHandler::end_stream() {
   if (watcher_) services_.changes.forget(std::exchange(watcher_, {}));
   subscribed_ = false;
   watched_ = {};
-}
-
-void ConnectionHandler::note_reading() {
-  if (!std::exchange(reads_, true) && watcher_) watcher_->reads = true;
 }
 
 void ConnectionHandler::watch(const std::vector<Ino>& folders) {

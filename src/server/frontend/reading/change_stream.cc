@@ -188,8 +188,7 @@ uint64_t ChangeStream::announce(const State& state, Ino folder, News& news) {
                     std::min<uint64_t>(allowed - least, kReplyTargetBytes));
   uint64_t cost = 0;
   for (Watcher* const watcher : audience) {
-    const Message* const message =
-        notification.for_user(watcher->user, *watcher->handles, watcher->reads);
+    const Message* const message = notification.for_user(watcher->user, *watcher->handles);
     if (!message) continue;
     if (watcher->connection->queued_bytes() >= 2 * kSendBacklogBytes || !watcher->offer(*message)) {
       note_missed(watcher);

@@ -30,8 +30,6 @@ class ChangeStream {
     std::shared_ptr<Handles> handles;
     Identity user;
     std::function<bool(const Message&)> offer;  // sends it, unless its user has too much unread
-    // Until it has asked for something, it hears of names and attributes but is sent no content.
-    std::atomic<bool> reads = false;
     // The stream's own.
     std::vector<Ino> folders;
   };

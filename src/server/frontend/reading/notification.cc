@@ -41,7 +41,7 @@ void Notification::fill(Names names, const absl::btree_map<Ino, bool>& inodes,
   }
 }
 
-const Message* Notification::for_user(const Identity& user, Handles& handles, bool with_content) {
+const Message* Notification::for_user(const Identity& user, Handles& handles) {
   if (!state_.sound()) return nullptr;
   std::vector<Shown> shown;
   for (const auto& [inode, content] : items_) {
@@ -49,8 +49,7 @@ const Message* Notification::for_user(const Identity& user, Handles& handles, bo
     if (inode.links == 0 && !user.owns(inode) && !handles.holds(inode.ino, 0)) {
       shown.push_back(Shown::as_gone);
     } else {
-      shown.push_back(with_content && may_read_content(user, inode) ? Shown::content
-                                                                    : Shown::attributes);
+      shown.push_back(may_read_content(user, inode) ? Shown::content : Shown::attributes);
     }
   }
   if (const auto made = editions_.find(shown); made != editions_.end()) return &made->second;

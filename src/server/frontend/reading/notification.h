@@ -24,7 +24,7 @@ class Notification {
   // `inodes` says whether the content of each changed. Sends at most `content_budget` of those.
   void fill(Names names, const absl::btree_map<Ino, bool>& inodes, uint64_t content_budget);
   // For a user who may_hear() it. Null if the store is damaged.
-  const Message* for_user(const Identity& user, Handles& handles, bool with_content = true);
+  const Message* for_user(const Identity& user, Handles& handles);
 
  private:
   struct Item {
