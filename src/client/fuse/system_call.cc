@@ -7,6 +7,7 @@
 
 #include <array>
 #include <climits>
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 #include <fstream>
@@ -288,8 +289,16 @@ bool maps_for_writing(pid_t thread, uint64_t inode) {
 uint64_t pending_signals(pid_t thread) {
   const auto status = read_file("/proc/" + std::to_string(thread) + "/status");
   if (!status) return 0;
-  return (signal_set(*status, "SigPnd:") | signal_set(*status, "ShdPnd:")) &
-         ~signal_set(*status, "SigBlk:");
+  const uint64_t pending = (signal_set(*status, "SigPnd:") | signal_set(*status, "ShdPnd:")) &
+                           ~signal_set(*status, "SigBlk:");
+  // The kernel turns a fatal signal into SIGKILL, but not if it dumps core, and has taken that
+  // away by the time that the process closes its files. A debugger may swallow any.
+  const auto bit = [](int signal) { return uint64_t{1} << (signal - 1); };
+  uint64_t harmless = signal_set(*status, "SigCgt:") | signal_set(*status, "SigIgn:");
+  for (const int signal : {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH})
+    harmless |= bit(signal);
+  const bool is_traced = status->find("\nTracerPid:\t0\n") == std::string::npos;
+  return (pending & ~harmless) && !is_traced ? pending | bit(SIGKILL) : pending;
 }
 
 }  // namespace ahead::client::mount

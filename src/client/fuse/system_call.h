@@ -106,6 +106,7 @@ inline constexpr Ino kByInodeIno{uint64_t{1} << 63};
 bool maps_for_writing(pid_t thread, uint64_t inode);
 
 // The signals that wait for `thread` and that it does not block: signal N is bit N - 1.
+// They include SIGKILL if any is sure to end it.
 uint64_t pending_signals(pid_t thread);
 
 }  // namespace ahead::client::mount

@@ -34,7 +34,7 @@ class Link {
     std::function<void(Changes)> on_changes;
     std::function<void(VolumeId, const LeaseNews&)>
         on_leases;                     // needed by those who send KeepLeases
-    std::function<void()> on_trouble;  // trouble() has changed
+    std::function<void()> on_trouble;  // trouble() has changed, or whether it holds up work
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
     HandlesFor handles_for;
     Packer* packer = nullptr;  // without one, the link's thread makes large messages too
@@ -162,6 +162,7 @@ class Link {
   Clock::time_point hinted_since_;
   bool may_have_moved_ = false;
   std::string trouble_;
+  bool trouble_held_up_work_ = false;  // when on_trouble was last called
   Error failure_;
   bool stopped_ = false;
   uint64_t closed_sent_ = 0, closed_received_ = 0;

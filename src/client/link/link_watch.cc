@@ -130,7 +130,10 @@ void Link::report(Clock::time_point now) {
 }
 
 void Link::set_trouble(std::string trouble) {
-  if (trouble == trouble_) return;
+  // A volume that is down is no trouble to a Router while nothing waits for it.
+  const bool holds_up_work = !trouble.empty() && session_.waiting();
+  const bool is_news = std::exchange(trouble_held_up_work_, holds_up_work) != holds_up_work;
+  if (trouble == trouble_ && !is_news) return;
   if (trouble_.empty() && !stopped_) log_warning(trouble);
   if (trouble.empty()) log_info("the servers answer again");
   trouble_ = std::move(trouble);
