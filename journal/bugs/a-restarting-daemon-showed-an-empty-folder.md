@@ -17,3 +17,6 @@ and the log says if the mount hides files.
 
 **Test.** `test_a_daemon_that_is_starting_again_shows_no_empty_share` in `tests/system/test_mount_saving.py`. Also
 `test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced`.
+
+**Still open** without root: `test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_privileges`
+in `tests/system/test_mount_unseen_callers.py`, an expected failure.

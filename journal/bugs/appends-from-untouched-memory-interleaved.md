@@ -11,3 +11,6 @@ Bug: m8
 **Cost.** That of m7.
 
 **Test.** `test_an_append_from_memory_that_is_not_paged_in_stays_whole` in `tests/system/test_mount_long_writes.py`.
+
+**Still open** for a caller that cannot be seen, where any request might be a call's last:
+`test_an_unseen_append_from_memory_that_is_not_paged_in_stays_whole` in `tests/system/test_mount_unseen_callers.py`, an expected failure.

@@ -17,3 +17,6 @@ ENOLCK.
 
 **Test.** `test_a_holder_whose_daemon_was_restarted_is_fenced` in `tests/system/test_mount_killed_callers.py`. Also
 `test_a_holder_is_fenced_through_two_restarts_until_it_closes_and_nobody_else_is`.
+
+**Still open** for an undumpable holder: `test_an_unseen_holder_whose_daemon_was_restarted_is_fenced`
+in `tests/system/test_mount_unseen_callers.py`, an expected failure.

@@ -14,3 +14,6 @@ request is the same as that of a plain `pwrite` at the end of the file, so there
 
 **Test.** `test_an_append_by_pwritev2_overwrites_no_colleagues_append` in `tests/system/test_mount_saving.py`. Also
 `test_pwritev2_can_set_o_append_aside`.
+
+**Still open** for a caller that cannot be seen: `test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append`
+in `tests/system/test_mount_unseen_callers.py`, an expected failure.

@@ -1,0 +1,87 @@
+"""The mount's promises where the daemon may not look at its callers, or has no privileges."""
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import Job, local
+from test_mount_killed_callers import python
+
+UNDUMPABLE = "ctypes.CDLL(None).prctl(4, 0)"  # PR_SET_DUMPABLE
+
+
+@pytest.fixture
+def unprivileged(lab):
+    """Its daemons cannot look at an undumpable process."""
+    lab.launcher = ["setpriv", "--bounding-set=-sys_ptrace"] * (os.geteuid() == 0)
+    return lab
+
+
+@pytest.mark.known_bug("m15")
+def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileged):
+    clients = unprivileged.client("near"), unprivileged.client("far")
+    writers = []
+    for client in clients:
+        writers.append(client.start_plain(python(unprivileged, f"""
+            {UNDUMPABLE}
+            log = os.open("log", os.O_WRONLY | os.O_CREAT)
+            print()
+            os.pwritev(log, [input().encode()], -1, os.RWF_APPEND)
+            os.close(log)"""), stdin=subprocess.PIPE))
+        writers[-1].read_line()
+    for writer, record in zip(writers, ["near\n", "far!\n"]):
+        writer.tell(record), writer.finish()
+    assert clients[0].plain("cat log").output == "nearfar!"
+
+
+@pytest.mark.known_bug("m8", race=True)
+def test_an_unseen_append_from_memory_that_is_not_paged_in_stays_whole(unprivileged):
+    clients = unprivileged.client("a", "4ms"), unprivileged.client("b", "4ms")
+    writers = [client.start_plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        log = os.open("log", os.O_RDWR | os.O_APPEND | os.O_CREAT)
+        print(); input()
+        for _ in range(6):
+            record = memoryview(mmap.mmap(-1, 1 << 20))[100:]
+            record[0], record[-1] = b"<>"
+            assert os.write(log, record) == len(record)
+        os.close(log)"""), stdin=subprocess.PIPE) for client in clients]
+    [writer.read_line() for writer in writers], [writer.tell() for writer in writers]
+    [writer.finish() for writer in writers]
+    log = (clients[0].mount / "log").read_bytes()
+    assert [len(part) for part in log.split(b">")] == [(1 << 20) - 101] * 12 + [0]
+
+
+@pytest.mark.known_bug("m6")
+@pytest.mark.lab(settings=['lock_lease = "3s"'])
+def test_an_unseen_holder_whose_daemon_was_restarted_is_fenced(unprivileged):
+    near, far = unprivileged.client("near"), unprivileged.client("far")
+    holder = far.start_plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        fcntl.flock(os.open("lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+        print(); input()
+        with open("{far.mount}/data", "w") as data: data.write("fenced")"""), stdin=subprocess.PIPE)
+    holder.read_line()
+    far.daemon("kill"), far.daemon("start")
+    near.plain("flock lock sh -c 'echo next >data'")
+    holder.tell(), holder.finish(None)
+    assert near.plain("cat data").output == "next\n"
+
+
+@pytest.mark.known_bug("m25", race=True)
+def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_privileges(lab):
+    local(f"cc -shared -fPIC -o no_fsopen.so {Path(__file__).parent}/programs/no_fsopen.c", lab.scratch)
+    lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/no_fsopen.so"]
+    client = lab.client("client")
+    client.plain("touch marker")
+    watcher = lab.adopt(Job(python(lab, f"""
+        print()
+        while not os.path.exists("{lab.scratch}/stop"):
+            try: os.stat("{client.mount}/marker")
+            except FileNotFoundError: print("missing"); break
+            except OSError: pass"""), "/"))
+    watcher.read_line()
+    for _ in range(5):
+        client.daemon("kill"), client.daemon("start")
+    (lab.scratch / "stop").touch()
+    assert watcher.finish().output == ""
