@@ -13,9 +13,8 @@ stream, before whatever comes later. Any other change, once sent, is waited for.
 change first waits for it, where it can still be interrupted. A killed process's `close` waits for its writes, unless
 the servers do not answer.
 
-**Cost.** Availability: a process whose change was sent in the first seconds of an outage cannot be killed until the
-link is back or `patience` is over. We could have let it go and held back later calls on this client, but the change
-would still have landed on a colleague's. A killed process takes as long to end as its writes take to be saved.
+**Cost.** Availability: a process whose change was sent in the first seconds of an outage cannot be killed until that
+has [expired](a-change-on-its-way-could-not-be-killed.md). A killed process takes as long to end as its writes take to be saved.
 
 **Test.** `test_a_writer_that_was_killed_does_not_spoil_what_is_saved_afterwards` in
 `tests/system/test_mount_killed_callers.py`. Also `test_a_change_is_not_made_after_its_call_has_ended` and

@@ -72,6 +72,7 @@ class Daemon final : public Client {
   Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   bool is_cut_off() const override { return is_cut_off_; }
+  bool batches_can_expire() const override { return engine_.batches_can_expire(); }
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
   bool has_jobs() const override { return jobs_.running() > 0; }
@@ -87,6 +88,10 @@ class Daemon final : public Client {
 
   bool is_leased(std::span<const Guess> guesses) override { return engine_.leases().use(guesses); }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
+  std::shared_ptr<void> keep_jobs_from(Ino file) override {
+    asio::post(io_, [this, file] { jobs_.keep_from(file); });
+    return {nullptr, [this, file](void*) { asio::post(io_, [this, file] { jobs_.allow(file); }); }};
+  }
   void hear_of_names(std::function<void(const Names&)> hear) override {
     call<bool>([&](auto done) {
       engine_.hear_of_names(hear);

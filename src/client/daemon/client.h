@@ -38,7 +38,8 @@ class Client {
   virtual const Identity& user() const = 0;  // whose groups may change at any time
   virtual Time now() const = 0;  // corrected for clock skew: the time to put in a Mutation
   virtual Time round_trip() const = 0;
-  virtual bool is_cut_off() const = 0;  // servers have not answered for some seconds
+  virtual bool is_cut_off() const = 0;          // servers have not answered for some seconds
+  virtual bool batches_can_expire() const = 0;  // older servers ignore Batch::expires
   // Committed state, perhaps stale. Any thread may read it, for as long as the client lives.
   virtual CacheView cache() const = 0;
   virtual std::string index_path() const = 0;
@@ -52,6 +53,8 @@ class Client {
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
   virtual bool is_leased(std::span<const Guess> guesses) = 0;
   virtual HeldLocks& held_locks() = 0;
+  // While the result lasts, a job's batch that uses this file is not sent.
+  virtual std::shared_ptr<void> keep_jobs_from(Ino file) = 0;
   // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
   // that jobs and other clients change, once the cache shows them. An empty one ends that.
   virtual void hear_of_names(std::function<void(const Names&)> hear) = 0;

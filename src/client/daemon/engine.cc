@@ -17,6 +17,7 @@ constexpr auto kSaveAtLeastEvery = 10min;
 constexpr auto kCheckCacheWithin = 1s;
 constexpr int kRoundTripsToCheckCache = 10;
 constexpr size_t kInosPerMessage = 10'000;
+constexpr FormatVersion kExpiryVersion = 8;
 
 void in_pieces(const std::vector<Ino>& inos, auto visit) {
   for (size_t at = 0; at < inos.size(); at += kInosPerMessage) {
@@ -138,6 +139,9 @@ Status Engine::on_welcome(const Welcome& welcome) {
   keep_open_every_ = std::chrono::nanoseconds(welcome.orphan_grace / 4);
   keep_open();
   observe_clock(welcome.clock);
+  ignoring_expiry_.erase(volume);
+  if (welcome.version < kExpiryVersion) ignoring_expiry_.insert(volume);
+  batches_can_expire_ = ignoring_expiry_.empty();
   return {};
 }
 

@@ -43,6 +43,7 @@ class Engine {
   Error explain(int error) const;
   // The sequencer's clock shows at least this. Empty if it cannot backdate.
   std::optional<Date> sequencer_clock() const;
+  bool batches_can_expire() const { return batches_can_expire_; }  // for any thread
   const Identity& user() const { return user_; }
   Router& router() { return router_; }
   // The root volume's, which also keeps the time.
@@ -83,6 +84,8 @@ class Engine {
   const std::function<void()> on_news_;
   Identity user_;
   RemoteClock sequencer_clock_;
+  std::set<VolumeId> ignoring_expiry_;  // whose servers are of an older release
+  std::atomic<bool> batches_can_expire_ = false;
   std::string owner_;  // of the cache; empty until the first Welcome
   BlockOrigins origins_{cache_};
   Packer packer_;

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "client/daemon/job_messages.h"
+#include "wire/protocol/steps.h"
 
 namespace ahead::client {
 namespace {
@@ -170,7 +171,7 @@ void JobServer::finish(Job& job) {
   keep_open(job, {});
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
-  engine_.router().end_stream(*job.stream);
+  if (job.unsent.empty()) engine_.router().end_stream(*job.stream);
   if (job.status.misses > 0 || !history_.knows(job.hello)) {
     history_.learn(job.hello, std::move(job.usage), engine_.cache().index());
   }
@@ -256,14 +257,45 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
     }
   }
   batch.guards = job->guards = locks.still_held(std::move(job->guards));
-  const Charge charged = charge(job, kQuestionBytes + batch.steps.size());
+  Charge charged = charge(job, kQuestionBytes + batch.steps.size());
+  job->unsent.push_back({std::move(batch), std::move(charged), locks.note_jobs_batch(job->guards)});
+  send_unsent(job);
+}
+
+void JobServer::allow(Ino file) {
+  barred_files_.erase(barred_files_.find(file));
+  for (const JobPtr& job : std::exchange(barred_jobs_, {})) send_unsent(job);
+}
+
+bool JobServer::is_barred(const Batch& batch) const {
+  if (barred_files_.empty()) return false;
+  bool is_guessed = false;
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const Ino ino = std::visit([](const auto& one) { return one.ino; }, *step);
+    if (!barred_files_.contains(ino)) continue;
+    // The rest of a write that began earlier goes first, since the file's other writes wait for it.
+    if (const auto* mutation = std::get_if<Mutation>(step))
+      return !mutation->has(Mutation::kContinues);
+    is_guessed = true;
+  }
+  return is_guessed;
+}
+
+void JobServer::send_unsent(const JobPtr& job) {
+  for (; !job->unsent.empty(); job->unsent.pop_front()) {
+    if (is_barred(job->unsent.front().batch)) return void(barred_jobs_.insert(job));
+    submit(job, std::move(job->unsent.front()));
+  }
+  if (!job->socket) engine_.router().end_stream(*job->stream);
+}
+
+void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   Usage unnoted;
   const size_t uses_before = job->usage.size();
   engine_.submit(
-      std::move(batch), uses_ < kMostUses ? &job->usage : &unnoted,
-      [this, job, charged, &locks,
-       number = locks.note_jobs_batch(job->guards)](Result<Verdict> verdict) {
-        locks.note_verdict(number);
+      std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
+      [this, job, charged = unsent.charge, number = unsent.number](Result<Verdict> verdict) {
+        engine_.held_locks().note_verdict(number);
         job->status.open_batches--;
         if (!verdict) return send(*job, JobRefused{verdict.error().message});
         send(*job, std::move(*verdict));

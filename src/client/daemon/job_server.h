@@ -40,9 +40,21 @@ class JobServer {
   void serve(asio::local::stream_protocol::socket socket, pid_t pid);
   void report_trouble();
   void note_loss(const std::vector<Ancestor>& lineage, int error);
+  // Counted. In between, a batch that uses the file waits here, and so do its job's later ones.
+  void keep_from(Ino file) { barred_files_.insert(file); }
+  void allow(Ino file);
   uint64_t running() const { return running_; }  // for any thread
 
  private:
+  // Charges a job for as long as it lives.
+  using Charge = std::shared_ptr<void>;
+
+  struct UnsentBatch {
+    Batch batch;
+    Charge charge;
+    uint64_t number = 0;  // see HeldLocks::note_jobs_batch
+  };
+
   struct Job {
     std::shared_ptr<PlainSocket> socket;
     JobHello hello;
@@ -59,6 +71,7 @@ class JobServer {
     uint64_t sent_before = 0, received_before = 0;
     uint64_t undo_share = 0;
     uint64_t last_batch = 0;
+    std::deque<UnsentBatch> unsent;
     size_t unanswered_bytes = 0, arriving_bytes = 0, unread_bytes = 0;
     bool is_paused = false;
     std::vector<Ino> open_files;
@@ -66,9 +79,6 @@ class JobServer {
     std::set<uint32_t> losers;
   };
   using JobPtr = std::shared_ptr<Job>;
-
-  // Charges a job for as long as it lives.
-  using Charge = std::shared_ptr<void>;
 
   void accept();
   bool admit(Job& job, size_t length);
@@ -79,6 +89,9 @@ class JobServer {
   void count_unread(Job& job);
   void resume_paused();
   void finish(Job& job);
+  bool is_barred(const Batch& batch) const;
+  void send_unsent(const JobPtr& job);
+  void submit(const JobPtr& job, UnsentBatch unsent);
   void keep_open(Job& job, std::vector<Ino> inos);
   void share_undo();
   void refresh_space();
@@ -102,6 +115,8 @@ class JobServer {
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;
+  std::multiset<Ino> barred_files_;
+  std::set<JobPtr> barred_jobs_;  // those with unsent batches, which may have ended
   // Outlived by charges that the engine's callbacks hold.
   const std::shared_ptr<JobServer*> self_ = std::make_shared<JobServer*>(this);
   size_t charged_bytes_ = 0, unread_bytes_ = 0;

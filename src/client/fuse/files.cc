@@ -194,6 +194,7 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   const auto found = request.mount.handles.find(file->fh);
   AHEAD_TRY(found);
   Handle& handle = **found;
+  if (file->flags & O_DSYNC) handle.writes_synchronously = true;
   Status taken = handle.inode->report_loss_since(handle.earlier_losses);
   if (taken) {
     const auto call = file->writepage ? std::nullopt : call_of_write(request, handle);
@@ -236,6 +237,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   // The kernel names an owner by an address, which the next process may get as soon as this ends.
   const LockOwner owner{file->lock_owner};
   const auto releasing = handle.inode->announce_release(owner);
+  if (handle.writes) request.note_unsaved(handle.inode->ino());
   AHEAD_TRY(request.set_interruptible(Interruptible::when_cut_off));
   Status saved;
   if (handle.writes) {
@@ -244,6 +246,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
                 ? save(handle)
                 : handle.inode->report_loss_since(handle.earlier_losses);
   }
+  request.note_unsaved(Ino::none);
   if (!saved) request.mount.share.client().note_lost_writes(request.thread, saved.error().code);
   const Status unlocked = releasing ? release_locks(request.mount, handle, owner) : Status();
   return saved ? unlocked : saved;
@@ -252,6 +255,9 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
 Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  // The kernel sends this at the end of a synchronous write, whose bytes have been taken. After
+  // EINTR, its caller would write them again.
+  if (!(*handle)->writes_synchronously) AHEAD_TRY(request.set_interruptible(Interruptible::yes));
   (*handle)->inode->end_call(request.thread);
   // A job does this as it locks the file, and must then find what others on this machine have
   // written.
@@ -338,9 +344,9 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   }
   if (open && open->has_locks()) {
     AHEAD_TRY(request.walk().settle());
-    AHEAD_TRY(request.begin_change(ino));
+    AHEAD_TRY(request.await_servers(ino));
     AHEAD_TRY(
-        open->change(std::move(mutations),
+        open->change(request, std::move(mutations),
                      request.mount.share.client().held_locks().guards_of(request.thread, ino)));
   } else {
     AHEAD_TRY(request.change(std::move(mutations)));
@@ -360,7 +366,7 @@ void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.read = serve<read_bytes>;
   operations.write = serve<write_bytes>;
   operations.flush = serve<flush, Interruptible::no>;
-  operations.fsync = serve<synchronise>;
+  operations.fsync = serve<synchronise, Interruptible::if_killed>;
   operations.release = serve<release>;
   operations.lseek = serve<seek>;
   operations.fallocate = serve<allocate>;

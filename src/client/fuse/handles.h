@@ -34,7 +34,8 @@ struct Handle {
   std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it could be mapped for writing
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
   bool reads = false, writes = false;
-  bool direct = false;  // its writes pass by the page cache
+  bool direct = false;                             // its writes pass by the page cache
+  std::atomic<bool> writes_synchronously = false;  // it has, as with O_SYNC or RWF_SYNC
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.
   uint64_t earlier_losses = 0;
   std::mutex mutex;

@@ -304,13 +304,14 @@ void OpenInode::send_now() {
   send_unsent();
 }
 
-Status OpenInode::change(std::vector<Mutation> mutations, Guards guards) {
+Status OpenInode::change(Request& request, std::vector<Mutation> mutations, const Guards& guards) {
   StepWriter steps;
   for (Mutation& mutation : mutations) {
     mutation.time = share_.client().now();
     steps.add(mutation);
   }
-  const Result<Verdict> verdict = exchange(std::move(steps), std::move(guards));
+  const Result<Verdict> verdict =
+      request.deliver([&](Time expires) { return exchange(steps, guards, {}, expires); });
   AHEAD_TRY(verdict);
   if (passed(*verdict)) return {};
   return Error{first_error(*verdict)};
@@ -410,12 +411,13 @@ Status OpenInode::report_loss_since(uint64_t losses) {
 
 // Sends a batch that may fail, with no write before or behind it.
 Result<Verdict> OpenInode::exchange(StepWriter steps, Guards guards,
-                                    const std::function<void()>& if_passed) {
+                                    const std::function<void()>& if_passed, Time expires) {
   const Lock turn(turn_);
   Lock lock(mutex_);
   drain(lock);
   AHEAD_TRY(need_stream(lock));
   Batch batch = stream_->next(std::move(steps), std::move(guards));
+  batch.expires = expires;
   lock.unlock();
   Result<Verdict> verdict = share_.client().submit(std::move(batch));
   lock.lock();

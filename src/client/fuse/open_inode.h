@@ -60,7 +60,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // without a thread that nobody is, so that other clients need not wait for the rest.
   void end_call(std::optional<pid_t> thread = {});
   // Saves them in this stream, and gives them their time.
-  Status change(std::vector<Mutation> mutations, Guards guards);
+  Status change(Request& request, std::vector<Mutation> mutations, const Guards& guards);
   bool has_unsaved();
   void send_now();
   // Waits until every earlier write has been saved or has failed.
@@ -138,7 +138,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void on_verdict(const Result<Verdict>& verdict);
   void lose_stream();
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
-                           const std::function<void()>& if_passed = {});
+                           const std::function<void()>& if_passed = {}, Time expires = 0);
   Status unlock(const Mutation& request);
   Announcement announce_release_if(const std::function<bool(LockOwner, HandleId)>& is_released);
 

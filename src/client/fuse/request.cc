@@ -71,40 +71,67 @@ Walk& Request::walk() {
 }
 
 Status Request::set_interruptible(Interruptible interruptible) {
-  for (Interruptible was = interruptible_; was != Interruptible::too_late;) {
-    if (interruptible_.compare_exchange_weak(was, interruptible)) return {};
-  }
-  return Error{EINTR};
+  const std::lock_guard lock(mutex_);
+  if (interruptible_ == Interruptible::too_late) return Error{EINTR};
+  interruptible_ = interruptible;
+  return {};
 }
 
-Status Request::begin_change(Ino ino) {
-  // In an outage that is known, the caller waits here, where it can still be interrupted.
-  if (mount.share.client().is_cut_off()) {
-    const Result<Inode> answer = mount.share.inode(ino, true);
-    if (!answer && answer.error().code == EIO) return answer.error();
+Status Request::await_servers(Ino ino) {
+  if (!mount.share.client().is_cut_off()) return {};
+  const Result<Inode> answer = mount.share.inode(ino, true);
+  if (!answer && answer.error().code == EIO) return answer.error();
+  return {};
+}
+
+Result<Verdict> Request::deliver(const SendChange& send) {
+  const Client& client = mount.share.client();
+  const std::chrono::nanoseconds round_trip(client.round_trip());
+  for (std::chrono::nanoseconds life = 2s + 4 * round_trip;;) {
+    AHEAD_TRY(set_interruptible(Interruptible::no));
+    if (!client.batches_can_expire()) return send(0);
+    const Time expires = client.now() + life.count();
+    const Clock::time_point sent = Clock::now();
+    std::unique_lock lock(mutex_);
+    // We know the share's time to within a round trip, and so does each volume's sequencer.
+    may_be_changing_until_ = sent + life + round_trip + 500ms;
+    interruptible_ = Interruptible::when_cut_off;
+    lock.unlock();
+    Result<Verdict> verdict = send(expires);
+    if (!verdict || passed(*verdict) || first_error(*verdict) != Conflict::kExpired) return verdict;
+    // However slow the servers are, and whatever their clock says, it gets there in the end.
+    life = 2 * std::max<std::chrono::nanoseconds>(life, Clock::now() - sent);
   }
-  return set_interruptible(Interruptible::no);
 }
 
 Status Request::change(std::vector<Mutation> mutations) {
   const Mutation& first = mutations.front();
-  AHEAD_TRY(begin_change(first.folder == Ino::none ? first.ino : first.folder));
-  return walk().change(std::move(mutations));
+  AHEAD_TRY(await_servers(first.folder == Ino::none ? first.ino : first.folder));
+  return walk().change(std::move(mutations), std::bind_front(&Request::deliver, this));
+}
+
+void Request::note_unsaved(Ino file) {
+  const std::lock_guard lock(mutex_);
+  unsaved_ = file;
+  jobs_waiting_.reset();
 }
 
 bool Request::try_to_abandon() {
   constexpr uint64_t kStopping = bit(SIGINT) | bit(SIGQUIT) | bit(SIGTERM) | bit(SIGHUP);
-  const Client& client = mount.share.client();
-  Interruptible now = interruptible_;
-  if (now == Interruptible::no || (now == Interruptible::when_cut_off && !client.is_cut_off()))
+  Client& client = mount.share.client();
+  const uint64_t signals = pending_signals(thread);
+  std::unique_lock lock(mutex_);
+  const Interruptible now = interruptible_;
+  if (now == Interruptible::no || (now == Interruptible::when_cut_off && !client.is_cut_off()) ||
+      Clock::now() < may_be_changing_until_)
     return false;
   const bool may_stop =
       now != Interruptible::if_killed &&
       Clock::now() - started > 2s + 4 * std::chrono::nanoseconds(client.round_trip());
-  // The kernel turns a signal that will kill into SIGKILL.
-  if (!(pending_signals(thread) & (bit(SIGKILL) | (may_stop ? kStopping : 0))) ||
-      !interruptible_.compare_exchange_strong(now, Interruptible::too_late))
-    return false;
+  if (!(signals & (bit(SIGKILL) | (may_stop ? kStopping : 0)))) return false;
+  interruptible_ = Interruptible::too_late;
+  if (unsaved_ != Ino::none) jobs_waiting_ = client.keep_jobs_from(unsaved_);
+  lock.unlock();
   if (const fuse_req_t request = unanswered_.exchange(nullptr)) {
     fuse_req_interrupt_func(request, nullptr, nullptr);
     // Programs take EINTR from close for success.

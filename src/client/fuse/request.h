@@ -91,11 +91,17 @@ class Request {
 
   // EINTR if the request has been answered already. Its handler must then have no more effects.
   Status set_interruptible(Interruptible interruptible);
-  // Comes before a change to this inode is sent. That cannot be recalled, so from here on the
-  // caller waits for the verdict, whatever signals it gets.
-  Status begin_change(Ino ino);
-  // That, and then Walk::change.
+  // Comes before a change to this inode. In a known outage, the caller then waits with nothing
+  // sent.
+  Status await_servers(Ino ino);
+  // A change cannot be recalled, so it expires after some seconds, and is then sent again. Its
+  // caller can be let go only while the latest has expired, and gets EIO: it may have been made.
+  Result<Verdict> deliver(const SendChange& send);
+  // Those two, around Walk::change.
   Status change(std::vector<Mutation> mutations);
+  // If the caller is let go before the next call of this, jobs wait in its place for the writes to
+  // that file, which would otherwise land on top of theirs.
+  void note_unsaved(Ino file);
 
   // Calls one of the fuse_reply functions. False if the answer reached nobody.
   bool reply(auto function, auto... arguments) {
@@ -111,7 +117,11 @@ class Request {
 
  private:
   std::atomic<fuse_req_t> unanswered_;
-  std::atomic<Interruptible> interruptible_;
+  std::mutex mutex_;  // for the next four
+  Interruptible interruptible_;
+  Clock::time_point may_be_changing_until_;
+  Ino unsaved_ = Ino::none;
+  std::shared_ptr<void> jobs_waiting_;
   std::atomic<bool> interrupted_ = false;
   std::unique_ptr<Walk> walk_;
 };

@@ -59,7 +59,7 @@ Result<Space> Share::space(Ino ino, bool recent_will_do) {
   return *space;
 }
 
-std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards) {
+std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Time expires) {
   auto promise = std::make_shared<std::promise<Result<Verdict>>>();
   auto future = promise->get_future();
   auto stream = take_stream();
@@ -68,6 +68,7 @@ std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards) {
     return future;
   }
   Batch batch = stream->next(std::move(steps), std::move(guards));
+  batch.expires = expires;
   client_.submit(std::move(batch), [this, promise, stream = *stream](Result<Verdict> verdict) {
     if (verdict) {
       give_back(stream);

@@ -38,6 +38,11 @@ inline int first_error(const Verdict& verdict) {
   return verdict.conflicts.empty() ? EIO : verdict.conflicts.front().error;
 }
 
+// Sends a batch with that Batch::expires, and waits for its verdict.
+using SendChange = std::function<Result<Verdict>(Time expires)>;
+// Calls it until the batch has arrived in time: see Request::deliver.
+using DeliverChange = std::function<Result<Verdict>(const SendChange&)>;
+
 class Share {
  public:
   explicit Share(Client& client) : client_(client), cache_(client.cache()), user_(client.user()) {}
@@ -59,7 +64,7 @@ class Share {
   Result<Space> space(Ino ino, bool recent_will_do);
 
   // Sends one batch, in no order with any other.
-  std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {});
+  std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {}, Time expires = 0);
 
   Result<Stream> take_stream();
   // It must hold no lock, await no verdict and have met no error.

@@ -216,7 +216,7 @@ Result<size_t> Walk::settle_with(std::span<const Guess> more) {
   return verdict->conflicts.front().step - (guesses.size() - more.size());
 }
 
-Status Walk::change(std::vector<Mutation> mutations) {
+Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& deliver) {
   guess_dot_dots();
   if (std::exchange(doomed_, false) || open_guesses_.is_unwalked() ||
       open_guesses_.is_suspect(mutations[0].ino)) {
@@ -235,7 +235,8 @@ Status Walk::change(std::vector<Mutation> mutations) {
       mutation.time = share_.client().now();
       steps.add(mutation);
     }
-    return share_.submit(std::move(steps), share_.client().held_locks().guards_of(thread_)).get();
+    const Guards guards = share_.client().held_locks().guards_of(thread_);
+    return deliver([&](Time expires) { return share_.submit(steps, guards, expires).get(); });
   };
   Result<Verdict> verdict = submit();
   // The kernel walks again only once, so that is saved for a victim that has been moved.

@@ -56,7 +56,7 @@ class Walk {
   // Confirms the open guesses.
   Status settle();
   // Saves the mutations if the open guesses hold. Gives them their time.
-  Status change(std::vector<Mutation> mutations);
+  Status change(std::vector<Mutation> mutations, const DeliverChange& deliver);
   // Whether the kernel may have begun the path again already, and would pass ESTALE to the caller.
   bool may_be_last() const { return careful_; }
   // The error on which the kernel walks the path once more.

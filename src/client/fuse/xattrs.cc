@@ -69,10 +69,10 @@ Status put(Request& request, Ino ino, const char* name, std::optional<std::strin
       StepWriter steps;
       steps.add(guess_about(*inode, Aspect::access));
       steps.add(change);
-      AHEAD_TRY(request.begin_change(ino));
+      AHEAD_TRY(request.await_servers(ino));
+      const Guards guards = share.client().held_locks().guards_of(request.thread);
       const Result<Verdict> verdict =
-          share.submit(std::move(steps), share.client().held_locks().guards_of(request.thread))
-              .get();
+          request.deliver([&](Time expires) { return share.submit(steps, guards, expires).get(); });
       if (!verdict) return Error{EIO};
       return passed(*verdict) ? Status() : Error{first_error(*verdict) ?: ERESTART};
     });

@@ -291,6 +291,9 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
   } else if (batch.after != 0 && batch.after != std::max(applied, latest.passed)) {
     judgement.verdict.outcome = Outcome::skipped;
     add_alone(counters_.batches_skipped, 1);
+  } else if (batch.expires != 0 && time_of_day_ > batch.expires) {
+    judgement.verdict.outcome = Outcome::failed;
+    judgement.verdict.conflicts = {{0, Conflict::kExpired}};
   } else if (const Status tried = try_when_admitted(caller, batch, judgement, attempt); !tried) {
     return refuse(tried.error().message);
   } else if (attempt.progress.kind != Progress::Kind::done) {

@@ -89,15 +89,18 @@ struct Batch {
   std::vector<PastRead> leased_reads;
   // If it passes, please keep its guesses true for this long: see server/sequencer/holds.h.
   Time hold = 0;
+  // If not 0, it fails with Conflict::kExpired once the share's time of day is later than this. So
+  // a client that is cut off knows when a change that it has sent can no longer be made.
+  Time expires = 0;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
-  AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold)
+  AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires)
 };
 
 inline Batch without_steps(const Batch& batch) {
   return {batch.stream,   batch.id,           batch.after, {},
           batch.guards,   batch.leases,       batch.date,  batch.dated_steps,
-          batch.crossing, batch.leased_reads, batch.hold};
+          batch.crossing, batch.leased_reads, batch.hold,  batch.expires};
 }
 
 // A step that the server would not accept.
@@ -106,6 +109,7 @@ struct Conflict {
   // could tell that the step did not happen at the date. With the second, the sequencer cannot say
   // as yet, or not of that date. Either way the batch may pass with a later one.
   static constexpr int32_t kLate = ETIME, kTooEarly = ETIMEDOUT;
+  static constexpr int32_t kExpired = EKEYEXPIRED;  // see Batch::expires
 
   bool is_about_date() const { return error == kLate || error == kTooEarly; }
 
