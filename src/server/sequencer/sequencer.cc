@@ -49,6 +49,7 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
   if (options.last > 0 && options.founding != FoundingId::none &&
       options.founding != lineage_.founding)
     skip_lost_numbers();
+  wall_turns_.number_from(static_cast<uint64_t>(options.epoch));
   if (options.table) manage_volumes(state_, {WriteVolumeTable{*options.table, true}});
   log_term();
 }

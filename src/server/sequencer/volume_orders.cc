@@ -28,7 +28,8 @@ void propose(StateCache& state, WallTurns& turns, uint32_t uid, Ino folder, cons
   if (present.stage == Stage::over) {
     if (!turns.ask(uid, owns)) return;
     turns.leave(uid);
-    state.change(wall_change_key()) = WallChange{present.number + 1, Stage::proposed, folder, wall};
+    state.change(wall_change_key()) =
+        WallChange{turns.number_after(present.number), Stage::proposed, folder, wall};
   } else if (present.folder != folder || present.wall != wall) {
     wait_in_line(state, turns, uid, owns);
   }

@@ -20,6 +20,11 @@ class WallTurns {
  public:
   void tick(Time now) { now_ = now; }
 
+  // The volumes below ignore numbers that they have had. A single server's epoch is the time of
+  // day, so starting from that keeps them rising even if its disk has gone back.
+  void number_from(uint64_t epoch) { least_number_ = epoch; }
+  uint64_t number_after(uint64_t number) const { return std::max(number + 1, least_number_); }
+
   // Puts the user in line, unless he is. Returns whether he is at its head.
   bool ask(uint32_t uid, bool owns);
   void leave(uint32_t uid);
@@ -34,6 +39,7 @@ class WallTurns {
   };
 
   Time now_ = 0;
+  uint64_t least_number_ = 0;
   std::deque<Waiter> line_;
   uint64_t awaited_ = 0;  // its number
   Time awaited_since_ = 0;
