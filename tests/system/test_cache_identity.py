@@ -4,10 +4,12 @@ import os
 import signal
 import textwrap
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
 from harness import PYTHON, eventually, local
+from operator_rig import ends_within
 from test_directory import ALICE, PROJECT, Directory
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
@@ -155,3 +157,30 @@ def test_a_job_that_was_suspended_while_its_client_restarted_prints_no_other_fil
             os.kill(pid, signal.SIGCONT)
         time.sleep(0.2)
     assert job.finish(None).output in ("", "".join(f"a{number:09}\n" for number in range(200001, 200005)))
+
+
+@pytest.mark.lab(servers=2, groups=2, leases=False)
+@pytest.mark.known_bug("historyb5")
+def test_guesses_are_not_confirmed_by_way_of_another_volume_after_theirs_has_gone_back(lab):
+    """Only its own connection to a volume tells a client that this has gone back in time. Alice cannot connect to it, and
+    the root volume has her guesses checked there by their versions alone, which Bob's change has reached again."""
+    lab.volume("create", "chip", group=2)
+    alice = lab.client("alice", rtt="20ms")
+    alice.daemon("stop")
+    port = tomllib.loads((alice.folder / "client.toml").read_text())["servers"][1].split(":")[1]
+    local(f"gcc -shared -fPIC -o firewall.so {PROGRAMS}/firewall.c", lab.scratch)
+    lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/firewall.so", f"FIREWALL={lab.scratch}/closed", f"FIREWALL_PORT={port}"]
+    alice.daemon("start")
+    lab.launcher = []
+    alice.plain("echo monday >chip/f; touch copy")
+    data, copy = lab.folder / "server-2/data", lab.scratch / "copy"
+    lab.server(2, "stop"), local(f"cp -a {data} {copy}"), lab.server(2, "start")
+    alice.plain("echo lost >chip/f")
+    work = "exec 3>copy; read word <chip/f; echo $word >&3"
+    alice.run(work)
+    (lab.scratch / "closed").touch()
+    lab.server(2, "stop"), local(f"rm -r {data}; mv {copy} {data}"), lab.server(2, "start")
+    bob = lab.client("bob")
+    bob.plain("echo good >chip/f; : >copy")
+    ends_within(alice.start(work), 10)
+    assert bob.plain("cat copy").output in ("", "good\n")
