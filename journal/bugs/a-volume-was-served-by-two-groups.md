@@ -12,7 +12,7 @@ root volume takes a later one, with its revocations. After a new founding it wai
 table to a server that has an older one. A volume that was made in the lost time gets its name back from `volume create`.
 
 **Cost.** In a share with volumes, a server of the first group starts serving one round of questions later: 0.3 s if any
-server is silent. After a new founding the first group is down until every other has answered, or its servers are restarted.
+server is silent. After a new founding the first group is down until every other has answered.
 
 **Test.** `test_a_volume_is_not_served_from_two_groups_after_a_new_founding` and
 `test_a_new_founding_waits_to_hear_what_the_other_groups_know` in `test_new_foundings.py`.

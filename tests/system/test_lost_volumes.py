@@ -187,3 +187,27 @@ def test_a_store_that_turns_up_is_preferred_to_a_lost_volumes_longer_one(lab):
     disk.rename(data(lab, 1) / "volumes")
     found_again()
     assert fresh_client(lab, settings=HASTY).plain("cat chip/f").output == "precious\n"
+
+
+@pytest.mark.lab(servers=3)
+def test_a_lost_volume_can_be_restored_after_a_further_founding(lab):
+    """By then its stores have entries, but no root. No log may begin after those, since nobody would have a store for it."""
+    def found_again():
+        for number in 1, 2, 3:
+            shutil.rmtree(data(lab, number) / "cluster")
+            (data(lab, number) / "found").touch()
+        lab.server("all", "start")
+        eventually(lambda: all(health(lab, number).endswith("is lost\n") for number in (1, 2, 3)))
+
+    lab.volume("create", "chip")
+    fresh_client(lab).plain("echo precious >chip/f")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lab.server("all", "stop")
+    for number in 1, 2, 3:
+        shutil.rmtree(data(lab, number) / "volumes")
+    found_again()
+    ahead(f"user revoke {lab.folder} 7000000000000000000 --unlisted")  # an entry in every volume
+    lab.server("all", "stop")
+    found_again()
+    ahead(f"restore {lab.folder} file --volume chip --patience 15s", lab.scratch)
+    assert fresh_client(lab, settings=HASTY).plain("cat chip/f").output == "precious\n"

@@ -170,6 +170,10 @@ def found_again(lab, servers=(1, 2, 3)):
     lab.server(",".join(map(str, servers)), "start")
 
 
+def await_founders(lab):
+    eventually(lambda: not any((data(lab, number) / "found").exists() for number in (1, 2, 3)))
+
+
 def go_back_in_time(lab, lost_work):
     """Server 3 misses that work and survives. Returns the disks of servers 1 and 2, which had been taken for lost."""
     await_spare(lab.folder / "server-1", 1)
@@ -242,7 +246,8 @@ def test_two_disks_from_before_a_new_founding_do_not_outvote_the_third(lab):
 
 
 @pytest.mark.lab(servers=6, groups=2)
-def test_a_new_founding_waits_to_hear_what_the_other_groups_know(lab):
+@pytest.mark.parametrize("restarted", [False, True])
+def test_a_new_founding_waits_to_hear_what_the_other_groups_know(lab, restarted):
     def lost_work():
         lab.volume("move", "chip", group=2)
         lab.volume("create", "board", group=2)
@@ -254,6 +259,10 @@ def test_a_new_founding_waits_to_hear_what_the_other_groups_know(lab):
     lab.server("4,5,6", "kill")
     found_again(lab)
     eventually(lambda: "until it has heard from group 2" in log(lab, 3))
+    if restarted:
+        await_founders(lab)
+        lab.server("1,2,3", "kill"), lab.server("1,2,3", "start")
+        eventually(lambda: log(lab, 3).count("until it has heard from group 2") == 2)
     assert "served" not in ahead(f"volume list {lab.folder}").output
     lab.server("4,5,6", "start")
     assert "had lost its name" in lab.volume("create", "board").output
@@ -281,3 +290,68 @@ def test_a_single_server_with_an_older_disk_spoils_nothing_in_other_groups(lab, 
     else:
         bob.plain(save)
     assert fresh_client(lab).plain("cat chip/ann chip/bob").output == "ann\nbob\n"
+
+
+@pytest.mark.lab(servers=6, groups=2)
+def test_the_operator_can_end_the_wait_for_a_group_that_is_gone(lab):
+    lab.volume("create", "chip", group=1)
+    fresh_client(lab).plain("echo saved >chip/f")
+    lab.server("all", "stop")
+    found_again(lab)
+    eventually(lambda: all("until it has heard from group 2" in log(lab, number) for number in (1, 2, 3)))
+    await_founders(lab)
+    lab.server("1,2,3", "stop")
+    for number in 1, 2, 3:
+        (data(lab, number) / "cluster/founder").unlink()
+    lab.server("1,2,3", "start")
+    assert fresh_client(lab).plain("cat chip/f").output == "saved\n"
+
+
+@pytest.mark.lab(servers=3)
+def test_a_longer_store_from_an_earlier_founding_does_not_replace_what_was_saved_since(lab):
+    lab.volume("create", "chip")
+    old, _ = go_back_in_time(lab, lambda: fresh_client(lab).plain("for i in $(seq 50); do echo lost | tee -a f >>chip/f; done"))
+    found_again(lab)
+    fresh_client(lab).plain("echo saved | tee f >chip/f")
+    await_spare(lab.folder, 1)
+    lab.server("all", "stop")
+    shutil.rmtree(data(lab, 1))
+    old.rename(data(lab, 1))
+    found_again(lab)
+    assert fresh_client(lab).plain("cat f chip/f").output == "saved\n" * 2
+    eventually(lambda: len(list(data(lab, 1).glob("**/store.set-aside-*"))) == 2)
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_folder_above_a_volume_can_be_closed_after_a_single_server_has_gone_back(lab):
+    """The volume has a copy of the folder's mode, and ignores changes whose numbers it has had."""
+    root = lab.client("root", user="0:0")
+    root.plain("chmod 755 .; mkdir -m 755 projects")
+    lab.volume("create", "projects/chip", group=2)
+    number = root.plain("cd projects/chip; echo secret >f; chmod 644 f; stat -c %i f").output.strip()
+    lab.server(1, "stop"), local(f"cp -a {data(lab, 1)} copy", lab.scratch), lab.server(1, "start")
+    root.plain("chmod 775 projects; chmod 755 projects")
+    lab.server(1, "kill")
+    local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
+    lab.server(1, "start")
+    read = f"cat .ahead-inodes/{number}"
+    assert fresh_client(lab, user="1002:1002").plain(read).output == "secret\n"
+    fresh_client(lab, user="0:0").plain("chmod 700 projects")
+    assert fresh_client(lab, user="1002:1002").plain(read, status=None).output == ""
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.known_bug("historyb7")
+def test_a_single_server_with_an_older_disk_saves_nothing_in_a_volume_that_has_moved_away(lab):
+    """Only the other group could tell it of the move, and that is down. It serves its old copy, and deletes that, with all
+    that has been saved there since, once the other group is back."""
+    lab.volume("create", "chip", group=1)
+    lab.server(1, "stop"), local(f"cp -a {data(lab, 1)} copy", lab.scratch), lab.server(1, "start")
+    lab.volume("move", "chip", group=2)
+    lab.server("all", "kill")
+    local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
+    lab.server(1, "start")
+    saved = fresh_client(lab, settings=["patience = '20s'"]).plain("echo saved | dd of=chip/f conv=fsync", status=None)
+    lab.server(2, "start")
+    eventually(lambda: not (data(lab, 1) / "volumes/volume-1-0").exists())
+    assert saved.status != 0 or fresh_client(lab).plain("cat chip/f", status=None).output == "saved\n"

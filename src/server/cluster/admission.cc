@@ -89,9 +89,11 @@ Admission judge_founding(const PeerView& view, bool runs_member) {
   const bool all_here = std::ranges::all_of(view.membership().members, [&](const Member& member) {
     return view.find(member.id) && view.find(member.id)->store_open;
   });
-  // New members that start together each wait a second for every other, so they take turns.
+  // New members that start together each wait a second for every other, so they take turns. One
+  // that has done its part and been restarted starts its member only once the rest have done
+  // theirs.
   const bool my_turn = !runs_member || std::ranges::all_of(view.heard, [&](const Report& peer) {
-    return peer.id > view.self.id || peer.member_made;
+    return peer.id > view.self.id || peer.member_made || peer.trusted;
   });
   if (all_here && my_turn) return {resume};
   return {wait, "every server must be up to found the cluster"};
@@ -99,15 +101,18 @@ Admission judge_founding(const PeerView& view, bool runs_member) {
 
 LogPoint newest_store(const PeerView& view) {
   // The store of a lost volume has no root, and yet grows by an entry with each sequencer.
-  const auto merit = [](const Report& server) {
-    return std::pair(
-        server.applied > 0 && (server.opened_at || server.newest_version < kLineageVersion),
-        server.applied);
+  const auto has_root = [](const Report& server) {
+    return server.applied > 0 && (server.opened_at || server.newest_version < kLineageVersion);
+  };
+  // One from before the last founding may be longer, and still lacks all that was saved since.
+  const auto merit = [&](const Report& server) {
+    return std::tuple(has_root(server), server.store_foundings, server.applied);
   };
   const Report* newest = &view.self;
   for (const Report& peer : view.heard) {
     if (peer.store_open && merit(peer) > merit(*newest)) newest = &peer;
   }
+  if (!has_root(*newest)) return {};
   return {newest->opened_at.value_or(LogPoint{}).term, newest->applied};
 }
 

@@ -32,7 +32,8 @@ bool others_work(const PeerView& view);
 // waits for it.
 std::string why_no_majority(const PeerView& view);
 
-// Where the newest of the open stores is. The others will copy it.
+// Where the newest of the open stores is. The others will copy it. If none has a root, the log
+// begins with nothing.
 LogPoint newest_store(const PeerView& view);
 // Where a volume's log is to begin, or nothing if a server that is not heard may have a newer
 // store.

@@ -26,6 +26,7 @@ void ClusterLog::start(Position applied, LogListener& listener) {
   context_.peers.publish([&](Report& self) {
     self.store_open = true;
     self.opened_at = origin_.has_root ? std::optional(origin_.point) : std::nullopt;
+    self.store_foundings = origin_.foundings;
     self.applied = applied;
     self.released = 0;
   });

@@ -17,6 +17,7 @@ class ClusterLog final : public Log {
   struct Origin {
     LogPoint point;
     FoundingId founding{};  // see LineageRow
+    uint64_t foundings = 0;
     bool has_root = false;
   };
 

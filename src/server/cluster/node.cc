@@ -23,6 +23,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kUpkeepInterval = 500ms;
 constexpr uint64_t kLeastSpareBytes = 16 * kMiB;  // that a copy leaves for etcd and the blobs
+constexpr char kFounderFile[] = "/founder";       // see Node::founded_on()
 
 // The members of servers that say theirs is up, this server's own first.
 std::vector<std::string> live_members(const ClusterConfig& config, const PeerView& view) {
@@ -64,8 +65,7 @@ struct Node::Parts {
 
   const ClusterConfig& config = options.config;
   const std::string folder = options.data + "/cluster";
-  const bool is_founder =
-      recalled.mark == 0 && ::access((options.data + "/" + kFoundFile).c_str(), F_OK) == 0;
+  const bool is_founder = ::access((folder + kFounderFile).c_str(), F_OK) == 0;
   Peers peers{config, peer_tls, recalled};
   Parts& host = options.host ? *options.host->parts_ : *this;
   etcd::Client own_etcd{etcd_credentials, [this] { return live_members(config, peers.view()); }};
@@ -280,6 +280,8 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
   const auto doubt =
       options.host ? std::string() : IncarnationFile::recall(folder + "/memory", self);
   AHEAD_TRY(doubt);
+  if (self.mark == 0 && ::access((options.data + "/" + kFoundFile).c_str(), F_OK) == 0)
+    AHEAD_TRY(replace_file(folder + kFounderFile, ""));
   std::tie(self.tip_term, self.tip_index) = etcd::read_tip(folder + "/etcd");
   if (self.tip_index > 0)
     log_info("its etcd member's log ends at ", self.tip_index, ", in term ", self.tip_term);
@@ -327,6 +329,8 @@ Result<Position> Node::founded_on() {
   return control->founding.start.position;
 }
 
+Status Node::finish_founding() { return remove_tree(parts_->folder + kFounderFile); }
+
 std::vector<std::string> Node::client_addresses() const {
   const PeerView view = parts_->peers.view();
   std::vector<std::string> addresses;
@@ -351,7 +355,8 @@ std::unique_ptr<Log> Node::open_log(Store& store) {
   store.mend_from([this](const Hash& hash) { return borrow_chunk(parts_->peers, hash); });
   const auto share = store.latest().get(share_key());
   const bool has_root = share && store.latest().get(inode_key(root_of(share->volume)));
-  const ClusterLog::Origin origin{store.point(), store.founding(), has_root};
+  const uint64_t foundings = store.latest().get(lineage_key()).value_or(LineageRow{}).foundings;
+  const ClusterLog::Origin origin{store.point(), store.founding(), foundings, has_root};
   auto log = std::make_unique<ClusterLog>(parts_->context, origin,
                                           std::bind_front(&Store::has_stuck_read, &store), [this] {
                                             parts_->set_log(nullptr, nullptr);

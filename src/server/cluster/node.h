@@ -53,9 +53,10 @@ class Node {
   bool has_caught_up() const;
   bool votes() const;
 
-  // How many entries the store had that this server has helped to found its group on since it
-  // started. 0 if it has not, and an error while it is still at it.
+  // How many entries the store had that this server has helped to found its group on. 0 if it has
+  // not, and an error while it is still at it. A restart changes nothing until finish_founding().
   Result<Position> founded_on();
+  Status finish_founding();
   // Of all the members; none unless they all answer.
   std::vector<std::string> client_addresses() const;
 

@@ -74,7 +74,7 @@ void Sequencer::log_term() {
   if (state_.open_bytes() > kEntryTargetBytes / 2) state_.close_entry();
   if (terms.size() == kMaxRememberedTerms) terms.erase(terms.begin());
   terms.push_back({options_.term, state_.open_position()});
-  lineage_.founding = options_.founding;
+  lineage_.foundings += std::exchange(lineage_.founding, options_.founding) != options_.founding;
   state_.change(lineage_key()) = lineage_;
   state_.keep();
   state_.close_entry();  // so that it comes ahead of a move's freeze, however soon that is

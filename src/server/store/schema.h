@@ -85,9 +85,11 @@ struct LineageRow {
   }
 
   std::vector<Term> terms;
-  FoundingId founding{};  // of the log in which the last of them began
+  FoundingId founding{};   // of the log in which the last of them began
+  uint64_t foundings = 0;  // how often that has changed
 
   AHEAD_FIELDS(terms, founding)
+  AHEAD_ADDED_FIELDS(foundings)
 };
 
 // A folder that holds names of an inode.

@@ -196,9 +196,11 @@ Status Host::keep_residents(std::stop_token stop) {
             [](Server& server, Store&) { return server.note_table(), Status(); });
       }
     }
-    if (may_serve && !std::exchange(is_serving, true))
+    if (may_serve && !std::exchange(is_serving, true)) {
+      if (premises_.node) AHEAD_TRY(premises_.node->finish_founding());
       std::ignore =
           base_->with_server([](Server& server, Store&) { return server.note_table(), Status(); });
+    }
     if (may_serve) match(*saved);
     if (may_serve && saved->version > 0 && Clock::now() >= next_tidying) {
       remove_obsolete(*saved);

@@ -79,6 +79,15 @@ TEST(Admission, AServerThatHasRunFoundsNothing) {
   EXPECT_EQ(judge_founding(view, true).verdict, rejoin);
 }
 
+TEST(Admission, AFoundingGoesOnThoughAllWereKilledWhenOnlyOneHadFinished) {
+  const Report finished{.id = 1, .trusted = true, .mark = 1, .store_open = true};
+  PeerView view = view_of(3, {finished, {.id = 3, .founding = true, .store_open = true}});
+  view.self.id = 2, view.self.trusted = false, view.self.mark = 0;
+  EXPECT_EQ(judge_founding(view, true).verdict, resume);
+  view.heard[0] = {.id = 1, .founding = true, .store_open = true};
+  EXPECT_EQ(judge_founding(view, true).verdict, wait);
+}
+
 TEST(Trimming, WaitsForLaggardsUpToALimit) {
   PeerView view = view_of(3, {holding(2, 80)});
   view.self.released = 90;

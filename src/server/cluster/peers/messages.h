@@ -65,6 +65,7 @@ struct Report {
   FoundingId founding_id{};
   bool has_no_past = false;           // its disk was empty, and it has yet to hear of any founding
   std::optional<LogPoint> opened_at;  // where its store was, for a log that is to be founded on it
+  uint64_t store_foundings = 0;       // that store's LineageRow::foundings
 
   // Whether its own disk has the whole share as of `position`, content included. One that votes may
   // not: its etcd member runs while it copies a store.
@@ -80,7 +81,8 @@ struct Report {
   AHEAD_FIELDS(id, client_address, membership, trusted, founding, mark, sightings, tip_term,
                tip_index, admitted, member_made, member, votes, informed, epoch, leading, sequencer,
                full, store_open, head, applied, released, trouble, newest_version, cluster_version)
-  AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at)
+  AHEAD_ADDED_FIELDS(disk_probes, lacks_volumes, volume_laps, founding_id, has_no_past, opened_at,
+                     store_foundings)
 };
 
 struct Nothing {
