@@ -49,11 +49,19 @@ Result<Survey> Survey::take(const std::string& folder, GroupId group) {
   }
   const auto tls = strongest_tls(folder);
   AHEAD_TRY(tls);
-  return take(*tls, std::move(addresses));
+  const auto groups = groups_in(folder);
+  AHEAD_TRY(groups);
+  std::set<ServerId> others;
+  for (const auto& [other, ids] : *groups) {
+    if (other != group) others.insert(ids.begin(), ids.end());
+  }
+  return take(*tls, std::move(addresses), std::move(others));
 }
 
-Result<Survey> Survey::take(std::shared_ptr<Tls> tls, std::set<std::string> peer_addresses) {
+Result<Survey> Survey::take(std::shared_ptr<Tls> tls, std::set<std::string> peer_addresses,
+                            std::set<ServerId> of_other_groups) {
   Survey survey;
+  survey.of_other_groups_ = std::move(of_other_groups);
   survey.addresses_ = std::move(peer_addresses);
   survey.caller_ = std::make_unique<Caller>(std::move(tls));
   AHEAD_TRY(survey.refresh());
@@ -120,7 +128,8 @@ Status Survey::refresh() {
   reports_.clear();
   for (const auto& report : caller_->reports(asked, 2s)) {
     if (!report) errors += "\n  " + report.error().message;
-    if (!report) continue;
+    // A machine that has left this group may have joined another, at the same address.
+    if (!report || of_other_groups_.contains(report->id)) continue;
     if (report->membership.version >= membership_.version) membership_ = report->membership;
     reports_[report->id] = *report;
   }

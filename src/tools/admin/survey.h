@@ -14,7 +14,8 @@ class Survey {
  public:
   // ENOENT if the folder has no server of that group, or only a single one without peers.
   static Result<Survey> take(const std::string& folder, GroupId group);
-  static Result<Survey> take(std::shared_ptr<Tls> tls, std::set<std::string> peer_addresses);
+  static Result<Survey> take(std::shared_ptr<Tls> tls, std::set<std::string> peer_addresses,
+                             std::set<ServerId> of_other_groups = {});
   // The groups that the folder has servers of, and the ids that those have or had.
   static Result<std::map<GroupId, std::set<ServerId>>> groups_in(const std::string& folder);
 
@@ -41,6 +42,7 @@ class Survey {
   Status refresh();
 
   std::unique_ptr<Caller> caller_;
+  std::set<ServerId> of_other_groups_;
   std::set<std::string> addresses_;
   Membership membership_;
   std::map<ServerId, Report> reports_;
