@@ -62,7 +62,7 @@ print("done")
 
 
 @pytest.mark.parametrize("call", ["write", "lock"])
-@pytest.mark.known_bug("e5")
+@pytest.mark.known_bug("e5", race=True)
 def test_the_supervisor_does_not_abort_at_the_users_limit_on_processes(lab, call):
     """A program starts workers until fork gives EAGAIN, and then writes or locks a temporary file. The supervisor aborts with "terminate called
     after throwing an instance of 'std::system_error'". It starts threads as it first needs them (Worker::Worker, src/run/supervisor/output/worker.cc:8,
