@@ -6,10 +6,11 @@ import pytest
 from .lab import BIN
 
 
-def cases_of(part, known_bugs=()):
+def cases_of(part, known_bugs=(), unsanitized=()):
     """The parameters `program` and `case` for each case of the program PART_test.
 
-    `known_bugs` gives the ids of the open bugs that cases show, by the cases' names."""
+    `known_bugs` gives the ids of the open bugs that cases show, by the cases' names. Cases whose names end in one of
+    `unsanitized` get that mark."""
     program = BIN.parent / "tests" / f"{part}_test"
     suite = None
     for line in subprocess.check_output([program, "--gtest_list_tests"], text=True).splitlines():
@@ -17,6 +18,7 @@ def cases_of(part, known_bugs=()):
         if line.startswith(" "):
             case = suite + name
             marks = [pytest.mark.known_bug(known_bugs[case])] if case in known_bugs else []
+            marks += [pytest.mark.unsanitized] if case.endswith(unsanitized) else []
             yield pytest.param(program, case, id=f"{part}:{case}", marks=marks)
         else:
             suite = name
