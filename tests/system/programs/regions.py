@@ -57,7 +57,7 @@ def passes_a_guess(kind, how):
         header.readinto(memoryview(pages)[100:111])
     if how == "spawns":
         subprocess.run("true")
-    pages[SIZE - 1] = pages[0] = pages[0] + 1
+    pages[0] = pages[SIZE - 1] = pages[0] + 1  # from left to right, so the flag comes last
     told.release(), os.read(0, 1), os.write(go, b"."), os.waitpid(listener, 0), os.kill(bystander, signal.SIGKILL)
 
 
