@@ -1,0 +1,17 @@
+# A call on the mount gave ESTALE while folders were being moved
+
+Bug: mount2 (open)
+
+**How it showed.** Six programs on two clients made, moved and removed the same folders, and one `rmdir` failed with `ESTALE`,
+which a local disk never gives. It showed in 2 of about 40 runs of 9,000 calls. Commit 6784f15 passed 36 runs, though the same
+error had been seen there under another load.
+
+**Cause.** Not found. The kernel walks a path again only once after `ESTALE`. The fixes of m20 and p1 both give that error in
+more cases, and may have made this likelier.
+
+**Fix.** None yet.
+
+**Cost.** None.
+
+**Test.** `test_racing_clients_get_only_the_errors_of_a_local_disk` in `tests/system/test_mount_sharing.py`, which is an
+expected failure when it meets this error, and still fails on any other.
