@@ -80,6 +80,9 @@ struct Identity {
   void regroup(const Identity& now);
 };
 
+// Sixty-four of these make a set of groups that may err only towards having too many.
+constexpr uint64_t bit_of_group(uint32_t group) { return uint64_t{1} << group % 64; }
+
 struct stat to_stat(const Inode& inode, dev_t device);
 
 }  // namespace ahead::inline fs

@@ -46,12 +46,9 @@ def test_a_file_whose_folder_is_being_closed_is_never_said_to_be_missing(lab, wa
 
 @pytest.mark.lab(settings=['directory_refresh = "400ms"'])
 @pytest.mark.parametrize("change", ["add", "delete"])
-@pytest.mark.known_bug("p2")
 def test_a_job_goes_by_the_groups_that_its_user_has_when_the_link_is_back(lab, directory, change):  # noqa: F811
     """P1, P10, P91. A user joins or leaves a group while their link is cut. Long after `directory_refresh`, a job opens that group's
-    file. It is refused though the user has joined, or shown the cached content though they have left; the plain mount, which is the
-    control, is right. The job judges rights by the groups that it last heard of (src/run/runtime/vfs/path.cc:194), guesses only the
-    inode's version, and undoes nothing when it hears of new groups (src/run/supervisor/supervisor.cc:233)."""
+    file. It must get in if the user has joined, and not be shown the cached content if they have left. The plain mount is the control."""
     before, after = ("EACCES", "notes") if change == "add" else ("notes", "EACCES")
     if change == "delete":
         directory.project("add")

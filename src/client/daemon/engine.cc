@@ -34,21 +34,24 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                Cache& cache, std::function<void()> on_news)
     : cache_(cache),
       on_news_(std::move(on_news)),
-      router_(io,
-              {.tls = std::move(tls),
-               .servers = config.servers,
-               .patience = config.patience,
-               .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
-               .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
-               .on_leases = [this](VolumeId volume,
-                                   const LeaseNews& news) { read_leases_.receive(volume, news); },
-               .on_trouble = on_news_,
-               .discover_servers = config.discover_servers,
+      router_(io, {.tls = std::move(tls),
+                   .servers = config.servers,
+                   .patience = config.patience,
+                   .on_welcome = [this](const Welcome& welcome) { return on_welcome(welcome); },
+                   .on_changes = [this](Changes changes) { on_changes(std::move(changes)); },
+                   .on_leases =
+                       [this](VolumeId volume, const LeaseNews& news) {
+                         follow_a_live_link();
+                         read_leases_.receive(volume, news);
+                       },
+                   .on_trouble = on_news_,
+                   .discover_servers = config.discover_servers,
 
-               .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
-               .packer = &packer_,
-               .wants_office_keys = !config.office_cache.empty(),
-               .seen_earlier = cache.saved_points()}),
+                   .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
+                   .doubts_about = std::bind_front(&GroupHistory::doubts_about, &groups_),
+                   .packer = &packer_,
+                   .wants_office_keys = !config.office_cache.empty(),
+                   .seen_earlier = cache.saved_points()}),
       office_(io, config.office_cache),
       route_(router_, office_, cache),
       cache_filler_(cache),
@@ -106,17 +109,16 @@ Status Engine::on_welcome(const Welcome& welcome) {
   log_info("connected to ", address_of(volume, link.sequencer()));
   const std::string cluster = encode(welcome.cluster), owner = cluster + encode(welcome.user);
   if (owner_.empty()) {
-    user_ = welcome.user;
+    user_ = told_ = welcome.user;
     cache_.restore(owner_ = owner);
     begin_checking_cache();
   } else if (!owner_.starts_with(cluster) || welcome.user.uid != user_.uid) {
     return Error{EIO, "the servers now hold another share, as after a restore: restart the client"};
   } else if (owner != owner_) {
-    log_info("the user's groups have changed");
-    user_.regroup(welcome.user);
     cache_.set_owner(owner_ = owner);
-    on_news_();
   }
+  welcomed_as_[volume] = welcome.user;
+  take_groups_from(volume);
   if (welcome.has_gone_back && unchecked_.contains(volume))
     log_warning("volume ", uint32_t(volume),
                 " has lost changes that the cache had seen: forgetting it");
@@ -143,6 +145,28 @@ Status Engine::on_welcome(const Welcome& welcome) {
   if (welcome.version < kExpiryVersion) ignoring_expiry_.insert(volume);
   batches_can_expire_ = ignoring_expiry_.empty();
   return {};
+}
+
+void Engine::take_groups_from(VolumeId volume) {
+  const Identity& now = welcomed_as_.at(groups_from_ = volume);
+  if (now == told_) return;
+  log_info("the user's groups have changed");
+  groups_.note_change(std::exchange(told_, now), now);
+  user_.regroup(now);
+  read_leases_.note_groups(groups_.generation());
+  on_news_();
+}
+
+// Each server asks the directory in its own time. One that was behind may have gone down before it
+// could say so, and its word must not stand for ever.
+void Engine::follow_a_live_link() {
+  const auto is_live = [this](VolumeId volume) {
+    return router_.link(volume).is_connected() && router_.link(volume).trouble().empty();
+  };
+  if (welcomed_as_.size() < 2 || is_live(groups_from_)) return;
+  for (const auto& [volume, user] : welcomed_as_) {
+    if (is_live(volume)) return take_groups_from(volume);
+  }
 }
 
 // A job's guess about a volume may be checked by way of another, so no volume's first use can be
@@ -197,6 +221,7 @@ void Engine::tell_of_names(const Facts& facts) const {
 
 void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict>)> done,
                     LeaseReader writer) {
+  follow_a_live_link();
   Leases::Withheld withheld = read_leases_.withhold(batch, writer);
   // A removed file lasts for a grace period, and half of one leaves room for a slow link.
   const Time kept_since =

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "client/daemon/block_origins.h"
 #include "client/daemon/config.h"
+#include "client/daemon/group_history.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/leases.h"
 #include "client/daemon/quota_rooms.h"
@@ -45,6 +46,7 @@ class Engine {
   std::optional<Date> sequencer_clock() const;
   bool batches_can_expire() const { return batches_can_expire_; }  // for any thread
   const Identity& user() const { return user_; }
+  uint64_t groups_generation() const { return groups_.generation(); }
   Router& router() { return router_; }
   // The root volume's, which also keeps the time.
   Link& link() { return link_; }
@@ -64,6 +66,8 @@ class Engine {
   };
 
   Status on_welcome(const Welcome& welcome);
+  void take_groups_from(VolumeId volume);
+  void follow_a_live_link();
   void begin_checking_cache();
   void finish_checking(VolumeId volume, bool is_sound);
   void observe_clock(const std::optional<Date>& clock);
@@ -83,6 +87,10 @@ class Engine {
   Cache& cache_;
   const std::function<void()> on_news_;
   Identity user_;
+  GroupHistory groups_;
+  std::map<VolumeId, Identity> welcomed_as_;
+  VolumeId groups_from_{};  // whose Welcome gave `user_` its groups
+  Identity told_;           // the same groups, without the gaps that Identity::regroup leaves
   RemoteClock sequencer_clock_;
   std::set<VolumeId> ignoring_expiry_;  // whose servers are of an older release
   std::atomic<bool> batches_can_expire_ = false;

@@ -224,7 +224,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .user_namespace = own_user_namespace(),
                           .clock = engine_.sequencer_clock(),
                           .lease_reader = static_cast<uint16_t>(job->lease_reader),
-                          .boot_time = boot_time()});
+                          .boot_time = boot_time(),
+                          .groups_generation = engine_.groups_generation()});
     share_undo();
     send(*job, InoRange{numbers->first + 1, numbers->count - 1});
     if (!engine_.router().trouble().empty()) handle(job, AskLink{});
@@ -346,6 +347,7 @@ void JobServer::handle(const JobPtr& job, AskLink ask) {
                         .space = std::exchange(job->space, {}),
                         .clock_offset = clock_offset_for_jobs(link),
                         .user = engine_.user(),
+                        .groups_generation = engine_.groups_generation(),
                         .is_final = ask.is_final,
                         .loss = ask.is_final ? job->loss : 0,
                         .losers = {job->losers.begin(),

@@ -175,6 +175,8 @@ Result<Inode> presume_access(Request& request, Ino ino, int wanted) {
   const bool is_read_only = (wanted & W_OK) && in_snapshot(ino);
   if (!inode || (!is_read_only && request.mount.share.user().may(wanted, *inode))) return inode;
   AHEAD_TRY(request.walk().settle());
+  // The servers may have told of other groups meanwhile.
+  if (!is_read_only && request.mount.share.user().may(wanted, *inode)) return inode;
   return Error{is_read_only ? EROFS : EACCES};
 }
 

@@ -20,9 +20,13 @@ int access_for(int flags) {
 
 // Checks the right to open, and truncates if asked to.
 Result<Inode> admit(Request& request, Ino ino, int flags) {
-  AHEAD_TRY(presume_access(request, ino, access_for(flags)));
+  const Result<Inode> presumed = presume_access(request, ino, access_for(flags));
+  AHEAD_TRY(presumed);
   AHEAD_TRY(flags & O_TRUNC ? change_bytes(request, ino, {{.verb = Verb::resize, .ino = ino}})
                             : request.walk().settle());
+  // The user may have left a group while that waited. The servers have judged a truncation.
+  if (!(flags & O_TRUNC) && !request.mount.share.user().may(access_for(flags), *presumed))
+    return Error{EACCES};
   return request.mount.share.inode(ino);
 }
 

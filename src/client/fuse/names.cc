@@ -188,10 +188,11 @@ Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name
                                     .data = target}};
   // As after `newgrp`. Only a shared host's mount admits a process of another group.
   const Identity& user = request.mount.share.user();
-  if (request.mount.host && request.group != user.gid && user.in_group(request.group)) {
+  if (request.mount.host && request.group != user.gid) {
     const Result<Inode> parent = presume_access(request, ino_of(folder), X_OK);
     AHEAD_TRY(parent);
-    if (!(parent->mode & S_ISGID)) changes.push_back(regrouping_of(changes.front(), request.group));
+    if (user.in_group(request.group) && !(parent->mode & S_ISGID))
+      changes.push_back(regrouping_of(changes.front(), request.group));
   }
   AHEAD_TRY(request.change(std::move(changes)));
   return request.mount.share.inode(*ino);

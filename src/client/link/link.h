@@ -37,6 +37,7 @@ class Link {
     std::function<void()> on_trouble;  // trouble() has changed, or whether it holds up work
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
     HandlesFor handles_for;
+    Session::DoubtsAbout doubts_about;
     Packer* packer = nullptr;  // without one, the link's thread makes large messages too
     bool spreads = true;       // leave a crowded sequencer's fetches and changes to another server
     bool wants_office_keys = false;

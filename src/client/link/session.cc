@@ -18,7 +18,8 @@ std::string to_server(const T& message) {
 
 }  // namespace
 
-std::string Session::Content::message(uint64_t after, bool deduplicates) {
+std::string Session::Content::message(uint64_t after, const std::vector<uint32_t>& doubted_groups,
+                                      bool deduplicates) {
   if (const auto& [find_origin, pins, hashes] = deduplication; deduplicates && find_origin) {
     BlockHashes own;
     std::optional<DeduplicatedBatch> shorter =
@@ -27,13 +28,15 @@ std::string Session::Content::message(uint64_t after, bool deduplicates) {
     if (!shorter && !pins.empty()) shorter = {batch};
     if (shorter) {
       shorter->batch.after = after;
+      shorter->batch.doubted_groups = doubted_groups;
       shorter->pins = pins;
       return to_server(*shorter);
     }
   }
-  if (after == batch.after) return to_server(batch);
+  if (after == batch.after && doubted_groups.empty()) return to_server(batch);
   Batch changed = batch;
   changed.after = after;
+  changed.doubted_groups = doubted_groups;
   return to_server(changed);
 }
 
@@ -112,8 +115,10 @@ void Session::send_batch(Stream& stream, OpenBatch& open) {
   for (auto it = endings_.rbegin(); it != endings_.rend() && !it->witness; ++it) {
     it->witness = {batch.stream, batch.id};
   }
-  auto make = [content = open.content, after = open.after, deduplicates] {
-    return content->message(after, deduplicates);
+  std::vector<uint32_t> doubted;
+  if (doubts_about_ && batch.assumed_groups) doubted = doubts_about_(*batch.assumed_groups);
+  auto make = [content = open.content, after = open.after, doubted, deduplicates] {
+    return content->message(after, doubted, deduplicates);
   };
   if (bulk && send_bulk_) return send_bulk_(std::move(make));
   send_(make(), bulk ? Lane::bulk : Lane::urgent);

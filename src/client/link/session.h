@@ -34,11 +34,15 @@ class Session {
   using OnJudgement = std::function<void(const Batch&, Result<Judgement>)>;
   // Called until a Reply has no `more`. After a reconnect a long answer starts again.
   using OnReply = std::function<void(Reply)>;
+  // Gives Batch::doubted_groups, each time that a batch is sent.
+  using DoubtsAbout = std::function<std::vector<uint32_t>(const AssumedGroups&)>;
 
-  explicit Session(Send send, SendBulk send_bulk = {}, HandlesFor handles_for = {})
+  explicit Session(Send send, SendBulk send_bulk = {}, HandlesFor handles_for = {},
+                   DoubtsAbout doubts_about = {})
       : send_(std::move(send)),
         send_bulk_(std::move(send_bulk)),
-        handles_for_(std::move(handles_for)) {}
+        handles_for_(std::move(handles_for)),
+        doubts_about_(std::move(doubts_about)) {}
 
   std::shared_ptr<const Batch> submit(Batch batch, OnJudgement done,
                                       Deduplication deduplication = {});
@@ -63,8 +67,9 @@ class Session {
  private:
   // What another thread may be making a message of.
   struct Content {
-    // `after` replaces the batch's own.
-    std::string message(uint64_t after, bool deduplicates);
+    // `after` and `doubted_groups` replace the batch's own.
+    std::string message(uint64_t after, const std::vector<uint32_t>& doubted_groups,
+                        bool deduplicates);
 
     const Batch batch;
     const Deduplication deduplication;
@@ -119,6 +124,7 @@ class Session {
   Send send_;
   SendBulk send_bulk_;
   HandlesFor handles_for_;
+  DoubtsAbout doubts_about_;
   bool connected_ = false;
   std::map<StreamId, Stream> streams_;
   std::vector<StreamId> held_back_;  // by kBulkWindowBytes

@@ -98,8 +98,9 @@ struct Settings {
   size_t job_size;  // tells the runtime that it was built with this supervisor
   pid_t supervisor;
   Identity user;
-  std::atomic<Time> clock_offset;  // and this follows the daemon's estimate
-  uint64_t max_undo;               // but this follows the client's other jobs
+  std::atomic<uint64_t> groups_generation, named_groups;  // see AssumedGroups
+  std::atomic<Time> clock_offset;                         // and this follows the daemon's estimate
+  uint64_t max_undo;  // but this follows the client's other jobs
   Policies policies;
   bool patches_code;
   bool checks_invariants;  // the dear ones, under --chaos: see supervisor/undo/invariants.h

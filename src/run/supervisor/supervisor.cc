@@ -230,6 +230,7 @@ void Supervisor::hear_daemon() {
     job().round_trip = round_trip_ = link->round_trip;
     job().settings.clock_offset = link->clock_offset;
     if (link->user != job().settings.user) job().settings.user.regroup(link->user);
+    pipeline_.note_groups(link->groups_generation);
     told_of_trouble_ &= link->trouble == trouble_;
     trouble_since_ = link->trouble.empty() ? 0 : trouble_since_ ?: read_clock();
     trouble_ = link->trouble;

@@ -12,6 +12,15 @@
 #include "wire/protocol/xattrs.h"
 
 namespace ahead::server {
+namespace {
+
+bool doubts(const Batch& batch, uint32_t group) {
+  const std::vector<uint32_t>& doubted = batch.doubted_groups;
+  return !doubted.empty() &&
+         (doubted.back() == Batch::kEveryGroup || std::ranges::binary_search(doubted, group));
+}
+
+}  // namespace
 
 void begin_grace(StateCache& state, InodeRow& row) {
   row.kept_since = state.open_position();
@@ -121,6 +130,7 @@ bool Transaction::holds(const Guess& guess) {
   if (guess.aspect != Aspect::name) {
     const InodeRow* const row = reach(guess.ino);
     if (!row || version_of(row->inode, guess.aspect) != guess.value) return false;
+    if (guess.aspect != Aspect::content && doubts(batch_, row->inode.gid)) return false;
     stamper_.note_read(guess, *row);
     if (guess.aspect == Aspect::attributes && row->inode.is_folder())
       date_check_.note_stat_of_folder(guess.ino);

@@ -50,6 +50,8 @@ struct LeaseTable {
   // When each volume's leases end, by CLOCK_BOOTTIME, which goes on while a laptop is suspended.
   std::atomic<Time> until[kMaxVolumes];
   std::atomic<uint64_t> withdrawals;  // rises after each
+  // A job that has not yet heard of this generation of the user's groups must use no lease.
+  std::atomic<uint64_t> groups_generation;
   alignas(64) Entry entries[kLeaseSlots];
 };
 

@@ -67,7 +67,18 @@ struct PastRead {
   AHEAD_FIELDS(ino, name, time)
 };
 
+// The user's groups, as a job knew them when it judged rights by them. A server ignores this: see
+// client/daemon/group_history.h.
+struct AssumedGroups {
+  uint64_t generation = 0;
+  uint64_t named = 0;  // bit_of_group() of each that the job has tried to give to a file
+
+  AHEAD_FIELDS(generation, named)
+};
+
 struct Batch {
+  static constexpr uint32_t kEveryGroup = UINT32_MAX;
+
   uint32_t attempt() const { return crossing ? crossing->attempt : 0; }
 
   StreamId stream{};
@@ -92,15 +103,24 @@ struct Batch {
   // If not 0, it fails with Conflict::kExpired once the share's time of day is later than this. So
   // a client that is cut off knows when a change that it has sent can no longer be made.
   Time expires = 0;
+  std::optional<AssumedGroups> assumed_groups;
+  // The user has joined or left these since the steps were made; in rising order. A guess of the
+  // access or attributes of an inode of such a group is wrong, whatever its version.
+  std::vector<uint32_t> doubted_groups;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
-  AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires)
+  AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires,
+                     assumed_groups, doubted_groups)
 };
 
 inline Batch without_steps(const Batch& batch) {
-  return {batch.stream,   batch.id,           batch.after, {},
-          batch.guards,   batch.leases,       batch.date,  batch.dated_steps,
-          batch.crossing, batch.leased_reads, batch.hold,  batch.expires};
+  return {batch.stream,         batch.id,
+          batch.after,          {},
+          batch.guards,         batch.leases,
+          batch.date,           batch.dated_steps,
+          batch.crossing,       batch.leased_reads,
+          batch.hold,           batch.expires,
+          batch.assumed_groups, batch.doubted_groups};
 }
 
 // A step that the server would not accept.

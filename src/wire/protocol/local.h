@@ -22,7 +22,7 @@ inline constexpr char kSocketName[] = "socket";
 // messages carry the servers' batches and verdicts, so their version is part of this one.
 inline constexpr uint32_t kLocalProtocolVersion = 101 * kNewestVersion + 3;
 // That of format version 7, whose jobs are still served. It must go as soon as cache_layout.h or
-// lease_table.h changes, or a ToJob does other than by added fields.
+// lease_table.h moves anything, or a ToJob changes other than by added fields.
 inline constexpr uint32_t kFormerLocalProtocolVersion = 101 * 7 + 3;
 
 // The first message. Answered at once, from what the daemon knows.
@@ -62,9 +62,11 @@ struct JobWelcome {
   // If not 0, a second descriptor has come, of the LeaseUses, and this is the job's LeaseReader.
   uint16_t lease_reader = 0;
   Time boot_time = 0;  // the daemon's, which a job in another time namespace does not share
+  uint64_t groups_generation = 0;  // of `user`: see AssumedGroups
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
                plain_programs, user_namespace, clock, lease_reader, boot_time)
+  AHEAD_ADDED_FIELDS(groups_generation)
 };
 
 // A process found nothing in the cache, and waits until Supplied says that it is there.
@@ -135,10 +137,11 @@ struct LinkReport {
   Time round_trip = 0;
   uint64_t bytes_sent = 0;  // on the wire, by the whole client, since the job's hello
   uint64_t bytes_received = 0;
-  std::string trouble;         // why the servers do not answer; empty while they do
-  std::optional<Space> space;  // if the servers have told of it since the last report
-  Time clock_offset = 0;       // as in JobWelcome
-  Identity user;               // likewise
+  std::string trouble;             // why the servers do not answer; empty while they do
+  std::optional<Space> space;      // if the servers have told of it since the last report
+  Time clock_offset = 0;           // as in JobWelcome
+  Identity user;                   // likewise
+  uint64_t groups_generation = 0;  // likewise
   // The rest is only in the answer to a final AskLink.
   bool is_final = false;
   // Writes on the plain mount that were lost, which only a `close` has heard of: an errno, and the
@@ -147,7 +150,7 @@ struct LinkReport {
   std::vector<uint32_t> losers;
 
   AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space, clock_offset, user)
-  AHEAD_ADDED_FIELDS(is_final, loss, losers)
+  AHEAD_ADDED_FIELDS(is_final, loss, losers, groups_generation)
 };
 
 // The job cannot go on, as when no server has answered for too long.

@@ -95,7 +95,8 @@ bool may_use_leases() {
   return thread().leases.are_allowed && !job().locks.may_hold_any() && !actor().guessing &&
          !has_unconfirmed_effects() &&
          actor().antecedents.doubtful_name <= job().journal.confirmed &&
-         lease_clock() >= job().leases_paused_until;
+         lease_clock() >= job().leases_paused_until &&
+         table().groups_generation == job().settings.groups_generation;
 }
 
 }  // namespace

@@ -105,11 +105,17 @@ bool is_own_long_write() REQUIRES_JOB_LOCK {
          job().long_write.thread == thread().number;
 }
 
-// The group for the files that the process makes, if it is not the client's: as after `newgrp`.
-std::optional<uint32_t> chosen_group() {
+// Whether a file can be given to a group depends on no inode of that group.
+void note_named(uint32_t group) {
+  if (group != job().settings.user.gid) job().settings.named_groups |= bit_of_group(group);
+}
+
+// The group for the files that the process makes. After `newgrp` it is not the client's.
+std::optional<uint32_t> own_group() {
   const auto own = static_cast<uint32_t>(sys(SYS_setfsgid, -1));
   const std::optional<uint32_t> group = job().settings.groups.to_outside(own);
-  return group && job().settings.user.may_choose_group(*group) ? group : std::nullopt;
+  if (group) note_named(*group);
+  return group;
 }
 
 // Follows a creation. The folder's mode has been guessed for that, and the file is in the overlay.
@@ -146,8 +152,9 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
   // Writes that are still on their way through the mount would undo a time that is set here.
   if (!insist && mutation.has(Mutation::kSetMtime) && job().overlay.is_mapped(mutation.ino))
     return kUseMount;
-  const std::optional<uint32_t> group =
-      mutation.verb == Verb::create ? chosen_group() : std::nullopt;
+  const std::optional<uint32_t> group = mutation.verb == Verb::create ? own_group() : std::nullopt;
+  if (mutation.verb == Verb::set_attributes && mutation.has(Mutation::kSetGid))
+    note_named(mutation.gid);
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (OwnLocks::Held* held =
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
@@ -183,7 +190,7 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     mutation.time = share_time();
     Change& change = record_change(actor(), mutation, planned);
     change.is_guess = true;
-    if (group) give_to_group(mutation, *group);
+    if (group && job().settings.user.may_choose_group(*group)) give_to_group(mutation, *group);
     if (mutation.verb == Verb::create && S_ISFIFO(mutation.mode))
       job().fifos.note_creation({job().settings.device, static_cast<uint64_t>(mutation.ino)},
                                 change.at);

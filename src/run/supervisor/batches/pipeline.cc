@@ -33,7 +33,9 @@ void Pipeline::collect(Position boundary) {
     record = record->next;
     parts_.account.processes += record->kind == Record::Kind::birth;
     if (const Boundary* end = record->as<Boundary>())
-      pending_.push_back({{std::exchange(last_boundary_, record), record}, end->date});
+      pending_.push_back({{std::exchange(last_boundary_, record), record},
+                          end->date,
+                          job().settings.groups_generation});
   }
 }
 
@@ -103,6 +105,7 @@ bool Pipeline::send_recheck() {
   }
   if (recheck_->id != 0 || (unanswered_id_ != 0 && !has_failed_batch_)) return true;
   Batch message{parts_.stream, recheck_->id = ++last_id_, 0, recheck_->steps()};
+  message.assumed_groups = {pending_.front().groups_generation, job().settings.named_groups};
   message.hold = hold_for(round_trip_);
   recheck_->sent = hold_clock();
   parts_.account.rechecks++;
@@ -139,6 +142,16 @@ void Pipeline::send_ready() {
 void Pipeline::cool(Time now) {
   contention_.cool(now);
   dates_.cool(now);
+}
+
+// A call guesses an inode's access before it judges the rights, so whatever went by the old groups
+// lies before this boundary.
+void Pipeline::note_groups(uint64_t generation) {
+  if (generation == job().settings.groups_generation) return;
+  const JobLock lock;
+  close_unconfirmed();
+  job().settings.groups_generation = generation;
+  job().journal.ask_to_close_batch(Journal::Urgency::due);  // which has that batch sent
 }
 
 // An empty batch. Its verdict says at once that the link is back, and the daemon ends the job if
@@ -203,6 +216,7 @@ void Pipeline::send(Pending& batch) {
       may_revive ? std::unordered_set<Ino>() : dead_temporaries(batch.range, all_steps);
   const std::vector<JournalStep> steps = without_repeats(std::move(all_steps), batch.spoiled);
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id)};
+  message.assumed_groups = {batch.groups_generation, job().settings.named_groups};
   add_date(batch, steps, message);
   if (settle_guess_checks(batch.range)) message.hold = hold_for(round_trip_);
   batch.hold_asked_at = hold_clock();
@@ -376,6 +390,7 @@ void Pipeline::unsend() {
     Pending& survivor = pending_[i];
     survivor = {.range = survivor.range,
                 .date = survivor.date,
+                .groups_generation = survivor.groups_generation,
                 .dated_through = survivor.dated_through,
                 .may_be_spoiled = false,
                 .guesses = survivor.guesses};

@@ -53,6 +53,8 @@ class Pipeline {
   // Does whatever has become possible: sends, confirms or rolls back.
   void advance();
   void cool(Time now);
+  // The job goes by this generation of its user's groups from now on.
+  void note_groups(uint64_t generation);
 
   // Whether all that the server has yet to answer is guesses, which may be forgotten.
   bool may_cancel() const;
@@ -72,6 +74,7 @@ class Pipeline {
 
     BatchRange range;
     Date date;
+    uint64_t groups_generation = 0;  // none of its steps went by an earlier one
     Position dated_through = UINT64_MAX;
     State state = State::unsent;
     uint64_t id = 0;  // 0 if it has no steps, or is not on its way

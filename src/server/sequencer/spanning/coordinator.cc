@@ -135,6 +135,10 @@ void Coordinator::split(const Caller& caller, const Batch& batch, Time time_of_d
     part.batch.stream = batch.stream;
     part.batch.id = batch.id;
     part.batch.steps = std::move(gathered.writer).finish();
+    // A hostile client's long list is not copied for each volume.
+    part.batch.doubted_groups = batch.doubted_groups.size() > kMaxGroups
+                                    ? std::vector{Batch::kEveryGroup}
+                                    : batch.doubted_groups;
     waiter.step_bytes += part.batch.steps.size();
   }
 }
