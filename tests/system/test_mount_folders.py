@@ -11,6 +11,8 @@ from test_shared_host import ALICE, EVE, Login
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
+RENAME_EXCHANGE = 2
+
 
 def python(lab, source):
     """A command that becomes this program, so that a signal for the job's process reaches it."""
@@ -71,6 +73,42 @@ def test_a_folder_that_a_rename_did_not_replace_stays_alive(lab):
         time.sleep(2)
         assert os.listdir(here / "z") == ["file"]
         os.close(inside), os.close(folder)
+
+
+def keep_exchanging(lab, client, content=""):
+    """Puts a new folder in the place of `y`, over and over. The old one lives on, where other users cannot reach it."""
+    client.plain(f"mkdir -m 700 old; mkdir -p y/{content}")
+    colleague = client.start_plain(python(lab, f"""
+        print()
+        for number in range(1 << 30):
+            if os.path.exists("{lab.scratch}/stop"): break
+            os.makedirs(f"old/{{number}}/{content}")
+            ctypes.CDLL(None).renameat2(-100, b"old/%d" % number, -100, b"y", {RENAME_EXCHANGE})"""))
+    colleague.read_line()
+    return colleague
+
+
+@pytest.mark.parametrize("content", ["", "inner"], ids=["empty", "full"])
+@pytest.mark.parametrize("call", ["os.rmdir('y')", "os.rename('x', 'y')"], ids=["rmdir", "rename"])
+def test_a_folder_that_is_exchanged_during_every_walk_gives_no_estale(lab, call, content):
+    """The kernel walks a path again only once."""
+    near, far = lab.client("near"), lab.client("far", rtt="200ms")
+    near.plain("mkdir x")
+    colleague = keep_exchanging(lab, near, content)
+    answer = far.plain(python(lab, f"""
+        try: {call}; print("made")
+        except OSError as error: print(error.strerror)""")).output
+    (lab.scratch / "stop").touch()
+    colleague.finish()
+    assert answer == ("Directory not empty\n" if content else "made\n")
+
+
+def test_a_name_is_missing_in_a_folder_that_goes_out_of_reach_during_every_walk(lab):
+    near, far = lab.client("near", user="0:0"), lab.client("far", rtt="200ms", user="1001:1001")
+    keep_exchanging(lab, near)
+    for number in range(4):
+        with pytest.raises(FileNotFoundError):
+            os.stat(far.mount / f"y/{number}")
 
 
 def test_seekdir_invents_no_name(lab):

@@ -115,11 +115,7 @@ def test_a_file_that_keeps_changing_starves_nobody(clients):
 def test_racing_clients_get_only_the_errors_of_a_local_disk(clients):
     program = Path(__file__).with_name("programs") / "racing_calls.py"
     jobs = [client.start_plain(f"/usr/bin/python3 {program} {client.name}{n} 1500") for client in clients for n in range(3)]
-    errors = "".join(job.finish().output for job in jobs).splitlines()
-    stale = [line for line in errors if f"[Errno {errno.ESTALE}]" in line]
-    assert errors == stale
-    if stale:
-        pytest.xfail(f"known bug mount2, a race: {stale}")
+    assert [job.finish().output for job in jobs] == [""] * len(jobs)
 
 
 def test_open_things_outlive_their_names(clients):

@@ -34,7 +34,8 @@ class DentryTracker {
 
   // What a name was found to lead to, perhaps nothing. True if the kernel has that elsewhere.
   bool saw(const Place& place, Ino found);
-  // Another user has been refused this name. The kernel drops it, but has moved nothing.
+  // Somebody has been refused this name, or given a stand-in. The kernel drops it, but has moved
+  // nothing.
   void refused(const Place& place);
   // Waits for one try, but not for long: the caller may hold a lock that the kernel needs for it.
   void correct_now(Ino folder);

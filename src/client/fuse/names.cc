@@ -21,6 +21,12 @@ Result<Node> node_of(Request& request, fuse_ino_t folder, const char* name, cons
     return node_to_give(request, inode, folder == kByInodeNode);
   }
   const Node node{inode.ino, alias_of(folder)};
+  if (!request.is_self_access() && request.walk().met_last_victim()) {
+    // The kernel drops the folder's own name for it.
+    for (MountState* user : request.mount.all_users())
+      user->dentries.refused({ino_of(folder), name});
+    return stand_in(node);
+  }
   if (node.alias || !moved) return node;
   const Result<bool> may_move = request.walk().may_move_folder();
   AHEAD_TRY(may_move);

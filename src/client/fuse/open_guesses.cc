@@ -40,7 +40,12 @@ void OpenGuesses::note_look_up(const Place& place, Ino found) {
       std::exchange(answers_.try_emplace(place, found).first->second, found) != found;
   if (refuted_ == place || diverged) refuted_.reset();
   suspects_.erase(found);
-  reached_.insert(found);
+  reached_[found] = place;
+}
+
+std::optional<Place> OpenGuesses::way_to(Ino ino) const {
+  const auto found = reached_.find(ino);
+  return found == reached_.end() ? std::nullopt : std::optional(found->second);
 }
 
 }  // namespace ahead::client::mount

@@ -25,6 +25,8 @@ class OpenGuesses {
 
   void note_look_up(const Place& place, Ino found);
   bool has_reached(Ino ino) const { return reached_.contains(ino); }
+  // The name by which it was last reached, if any.
+  std::optional<Place> way_to(Ino ino) const;
   bool is_suspect(Ino ino) const { return suspects_.contains(ino); }
   // Whether the path with the name that was wrong has yet to be walked again.
   bool is_unwalked() const { return refuted_.has_value(); }
@@ -36,7 +38,8 @@ class OpenGuesses {
   };
 
   std::vector<OpenGuess> open_, taken_;
-  std::set<Ino> reached_, suspects_;
+  std::map<Ino, Place> reached_;
+  std::set<Ino> suspects_;
   std::map<Place, Ino> answers_;
   std::optional<Place> refuted_;
 };

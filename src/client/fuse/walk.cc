@@ -9,6 +9,8 @@
 namespace ahead::client::mount {
 namespace {
 
+constexpr int kTriesOfAReopenedFolder = 20;
+
 StepWriter steps_of(std::span<const Guess> guesses) {
   StepWriter steps;
   for (const Guess& guess : guesses) steps.add(guess);
@@ -53,7 +55,17 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   found_ = found ? *found : Inode{};
   some_confirmed_ |= answer_ != Answer::guessed;
   if (!found) answer_ = Answer::none;
+  met_last_victim_ = careful_ && found_.is_folder() && found_.size == 0 && may_be_victim();
   return found;
+}
+
+bool Walk::may_be_victim() const {
+  if (!call_) return moved_victim_ == Place{folder_, name_};
+  if (call_->paths.empty()) return false;
+  const CallPath& last = call_->paths.back();
+  const std::string_view path(last.text.data(), last.text.find_last_not_of('/') + 1);
+  return (last.goal == Goal::remove_folder || last.goal == Goal::rename_target) &&
+         path.substr(path.rfind('/') + 1) == name_;
 }
 
 // The two look-ups may be those of a rename that somebody else has just made: see
@@ -70,7 +82,7 @@ Result<Inode> Walk::notice_move(const Place& before, const Inode& found) {
 }
 
 Result<Inode> Walk::look_up(Ino ino) {
-  has_moved_ = false;
+  has_moved_ = met_last_victim_ = false;
   last_found_ = {};
   answer_ = Answer::none;
   Result<Inode> found = confirmed(ino);
@@ -142,11 +154,28 @@ Result<Inode> Walk::fetch(Ino folder, std::string_view name) {
     AHEAD_TRY(verdict);
     if (!open_guesses_.judge(*verdict)) return start_again();
   }
-  if (found || found.error().code != ESTALE) return found;
-  // The servers do not say whether the folder is gone or has been closed from above, but a new walk
-  // shows which. If the name is to be made, the kernel walks again only once that has been refused.
-  if (is_removed || goes_on(folder, name, {})) return Inode{};
-  return start_again();
+  const auto is_stale = [&] { return !found && found.error().code == ESTALE; };
+  // If the name is to be made, the kernel walks again only once that has been refused.
+  if (is_stale() && (is_removed || goes_on(folder, name, {}))) return Inode{};
+  for (int tries = 0; is_stale() && tries < kTriesOfAReopenedFolder; tries++) {
+    const Result<bool> has_left = has_left_path(folder);
+    if (!has_left && has_left.error().code == ESTALE) break;
+    AHEAD_TRY(has_left);
+    if (*has_left) return Inode{};
+    found = share_.fresh_name(folder, name);
+  }
+  return is_stale() ? start_again() : found;
+}
+
+// The servers do not say whether a folder is gone or has been closed from above. A new walk shows
+// which, but the kernel makes only one, so we go back along the path ourselves. A folder that has
+// left it was empty as it was removed, or left its name absent as it was moved.
+Result<bool> Walk::has_left_path(Ino folder, size_t depth) {
+  const std::optional<Place> way = open_guesses_.way_to(folder);
+  if (!way || depth > kMaxPath / 2) return Error{ESTALE};
+  const Result<Inode> now = share_.fresh_name(way->folder, way->name);
+  if (now) return now->ino != folder;
+  return now.error().code == ESTALE ? has_left_path(way->folder, depth + 1) : now.error();
 }
 
 Result<bool> Walk::may_move_folder() {
@@ -226,8 +255,10 @@ Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& delive
   std::vector<Guess> guesses = open_guesses_.take();
   const std::optional<Guess> victim = guess_about_victim(mutations[0]);
   if (victim) guesses.push_back(*victim);
+  const bool victim_was_full = answer_ == Answer::confirmed && last_found_.size > 0;
   answer_ = Answer::none;
-  some_confirmed_ = careful_ = has_moved_ = false;
+  moved_victim_ = {};
+  some_confirmed_ = careful_ = has_moved_ = met_last_victim_ = false;
   last_found_ = {};
   const auto submit = [&] {
     StepWriter steps = steps_of(guesses);
@@ -246,6 +277,11 @@ Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& delive
     if (now && now->links == 0) {
       guesses.pop_back();
       verdict = submit();
+    } else if (victim_was_full) {
+      open_guesses_ = {};
+      return Error{ENOTEMPTY};  // as of its look-up
+    } else {
+      moved_victim_ = {folder_, name_};
     }
   }
   if (!verdict) return Error{EIO};
@@ -259,7 +295,8 @@ Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& delive
 // under that name. It never lists that one again, so it must be the one that is removed.
 std::optional<Guess> Walk::guess_about_victim(const Mutation& mutation) const {
   const bool replaces = mutation.verb == Verb::rename && !mutation.has(Mutation::kExchange);
-  if (!last_found_.is_folder() || (!replaces && mutation.verb != Verb::remove)) return std::nullopt;
+  if (!last_found_.is_folder() || met_last_victim_ || (!replaces && mutation.verb != Verb::remove))
+    return std::nullopt;
   const Guess guess{Aspect::name, replaces ? mutation.to_folder : mutation.folder,
                     replaces ? mutation.to_name : mutation.name, uint64_t(last_found_.ino)};
   return guess.ino == folder_ && guess.name == name_ ? std::optional(guess) : std::nullopt;

@@ -39,6 +39,9 @@ class Walk {
   // kernel would say that there is nothing to do, though somebody else may have just moved it
   // there.
   bool met_source_again() const;
+  // Whether the latest look-up found an empty folder that the call may remove, on the kernel's last
+  // walk. It must then be given a stand-in to mark as dead: see guess_about_victim().
+  bool met_last_victim() const { return met_last_victim_; }
   // Whether another name is sure to be looked up in what the latest look-up found.
   bool passes_through() const { return goes_on(folder_, name_, found_); }
   // The kernel is about to walk the target of the symlink that was looked up last.
@@ -67,6 +70,10 @@ class Walk {
   bool goes_on(Ino folder, std::string_view name, const Inode& found) const;
   Result<Inode> answer(Ino folder, std::string_view name);
   Result<Inode> fetch(Ino folder, std::string_view name);
+  // After ESTALE from a folder. True if its path has ceased to lead to it, and false if it has come
+  // back within reach. Otherwise the error that the path now meets.
+  Result<bool> has_left_path(Ino folder, size_t depth = 0);
+  bool may_be_victim() const;
   // For a caller whose call cannot be seen.
   Result<Inode> notice_move(const Place& before, const Inode& found);
   std::optional<Guess> guess_about_victim(const Mutation& mutation) const;
@@ -97,6 +104,8 @@ class Walk {
   // These outlast a call, since it may not be known where one ends.
   Inode last_found_;
   bool has_moved_ = false;  // `last_found_`, from the name that was looked up before
+  bool met_last_victim_ = false;
+  Place moved_victim_;  // for whose sake the kernel is walking again
   // A guess was wrong, and the name was said to be absent so that change() could give the ESTALE.
   bool doomed_ = false;
 };
