@@ -8,6 +8,7 @@ import urllib.request
 
 import pytest
 from harness import PYTHON, ahead, eventually, local
+from harness.stale import await_rest
 
 pytestmark = pytest.mark.lab(leases=True)
 
@@ -198,3 +199,23 @@ def test_an_edit_is_newer_than_what_its_own_machine_built_under_a_lease_meanwhil
     os.kill(supervisor, signal.SIGCONT), job.finish()
     assert built.read_text() == "old\n"
     assert (centre.mount / "top/below/file").stat().st_mtime_ns > built.stat().st_mtime_ns
+
+
+@pytest.mark.known_bug("check2b")
+def test_a_core_file_leaves_out_the_table_of_leases(lab):
+    """A process that has looked for a lease maps LeaseUses, of 24 MiB. `allow_core_file` excludes only what lies before that."""
+    job = lab.client("client").run("ulimit -c unlimited; sh -c 'kill -ABRT $$' || stat -c %s core*")
+    assert 0 < int(job.output) < 32 << 20
+
+
+@pytest.mark.known_bug("check2c")
+def test_a_colleagues_leased_read_of_another_file_rolls_nobody_back(lab):
+    """A job has looked at the time of its own unsaved edit. A holder counts as reading the whole folder, so the edit gets a later time."""
+    office, centre = lab.client("office"), lab.client("centre")
+    office.run("echo old >source; echo calm >other; cat source; ls")
+    job = office.start("echo ready; read; echo new >source; stat -c %y source", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), job.tell(), await_rest(job)
+    await_leases(centre, "cat other")
+    office.link("--heal")
+    assert job.finish().output == centre.plain("stat -c %y source").output
+    assert job.stats["processes_rolled_back"] == 0
