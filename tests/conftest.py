@@ -21,15 +21,18 @@ def first_defect(logs):
             return f"a defect in {part}", log[log.rfind("\n", 0, found.start()) + 1:][:8000]
 
 
+def lab_options(test):
+    return {name: value for marker in reversed(list(test.iter_markers("lab"))) for name, value in marker.kwargs.items()}
+
+
 @pytest.fixture
 def lab(request):
     """One server, unless the test is marked as in @pytest.mark.lab(servers=3).
 
-    Most tests need a job to guess wrong, or count its guesses, so clients take no read leases unless the mark says
-    leases=True, or AHEAD_LEASES=on is in the environment."""
-    options = {"leases": os.environ.get("AHEAD_LEASES") == "on"}
-    for marker in reversed(list(request.node.iter_markers("lab"))):
-        options.update(marker.kwargs)
+    Clients take read leases if the mark says leases=True. If it says nothing, they do with AHEAD_LEASES=on in the environment."""
+    options = lab_options(request.node)
+    if "leases" not in options:
+        options["leases"] = options["cuts_outlast_leases"] = os.environ.get("AHEAD_LEASES") == "on"
     seconds = options.pop("seconds", 240)
     with Lab(**options) as started:
         # Nothing else frees a test that hangs inside a call on the mount.
@@ -42,6 +45,11 @@ def lab(request):
     assert not hung, f"the lab was taken down after {seconds} s"
     if defect := first_defect(logs):
         pytest.fail(": ".join(defect), pytrace=False)
+
+
+def pytest_itemcollected(item):
+    if "lab" in item.fixturenames and "leases" not in lab_options(item):
+        item.add_marker(pytest.mark.both_ways)
 
 
 def pytest_collection_modifyitems(items):

@@ -4,6 +4,7 @@ import os
 import shutil
 import subprocess
 import tempfile
+import time
 import tomllib
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from .job import Job, local
 
 ROOT = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("AHEAD_BIN", ROOT / "build/bin")).resolve()
+LEASE_TERM = 0.6  # seconds
 
 
 def ahead(words, cwd=".", status=0):
@@ -51,6 +53,8 @@ class Client:
     def link(self, *flags):
         """As in link("--rtt", "1s"), link("--cut") or link("--heal")."""
         self.lab.command("link", self.name, *flags)
+        if self.lab.cuts_outlast_leases and any(flag.startswith("--cut") for flag in flags):
+            time.sleep(LEASE_TERM)
 
     def wire_bytes(self):
         """How many its link has carried so far: up, and down."""
@@ -68,8 +72,11 @@ class Client:
 class Lab:
     """A cluster, for a `with` block. `scratch` is an empty local folder that goes with it."""
 
-    def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None, leases=None):
-        """`leases` says whether its clients take read leases. By default AHEAD_LEASES does."""
+    def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None, leases=None, cuts_outlast_leases=False):
+        """`leases` says whether its clients take read leases. By default AHEAD_LEASES does.
+
+        With `cuts_outlast_leases`, cutting a link returns once its client's leases have run out, so that its jobs must guess."""
+        self.cuts_outlast_leases = cuts_outlast_leases
         self._environment = {} if leases is None else {"AHEAD_LEASES": "on" if leases else "off"}
         self.servers, self.groups, self._jobs = servers, groups or 1, []
         self.launcher = []  # words before each ahead-lab command, as to start servers in a namespace

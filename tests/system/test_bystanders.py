@@ -27,6 +27,7 @@ def test_a_job_that_waits_out_two_outages_is_not_rolled_back(lab, outages):
 
 @pytest.mark.parametrize("looks", [1000, 3_000_000])
 @pytest.mark.known_bug("o10", controls=["1000"])
+@pytest.mark.lab(leases=False)  # a look under a lease does not reach the servers
 def test_a_colleagues_looks_at_other_names_roll_nobody_back(lab, looks):
     """A job has looked at the times of files in a folder that only it has used, and is rolled back for a colleague's reads elsewhere.
 

@@ -24,6 +24,7 @@ def questions(lab):
     return sum(float(line.split()[1]) for line in lines if line.startswith(("ahead_batches", "ahead_requests")))
 
 
+@pytest.mark.lab(leases=False)  # under a lease it asks nothing
 def test_a_call_asks_the_server_once_however_deep_its_path(lab):
     deep = lab.client("client").mount / "a/b/c/d/e"
     deep.mkdir(parents=True)

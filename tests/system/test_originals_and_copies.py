@@ -61,6 +61,7 @@ def test_a_file_that_moves_to_local_disk_by_way_of_tmpdir_survives_a_kill(lab, r
 
 
 @pytest.mark.parametrize("folder", ["ordinary", "temporary", "declared"])
+@pytest.mark.lab(leases=False)  # the write is held only behind a guess
 def test_a_file_in_a_jobs_own_folder_is_not_removed_before_the_output_that_copies_it(lab, folder):
     """`cat FILE && rm FILE`, and the disk of standard output fails the write."""
     office, centre = lab.client("office", rtt="20ms"), lab.client("centre")

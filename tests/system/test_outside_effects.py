@@ -237,6 +237,7 @@ except OSError as error:
     assert office.plain("cat progress").output == "10 20 "
 
 
+@pytest.mark.lab(leases=False)  # it counts rollbacks
 def test_a_failed_effect_leaves_the_saved_work_of_others_alone(lab):
     """The bystander's appends are committed in the very batch whose effect fails."""
     office, job, _ = run_ahead_of_cut_link(lab, """

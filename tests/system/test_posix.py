@@ -53,6 +53,7 @@ print(*raw)'"""
     assert client.run(script).output == client.plain(script).output
 
 
+@pytest.mark.lab(leases=False)  # the writes are held only behind guesses
 def test_a_local_file_keeps_its_size_while_its_held_writes_leave(lab):
     client = lab.client("client")
     job = client.run(f"""seq 4 | xargs -P 4 -n 1 /usr/bin/python3 -Ic "

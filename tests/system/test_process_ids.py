@@ -10,6 +10,7 @@ from harness.stale import NEW, PAUSE, Stale, processes
 PROGRAMS = Path(__file__).parent / "programs"
 
 
+@pytest.mark.lab(leases=False)  # --chaos fails only guesses
 def test_calls_that_name_a_process_take_the_id_that_it_knows(lab):
     local(f"cc -o {lab.scratch}/own_ids {PROGRAMS}/own_ids.c")
     job = lab.client("client", rtt="5ms").run(f"{lab.scratch}/own_ids", "--chaos", "80")
@@ -18,6 +19,7 @@ def test_calls_that_name_a_process_take_the_id_that_it_knows(lab):
 
 
 @pytest.mark.parametrize("chaos", ["0", "60"])
+@pytest.mark.lab(leases=False)  # --chaos fails only guesses
 def test_ps_and_proc_show_the_jobs_own_processes(lab, chaos):
     script = f"exec bash {PROGRAMS}/process_tree.sh tree{lab.pid('server-1')}"
     job = lab.client("client", rtt="5ms").run(script, "--chaos", chaos)

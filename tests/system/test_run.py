@@ -142,6 +142,7 @@ def test_a_job_ends_with_its_supervisor_or_daemon_and_drops_held_output(lab, vic
     assert not (lab.scratch / "copy").exists()
 
 
+@pytest.mark.lab(leases=False)  # under a lease the last job needs no server
 def test_bad_input_gets_a_message_and_a_status(lab):
     client = lab.client("client", settings=['patience = "1s"'])
 

@@ -35,6 +35,7 @@ def test_the_old_getdents_runs_ahead_and_shows_no_stale_name(lab):
 
 
 @pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
+@pytest.mark.lab(leases=False)  # test_leases.py has the case with leases
 def test_a_core_file_leaves_out_the_memory_of_the_job(lab):
     job = lab.client("client").run("ulimit -c unlimited; sh -c 'kill -ABRT $$' || stat -c %s core*")
     assert 0 < int(job.output) < 32 << 20

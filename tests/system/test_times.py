@@ -65,6 +65,7 @@ def test_the_times_that_a_job_saw_stay_true_and_its_own_build_stays_done(lab):
     assert job.stats["processes_rolled_back"] > 0
 
 
+@pytest.mark.lab(leases=False)  # test_leases.py has the case with leases
 def test_a_late_build_that_nobody_has_overtaken_is_not_rolled_back(lab):
     office, centre = lab.client("office"), lab.client("centre")
     office.run(f"{PROJECT}; echo x > other")
@@ -75,6 +76,7 @@ def test_a_late_build_that_nobody_has_overtaken_is_not_rolled_back(lab):
     assert job.stats["wrong_guesses"] == 0
 
 
+@pytest.mark.lab(leases=False)  # with leases it meets check2c
 def test_a_process_that_has_not_heard_of_a_late_edit_keeps_its_times(lab):
     office, centre = lab.client("office"), lab.client("centre")
     office.run(PROJECT)
