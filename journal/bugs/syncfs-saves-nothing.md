@@ -1,23 +1,25 @@
-# `syncfs` on the mount returns before the writes are saved
+# `syncfs` on the mount returned before the writes were saved
 
-Bug: m16. **Not fixed: the kernel gives an unprivileged FUSE daemon no part in `syncfs`.**
+Bug: m16. Fixed from Linux 6.16 on.
 
 **How it showed.** `syncfs` returned 0 while the only server was paused and a file that was still open had unsaved writes.
-`close` and `fsync` do wait, so only writes to open files are at risk, and only if the daemon dies or gives up before they arrive.
 
-**Cause.** The kernel sends no request for it, on purpose: a user's daemon must not be able to stall the machine's `sync`.
+**Cause.** The kernel sends no request for it, on purpose: a user's daemon must not be able to stall the machine's `sync`. FUSE_SYNCFS
+goes only to virtiofs and `fuseblk`. Nor does it wait for dirty pages, since FUSE is marked `SB_I_NO_DATA_INTEGRITY`.
 
-**Fix.** None. What we tried, on Linux 7.3:
+**Fix.** `syncfs` still begins by waiting for one pass of the flusher thread, and that waits for any dirty inode which somebody else
+is writing back. So while there are unsaved writes, a helper process is closing a hidden file with a dirty page, and the daemon
+does not answer that page's WRITE until they are saved. If they are lost, or the daemon dies, the WRITE fails and so does `syncfs`. A write
+returns only once such a [barrier](../../src/client/fuse/sync_barriers.h) stands or the write is saved, so a helper that fails costs only time.
 
-| Way | What happened |
-|---|---|
-| Ask for FUSE_SYNCFS | It goes only to virtiofs and `fuseblk`, which needs root and a block device. Later kernels add an INIT flag, `FUSE_HAS_SYNCFS` (bit 43), for daemons that run as root. As root we were offered protocol 7.46 and `flags2` 0x5fd, without it. |
-| Keep a dirty page in the kernel while writes are unsaved, and hold back the answer to its WRITE | With a dirty mapping and the server paused, `syncfs` returned 0 in 0.3 ms. The kernel marks FUSE as `SB_I_NO_DATA_INTEGRITY`, and starts its writeback without waiting. |
-| Let the kernel hold the writes (`writeback_cache`) | Not built. `syncfs` would not wait for those pages either, and the kernel would ignore other clients' sizes and times. |
-| Make every `write` wait for its verdict | Not built. It is exact, but allows 16 writes a second at 60 ms, and gives up the promise that writes leave in the background. `O_SYNC` asks for just this. |
+The other exact way is to make every `write` wait for its verdict, which allows 16 writes a second at 60 ms.
 
-A shared host's daemon is root, and should take `FUSE_HAS_SYNCFS` once there is a kernel to test it on.
+**Still open before Linux 6.16**, where the kernel writes back a copy of the page and holds nothing meanwhile. We had no such kernel to try
+anything on. Making each write wait there is a matter of one line in `write_bytes`, but an append whose caller cannot be seen could then not be
+kept in one piece. See also [`sync` and mappings](sync-and-mappings-are-not-waited-for.md).
 
-**Cost.** None.
+**Cost.** One more process for each mount. The first write to an idle mount, and one in each 100 ms after it, waits for a barrier: under a
+millisecond on an idle machine, and about 5 ms on one with three times as many busy threads as cores. No round trip is added. While a barrier stands, the
+kernel's background writing of mapped pages can be held up too.
 
-**Test.** `test_syncfs_does_not_succeed_before_the_writes_are_saved` in `tests/system/test_mount_saving.py`, an expected failure.
+**Test.** `test_syncfs_does_not_succeed_before_the_writes_are_saved` in `tests/system/test_mount_saving.py`, and `tests/system/test_mount_syncfs.py`.

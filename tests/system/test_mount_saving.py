@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON, Job, local
+from test_mount_syncfs import needs_sync_barriers
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -55,11 +56,9 @@ def test_an_append_by_pwritev2_overwrites_no_colleagues_append(lab):
         assert (clients[0].mount / name).read_text() == "near\nfar!\n", name
 
 
-@pytest.mark.known_bug("m16")
+@needs_sync_barriers
 def test_syncfs_does_not_succeed_before_the_writes_are_saved(lab):
-    """syncfs returns 0 at once while the only server is paused and the daemon holds unsaved writes to an open file. They are
-    lost if the daemon then dies. It buffers writes out of the kernel's sight, and neither asks for nor answers SYNCFS
-    (src/client/fuse/mount.cc:21-39). No page mentions this. The control, with fsync, waits."""
+    """The only server is paused, and the daemon holds unsaved writes to an open file. The control has fsync."""
     client = lab.client("client")
     writers = {call: client.start_plain(python(lab, f"""
         file = os.open("{call}", os.O_WRONLY | os.O_CREAT)

@@ -200,7 +200,12 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   Handle& handle = **found;
   if (file->flags & O_DSYNC) handle.writes_synchronously = true;
   Status taken = handle.inode->report_loss_since(handle.earlier_losses);
+  SyncBarriers& barriers = request.mount.all_users().front()->sync_barriers;
+  uint64_t barrier_node = 0;
   if (taken) {
+    const bool will_be_awaited = file->writepage || (file->flags & O_DSYNC);
+    const auto barrier = will_be_awaited ? nullptr : barriers.barrier_for_a_write();
+    if (barrier) barrier_node = barrier->node;
     const auto call = file->writepage ? std::nullopt : call_of_write(request, handle);
     const bool opened_to_append = (file->flags & O_APPEND) && !file->writepage;
     taken =
@@ -209,7 +214,8 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
                              .append = call && call->appends ? *call->appends : opened_to_append,
                              .paged = !handle.direct,
                              .data = {bytes, size},
-                             .thread = file->writepage ? 0 : request.thread},
+                             .thread = file->writepage ? 0 : request.thread,
+                             .barrier = barrier},
                             call, guards_of_write(request, handle, file->writepage));
   }
   // After EINTR the thread may be in its next call already. Only one that is killed gets that in
@@ -225,6 +231,8 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   // the kernel sends no FSYNC after a synchronous write that has passed by the page cache.
   if (taken && (file->writepage || (handle.direct && (file->flags & O_DSYNC))))
     taken = save(handle);
+  if (taken && barrier_node && !barriers.await(barrier_node))
+    taken = handle.inode->report_loss_since(handle.earlier_losses);
   if (const std::lock_guard lock(handle.mutex); !taken && file->writepage)
     request.mount.share.client().note_lost_writes(handle.writer, taken.error().code);
   AHEAD_TRY(taken);

@@ -7,6 +7,7 @@
 #include "client/fuse/mount.h"
 #include "client/fuse/mount_point.h"
 #include "client/fuse/shared_host.h"
+#include "client/fuse/sync_helper.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -52,6 +53,8 @@ Status run(const Arguments& arguments) {
 }  // namespace ahead::client::mount
 
 int main(int argc, char** argv) {
+  if (argc == 1 && std::string_view(argv[0]) == ahead::client::mount::kSyncHelperName)
+    ahead::client::mount::run_sync_helper();
   const ahead::Command command = {
       "client",
       "Run your client daemon, or a shared host's, and mount the share",

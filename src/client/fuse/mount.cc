@@ -18,6 +18,7 @@ constexpr int kWakeSignal = SIGUSR2;
 
 void negotiate(void* state, fuse_conn_info* connection) {
   static_cast<MountState*>(state)->can_skip_flush = connection->proto_minor >= 35;
+  static_cast<MountState*>(state)->sync_barriers.note_protocol(connection->proto_minor);
   // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages.
   connection->want =
       connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
@@ -65,8 +66,12 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
 
 // Nor does it know TMPFILE, which looks just like a CREATE of the name "/".
 ssize_t read_request(int device, void* buffer, size_t size, void* state) {
-  const ssize_t length =
-      static_cast<MountState*>(state)->reader_throttle.read_request(device, buffer, size);
+  MountState& mount = *static_cast<MountState*>(state);
+  ssize_t length = 0;
+  do {
+    length = mount.reader_throttle.read_request(device, buffer, size);
+  } while (length > 0 &&
+           mount.sync_barriers.intercept({static_cast<char*>(buffer), size_t(length)}));
   auto* header = static_cast<fuse_in_header*>(buffer);
   if (length > 0 && header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
   return length;
@@ -93,6 +98,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& p
   if (!session) return Error{EIO, "cannot mount on " + path};
   AHEAD_TRY(mount_session(session, path, source, host));
   AHEAD_TRY(mount->state_.self_access.begin(path));
+  mount->state_.sync_barriers.begin(fuse_session_fd(session), path);
   client.held_locks().begin(mount->state_.self_access.device());
   if (host) AHEAD_TRY(host->serve(mount->state_, path));
   const struct sigaction wake = {{[](int) {}}};
@@ -113,6 +119,7 @@ Mount::~Mount() {
   for (MountState* user : state_.all_users())
     user->handles.drain_all(std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now()));
   for (MountState* user : state_.all_users()) user->share.client().stop();
+  state_.sync_barriers.end();
   for (MountState* user : state_.all_users()) user->self_access.end();
   // libfuse's loop looks at this flag only when a signal wakes it.
   for (; serving_; std::this_thread::sleep_for(1ms)) {

@@ -91,7 +91,9 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
   if (strlen(name) > kMaxName) return Error{ENAMETOOLONG};
   if (folder == kByInodeNode) return look_up_by_number(request, name);
   if (folder == FUSE_ROOT_ID && strcmp(name, kByInodeFolder) == 0) {
-    const fuse_entry_param entry = {.ino = kByInodeNode, .attr = by_inode_status()};
+    // The kernel keeps this one name, so that the daemon's own calls need no lock on the root.
+    const fuse_entry_param entry = {
+        .ino = kByInodeNode, .attr = by_inode_status(), .entry_timeout = INT32_MAX};
     request.reply(fuse_reply_entry, &entry);
     return {};
   }
@@ -102,6 +104,7 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
 
 void forget(fuse_req_t request, fuse_ino_t number, uint64_t times) {
   MountState& mount = *static_cast<MountState*>(fuse_req_userdata(request));
+  if (SyncBarriers::is_barrier(number)) return fuse_reply_none(request);
   const Node node = node_at(number);
   if (node.program) mount.host->programs().forget(node, times);
   for (MountState* user : mount.all_users()) {

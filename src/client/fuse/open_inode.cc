@@ -28,6 +28,7 @@ OpenInode::OpenInode(Share& share, WriteBudget& budget, Ino ino)
 OpenInode::~OpenInode() {
   share_.client().release(ino_);
   budget_.refund(unsent_.bytes);
+  note_loss(unsent_);
   // It has locks only if the daemon is stopping. Their notes stay, so that the next one fences.
   if (!stream_) return;
   if (lock_owners_.empty()) {
@@ -170,6 +171,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   const bool is_a_part = write.thread != 0 && write.flags != 0;
   // Other clients may be waiting for this.
   const bool finishes_call = write.flags == Mutation::kContinues && write.append;
+  if (write.barrier) unsent_.barriers.insert(std::exchange(write.barrier, nullptr));
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
   const bool continues = last && last->append == write.append && end_of(*last) == write.offset;
   const size_t bytes = write.data.size() + (continues ? 0 : sizeof write);
@@ -255,11 +257,12 @@ void OpenInode::send_all_but_the_last_byte() {
              .data = {last.data.back()},
              .time = last.time};
   const std::set<StreamId> guards = unsent_.guards;
+  const auto barriers = unsent_.barriers;
   last.data.pop_back();
   last.flags |= Mutation::kUnfinished;
   unsent_.bytes--;
   send_unsent();
-  unsent_ = {{std::move(rest)}, 1, guards};
+  unsent_ = {{std::move(rest)}, 1, guards, barriers};
 }
 
 bool OpenInode::may_exceed_quota(const Write& write) {
@@ -353,10 +356,10 @@ void OpenInode::send_unsent() {
 
 void OpenInode::on_verdict(const Result<Verdict>& verdict) {
   const Lock lock(mutex_);
-  budget_.refund(sent_.front().bytes);
-  const bool is_awaited = sent_.front().is_awaited;
+  const Parcel parcel = std::move(sent_.front());
   sent_.pop_front();
-  if (is_awaited && verdict && !passed(*verdict) && first_error(*verdict) == EDQUOT) {
+  budget_.refund(parcel.bytes);
+  if (parcel.is_awaited && verdict && !passed(*verdict) && first_error(*verdict) == EDQUOT) {
     was_over_quota_ = true;  // its writer is told, so nothing has been lost
   } else if (!verdict || !passed(*verdict)) {
     losses_++;
@@ -366,6 +369,7 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict) {
     } else if (!verdict->conflicts.empty()) {  // one that was skipped keeps the first error
       loss_error_ = first_error(*verdict) ?: EIO;
     }
+    note_loss(parcel);
     log_warning("writes to inode ", static_cast<uint64_t>(ino_),
                 " were not saved: ", verdict ? strerror(loss_error_) : verdict.error().message);
   }
@@ -374,8 +378,13 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict) {
   changed_.notify_all();
 }
 
+void OpenInode::note_loss(const Parcel& parcel) const {
+  for (const auto& barrier : parcel.barriers) barrier->error = loss_error_;
+}
+
 void OpenInode::lose_stream() {
   if (!stream_) return;
+  note_loss(unsent_);
   share_.client().close_stream(std::exchange(stream_, std::nullopt)->id);
   budget_.refund(std::exchange(unsent_, {}).bytes);
   call_ = {};

@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "client/fuse/kernel_size.h"
 #include "client/fuse/share.h"
+#include "client/fuse/sync_barriers.h"
 #include "client/fuse/system_call.h"
 #include "client/fuse/write_budget.h"
 
@@ -26,7 +27,8 @@ struct Write {
   std::string data;
   pid_t thread = 0;  // whose call this is, or a part of; 0 for the pages of a mapping
   Time time = 0;
-  uint32_t flags = 0;  // Mutation::kUnfinished and kContinues
+  uint32_t flags = 0;                    // Mutation::kUnfinished and kContinues
+  std::shared_ptr<SyncBarrier> barrier;  // which its batch takes over
 };
 
 struct LockOwner {
@@ -119,6 +121,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     std::vector<Write> writes;
     size_t bytes = 0;
     std::set<StreamId> guards;
+    std::set<std::shared_ptr<SyncBarrier>> barriers;
     bool is_awaited = false;  // it is one write, whose caller waits for the verdict
   };
 
@@ -137,6 +140,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void await_the_rest();
   void on_verdict(const Result<Verdict>& verdict);
   void lose_stream();
+  void note_loss(const Parcel& parcel) const;
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
                            const std::function<void()>& if_passed = {}, Time expires = 0);
   Status unlock(const Mutation& request);

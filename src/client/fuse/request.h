@@ -55,6 +55,7 @@ struct MountState {
   // This user, and on a shared host all the others, who have the same names in the kernel.
   std::vector<MountState*> all_users();
 
+  SyncBarriers sync_barriers;  // only the first user's are used
   Share share;
   SelfAccess self_access;
   DentryTracker dentries{share, self_access};

@@ -1,0 +1,144 @@
+"""syncfs on the mount waits for the writes that had returned, though the kernel does not pass it on."""
+import ctypes
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import eventually
+from test_mount_killed_callers import ends, python
+
+pytestmark = pytest.mark.lab(leases=True)  # as by default
+
+KERNEL = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
+needs_sync_barriers = pytest.mark.known_bug("m16", race=True) if KERNEL < (6, 16) else lambda test: test
+
+
+def start_writer_in_a_cut(lab, client, write="os.write(file, b'record')"):
+    """Its write returns, and it keeps the file open."""
+    writer = client.start_plain(python(lab, f"""
+        file = os.open("file", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(file, 6)
+        pages = mmap.mmap(file, 6)
+        pages[0], print(), input()
+        {write}
+        print(); input()"""), stdin=subprocess.PIPE)
+    syncer = client.start_plain(python(lab, """
+        folder, libc = os.open(".", os.O_RDONLY), ctypes.CDLL(None, use_errno=True)
+        print(); input()
+        print(os.strerror(ctypes.get_errno() if libc.syncfs(folder) else 0))"""), stdin=subprocess.PIPE)
+    writer.read_line(), syncer.read_line()
+    client.link("--cut")
+    writer.tell(), writer.read_line()
+    return writer, syncer
+
+
+def waits_in_the_kernel(job):
+    return "State:\tD" in Path(f"/proc/{job.process.pid}/status").read_text()
+
+
+@needs_sync_barriers
+def test_writes_return_in_a_cut_and_another_programs_syncfs_waits_for_them(lab):
+    near, far = lab.client("near"), lab.client("far")
+    _, syncer = start_writer_in_a_cut(lab, far)
+    syncer.tell()
+    eventually(lambda: waits_in_the_kernel(syncer))
+    far.link("--heal")
+    assert syncer.read_line() == "Success\n"
+    far.daemon("kill")
+    assert near.plain("cat file").output == "record"
+
+
+@needs_sync_barriers
+@pytest.mark.parametrize("begins", ["before", "afterwards"])
+@pytest.mark.parametrize("ending", ["kill", "stop"])
+def test_syncfs_fails_if_the_daemon_ends_with_the_writes_unsaved(lab, ending, begins):
+    client = lab.client("client")
+    _, syncer = start_writer_in_a_cut(lab, client)
+    if begins == "before":
+        syncer.tell()
+        eventually(lambda: waits_in_the_kernel(syncer))
+    client.daemon(ending)
+    if begins == "afterwards":
+        syncer.tell()
+    assert syncer.read_line() != "Success\n"
+
+
+@needs_sync_barriers
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+def test_syncfs_fails_if_the_writes_are_refused(lab):
+    near, far = lab.client("near"), lab.client("far")
+    writer = far.start_plain(python(lab, """
+        file = os.open("file", os.O_WRONLY | os.O_CREAT)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        print(); input()
+        os.write(file, b"fenced")
+        print()
+        print(ctypes.CDLL(None).syncfs(file))"""), stdin=subprocess.PIPE)
+    writer.read_line()
+    far.link("--cut")
+    writer.tell(), writer.read_line()
+    near.plain("flock file true")
+    far.link("--heal")
+    assert writer.read_line() == "-1\n"
+
+
+@needs_sync_barriers
+def test_syncfs_misses_no_write_and_is_not_starved_among_busy_writers_and_syncers(lab):
+    """Each syncfs wakes the kernel's flusher, which races with the raising of the next barrier."""
+    near, far = lab.client("near"), lab.client("far", rtt="40ms")
+    far.start_plain(python(lab, """
+        folder = os.open(".", os.O_RDONLY)
+        while True: ctypes.CDLL(None).syncfs(folder)"""))
+    file = os.open(far.mount / "file", os.O_WRONLY | os.O_CREAT)
+    try:
+        for size in range(1, 101):
+            if size == 70:
+                far.start_plain("while sleep 0.01; do echo; done >busy")
+            os.write(file, b"x")
+            assert ctypes.CDLL(None).syncfs(file) == 0
+            assert os.path.getsize(near.mount / "file") == size
+    finally:
+        os.close(file)
+
+
+def helpers_of(client):
+    found = []
+    for process in Path("/proc").glob("[0-9]*"):
+        try:
+            _, name, parent = re.match(r"(\d+) \((.*)\) . (\d+)", (process / "stat").read_text()).groups()
+            if name == "ahead-syncfs" and str(client.folder) in Path(f"/proc/{parent}/cmdline").read_text():
+                found.append(int(process.name))
+        except OSError:
+            pass
+    return found
+
+
+@needs_sync_barriers
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGSTOP], ids=lambda ending: ending.name)
+def test_syncfs_misses_no_write_if_the_helper_is_killed_or_stopped(lab, ending):
+    near, far = lab.client("near"), lab.client("far", rtt="100ms")
+    helper, = eventually(lambda: helpers_of(far))
+    os.kill(helper, ending)
+    file = os.open(far.mount / "file", os.O_WRONLY | os.O_CREAT)
+    try:
+        for size in range(1, 4):
+            os.write(file, b"x")
+            assert ctypes.CDLL(None).syncfs(file) == 0
+            assert os.path.getsize(near.mount / "file") == size
+    finally:
+        os.close(file)
+        if ending == signal.SIGSTOP:
+            os.kill(helper, signal.SIGCONT)
+
+
+@pytest.mark.known_bug("mount3")
+def test_syncfs_waits_for_the_stores_to_a_mapping(lab):
+    client = lab.client("client")
+    _, syncer = start_writer_in_a_cut(lab, client, "pages[0] = 1")
+    syncer.tell()
+    has_ended = ends(syncer, 3)
+    client.link("--heal")
+    assert not has_ended
