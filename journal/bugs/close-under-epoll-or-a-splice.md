@@ -2,12 +2,13 @@
 
 Bug: jobsb6
 
-**How it showed.** A thread is blocked in `epoll_wait`, or in `splice`, and another closes the set or the target. The wait fails
-with `EBADF`, and the splice writes to whatever has the number by then.
+**How it showed.** A thread is blocked in `epoll_wait`, or in `splice`, and another closes the set or the target. The wait failed
+with `EBADF`, and the splice wrote to whatever had the number by then. `tee` and `sendfile` did the same.
 
-**Cause.** These calls start over by number. The fix of r8 keeps only the first argument of calls that move bytes.
+**Cause.** These calls start over by number. The fix of r8 kept only the first argument of some calls that move bytes.
 
-**Fix.** None yet. It needs a duplicate for each descriptor of a call.
+**Fix.** The closing thread makes a duplicate for each of a call's two descriptors, and also for the `epoll` waits, `sendfile`,
+`vmsplice` and `sendmmsg`. An `epoll` wait goes on with what is left of its timeout.
 
 **Cost.** None.
 

@@ -19,8 +19,7 @@ def test_a_splice_keeps_its_source_when_another_thread_closes_the_number(lab):
     check_against_local_disk(lab, f"{DISTURBED} close_during_splice source")
 
 
-@pytest.mark.known_bug("jobsb6")
-@pytest.mark.parametrize("case", ["splice target", "epoll"])
+@pytest.mark.parametrize("case", ["splice target", "epoll", "tee", "sendfile source", "sendfile target"])
 def test_these_too_keep_a_description_when_another_thread_closes_the_number(lab, case):
     check_against_local_disk(lab, f"{DISTURBED} close_during_{case}")
 

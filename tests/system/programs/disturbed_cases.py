@@ -182,4 +182,30 @@ def calls_on_a_zombie():
     say(libc.sigqueue(zombie, 0, None), attempt(resource.prlimit, zombie, resource.RLIMIT_CPU))
 
 
+def close_during_tee():
+    (source, feed), (drain, target) = os.pipe(), os.pipe()
+    os.dup(target)
+    thread = in_thread(lambda: libc.tee(source, target, 9, 0))
+    time.sleep(TIME_TO_BLOCK)
+    close_and_use_again(target)
+    os.write(feed, b"abc")
+    thread.join()
+    os.set_blocking(drain, False)
+    say(attempt(os.read, drain, 9))
+
+
+def close_during_sendfile(which):
+    """The pipe is full."""
+    (drain, target), source = os.pipe(), os.memfd_create("source")
+    os.pwrite(source, b"abc", 0), os.write(target, bytes(65536)), os.dup(target)
+    same_source = os.dup(source)
+    thread = in_thread(lambda: os.sendfile(target, source, None, 9))
+    time.sleep(TIME_TO_BLOCK)
+    close_and_use_again(source if which == "source" else target)
+    os.read(drain, 65536)
+    thread.join()
+    os.set_blocking(drain, False)
+    say(attempt(os.read, drain, 9), os.lseek(same_source, 0, os.SEEK_CUR))
+
+
 globals()[sys.argv[1]](*sys.argv[2:])

@@ -138,12 +138,16 @@ struct Thread {
     PendingSignals signals;
     ThreadSettings settings;
   } frozen;
-  // The descriptor of its present call, in a program with threads: see syscalls/transfers.h.
-  struct {
-    long call;
+  // The descriptors of its present call, in a program with threads: see syscalls/transfers.h.
+  struct UsedDescriptor {
     std::optional<int> number;  // as the program gave it
     std::optional<int> spare;   // a duplicate, since another thread has closed that number
-    bool has_moved;             // to the duplicate, since this try of the call began
+    std::optional<int> former;  // the spare before, which has been closed too
+  };
+  struct {
+    long call;
+    UsedDescriptor first, second;
+    bool has_moved;  // to a duplicate, since this try of the call began
   } in_use;
   Need need;
   uint64_t private_state;  // its digest, as `waits_at_end` was set: see await_verdict()

@@ -293,7 +293,8 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
     const Asleep asleep;
     return guarded_syscall(&call);
   }();
-  if (!thread().interrupted && thread().in_use.has_moved) return kRestart;
+  const bool has_taken_events = call.number == SYS_epoll_pwait2 && result > 0;
+  if (!thread().interrupted && thread().in_use.has_moved && !has_taken_events) return kRestart;
   if (!thread().interrupted) return result == -EINTR ? 0 : result;
   if (wanted) deliver_under_mask(mask);
   return -EINTR;

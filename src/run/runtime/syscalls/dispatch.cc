@@ -164,7 +164,7 @@ static long dispatch_whole(const SyscallArgs& call) {
 }
 
 long dispatch(const SyscallArgs& call) {
-  if (!program().is_threaded() && !thread().in_use.number) return dispatch_whole(call);
+  if (!program().is_threaded() && !thread().in_use.first.number) return dispatch_whole(call);
   const long result = dispatch_whole(begin_using_descriptor(call));
   if (result != kRestart) stop_using_descriptor();
   return result;

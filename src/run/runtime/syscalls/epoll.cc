@@ -4,6 +4,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/poll.h"
+#include "run/runtime/syscalls/transfers.h"
 
 namespace ahead::run {
 namespace {
@@ -186,6 +187,12 @@ long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec*
     const bool last_look = timeout && has_passed(&left);
     const long got =
         look_once(epoll, {events, static_cast<size_t>(count)}, timeout ? &left : nullptr, mask);
+    // Starting over would also start the timeout over.
+    if (got == kRestart && thread().in_use.has_moved && !thread().interrupted &&
+        !thread().stall.has_yielded) {
+      epoll = follow_descriptor(epoll);
+      continue;
+    }
     if (got != 0 || last_look) return got;
   }
 }

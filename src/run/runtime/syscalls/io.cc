@@ -18,6 +18,7 @@
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/syscalls/splice.h"
 #include "run/runtime/syscalls/status.h"
+#include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/inherited.h"
@@ -221,7 +222,8 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   if (to_offset) *to_offset += written;
   if (from_offset) *from_offset += written;
   if (!from_offset)
-    retry_on_restart([&] { return set_offset(descriptor(from), offset + written); });
+    retry_on_restart(
+        [&] { return set_offset(descriptor(present_number_of(from)), offset + written); });
   return written;
 }
 

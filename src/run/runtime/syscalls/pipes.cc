@@ -14,6 +14,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/syscalls/terminals.h"
+#include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/path.h"
 
@@ -419,7 +420,7 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
       result = 0;
     }
   } while (done < bytes.size() && result >= 0 && !(flags & kWriteSome));
-  if (kind == Kind::terminal) end_terminal_write(thread().in_use.spare.value_or(fd));
+  if (kind == Kind::terminal) end_terminal_write(present_number_of(fd));
   if (result == -EPIPE && !(flags & MSG_NOSIGNAL) && kind != Kind::messages) {
     AHEAD_PASS(await_verdict());
     process().raised |= bit_of(SIGPIPE);

@@ -44,12 +44,19 @@ Remainder remainder_of(const SyscallArgs& call, iovec& single) {
   }
 }
 
+// Which other argument is a descriptor too; 0 if none is.
+size_t second_descriptor_of(const SyscallArgs& call) {
+  if (call.number == SYS_splice) return 2;
+  return call.number == SYS_tee || call.number == SYS_sendfile ? 1 : 0;
+}
+
 bool may_block_on_descriptor(const SyscallArgs& call) {
-  constexpr long kCalls[] = {SYS_read,    SYS_readv,  SYS_write,   SYS_writev, SYS_recvfrom,
-                             SYS_recvmsg, SYS_sendto, SYS_sendmsg, SYS_accept, SYS_accept4,
-                             SYS_splice,  SYS_tee,    SYS_recvmmsg};
-  return std::ranges::count(kCalls, call.number) > 0 &&
-         !is_file(static_cast<int>(call.arguments[0]));
+  constexpr long kCalls[] = {SYS_read,     SYS_readv,      SYS_write,       SYS_writev,
+                             SYS_recvfrom, SYS_recvmsg,    SYS_recvmmsg,    SYS_sendto,
+                             SYS_sendmsg,  SYS_sendmmsg,   SYS_accept,      SYS_accept4,
+                             SYS_vmsplice, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2};
+  return second_descriptor_of(call) || (std::ranges::count(kCalls, call.number) > 0 &&
+                                        !is_file(static_cast<int>(call.arguments[0])));
 }
 
 // High up, so that the program's next descriptor has the number that it would have had. -1 if there
@@ -63,9 +70,11 @@ int duplicate_beyond(int fd, unsigned first, unsigned last) {
   return -1;
 }
 
-void close_spare(Thread& user) {
-  const std::optional<int> spare = std::exchange(user.in_use, {}).spare;
-  if (spare >= 0) retry_on_restart([&] { return sys_close(*spare); });
+void close_spares(Thread& user) {
+  const auto ended = std::exchange(user.in_use, {});
+  for (const std::optional<int> spare : {ended.first.spare, ended.second.spare}) {
+    if (spare >= 0) retry_on_restart([&] { return sys_close(*spare); });
+  }
 }
 
 }  // namespace
@@ -73,37 +82,51 @@ void close_spare(Thread& user) {
 SyscallArgs begin_using_descriptor(const SyscallArgs& call) {
   auto& use = thread().in_use;
   const int fd = static_cast<int>(call.arguments[0]);
+  const size_t second = second_descriptor_of(call);
   // A handler has run before the call could start over. Linux too would then go by the number.
-  if (use.number != fd || use.call != call.number) stop_using_descriptor();
-  if (!use.number && may_block_on_descriptor(call)) use = {call.number, fd};
+  if (use.first.number != fd || use.call != call.number) stop_using_descriptor();
+  if (!use.first.number && may_block_on_descriptor(call)) {
+    use = {.call = call.number, .first = {fd}};
+    if (second) use.second.number = static_cast<int>(call.arguments[second]);
+  }
   use.has_moved = false;
   SyscallArgs redirected = call;
-  if (use.spare) redirected.arguments[0] = *use.spare;
+  if (use.first.spare) redirected.arguments[0] = *use.first.spare;
+  if (use.second.spare) redirected.arguments[second] = *use.second.spare;
   return redirected;
 }
 
-void stop_using_descriptor() { close_spare(thread()); }
+void stop_using_descriptor() { close_spares(thread()); }
+
+int present_number_of(int fd) {
+  for (const Thread::UsedDescriptor& used : {thread().in_use.first, thread().in_use.second}) {
+    if (used.spare && (used.number == fd || used.former == fd)) return *used.spare;
+  }
+  return fd;
+}
 
 int follow_descriptor(int fd) {
   thread().in_use.has_moved = false;
-  return thread().in_use.spare.value_or(fd);
+  return present_number_of(fd);
 }
 
 void keep_for_other_threads(unsigned first, unsigned last) {
   for (Thread& other : program().threads) {
-    auto& use = other.in_use;
-    if (&other == &thread() || !use.number) continue;
-    const auto fd = static_cast<unsigned>(use.spare.value_or(*use.number));
-    if (fd < first || fd > last || use.spare == -1) continue;
-    use.spare = duplicate_beyond(static_cast<int>(fd), first, last);
-    use.has_moved = true;
-    const JobLock lock;
-    job().wakeups.wake_thread({program().real_pid, other.real_tid});  // it may poll the number
+    for (Thread::UsedDescriptor* used : {&other.in_use.first, &other.in_use.second}) {
+      if (&other == &thread() || !used->number) continue;
+      const auto fd = static_cast<unsigned>(used->spare.value_or(*used->number));
+      if (fd < first || fd > last || used->spare == -1) continue;
+      used->former =
+          std::exchange(used->spare, duplicate_beyond(static_cast<int>(fd), first, last));
+      other.in_use.has_moved = true;
+      const JobLock lock;
+      job().wakeups.wake_thread({program().real_pid, other.real_tid});  // it may poll the number
+    }
   }
 }
 
 void drop_descriptors_of_other_threads() {
-  for (Thread& other : program().ended_threads) close_spare(other);
+  for (Thread& other : program().ended_threads) close_spares(other);
 }
 
 long finish_transfer(const SyscallArgs& call, size_t done) {

@@ -16,6 +16,8 @@ long finish_transfer(const SyscallArgs& call, size_t done);
 // then starts over with that one, and closes it as it ends.
 SyscallArgs begin_using_descriptor(const SyscallArgs& call);
 void stop_using_descriptor();
+// That duplicate, or `fd` if there is none.
+int present_number_of(int fd);
 // For a call that has moved some bytes, and so cannot start over: the number to go on with.
 int follow_descriptor(int fd);
 // Before the numbers from `first` to `last` are closed.
