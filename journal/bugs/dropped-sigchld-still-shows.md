@@ -1,15 +1,17 @@
-# A SIGCHLD that is dropped still shows
+# A SIGCHLD that was dropped still showed
 
 Bug: jobsb7
 
-**How it showed.** Under `SA_NOCLDSTOP` a child's stop makes a signalfd readable with nothing to read, ends a blocked write
-short, and starts a sleep or a poll over with its whole timeout. An exit that has been undone can do the same.
+**How it showed.** Under `SA_NOCLDSTOP` a child's stop made a signalfd readable with nothing to read, ended a blocked write short,
+and started a sleep over. An exit under a wrong guess made a signalfd readable too, and the parent could print that.
 
-**Cause.** The real signal is sent all the same, and is dropped only as it is taken.
+**Cause.** The real signal was sent all the same, and was dropped only as it was taken. A poll learned of it without depending on
+the child.
 
-**Fix.** None yet. For stops, the job's table should know the flag and send nothing. For exits, polls would have to look at the
-news.
+**Fix.** The job's table knows the flag, and a stop then sends nothing. A poll that finds something ready while a signalfd could
+see a pending `SIGCHLD` looks at the news, which makes it depend on the child, and takes the signal away if there is none.
 
-**Cost.** None.
+**Cost.** A process that has running children waits for its guesses before it asks for `SA_NOCLDSTOP`.
 
-**Test.** `test_a_sigchld_that_will_be_dropped_does_not_make_a_signalfd_readable` in `tests/system/test_disturbed_calls.py`.
+**Test.** `test_a_sigchld_that_will_be_dropped_does_not_make_a_signalfd_readable` and the two after it, in
+`tests/system/test_disturbed_calls.py`.

@@ -1,7 +1,7 @@
 """Blocked calls whose descriptor another thread closes, and signals that the runtime drops or makes up."""
 import pytest
 from harness import PYTHON
-from process_rig import PROGRAMS, check_against_local_disk
+from process_rig import PROGRAMS, check_a_wrong_guess, check_against_local_disk
 
 DISTURBED = f"exec {PYTHON} -u {PROGRAMS}/disturbed_cases.py"
 
@@ -38,9 +38,16 @@ def test_a_signal_behind_a_dropped_sigchld_interrupts_the_call(lab):
     check_against_local_disk(lab, f"{DISTURBED} signal_behind_unheard_stop")
 
 
-@pytest.mark.known_bug("jobsb7")
 def test_a_sigchld_that_will_be_dropped_does_not_make_a_signalfd_readable(lab):
     check_against_local_disk(lab, f"{DISTURBED} signalfd_after_unheard_stop")
+
+
+def test_a_stop_that_sends_no_sigchld_does_not_shorten_a_write(lab):
+    check_against_local_disk(lab, f"{DISTURBED} write_during_unheard_stop")
+
+
+def test_an_exit_under_a_wrong_guess_does_not_make_a_signalfd_readable(lab):
+    check_a_wrong_guess(lab, "signalfd_after_exit")
 
 
 def test_an_orphan_that_stops_after_its_parents_end_is_not_hung_up(lab):

@@ -97,6 +97,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   actor.streamed_since_fork = 0;
   child.hear_from(actor);
   child.reaps_automatically = parent.reaps_automatically;
+  child.ignores_stops = parent.ignores_stops;
   for (const Hold& hold : parent.holds) {
     const Pipe* pipe = hold.description->pipe;
     child.has_real_pipes |= pipe && pipe->nature != Pipe::Nature::ours;
@@ -252,7 +253,9 @@ void Processes::stop_or_continue(Process& process, int status) {
   process.job_status = status;
   process.is_stopped = WIFSTOPPED(status);
   have_stopped = true;
-  if (process.parent) process.parent->unreported_children++;
+  if (!process.parent) return;
+  process.parent->unreported_children++;
+  if (process.parent->ignores_stops) return process.parent->child_events.notify();
   tell_parent(process, status);
 }
 

@@ -177,7 +177,8 @@ struct Process {
   bool was_waited_for = false;
   bool is_watched = false;  // somebody has opened a pidfd for it
   bool reaps_automatically = false;
-  uint64_t raised = 0;  // the signals that it or its timers have sent it
+  bool ignores_stops = false;  // of its children, which then send it no SIGCHLD
+  uint64_t raised = 0;         // the signals that it or its timers have sent it
   std::atomic<int> signals_logged = 0;
   LoggedSignal signal_log[kSignalLogSize];
   std::atomic<uint32_t> awaiting_redelivery = 0;  // since its last rollback; a bit for each

@@ -13,7 +13,7 @@ import threading
 import time
 
 sys.path.insert(0, os.path.dirname(__file__))  # which `python3 -I` leaves out
-from process_helpers import attempt, libc, say  # noqa: E402
+from process_helpers import attempt, libc, receive_timeout, say  # noqa: E402
 
 SA_NOCLDSTOP = 1
 TIME_TO_BLOCK = 3
@@ -206,6 +206,23 @@ def close_during_sendfile(which):
     thread.join()
     os.set_blocking(drain, False)
     say(attempt(os.read, drain, 9), os.lseek(same_source, 0, os.SEEK_CUR))
+
+
+def write_during_unheard_stop():
+    child = start_unheard_child()
+    near, far = socket.socketpair()
+    receive_timeout(near, 60)  # which makes it the kernel's
+
+    def stop_and_read():
+        near.close()
+        time.sleep(TIME_TO_BLOCK)
+        os.kill(child, signal.SIGSTOP)
+        time.sleep(0.5)
+        while far.recv(1 << 20):
+            pass
+    in_child(stop_and_read)
+    say(libc.write(near.fileno(), bytes(1 << 22), 1 << 22))
+    os.kill(child, signal.SIGKILL)
 
 
 globals()[sys.argv[1]](*sys.argv[2:])

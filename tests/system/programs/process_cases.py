@@ -382,4 +382,13 @@ def churn(what, count):
     child.end()
 
 
+def signalfd_after_exit():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+    signals = libc.signalfd(-1, struct.pack("Q120x", 1 << signal.SIGCHLD - 1), os.O_NONBLOCK)
+    (child := Guesser(lambda: os._exit(1))).go()
+    say("readable:", bool(select.select([signals], [], [], 0)[0]))
+    step()
+    child.end()
+
+
 globals()[sys.argv[1]](*sys.argv[2:])

@@ -2,6 +2,7 @@
 
 #include "run/policy/checkpoints.h"
 #include "run/runtime/checkpoint/checkpoint.h"
+#include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
@@ -43,6 +44,7 @@ bool fork_child_checkpoint(Checkpoint& checkpoint) {
   park();
   child.raised = 0;
   child.reaps_automatically = reaps_automatically;
+  publish_child_action();
   return true;
 }
 

@@ -259,11 +259,7 @@ ChildNews look_for_child_news() {
   retry_on_restart([&] {
     return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
       Process& me = process();
-      const int other = me.last_other_news.status;
-      const bool is_unwanted = program().actions[SIGCHLD].flags & SA_NOCLDSTOP &&
-                               (WIFSTOPPED(other) || WIFCONTINUED(other));
-      news = is_unwanted || me.last_exit.serial > me.last_other_news.serial ? me.last_exit
-                                                                            : me.last_other_news;
+      news = me.last_exit.serial > me.last_other_news.serial ? me.last_exit : me.last_other_news;
       if (news.serial <= program().child_news_taken) return news = {}, 0;
       // The stamp also remembers exits that have been undone, whose output must hold nobody up.
       // What this child wrote is learned as it is reaped.
@@ -273,6 +269,19 @@ ChildNews look_for_child_news() {
     });
   });
   return news;
+}
+
+bool drop_empty_child_signal() {
+  constexpr uint64_t kChildSignal = bit_of(SIGCHLD);
+  if (!merges_with_pending(SIGCHLD) || look_for_child_news().serial) return false;
+  const timespec at_once{};
+  siginfo_t info;
+  if (sys(SYS_rt_sigtimedwait, &kChildSignal, &info, &at_once, sizeof kChildSignal) < 0)
+    return true;
+  // News may have come since the first look, and its signal have merged with this one.
+  if (info.si_code == kChildNewsCode && !look_for_child_news().serial) return true;
+  queue_signal(info, false);
+  return false;
 }
 
 bool receive_signal(int signal, siginfo_t& info) {
@@ -328,7 +337,14 @@ void take_over_signals() {
     }
   }
   if (mine.stops_itself) catch_terminal_stops();
+  publish_child_action();
 }
+
+bool ignores_stops(const SignalAction& action) {
+  return is_ignored(action) || action.flags & SA_NOCLDSTOP;
+}
+
+void publish_child_action() { process().ignores_stops = ignores_stops(program().actions[SIGCHLD]); }
 
 bool reaps_children(const SignalAction& action) {
   return is_ignored(action) || action.flags & SA_NOCLDWAIT;
@@ -352,7 +368,10 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     }
     mine.ignored = is_ignored(*action) ? mine.ignored | bit : mine.ignored & ~bit;
     mine.actions[signal] = *action;
-    if (signal == SIGCHLD) mine.process->reaps_automatically = reaps_children(*action);
+    if (signal == SIGCHLD) {
+      mine.process->reaps_automatically = reaps_children(*action);
+      publish_child_action();
+    }
   }
   if (old) *old = before;
   if (action) redeliver_signals(0);

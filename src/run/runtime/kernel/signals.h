@@ -27,6 +27,10 @@ void take_over_signals();
 void catch_reserved(int signal, void* handler);
 // Of an action for SIGCHLD: whether children then leave no zombies.
 bool reaps_children(const SignalAction& action);
+// And whether their stops send nothing.
+bool ignores_stops(const SignalAction& action);
+// Tells the job's table, which neither a rollback nor execve has changed.
+void publish_child_action();
 long set_action(int signal, const SignalAction* action, SignalAction* old);
 
 // One thread must not end the process while another has the job's lock, so these are caught from
@@ -54,6 +58,9 @@ inline constexpr int kSentByProgram = -1;
 // What a SIGCHLD would tell now. Its serial is 0 if that is nothing new, as when the exit that it
 // was sent for has been undone.
 ChildNews look_for_child_news();
+// A pending SIGCHLD makes a signalfd readable. This takes it away if it has nothing to tell, and
+// otherwise makes the process depend on what it tells. True if there was one to take away.
+bool drop_empty_child_signal();
 siginfo_t describe_child(pid_t pid, int status);
 
 // Every entry to the runtime is between these.

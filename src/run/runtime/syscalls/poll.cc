@@ -2,6 +2,7 @@
 
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/signals.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -95,6 +96,16 @@ long sleep_on(std::span<pollfd> fds, timespec* timeout, Time longest, const uint
   return result;
 }
 
+// The signalfd may also be a member of an epoll set.
+bool may_have_polled_child_signal() {
+  if (process().child_news_count == 0 || !(program_mask() & bit_of(SIGCHLD))) return false;
+  return std::ranges::any_of(
+      std::span(program().descriptors, program().descriptor_end), [](const Descriptor& one) {
+        return one.reads_signals &&
+               (one.own.offset & bit_of(SIGCHLD) || job().has_changed_signalfd);
+      });
+}
+
 }  // namespace
 
 long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, PipeEdge* edges) {
@@ -141,6 +152,8 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     result = sys(SYS_poll, theirs.data(), theirs.size(), 0);
   }
   AHEAD_PASS(result);
+  if (result > 0 && may_have_polled_child_signal() && drop_empty_child_signal())
+    result = sys(SYS_poll, theirs.data(), theirs.size(), 0);
   for (size_t i = 0; i < fds.size() && result > 0; i++) fds[i].revents |= theirs[i].revents;
   return std::ranges::count_if(fds, [](const pollfd& one) { return one.revents != 0; });
 }

@@ -276,6 +276,14 @@ long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* old,
     };
     if (has_children()) AHEAD_PASS(wait_until_committed("ignoring children"));
   }
+  if (signal == SIGCHLD && action && ignores_stops(*action) && !process().ignores_stops) {
+    // Nor would it bring back the news of a stop.
+    const auto has_running_children = [] {
+      const JobLock lock;
+      return !process().children.empty();
+    };
+    if (has_running_children()) AHEAD_PASS(wait_until_committed("ignoring children"));
+  }
   return set_action(signal, action, old);
 }
 
