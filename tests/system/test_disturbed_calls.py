@@ -58,3 +58,7 @@ def test_an_orphan_that_stops_after_its_parents_end_is_not_hung_up(lab):
 @pytest.mark.known_bug("jobsb8")
 def test_a_zombie_can_be_named_in_any_call(lab):
     check_against_local_disk(lab, f"{DISTURBED} calls_on_a_zombie")
+
+
+def test_a_parent_hears_once_that_a_child_has_been_continued(lab):
+    check_against_local_disk(lab, f"{DISTURBED} stop_and_continue")

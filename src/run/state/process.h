@@ -192,6 +192,7 @@ struct Process {
   int cancelled_by = 0;  // the signal for which it is being rolled back: supervisor/interrupts.h
   bool was_cancelled_after_end = false;
   bool is_stopped = false;
+  bool told_of_continue = false;    // its parent, ahead of the reaper
   bool stops_again = false;         // after a rollback, which is no news to its parent
   std::atomic<int> stopped_by = 0;  // what its next SIGSTOP stands for: kernel/job_control.h
   pid_t forked_by = 0;              // the thread of its parent, while that lives

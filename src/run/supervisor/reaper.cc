@@ -16,6 +16,7 @@ bool is_own_doing(const Process& process, int signal) {
 
 void record(Process& process, int status, const rusage& usage) REQUIRES_JOB_LOCK {
   if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
+    if (std::exchange(process.told_of_continue, false) && WIFCONTINUED(status)) return;
     if (std::exchange(process.stops_again, false) && WIFSTOPPED(status)) return;
     const int meant = WIFSTOPPED(status) ? process.stopped_by.exchange(0) : 0;
     if (meant) status = W_STOPCODE(meant);

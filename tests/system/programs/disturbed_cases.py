@@ -225,4 +225,18 @@ def write_during_unheard_stop():
     os.kill(child, signal.SIGKILL)
 
 
+def stop_and_continue():
+    """The stop is waited for, or only looked at. Either way the news of the continue is there at once, and once."""
+    child, heard = in_child(lambda: time.sleep(60)), set()
+    for turn in range(60):
+        os.kill(child, signal.SIGSTOP)
+        os.waitid(os.P_PID, child, os.WSTOPPED | turn % 2 * os.WNOWAIT)
+        os.kill(child, signal.SIGCONT)
+        first = os.waitid(os.P_PID, child, os.WCONTINUED | os.WNOHANG)
+        time.sleep(0.02)
+        heard.add((bool(first), bool(os.waitid(os.P_PID, child, os.WCONTINUED | os.WNOHANG))))
+    say(sorted(heard))
+    os.kill(child, signal.SIGKILL)
+
+
 globals()[sys.argv[1]](*sys.argv[2:])

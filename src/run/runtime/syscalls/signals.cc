@@ -93,11 +93,14 @@ signalfd_siginfo to_record(const siginfo_t& info) {
   return record;
 }
 
-// SIGCONT withdraws a stop that has not been waited for, before the reaper hears of it. A stopped
-// process that is rolled back stops a second time, which must not look like a new stop after `fg`.
+// The parent can wait for the news of a SIGCONT as soon as that has been sent, and so before the
+// reaper hears of it. A stopped process that is rolled back stops a second time, which must not
+// look like a new stop after `fg`.
 void withdraw_stop(Process& process) REQUIRES_JOB_LOCK {
-  process.stops_again = process.is_stopped = false;
-  if (WIFSTOPPED(process.job_status)) job().processes.stop_or_continue(process, __W_CONTINUED);
+  process.stops_again = false;
+  if (!process.is_stopped) return;
+  process.told_of_continue = true;
+  job().processes.stop_or_continue(process, __W_CONTINUED);
 }
 
 // What an attempt gives for a signal that must wait, and then be left to the kernel.
