@@ -1,14 +1,16 @@
-# Some calls on a zombie fail
+# Some calls on a zombie failed
 
 Bug: jobsb8
 
-**How it showed.** `sigqueue`, `prlimit` and `sched_getaffinity` give `ESRCH` for a child that has ended and has not been waited
-for.
+**How it showed.** `sigqueue`, `prlimit` and `sched_getaffinity` gave `ESRCH` for a child that had ended and had not been waited
+for. `taskset` or `renice` of a short-lived child failed so.
 
-**Cause.** Its real process is reaped at once, and the job's table answers only for `kill`, `getpgid` and `getsid`.
+**Cause.** Its real process is reaped at once, and the job's table answered only for `kill`, `getpgid` and `getsid`.
 
-**Fix.** None yet. The table would have to keep its limits and affinity.
+**Fix.** The table notes a process's limits, processors and scheduling as it ends, and a call that the kernel would refuse with
+`ESRCH` is answered from there. A signal or a change succeeds. The change is not kept, which only asking the zombie again could
+show.
 
-**Cost.** None.
+**Cost.** Eighteen quick system calls at each exit, and 432 bytes for each process.
 
 **Test.** `test_a_zombie_can_be_named_in_any_call` in `tests/system/test_disturbed_calls.py`.

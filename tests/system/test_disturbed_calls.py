@@ -55,7 +55,6 @@ def test_an_orphan_that_stops_after_its_parents_end_is_not_hung_up(lab):
     check_against_local_disk(lab, f"{DISTURBED} stop_an_orphan")
 
 
-@pytest.mark.known_bug("jobsb8")
 def test_a_zombie_can_be_named_in_any_call(lab):
     check_against_local_disk(lab, f"{DISTURBED} calls_on_a_zombie")
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "run/state/guess_buffer.h"
+#include "run/state/last_settings.h"
 #include "run/state/looks.h"
 #include "run/state/notes.h"
 #include "run/state/sent_signals.h"
@@ -197,6 +198,7 @@ struct Process {
   std::atomic<int> stopped_by = 0;  // what its next SIGSTOP stands for: kernel/job_control.h
   pid_t forked_by = 0;              // the thread of its parent, while that lives
   bool adopts_orphans = false;
+  LastSettings last_settings;
   rusage usage{};
   rusage children_usage{};
   WriterStamp life;

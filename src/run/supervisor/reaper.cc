@@ -51,6 +51,7 @@ void reap(pid_t pid, Checkpoints& checkpoints) {
   Process* process = job().processes.find_real(pid);
   int status = 0;
   rusage usage{};
+  if (process) process->last_settings.read_from(pid);
   if (::wait4(pid, &status, WNOHANG | WUNTRACED | WCONTINUED, &usage) != pid) return;
   if (process) {
     record(*process, status, usage);

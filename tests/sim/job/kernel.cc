@@ -391,6 +391,7 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
       return -EPERM;
     case SYS_pidfd_open:
     case SYS_sched_getaffinity:
+    case SYS_sched_getattr:
     case run::kInsideJobCall:
       return -ENOSYS;
 

@@ -180,6 +180,20 @@ def stop_an_orphan():
 def calls_on_a_zombie():
     os.waitid(os.P_PID, zombie := in_child(lambda: None), os.WEXITED | os.WNOWAIT)
     say(libc.sigqueue(zombie, 0, None), attempt(resource.prlimit, zombie, resource.RLIMIT_CPU))
+    processor = min(os.sched_getaffinity(0))
+
+    def change_settings_and_end(by_signal):
+        resource.setrlimit(resource.RLIMIT_CPU, (77, 88)), os.sched_setaffinity(0, [processor])
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0)), os.nice(19)
+        by_signal and signal.setitimer(signal.ITIMER_REAL, 0.01) and time.sleep(60)
+    for by_signal in False, True:
+        os.waitid(os.P_PID, zombie := in_child(lambda: change_settings_and_end(by_signal)), os.WEXITED | os.WNOWAIT)
+        for _ in "zombie", "gone":
+            say(libc.sigqueue(zombie, signal.SIGTERM, None), libc.syscall(234, zombie, zombie, signal.SIGTERM),  # tgkill
+                attempt(resource.prlimit, zombie, resource.RLIMIT_CPU), attempt(os.sched_getaffinity, zombie) == {processor},
+                attempt(os.sched_getscheduler, zombie), attempt(os.sched_getparam, zombie),
+                attempt(os.getpriority, os.PRIO_PROCESS, zombie), attempt(os.setpriority, os.PRIO_PROCESS, zombie, 19))
+            attempt(os.waitpid, zombie, 0)
 
 
 def close_during_tee():

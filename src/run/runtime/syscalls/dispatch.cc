@@ -16,6 +16,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/syscalls/transfers.h"
+#include "run/runtime/syscalls/zombies.h"
 #include "run/runtime/vfs/leased_reads.h"
 #include "run/runtime/vfs/lock_free_stat.h"
 
@@ -40,7 +41,7 @@ bool only_copies_pinned(const SyscallArgs& call) {
   return call.number == SYS_read ? is_pinned(0) : call.number == SYS_write && !is_pinned(0);
 }
 
-long follow_rule(const SyscallArgs& call) {
+long apply_rule(const SyscallArgs& call) {
   if (call.number == kInsideJobCall) {
     program().leaves_at_exec = call.arguments[0] != 0;
     return 0;
@@ -53,6 +54,11 @@ long follow_rule(const SyscallArgs& call) {
   if (rule->treatment == refused) return -ENOSYS;
   return rule->treatment == waits ? pass(call, rule->roles, rule->name)
                                   : pass_at_once(call, rule->roles);
+}
+
+long follow_rule(const SyscallArgs& call) {
+  const long result = apply_rule(call);
+  return result == -ESRCH ? answer_for_zombie(call) : result;
 }
 
 class Filter {

@@ -279,6 +279,7 @@ void end_process(int status) {
     if (descriptor(fd).kind == Descriptor::Kind::pipe) sys(SYS_close, fd);
   }
   const rusage usage = own_usage();
+  process().last_settings.read_from(0);
   bool is_relay;
   {
     const JobLock lock;
