@@ -48,15 +48,15 @@ while time.time() < end: os.ftruncate(file, 0), os.ftruncate(file, 1 << 18), tim
     assert job.output == "ok\nthe shell goes on\n", job.errors
 
 
-@pytest.mark.known_bug("k7")
-def test_an_outsiders_signal_survives_the_rollback_of_one_with_its_number(lab):
-    """A process that blocks SIGUSR1 raises it under a wrong guess, and an outsider then sends it too. The kernel merges the two
-    and keeps the first sender. The rollback takes the signal for the process's own and drops it (src/run/state/process.cc:203),
-    so the outsider's is lost."""
+@pytest.mark.parametrize("sender", ["os.kill(os.getpid(), signal.SIGUSR1)",
+                                    "os.fork() or (os.kill(os.getppid(), signal.SIGUSR1), os._exit(0)), os.wait()"])
+def test_an_outsiders_signal_survives_the_rollback_of_one_with_its_number(lab, sender):
+    """A process blocks SIGUSR1. It or its child sends it that under a wrong guess, and an outsider then sends it too. The
+    kernel would merge the two, and the rollback must not take back both."""
     stale = Stale(lab, python(f"""import os, signal
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
-if "{OLD}" in open("header").read(): os.kill(os.getpid(), signal.SIGUSR1)
+if "{OLD}" in open("header").read(): {sender}
 input(), print(signal.SIGUSR1 in signal.sigpending())"""), env={"PID": str(lab.scratch / "pid")})
     os.kill(int((lab.scratch / "pid").read_text()), signal.SIGUSR1)
     stale.job.tell()

@@ -77,8 +77,16 @@ void attend_now() {
     // A thread is in a call that the world can see, and nothing held may come after that.
     if (program().calls_outside > 0)
       retry_on_restart([] { return wait_until_committed("a signal"); });
+    retry_on_restart([&] { return wait_before_raising(static_cast<int>(signal)); });
     raise_for(sender, static_cast<int>(signal));
   }
+}
+
+long wait_before_raising(int signal) {
+  const uint64_t left_pending = program_mask() & ~thread().about_to_take & ~bit_of(SIGKILL);
+  return signal < kFirstRealTimeSignal && bit_of(signal) & left_pending
+             ? wait_until_committed("a signal that is blocked")
+             : 0;
 }
 
 void name_true_sender(siginfo_t& info) {

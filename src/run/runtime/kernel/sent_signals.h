@@ -18,6 +18,11 @@ inline void attend() {
   if (process().needs_attention) attend_now();
 }
 
+// Comes before the process raises a signal upon itself. One that stays pending would swallow an
+// outsider's of the same number, and a rollback would take back both. So it waits for its guesses
+// if the calling thread blocks that signal.
+long wait_before_raising(int signal);
+
 // For a signal that the process has raised. Puts the sender back, if it came of a SentSignal.
 void name_true_sender(siginfo_t& info);
 

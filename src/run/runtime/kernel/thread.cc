@@ -225,6 +225,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.mask_after_handler.reset();
   // In the child of a fork, its Thread may be that of one which was in the middle of a call.
   child.in_use = {};
+  child.about_to_take = 0;
   child.has_blocked = false;
   child.restarted_call.reset();
   child.left_to_trap.reset();

@@ -126,8 +126,9 @@ struct Thread {
   std::optional<FastCallEnd> left_to_trap;     // see handle_fast_call()
   bool cautious;                               // this call must not run ahead
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
-  Time used_before;  // of the processor, by the threads whose place it took in rollbacks
-  Thread* spawn;     // lent to each of its vfork children in turn
+  uint64_t about_to_take;  // the blocked signals that the sleep which it is going to would take
+  Time used_before;        // of the processor, by the threads whose place it took in rollbacks
+  Thread* spawn;           // lent to each of its vfork children in turn
   struct {
     Frame* frame;
     unsigned long tls;

@@ -285,8 +285,12 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken, timespec* timeout) {
 long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_t* wanted) {
   AHEAD_PASS(await_verdict());
   heed_recalls();
-  if (process().needs_attention && !program().borrows_memory) return attend_now(), 0;
   const uint64_t mask = wanted ? real_mask(*wanted) : program_mask();
+  if (process().needs_attention && !program().borrows_memory) {
+    thread().about_to_take = ~mask;
+    attend_now();
+    return thread().about_to_take = 0, 0;
+  }
   mask_slot = mask & ~bit_of(kWakeSignal);
   thread().has_blocked = true;
   const long result = [&] {

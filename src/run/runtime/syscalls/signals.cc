@@ -44,6 +44,7 @@ long signal_self(pid_t real_tid, int signal) {
     note_sent_child_signal(process());
   }
   const bool is_for_caller = real_tid == 0 || real_tid == thread().real_tid;
+  if (signal && is_for_caller) AHEAD_PASS(wait_before_raising(signal));
   if (signal && is_for_caller && process().speculative() && would_end_process(signal))
     end_process(signal);
   if (signal) process().raised |= bit_of(signal);
@@ -252,8 +253,11 @@ long take_signal(const uint64_t* set, siginfo_t* info, const timespec* timeout, 
   redeliver_signals(wanted);
   siginfo_t got;
   long signal = take_pending(wanted, got);
-  if (signal == -EAGAIN)
+  if (signal == -EAGAIN) {
+    thread().about_to_take = wanted;
     signal = sleep_in(syscall_args(SYS_rt_sigtimedwait, &wanted, &got, limit, 8), &got, limit);
+    thread().about_to_take = 0;
+  }
   AHEAD_PASS(signal);
 
   // Two children have ended, and the first one's SIGCHLD has told of the second. A poll may have
