@@ -44,11 +44,9 @@ def test_a_change_to_another_process_outlasts_that_ones_rollback(lab, what):
     check_a_wrong_guess(lab, f"change_of_other {what}")
 
 
-@pytest.mark.known_bug("r13")
 def test_relays_and_checkpoints_do_not_use_up_a_programs_pids(lab):
-    """A script that never has more than ten processes fails with "Cannot fork", on a working link, where 600 pids are allowed. Each command
-    that has ended stays as a relay until its guesses are confirmed (runtime/syscalls/processes.cc:237), only --max-undo bounds their
-    number, and the kernel's EAGAIN goes straight to the program (97). RLIMIT_NPROC and a cgroup's pids.max would do the same."""
+    """A script that never has more than ten processes must not fail with "Cannot fork" where 600 pids are allowed, though each command
+    that has ended stays as a relay until its guesses are confirmed. RLIMIT_NPROC and a cgroup's pids.max give the same error."""
     if subprocess.run(f"{OWN_PIDS} sh -c 'echo 600 >/proc/sys/kernel/pid_max'", shell=True).returncode != 0:
         pytest.skip("a pid namespace has a limit of its own only from Linux 6.14")
     (lab.scratch / "loops").write_text("for j in 1 2 3 4; do (for i in $(seq 500); do cat header >/dev/null; done; echo done) & done; wait")
@@ -60,6 +58,14 @@ def test_relays_and_checkpoints_do_not_use_up_a_programs_pids(lab):
     client.run("echo word >header; ls")
     client.link("--rtt", "1s")
     assert client.plain(limited(f"{BIN}/ahead run --"), status=None).output == "done\n" * 4
+
+
+def test_a_program_that_does_use_up_its_pids_is_told_so(lab):
+    """Beside another that keeps taking checkpoints."""
+    if subprocess.run(f"{OWN_PIDS} sh -c 'echo 400 >/proc/sys/kernel/pid_max'", shell=True).returncode != 0:
+        pytest.skip("a pid namespace has a limit of its own only from Linux 6.14")
+    script = f"{OWN_PIDS} sh -c 'echo 400 >/proc/sys/kernel/pid_max; {BIN}/ahead run -- sh -c \"{FAULTLESS} use_up_pids\"'"
+    assert lab.client("client", "20ms").plain(script, timeout=60).output == "EAGAIN\n"
 
 
 def test_a_program_that_finds_pidfds_can_start_a_child(lab):

@@ -118,6 +118,11 @@ class Processes {
   bool boundary_waits;
   EventCount batch_closed;
 
+  // A program has been refused a child, so nobody makes a clone until this time, or until it has
+  // its answer: see sys_clone().
+  std::atomic<Time> pids_scarce_until;
+  bool are_pids_scarce() const { return pids_scarce_until && read_clock() < pids_scarce_until; }
+
   Position last_orphaning;  // the last exit of a process that had children
 
  private:

@@ -321,4 +321,17 @@ def resize_then_erase():
     say("SIGWINCH came", os.wait()[1] >> 8, "times")
 
 
+def use_up_pids():
+    reader, writer = os.pipe()
+    if not os.fork():
+        os.close(writer)
+        while not select.select([reader], [], [], 0.01)[0]:
+            guess()
+        os._exit(0)
+    while (child := attempt(os.fork)) != "EAGAIN":
+        if child == 0:
+            os.close(writer), os.read(reader, 1), os._exit(0)
+    say(child)
+
+
 globals()[sys.argv[1]](*sys.argv[2:])

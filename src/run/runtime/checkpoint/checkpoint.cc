@@ -36,7 +36,7 @@ bool could_be_cloned() {
   const Program& mine = program();
   return !mine.unclonable && !mine.needs_real_process && !holds_local_locks() &&
          !mine.borrows_memory && mine.calls_outside == 0 && !thread().cautious &&
-         !controls_a_terminal();
+         !controls_a_terminal() && !job().processes.are_pids_scarce();
 }
 
 bool can_be_cloned() {
@@ -254,6 +254,20 @@ void checkpoint_before_growing(uint64_t bytes) {
     actor().expire_checkpoint();
   }
   checkpoint_in_advance(false);
+}
+
+void outlast_all_checkpoints(const char* reason) {
+  {
+    const JobLock lock;
+    for (Checkpoint& checkpoint : job().checkpoints) {
+      checkpoint.holds_outside = true;
+      checkpoint.process->expire_checkpoint();
+    }
+    Remark& remark = job().journal.append<Remark>(&actor());
+    remark.awaits_clones = true;
+    actor().horizon = remark.at;
+  }
+  retry_on_restart([&] { return wait_until_committed(reason); });
 }
 
 void leave_session_keeper() {

@@ -28,4 +28,7 @@ void park();
 // If it cannot be cloned, nothing happens.
 void leave_session_keeper();
 
+// Waits until the checkpoints that the job has now are dead, and have let go of what they hold.
+void outlast_all_checkpoints(const char* reason);
+
 }  // namespace ahead::run

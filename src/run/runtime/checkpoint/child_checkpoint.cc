@@ -22,7 +22,7 @@ Checkpoint* reserve_child_checkpoint(Process& child, uint64_t bytes) {
   uint8_t& due = process().child_checkpoints_due;
   child.is_copy_of_parent = true;
   child.child_checkpoints_due = due;
-  if (due == 0 || !is_plain() ||
+  if (due == 0 || !is_plain() || job().processes.are_pids_scarce() ||
       !parent_makes_checkpoint(job().settings.policies, job().has_spare_cores, bytes))
     return nullptr;
   due--;

@@ -32,7 +32,7 @@ void start_again(Handoff& handoff) {
 void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
   if (program().touches_outside && holds_nothing_outside(launch.program_fd))
     program().touches_outside = false;
-  if (actor().may_guess()) return;
+  if (actor().may_guess() || job().processes.are_pids_scarce()) return;
   uint64_t pending = 0;
   sys(SYS_rt_sigpending, &pending, sizeof pending);
   const std::string_view strings = stack.strings();

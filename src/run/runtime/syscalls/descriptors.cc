@@ -2,6 +2,7 @@
 #include <linux/close_range.h>
 #include <linux/fs.h>
 
+#include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/epoll.h"
@@ -71,16 +72,7 @@ long answer_query(const SyscallArgs& call) {
 long add_seals(const SyscallArgs& call) {
   const long result = pass(call, "f", "fcntl");
   if (result != -EBUSY) return result;
-  {
-    const JobLock lock;
-    for (Checkpoint& checkpoint : job().checkpoints) {
-      checkpoint.holds_outside = true;
-      checkpoint.process->expire_checkpoint();
-    }
-    Remark& remark = job().journal.append<Remark>(&actor());
-    remark.awaits_clones = true;
-    actor().horizon = remark.at;
-  }
+  outlast_all_checkpoints("fcntl");
   return retry_on_restart([&] { return pass(call, "f", "fcntl"); });
 }
 

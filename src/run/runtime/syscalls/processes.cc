@@ -232,9 +232,7 @@ long set_death_signal(unsigned long signal) {
   });
 }
 
-}  // namespace
-
-long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid, long tls) {
+long clone_once(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid, long tls) {
   if (flags & CLONE_THREAD) return create_thread(flags, stack, parent_tid, child_tid, tls);
   const unsigned long sharing = flags & ~(kIdFlags | CSIGNAL | CLONE_VFORK | CLONE_PIDFD);
   if (sharing != 0 && !(sharing == CLONE_VM && flags & CLONE_VFORK)) return -EINVAL;
@@ -252,6 +250,36 @@ long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child
     give(parent_tid, static_cast<int>(handle));
   }
   return pid;
+}
+
+bool has_clones() {
+  const JobLock lock;
+  for (const Checkpoint& checkpoint : job().checkpoints) {
+    if (checkpoint.kind == Checkpoint::Kind::clone) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+// Checkpoints, and the relays of processes that have ended, count against the user's limit on
+// processes. A run that waited has neither, so EAGAIN stands only once they have all gone.
+long sys_clone(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* child_tid, long tls) {
+  constexpr timespec kTimeToReap = to_span(10 * kMillisecond);
+  std::atomic<Time>& scarce_until = job().processes.pids_scarce_until;
+  for (int tries = 0, without_clones = 0;; tries++) {
+    const long result = clone_once(flags, stack, parent_tid, child_tid, tls);
+    without_clones = result == -EAGAIN && !has_clones() ? without_clones + 1 : 0;
+    if (result != -EAGAIN || without_clones == 2) {
+      if (tries > 0) scarce_until = 0;
+      return result;
+    }
+    AHEAD_PASS(await_verdict());
+    // Other processes have taken the pids that the first wait freed.
+    if (tries > 0) scarce_until = read_clock() + kSecond + 4 * job().round_trip;
+    outlast_all_checkpoints("the limit on processes");
+    sys(SYS_nanosleep, &kTimeToReap, 0);
+  }
 }
 
 void end_process(int status) {
