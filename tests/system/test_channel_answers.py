@@ -35,11 +35,9 @@ def test_a_listener_that_turns_real_keeps_its_queued_connections(lab, case):
     check_against_local_disk(lab, f"{FAULTLESS} {case}")
 
 
-@pytest.mark.known_bug("r14", race=True)
 def test_a_writer_that_is_told_eagain_gets_an_edge(lab):
-    """While the supervisor has a backlog for a stream, a write that must not block gives EAGAIN although the pipe has room
-    (runtime/vfs/streams.cc:154). No edge follows when the backlog ends, so a writer that uses EPOLLET, as Go and tokio do, hangs.
-    The supervisor is paused here only to make the race certain."""
+    """The supervisor has a backlog for a stream that has room. EAGAIN would be followed by no edge, so a writer that uses EPOLLET, as Go
+    and tokio do, would hang. The supervisor is paused here only to make the race certain."""
     client = lab.client("client")
     client.run("ls")
     job = client.start(f"{CASES} edge_on_output", stdin=subprocess.PIPE)
@@ -62,12 +60,9 @@ def test_a_writer_that_is_told_eagain_gets_an_edge(lab):
     assert job.finish(timeout=20).output == "firstsecond"
 
 
-@pytest.mark.parametrize("case", ["edge_on_fifo", "member_after_child"])
-@pytest.mark.known_bug("r14")
+@pytest.mark.parametrize("case", ["edge_on_fifo", "fifo_ends_twice", "member_after_child"])
 def test_epoll_misses_no_event_of_the_jobs_own_channels(lab, case):
-    """arrivals() adds the end of a FIFO to the count of its bytes (state/pipe.h:109), so one byte from the next writer looks like no change.
-    And a process that hands a set over second drops the members that have turned real, even if the first had closed them and so never
-    gave them to the kernel (runtime/syscalls/epoll.cc:226)."""
+    """A FIFO gets a byte after its end, or ends a second time. And a child hands a set over after it has closed a member."""
     check_against_local_disk(lab, f"{FAULTLESS} {case}")
 
 

@@ -110,6 +110,8 @@ struct Description {
   pid_t frozen_by = 0;
   std::atomic<bool> is_kernel_file = false;  // `kernel_fd` has the offset
   bool handed_over = false;  // an epoll set or the end of a pipe, which the kernel has whole
+  // The epoll sets in which the kernel has been given this end: see runtime/syscalls/epoll.cc.
+  std::atomic<uint64_t> given_memberships = 0;
 };
 
 // Frees the descriptions that nobody holds and no record names.

@@ -105,8 +105,10 @@ class Pipe {
   // The other end of a socket has closed with bytes unread, or without having been accepted.
   bool is_reset() const;
   uint64_t unread() const { return unread_; }
-  // Unlike `changes`, it rises only with news for a reader, and a rollback sets it back.
-  uint64_t arrivals() const { return 1 + written_ + has_ended(); }
+  // Unlike `changes`, it changes only with news for a reader, and a rollback sets it back.
+  uint64_t arrivals() const {
+    return 1 + written_ + (has_ended() ? (1 + writers_opened) << 48 : 0);
+  }
   uint64_t room() const;
   // Who wrote the next unread byte, if that is not confirmed yet.
   const WriterStamp* next_write() const;
@@ -171,6 +173,7 @@ class Pipe {
   bool is_published = false;
   uint64_t changes = 1;
   uint64_t capacity = kPipeBytes;  // changed by Description::edit()
+  uint64_t writers_opened = 0;     // of a FIFO, which may end once for each; likewise
   Pipe* partner = nullptr;         // the other direction of a connection
   Socket* socket = nullptr;        // of the end that reads this one
   Terminal* terminal = nullptr;

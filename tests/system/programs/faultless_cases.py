@@ -231,6 +231,15 @@ def edge_on_fifo():
     say("the second has written:", len(watcher.poll(2)))
 
 
+def fifo_ends_twice():
+    os.mkfifo(path := os.environ["TMPDIR"] + "/ends")
+    reader, watcher = os.open(path, os.O_RDONLY | os.O_NONBLOCK), select.epoll()
+    watcher.register(reader, select.EPOLLIN | select.EPOLLET)
+    for _ in range(2):
+        os.close(os.open(path, os.O_WRONLY))
+        say(len(watcher.poll(2)), len(watcher.poll(0)))
+
+
 def member_after_child():
     """A socket of the set has turned real. A child closes it, and then uses the set."""
     watcher, (near, far) = select.epoll(), socket.socketpair()

@@ -19,6 +19,11 @@ void drop(Interest& interest) {
   program().interest_count--;
 }
 
+// In Description::given_memberships.
+uint64_t membership_bit(int epoll, int fd) {
+  return uint64_t{1} << mix(descriptor(epoll).shared->opened_at, fd) % 64;
+}
+
 // Forgets those that have been closed, and gives the kernel those of this set that have turned
 // real.
 long tidy(int epoll) {
@@ -32,6 +37,7 @@ long tidy(int epoll) {
       AHEAD_PASS(wait_until_committed("epoll"));
       const long added = sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event);
       if (added != -EEXIST) AHEAD_PASS(added);
+      if (end.shared) end.shared->given_memberships |= membership_bit(epoll, interest.fd);
     }
     drop(interest);
   }
@@ -224,13 +230,14 @@ long hand_over_epoll(int fd) {
   const uint32_t set = descriptor(fd).epoll_set;
   if (set == 0) return 0;
   AHEAD_PASS(wait_until_committed("epoll"));
-  // If another process has done it, those that it knew of have turned real, and may be gone again.
+  // If another process has done it, it may since have removed those that it gave the kernel.
   const bool second = std::atomic_ref(descriptor(fd).shared->handed_over).exchange(true);
   notice_real_pipes();
   for (size_t i = interests().size(); i-- > 0;) {
     Interest& interest = interests()[i];
     if (interest.set != set || !descriptor(interest.fd).in_epoll) continue;
-    if (second && descriptor(interest.fd).kind != Kind::pipe) {
+    const Description* member = descriptor(interest.fd).shared;
+    if (second && member && member->given_memberships & membership_bit(fd, interest.fd)) {
       drop(interest);
     } else {
       retry_on_restart([&] { return make_pipe_real(interest.fd); });

@@ -91,6 +91,7 @@ long add_end(const Target& target, FileId id, int path_fd, int flags,
   added->move(actor(), {has_partner ? 0 : Pipe::kAwaitsPartner, added->state.flags});
   added->pipe = fifo;
   fifo->add_end(*added);
+  if (access != O_RDONLY) added->edit(actor(), fifo->writers_opened, fifo->writers_opened + 1);
   fifo->announce();
   return 0;
 }

@@ -154,7 +154,14 @@ long await_backlog(int fd, bool nonblocking) {
     const JobLock lock;
     const TroubledStream* trouble = job().streams.find(FileId::of(status));
     if (!trouble || trouble->backlog == 0) return 0;
-    return nonblocking ? -EAGAIN : need_event(job().streams.drained);
+    if (!nonblocking) return need_event(job().streams.drained);
+    // EAGAIN promises an edge, and the kernel gives one only to a stream that has been full. While
+    // it has room, the supervisor is about to fill it or to finish.
+    pollfd state{.fd = fd, .events = POLLOUT};
+    if (sys(SYS_poll, &state, 1, 0) == 0) return -EAGAIN;
+    need_progress("output that its reader has not taken", job().streams.drained);
+    thread().need.is_brief = true;
+    return kAgain;
   });
 }
 
