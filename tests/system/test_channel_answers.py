@@ -93,3 +93,8 @@ def test_the_limit_on_open_files_is_each_processs_own(lab):
 def test_a_terminal_that_is_still_locked_can_turn_real(lab):
     """refill_terminal() cannot open the slave before unlockpt, and that ends the whole job (supervisor/output/channels.cc:182)."""
     check_against_local_disk(lab, f"{FAULTLESS} type_at_locked_terminal")
+
+
+@pytest.mark.parametrize("case", ["spent_one_shot", "member_closed_by_range", "packets_by_flag"])
+def test_rare_requests_get_the_kernels_answers(lab, case):
+    check_against_local_disk(lab, f"{FAULTLESS} {case}")

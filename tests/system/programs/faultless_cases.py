@@ -343,4 +343,32 @@ def use_up_pids():
     say(child)
 
 
+def spent_one_shot():
+    """The socket turns real after its one event."""
+    watcher, (near, far) = select.epoll(), socket.socketpair()
+    watcher.register(near, select.EPOLLIN | select.EPOLLONESHOT)
+    far.close()
+    say(len(watcher.poll(2)))
+    receive_timeout(near, 60)
+    say(len(watcher.poll(0)), attempt(watcher.register, near))
+    watcher.modify(near, select.EPOLLIN)
+    say(len(watcher.poll(2)))
+
+
+def member_closed_by_range():
+    watcher, (reader, writer) = select.epoll(), os.pipe()
+    watcher.register(reader, select.EPOLLIN)
+    os.dup(reader)
+    libc.close_range(reader, reader, 0)
+    os.write(writer, b"x")
+    say(len(watcher.poll(2)))
+
+
+def packets_by_flag():
+    reader, writer = os.pipe()
+    fcntl.fcntl(writer, fcntl.F_SETFL, os.O_DIRECT)
+    os.write(writer, b"one"), os.write(writer, b"two")
+    say(os.read(reader, 99), attempt(fcntl.fcntl, socket.socketpair()[0], fcntl.F_SETFL, os.O_DIRECT))
+
+
 globals()[sys.argv[1]](*sys.argv[2:])

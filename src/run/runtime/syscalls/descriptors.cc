@@ -104,6 +104,9 @@ long sys_close(int fd) {
 long sys_close_range(unsigned first, unsigned last, unsigned flags) {
   if (first > last || flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) return -EINVAL;
   flags &= CLOSE_RANGE_CLOEXEC;
+  for (unsigned fd = first;
+       !flags && fd <= last && fd < static_cast<unsigned>(program().descriptor_end); fd++)
+    AHEAD_PASS(keep_in_epoll(static_cast<int>(fd)));
   if (!flags) keep_for_other_threads(first, last);
   if (first < kFirstHiddenFd)
     AHEAD_PASS(sys(SYS_close_range, first, std::min<unsigned>(last, kFirstHiddenFd - 1), flags));

@@ -25,13 +25,16 @@ uint64_t membership_bit(int epoll, int fd) {
 }
 
 // Forgets those that have been closed, and gives the kernel those of this set that have turned
-// real.
-long tidy(int epoll) {
+// real. The kernel cannot be given a one-shot that is spent without its reporting a hang-up again,
+// so that stays here until it is `named`, or all are.
+constexpr int kNone = -1, kAll = -2;
+long tidy(int epoll, int named) {
   for (size_t i = interests().size(); i-- > 0;) {
     Interest& interest = interests()[i];
     const Descriptor& end = descriptor(interest.fd);
     if (end.in_epoll && (end.kind == Kind::pipe || interest.set != descriptor(epoll).epoll_set))
       continue;
+    if (end.in_epoll && interest.events == 0 && named != kAll && named != interest.fd) continue;
     if (end.in_epoll) {
       epoll_event event{interest.events ?: EPOLLONESHOT, {.u64 = interest.data}};
       AHEAD_PASS(wait_until_committed("epoll"));
@@ -119,7 +122,7 @@ long sleep_in_kernel(int epoll, std::span<epoll_event> events, timespec* timeout
 // Returns how many events there are; perhaps 0 before the time is up.
 long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, const uint64_t* mask) {
   AHEAD_PASS(claim(epoll));
-  AHEAD_PASS(tidy(epoll));
+  AHEAD_PASS(tidy(epoll, kNone));
   const uint32_t set = descriptor(epoll).epoll_set;
   if (!set && program().has_exclusive_epoll) return sleep_in_kernel(epoll, events, timeout, mask);
   pollfd fds[1 + kMaxInterests];
@@ -172,7 +175,7 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
     program().has_exclusive_epoll = true;
   }
   AHEAD_PASS(claim(epoll));
-  AHEAD_PASS(tidy(epoll));
+  AHEAD_PASS(tidy(epoll, std::max(fd, kNone)));
   const bool is_pipe = descriptor(fd).kind == Kind::pipe;
   const uint32_t set = descriptor(epoll).epoll_set;
   if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd)))
@@ -214,7 +217,7 @@ long sys_epoll_wait(int epoll, epoll_event* events, int count, int milliseconds)
 }
 
 long keep_in_epoll(int fd) {
-  if (!descriptor(fd).in_epoll || descriptor(fd).kind != Kind::pipe) return 0;
+  if (!descriptor(fd).in_epoll || !descriptor(fd).shared) return 0;
   const Description* end = descriptor(fd).shared;
   const std::span all(program().descriptors, program().descriptor_end);
   if (end->holders < 2 && std::ranges::count(all, end, &Descriptor::shared) < 2) return 0;
@@ -243,7 +246,7 @@ long hand_over_epoll(int fd) {
       retry_on_restart([&] { return make_pipe_real(interest.fd); });
     }
   }
-  AHEAD_PASS(retry_on_restart([&] { return tidy(fd); }));
+  AHEAD_PASS(retry_on_restart([&] { return tidy(fd, kAll); }));
   for (Descriptor& same : std::span(program().descriptors, program().descriptor_end)) {
     if (same.epoll_set == set) same.epoll_set = 0;
   }

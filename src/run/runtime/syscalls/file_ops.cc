@@ -68,8 +68,8 @@ class PipeOps final : public OwnOps {
   long list(int, std::span<char>) const override { return -ENOTDIR; }
 
   long set_flags(int fd, int flags) const override {
-    // Only the kernel sends SIGIO.
-    if (flags & O_ASYNC) AHEAD_PASS(make_pipe_real(fd));
+    // Only the kernel sends SIGIO, or knows of packets.
+    if (flags & (O_ASYNC | O_DIRECT)) AHEAD_PASS(make_pipe_real(fd));
     return descriptor(fd).is_ours() ? OwnOps::set_flags(fd, flags)
                                     : ops_of(fd).set_flags(fd, flags);
   }
