@@ -200,11 +200,9 @@ except OSError:
     client.run(program, status=None, timeout=110)
 
 
-@pytest.mark.known_bug("e17")
 def test_a_socket_still_takes_a_write_when_others_hold_much_that_is_unread(lab):
-    """While 600 MB lie unread in a job's other sockets, a process writes 60,000 bytes to a new socket pair before it reads them, and hangs for good.
-    Once half of the job's memory is in use, Pipe::room() (src/run/state/pipe.cc:144) gives every channel 4 KiB. Linux does that to pipes,
-    but never to sockets."""
+    """While 600 MB lie unread in a job's other sockets, a process writes 60,000 bytes to a new socket pair before it reads them. Linux
+    gives small pipes to a user who has very many, but never small sockets."""
     client = lab.client("client")
     program = python(lab, """
 import resource, socket

@@ -138,15 +138,21 @@ bool Pipe::is_reset() const {
   return partner->unread() > 0 || socket->was_refused || has(writer_, kQueued);
 }
 
-uint64_t Pipe::room() const {
-  // Bytes that are confirmed and unread count towards no cap. So, as Linux does for a user who has
-  // very many, a job whose pipes have taken half of its memory gets small ones.
-  const uint64_t most = job().bulk.is_half_full() ? kAtomicWrite
-                        : stretched_              ? std::max(capacity, kStretchedPipeBytes)
-                                                  : capacity;
+uint64_t Pipe::room_with(uint64_t most) const {
   const uint64_t allowed =
       kind == Kind::stream ? std::min(most, buffered_by(*partner->socket, *socket)) : most;
   return allowed - std::min(allowed, unread_);
+}
+
+// Bytes that are confirmed and unread count towards no cap. So, as Linux does for a user who has
+// very many, a job whose pipes have taken half of its memory gets small ones.
+uint64_t Pipe::room() const {
+  if (job().bulk.is_half_full()) return room_with(kAtomicWrite);
+  return room_with(stretched_ ? std::max(capacity, kStretchedPipeBytes) : capacity);
+}
+
+bool Pipe::is_short_of_memory() const {
+  return kind == Kind::stream && room() < room_with(capacity);
 }
 
 const WriterStamp* Pipe::next_write() const {

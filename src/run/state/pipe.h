@@ -110,6 +110,8 @@ class Pipe {
     return 1 + written_ + (has_ended() ? (1 + writers_opened) << 48 : 0);
   }
   uint64_t room() const;
+  // A socket has less room than Linux would give it, so a writer who needs more goes to the kernel.
+  bool is_short_of_memory() const;
   // Who wrote the next unread byte, if that is not confirmed yet.
   const WriterStamp* next_write() const;
 
@@ -191,6 +193,7 @@ class Pipe {
   EventCount event_count;
 
  private:
+  uint64_t room_with(uint64_t most) const;
   bool may_add_to_newest(const Process& actor) const;
   Description* open_end(bool writes) const;
   // The list of the ends on that side, if there can be several.

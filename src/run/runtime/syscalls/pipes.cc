@@ -233,7 +233,8 @@ long connection_events(Pipe& pipe, const Description& end) REQUIRES_JOB_LOCK {
     return need_checkpoint();
   if (pipe.unread() > 0 && !pipe.observe_contents(actor(), 1)) return need_checkpoint();
   long events = pipe.unread() > 0 ? kReadable : 0;
-  if (outgoing.room() >= kAtomicWrite || !outgoing.has_readers() || pipe.kind == Kind::messages)
+  if (outgoing.room() >= kAtomicWrite || !outgoing.has_readers() || pipe.kind == Kind::messages ||
+      outgoing.is_short_of_memory())
     events |= kWritable | (is_tcp(pipe) ? 0 : POLLWRBAND);
   if (pipe.has_ended()) events |= kReadable | POLLRDHUP;
   // Over TCP, a peer that has closed cannot be told from one that has only stopped writing.
@@ -401,6 +402,8 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
                      if (!pipe.observe_readers(actor())) return need_checkpoint();
                      if (pipe.is_broken()) return refuse_write(pipe, end);
                      if (kind == Kind::messages) return write_message(pipe, end, bytes);
+                     if (pipe.room() < bytes.size() - done && pipe.is_short_of_memory())
+                       return kTurningReal;
                      if (pipe.room() < least && !is_nonblocking(end, flags))
                        return need_event(pipe.event_count);
                      if (pipe.room() < least)
