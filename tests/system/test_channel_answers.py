@@ -3,7 +3,9 @@ import os
 import select
 import signal
 import subprocess
+import termios
 import time
+import tty
 
 import pytest
 from harness import BIN, Job, eventually, local
@@ -66,10 +68,8 @@ def test_epoll_misses_no_event_of_the_jobs_own_channels(lab, case):
     check_against_local_disk(lab, f"{FAULTLESS} {case}")
 
 
-@pytest.mark.known_bug("r15")
 def test_an_outsider_who_opens_a_terminal_of_the_jobs_can_read_it(lab):
-    """A simulator prints the name of its serial port, and the user reads that from outside. What the job writes to the master stays in the
-    job's memory for good: a terminal turns real only if an outsider writes to it (runtime/syscalls/terminals.cc:54)."""
+    """A simulator prints the name of its serial port, and the user reads that from outside, and writes nothing."""
     def shown(job):
         with open(os.open(job.read_line().strip(), os.O_RDONLY | os.O_NOCTTY), "rb", 0) as port:
             job.tell()
@@ -98,3 +98,16 @@ def test_a_terminal_that_is_still_locked_can_turn_real(lab):
 @pytest.mark.parametrize("case", ["spent_one_shot", "member_closed_by_range", "packets_by_flag"])
 def test_rare_requests_get_the_kernels_answers(lab, case):
     check_against_local_disk(lab, f"{FAULTLESS} {case}")
+
+
+def test_the_modes_that_an_outsider_gives_a_terminal_of_the_jobs_last(lab):
+    """As minicom does."""
+    job = lab.client("client").start(f"{CASES} serial_port", stdin=subprocess.PIPE)
+    with open(os.open(job.read_line().strip(), os.O_RDONLY | os.O_NOCTTY), "rb", 0) as port:
+        tty.setraw(port)
+        modes = termios.tcgetattr(port)
+        job.tell()
+        assert job.read_line() == "written\n"
+        assert select.select([port], [], [], 20)[0] and port.read(99) == b"booted\n"
+        eventually(lambda: termios.tcgetattr(port) == modes)
+    job.finish()

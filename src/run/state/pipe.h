@@ -105,6 +105,7 @@ class Pipe {
   // The other end of a socket has closed with bytes unread, or without having been accepted.
   bool is_reset() const;
   uint64_t unread() const { return unread_; }
+  uint64_t bytes_taken() const { return written_ - unread_; }
   // Unlike `changes`, it changes only with news for a reader, and a rollback sets it back.
   uint64_t arrivals() const {
     return 1 + written_ + (has_ended() ? (1 + writers_opened) << 48 : 0);

@@ -26,7 +26,10 @@ struct Terminal {
   uint64_t window = 0;
   uint64_t foreground = 0;  // the group, as the job knows it; 0 for that of the session's leader
   bool has_had_session = false;
-  Wakeups::Thread writer{};  // that is in the middle of a long write
+  // For look_for_outsiders_at_terminals(). The kernel keeps its first modes unless one sets others.
+  uint64_t first_modes[5] = {};
+  std::optional<uint64_t> taken_at_last_look;  // of the input, if some was left
+  Wakeups::Thread writer{};                    // that is in the middle of a long write
 };
 
 }  // namespace ahead::run

@@ -179,6 +179,7 @@ void Supervisor::keep_house(Time now) {
     const JobLock lock;
     checkpoints_.collect(now);
     send_overdue_signals(now);
+    look_for_outsiders_at_terminals();
     return report();
   }());
 }

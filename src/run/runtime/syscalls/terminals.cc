@@ -321,6 +321,7 @@ long open_master(const Target& target, int flags) {
       sys(SYS_ioctl, real.get(), TCGETS, terminal.modes) < 0)
     return kUseMount;
   terminal.device = device;
+  std::ranges::copy(terminal.modes, terminal.first_modes);
   Description* master = nullptr;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     master = &Description::open(actor(), process(), {.flags = (flags & kKeptFlags) | kLargeFile});

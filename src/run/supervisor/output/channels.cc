@@ -171,11 +171,24 @@ void replace_connection(Pipe& one) REQUIRES_JOB_LOCK {
 
 // ---- Pseudo-terminals.
 
+// True if an outsider has changed any, through the kernel. Those changes then count as the last.
+bool adopt_outsiders_modes(int master, Terminal& terminal) {
+  uint64_t real[std::size(Terminal().modes)] = {};
+  if (::ioctl(master, TCGETS, real) < 0 || std::ranges::equal(real, terminal.first_modes))
+    return false;
+  for (size_t i = 0; i < std::size(real); i++) {
+    const uint64_t changed = real[i] ^ terminal.first_modes[i];
+    terminal.modes[i] = (terminal.modes[i] & ~changed) | (real[i] & changed);
+  }
+  return true;
+}
+
 // The bytes have been through the line discipline already, so it is switched off while they go in.
 void refill_terminal(Pipe& input) REQUIRES_JOB_LOCK {
   if (!input.writer()) return;  // it has been hung up, and its bytes are lost
   const int master = input.writer()->kernel_fd;
-  const Terminal& terminal = *input.terminal;
+  Terminal& terminal = *input.terminal;
+  adopt_outsiders_modes(master, terminal);
   const std::string keys = drain(input), shown = drain(*input.partner);
   if (!keys.empty() || !shown.empty()) {
     const Fd slave =
@@ -219,6 +232,20 @@ bool is_ready_to_turn(const Pipe& pipe) {
 }
 
 }  // namespace
+
+void look_for_outsiders_at_terminals() {
+  for (Pipe& input : job().channels) {
+    if (!input.terminal || input.nature != Pipe::Nature::ours || !input.has_writers()) continue;
+    const int master = input.writer()->kernel_fd;
+    if (int is_locked = 0; ::ioctl(master, TIOCGPTLCK, &is_locked) < 0 || is_locked) continue;
+    const uint64_t taken = input.bytes_taken();
+    const auto before = std::exchange(input.terminal->taken_at_last_look,
+                                      input.unread() > 0 ? std::optional(taken) : std::nullopt);
+    const bool lies_unread = input.unread() > 0 && before == taken && !input.next_write();
+    Terminal copy = *input.terminal;
+    if (lies_unread || adopt_outsiders_modes(master, copy)) input.begin_turning_real();
+  }
+}
 
 // Looking up a FIFO of the share takes a round trip, so this is done without the job's lock.
 Channels::Mirror& Channels::mirror_of(const Pipe& fifo) {

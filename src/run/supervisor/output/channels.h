@@ -22,6 +22,12 @@
 
 namespace ahead::run {
 
+// An outsider may open a terminal of the job's by its name, as a user does the serial port of a
+// simulator, and nothing tells that from the job's own opens. So a terminal turns real once its
+// input has lain unread from one of these looks to the next, or the kernel has been given new
+// modes.
+void look_for_outsiders_at_terminals() REQUIRES_JOB_LOCK;
+
 class Channels {
  public:
   // Readable when tend() should be called. -1 until a FIFO has been watched.
