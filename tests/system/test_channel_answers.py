@@ -28,12 +28,10 @@ def test_a_blocked_call_keeps_its_description_when_another_thread_closes_the_num
     check_against_local_disk(lab, f"{FAULTLESS} {case}")
 
 
-@pytest.mark.parametrize("case", ["queued_then_real", "backlog_then_real"])
-@pytest.mark.known_bug("r9")
+@pytest.mark.parametrize("case", ["queued_then_real", "backlog_then_real", "mixed_queue tcp", "mixed_queue unix"])
 def test_a_listener_that_turns_real_keeps_its_queued_connections(lab, case):
-    """connect and send succeed, but the connection is never accepted, and its client waits for ever. reconnect_queued() skips one that
-    has turned real already, as by SO_RCVTIMEO (runtime/syscalls/pipes.cc:147). And if the kernel's queue is full, the supervisor quietly
-    makes a pair that nobody can accept (supervisor/output/channels.cc:159)."""
+    """Also one that has turned real already, as by SO_RCVTIMEO, and those for which the kernel's queue has no room. Each still shows its
+    client's address and pid."""
     check_against_local_disk(lab, f"{FAULTLESS} {case}")
 
 

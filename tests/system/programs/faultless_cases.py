@@ -154,6 +154,26 @@ def backlog_then_real():
     say(sorted(str(attempt(lambda: listener.accept()[0].recv(1))) for _ in range(4)))
 
 
+def mixed_queue(family):
+    """Of four queued connections, two have turned real before their listener does, and one of those has been closed."""
+    listener, clients = socket.socket(socket.AF_INET if family == "tcp" else socket.AF_UNIX), []
+    listener.bind(("127.0.0.1", 0) if family == "tcp" else f"\0mixed-{os.getpid()}-{time.time_ns()}")
+    listener.listen(9)
+    for number in range(4):
+        clients.append(client := socket.socket(listener.family))
+        client.connect(listener.getsockname()), client.send(b"%d" % number)
+        number % 2 and receive_timeout(client, 60)
+    names = [client.getsockname() for client in clients]
+    clients[3].close()
+    receive_timeout(listener, 5)
+    seen = []
+    while select.select([listener], [], [], 0 if len(seen) == 4 else 5)[0]:
+        server, address = listener.accept()
+        number, credentials = int(server.recv(1)), server.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
+        seen.append((number, address == names[number], credentials == os.getpid(), number < 3 and server.send(b"x") and clients[number].recv(1)))
+    say(sorted(seen))
+
+
 def seal():
     memory = os.memfd_create("sealed", os.MFD_ALLOW_SEALING)
     os.ftruncate(memory, 4096)

@@ -1,14 +1,12 @@
 #include "run/runtime/syscalls/own_sockets.h"
 
-#include <poll.h>
-
 #include <climits>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/accepting.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
-#include "run/runtime/syscalls/poll.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/local.h"
 
@@ -17,7 +15,6 @@ namespace {
 
 using Kind = Pipe::Kind;
 
-constexpr int kCreationFlags = SOCK_CLOEXEC | SOCK_NONBLOCK;
 constexpr socklen_t kPathAt = offsetof(sockaddr_un, sun_path);
 constexpr SocketAddress kUnnamed{.local = {AF_UNIX}, .length = kPathAt};
 
@@ -26,22 +23,6 @@ bool is_connected(int fd) { return own_socket(fd) && own_pipe(fd)->partner; }
 
 Description& open_end(int type) REQUIRES_JOB_LOCK {
   return Description::open(actor(), process(), {.flags = O_RDWR | (type & SOCK_NONBLOCK)});
-}
-
-Descriptor describe_end(Description& end, int type) {
-  return {.kind = Descriptor::Kind::pipe, .cloexec = (type & SOCK_CLOEXEC) != 0, .shared = &end};
-}
-
-// As the kernel gives an address: as much as there is room for, and its whole length.
-long give_address(const SocketAddress& address, long buffer, long length_pointer) {
-  auto* length = reinterpret_cast<socklen_t*>(length_pointer);
-  if (!writable(length)) return -EFAULT;
-  if (static_cast<int>(*length) < 0) return -EINVAL;
-  const size_t size = std::min(*length, address.length);
-  if (!writable(reinterpret_cast<char*>(buffer), size)) return -EFAULT;
-  memcpy(reinterpret_cast<char*>(buffer), &address, size);
-  *length = address.length;
-  return 0;
 }
 
 SocketAddress kernel_address_of(int fd) {
@@ -213,61 +194,6 @@ long connect_again(int fd) {
   });
 }
 
-// ---- Accepting.
-
-long accept_queued(int fd, long address, long length, int flags) {
-  const Socket& listener = *own_socket(fd);
-  OwnedFd placeholder(sys(SYS_socket, listener.domain, listener.type | (flags & SOCK_CLOEXEC), 0));
-  AHEAD_PASS(placeholder.get());
-  Description* accepted = nullptr;
-  AHEAD_PASS(with_pipe(fd, [&](Pipe& pipe, Description& own) REQUIRES_JOB_LOCK -> long {
-    accepted = pipe.next_queued();
-    // `written` stands for the earlier accepts.
-    if (!own.written.observe(actor())) return need_checkpoint();
-    if (!accepted) return -EAGAIN;
-    if (!accepted->moved.observe(actor())) return need_checkpoint();
-    Record& record = accepted->hold(actor(), process());
-    own.written.supersede(record);
-    own.last_use = record.at;
-    accepted->move(actor(), {0, O_RDWR | (flags & SOCK_NONBLOCK)});
-    return 0;
-  }));
-  const long made = install(placeholder, describe_end(*accepted, flags));
-  AHEAD_PASS(made);
-  if (accepted->pipe->nature != Pipe::Nature::ours) {
-    // The client has made it real already.
-    program().real_pipes_noticed = kCouldNotAdopt;
-    retry_on_restart([&] { return make_pipe_real(static_cast<int>(made)); });
-    sys(SYS_fcntl, made, F_SETFL, flags & SOCK_NONBLOCK);
-  }
-  // As in Linux, the connection is lost if its address cannot be given.
-  const long given = address ? give_address(accepted->pipe->socket->peer, address, length) : 0;
-  if (given < 0) sys(SYS_close, made), forget(static_cast<int>(made));
-  return given < 0 ? given : made;
-}
-
-// The kernel's listener never blocks for as long as it is the job's.
-long accept_outsider(int fd, long address, long length, int flags) {
-  pollfd queue{.fd = fd, .events = POLLIN};
-  if (sys(SYS_poll, &queue, 1, 0) == 0) return -EAGAIN;
-  own_socket(fd)->is_public = true;
-  const long made = pass(syscall_args(SYS_accept4, fd, address, length, flags), "", "a socket");
-  return count_holders(made, flags & SOCK_CLOEXEC, true);
-}
-
-long accept_own(int fd, long address, long length, int flags) {
-  if (flags & ~kCreationFlags) return -EINVAL;
-  while (is_own(fd, Kind::listener)) {
-    long made = accept_queued(fd, address, length, flags);
-    if (made == -EAGAIN) made = accept_outsider(fd, address, length, flags);
-    if (made != -EAGAIN || descriptor(fd).flags() & O_NONBLOCK) return made;
-    pollfd queues{.fd = fd, .events = POLLIN};
-    const long woken = poll_once({&queues, 1}, nullptr, nullptr);
-    AHEAD_PASS(woken == -EINTR && thread().restarts ? kRestart : woken);
-  }
-  return kRestart;
-}
-
 // ---- Receiving.
 
 constexpr int kReceiveFlags =
@@ -371,6 +297,21 @@ long require_peer(Pipe& pipe, Description& end) REQUIRES_JOB_LOCK {
 }
 
 }  // namespace
+
+Descriptor describe_end(Description& end, int type) {
+  return {.kind = Descriptor::Kind::pipe, .cloexec = (type & SOCK_CLOEXEC) != 0, .shared = &end};
+}
+
+long give_address(const SocketAddress& address, long buffer, long length_pointer) {
+  auto* length = reinterpret_cast<socklen_t*>(length_pointer);
+  if (!writable(length)) return -EFAULT;
+  if (static_cast<int>(*length) < 0) return -EINVAL;
+  const size_t size = std::min(*length, address.length);
+  if (!writable(reinterpret_cast<char*>(buffer), size)) return -EFAULT;
+  memcpy(reinterpret_cast<char*>(buffer), &address, size);
+  *length = address.length;
+  return 0;
+}
 
 bool can_be_own(int domain, int type, int protocol) {
   type &= ~kCreationFlags;
@@ -577,7 +518,7 @@ long receive_own(const SyscallArgs& call) {
   const int fd = static_cast<int>(a[0]);
   if (call.number == SYS_accept || call.number == SYS_accept4) {
     const int flags = call.number == SYS_accept4 ? static_cast<int>(a[3]) : 0;
-    return is_own(fd, Kind::listener) ? accept_own(fd, a[1], a[2], flags) : kUseMount;
+    return accept_own(fd, a[1], a[2], flags);
   }
   const int flags = static_cast<int>(a[call.number == SYS_recvmsg ? 2 : 3]);
   if (call.number == SYS_recvmmsg || !can_receive(fd, flags)) return kUseMount;

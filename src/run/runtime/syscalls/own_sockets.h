@@ -36,4 +36,9 @@ long send_own_message(int fd, const msghdr* message, int flags);
 // accept, accept4, recvfrom and recvmsg.
 long receive_own(const SyscallArgs& call);
 
+inline constexpr int kCreationFlags = SOCK_CLOEXEC | SOCK_NONBLOCK;
+Descriptor describe_end(Description& end, int type);
+// As the kernel gives an address: as much as there is room for, and its whole length.
+long give_address(const SocketAddress& address, long buffer, long length_pointer);
+
 }  // namespace ahead::run

@@ -146,10 +146,11 @@ bool reconnect_queued(const Pipe& listener) REQUIRES_JOB_LOCK {
   for (Description* end = listener.more_ends(); end; end = end->next_end) {
     if (!(end->state.offset & Pipe::kQueued)) continue;
     if (end->pipe->nature == Pipe::Nature::ours) {
-      end->pipe->socket->reconnects = true;
+      end->pipe->socket->queueing = Socket::Queueing::to_be_made_again;
       end->pipe->begin_turning_real();
     }
-    is_done &= end->pipe->nature == Pipe::Nature::real;
+    is_done &= end->pipe->nature == Pipe::Nature::real &&
+               end->pipe->socket->queueing != Socket::Queueing::by_job;
   }
   return is_done;
 }

@@ -133,15 +133,11 @@ void finish_end(Fd real, const Pipe& pipe) REQUIRES_JOB_LOCK {
   give_to(*end, std::move(real));
 }
 
-// For a connection that has not been accepted. False if its listener cannot be reached any more.
-bool reconnect(Pipe& to_server) REQUIRES_JOB_LOCK {
-  Pipe& to_client = *to_server.partner;
-  const Socket& client = *to_client.socket;
-  Fd real = new_socket(client.domain, client.type);
-  client.apply_options(real.get());
-  SocketAddress address = client.peer;
+// For a connection that has not been accepted. False if its listener cannot be reached any more, or
+// has no room.
+bool connect_for(Socket& server, SocketAddress address, const Fd& real) {
   // A path may have been relative, or have been removed since.
-  if (const Pipe* listener = to_server.socket->listener; listener && listener->path_fd >= 0) {
+  if (const Pipe* listener = server.listener; listener && listener->path_fd >= 0) {
     address = {.local = {AF_UNIX}, .length = sizeof(sockaddr_un)};
     link_to(listener->path_fd).copy(address.local.sun_path, sizeof address.local.sun_path);
   }
@@ -149,14 +145,45 @@ bool reconnect(Pipe& to_server) REQUIRES_JOB_LOCK {
     return false;
   pollfd state{.fd = real.get(), .events = POLLOUT};
   if (::poll(&state, 1, 100) != 1 || state.revents != POLLOUT) return false;
+  SocketAddress& own = server.seen_from = {.length = sizeof(sockaddr_un)};
+  return ::getsockname(real.get(), reinterpret_cast<sockaddr*>(&own), &own.length) == 0;
+}
+
+bool reconnect(Pipe& to_server) REQUIRES_JOB_LOCK {
+  Pipe& to_client = *to_server.partner;
+  const Socket& client = *to_client.socket;
+  Fd real = new_socket(client.domain, client.type);
+  client.apply_options(real.get());
+  if (!connect_for(*to_server.socket, client.peer, real)) return false;
   refill(real, to_server);
   finish_end(std::move(real), to_client);
   return true;
 }
 
+// For those in the queue of a listener that is turning real which have turned real before it.
+void stand_in_for_queued(const Pipe& listener) REQUIRES_JOB_LOCK {
+  for (const Description* end = listener.more_ends(); end; end = end->next_end) {
+    Socket& server = *end->pipe->socket;
+    if (!(end->state.offset & Pipe::kQueued) || end->pipe->nature != Pipe::Nature::real ||
+        server.queueing != Socket::Queueing::by_job)
+      continue;
+    const Fd empty = new_socket(server.domain, server.type);
+    // This gives it a name, by which it is known when it is accepted.
+    if (const sockaddr unnamed{AF_UNIX}; !server.is_tcp())
+      std::ignore = ::bind(empty.get(), &unnamed, sizeof unnamed.sa_family);
+    server.queueing = connect_for(server, server.name, empty) ? Socket::Queueing::stood_in_for
+                                                              : Socket::Queueing::left_over;
+    job().journal.progress.notify();
+  }
+}
+
 void replace_connection(Pipe& one) REQUIRES_JOB_LOCK {
   Pipe& other = *one.partner;
-  if (one.socket->reconnects && reconnect(one)) return;
+  if (Socket::Queueing& queueing = one.socket->queueing;
+      queueing == Socket::Queueing::to_be_made_again) {
+    queueing = reconnect(one) ? Socket::Queueing::made_again : Socket::Queueing::left_over;
+    if (queueing == Socket::Queueing::made_again) return;
+  }
   auto [ones, others] = make_pair(*one.socket, *other.socket);
   one.socket->apply_options(ones.get());
   other.socket->apply_options(others.get());
@@ -426,6 +453,9 @@ void Channels::tend(Position through) {
       if (turns && pipe.socket) replace_connection(pipe);
       if (turns && pipe.terminal) refill_terminal(pipe);
       if (turns) pipe.finish_turning_real();
+    }
+    for (const Pipe& pipe : job().channels) {
+      if (pipe.kind == Pipe::Kind::listener && is_ready_to_turn(pipe)) stand_in_for_queued(pipe);
     }
   }
 
