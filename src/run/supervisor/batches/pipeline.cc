@@ -286,7 +286,9 @@ void Pipeline::confirm(Pending& batch) {
     lingering = parts_.checkpoints.take_lingering(confirmation.awaits_clones);
   }
   if (confirmation.awaits_clones) last_close_ = batch.range.boundary->at;
-  parts_.releaser.release(batch.range, std::move(lingering));
+  parts_.releaser.release(batch.range, [this, lingering = std::move(lingering)] {
+    for (const pid_t pid : lingering) parts_.checkpoints.await_dismissed(pid);
+  });
 }
 
 void Pipeline::undo_failed_batch(const Pending& batch) {

@@ -26,10 +26,10 @@ std::optional<Releaser::Outcome> Releaser::take_outcome() {
   return std::exchange(outcome_, std::nullopt);
 }
 
-void Releaser::release(BatchRange range, std::vector<pid_t> lingering) {
+void Releaser::release(BatchRange range, std::function<void()> await_lingering) {
   releases_queued_++;
-  worker_.post([this, range, lingering = std::move(lingering)] {
-    for (const pid_t pid : lingering) await_death(pid);
+  worker_.post([this, range, await_lingering = std::move(await_lingering)] {
+    await_lingering();
     const Outcome outcome = make_effects(range);
     AHEAD_CHECK(!outcome.failed);
     made_.push_back(range);

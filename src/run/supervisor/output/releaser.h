@@ -42,8 +42,8 @@ class Releaser {
   void attempt(BatchRange range, Time held_until);
   std::optional<Outcome> take_outcome();
 
-  // `lingering` are killed checkpoints that must be gone first.
-  void release(BatchRange range, std::vector<pid_t> lingering);
+  // It first waits for the killed checkpoints that must be gone.
+  void release(BatchRange range, std::function<void()> await_lingering);
 
   // What to poll for news of the job's FIFOs, or -1; and what to call when there is some.
   int channel_events() const { return is_tending_ ? -1 : channels_.events(); }

@@ -1,5 +1,7 @@
 #include "run/supervisor/undo/checkpoints.h"
 
+#include <poll.h>
+
 #include <bit>
 #include <csignal>
 
@@ -132,6 +134,21 @@ void Checkpoints::dismiss(pid_t pid) {
 std::vector<pid_t> Checkpoints::take_lingering(bool all) {
   if (all) lingering_.assign(dismissed_.begin(), dismissed_.end());
   return std::exchange(lingering_, {});
+}
+
+void Checkpoints::await_dismissed(pid_t pid) const {
+  if (is_dead(pid)) return;
+  Fd handle;
+  {
+    // It is not reaped while it is in this set.
+    const JobLock lock;
+    if (!dismissed_.contains(pid)) return;
+    handle = Fd(static_cast<int>(std::max(sys(SYS_pidfd_open, pid, 0), -1L)));
+  }
+  if (!handle) return await_death(pid);
+  for (pollfd end{.fd = handle.get(), .events = POLLIN};
+       ::poll(&end, 1, -1) < 0 && errno == EINTR;) {
+  }
 }
 
 void Checkpoints::note_death(pid_t pid, bool by_signal) {
