@@ -32,7 +32,7 @@ def lab(request):
     Clients take read leases if the mark says leases=True. If it says nothing, they do with AHEAD_LEASES=on in the environment."""
     options = lab_options(request.node)
     if "leases" not in options:
-        options["leases"] = options["cuts_outlast_leases"] = os.environ.get("AHEAD_LEASES") == "on"
+        options["leases"] = options["outages_outlast_leases"] = os.environ.get("AHEAD_LEASES") == "on"
     seconds = options.pop("seconds", 240)
     with Lab(**options) as started:
         # Nothing else frees a test that hangs inside a call on the mount.

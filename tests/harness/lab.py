@@ -53,8 +53,8 @@ class Client:
     def link(self, *flags):
         """As in link("--rtt", "1s"), link("--cut") or link("--heal")."""
         self.lab.command("link", self.name, *flags)
-        if self.lab.cuts_outlast_leases and any(flag.startswith("--cut") for flag in flags):
-            time.sleep(LEASE_TERM)
+        if any(flag.startswith("--cut") for flag in flags):
+            self.lab.outlast_leases()
 
     def wire_bytes(self):
         """How many its link has carried so far: up, and down."""
@@ -72,11 +72,11 @@ class Client:
 class Lab:
     """A cluster, for a `with` block. `scratch` is an empty local folder that goes with it."""
 
-    def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None, leases=None, cuts_outlast_leases=False):
+    def __init__(self, servers=1, peer_rtt=None, settings=(), groups=None, leases=None, outages_outlast_leases=False):
         """`leases` says whether its clients take read leases. By default AHEAD_LEASES does.
 
-        With `cuts_outlast_leases`, cutting a link returns once its client's leases have run out, so that its jobs must guess."""
-        self.cuts_outlast_leases = cuts_outlast_leases
+        With `outages_outlast_leases`, cutting a link or stopping a server returns once leases have run out, so that jobs must guess."""
+        self._outages_outlast_leases = outages_outlast_leases
         self._environment = {} if leases is None else {"AHEAD_LEASES": "on" if leases else "off"}
         self.servers, self.groups, self._jobs = servers, groups or 1, []
         self.launcher = []  # words before each ahead-lab command, as to start servers in a namespace
@@ -122,6 +122,12 @@ class Lab:
     def server(self, which, action):
         """kill, stop, pause, resume, wipe or start; `which` is a number, "1,3", "all" or "leader"."""
         self.command("server", which, action)
+        if action in ("kill", "stop", "pause"):
+            self.outlast_leases()
+
+    def outlast_leases(self):
+        if self._outages_outlast_leases:
+            time.sleep(LEASE_TERM)
 
     def leader(self, volume=None):
         """The sequencer of the root volume, or of the volume at that path."""
