@@ -32,7 +32,7 @@ class Run:
             words = ["setpriv", f"--reuid={seat.uid}", f"--regid={seat.uid}", "--clear-groups", *words]
         if mode != "plain":
             words += [rig.top / "bin/ahead", "run", "--explain", "--stats", self._files / "stats", *LAUNCHERS[mode], "--"]
-        self._errors = tempfile.TemporaryFile()
+        self._errors, self._input_lock = tempfile.TemporaryFile(), threading.Lock()
         self.process = subprocess.Popen([*words, "/usr/bin/python3", "-BIS", rig.top / "bin/worker.py", self._files / "plan"],
                                         env={"PATH": "/usr/bin:/bin", "HOME": "/nonexistent", "TMPDIR": "/tmp"}, cwd="/", bufsize=0,
                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self._errors, start_new_session=True)
@@ -40,7 +40,7 @@ class Run:
         self._reader.start()
 
     def go(self, start):
-        with contextlib.suppress(BrokenPipeError, ValueError):  # It may have died.
+        with self._input_lock, contextlib.suppress(BrokenPipeError, ValueError):  # It may have died.
             self.process.stdin.write(str(start).encode())
 
     def finish(self):
@@ -119,8 +119,9 @@ class Run:
         self.entry.update(ended=now(), status=self.process.poll(), errors=errors if len(errors) < 6000 else errors[:3000] + errors[-3000:])
         with contextlib.suppress(OSError, ValueError):
             self.entry["stats"] = json.loads((self._files / "stats").read_text())
-        for file in self._errors, self.process.stdout, self.process.stdin:
-            file.close()
+        with self._input_lock:  # go() may be writing
+            for file in self._errors, self.process.stdout, self.process.stdin:
+                file.close()
         for path in self._files.iterdir():
             path.unlink()
         self._files.rmdir()
