@@ -6,9 +6,10 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import Job, local
+from harness import PYTHON, Job, local
 from harness.stale import OLD, Stale
 from outsider_rig import python
+from process_rig import check_against_local_disk
 
 PROGRAMS = Path(__file__).with_name("programs")
 
@@ -99,11 +100,8 @@ def test_an_outsider_gets_a_priority_inheriting_mutex_that_a_job_has_freed(lab):
 
 
 @pytest.mark.parametrize("number", [63, 64])
-@pytest.mark.known_bug("k18")
 def test_a_handler_for_the_last_two_signals_runs_or_is_refused(lab, number):
-    """A program sets a handler for SIGRTMAX or SIGRTMAX-1, and is told that this has worked. The runtime keeps those signals
-    for itself and never installs it (src/run/runtime/kernel/signals.cc:295), so an outsider's signal vanishes without a
-    word."""
+    """A program sets a handler for SIGRTMAX or SIGRTMAX-1, which the runtime uses too, and an outsider sends it."""
     job = lab.client("client").start(python(f"""import os, signal, time
 try: signal.signal({number}, lambda *_: (print("handled"), os._exit(0)))
 except OSError: print(0), print("handled"), os._exit(0)
@@ -111,3 +109,22 @@ print(os.getpid()), time.sleep(3), print("lost")"""))
     if pid := int(job.read_line()):
         os.kill(pid, number)
     assert job.finish().output == "handled\n"
+
+
+@pytest.mark.parametrize("number", [63, 64])
+@pytest.mark.parametrize("way", ["unblock", "suspend", "wait", "waiting_thread", "handling_thread", "raise", "timer", "ignore", "default",
+                                 pytest.param("signalfd", marks=pytest.mark.known_bug("signals5"))])
+def test_a_program_can_use_the_last_two_signals_in_every_way(lab, number, way):
+    check_against_local_disk(lab, f"exec {PYTHON} -u {PROGRAMS}/last_signals.py {way} {number}")
+
+
+@pytest.mark.parametrize("number", [63, 64])
+def test_one_of_the_last_two_signals_comes_once_through_a_rollback(lab, number):
+    stale = Stale(lab, python(f"""import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [{number}])
+open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
+open("header").read()
+input(), print([bool(signal.sigtimedwait([{number}], wait)) for wait in (20, 0.5)])"""), env={"PID": str(lab.scratch / "pid")})
+    os.kill(int((lab.scratch / "pid").read_text()), number)
+    stale.job.tell()
+    assert stale.heal().output == "[True, False]\n"

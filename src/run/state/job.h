@@ -39,11 +39,17 @@ inline constexpr int kPlaceholderFd = 1019;  // duplicated for each open file of
 
 inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
 
-// Signals that the program cannot have.
+// The runtime's signals. It shares the last two with the program: runtime/kernel/shared_signals.h.
 inline constexpr int kWakeSignal = 63;    // ends a poll, or resumes a checkpoint
 inline constexpr int kFreezeSignal = 64;  // stops a thread for a checkpoint, or is a reminder
 inline constexpr uint64_t kReservedSignals =
     bit_of(SIGSYS) | bit_of(kWakeSignal) | bit_of(kFreezeSignal);
+inline constexpr uint64_t kSharedSignals = kReservedSignals & ~bit_of(SIGSYS);
+// The runtime sends those two to a thread with tgkill, and otherwise with this code.
+inline constexpr int kRuntimeCode = -61;
+void send_runtime_signal(pid_t real_pid, int signal);
+// False for any that a program could have been sent.
+bool is_runtime_signal(const siginfo_t& info);
 
 // What the supervisor's other children call themselves, so that pgrep and killall, outside the job,
 // do not take them for the program that they were cloned from.
@@ -228,6 +234,7 @@ struct Job {
   FifoHistory fifos;
   std::atomic<bool> has_guessed_foreground;  // of one of its own terminals
   std::atomic<bool> has_changed_signalfd;    // so the mask in its Descriptor may be out of date
+  std::atomic<bool> has_run_out_of_signals;  // see send_runtime_signal()
   InoSupply inos;
   std::atomic<uint64_t> questions;
   std::atomic<uint64_t> untracked_state_tags;  // see ExecPersistentState

@@ -19,14 +19,28 @@ void wake_all(const void* futex) { sys(SYS_futex, futex, FUTEX_WAKE, INT_MAX); }
 // A sender that takes longer has been stopped or killed, or the machine is overloaded.
 constexpr Time kPatienceWithSenders = 200 * kMillisecond;
 
-// At the user's RLIMIT_SIGPENDING only kill() still works. It reaches a parked clone just as well,
+// It fails at the user's RLIMIT_SIGPENDING. One to the process reaches a parked clone just as well,
 // and a poller that it misses looks again by itself.
 void send_wake_signal(Wakeups::Thread to) {
   if (sys(SYS_tgkill, to.process, to.thread, kWakeSignal) == -EAGAIN)
-    sys(SYS_kill, to.process, kWakeSignal);
+    send_runtime_signal(to.process, kWakeSignal);
 }
 
 }  // namespace
+
+// At the user's RLIMIT_SIGPENDING only kill() still works, which cannot be told from an outsider's.
+void send_runtime_signal(pid_t real_pid, int signal) {
+  const siginfo_t info{.si_signo = signal, .si_code = kRuntimeCode};
+  if (sys(SYS_rt_sigqueueinfo, real_pid, signal, &info) != -EAGAIN) return;
+  job().has_run_out_of_signals = true;
+  sys(SYS_kill, real_pid, signal);
+}
+
+bool is_runtime_signal(const siginfo_t& info) {
+  if (!(bit_of(info.si_signo) & kSharedSignals)) return info.si_signo == SIGSYS;
+  return info.si_code == SI_TKILL || info.si_code == kRuntimeCode ||
+         (info.si_code == SI_USER && job().has_run_out_of_signals);
+}
 
 bool Mutex::spin_to_acquire(pid_t me) {
   // Most hold it for a microsecond, but some for dozens; and a sleeper is slow to wake.

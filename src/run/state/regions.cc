@@ -70,7 +70,7 @@ void write_to_file(Region& lease, Process& owner, uint64_t offset,
 void remind(Process& process) {
   // It is a real-time signal, so a process that is stopped must not be left to collect them.
   if (process.real_pid && !process.reminded.exchange(true))
-    sys(SYS_kill, process.real_pid, kFreezeSignal);
+    send_runtime_signal(process.real_pid, kFreezeSignal);
 }
 
 void RegionStep::cancel() {

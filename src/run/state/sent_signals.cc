@@ -69,7 +69,7 @@ void SentSignal::destroy() {
 void call_attention(Process& process) {
   process.needs_attention = true;
   if (process.real_pid && !process.is_outside && !process.reminded.exchange(true))
-    sys(SYS_kill, process.real_pid, kFreezeSignal);
+    send_runtime_signal(process.real_pid, kFreezeSignal);
 }
 
 }  // namespace ahead::run

@@ -105,7 +105,8 @@ void Questions::hear() {
     const Fd passed(fd);
     if (note.kind == Note::Kind::start_launcher) {
       launchers_.insert(start_launcher(passed));
-    } else if (note.kind == Note::Kind::relayed && note.relayed.si_signo == kWakeSignal) {
+    } else if (note.kind == Note::Kind::relayed && note.relayed.si_signo == kWakeSignal &&
+               note.relayed.si_code == kRuntimeCode) {
       note.question = reinterpret_cast<uint64_t>(note.relayed.si_ptr);  // await_relayed_signals()
       answer(note, 0);
     } else if (note.kind == Note::Kind::relayed) {

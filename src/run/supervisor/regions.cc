@@ -19,7 +19,7 @@ void remind_every_thread(pid_t pid) {
   std::error_code ignored;
   for (const auto& task :
        std::filesystem::directory_iterator("/proc/" + std::to_string(pid) + "/task", ignored)) {
-    siginfo_t info{.si_signo = kFreezeSignal, .si_code = SI_QUEUE};
+    siginfo_t info{.si_signo = kFreezeSignal, .si_code = kRuntimeCode};
     sys(SYS_rt_tgsigqueueinfo, pid, std::stoi(task.path().filename()), kFreezeSignal, &info);
   }
 }

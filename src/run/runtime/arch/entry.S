@@ -76,10 +76,30 @@ FUNCTION(signal_entry):
   mov %rbx, %rdi
   jmp return_through
 
-// The runtime's own signal: from another thread, to freeze, or else a reminder of its mappings.
+// See kernel/shared_signals.h.
+.macro leave_if_for_program
+  .irp register, rdi, rsi, rdx
+  push %\register
+  .endr
+  call is_for_program
+  .irp register, rdx, rsi, rdi
+  pop %\register
+  .endr
+  test %al, %al
+  jnz signal_entry
+.endm
+
+// The runtime's signal that ends a poll.
+FUNCTION(wake_entry):
+  leave_if_for_program
+  mov %rdx, %rdi
+  jmp on_wake
+
+// Its other signal: from another thread, to freeze, or else a reminder of its mappings.
 FUNCTION(freeze_entry):
   cmpl $FROM_THREAD, SIGNAL_CODE(%rsi)
   je on_freeze
+  leave_if_for_program
   mov %rdx, %rdi
   cmpl $0, %gs:THREAD_INSIDE
   jne end_sleep
@@ -148,9 +168,6 @@ FUNCTION(try_copy):
   ret
 FUNCTION(try_touch_failed):
   xor %eax, %eax
-  ret
-
-FUNCTION(ignore_signal):
   ret
 
 // guarded_syscall(const long words[7]): the number, then the arguments. A signal that is deferred

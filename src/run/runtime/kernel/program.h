@@ -168,10 +168,12 @@ struct Program : SpawnInheritedState {
   struct {
     std::atomic<uint32_t> awaited, round;
   } freezing;
+  size_t held_signal_count;
 
   // The rest is large, and touched sparsely.
-  Path cwd_path;         // in the share; a hint until it is checked
-  Path executable_path;  // on local disk
+  siginfo_t held_signals[32];  // see kernel/shared_signals.h
+  Path cwd_path;               // in the share; a hint until it is checked
+  Path executable_path;        // on local disk
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
   Descriptor descriptors[kMaxDescriptors];

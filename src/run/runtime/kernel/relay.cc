@@ -48,7 +48,7 @@ bool drop_memory() {
     if (info.si_code == SI_TIMER) continue;  // the program's old one; its successor has its own
     // If it has had to stay in the group, the successor gets time to log a copy of its own.
     constexpr timespec kTimeForCopy = to_span(20 * kMillisecond);
-    if (info.si_signo != kWakeSignal && sys(SYS_getpgid, 0) != supervisor)
+    if (info.si_code != kRuntimeCode && sys(SYS_getpgid, 0) != supervisor)
       sys(SYS_nanosleep, &kTimeForCopy, 0);
     const auto me = static_cast<pid_t>(sys(SYS_getpid));
     deliver_note({.kind = Note::Kind::relayed, .asker = me, .relayed = info});
@@ -81,7 +81,7 @@ extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t superv
 // The kernel hands over the lowest signal first, so ours goes through behind all of the program's.
 void await_relayed_signals() {
   const uint64_t question = ++job().questions;
-  siginfo_t marker{.si_signo = kWakeSignal, .si_code = SI_QUEUE};
+  siginfo_t marker{.si_signo = kWakeSignal, .si_code = kRuntimeCode};
   marker.si_ptr = reinterpret_cast<void*>(question);
   process().answers.expect(thread().number, question);
   if (sys(SYS_rt_sigqueueinfo, process().pid, kWakeSignal, &marker) < 0) return;
@@ -99,7 +99,7 @@ void run_relay() { pass_on_signals(static_cast<pid_t>(sys(SYS_getppid))); }
 
 void relay_signals(pid_t successor, int handle) {
   sys(SYS_prctl, PR_SET_NAME, kRelayName);
-  const uint64_t relayed = ~(bit_of(kWakeSignal) | bit_of(kFreezeSignal));
+  const uint64_t relayed = ~kSharedSignals;
   const int signals = static_cast<int>(sys(SYS_signalfd4, -1, &relayed, sizeof relayed, 0));
   for (pollfd sources[] = {{handle, POLLIN}, {signals, POLLIN}}; !sources[0].revents;) {
     sys(SYS_poll, sources, std::size(sources), -1);

@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/sent_signals.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/upcalls.h"
@@ -18,7 +19,7 @@ namespace ahead::run {
 extern "C" {
 void trap_entry();
 void signal_entry();
-void ignore_signal();
+void wake_entry();
 void return_from_signal();
 extern const char guarded_syscall_start[], guarded_syscall_instruction[], guarded_syscall_cancel[];
 }
@@ -31,7 +32,7 @@ constexpr unsigned long kHasRestorer = 0x04000000;
 constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
 
-uint64_t caught_by_default() { return kDumpCore | program().endings_caught; }
+uint64_t caught_by_default() { return kDumpCore | kSharedSignals | program().endings_caught; }
 
 bool is_default(const SignalAction& action) { return action.handler == nullptr; }
 bool is_ignored(const SignalAction& action) { return action.handler == reinterpret_cast<void*>(1); }
@@ -173,16 +174,22 @@ extern "C" [[gnu::used]] void end_sleep(Frame* frame) {
     if (!process().needs_attention) return;
     me.masked = true;
     me.fast_frame.mask = std::exchange(frame->mask, kAllSignals);
-    sys(SYS_kill, program().real_pid, kFreezeSignal);
+    send_runtime_signal(program().real_pid, kFreezeSignal);
     return;
   }
-  if (frame->mask & bit_of(SIGSYS)) return;  // it is waiting for a lock, or is in ppoll
+  cut_sleep_short(*frame);
+}
+
+void cut_sleep_short(Frame& frame) {
+  Thread& me = thread();
+  if (!me.masked || frame.mask & bit_of(SIGSYS))
+    return;  // it is waiting for a lock, or is in ppoll
   // The instruction leaves its successor's address in %rcx, and the kernel has stepped back to it.
-  const bool has_slept = (*frame)[REG_RCX] == as_word(guarded_syscall_instruction) + 2;
+  const bool has_slept = frame[REG_RCX] == as_word(guarded_syscall_instruction) + 2;
   me.summons = has_slept ? Thread::Summons::in_call : Thread::Summons::before_call;
-  const auto* at = reinterpret_cast<const char*>((*frame)[REG_RIP]);
+  const auto* at = reinterpret_cast<const char*>(frame[REG_RIP]);
   if (at >= guarded_syscall_start && at <= guarded_syscall_instruction)
-    (*frame)[REG_RIP] = reinterpret_cast<greg_t>(guarded_syscall_cancel);
+    frame[REG_RIP] = reinterpret_cast<greg_t>(guarded_syscall_cancel);
 }
 
 extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* frame) {
@@ -201,6 +208,10 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     open_shared_memory();
     note_signal_mask(me, frame->mask |= bit_of(SIGSEGV));
     if (info->si_code <= 0) queue_signal(*info, true);
+    return leave_runtime();
+  }
+  if (hold_if_blocked(*info, *frame)) {
+    take_back_interruption(*frame);
     return leave_runtime();
   }
   const SignalAction action = program().actions[signal];
@@ -324,7 +335,7 @@ void begin_signals() {
 void take_over_signals() {
   Program& mine = program();
   catch_reserved(SIGSYS, reinterpret_cast<void*>(trap_entry));
-  catch_reserved(kWakeSignal, reinterpret_cast<void*>(ignore_signal));
+  catch_reserved(kWakeSignal, reinterpret_cast<void*>(wake_entry));
   catch_freezes();
   const SignalAction catcher = wrapped(SIGABRT, {});
   mine.caught = kDumpCore & ~mine.ignored;
@@ -408,6 +419,7 @@ void lock_program() {
   set_signal_mask(~bit_of(kFreezeSignal));
   contend_for_program();
   set_signal_mask(kAllSignals);
+  queue_put_off_signals();
 }
 
 void unlock_program() {
@@ -435,7 +447,7 @@ void leave_runtime() {
   AHEAD_CHECK(!thread().waits_at_end);
   // The signal for this may have come while the thread was waiting for a lock.
   if (process().needs_attention && !program().borrows_memory)
-    sys(SYS_kill, program().real_pid, kFreezeSignal);
+    send_runtime_signal(program().real_pid, kFreezeSignal);
   unlock_program();
   thread().inside = thread().masked = false;
 }

@@ -11,13 +11,12 @@ namespace ahead::run {
 inline constexpr uint64_t kAllSignals = ~uint64_t{0};
 
 // The mask that a thread really has when the program asks for `wanted`.
-constexpr uint64_t real_mask(uint64_t wanted) {
-  return (wanted & ~kReservedSignals) | bit_of(kWakeSignal);
-}
+constexpr uint64_t real_mask(uint64_t wanted) { return wanted & ~kReservedSignals; }
 inline uint64_t& program_mask() { return block_signals(), thread().frame->mask; }
-// The same as the program believes it to be: see mm/access.h.
+// The same as the program believes it to be: see mm/access.h and kernel/shared_signals.h.
 inline uint64_t apparent_mask() {
-  return program_mask() | (thread().seems_to_block_segv ? bit_of(SIGSEGV) : 0);
+  return program_mask() | thread().shared_signals.blocked |
+         (thread().seems_to_block_segv ? bit_of(SIGSEGV) : 0);
 }
 inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }
 
@@ -62,6 +61,9 @@ ChildNews look_for_child_news();
 // otherwise makes the process depend on what it tells. True if there was one to take away.
 bool drop_empty_child_signal();
 siginfo_t describe_child(pid_t pid, int status);
+
+// If the thread is in sleep_in(), or on its way there, that looks round and then sleeps on.
+void cut_sleep_short(Frame& frame);
 
 // Every entry to the runtime is between these.
 void enter_runtime(Frame& frame);

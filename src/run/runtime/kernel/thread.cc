@@ -124,6 +124,10 @@ extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
   leave_runtime();
 }
 
+extern "C" [[gnu::used]] void on_wake(Frame* frame) {
+  thread().inside ? cut_sleep_short(*frame) : hide_interruption(*frame);
+}
+
 void await_thaw(const Thread& me, uint32_t round) {
   std::atomic<uint32_t>& now = me.program->freezing.round;
   while (now == round) sys(SYS_futex, &now, FUTEX_WAIT_PRIVATE, round);
@@ -226,6 +230,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   // In the child of a fork, its Thread may be that of one which was in the middle of a call.
   child.in_use = {};
   child.about_to_take = 0;
+  child.shared_signals.blocked = thread().shared_signals.blocked;
   child.has_blocked = false;
   child.restarted_call.reset();
   child.left_to_trap.reset();
@@ -266,6 +271,7 @@ void forget_other_threads() {
     mine.ended_threads.push(other);
   }
   mine.calls_outside = mine.contenders = mine.ending_signal = 0;
+  mine.held_signal_count = 0;
 }
 
 // A thread says that it is in a lock-free stat and then reads the flag, so one of us sees the

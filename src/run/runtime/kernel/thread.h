@@ -128,7 +128,14 @@ struct Thread {
   std::optional<uint64_t> mask_after_handler;  // as after sigsuspend
   uint64_t about_to_take;  // the blocked signals that the sleep which it is going to would take
   Time used_before;        // of the processor, by the threads whose place it took in rollbacks
-  Thread* spawn;           // lent to each of its vfork children in turn
+  // See kernel/shared_signals.h.
+  struct {
+    uint64_t blocked;
+    uint64_t blocked_in_sleep;  // by the mask of sigsuspend or its like
+    size_t count_put_off;
+    siginfo_t put_off[4];
+  } shared_signals;
+  Thread* spawn;  // lent to each of its vfork children in turn
   struct {
     Frame* frame;
     unsigned long tls;

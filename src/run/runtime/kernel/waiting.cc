@@ -4,6 +4,7 @@
 
 #include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/sent_signals.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
@@ -291,7 +292,11 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
     attend_now();
     return thread().about_to_take = 0, 0;
   }
-  mask_slot = mask & ~bit_of(kWakeSignal);
+  mask_slot = mask;
+  if (wanted) {
+    thread().shared_signals.blocked_in_sleep = *wanted & kSharedSignals;
+    release_held_signals(~*wanted);
+  }
   thread().has_blocked = true;
   const long result = [&] {
     const Asleep asleep;

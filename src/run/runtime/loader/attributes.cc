@@ -16,7 +16,7 @@ bool has(uint64_t set, int capability) { return set >> capability & 1; }
 }  // namespace
 
 void ProcessAttributes::capture(uint64_t signal_mask) {
-  blocked_ = signal_mask & ~kReservedSignals;
+  blocked_ = signal_mask & ~bit_of(SIGSYS);
   ignored_ = program().ignored;
   const itimerval stopped{};
   for (int which = 0; which < 3; which++) sys(SYS_setitimer, which, &stopped, &timers_[which]);

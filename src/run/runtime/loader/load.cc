@@ -133,8 +133,9 @@ void load_and_enter(const Launch& launch, const InitialStack& stack) {
   const Loaded& first = dynamic ? linker : main;
   program().stack_top = as_word(stack.auxiliary);
   note_signal_mask(thread(), launch.signal_mask);
+  const uint64_t mask = real_mask(launch.signal_mask);
   unlock_program();
-  enter_program(first.bias + first.image.entry, top, &launch.signal_mask);
+  enter_program(first.bias + first.image.entry, top, &mask);
 }
 
 }  // namespace ahead::run

@@ -64,7 +64,9 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
   thread().used_before = processor_time(mine.used_before);
   if (!continues) begin_signals();
   take_over_signals();
-  Frame frame{.mask = continues ? launch.signal_mask : real_mask(job().settings.signal_mask)};
+  const uint64_t mask = continues ? launch.signal_mask : job().settings.signal_mask;
+  thread().shared_signals.blocked = mask & kSharedSignals;
+  Frame frame{.mask = real_mask(mask)};
   enter_runtime(frame);
   if (!continues) start_first_program(stack);
   if (again) {

@@ -6,6 +6,7 @@
 
 #include "run/runtime/kernel/handler_frame.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/mm/access.h"
 
@@ -152,6 +153,8 @@ void set_program_mask(uint64_t wanted) {
                            program().shares_memory && !me.may_block_faults_unseen;
   program_mask() = real_mask(wanted) & ~(me.seems_to_block_segv ? bit_of(SIGSEGV) : 0);
   note_signal_mask(me, program_mask());
+  me.shared_signals.blocked = wanted & kSharedSignals;
+  release_held_signals(~wanted);
 }
 
 }  // namespace ahead::run

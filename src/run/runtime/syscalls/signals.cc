@@ -5,6 +5,7 @@
 #include "run/runtime/kernel/handler_frame.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/sent_signals.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/access.h"
@@ -36,7 +37,7 @@ void note_sent_child_signal(Process& target) REQUIRES_JOB_LOCK {
 
 // It concerns nobody else, and a rollback undoes it along with its sender.
 long signal_self(pid_t real_tid, int signal) {
-  if (signal < 0 || signal > 64 || (signal && bit_of(signal) & kReservedSignals)) return -EINVAL;
+  if (signal < 0 || signal > 64 || signal == SIGSYS) return -EINVAL;
   if (signal && bit_of(signal) & kStops) AHEAD_PASS(wait_before_sending(signal, "stopping"));
   if (signal == SIGCHLD) {
     AHEAD_PASS(wait_until_committed("a signal"));  // since no rollback takes the news back
@@ -49,6 +50,13 @@ long signal_self(pid_t real_tid, int signal) {
     end_process(signal);
   if (signal) process().raised |= bit_of(signal);
   const pid_t me = program().real_pid;
+  if (real_tid && signal && bit_of(signal) & kSharedSignals) {
+    // One from tgkill would be taken for the runtime's.
+    siginfo_t info{.si_signo = signal, .si_code = SI_QUEUE};
+    info.si_pid = me;
+    info.si_uid = static_cast<uid_t>(sys(SYS_getuid));
+    return sys(SYS_rt_tgsigqueueinfo, me, real_tid, signal, &info);
+  }
   return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
 }
 
@@ -212,7 +220,7 @@ long signal_other(pid_t pid, int signal) {
       if (!target->life.observe(actor())) return need_checkpoint();
       if (signal != 0 && !is_committed()) return kUncommitted;
       if (target->state == Process::State::reaped) return -ESRCH;
-      if (signal && bit_of(signal) & kReservedSignals) return -EINVAL;
+      if (signal == SIGSYS) return -EINVAL;
       if (signal && target->is_ending()) return target->send(signal), 0;
       if (signal != 0) await_wakeups();
       if (signal == SIGCONT) withdraw_stop(*target);
@@ -253,8 +261,12 @@ long take_signal(const uint64_t* set, siginfo_t* info, const timespec* timeout, 
   redeliver_signals(wanted);
   siginfo_t got;
   long signal = take_pending(wanted, got);
-  if (signal == -EAGAIN) {
-    thread().about_to_take = wanted;
+  if (signal == -EAGAIN && held_signals() & *set) {
+    AHEAD_PASS(await_verdict());
+    got = *take_held_signal(*set);
+    signal = got.si_signo;
+  } else if (signal == -EAGAIN) {
+    thread().about_to_take = *set;
     signal = sleep_in(syscall_args(SYS_rt_sigtimedwait, &wanted, &got, limit, 8), &got, limit);
     thread().about_to_take = 0;
   }
@@ -301,14 +313,14 @@ long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size
   const uint64_t before = apparent_mask();
   if (set)
     set_program_mask(how == SIG_BLOCK ? before | *set : how == SIG_UNBLOCK ? before & ~*set : *set);
-  if (old) *old = before & ~kReservedSignals;
+  if (old) *old = before & ~bit_of(SIGSYS);
   return 0;
 }
 
 long sys_rt_sigpending(uint64_t* set) {
   redeliver_signals(0);
   AHEAD_PASS(sys(SYS_rt_sigpending, set, 8));
-  *set &= program_mask() & ~kReservedSignals;
+  *set = (*set & program_mask() & ~kReservedSignals) | held_signals();
   if (*set & bit_of(SIGCHLD) && process().child_news_count > 0 && !look_for_child_news().serial)
     *set &= ~bit_of(SIGCHLD);
   return 0;
@@ -390,6 +402,9 @@ long sys_tgkill(pid_t pid, pid_t tid, int signal) {
   const Thread* ours = pid == process().pid ? find_thread(tid) : nullptr;
   if (ours) return signal_self(ours->real_tid, signal);
   if (pid == process().pid) return -ESRCH;
+  if (signal > 0 && signal <= 64 && bit_of(signal) & kSharedSignals) {
+    if (const JobLock lock; job().processes.find(pid)) return -EINVAL;
+  }
   return pass(syscall_args(SYS_tgkill, pid, tid, signal), "ii", "a signal");
 }
 

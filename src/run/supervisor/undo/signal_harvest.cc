@@ -192,7 +192,7 @@ void SignalHarvest::trace(pid_t tid) {
 }
 
 void SignalHarvest::keep(const siginfo_t& info) {
-  if (info.si_signo <= 0 || bit_of(info.si_signo) & kReservedSignals) return;
+  if (info.si_signo <= 0 || is_runtime_signal(info)) return;
   plain_ |= bit_of(info.si_signo) & kPlain;
   process_.keep_queued(info);
 }
@@ -244,7 +244,7 @@ void pass_on_relayed(pid_t relay, siginfo_t info) {
   // What the kernel sends comes from the relay's old timers or its terminal, unless it is SIGIO.
   const bool is_for_owner = info.si_code > 0 && (signal == SIGIO || signal == SIGURG);
   const bool has_sender = names_sender(info) && info.si_pid != job().settings.supervisor;
-  if (bit_of(signal) & kReservedSignals || signal == SIGCHLD) return;
+  if (is_runtime_signal(info) || signal == SIGCHLD) return;
 
   const JobLock lock;
   Process* process = job().processes.find(relay);

@@ -1,0 +1,79 @@
+#include "run/runtime/kernel/shared_signals.h"
+
+#include "run/runtime/kernel/signal_log.h"
+#include "run/runtime/kernel/signals.h"
+#include "run/state/relay.h"
+
+namespace ahead::run {
+namespace {
+
+std::span<siginfo_t> held() { return {program().held_signals, program().held_signal_count}; }
+
+// Gives it to a thread that does not block it, or that waits for it. False if there is none.
+bool pass_to_other_thread(siginfo_t info) {
+  for (const Thread& other : program().threads) {
+    const uint64_t refused = other.shared_signals.blocked & ~other.about_to_take;
+    if (&other == &thread() || refused & bit_of(info.si_signo)) continue;
+    if (info.si_code >= 0) info.si_code = kRelayedUserCode;
+    return sys(SYS_rt_tgsigqueueinfo, program().real_pid, other.real_tid, info.si_signo, &info) ==
+           0;
+  }
+  return false;
+}
+
+}  // namespace
+
+// If not, it goes on as one of the runtime's own, which does no harm.
+extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, const Frame* frame) {
+  if (is_runtime_signal(*info) || program().ignored & bit_of(signal)) return false;
+  // Deferring it would block the signal by which the holder of the lock freezes this thread.
+  const bool waits_for_lock =
+      thread().inside && frame->mask & bit_of(SIGSYS) && !(frame->mask & bit_of(signal));
+  if (!waits_for_lock) return true;
+  auto& shared = thread().shared_signals;
+  if (shared.count_put_off < std::size(shared.put_off))
+    shared.put_off[shared.count_put_off++] = *info;
+  return false;
+}
+
+void queue_put_off_signals() {
+  auto& shared = thread().shared_signals;
+  for (const siginfo_t& info : std::span(shared.put_off, std::exchange(shared.count_put_off, 0)))
+    queue_signal(info, false);
+}
+
+bool hold_if_blocked(const siginfo_t& info, const Frame& frame) {
+  const Thread& me = thread();
+  const uint64_t blocked =
+      me.mask_after_handler ? me.shared_signals.blocked_in_sleep : me.shared_signals.blocked;
+  if (!(blocked & bit_of(info.si_signo))) return false;
+  // That call starts over, and finds it if it wants it.
+  const bool was_waiting = frame.interrupted_call() == SYS_rt_sigtimedwait;
+  if (!was_waiting && pass_to_other_thread(info)) return true;
+  Program& mine = program();
+  if (mine.held_signal_count < std::size(mine.held_signals))
+    mine.held_signals[mine.held_signal_count++] = info;
+  return true;
+}
+
+std::optional<siginfo_t> take_held_signal(uint64_t set) {
+  const auto found = std::ranges::find_if(
+      held(), [&](const siginfo_t& info) { return (set & bit_of(info.si_signo)) != 0; });
+  if (found == held().end()) return std::nullopt;
+  const siginfo_t taken = *found;
+  std::copy(found + 1, held().end(), found);
+  program().held_signal_count--;
+  return taken;
+}
+
+void release_held_signals(uint64_t set) {
+  while (const std::optional<siginfo_t> info = take_held_signal(set)) queue_signal(*info, true);
+}
+
+uint64_t held_signals() {
+  uint64_t set = 0;
+  for (const siginfo_t& info : held()) set |= bit_of(info.si_signo);
+  return set;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,25 @@
+// The runtime needs two signals that queue, and takes the last two real-time ones. A program may
+// use those as well, so each is looked at as it comes, and passed on unless the runtime has sent
+// it.
+//
+// They are never blocked in the kernel while the program runs. A thread only notes that it blocks
+// one, and the Program then holds those that come.
+#pragma once
+
+#include <optional>
+
+#include "run/runtime/kernel/program.h"
+
+namespace ahead::run {
+
+// False if it is not one of the two, or this thread takes it now.
+bool hold_if_blocked(const siginfo_t& info, const Frame& frame);
+// Those in the set that are held come again.
+void release_held_signals(uint64_t set);
+std::optional<siginfo_t> take_held_signal(uint64_t set);
+uint64_t held_signals();
+
+// Those that came while the thread waited for the Program's lock.
+void queue_put_off_signals();
+
+}  // namespace ahead::run
