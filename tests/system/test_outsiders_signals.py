@@ -84,13 +84,12 @@ except OSError as error: print(errno.errorcode[error.errno])"""
         assert sorted(one.finish(timeout=20).output for one in pair) == ["EDEADLOCK\n", "both\n"]
 
 
-@pytest.mark.known_bug("k17")
-def test_an_outsider_gets_a_priority_inheriting_mutex_that_a_job_has_freed(lab):
+@pytest.mark.parametrize("how", ["hold", pytest.param("hold-in-thread", marks=pytest.mark.known_bug("k17"))])
+def test_an_outsider_gets_a_priority_inheriting_mutex_that_a_job_has_freed(lab, how):
     """A process that has been rolled back takes a shared priority-inheriting mutex, an outsider waits for it, and the process
-    frees it. The outsider waits on. The mutex names the holder's first id, which is now its relay's, so the kernel queues the
-    outsider behind the relay, and the runtime's unlock does not wake it (src/run/runtime/syscalls/mutexes.cc:157)."""
+    frees it. The mutex names the holder's first id, which is now its relay's, or for a later thread nobody's."""
     local(f"gcc -pthread {PROGRAMS}/inheriting_mutex.c -o program; truncate -s 4096 mutex", lab.scratch)
-    stale = Stale(lab, f"exec {lab.scratch}/program hold {lab.scratch}/mutex")
+    stale = Stale(lab, f"exec {lab.scratch}/program {how} {lab.scratch}/mutex")
     stale.office.link("--heal")
     assert stale.job.read_line() == "held\n"
     outsider = lab.adopt(Job("./program take mutex", lab.scratch))

@@ -1,4 +1,4 @@
-// inheriting_mutex hold|take FILE: two programs share a priority-inheriting mutex in a local file.
+// inheriting_mutex hold|hold-in-thread|take FILE: two programs share a priority-inheriting mutex in a local file.
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -12,9 +12,8 @@ static void say_and_wait(const char* word) {
   if (read(0, &line, 1) != 1) _exit(0);
 }
 
-int main(int count, char** words) {
-  if (count != 3) return 2;
-  const int holds = strcmp(words[1], "hold") == 0;
+static int use_mutex(char** words) {
+  const int holds = strcmp(words[1], "take") != 0;
   char text[99];
   if (holds) {
     say_and_wait("ready");
@@ -30,4 +29,14 @@ int main(int count, char** words) {
   say_and_wait("held");
   pthread_mutex_unlock(mutex);
   say_and_wait("freed");
+  return 0;
+}
+
+static void* in_thread(void* words) { return (void*)(long)use_mutex(words); }
+
+int main(int count, char** words) {
+  if (count != 3) return 2;
+  if (strcmp(words[1], "hold-in-thread") != 0) return use_mutex(words);
+  pthread_t thread;
+  return pthread_create(&thread, 0, in_thread, words) || pthread_join(thread, 0);
 }

@@ -1,6 +1,8 @@
 #include "run/runtime/kernel/relay.h"
 
+#include <linux/futex.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/time.h>
@@ -41,11 +43,27 @@ bool drop_memory() {
          sys(SYS_munmap, after_stack, kEndOfUserMemory - after_stack) == 0;
 }
 
+// A marker may ask for more than to be passed on. See have_relay_unlock().
+void unlock_if_asked(const siginfo_t& marker) {
+  if (marker.si_code != kRuntimeCode || marker.si_pid == 0) return;
+  Path path;
+  path.assign("/proc/"), path.append(Decimal(marker.si_pid));
+  path.append("/fd/"), path.append(Decimal(marker.si_uid));
+  const OwnedFd file(sys(SYS_open, path.c_str(), O_RDWR | O_CLOEXEC));
+  const auto offset = static_cast<uint64_t>(marker.si_utime);
+  const long page = sys(SYS_mmap, 0, kPage, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(),
+                        offset / kPage * kPage);
+  if (page < 0) return;
+  sys(SYS_futex, page + offset % kPage, FUTEX_UNLOCK_PI);
+  sys(SYS_munmap, page, kPage);
+}
+
 [[noreturn]] void pass_on_signals(pid_t supervisor) {
   sys(SYS_prctl, PR_SET_NAME, kRelayName);
   for (siginfo_t info;;) {
     if (sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals) < 0) continue;
     if (info.si_code == SI_TIMER) continue;  // the program's old one; its successor has its own
+    unlock_if_asked(info);
     // If it has had to stay in the group, the successor gets time to log a copy of its own.
     constexpr timespec kTimeForCopy = to_span(20 * kMillisecond);
     if (info.si_code != kRuntimeCode && sys(SYS_getpgid, 0) != supervisor)
@@ -78,10 +96,10 @@ extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t superv
   __builtin_unreachable();
 }
 
-// The kernel hands over the lowest signal first, so ours goes through behind all of the program's.
-void await_relayed_signals() {
+static void send_through_relay(siginfo_t marker) {
   const uint64_t question = ++job().questions;
-  siginfo_t marker{.si_signo = kWakeSignal, .si_code = kRuntimeCode};
+  marker.si_signo = kWakeSignal;
+  marker.si_code = kRuntimeCode;
   marker.si_ptr = reinterpret_cast<void*>(question);
   process().answers.expect(thread().number, question);
   if (sys(SYS_rt_sigqueueinfo, process().pid, kWakeSignal, &marker) < 0) return;
@@ -93,6 +111,17 @@ void await_relayed_signals() {
       return need_progress("signals to its first pid", answers.arrived);
     });
   });
+}
+
+// The kernel hands over the lowest signal first, so ours goes through behind all of the program's.
+void await_relayed_signals() { send_through_relay({}); }
+
+void have_relay_unlock(int fd, uint64_t offset) {
+  siginfo_t marker{};
+  marker.si_pid = program().real_pid;
+  marker.si_uid = fd;
+  marker.si_utime = static_cast<clock_t>(offset);
+  send_through_relay(marker);
 }
 
 void run_relay() { pass_on_signals(static_cast<pid_t>(sys(SYS_getppid))); }

@@ -4,6 +4,8 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
+
 #include "run/state/relay.h"
 
 namespace ahead::run {
@@ -18,6 +20,10 @@ inline constexpr char kRelayOption[] = "--relay";
 // By a process that has a relay, once it has taken input. A signal that was sent before that input
 // must act before the program sees it, so this waits until the relay has passed on all that it has.
 void await_relayed_signals();
+
+// The kernel takes the relay for the holder of a priority-inheriting mutex that has the process's
+// first pid in it, so only the relay can hand that on to a waiter. `fd` is the file that it is in.
+void have_relay_unlock(int fd, uint64_t offset);
 
 // For a process that has left the job (loader/plain_program.h), and whose relay keeps its locks and
 // may have to stand in for it on a terminal. Passes signals straight on to `successor`, of which

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/relay.h"
 #include "run/runtime/mm/futexes.h"
 #include "run/runtime/syscalls/pass.h"
 
@@ -35,6 +36,50 @@ long unlock(Word& word) {
   if ((word & FUTEX_TID_MASK) != static_cast<uint32_t>(thread().tid)) return -EPERM;
   word = 0;
   return std::min(0L, sys(SYS_futex, &word, FUTEX_WAKE_PRIVATE, INT32_MAX));
+}
+
+uint64_t take_hexadecimal(std::string_view& text) {
+  uint64_t number = 0;
+  const size_t end = std::min(text.find_first_of(" -"), text.size());
+  for (const char digit : text.substr(0, end))
+    number = number << 4 | (digit <= '9' ? digit - '0' : digit - 'a' + 10);
+  text.remove_prefix(std::min(end + 1, text.size()));
+  return number;
+}
+
+// Opens the file that is mapped at this address, and says where in it that is.
+long open_mapped_file(uint64_t address, uint64_t& offset) {
+  const OwnedFd table(sys(SYS_open, "/proc/self/maps", O_RDONLY | O_CLOEXEC));
+  const std::span<char> room = scratch<char>(Thread::kScratchBytes);
+  size_t size = 0;
+  for (long got; (got = sys(SYS_read, table.get(), room.data() + size, room.size() - size)) > 0;)
+    size += got;
+  // Each line is "START-END rw-s OFFSET DEVICE INODE PATH".
+  for (std::string_view rest(room.data(), size); rest.find('\n') != rest.npos;) {
+    std::string_view line = rest.substr(0, rest.find('\n'));
+    rest.remove_prefix(line.size() + 1);
+    const uint64_t start = take_hexadecimal(line), end = take_hexadecimal(line);
+    if (address < start || address >= end || line.find('/') == line.npos) continue;
+    line.remove_prefix(line.find(' ') + 1);
+    offset = take_hexadecimal(line) + address - start;
+    Path path;
+    path.assign(line.substr(line.find('/')));
+    return sys(SYS_open, path.c_str(), O_PATH | O_CLOEXEC);
+  }
+  return -ENOENT;
+}
+
+// By a thread that has been through a rollback. Only outsiders wait for it in the kernel.
+long unlock_shared(Word& word) {
+  const auto me = static_cast<uint32_t>(thread().tid);
+  if (word == (me | FUTEX_WAITERS) && thread().tid == process().pid && process().has_relay) {
+    AHEAD_PASS(wait_until_committed("a futex in shared memory"));
+    uint64_t offset = 0;
+    const OwnedFd file(open_mapped_file(as_word(&word), offset));
+    if (file.get() >= 0) have_relay_unlock(static_cast<int>(file.get()), offset);
+    if ((word & FUTEX_TID_MASK) != me) return 0;
+  }
+  return unlock(word);
 }
 
 // Outsiders may wait for such a mutex in the kernel, which allows no plain waiter beside them. So
@@ -163,8 +208,9 @@ static long futex_by_kernel(const SyscallArgs& call) {
   AHEAD_PASS(await_verdict());
   if (command == FUTEX_WAIT_REQUEUE_PI || command == FUTEX_CMP_REQUEUE_PI) return -ENOSYS;
   const bool is_private = operation & FUTEX_PRIVATE_FLAG, waits = command != FUTEX_TRYLOCK_PI;
+  if (command == FUTEX_UNLOCK_PI && is_private) return unlock(*word);
   if (command == FUTEX_UNLOCK_PI)
-    return is_private || thread().tid != thread().real_tid ? unlock(*word) : call_now(call);
+    return thread().tid != thread().real_tid ? unlock_shared(*word) : call_now(call);
   const bool by_date = command == FUTEX_LOCK_PI || operation & FUTEX_CLOCK_REALTIME;
   if (is_private) return lock(*word, waits, by_date ? FUTEX_CLOCK_REALTIME : 0, call.arguments[3]);
   return lock_shared(call, *word, waits, by_date ? CLOCK_REALTIME : CLOCK_MONOTONIC);
