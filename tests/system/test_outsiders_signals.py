@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON, Job, local
-from harness.stale import OLD, Stale
+from harness.stale import OLD, PAUSE, Stale
 from outsider_rig import python
 from process_rig import check_against_local_disk
 
@@ -127,3 +127,23 @@ input(), print([bool(signal.sigtimedwait([{number}], wait)) for wait in (20, 0.5
     os.kill(int((lab.scratch / "pid").read_text()), number)
     stale.job.tell()
     assert stale.heal().output == "[True, False]\n"
+
+
+@pytest.mark.parametrize("then", ["read", "exec sleep 600"])
+def test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it(lab, then):
+    stale = Stale(lab, f"""trap 'echo handled; exit' USR1; echo $$ >{lab.scratch}/pid; {PAUSE}; read v <header
+        if [ $v = {OLD} ]; then trap '' USR1; {then}; fi; for turn in {{1..100}}; do sleep 0.1; done; echo lost""")
+    os.kill(int((lab.scratch / "pid").read_text()), signal.SIGUSR1)
+    time.sleep(0.2)
+    assert stale.heal().output == "handled\n"
+
+
+def test_a_signal_that_a_right_guess_ignores_disturbs_nothing(lab):
+    """One is pending as it comes to be ignored, and one comes during a sleep."""
+    check_against_local_disk(lab, python("""import ctypes, os, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]), os.kill(os.getpid(), signal.SIGTERM)
+os.path.exists(str(time.time())), signal.signal(signal.SIGTERM, signal.SIG_IGN), print(signal.sigpending())
+signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+os.fork() or (time.sleep(0.2), os.kill(os.getppid(), signal.SIGTERM), os._exit(0))
+print(ctypes.CDLL(None).sleep(2), os.wait()[1])
+os.execlp("sh", "sh", "-c", "kill $$; echo still ignored")"""))

@@ -113,6 +113,8 @@ struct SpawnInheritedState : ExecPersistentState {
   bool has_exclusive_epoll;       // it has used EPOLLEXCLUSIVE
   uint64_t caught;                // signals that have a handler
   uint64_t endings_caught;
+  uint64_t ignored_on_a_guess;    // see settle_ignored_signals()
+  Position ignored_after;         // the guesses up to here
   bool may_hold_renamed_mutexes;  // which must be released before it ends: see syscalls/mutexes.h
   struct {
     Key name;

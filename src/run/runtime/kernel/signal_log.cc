@@ -64,6 +64,11 @@ bool take_logged_signal(siginfo_t& info) {
   return true;
 }
 
+void drop_logged_signal(const siginfo_t& info) {
+  int& taken = program().signals_taken[slot_of(info.si_errno)];
+  taken = std::max(taken, info.si_errno);
+}
+
 void plan_redelivery() {
   Program& mine = program();
   process().awaiting_redelivery = 0;

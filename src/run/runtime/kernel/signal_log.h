@@ -17,6 +17,8 @@ bool merges_with_pending(int signal);
 void log_signal(siginfo_t& info, LoggedSignal::Met met);
 // False if it has been taken already.
 bool take_logged_signal(siginfo_t& info);
+// The same for one that the program never hears of. It needs no lock, and does not wait.
+void drop_logged_signal(const siginfo_t& info);
 
 // Before exit, which may be undone.
 void keep_pending_signals();

@@ -32,6 +32,10 @@ constexpr unsigned long kHasRestorer = 0x04000000;
 constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
 
+// What users and batch systems send.
+constexpr uint64_t kSentByOutsiders = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGQUIT) |
+                                      bit_of(SIGTERM) | bit_of(SIGUSR1) | bit_of(SIGUSR2);
+
 uint64_t caught_by_default() { return kDumpCore | kSharedSignals | program().endings_caught; }
 
 bool is_default(const SignalAction& action) { return action.handler == nullptr; }
@@ -57,7 +61,8 @@ SignalAction ours(void* handler, unsigned long flags) {
 
 SignalAction wrapped(int signal, const SignalAction& action) {
   void* entry = reinterpret_cast<void*>(signal_entry);
-  if (is_ignored(action)) return action;
+  if (is_ignored(action))
+    return bit_of(signal) & program().ignored_on_a_guess ? ours(entry, SA_RESTART) : action;
   if (is_default(action) && program().stops_itself && bit_of(signal) & kTerminalStops)
     return ours(entry, SA_RESTART);
   if (is_default(action)) return bit_of(signal) & caught_by_default() ? ours(entry, 0) : action;
@@ -108,6 +113,18 @@ void take_back_interruption(Frame& frame) {
   thread().has_blocked = true;
 }
 
+// As the kernel does for a signal that is being ignored.
+void discard_pending(int signal) {
+  const uint64_t set = bit_of(signal);
+  const timespec at_once{};
+  if (!merges_with_pending(signal)) return;
+  const JobLock lock;
+  for (siginfo_t info; sys(SYS_rt_sigtimedwait, &set, &info, &at_once, sizeof set) > 0;) {
+    log_signal(info, LoggedSignal::Met::by_waiting);
+    drop_logged_signal(info);
+  }
+}
+
 // The thread that gets such a signal may have to wait for the lock of one that is stalled, so it
 // leaves word for that one.
 void note_ending(int signal) {
@@ -151,6 +168,10 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
     return;
   }
   log_signal(*info, how_met(signal));
+  if (bit_of(signal) & program().ignored_on_a_guess) {
+    drop_logged_signal(*info);
+    return cut_sleep_short(*frame);
+  }
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   note_ending(signal);
   me.interrupted = true;
@@ -369,12 +390,17 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   const SignalAction before = mine.actions[signal];
   if (action) {
     if (signal == SIGSEGV && is_ignored(*action)) open_shared_memory();
+    const bool is_guess = is_ignored(*action) && bit & kSentByOutsiders && actor().speculative() &&
+                          (!is_ignored(before) || mine.ignored_on_a_guess & bit);
+    mine.ignored_on_a_guess =
+        is_guess ? mine.ignored_on_a_guess | bit : mine.ignored_on_a_guess & ~bit;
+    if (is_guess) mine.ignored_after = actor().horizon, discard_pending(signal);
     // posix_spawn sets every signal to its default, which most have.
     if (!(bit & kReservedSignals) && !(is_default(before) && is_default(*action))) {
       const SignalAction real = wrapped(signal, *action);
       AHEAD_PASS(install_action(signal, &real));
-      const bool is_caught =
-          !is_default(real) && !is_ignored(real) && !(is_default(*action) && bit & kTerminalStops);
+      const bool is_caught = !is_default(real) && !is_ignored(*action) &&
+                             !(is_default(*action) && bit & kTerminalStops);
       mine.caught = is_caught ? mine.caught | bit : mine.caught & ~bit;
     }
     mine.ignored = is_ignored(*action) ? mine.ignored | bit : mine.ignored & ~bit;
@@ -387,6 +413,22 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   if (old) *old = before;
   if (action) redeliver_signals(0);
   return 0;
+}
+
+void settle_ignored_signals() {
+  Program& mine = program();
+  for (uint64_t left = mine.ignored_on_a_guess; left; left &= left - 1) {
+    const int signal = __builtin_ctzl(left) + 1;
+    install_action(signal, &mine.actions[signal]);
+  }
+  mine.ignored_on_a_guess = 0;
+}
+
+long settle_ignored_signals_for_exec() {
+  if (program().ignored_on_a_guess & ~kKeySignals &&
+      program().ignored_after > job().journal.confirmed)
+    AHEAD_PASS(wait_until_committed("ignoring a signal"));
+  return settle_ignored_signals(), 0;
 }
 
 void catch_terminal_stops() {

@@ -136,6 +136,7 @@ long sys_execveat(int base, const char* path, const char* const* given,
                   const char* const* environment, int flags) {
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
+  AHEAD_PASS(settle_ignored_signals_for_exec());
   Launch launch;
   if (!path) return -EFAULT;
   launch.name.assign(path);

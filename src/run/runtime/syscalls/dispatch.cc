@@ -139,6 +139,8 @@ static void note_finished_writes(const SyscallArgs& call) {
 
 static long run_call(const SyscallArgs& call) {
   attend();
+  if (program().ignored_on_a_guess && program().ignored_after <= job().journal.confirmed)
+    settle_ignored_signals();
   notice_real_pipes();
   notice_locks();
   notice_handed_over_files();

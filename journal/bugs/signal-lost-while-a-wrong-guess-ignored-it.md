@@ -1,0 +1,18 @@
+# A signal was lost while a wrong guess ignored it
+
+Bug: signals6
+
+**How it showed.** A script ran `trap '' USR1` under a wrong guess, and an outsider sent it that signal. After the rollback its
+handler never ran. A `kill` could be lost in the same way.
+
+**Cause.** The kernel drops an ignored signal at once, so the rollback had nothing to deliver again. Waiting at the call would
+cost gcc a round trip, since it ignores four signals for a moment as it starts.
+
+**Fix.** For the six signals that people send (`HUP`, `INT`, `QUIT`, `TERM`, `USR1`, `USR2`), the runtime catches and logs what
+the program ignores, until its guesses are confirmed. `execve` waits for that, except for `INT` and `QUIT`, which a terminal sends
+to the checkpoint too. Those two after an `execve`, and all other signals, remain open as signals7.
+
+**Cost.** A round trip for `nohup` and its like, if there are open guesses. Meanwhile `/proc` shows the signal as caught.
+
+**Test.** `test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it` and the next, in
+`tests/system/test_outsiders_signals.py`.
