@@ -1,15 +1,16 @@
-# A job misses a mount that is made inside the share while it runs
+# A job missed a mount that was made inside the share while it ran
 
 Bug: admin5
 
-**How it showed.** The job goes on reading and writing the folder that the mount hides.
+**How it showed.** The job went on reading and writing the folder that the mount hid.
 
-**Cause.** `ahead run` reads the mount table only when it starts (f5).
+**Cause.** `ahead run` read the table of mounts only when it started (f5).
 
-**Fix.** Open: none has been tried. The supervisor could watch `/proc/self/mountinfo`, but would hear of a mount only some time
-after a process had. An exact fix polls that file in the runtime, after each input from outside the job, and would cure k19 too.
+**Fix.** The job notices changes to the table as for [k19](write-through-a-read-only-remount.md). A walk that comes to a
+covered name goes on from the mount's path, as on local disk, and `..` at its top leads back into the share.
 
-**Cost.** None.
+**Cost.** Each path into such a mount is walked by the kernel through the plain mount. While there has been one, walks are
+not remembered.
 
-**Test.** `test_a_job_sees_a_file_system_that_is_mounted_inside_the_share_while_it_runs` in `tests/system/test_job_paths.py`, an
-expected failure.
+**Test.** `test_a_job_sees_a_file_system_that_is_mounted_inside_the_share_while_it_runs` in `tests/system/test_job_paths.py`,
+and `test_a_job_crosses_into_what_has_been_mounted_inside_the_share_and_back` in `test_bind_mounts.py`.

@@ -271,8 +271,8 @@ inline constexpr uint64_t kMaxReservedBytes = 512 * kMiB;  // on one local disk,
 inline constexpr uint64_t kCheapCheckpointBytes = 128 * kMiB;
 // A larger one does so only when the servers are this close to refusing writes.
 inline constexpr uint64_t kShareRoomMargin = 2 * kGiB;
-// Bind mounts of the share that a job tells apart. Any more count as the main mount.
-inline constexpr size_t kMaxShareAliases = 32;
+// Mounts of the share that a job can use, and as many inside it.
+inline constexpr size_t kMaxShareMounts = 256;
 inline constexpr uint32_t kMaxSinks = 900;
 inline constexpr int kMaxDescriptors = 65536;
 

@@ -30,3 +30,47 @@ def test_a_job_sees_through_bind_mounts_what_the_plain_mount_shows(lab, start, i
     expected = outcome("")
     assert expected.count("newer\n") == 3 and expected.count("Read-only") == 3 and "cross-device" in expected
     assert outcome(f"{BIN}/ahead run --") == expected
+
+
+def compare_across(lab, setup, before, change, after):
+    """An administrator makes a change to the mounts in the middle of a script, which runs once on the plain mount and once as a job."""
+    client = lab.client("client", "4ms")
+    local("mkfifo there back", lab.scratch)
+    script = f"{before}; echo >$L/there; read <$L/back; {after}; true"
+
+    def outcome(name, launcher):
+        (client.mount / name).mkdir()
+        output = local(f"""unshare -m bash -ec '{setup}; {{ read <$L/there; {change}; echo >$L/back; }} &
+            exec {launcher} bash -c "$SCRIPT" 2>&1'""", client.mount / name,
+                       env={"L": str(lab.scratch), "SHARE": str(client.mount), "SCRIPT": script}).output
+        return output.replace(f"/{name}", "/top")
+
+    expected = outcome("waiting", "")
+    assert outcome("running", f"{BIN}/ahead run --") == expected
+    return expected
+
+
+CHANGES = "echo new >file; echo x >new; mkdir new; ln file new; ln -s file new; mv file new; chmod 0 file; touch file; rm file; [ -w file ] || cat file"
+
+
+@pytest.mark.parametrize("place, mount", [("$PWD", "$SHARE"), ("$L/alias", "$L/alias"), ('"$L/a b"', '"$L/a b"'), ("$L/many/40", "$L/many/40"),
+                                          ("$L/" + "long/" * 60, "$L/" + "long/" * 60)], ids=["main", "alias", "space", "fortieth", "long path"])
+def test_a_job_changes_nothing_through_a_mount_that_has_been_made_read_only(lab, place, mount):
+    setup = "echo old >file" if mount == "$SHARE" else f"""echo old >file; mkdir -p {mount} $L/many/{{1..80}}
+        for other in $L/many/{{1..39}} {mount} $L/many/{{41..80}}; do mount --bind . "$other"; done"""
+    output = compare_across(lab, setup, f"cd {place}; cat file", f"mount -o remount,bind,ro {mount}", CHANGES)
+    assert output.count("Read-only") == 9 and output.endswith("old\n")
+
+
+def test_a_job_can_write_through_a_mount_that_has_been_made_writable(lab):
+    assert compare_across(lab, "mkdir -p $L/alias; mount --bind -o ro . $L/alias", "cd $L/alias; touch file",
+                          "mount -o remount,bind,rw $L/alias", "echo new >file; cat file").endswith("new\n")
+
+
+def test_a_job_crosses_into_what_has_been_mounted_inside_the_share_and_back(lab):
+    output = compare_across(
+        lab, "mkdir -p a/build a/part b/build; echo hidden | tee a/build/config >a/file; echo other >b/build/config; ln -s a/build link",
+        "cat a/build/config link/config", "mount -t tmpfs build a/build; echo mounted >$L/file; mount --bind $L/file a/file; mount --bind b a/part",
+        """ls a/build; echo made >a/build/made; mkdir link/sub; cat $PWD/a/build/made link/../file b/build/config a/part/build/config
+        mv a/build/made b; rmdir a/build; ls . a/build/.. b; cd a/build/sub; /bin/pwd -P; echo up >../../up; cat ../../../a/up; cd -P ../..; /bin/pwd -P""")
+    assert output.count("hidden") == 2 and "made\nmounted\nother\nother\n" in output

@@ -81,9 +81,8 @@ def test_a_job_follows_no_local_link_that_the_kernel_would_refuse_to(lab, guard)
         assert victim.read_text() == "precious", launcher
 
 
-@pytest.mark.known_bug("admin5")
 def test_a_job_sees_a_file_system_that_is_mounted_inside_the_share_while_it_runs(lab):
-    """A job looks in the mount table only when it starts, so it goes on using the folder that a later mount hides."""
+    """It must not go on using the folder that the mount hides."""
     client = lab.client("client")
     client.plain(f"mkdir build; echo hidden >build/config; mkfifo {lab.scratch}/there {lab.scratch}/back")
     for launcher in "", RUN:

@@ -93,11 +93,8 @@ def test_git_finds_a_local_file_unchanged_that_it_has_just_added(lab):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="bind mounts need root")
-@pytest.mark.known_bug("k19")
 def test_a_job_cannot_write_through_a_mount_that_has_been_made_read_only(lab):
-    """A bind mount of the share is remounted read-only while a job runs. A plain program then gets EROFS, but the job
-    overwrites the file through it. It reads a mount's flags only when it first meets that mount (src/run/runtime/vfs/path.cc:53
-    and 83)."""
+    """A bind mount of the share is remounted read-only while a job runs."""
     client = lab.client("client")
     local("mkdir alias; mkfifo there back", lab.scratch)
     env = {"L": str(lab.scratch), "SCRIPT": "cat $L/alias/file; echo >$L/there; read <$L/back; echo new >$L/alias/file; cat file"}

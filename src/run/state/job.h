@@ -19,6 +19,7 @@
 #include "run/state/overlay.h"
 #include "run/state/own_locks.h"
 #include "run/state/records.h"
+#include "run/state/share_mounts.h"
 #include "run/state/statistics.h"
 #include "run/state/streams.h"
 #include "wire/local/lease_table.h"
@@ -37,7 +38,8 @@ inline constexpr int kJobFd = 1014, kIndexFd = 1015, kNotesFd = 1016, kRuntimeFd
 inline constexpr int kSinksFd = 1018;
 inline constexpr int kPlaceholderFd = 1019;  // duplicated for each open file of the share
 
-inline constexpr int kFirstSegmentFd = 1020, kHiddenFdEnd = 1024;
+inline constexpr int kMountNewsFd = 1020;  // see run/runtime/vfs/mounts.h
+inline constexpr int kFirstSegmentFd = 1021, kHiddenFdEnd = 1024;
 
 // The runtime's signals. It shares the last two with the program: runtime/kernel/shared_signals.h.
 inline constexpr int kWakeSignal = 63;    // ends a poll, or resumes a checkpoint
@@ -79,18 +81,6 @@ struct Path {
   }
 };
 
-// Where the share, or a part of it, is mounted. The runtime knows the share by its device, but the
-// place still decides where ".." leads from its top, what getcwd says, and which renames cross it.
-struct ShareMount {
-  // An index in Settings::aliases, counting from 1. 0 is Settings::mount.
-  enum class Id : uint8_t {};
-
-  Ino root;
-  bool is_read_only;
-  uint16_t length;
-  char point[256];
-};
-
 // Fixed before the first process starts.
 struct Settings {
   // What stat shows of a file of the share.
@@ -122,10 +112,6 @@ struct Settings {
   Path own_folders, declared_folders;
   Path mount;
   Path segments;
-  // The exception: a mount that is made later is added, under the job's lock, when a path enters
-  // it.
-  std::atomic<uint8_t> alias_count;
-  ShareMount aliases[kMaxShareAliases];
   Path plain_programs;  // names from the configuration, each followed by a slash
   IdMap users, groups;
 };
@@ -288,6 +274,7 @@ struct Job {
   TroubledStreams streams;
   DiskReserves reserves;
   UnlistedNames unlisted_names;
+  alignas(64) ShareMounts mounts;
 };
 
 inline Job& job() { return *reinterpret_cast<Job*>(kJobAddress); }

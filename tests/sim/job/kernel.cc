@@ -2,6 +2,7 @@
 
 #include <asm/prctl.h>
 #include <linux/futex.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -407,6 +408,11 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
     case SYS_setrlimit:
     case SYS_sigaltstack:
     case SYS_umask:
+      return 0;
+    case SYS_epoll_create1:  // for the table of mounts, which never changes
+      return files_.call(SYS_eventfd2, {0, EFD_CLOEXEC});
+    case SYS_epoll_ctl:
+    case SYS_epoll_wait:
       return 0;
     case SYS_process_vm_readv:  // as under Yama; the simulated share collects no removed file
       return -EPERM;

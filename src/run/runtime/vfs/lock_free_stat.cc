@@ -58,6 +58,7 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   if (mine.forbids_lock_free_stats || mine.pinned.ino != Ino::none || actor().back_off_for > 0)
     return false;
   if (mine.shares_memory || mine.sees_outsiders) return false;  // see mappings_after_call()
+  if (have_mounts_changed() || !job().mounts.inner().empty()) return false;
   const Position after = job().journal.published();
   const Ino start = start_of(base, path);
   const std::string_view name = plain_last_name(path);

@@ -1,6 +1,5 @@
 #include "run/runtime/vfs/path.h"
 
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include "fs/snapshot.h"
@@ -32,65 +31,6 @@ std::string_view plain_last_name(std::string_view path) {
   const bool special =
       name.starts_with('.') && (name == "." || name == ".." || name == kByInodeFolder);
   return special || name.size() > kMaxName ? std::string_view() : name;
-}
-
-namespace {
-
-const ShareMount* alias_of(ShareMount::Id mount) {
-  return mount == ShareMount::Id{} ? nullptr
-                                   : &job().settings.aliases[static_cast<size_t>(mount) - 1];
-}
-
-}  // namespace
-
-std::string_view point_of(ShareMount::Id mount) {
-  const ShareMount* alias = alias_of(mount);
-  return alias ? std::string_view(alias->point, alias->length) : job().settings.mount.text();
-}
-
-Ino root_of(ShareMount::Id mount) { return alias_of(mount) ? alias_of(mount)->root : Ino::root; }
-
-bool is_read_only(ShareMount::Id mount) { return alias_of(mount) && alias_of(mount)->is_read_only; }
-
-ShareMount::Id mount_holding(std::string_view path) {
-  for (uint8_t i = 1; i <= job().settings.alias_count; i++) {
-    if (std::string_view rest = path; strip_mount(rest, ShareMount::Id{i}))
-      return ShareMount::Id{i};
-  }
-  return {};
-}
-
-ShareMount::Id mount_at(const Path& point, Ino root) {
-  Settings& settings = job().settings;
-  const auto find_known = [&]() -> std::optional<ShareMount::Id> {
-    for (uint8_t i = 0; i <= settings.alias_count; i++) {
-      const ShareMount::Id mount{i};
-      if (point_of(mount) == point.text() && root_of(mount) == root) return mount;
-    }
-    return std::nullopt;
-  };
-  if (const std::optional<ShareMount::Id> known = find_known()) return *known;
-  struct statfs system;
-  if (settings.alias_count == kMaxShareAliases || point.length > sizeof ShareMount::point ||
-      sys(SYS_statfs, point.c_str(), &system) < 0)
-    return mount_holding(point.text());
-
-  const JobLock lock;
-  if (const std::optional<ShareMount::Id> known = find_known()) return *known;
-  if (settings.alias_count == kMaxShareAliases) return mount_holding(point.text());
-  ShareMount& alias = settings.aliases[settings.alias_count];
-  alias.root = root;
-  alias.is_read_only = system.f_flags & ST_RDONLY;
-  alias.length = point.text().copy(alias.point, sizeof alias.point);
-  return ShareMount::Id{++settings.alias_count};
-}
-
-bool strip_mount(std::string_view& path, ShareMount::Id id) {
-  const std::string_view mount = point_of(id);
-  if (!path.starts_with(mount) || (path.size() > mount.size() && path[mount.size()] != '/'))
-    return false;
-  path.remove_prefix(mount.size());
-  return true;
 }
 
 void set_path_by_inode(Path& path, Ino ino) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "run/runtime/vfs/facts.h"
+#include "run/runtime/vfs/mounts.h"
 
 namespace ahead::run {
 
@@ -74,20 +75,10 @@ long require(int rights, Target& target);
 void set_path_by_inode(Path& path, Ino ino);
 void set_path_by_descriptor(Path& path, int fd);
 
-std::string_view point_of(ShareMount::Id mount);
-Ino root_of(ShareMount::Id mount);
-bool is_read_only(ShareMount::Id mount);
-// The newest mount that holds an absolute path that has neither links nor dots.
-ShareMount::Id mount_holding(std::string_view path);
-// The mount at such a path, whose top is `root`. It may have been made after the job started.
-ShareMount::Id mount_at(const Path& point, Ino root);
-
 // Takes the first name off a path; empty at its end.
 std::string_view next_name(std::string_view& path);
 void drop_last_name(Path& path);
 // Empty unless it is one that any folder of the share could hold.
 std::string_view plain_last_name(std::string_view path);
-// True, and shortens it, if an absolute path starts at the mount.
-bool strip_mount(std::string_view& path, ShareMount::Id mount = {});
 
 }  // namespace ahead::run

@@ -18,6 +18,7 @@ long Walk::start_at(int base) {
 }
 
 long Walk::run(int base, std::string_view path) {
+  notice_mounts();
   rest_ = path;
   long result = path.starts_with('/') ? kGoOn : start_at(base);
   const ProcName& in_view = base == AT_FDCWD ? program().cwd_in_proc : descriptor(base).proc;
@@ -30,7 +31,7 @@ long Walk::run(int base, std::string_view path) {
       slash = true, follow_ = false;
     }
     if (rest_.starts_with('/')) {
-      folder_ = strip_mount(rest_) ? Ino::root : Ino::none;
+      folder_ = inner_mount_holding(rest_).empty() && strip_mount(rest_) ? Ino::root : Ino::none;
       target_.mount = {};
     }
     if (folder_ != Ino::none) {
@@ -101,8 +102,10 @@ long Walk::in_share() {
   const std::string_view last = plain_last_name(rest_);
   FolderMemo memo(folder_, rest_.substr(0, rest_.size() - last.size()));
   const bool guesses_all = job().contended.empty() && actor().back_off_for == 0;
-  // Where ".." leads depends on the mount, which the memo does not know.
-  const bool may_recall = target_.mount == ShareMount::Id{} || rest_.find("..") == rest_.npos;
+  // The memo does not know the mount, on which depends where ".." leads, nor what covers a name.
+  const bool has_inner_mounts = !job().mounts.inner().empty();
+  const bool may_recall =
+      !has_inner_mounts && (target_.mount == ShareMount::Id{} || rest_.find("..") == rest_.npos);
   const Ino recalled = last.empty() || !may_recall ? Ino::none : memo.recall();
   if (recalled == Ino::none) {
     AHEAD_PASS(arrive_at(folder_));
@@ -119,6 +122,9 @@ long Walk::in_share() {
     }
     if (recalled == Ino::none) AHEAD_PASS(require_search(target_.inode));
     const Ino folder = target_.inode.ino;
+    if (const auto inner = has_inner_mounts ? inner_mount_on(target_.mount, folder, name) : "";
+        !inner.empty())
+      return go_on({inner, rest_});
     const bool is_unlisted = recalled == Ino::none && !job().settings.user.may(R_OK, target_.inode);
     AHEAD_PASS(look_up(folder, name));
     if (is_unlisted && target_.present && target_.inode.is_folder() && target_.has_plain_name())

@@ -80,10 +80,9 @@ FileId id_of_base(int base) {
 }
 
 bool might_be_mount_point(std::string_view name) {
-  for (uint8_t i = 0; i <= job().settings.alias_count; i++) {
-    if (name == last_name_of(point_of(ShareMount::Id{i}))) return true;
-  }
-  return false;
+  return std::ranges::any_of(job().mounts.all(), [&](const ShareMount& mount) {
+    return name == last_name_of(mount.point);
+  });
 }
 
 bool any_name_might_be_held(std::string_view path) {
@@ -107,7 +106,11 @@ class Walk::Cursor {
   // the share is mounted is entered all the same.
   long follow(std::string_view path) {
     rest = path;
-    AHEAD_PASS(path.starts_with('/') ? go_to_root() : start_at_base());
+    const std::string_view inner = inner_mount_holding(path);
+    const long started = !inner.empty()          ? start_at_mount(inner)
+                         : path.starts_with('/') ? go_to_root()
+                                                 : start_at_base();
+    if (started != 0) return started;
     for (;;) {
       std::string_view after = rest;
       const std::string_view name = next_name(after);
@@ -131,6 +134,7 @@ class Walk::Cursor {
   Glimpse here;
   std::string_view rest;
   bool met_overlay = false;
+  bool passed_share = false;
   bool entered_mount = false;  // `place` is where the share, or a part of it, is mounted
 
  private:
@@ -138,6 +142,16 @@ class Walk::Cursor {
     place.cut_to(0), route.cut_to(0);
     knows_place_ = true;
     return glimpse(AT_FDCWD, "/", here);
+  }
+
+  // Only the kernel can cross from the share to what is mounted inside it.
+  long start_at_mount(std::string_view point) {
+    place.assign(point), route.assign(point);
+    rest.remove_prefix(point.size());
+    knows_place_ = passed_share = true;
+    AHEAD_PASS(glimpse(AT_FDCWD, route.c_str(), here));
+    entered_mount = here.id.device == job().settings.device;
+    return entered_mount ? kInShare : 0;
   }
 
   long start_at_base() {
@@ -160,7 +174,8 @@ class Walk::Cursor {
     drop_last_name(place);
     met_overlay |= parent.has_value();
     if (parent) return go_to_held(*parent);
-    return route.append("/..") ? glimpse(base_, route.c_str(), here) : -ENAMETOOLONG;
+    AHEAD_PASS(route.append("/..") ? glimpse(base_, route.c_str(), here) : -ENAMETOOLONG);
+    return here.id.device == job().settings.device ? kInShare : 0;
   }
 
   long go_down(std::string_view name, bool is_last) {
@@ -273,8 +288,8 @@ long Walk::finish_on_disk(long result) {
   if (end == Cursor::kInProc) return go_on({"/proc", cursor.rest});
   if (end == Cursor::kInShare) {
     folder_ = Ino{cursor.here.id.inode};
-    target_.mount =
-        cursor.entered_mount ? mount_at(cursor.place, folder_) : mount_holding(cursor.place.text());
+    target_.mount = mount_holding(cursor.place.text());
+    if (cursor.entered_mount) AHEAD_PASS(find_mount_at(cursor.place, folder_, target_.mount));
     return go_on({cursor.rest.empty() ? "" : ".", cursor.rest});
   }
   if (end == kRestart || end == -EINTR) return end;
@@ -282,7 +297,7 @@ long Walk::finish_on_disk(long result) {
   // A path that ends at a missing folder stays plain until the job makes a folder or link.
   const bool is_plain =
       !cursor.met_overlay && (end == 0 || (end == -ENOENT && !cursor.is_in_link()));
-  if (is_plain && may_remember && cursor.knows_place())
+  if (is_plain && may_remember && cursor.knows_place() && !cursor.passed_share)
     job().local.plain_folders.add(folder, target_.zone);
   if (!cursor.met_overlay) return finish_on_disk(examine());
   if (end < 0) {

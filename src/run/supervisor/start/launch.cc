@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -74,17 +75,32 @@ void name_staging_folders(const std::string& temp_folder) {
   job().local.staging[0].make();
 }
 
-void add_alias(const MountEntry& mount) {
-  Settings& settings = job().settings;
-  struct statx top;
-  if (settings.alias_count == kMaxShareAliases || mount.point.size() > sizeof ShareMount::point ||
-      ::statx(AT_FDCWD, mount.point.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &top) < 0 ||
-      device_number(top.stx_dev_major, top.stx_dev_minor) != mount.device)
-    return;
-  ShareMount& alias = settings.aliases[settings.alias_count++];
-  alias.root = Ino{top.stx_ino};
-  alias.is_read_only = mount.is_read_only;
-  alias.length = mount.point.copy(alias.point, sizeof alias.point);
+// Any other is added when a path enters it.
+void add_mounts(const JobClient& client) {
+  job().mounts.add(client.mount.point, Ino::root, false);
+  char cwd[PATH_MAX] = "";
+  std::ignore = ::getcwd(cwd, sizeof cwd);
+  for (const MountEntry& alias : client.aliases) {
+    if (job().mounts.all().size() >= kMaxShareMounts / 8 && !is_within(cwd, alias.point)) continue;
+    struct statx top;
+    if (::statx(AT_FDCWD, alias.point.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &top) == 0 &&
+        device_number(top.stx_dev_major, top.stx_dev_minor) == alias.device)
+      job().mounts.add(alias.point, Ino{top.stx_ino}, alias.is_read_only);
+  }
+}
+
+// Returns the table, which must stay open for as long as the job runs.
+Result<Fd> watch_mounts() {
+  Result<Fd> table = open_file("/proc/self/mountinfo", O_RDONLY);
+  AHEAD_TRY(table);
+  Fd set(::epoll_create1(EPOLL_CLOEXEC));
+  epoll_event wanted{.events = EPOLLPRI};
+  static_assert(sizeof wanted == sizeof ShareMounts::news);
+  if (!set || ::epoll_ctl(set.get(), EPOLL_CTL_ADD, table->get(), &wanted) < 0)
+    return system_error("cannot watch the table of mounts");
+  AHEAD_TRY(hide(std::move(set), kMountNewsFd));
+  job().mounts.changes = 1;  // it may have changed since we read it
+  return table;
 }
 
 void fill_settings(const JobOptions& options, const JobClient& client,
@@ -124,7 +140,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
     read_id_map("/proc/self/uid_map", settings.users);
     read_id_map("/proc/self/gid_map", settings.groups);
   }
-  for (const MountEntry& alias : client.aliases) add_alias(alias);
+  add_mounts(client);
   settings.segments.assign(client.welcome.segments_folder + "/");
 }
 
@@ -197,8 +213,11 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   // A socket's path, so that whoever opens a placeholder through /proc gets an error. The segments'
   // numbers too are taken from the start, so that the program never gets them.
   const std::string unopenable = "/proc/self/fd/" + std::to_string(kNotesFd);
-  for (int fd = kPlaceholderFd; fd < kHiddenFdEnd; fd++)
+  AHEAD_TRY(hide(open_file(unopenable, O_PATH), kPlaceholderFd));
+  for (int fd = kFirstSegmentFd; fd < kHiddenFdEnd; fd++)
     AHEAD_TRY(hide(open_file(unopenable, O_PATH), fd));
+  auto mounts = watch_mounts();
+  AHEAD_TRY(mounts);
   auto cache = map_cache();
   AHEAD_TRY(cache);
   fill_settings(options, client, temp_folder, mask);
@@ -218,6 +237,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
 
   std::set<int> kept(keep.begin(), keep.end());
   kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, kRuntimeFd, notes->get(), sinks->get()});
+  kept.insert(mounts->release());
   close_all_but(std::move(kept));
   ::setpgid(0, 0);
   if (::chdir("/") < 0) return system_error("/");

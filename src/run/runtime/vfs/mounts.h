@@ -1,0 +1,33 @@
+// The share's mounts, as they are now. A job's paths do not pass through the kernel, so it must
+// notice by itself when a mount is made read-only, or something is mounted inside the share.
+//
+// The kernel tells of a change to its table of mounts by a poll of /proc/self/mountinfo, but only
+// the first who asks. So all the job's processes ask one epoll set, and have the kernel put its
+// answer in the job's memory: whoever is told nothing then finds there what another was told.
+#pragma once
+
+#include "run/runtime/kernel/program.h"
+
+namespace ahead::run {
+
+// Whether the table may have changed since the job last read it. Takes no lock.
+bool have_mounts_changed();
+// Reads it again if so. It comes before each use of a path.
+void notice_mounts();
+
+std::string_view point_of(ShareMount::Id mount);
+Ino root_of(ShareMount::Id mount);
+bool is_read_only(ShareMount::Id mount);
+// The newest mount that holds an absolute path that has neither links nor dots.
+ShareMount::Id mount_holding(std::string_view path);
+// The mount at such a path, whose top is `root`. It may have been made after the job started.
+long find_mount_at(const Path& point, Ino root, ShareMount::Id& mount);
+// True, and shortens it, if an absolute path starts at the mount.
+bool strip_mount(std::string_view& path, ShareMount::Id mount = {});
+
+// Each gives the point of a mount inside the share, or nothing: the one that an absolute path
+// starts at, and the one that covers this name.
+std::string_view inner_mount_holding(std::string_view path);
+std::string_view inner_mount_on(ShareMount::Id mount, Ino folder, std::string_view name);
+
+}  // namespace ahead::run

@@ -1,0 +1,73 @@
+// Where the share is mounted, and what is mounted inside it. The runtime knows the share by its
+// device, but the place still decides whether it may be written, where ".." leads from its top,
+// what getcwd says, and which renames cross it. run/runtime/vfs/mounts.h keeps this up to date.
+//
+// Entries are added under the job's lock and never removed, so reading them takes no lock.
+#pragma once
+
+#include <atomic>
+#include <string_view>
+
+#include "base/limits.h"
+#include "fs/inode.h"
+
+namespace ahead::run {
+
+// A mount of the share, or of a part of it.
+struct ShareMount {
+  // An index in ShareMounts. 0 is the mount of the whole share through which the job waits.
+  enum class Id : uint8_t {};
+
+  std::string_view point;
+  Ino root;
+  std::atomic<bool> is_read_only;
+};
+
+// A mount of anything on a name of the share.
+struct InnerMount {
+  std::string_view point;
+  std::atomic<bool> is_mounted;
+};
+
+class ShareMounts {
+ public:
+  std::span<ShareMount> all() { return {all_, count_}; }
+  ShareMount& operator[](ShareMount::Id id) { return all_[static_cast<size_t>(id)]; }
+  std::span<InnerMount> inner() { return {inner_, inner_count_}; }
+
+  // Each is false if there is no room.
+  bool add(std::string_view point, Ino root, bool is_read_only) {
+    if (count_ == kMaxShareMounts || !keep(point)) return false;
+    ShareMount& mount = all_[count_];
+    mount.point = point, mount.root = root, mount.is_read_only = is_read_only;
+    return count_++, true;
+  }
+  bool add_inner(std::string_view point) {
+    if (inner_count_ == kMaxShareMounts || !keep(point)) return false;
+    inner_[inner_count_].point = point;
+    return inner_count_++, true;
+  }
+
+  // An epoll_event, which the kernel fills in when it reports a change of the table of mounts.
+  struct {
+    std::atomic<uint32_t> events;
+    char data[8];
+  } news;
+  // How many such reports there have been, and how many of them came before the last reading.
+  std::atomic<uint64_t> changes, changes_read;
+
+ private:
+  bool keep(std::string_view& point) {
+    if (point.size() > sizeof text_ - text_used_) return false;
+    point = {text_ + text_used_, point.copy(text_ + text_used_, point.size())};
+    return text_used_ += point.size(), true;
+  }
+
+  std::atomic<size_t> count_, inner_count_;
+  size_t text_used_;
+  ShareMount all_[kMaxShareMounts];
+  InnerMount inner_[kMaxShareMounts];
+  char text_[16 * kMaxPath];
+};
+
+}  // namespace ahead::run
