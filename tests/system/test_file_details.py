@@ -9,11 +9,9 @@ from file_rig import RUN, script_file
 from harness import PYTHON, local
 
 
-@pytest.mark.known_bug("f8")
 def test_a_descriptor_keeps_its_rights_whatever_the_mode_of_its_file(lab):
-    """A program creates a read-only file of the share and fills it through the descriptor that it got, as cp, tar and git do. In a job, splice,
-    a large shared mapping and handing the descriptor to a program on the plain mount fail with EACCES. Each opens the file again by its
-    number (src/run/runtime/syscalls/pass.cc:54, hand_over.cc:32), and the mount judges that as a new open."""
+    """A program creates a read-only file of the share and fills it through the descriptor that it got, as cp, tar and git do. For splice,
+    a large shared mapping and a program on the plain mount, a job opens the file again by its number."""
     lab.client("centre", user="0:0").plain("chmod 777 .")
     ann = lab.client("ann", user="7001:7001")
     program = script_file(lab, """
@@ -29,6 +27,14 @@ for call in (lambda: os.splice(0, fd, 100), lambda: subprocess.run(["unshare", "
 """)
     for launcher in "", RUN:
         assert ann.plain(f"rm -f file; echo data | {launcher} {PYTHON} {program}").output == "done\n" * 3, launcher
+
+
+def test_only_its_owner_can_open_a_file_by_number_against_its_mode(lab):
+    lab.client("centre", user="0:0").plain("chmod 777 .")
+    ann, bob = lab.client("ann", user="7001:7001"), lab.client("bob", user="7002:7002")
+    by_number = ann.plain("echo secret >file; chmod 0 file; stat -c .ahead-inodes/%i file").output.strip()
+    assert ann.plain(f"cat {by_number}; ! cat file; ! echo x >>file").output == "secret\n"
+    assert bob.plain(f"cat {by_number} || echo x >>{by_number}", status=1).output == ""
 
 
 def test_a_local_program_can_be_run_once_the_job_has_said_that_it_is_built(lab):

@@ -6,6 +6,7 @@
 #include "client/fuse/shared_host.h"
 #include "fs/blocks.h"
 #include "fs/content/walk.h"
+#include "fs/snapshot.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -18,14 +19,25 @@ int access_for(int flags) {
   return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY || (flags & O_TRUNC) ? W_OK : 0);
 }
 
+// A job opens a file by its number when the kernel needs a descriptor that it has had all along,
+// and a descriptor keeps its rights. The owner could have them anyway, by chmod.
+bool is_reopened_by_owner(Request& request, Ino ino, int flags) {
+  if (!request.walk().came_by_number(ino) || flags & (kOpenedToExecute | O_TRUNC) ||
+      in_snapshot(ino))
+    return false;
+  const Result<Inode> inode = request.mount.share.inode(ino);
+  return inode && request.mount.share.user().owns(*inode);
+}
+
 // Checks the right to open, and truncates if asked to.
 Result<Inode> admit(Request& request, Ino ino, int flags) {
-  const Result<Inode> presumed = presume_access(request, ino, access_for(flags));
+  const int wanted = is_reopened_by_owner(request, ino, flags) ? 0 : access_for(flags);
+  const Result<Inode> presumed = presume_access(request, ino, wanted);
   AHEAD_TRY(presumed);
   AHEAD_TRY(flags & O_TRUNC ? change_bytes(request, ino, {{.verb = Verb::resize, .ino = ino}})
                             : request.walk().settle());
   // The user may have left a group while that waited. The servers have judged a truncation.
-  if (!(flags & O_TRUNC) && !request.mount.share.user().may(access_for(flags), *presumed))
+  if (!(flags & O_TRUNC) && !request.mount.share.user().may(wanted, *presumed))
     return Error{EACCES};
   return request.mount.share.inode(ino);
 }

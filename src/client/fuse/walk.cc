@@ -36,6 +36,7 @@ void Walk::resume() {
 }
 
 Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
+  by_number_ = false;
   // When a name that the kernel knows fails or has changed, it forgets it and asks once more.
   const bool again = folder == folder_ && name == name_;
   // If the thread makes the same call again, that is a new walk.
@@ -82,6 +83,7 @@ Result<Inode> Walk::notice_move(const Place& before, const Inode& found) {
 }
 
 Result<Inode> Walk::look_up(Ino ino) {
+  by_number_ = true;
   has_moved_ = met_last_victim_ = false;
   last_found_ = {};
   answer_ = Answer::none;

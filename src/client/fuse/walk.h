@@ -42,6 +42,8 @@ class Walk {
   // Whether the latest look-up found an empty folder that the call may remove, on the kernel's last
   // walk. It must then be given a stand-in to mark as dead: see guess_about_victim().
   bool met_last_victim() const { return met_last_victim_; }
+  // Whether the latest look-up found this inode by its number.
+  bool came_by_number(Ino ino) const { return by_number_ && found_.ino == ino; }
   // Whether another name is sure to be looked up in what the latest look-up found.
   bool passes_through() const { return goes_on(folder_, name_, found_); }
   // The kernel is about to walk the target of the symlink that was looked up last.
@@ -99,6 +101,7 @@ class Walk {
   Ino folder_{};
   std::string name_;
   Inode found_;
+  bool by_number_ = false;
   Ino found_before_{};  // under another name
   enum class Answer : uint8_t { none, guessed, confirmed } answer_{};
   // These outlast a call, since it may not be known where one ends.
