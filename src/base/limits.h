@@ -271,6 +271,8 @@ inline constexpr uint64_t kMaxReservedBytes = 512 * kMiB;  // on one local disk,
 inline constexpr uint64_t kCheapCheckpointBytes = 128 * kMiB;
 // A larger one does so only when the servers are this close to refusing writes.
 inline constexpr uint64_t kShareRoomMargin = 2 * kGiB;
+// What a job remembers for getcwd of folders that no listing shows: about a million names.
+inline constexpr size_t kMaxUnlistedNameBytes = 64 * kMiB;
 // Mounts of the share that a job can use, and as many inside it.
 inline constexpr size_t kMaxShareMounts = 256;
 inline constexpr uint32_t kMaxSinks = 900;

@@ -41,13 +41,18 @@ def test_getcwd_works_after_entering_a_folder_by_a_link(lab, place):
         assert run(f"{PYTHON} -c 'import os; os.chdir(\"link\"); print(os.getcwd())'").output == f"{ann.mount}/{target}\n"
 
 
-@pytest.mark.known_bug("f7")
 def test_getcwd_works_in_each_of_many_folders_that_no_listing_shows(lab):
-    """The job forgets by which names it came to them."""
+    """The job must remember by which names it came to them."""
     centre, ann = lab.client("centre", user="0:0"), lab.client("ann", user="7001:7001")
     centre.run("mkdir -p home/{1..300}; chmod 711 home")
     program = 'import os; [os.fchdir(fd) or print(os.getcwd()) for fd in [os.open(f"home/{n}", 0) for n in range(1, 301)]]'
     assert ann.run(f"{PYTHON} -c '{program}'").output.split() == [f"{ann.mount}/home/{n}" for n in range(1, 301)]
+
+
+def test_getcwd_works_in_a_folder_that_has_been_moved_where_no_listing_shows_it(lab):
+    centre, ann = lab.client("centre", user="0:0"), lab.client("ann", user="7001:7001")
+    centre.plain("mkdir -m 733 dropbox")
+    assert ann.run("mkdir -p dropbox/draft/sub; cd dropbox/draft/sub; mv -T ../../draft ../../final; /bin/pwd -P").output == f"{ann.mount}/dropbox/final/sub\n"
 
 
 @pytest.mark.parametrize("swap", ["mv inbox taken; mkdir inbox", "mkdir next; ln -sfn next link"])

@@ -22,6 +22,7 @@
 #include "run/state/share_mounts.h"
 #include "run/state/statistics.h"
 #include "run/state/streams.h"
+#include "run/state/unlisted_names.h"
 #include "wire/local/lease_table.h"
 
 namespace ahead::run {
@@ -159,27 +160,6 @@ struct PatchedCode {
   std::atomic<Key> key;          // a hash of the source; whoever sets it fills in the rest
   std::atomic<uint64_t> offset;  // in the job's memory; 0 if there is no copy
   Source source;                 // set before `offset`
-};
-
-// The names by which walks have entered folders of the share whose parents the user may not list.
-// getcwd has no other way to find those. They are only hints, so they need no lock.
-class UnlistedNames {
- public:
-  static constexpr size_t kSlots = 256;
-
-  void note(Ino folder, std::string_view name) {
-    char* const slot = names_[slot_of(folder)];
-    slot[name.copy(slot, kMaxName)] = '\0';
-  }
-  std::string_view recall(Ino folder, char (&buffer)[kMaxName + 1]) const {
-    std::ranges::copy(names_[slot_of(folder)], buffer);
-    return buffer;
-  }
-
- private:
-  static size_t slot_of(Ino folder) { return key_of(folder, Aspect::access) % kSlots; }
-
-  char names_[kSlots][kMaxName + 1];
 };
 
 struct Job {

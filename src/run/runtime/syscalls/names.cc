@@ -5,6 +5,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/change.h"
 #include "run/runtime/vfs/facts.h"
+#include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/protections.h"
 
@@ -45,6 +46,15 @@ long refuse_if_above(const Target& upper, const Target& lower, int error) {
     AHEAD_PASS(look_up_and_guess(at, "..", {}, at));
   }
   return -error;
+}
+
+// Somebody may be working in it, or below it.
+long note_move(const Target& moved, const Target& to) {
+  if (!moved.in_share || !moved.is_folder()) return 0;
+  Inode parent;
+  AHEAD_PASS(read_unguessed(to.folder, parent));
+  if (!job().settings.user.may(R_OK, parent)) note_unlisted_name(moved.inode.ino, to.name);
+  return 0;
 }
 
 }  // namespace
@@ -154,6 +164,8 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
     AHEAD_PASS(refuse_if_above(fresh, old, flags == RENAME_EXCHANGE ? EINVAL : ENOTEMPTY));
   }
   if (slash_after_file) return -ENOTDIR;
+  AHEAD_PASS(note_move(old, fresh));
+  if (flags == RENAME_EXCHANGE) AHEAD_PASS(note_move(fresh, old));
   const Mutation rename{.verb = Verb::rename,
                         .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                  (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),

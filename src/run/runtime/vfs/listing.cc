@@ -208,18 +208,21 @@ long append_name_of(SharedFile file, Path& path) {
 
 // For a folder that no listing shows. It tries the names by which the job may have come there.
 [[gnu::noinline]] long append_unlisted_name_of(Ino folder, Ino parent, Path& path, long error) {
-  char buffer[kMaxName + 1];
-  for (std::string_view names :
-       {is_snapshots_folder(folder) ? kSnapshotsFolder
-                                    : job().unlisted_names.recall(folder, buffer),
-        program().cwd_path.text()}) {
+  const auto try_names = [&](std::string_view names) -> long {
     for (std::string_view name; !(name = next_name(names)).empty();) {
       Ino found = Ino::none;
       if (!plain_last_name(name).empty()) AHEAD_PASS(look_up_and_guess(parent, name, name, found));
       if (found == folder) return path.append("/") && path.append(name) ? 0 : -ENAMETOOLONG;
     }
+    return error;
+  };
+  if (is_snapshots_folder(folder)) return try_names(kSnapshotsFolder);
+  for (size_t which = 0;; which++) {
+    std::string_view name;
+    if (const JobLock lock; (name = job().unlisted_names.recall(folder, which)).empty()) break;
+    if (const long found = try_names(name); found != error) return found;
   }
-  return error;
+  return try_names(program().cwd_path.text());
 }
 
 long append_path_of_folder(Ino folder, ShareMount::Id mount, Path& path, size_t depth) {
@@ -292,6 +295,12 @@ long copy_entries(std::span<const FolderEntry> entries, std::span<char> buffer, 
     }
   }
   return static_cast<long>(used);
+}
+
+void note_unlisted_name(Ino folder, std::string_view name) {
+  if (job().unlisted_names.has(folder, name)) return;
+  const JobLock lock;
+  job().unlisted_names.note(folder, name);
 }
 
 long append_path_of(SharedFile file, Path& path) {

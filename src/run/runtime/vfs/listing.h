@@ -26,5 +26,7 @@ long copy_entries(std::span<const FolderEntry> entries, std::span<char> buffer, 
 
 // Appends the absolute path of a file, found by reading the folders above it.
 long append_path_of(SharedFile file, Path& path);
+// For append_path_of(): the folder has this name, or may get it, in a parent that cannot be listed.
+void note_unlisted_name(Ino folder, std::string_view name);
 
 }  // namespace ahead::run

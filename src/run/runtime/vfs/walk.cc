@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/memo.h"
 #include "run/runtime/vfs/protections.h"
@@ -128,7 +129,7 @@ long Walk::in_share() {
     const bool is_unlisted = recalled == Ino::none && !job().settings.user.may(R_OK, target_.inode);
     AHEAD_PASS(look_up(folder, name));
     if (is_unlisted && target_.present && target_.inode.is_folder() && target_.has_plain_name())
-      job().unlisted_names.note(target_.inode.ino, name);
+      note_unlisted_name(target_.inode.ino, name);
     if (name.data() == last.data() && guesses_all && !is_unlisted) memo.note(folder);
     target_.ends_in_slash = !rest_.empty();
     if (target_.present && target_.inode.is_symlink() && (follow_ || !rest_.empty())) {

@@ -1,0 +1,26 @@
+#include "run/state/unlisted_names.h"
+
+#include "run/state/job.h"
+
+namespace ahead::run {
+
+void UnlistedNames::note(Ino folder, std::string_view text) {
+  const Key key = key_of(folder, text), of_folder = key_of(folder, Aspect::access);
+  recent_[key % std::size(recent_)] = key;
+  const auto is_it = [&](const Name& one) { return one.folder == folder && one.text() == text; };
+  if (bytes_ > kMaxUnlistedNameBytes || names_.find(of_folder, is_it)) return;
+  Name& name = job().heap.make<Name>(text.size());
+  name.folder = folder;
+  name.length = text.copy(reinterpret_cast<char*>(&name + 1), text.size());
+  names_.add(of_folder, name);
+  bytes_ += sizeof name + text.size();
+}
+
+std::string_view UnlistedNames::recall(Ino folder, size_t which) const {
+  const Name* name = names_.find(key_of(folder, Aspect::access), [&](const Name& one) {
+    return one.folder == folder && which-- == 0;
+  });
+  return name ? name->text() : "";
+}
+
+}  // namespace ahead::run
