@@ -74,12 +74,9 @@ def test_joining_a_group_opens_its_files_in_every_volume(lab):
     assert seen == ["notes\n"] * 2
 
 
-@pytest.mark.known_bug("x4")
 def test_a_job_reads_the_rest_of_a_file_that_it_has_written_to_while_local_disk_is_slow(lab):
-    """A job changes the header of a file that is not cached, syncs a local journal, and reads the file's end: EIO.
-    The batch has passed, so the server has only the new tree. But the overlay keeps the old root until the batch's local effects
-    are made (src/run/supervisor/batches/pipeline.cc:59-60, 277). Each want for that root is answered "it has changed", and
-    after 1000 of them src/run/runtime/vfs/content.cc:215 gives EIO to the program, which is never rolled back.
+    """A job changes the header of a file that is not cached, syncs a local journal, and reads the file's end. The batch has passed,
+    so the server has only the new tree, while the job has the old one until the journal is synced.
     The controls are the same under --wait, and with a quick disk."""
     lab.client("near").plain("for way in waiting quick ahead; do mkdir $way; head -c 3145800 /dev/urandom >$way/file; done")
     local(f"cc -shared -fPIC -o {lab.scratch}/slow.so {PROGRAMS}/slow_fsync.c")

@@ -218,7 +218,7 @@ long read_pinned(Ino ino, std::span<char> bytes, uint64_t offset) {
 long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uint64_t offset,
                   auto use_saved) {
   // Each try after the first follows a fetch, which a cache too small or too sick keeps losing.
-  constexpr int kMaxTries = 1000;
+  constexpr int kMaxTries = 1000, kMaxTriesInOverlay = 8;
   uint64_t stuck_at = 0;
   int tries = 0;
   Progress done;
@@ -245,6 +245,10 @@ long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, u
       room.fit(bytes_from(offset, inode.size));
       const JobLock lock;
       if (Overlay::Node* node = job().overlay.find(ino)) {
+        // The servers may have passed a change of ours, and dropped the tree that we read. The
+        // overlay gets the new one only once that batch's local effects have been made.
+        if (tries > kMaxTriesInOverlay)
+          return tries = 0, need_progress("a file that is being saved");
         if (!in_overlay || version != node->now.content_version)
           AHEAD_PASS(read_and_guess_locked(ino, Aspect::content, inode));
         version = node->now.content_version;
