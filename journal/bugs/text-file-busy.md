@@ -7,10 +7,11 @@ Bug: f9
 **Cause.** A new local file was made through a writable descriptor, which the supervisor and the maker's checkpoints kept.
 
 **Fix.** That descriptor is replaced by a read-only one at once, and writes go through the description that the supervisor
-opens and closes in order. `ahead run` returns only when spent checkpoints are dead. A checkpoint of a process that had
-waited, and so had the file open for real, can still outlast a line of output by a moment.
+opens and closes in order. `ahead run` returns only when spent checkpoints are dead. A process that has waited has the file open for real,
+and so have its checkpoints. It is now treated like one with a socket: what follows its `close` or its exit leaves only when they are dead.
 
-**Cost.** Two more calls for each new local file, and a few milliseconds at a job's end.
+**Cost.** Two more calls for each new local file, and a few milliseconds at a job's end. A process that has a local file
+open for writing shares no checkpoint with others.
 
 **Test.** The two `test_a_local_program_can_be_run_once_...` in `tests/system/test_file_details.py`. The test between
-them shows what is left, and is an expected failure.
+them has a process that waited.

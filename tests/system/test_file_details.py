@@ -52,7 +52,6 @@ def test_a_local_program_can_be_run_once_the_job_has_said_that_it_is_built(lab):
         assert failures == [], start.__name__
 
 
-@pytest.mark.known_bug("f9", race=True)
 def test_a_local_program_can_be_run_though_a_checkpoint_was_taken_while_it_was_written(lab):
     """The installer has waited, so the kernel opens the file for it. It is large, so that its checkpoints take long to die."""
     client = lab.client("client", rtt="40ms")

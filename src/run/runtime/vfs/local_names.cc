@@ -37,6 +37,8 @@ bool is_worth_holding(std::span<Target* const> targets) {
 
 long install_file(OwnedFd& fd, const Target& target, int flags, Description* deferred = nullptr) {
   AHEAD_PASS(await_verdict());
+  // Nobody can run a program while a checkpoint has it open for writing.
+  program().touches_outside |= writes(flags) && !deferred && !is_private(target.zone);
   return install(fd, {.kind = Descriptor::Kind::local,
                       .cloexec = (flags & O_CLOEXEC) != 0,
                       .is_folder = S_ISDIR(target.status.st_mode),
@@ -533,6 +535,7 @@ long replace_stand_in(int fd) {
     if (file.shared != &description) continue;
     if (real.get() >= 0) AHEAD_PASS(sys(SYS_dup3, real.get(), other, file.cloexec ? O_CLOEXEC : 0));
     file.is_stand_in = false;
+    program().touches_outside |= file.may_write() && !is_private(file.zone);
   }
   return 0;
 }
