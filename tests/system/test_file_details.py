@@ -105,13 +105,11 @@ print(os.fstat(folder).st_mtime > 5, os.fstat(duplicate).st_mtime > 5)
         assert run(f"{PYTHON} {program} {lab.scratch}/{number}").output == "True True\n"
 
 
-@pytest.mark.known_bug("f20")
-def test_a_new_local_file_inherits_the_attributes_of_its_folder(lab):
-    """Files and folders that a job makes under a guess lack the attributes that their folder passes on, here synchronous writes and no dump.
-    They are made in a staging folder, and mount_of_ordinary_folder() (src/run/state/local_disk.cc:41) looks only for a group, an access list and
-    encryption. By the same reasoning they would lack btrfs's no-copy-on-write, and the folder's SELinux label."""
+@pytest.mark.parametrize("flags", ["+S +d", "+S", "+A"])
+def test_a_new_local_file_inherits_the_attributes_of_its_folder(lab, flags):
+    """What a job makes under a guess gets the attributes that its folder passes on, such as synchronous writes."""
     client, folder = lab.client("client", rtt="40ms"), lab.scratch / "folder"
-    if local(f"mkdir {folder}; chattr +S +d {folder}", status=None).status != 0:
+    if local(f"mkdir {folder}; chattr {flags} {folder}", status=None).status != 0:
         pytest.skip("needs a file system with those attributes")
     for number, run in enumerate([client.plain, client.run]):
         run(f"touch flag; echo x >{folder}/file{number}; mkdir {folder}/folder{number}")

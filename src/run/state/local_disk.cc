@@ -1,6 +1,7 @@
 #include "run/state/local_disk.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/statfs.h>
 
@@ -13,6 +14,28 @@ namespace ahead::run {
 namespace {
 
 size_t hash_of(const PlainFolders::Path& path) { return hash_text(path.text, path.start.inode); }
+
+// Whether the folder may pass on what chattr has set, such as synchronous writes. Opening it can be
+// heard, so that is left for kernels before 6.17, and for btrfs, which tells in no other way that
+// it does not copy on write.
+bool has_flags_to_pass_on(const char* path) {
+  constexpr long kFileGetAttr = 468;
+  struct {
+    uint64_t flags;
+    uint32_t others[4];
+  } attributes;
+  struct statfs system;
+  if (sys(SYS_statfs, path, &system) == 0 && system.f_type != BTRFS_SUPER_MAGIC &&
+      sys(kFileGetAttr, AT_FDCWD, path, &attributes, sizeof attributes, 0) == 0)
+    return (attributes.flags & ~uint64_t{FS_XFLAG_HASATTR}) != 0;
+  const long folder = sys(SYS_open, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (folder < 0) return true;
+  int flags = 0;
+  sys(SYS_ioctl, folder, FS_IOC_GETFLAGS, &flags);
+  sys(SYS_close, folder);
+  return (flags &
+          ~(FS_INDEX_FL | FS_EXTENT_FL | FS_INLINE_DATA_FL | FS_HUGE_FILE_FL | FS_TOPDIR_FL)) != 0;
+}
 
 }  // namespace
 
@@ -62,10 +85,19 @@ std::optional<uint64_t> mount_of_ordinary_folder(const char* path) {
   struct statx status;
   if (sys(SYS_statx, AT_FDCWD, path, 0, STATX_MODE | STATX_MNT_ID, &status) < 0 ||
       !(status.stx_mask & STATX_MNT_ID) || status.stx_mode & S_ISGID ||
-      status.stx_attributes & STATX_ATTR_ENCRYPTED ||
+      status.stx_attributes & (STATX_ATTR_ENCRYPTED | STATX_ATTR_COMPRESSED) ||
+      has_flags_to_pass_on(path) ||
       sys(SYS_getxattr, path, "system.posix_acl_default", nullptr, 0) > 0)
     return std::nullopt;
   return status.stx_mnt_id;
+}
+
+bool StagingFolder::has_label_of(const char* folder) const {
+  char ours[256], theirs[sizeof ours];
+  const long size = sys(SYS_getxattr, path, "security.selinux", ours, sizeof ours);
+  if (size < 0) return size != -ERANGE;
+  return sys(SYS_getxattr, folder, "security.selinux", theirs, sizeof theirs) == size &&
+         std::equal(ours, ours + size, theirs);
 }
 
 bool StagingFolder::make(std::optional<uint64_t> wanted) {

@@ -172,6 +172,8 @@ struct StagingFolder {
   // Makes it, unless it would lie on another mount than the one `wanted`, or would pass on a group
   // or an access list to what is made in it.
   bool make(std::optional<uint64_t> wanted = std::nullopt);
+  // SELinux labels a new file by its folder.
+  bool has_label_of(const char* folder) const;
 
   std::atomic<uint64_t> mount_id;  // 0 until it has been made
   char path[256];                  // empty if there is no such place

@@ -44,6 +44,8 @@ void return_from_trap();
 
 namespace {
 
+constexpr long kFileGetAttr = 468;
+
 // Returns a stack pointer at which switch_stacks() starts `main`.
 void* prepare_stack(char* top, void (*main)()) {
   constexpr int kSavedRegisters = 6;
@@ -414,6 +416,8 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
     case SYS_epoll_ctl:
     case SYS_epoll_wait:
       return 0;
+    case kFileGetAttr:
+      return -ENOSYS;
     case SYS_process_vm_readv:  // as under Yama; the simulated share collects no removed file
       return -EPERM;
     default:

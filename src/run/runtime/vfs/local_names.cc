@@ -175,7 +175,8 @@ long find_staging(int base, const char* path, const StagingFolder*& staging) {
   const std::optional<uint64_t> mount = mount_of_ordinary_folder(link.c_str());
   if (!mount) return kMustWait;
   for (const StagingFolder& candidate : job().local.staging) {
-    if (candidate.mount_id == mount) return staging = &candidate, 0;
+    if (candidate.mount_id == mount)
+      return staging = &candidate, candidate.has_label_of(link.c_str()) ? 0 : kMustWait;
   }
   // Not even an empty folder may appear on account of a wrong guess.
   AHEAD_PASS(wait_until_committed("a new file on another local disk"));
