@@ -18,7 +18,10 @@ struct ClientConfig {
   std::string folder;                // holds the socket, and the cache in its subfolder "cache"
   std::vector<std::string> servers;  // each "host:port"
   std::string credentials;           // the user's certificate and key, and the authority's
-  std::string office_cache;          // "host:port", or empty
+  // "host:port". Off if empty, since somebody must run one. Turn it on where many clients share a
+  // link: 50 cold clients then pulled 32.2 MB together, where one alone pulls 23.2 MB without it.
+  // See journal/office-cache.md.
+  std::string office_cache;
   uint64_t cache_bytes = 10 * kGiB;  // of disk, for content
   uint64_t max_undo = kDefaultClientMaxUndo;
   std::chrono::seconds patience{300};  // how long work waits for a server before it fails
@@ -27,10 +30,20 @@ struct ClientConfig {
   // Leases and holds end by this machine's CLOCK_BOOTTIME, so the client does without them if that
   // may stand still. load() assumes that it may in a virtual machine, unless the file says
   // otherwise.
+  // So it is off by default in a virtual machine, where a pause made a client read stale data. Turn
+  // it on if the machine is never paused with its clock stopped. With leases, a command that only
+  // reads took 1.2 ms in place of 67 over 60 ms, and a no-op build 1.25 times local disk's time in
+  // place of 1.4. What holds gain alone was not measured. See journal/read-leases.md and
+  // journal/bugs/paused-virtual-machine.md.
   bool clock_keeps_running = true;
   // Names of programs that a job starts on the plain mount, besides those that it knows.
+  // None by default, since such a program waits for the server at every call, and took 135 ms to
+  // start over 60 ms where one in the job took 5. Add a tracer or sandbox that a job refuses to
+  // run. It gains that the program works, and no speed. See journal/plain-programs.md.
   std::vector<std::string> plain_programs;
   // Local folders that only jobs use: see run/supervisor/output/declared_folders.h.
+  // None by default. JobOptions::private_folders, in run/supervisor/start/options.h, says why, what
+  // they gain and when to name one. See journal/backdating.md.
   std::vector<std::string> private_folders;
   std::string mount;              // where the share appears
   uint64_t user_cache_bytes = 0;  // on a shared host, what each user has besides `cache_bytes`

@@ -18,7 +18,10 @@ struct ServerConfig {
   std::string listen;
   std::string data;
   std::string credentials;
-  std::string metrics;  // "host:port"; empty for none
+  // "host:port" for /metrics and /health. Off if empty, since the port asks for no credentials.
+  // Turn it on where a monitor watches the servers, on a network that you trust. It gains no speed,
+  // and its cost was not measured. See journal/server-latency.md for what it can show.
+  std::string metrics;
   uint64_t cache_size = 1 * kGiB;
   unsigned threads = std::clamp(std::thread::hardware_concurrency(), 1u, 8u);
   unsigned spread_above = 64;  // connections

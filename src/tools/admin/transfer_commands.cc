@@ -95,6 +95,8 @@ Command command(std::string name, std::string summary, Direction direction) {
           {{"FROM", inward ? local : shared},
            {"TO", (inward ? shared : local) +
                       " to hold what FROM holds; if it exists, it keeps its owner and mode"},
+           // Off, so that a copy destroys nothing. Give it to bring an older copy up to date. There
+           // is no gain to measure. See journal/import-export.md.
            {"--overwrite",
             "Replace files that differ, and owners and modes inside TO even if that lets more "
             "people in"},
@@ -113,6 +115,8 @@ std::vector<Command> transfer_commands() {
            "Make a writable copy of a tree within a volume, times included, without moving content",
            {{"FROM", "A folder on the mount, perhaps in a snapshot"},
             {"TO", "The copy, which must not exist yet"},
+            // Off, so that no clone is silently incomplete. Give it when a part will do. There is
+            // no gain to measure. See journal/snapshots.md.
             {"--skip-unreadable", "Leave out what you may not read, and other volumes"}},
            clone}};
 }

@@ -256,6 +256,8 @@ std::vector<Command> user_commands() {
        "Shut a user out of every server, and end their connections",
        {folder,
         {"NAME", "The user, or one certificate's serial number"},
+        // Off, so that a mistyped name is an error. Give it for a certificate that another copy of
+        // the folder issued. There is no gain to measure. See journal/administration.md.
         {"--unlisted", "Revoke it even if this copy of the folder never issued it"},
         {"--patience TIME", "How long to look for the sequencer", "30s"}},
        revoke},

@@ -407,6 +407,9 @@ std::vector<Command> volume_commands() {
         {"--group G", "The group of servers to hold it; by default, the one with the fewest"},
         {"--owner IDS", "Of its root, as UID:GID; by default root, or in a lab you"},
         {"--mode MODE", "Of its root, in octal; by default 755, or in a lab 777"},
+        // Off, since it gives files up for good. Give it to use the path again when the volume is
+        // in no backup. There is no gain to measure. See
+        // journal/bugs/an-empty-store-passed-for-a-volume.md.
         {"--empty", "If PATH is a volume that has been lost, give its files up"},
         patience},
        [](const Arguments& arguments) { return create(arguments, ParentTime::now); }},

@@ -56,6 +56,9 @@ Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
     AHEAD_TRY(set_option(name, value, options));
     if (!joined) words = words.subspan(1);
   }
+  // Unset by default, since the policies save time: without large-gap a process of 100 MB took 382%
+  // longer, and without made-by-parent a script 11.4%. No gain from turning one off was measured
+  // beyond the noise. Set it to price a policy. See journal/policies.md.
   if (const auto unknown = options.policies.turn_off(std::getenv("AHEAD_POLICY_OFF") ?: ""))
     return Error{EINVAL, "AHEAD_POLICY_OFF names no such policy as " + std::string(*unknown)};
   options.command.assign(words.begin(), words.end());

@@ -39,8 +39,14 @@ struct HostPolicy {
 
   NumberList users;
   NumberList volumes;
+  // `host add --root`: the host's root is root on the share, and can manage any file. It is off
+  // since whoever takes that machine then has the share. Turn it on only for an administrators'
+  // machine. There is no gain to measure. See journal/shared-hosts.md.
   bool has_root = false;
   // A user whom the servers' directory does not know gets the groups that the host names.
+  // That is `host add --local-users`. It lets accounts work that only the host has; there is no
+  // gain to measure. It is off since, while the directory is down, the host is believed about
+  // everybody. Turn it on only at a site without LDAP. See journal/shared-hosts.md.
   bool has_local_users = false;
 };
 

@@ -119,6 +119,9 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.max_undo = options.max_undo;
   settings.checks_invariants = options.chaos > 0 || probe::kIsSimulated;
   settings.policies = options.policies;
+  // Setting this lets profilers find libc's symbols, so set it to profile. It is unset by default
+  // since every call then traps: traps took 4 of the 20 CPU-seconds that the first version added to
+  // a build, and 0.7 with patched code. See journal/interception.md.
   settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
   settings.device = client.mount.device;
   std::ignore = ::getentropy(&settings.cookie_seed, sizeof settings.cookie_seed);

@@ -47,6 +47,9 @@ struct ClusterConfig {
 
   std::string etcd_program = "etcd";
   // An existing etcd, as "host:port", in place of a member on each server.
+  // It spares the servers those members; no gain was measured. None by default, since somebody must
+  // then run that etcd and have it compact itself. Name one if your site already does. See
+  // journal/cluster-failover.md.
   std::vector<std::string> etcd;
   std::string etcd_credentials;  // a folder like the server's own, which is the default
   std::string etcd_prefix = "ahead/";
