@@ -13,11 +13,13 @@ closed what it is done with, and unused reserves are given up. Then it tries onc
 
 **Cost.** A true `ENOSPC` takes up to two round trips.
 
-**Test.** The first three tests of `tests/system/test_full_local_disks.py`. The case that first showed it for inodes made 15,000
-temporary files, and changed the share while each existed. Since [changes wait for `$TMPDIR`](flag-before-the-log.md), that
-takes a round trip for each, five minutes in all, and so overruns its limit of 200 s. Removed files no longer pile up there, so
-the test makes 300 in `$TMPDIR`, and the 15,000 in a declared folder, where the old code still fails.
+**It came back as a timeout.** The case for inodes makes 15,000 temporary files, and changes the share while each exists. Once
+[changes waited for `$TMPDIR`](flag-before-the-log.md), that took a round trip for each, and overran the test's 200 s. Now a process that has
+such a loop guesses that its next file will be gone before the batch closes (`run/state/fleeting.h`). That file never gets its name, so nobody
+can find it too late, and it raises no barrier. The supervisor checks the guess before it sends the batch. A wrong one costs a rollback, after
+which the process needs twice as much evidence. A thousand rounds at 20 ms take 0.4 s and 10 turns, or 2.5 s and 45 turns with 30 inodes.
 
-To be exact and faster, a file that is made and removed within one batch would have to get no name at all. But when the change
-between the two is journaled, nobody knows yet that the file will go. So the change would have to be rolled back whenever its
-batch closed first. We did not build that.
+A batch may stay open 30 ms longer for such a file. An outsider who watches the job's own `$TMPDIR` with inotify does not hear of it, and
+finds the folder's time moved only once the batch is released. A job that watches anything itself makes no such guess.
+
+**Test.** The first two tests of `tests/system/test_full_local_disks.py`, with the original workload, and `tests/system/test_fleeting_files.py`.

@@ -54,15 +54,17 @@ class CutTimer {
   }
   // When is_due() should be asked again.
   Time deadline(Time round_trip, bool is_urgent) const {
-    if (put_off_since_) return put_off_since_ + kLongestPutOff;
+    if (put_off_since_) return put_off_until_;
     if (is_urgent) return last_cut_ + kUrgentGap;
     return std::max(due_since_ + lazy_gap(round_trip), lingers_until_);
   }
-  // The batch is due. A vfork child that guesses after the boundary has to wait for the server.
-  bool puts_off(Time now, bool has_vfork_children) {
+  // The batch is due. A vfork child that guesses after the boundary has to wait for the server,
+  // and the maker of a fleeting file that outlasts it is rolled back.
+  bool puts_off(Time now, bool has_vfork_children, bool has_fleeting_files = false) {
     if (put_off_since_ == 0) put_off_since_ = now;
-    return policies_.has(Policy::spare_spawns) && has_vfork_children &&
-           now < put_off_since_ + kLongestPutOff;
+    const bool spares_spawns = policies_.has(Policy::spare_spawns) && has_vfork_children;
+    put_off_until_ = put_off_since_ + (has_fleeting_files ? kLongestFleetingLife : kLongestPutOff);
+    return (spares_spawns || has_fleeting_files) && now < put_off_until_;
   }
   void note_cut(Time now, const Cut& cut) {
     const bool spawns_fast =
@@ -79,6 +81,7 @@ class CutTimer {
   static constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
   static constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
   static constexpr Time kLongestLinger = kSecond, kLingerStep = 10 * kMillisecond;
+  static constexpr Time kLongestFleetingLife = 30 * kMillisecond;
   static constexpr Time kCalmAfterFailure = 5 * kSecond;
   static constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
 
@@ -104,7 +107,8 @@ class CutTimer {
   Time stride_since_ = 0;  // the last lull in spawning, failure or want of room
   Time failed_at_ = 0;
   Time due_since_ = 0;      // 0 if nothing awaits a boundary
-  Time put_off_since_ = 0;  // for the sake of vfork children
+  Time put_off_since_ = 0;  // see puts_off()
+  Time put_off_until_ = 0;
   Time lingers_until_ = 0;
   uint64_t dearest_checkpoint_ = 0;
 };

@@ -206,6 +206,7 @@ struct Job {
   std::atomic<uint64_t> untracked_state_tags;  // see ExecPersistentState
   std::atomic<uint64_t> unseen_writes;  // rises when a file may have changed without a record
   std::atomic<bool> has_refused_watch;  // and has told the user so
+  std::atomic<bool> has_watches;        // on local disk, which must hear of every file
   // A write to the share that is too long for one attempt, while it lasts. Other writers of the
   // file wait, as they would for the kernel's lock on its inode.
   struct {

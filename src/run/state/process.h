@@ -6,6 +6,7 @@
 #include <sys/resource.h>
 #include <utility>
 
+#include "run/state/fleeting.h"
 #include "run/state/guess_buffer.h"
 #include "run/state/last_settings.h"
 #include "run/state/looks.h"
@@ -247,6 +248,7 @@ struct Process {
   uint64_t group_stream_bytes = 0;   // how much that group writes to pipes, sockets and terminals
   uint64_t streamed_since_fork = 0;  // tells `cat`, whose output is bulk, from make
   uint32_t scratch_files = 0;        // that it has made and not removed: see ScratchFile
+  FleetingHabit temporaries;
   // About how long it has spent on checkpoints for local effects since it last guessed or changed
   // anything on the share, and when that was.
   struct {

@@ -17,10 +17,11 @@ struct RecordOf : Record {
 };
 
 struct Boundary : RecordOf<Record::Kind::boundary> {
-  bool mid_spawn;        // some vfork child still borrows its parent's memory
-  Date date;             // of its batch, if that has one: see run/state/looks.h
-  Position barrier;      // its batch is not sent until this has been released
-  Position last_effect;  // Journal::last_effect, when it was closed
+  bool mid_spawn;           // some vfork child still borrows its parent's memory
+  bool has_fleeting_files;  // see run/state/fleeting.h
+  Date date;                // of its batch, if that has one: see run/state/looks.h
+  Position barrier;         // its batch is not sent until this has been released
+  Position last_effect;     // Journal::last_effect, when it was closed
   uint64_t room_taken[kMaxDiskReserves];
 };
 
@@ -133,6 +134,7 @@ struct LocalChange : Output {
   // The description that it opens, closes or goes through, if the supervisor keeps that.
   Description* opened;
   bool opens;
+  bool is_fleeting;  // it makes or removes a file that gets no name: see run/state/fleeting.h
   int open_flags;
   // Of a lock, whose owner is `opened`, and whose mutation's author is the pid that F_GETLK gives.
   Description* locked_through;

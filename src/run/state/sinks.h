@@ -45,6 +45,7 @@ struct Sink {
   bool awaits_writer = false;
   int writer_fd = -1;
   Staged staged;
+  Position fleeting_since = 0;  // its creation, until it loses that name: see run/state/fleeting.h
 
   // Of a regular file that outsiders can read. See run/supervisor/output/outside_readers.h.
   struct Readers {

@@ -126,7 +126,8 @@ void Supervisor::close_batch_if_due(Time now) {
   CutTimer::Cut cut;
   {
     const JobLock lock;
-    job().processes.boundary_waits = cuts_.puts_off(now, job().processes.holding_up_boundary > 0);
+    job().processes.boundary_waits = cuts_.puts_off(now, job().processes.holding_up_boundary > 0,
+                                                    journal.fleeting_files_left > 0);
     if (job().processes.boundary_waits) return;
     boundary = job().journal.close_batch().at;
     cut.dearest_checkpoint = std::exchange(job().dearest_checkpoint, 0);

@@ -417,6 +417,7 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   Description* description = nullptr;
   AHEAD_PASS(view.run([&]() REQUIRES_JOB_LOCK -> long {
     const Risk risk = is_own ? Risk::none : Risk::decisive;
+    if (is_own && target.zone == Zone::own) AHEAD_PASS(admit_fleeting_file(file->is_fleeting));
     AHEAD_PASS(view.prepare(&creation, user, risk));
     LocalChange& change = view.record(Action::change_local, creation, file, risk);
     if (!is_own) description = defer_open(change, flags);

@@ -295,6 +295,31 @@ long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk ris
   return 0;
 }
 
+// Whether the change is a step in the life of a fleeting file.
+bool LocalView::track_fleeting_file(LocalChange& change, const File& subject) {
+  Journal& journal = job().journal;
+  const Verb verb = change.mutation.verb;
+  if (verb == Verb::create && subject.is_new && S_ISREG(subject.status.st_mode))
+    process().temporaries.note_made(subject.id);
+  if (verb == Verb::remove) process().temporaries.note_removed(subject.id, journal.turns());
+  if (subject.is_fleeting) {
+    subject.sink->fleeting_since = change.at;
+    journal.fleeting_files_made++, journal.fleeting_files_left++;
+    actor().depend_through(change.at);
+    return change.is_fleeting = true;
+  }
+  // The guess has failed if such a file is moved, replaced or given another name.
+  if (verb == Verb::rename || verb == Verb::link) {
+    for (File& file : std::span(files_, file_count_)) file.sink->fleeting_since = 0;
+  }
+  if (subject.sink->fleeting_since <= journal.last_boundary()) return false;
+  if (verb != Verb::remove) return true;
+  subject.sink->fleeting_since = 0;
+  if (--journal.fleeting_files_left == 0 && job().processes.boundary_waits)
+    job().wakeups.supervisor = true;
+  return change.is_fleeting = true;
+}
+
 // Whether outsiders who have seen a later change to the share cannot find this change of a private
 // file missing, or the user has said that they will not look.
 bool LocalView::may_be_overtaken(const LocalChange& change, const File& subject) const {
@@ -324,8 +349,10 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
   }
   LocalChange& change = append_local_change(actor(), action, mutation, risk);
   change.plan = plan_;
-  if (risk == Risk::none && action != Output::Action::open_local)
-    actor().note_sure_output(change, may_be_overtaken(change, *subject));
+  if (risk == Risk::none && action != Output::Action::open_local) {
+    actor().note_sure_output(
+        change, track_fleeting_file(change, *subject) || may_be_overtaken(change, *subject));
+  }
   for (File& file : std::span(files_, file_count_)) file.sink->last_use = change.at;
   change.sink = subject->sink;
   if (Sink::Readers& readers = change.sink->readers;

@@ -43,6 +43,7 @@ class LocalView final : public View {
     bool is_writable = false;
     bool is_new = false;  // the change creates it
     bool is_as_by_mkstemp = false;
+    bool is_fleeting = false;  // it is new, and guessed to be: see run/state/fleeting.h
     FileId id;
     Ino ino{};
     Zone zone{};
@@ -103,6 +104,7 @@ class LocalView final : public View {
   static long ask_kernel(File& file);
   long validate() REQUIRES_JOB_LOCK;
   File& file_of(Ino ino);
+  bool track_fleeting_file(LocalChange& change, const File& subject) REQUIRES_JOB_LOCK;
   bool may_be_overtaken(const LocalChange& change, const File& subject) const REQUIRES_JOB_LOCK;
   static long give_sink(File& file) REQUIRES_JOB_LOCK;
   static long await_watch(File& file, const Mutation& mutation) REQUIRES_JOB_LOCK;

@@ -17,6 +17,9 @@ const Boundary& end_of(const BatchRange& range) { return *range.boundary->as<Bou
 // A backlog is known by the time that its batch is released.
 bool awaits_effects(const BatchRange& range) {
   if (end_of(range).barrier > job().journal.released) return true;
+  // Those effects could fail, and take the removal of such a file back.
+  if (end_of(range).has_fleeting_files && end_of(range).last_effect > job().journal.confirmed)
+    return true;
   if (!job().streams.has_backlog()) return false;
   Streamed streamed;
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
@@ -57,7 +60,8 @@ bool Pipeline::advance_oldest() {
     is_late(batch.verdict) ? redate_late_batch(batch) : undo_failed_batch(batch);
     return true;
   }
-  if (batch.state == Pending::State::unsent) return undo_changes_behind_backlog(batch);
+  if (batch.state == Pending::State::unsent)
+    return undo_lasting_files(batch) || undo_changes_behind_backlog(batch);
   if (batch.state != Pending::State::passed) return false;
   parts_.receive_sinks();
   job().journal.passed = batch.range.boundary->at;
@@ -133,7 +137,8 @@ void Pipeline::judge_recheck(const Verdict& verdict) {
 void Pipeline::send_ready() {
   if (recheck_ || last_close_ > job().journal.released) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
-    if (awaits_effects(pending_[sent_].range)) return;
+    if (awaits_effects(pending_[sent_].range) || !lasting_files(pending_[sent_].range).empty())
+      return;
     if (is_held_back_ && !steps_in(pending_[sent_].range).empty()) return probe_link();
     send(pending_[sent_]);
   }
@@ -357,6 +362,18 @@ bool Pipeline::undo_changes_behind_backlog(const Pending& batch) {
       blame.wrong.push_back({.at = step.at, .process = step.process});
   }
   if (blame.wrong.empty()) return false;
+  undo(close_unconfirmed(), std::move(blame), start);
+  return true;
+}
+
+// False if there are none.
+bool Pipeline::undo_lasting_files(const Pending& batch) {
+  Blame blame{.wrong = lasting_files(batch.range),
+              .causes = {{"a temporary file", "was kept for longer than the last ones"}}};
+  if (blame.wrong.empty() || failed_effect_) return false;
+  const Time start = read_clock();
+  const JobLock lock;
+  for (const JournalStep& step : blame.wrong) step.process->temporaries.note_miss();
   undo(close_unconfirmed(), std::move(blame), start);
   return true;
 }

@@ -103,6 +103,7 @@ class Pipeline {
   void redate_late_batch(const Pending& batch);
   void undo_failed_effect(const Releaser::Outcome& outcome);
   bool undo_changes_behind_backlog(const Pending& batch);
+  bool undo_lasting_files(const Pending& batch);
   void save_passed_changes() REQUIRES_JOB_LOCK;
   BatchRange close_unconfirmed() REQUIRES_JOB_LOCK;
   // Rolls back, and has every batch that the server has not passed sent again.

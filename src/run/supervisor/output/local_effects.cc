@@ -253,6 +253,11 @@ int LocalEffects::mutate(LocalChange& change) {
   const Mutation& mutation = change.mutation;
   const std::string name(mutation.name);
   const bool changes_names = mutation.verb <= Verb::rename;
+  if (change.is_fleeting) {
+    const bool is_busy = change.folder->id == job().settings.temp_folder_id;
+    times_[change.folder] = is_busy ? std::nullopt : std::optional(mutation.time);
+    return 0;
+  }
   // Folders that others use are left with the kernel's times, which must never go back.
   if (changes_names && change.risk == Risk::none) {
     for (const Sink* folder : {change.folder, change.to_folder}) {
