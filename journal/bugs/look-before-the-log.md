@@ -1,17 +1,20 @@
-# A job's look at the share is not ordered with the output before it
+# A job's look at the share was not ordered with the output before it
 
 Bug: outputb4
 
 **How it showed.** A job prints `ready` to its log and looks for a flag on the share. A colleague sets the flag and then reads
-the log. In a run that waits one of them sees the other. Here both can miss, within one round trip.
+the log. In a run that waits one of them sees the other. Here both could miss, within one round trip.
 
-**Cause.** [Changes now wait for such output](flag-before-the-log.md), but guesses do not. The server confirms the look, and only
-then is the line written. After other effects on local disk, `open_guess_check()` has the guess checked again, but that needs a
-checkpoint, which this output does not take.
+**Cause.** [Changes waited for such output](flag-before-the-log.md), but guesses did not. The server confirmed the look, and only then was
+the line written. The same held for `$TMPDIR`, for a socket, and for a look at local disk after standard output.
 
-**Fix.** Open, and none tried. Setting `Antecedents::local` in `note_sure_output()` is the place to start. It would cost `make >log`
-a checkpoint and a hold at the server for nearly every command.
+**Fix.** Output now counts as effects on local disk do: a guess or a look that follows it opens a check. That alone made `make >log` take
+2.2 times as long, because a check holds later changes back, and each batch needed a new one. But in a build the later batches wait behind
+a barrier for that output anyway. Their guesses then need nothing, and the supervisor repeats their looks before it sends them
+(`order_batch_after_output()`). A kernel lease on the log would not do: it holds up neither `stat` nor an open descriptor, and pipes have none.
 
-**Cost.** None yet.
+A check also no longer serves for an effect that its process hears of only afterwards.
 
-**Test.** `test_of_a_job_that_prints_and_looks_for_a_flag_...` in `tests/system/test_outsiders_order.py`, an expected failure.
+**Cost.** A checkpoint for each turn from output to a look. A colleague's change to what was guessed can wait up to 0.35 s. COSTS
+
+**Test.** `test_of_a_job_that_prints_and_looks_for_a_flag_...` and the test after it, in `tests/system/test_outsiders_order.py`.

@@ -104,9 +104,8 @@ def test_a_flag_on_the_share_is_not_seen_before_the_output_behind_it(lab, kind):
     assert job.returncode == 0 and not is_early
 
 
-@pytest.mark.known_bug("outputb4", race=True)
 def test_of_a_job_that_prints_and_looks_for_a_flag_and_a_colleague_who_does_the_reverse_one_sees_the_other(lab):
-    """The look is confirmed before the output before it is written."""
+    """The look must still be true when the output before it is written."""
     client, other = lab.client("client"), lab.client("other")
     client.run(": >old; ls -l")
     log = lab.scratch / "log"
@@ -117,6 +116,33 @@ def test_of_a_job_that_prints_and_looks_for_a_flag_and_a_colleague_who_does_the_
     is_ready = "ready" in log.read_text()
     client.link("--heal")
     assert job.finish().output == "seen\n" or is_ready
+
+
+@pytest.mark.parametrize("between", [":", ": >built; sleep 0.3"], ids=["at once", "in a later batch"])
+@pytest.mark.parametrize("flag", ["flag", "$L/flag"])
+@pytest.mark.parametrize("tell", ["file", "$TMPDIR", "pipe", "socket"])
+def test_a_look_follows_the_output_before_it_wherever_both_are(lab, tell, flag, between):
+    """The job says that it is ready and looks for a flag. A colleague sets the flag and then listens."""
+    client, other, log = lab.client("client"), lab.client("other"), lab.scratch / "log"
+    client.run(": >old; ls -l")
+    env = {"L": str(lab.scratch), "TMPDIR": str(lab.scratch)}
+    os.mkfifo(log) if tell == "pipe" else log.touch()
+    with socket.create_server(("127.0.0.1", 0)) as listener, open(os.open(log, os.O_RDONLY | os.O_NONBLOCK), "rb", 0) as reader:
+        before = {"$TMPDIR": "exec >$TMPDIR/log", "socket": f"exec >/dev/tcp/127.0.0.1/{listener.getsockname()[1]}"}.get(tell, ":")
+        first, _, second = between.partition(";")
+        script = f"{before}; echo $TMPDIR >&3; read; [ -e old ]; {first}; echo ready; {second or ':'}; [ ! -e {flag} ] || echo seen >&3"
+        job = client.start_plain(f"exec {BIN}/ahead run -- bash -c '{script}' 3>&1 >{log}", stdin=subprocess.PIPE, env=env)
+        temp = Path(job.read_line().strip())
+        client.link("--cut-down"), job.tell(), time.sleep(1)
+        other.plain(f": >{flag}", env=env)
+        if tell == "socket":
+            with listener.accept()[0] as peer:
+                is_ready = bool(select.select([peer], [], [], 0)[0])
+                client.link("--heal"), job.finish()
+        else:
+            is_ready = bool((temp / "log").read_text() if tell == "$TMPDIR" else reader.read())
+            client.link("--heal"), job.finish()
+    assert job.output == "seen\n" or is_ready
 
 
 @pytest.mark.parametrize("flags, finish", [("0", "os.fsync(flag), os.close(flag)"), ("0", "os.fdatasync(flag)"), ("0", "os.close(flag)"),

@@ -21,7 +21,8 @@
 // Output that is sure to be taken needs no checkpoint: standard output and error as far as they
 // have room (run/runtime/vfs/streams.h), and the job's temporary files. The third invariant holds
 // for it all the same, unless nobody could tell: then it is only "in flight", and changes may
-// overtake it.
+// overtake it. Nor may the guesses and looks that follow it come first, or a job that prints
+// "ready" and looks for a flag could miss a colleague who sets the flag and reads the log.
 //
 // But nothing is ever destroyed, on the share or on local disk, until all output that it follows
 // from is as safe as in a run that waited: written, synced if the program asked for that, and saved
@@ -71,6 +72,7 @@ struct Antecedents {
     change = std::max(change, more.change);
     doubtful_name = std::max(doubtful_name, more.doubtful_name);
     local = std::max(local, more.local);
+    told = std::max(told, more.told);
     undated = std::max(undated, more.undated);
     undated_write = std::max(undated_write, more.undated_write);
   }
@@ -82,6 +84,9 @@ struct Antecedents {
   Position in_flight = 0;  // output that only those which destroy something must wait for
   Position risk = 0;       // the first of a group of effects that may cause a rollback
   Position local = 0;      // an effect on local disk that outsiders can see
+  // Output to a stream or a private file. Until it is released, guesses and looks at local disk
+  // could come before it: see order_batch_after_output().
+  Position told = 0;
   // An effect that is more than a check, or a change to the share that has no checkpoint. Neither
   // can be backdated, so looks at local disk are checked until it is confirmed (run/state/looks.h).
   Position undated = 0;

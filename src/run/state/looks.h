@@ -18,6 +18,9 @@
 // has no checkpoint to go back to; and everything, for a while, in a job whose batches keep being
 // late. A look that follows one of those is anchored at a *check* instead. That is an outside
 // effect (run/state/effects.h), which repeats its looks in its turn and holds later changes back.
+//
+// Held output has no date either. But in a build the batch mostly waits for it anyway, behind a
+// barrier, and then its looks are simply repeated before it is sent.
 #pragma once
 
 #include "fs/date.h"
@@ -57,7 +60,8 @@ struct Look {
   uint32_t mode = 0, uid = 0, gid = 0;
   uint8_t error = 0;  // if there was one, nothing else counts
   uint8_t parts = 0;
-  bool is_checked = false;  // its anchor is a check
+  bool is_checked = false;      // its anchor is a check
+  bool follows_output = false;  // it is repeated before its anchor's batch is sent
   uint16_t path_length = 0;
 };
 

@@ -75,10 +75,22 @@ Position Process::last_undated(bool counts_writes) const {
   return last > job().journal.confirmed ? last : 0;
 }
 
+Position Process::last_untold() const {
+  return antecedents.told > job().journal.released ? antecedents.told : 0;
+}
+
+Position Process::effect_before_guesses() const {
+  return std::max(antecedents.local > job().journal.confirmed ? antecedents.local : 0,
+                  last_untold());
+}
+
 bool Process::must_check_guesses() const {
-  const Journal& journal = job().journal;
-  return antecedents.local != 0 && antecedents.local > journal.confirmed &&
-         last_guess_check <= std::max(antecedents.local, journal.last_boundary());
+  const Position effect = effect_before_guesses();
+  return effect != 0 && !ordered_guesses.covers(effect);
+}
+
+bool Process::Ordering::covers(Position wanted) const {
+  return effect >= wanted && at > job().journal.last_boundary();
 }
 
 Position Process::merges_after() const {
@@ -145,6 +157,7 @@ void Process::note_outside_effect(Output& output, Risk risk) {
 
 void Process::note_sure_output(const Output& output, bool may_be_overtaken) {
   (may_be_overtaken ? antecedents.in_flight : antecedents.effect) = output.at;
+  if (!may_be_overtaken) antecedents.told = output.at;
 }
 
 GuessBuffer* Process::guesses_of(uint32_t thread) {

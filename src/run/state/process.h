@@ -102,8 +102,12 @@ struct Process {
   // The last thing in its past that has no date, if that is unconfirmed, and otherwise 0: see
   // run/state/looks.h. Needs no lock.
   Position last_undated(bool counts_writes = true) const;
-  // Whether it must open a check before it next guesses, since it has heard of an effect on local
-  // disk that has not been made: see run/supervisor/batches/rechecks.h. Needs no lock.
+  // The last output that it has heard of, if that may not have left yet, and otherwise 0.
+  Position last_untold() const;
+  // The same, or an effect on local disk: its guesses must still be true when that is made.
+  Position effect_before_guesses() const;
+  // Whether it must open a check for that before it next guesses: see
+  // run/supervisor/batches/rechecks.h. Like the last two, it needs no lock.
   bool must_check_guesses() const;
   // What it has done since this position is sent, and undone, exactly when a new effect would be.
   Position merges_after() const;
@@ -233,7 +237,12 @@ struct Process {
   Anchor anchor;
   LookBlock* looks = nullptr;
   Position last_check = 0;
-  Position last_guess_check = 0;
+  // A step of the open batch, from which on its guesses or its looks are known to follow an effect.
+  struct Ordering {
+    bool covers(Position wanted) const;
+
+    Position at = 0, effect = 0;
+  } ordered_guesses, ordered_looks;
   uint32_t checks_for_reads = 0;  // since it last had none that was unconfirmed
   // The times of its own last change to the share, and of the last that it has heard of from
   // others. If the sequencer gives such a change a later time, its own must follow: see

@@ -17,11 +17,12 @@ struct RecordOf : Record {
 };
 
 struct Boundary : RecordOf<Record::Kind::boundary> {
-  bool mid_spawn;           // some vfork child still borrows its parent's memory
-  bool has_fleeting_files;  // see run/state/fleeting.h
-  Date date;                // of its batch, if that has one: see run/state/looks.h
-  Position barrier;         // its batch is not sent until this has been released
-  Position last_effect;     // Journal::last_effect, when it was closed
+  bool mid_spawn;               // some vfork child still borrows its parent's memory
+  bool has_looks_after_output;  // see Look::follows_output
+  bool has_fleeting_files;      // see run/state/fleeting.h
+  Date date;                    // of its batch, if that has one: see run/state/looks.h
+  Position barrier;             // its batch is not sent until this has been released
+  Position last_effect;         // Journal::last_effect, when it was closed
   uint64_t room_taken[kMaxDiskReserves];
 };
 

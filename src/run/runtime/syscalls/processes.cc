@@ -80,7 +80,8 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
     if (borrows_memory && processes.boundary_waits)
       return need_progress("a batch to close between spawns", processes.batch_closed);
     // It will look for its program on local disk, and that may need a check.
-    if (borrows_memory && tries < 2 && actor().last_undated() && !actor().may_risk_effect())
+    if (borrows_memory && tries < 2 && (actor().last_undated() || actor().last_untold()) &&
+        !actor().may_risk_effect())
       actor().expire_checkpoint();
     wants_checkpoint = borrows_memory && !actor().may_guess() && tries++ < 2;
     if (wants_checkpoint) return need_nothing();

@@ -5,6 +5,8 @@
 namespace ahead::run {
 namespace {
 
+constexpr size_t kTurnsThatKeepTheLinkBusy = 2;
+
 bool is_another_process_running() REQUIRES_JOB_LOCK {
   bool found = false;
   job().processes.for_each([&](const Process& other) {
@@ -68,7 +70,6 @@ long admit_effect(Risk risk) {
 // compilers began a turn for itself, all would wait for all. So while the link has work enough, a
 // process lets the others that are running catch up, and then one turn serves them all.
 long admit_barrier() {
-  constexpr size_t kTurnsThatKeepTheLinkBusy = 2;
   const size_t turns = job().journal.waiting_turns();
   constexpr const char* kReason = "local effects before a change";
   if (turns == kMaxBarriers) return need_progress(kReason, job().journal.progress);
@@ -111,26 +112,38 @@ long admit_fleeting_file(bool& is_fleeting) {
   return me.may_guess() ? 0 : need_checkpoint();
 }
 
+bool order_batch_after_output(Position output) {
+  Journal& journal = job().journal;
+  if (output > journal.last_boundary()) return false;
+  const bool is_building = journal.last_change > journal.confirmed;
+  if (journal.would_begin_turn(output) &&
+      (!is_building || journal.waiting_turns() >= kTurnsThatKeepTheLinkBusy))
+    return false;
+  return journal.raise_barrier(output), true;
+}
+
 long open_guess_check() {
   Process& me = actor();
   Journal& journal = job().journal;
+  const Position effect = me.effect_before_guesses();
   // This batch is not even sent until the effect has been made.
-  if (journal.open_barrier() >= me.antecedents.local)
-    return me.last_guess_check = journal.tick(), 0;
+  if (journal.open_barrier() >= effect ||
+      (effect == me.antecedents.told && order_batch_after_output(effect)))
+    return me.ordered_guesses = {journal.tick(), effect}, 0;
   // Once the effect has been made, the guess needs no check.
   const long admitted = me.effects_to_wait_for > 0 ? kMustWait : admit_effect(Risk::check);
   if (admitted == kMustWait) return need_progress("a guess after an effect on local disk");
   AHEAD_PASS(admitted);
   me.flush_guesses();
   LocalChange& check = append_local_change(me, Output::Action::check_local, {}, Risk::check);
-  check.guesses_follow = me.antecedents.local;
-  me.last_guess_check = check.at;
+  check.guesses_follow = effect;
+  me.ordered_guesses = {check.at, effect};
   return 0;
 }
 
 void note_guess_after_effect(const Guess& guess) {
   auto& effects = job().effects_before_guesses;
-  const auto note = [&, local = actor().antecedents.local](Key fact) {
+  const auto note = [&, local = actor().effect_before_guesses()](Key fact) {
     Position& effect = effects[fact % std::size(effects)];
     effect = std::max(effect, local);
   };

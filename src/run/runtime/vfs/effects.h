@@ -13,13 +13,18 @@ inline constexpr long kMustWait = kUseMount;
 // rollback for an effect that failed it gives kMustWait, so that the program learns the truth.
 long admit_effect(Risk risk) REQUIRES_JOB_LOCK;
 
+// The cheap way to keep guesses and looks behind the output that they follow: the open batch is not
+// sent until that has left. False if the output is in that very batch, or if this would take a turn
+// that the job is not about to take anyway. Then a check is needed.
+bool order_batch_after_output(Position output) REQUIRES_JOB_LOCK;
+
 // Comes before a guess if Process::must_check_guesses(), in the same attempt.
 long open_guess_check() REQUIRES_JOB_LOCK;
 
 // Whoever changes a fact that a sibling has guessed comes after that guess, and so after the effect
 // on local disk before it, without having heard of either. The servers' hold binds only other jobs.
 // So such guesses are noted, and admit_change() puts the change behind that effect.
-inline bool follows_local_effect() { return actor().antecedents.local > job().journal.confirmed; }
+inline bool follows_local_effect() { return actor().effect_before_guesses() != 0; }
 void note_guess_after_effect(const Guess& guess) REQUIRES_JOB_LOCK;
 
 // Comes before a change to the share is journaled. If the change follows from an effect in the open

@@ -86,7 +86,7 @@ Time lease_clock() {
 
 bool has_unconfirmed_effects() {
   const Antecedents& past = actor().antecedents;
-  return std::max(past.change, past.effect) > job().journal.confirmed;
+  return std::max(past.change, past.effect) > job().journal.confirmed || actor().last_untold();
 }
 
 // One more guess costs next to nothing while the process has some in the open batch. And only a

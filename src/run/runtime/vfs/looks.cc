@@ -28,11 +28,29 @@ long open_check(bool is_by_descriptor) {
     Process& me = actor();
     if (me.last_check <= job().journal.confirmed) me.checks_for_reads = 0;
     // One that only a batch boundary has made necessary takes no checkpoint.
-    const bool counts = is_by_descriptor && me.last_check < me.last_undated(false);
+    const bool counts =
+        is_by_descriptor && me.last_check < std::max(me.last_undated(false), me.last_untold());
     if (counts && me.checks_for_reads >= kMostChecksForReads) return kMustWait;
     AHEAD_PASS(admit_effect(Risk::check));
     me.checks_for_reads += counts;
     me.last_check = append_local_change(me, Output::Action::check_local, {}, Risk::check).at;
+    return 0;
+  });
+}
+
+// The process's next looks are anchored in a batch that is not sent until this output has left, and
+// the supervisor repeats them then. Unlike a check, that holds no later change back. kMustWait if
+// it takes a check after all.
+long order_looks_after(Position output) {
+  if (actor().ordered_looks.covers(output)) return 0;
+  if (has_open_check(output)) return kMustWait;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Process& me = actor();
+    if (!order_batch_after_output(output)) return kMustWait;
+    if (!me.may_guess()) return need_checkpoint();
+    me.ordered_looks = {job().journal.append<Remark>(&me).at, output};
+    me.depend_through(me.ordered_looks.at);
+    job().journal.has_looks_after_output = true;
     return 0;
   });
 }
@@ -70,8 +88,13 @@ long log(Look look, std::string_view path, Target& target) {
   const bool is_by_descriptor = target.kernel_follows;
   for (;;) {
     Process& me = actor();
-    const Position undated = me.last_undated(!is_by_descriptor);
-    if (had_better_wait(look, target, undated)) return wait_instead();
+    const Position output = me.last_untold();
+    Position undated = me.last_undated(!is_by_descriptor);
+    if (had_better_wait(look, target, std::max(undated, output))) return wait_instead();
+    const long ordered = !output ? 0 : undated ? kMustWait : order_looks_after(output);
+    if (ordered < 0 && ordered != kMustWait) return ordered;
+    if (ordered == kMustWait) undated = std::max(undated, output);
+    look.follows_output = output && !undated;
     if (undated && !has_open_check(undated)) {
       const long opened = open_check(is_by_descriptor);
       if (opened < 0) return opened == kMustWait ? wait_instead() : opened;
@@ -81,9 +104,10 @@ long log(Look look, std::string_view path, Target& target) {
     if (look.anchor.at <= job().journal.confirmed) return 0;
     AHEAD_PASS(add_to_log(look, path));
     target.logged_at = look.anchor.at;
-    if (!undated) return job().looks.redatings == target.redatings ? 0 : kRestart;
-    // A check can be made as soon as its batch has been closed.
-    if (look.anchor.at > job().journal.last_boundary()) return 0;
+    if (!undated && job().looks.redatings != target.redatings) return kRestart;
+    if (!undated && !output) return 0;
+    // It can be repeated as soon as its batch has been closed.
+    if ((undated ? look.anchor.at : me.ordered_looks.at) > job().journal.last_boundary()) return 0;
   }
 }
 
@@ -154,9 +178,14 @@ uint8_t parts_of_content(const Target& target) {
 // Whether an entry that the log has for this file will be repeated whenever a new one would. That
 // is usually the one from open().
 bool is_covered(const Descriptor& file) {
-  if (const Position undated = actor().last_undated(false))
-    return file.logged_at == actor().last_check && has_open_check(undated);
-  const Position anchor = actor().anchor.at;
+  const Process& me = actor();
+  const Position undated = me.last_undated(false), output = me.last_untold();
+  if (output && !undated && me.ordered_looks.covers(output) &&
+      file.logged_at >= me.ordered_looks.at)
+    return true;
+  if (undated || output)
+    return file.logged_at == me.last_check && has_open_check(std::max(undated, output));
+  const Position anchor = me.anchor.at;
   return anchor <= job().journal.confirmed || file.logged_at == anchor ||
          file.logged_at > job().journal.last_boundary();
 }

@@ -35,6 +35,14 @@ void LookRepeater::take_checked(const BatchRange& range) {
   });
 }
 
+void LookRepeater::take_following_output(const BatchRange& range) {
+  job().looks.for_each([&](const Look& look) {
+    if (look.follows_output && look.anchor.at > range.after->at &&
+        look.anchor.at < range.boundary->at)
+      take(look);
+  });
+}
+
 void LookRepeater::take_dated() {
   job().looks.for_each([&](const Look& look) {
     if (!look.is_checked && look.anchor.at > job().journal.confirmed) take(look);
@@ -62,6 +70,26 @@ std::vector<const LookRepeater::Entry*> LookRepeater::repeat_all() {
     if (const Entry* entry = repeat(anchor)) changed.push_back(entry);
   }
   return changed;
+}
+
+void LookRepeater::blame_changed(Blame& blame) {
+  for (const Entry* changed : repeat_all()) {
+    const Anchor anchor = changed->look.anchor;
+    blame.wrong.push_back({.at = anchor.at, .process = anchor.process});
+    blame.add_cause({changed->path.empty() ? "a local file" : changed->path, "was changed"});
+  }
+}
+
+Blame repeat_looks_after_output(const BatchRange& range) {
+  if (!range.boundary->as<Boundary>()->has_looks_after_output) return {};
+  LookRepeater repeater;
+  {
+    const JobLock lock;
+    repeater.take_following_output(range);
+  }
+  Blame blame;
+  repeater.blame_changed(blame);
+  return blame;
 }
 
 void Dates::start(std::optional<Date> clock) {
@@ -151,11 +179,7 @@ Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<Journ
     job().looks.redatings++;
     repeater.take_dated();
   }
-  for (const LookRepeater::Entry* changed : repeater.repeat_all()) {
-    const Anchor anchor = changed->look.anchor;
-    remedy.blame.wrong.push_back({.at = anchor.at, .process = anchor.process});
-    remedy.blame.add_cause({changed->path.empty() ? "a local file" : changed->path, "was changed"});
-  }
+  repeater.blame_changed(remedy.blame);
   return remedy;
 }
 

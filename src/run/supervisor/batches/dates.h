@@ -18,12 +18,16 @@ class LookRepeater {
 
   // Takes the looks that are anchored at checks of this batch.
   void take_checked(const BatchRange& range) REQUIRES_JOB_LOCK;
+  // Takes those of this batch that follow output.
+  void take_following_output(const BatchRange& range) REQUIRES_JOB_LOCK;
   // Takes every unconfirmed look that counts on a date.
   void take_dated() REQUIRES_JOB_LOCK;
   // The first look at that anchor which comes out otherwise now, or null.
   const Entry* repeat(Position anchor);
   // One such look for each anchor that has any.
   std::vector<const Entry*> repeat_all();
+  // Those anchors must be rolled back.
+  void blame_changed(Blame& blame);
   // Most looks are at the same few paths, so each is asked about only once, until this is called.
   void forget_answers() { answers_.clear(); }
 
@@ -33,6 +37,9 @@ class LookRepeater {
   std::map<Position, std::vector<Entry>> entries_;
   std::unordered_map<std::string_view, Look> answers_;
 };
+
+// For a batch that is about to be sent, and whose barrier has fallen.
+Blame repeat_looks_after_output(const BatchRange& range);
 
 inline bool is_late(const Verdict& verdict) {
   return !verdict.conflicts.empty() && verdict.conflicts.front().is_about_date();

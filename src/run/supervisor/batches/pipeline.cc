@@ -17,8 +17,9 @@ const Boundary& end_of(const BatchRange& range) { return *range.boundary->as<Bou
 // A backlog is known by the time that its batch is released.
 bool awaits_effects(const BatchRange& range) {
   if (end_of(range).barrier > job().journal.released) return true;
-  // Those effects could fail, and take the removal of such a file back.
-  if (end_of(range).has_fleeting_files && end_of(range).last_effect > job().journal.confirmed)
+  // An earlier batch's effect could fail, and take the removal of such a file back.
+  if (end_of(range).has_fleeting_files &&
+      range.after->as<Boundary>()->last_effect > job().journal.confirmed)
     return true;
   if (!job().streams.has_backlog()) return false;
   Streamed streamed;
@@ -61,7 +62,7 @@ bool Pipeline::advance_oldest() {
     return true;
   }
   if (batch.state == Pending::State::unsent)
-    return undo_lasting_files(batch) || undo_changes_behind_backlog(batch);
+    return undo_unsent_batch(batch) || undo_changes_behind_backlog(batch);
   if (batch.state != Pending::State::passed) return false;
   parts_.receive_sinks();
   job().journal.passed = batch.range.boundary->at;
@@ -137,8 +138,7 @@ void Pipeline::judge_recheck(const Verdict& verdict) {
 void Pipeline::send_ready() {
   if (recheck_ || last_close_ > job().journal.released) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
-    if (awaits_effects(pending_[sent_].range) || !lasting_files(pending_[sent_].range).empty())
-      return;
+    if (awaits_effects(pending_[sent_].range) || is_found_wrong(pending_[sent_])) return;
     if (is_held_back_ && !steps_in(pending_[sent_].range).empty()) return probe_link();
     send(pending_[sent_]);
   }
@@ -366,15 +366,26 @@ bool Pipeline::undo_changes_behind_backlog(const Pending& batch) {
   return true;
 }
 
-// False if there are none.
-bool Pipeline::undo_lasting_files(const Pending& batch) {
-  Blame blame{.wrong = lasting_files(batch.range),
-              .causes = {{"a temporary file", "was kept for longer than the last ones"}}};
-  if (blame.wrong.empty() || failed_effect_) return false;
+// Some guesses are for the supervisor to check, before their batch is sent.
+bool Pipeline::is_found_wrong(Pending& batch) {
+  if (!batch.wrong_at_home) {
+    Blame& blame = batch.wrong_at_home.emplace(repeat_looks_after_output(batch.range));
+    for (const JournalStep& creation : lasting_files(batch.range)) {
+      blame.wrong.push_back(creation);
+      blame.add_cause({"a temporary file", "was kept for longer than the last ones"});
+      const JobLock lock;
+      creation.process->temporaries.note_miss();
+    }
+  }
+  return !batch.wrong_at_home->wrong.empty();
+}
+
+// False if it has not been found wrong.
+bool Pipeline::undo_unsent_batch(const Pending& batch) {
+  if (!batch.wrong_at_home || batch.wrong_at_home->wrong.empty() || failed_effect_) return false;
   const Time start = read_clock();
   const JobLock lock;
-  for (const JournalStep& step : blame.wrong) step.process->temporaries.note_miss();
-  undo(close_unconfirmed(), std::move(blame), start);
+  undo(close_unconfirmed(), *batch.wrong_at_home, start);
   return true;
 }
 

@@ -84,6 +84,7 @@ class Pipeline {
     const BufferedGuess* spoiled = nullptr;
     Time hold_asked_at = 0, held_until = 0;  // see rechecks.h
     bool rechecks_alone = false;
+    std::optional<Blame> wrong_at_home;  // see is_found_wrong()
     Verdict verdict;
     Account::Flight flight;
   };
@@ -103,7 +104,8 @@ class Pipeline {
   void redate_late_batch(const Pending& batch);
   void undo_failed_effect(const Releaser::Outcome& outcome);
   bool undo_changes_behind_backlog(const Pending& batch);
-  bool undo_lasting_files(const Pending& batch);
+  bool is_found_wrong(Pending& batch);
+  bool undo_unsent_batch(const Pending& batch);
   void save_passed_changes() REQUIRES_JOB_LOCK;
   BatchRange close_unconfirmed() REQUIRES_JOB_LOCK;
   // Rolls back, and has every batch that the server has not passed sent again.

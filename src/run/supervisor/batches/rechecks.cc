@@ -12,7 +12,7 @@ bool settle_guess_checks(const BatchRange& range) {
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
     Output* const check = record.as<Output>();
     if (!check || check->guesses_follow == 0) return;
-    if (check->guesses_follow <= job().journal.confirmed) check->guesses_follow = 0;
+    if (check->guesses_follow <= job().journal.released) check->guesses_follow = 0;
     any |= check->guesses_follow != 0;
   });
   return any;

@@ -1,4 +1,5 @@
-// Guesses that follow a held effect on local disk must still be true when that effect is made.
+// Guesses that follow a held effect on local disk, or held output, must still be true when that is
+// made.
 //
 // The servers check them with the rest of their batch, before any of its effects. A job that raises
 // a flag on local disk and then reads one on the share could so miss an outsider who does the
