@@ -11,11 +11,10 @@ The removal had been journaled before the supervisor found the terminal full, an
 **Fix.** The supervisor rolls such a change back, on the share or on local disk. Its process then finds the backlog, and waits
 by itself.
 
-**Still open (outputb3).** A change that took no checkpoint, as those in `$TMPDIR` do, cannot be rolled back, and still holds up
-the queue until the reader takes the output. Nothing is lost. To close it, every compiler under a `make` on a terminal would
-have to wait a round trip, or take a checkpoint, for each temporary file. We did not try that.
+A change in `$TMPDIR` took no checkpoint, and so still held up the queue (outputb3), as did a write that had joined an earlier group. Such a
+change now has a check before it if it follows held output, and that check fails instead. The supervisor never waits for a reader any more. Only
+changes that nobody looks for go without, if they destroy nothing that is older than the output: a compiler's, and those in a declared folder.
 
-**Cost.** One rollback when it happens.
+**Cost.** One rollback when it happens, and a checkpoint for each turn from output to `$TMPDIR`.
 
-**Test.** `test_a_removal_that_waits_for_a_full_terminal_holds_up_no_other_process` in
-`tests/system/test_originals_and_copies.py`. Its case for `$TMPDIR` is an expected failure.
+**Test.** `test_a_removal_that_waits_for_a_full_terminal_holds_up_no_other_process` in `tests/system/test_originals_and_copies.py`.

@@ -194,7 +194,6 @@ os.utime("."), os.write(1, text), time.sleep({pause})
 
 
 @pytest.mark.parametrize("place", ["share", "local disk", "$TMPDIR"])
-@pytest.mark.known_bug("outputb3", controls=["share", "local disk"], race=True)
 def test_a_removal_that_waits_for_a_full_terminal_holds_up_no_other_process(lab, place):
     """The terminal is not read until the other process has set a flag."""
     office, centre = lab.client("office"), lab.client("centre")
@@ -210,10 +209,11 @@ os.read(0, 1), os.utime("header"), os.write(3, b"on"), open("flag", "w").close()
 """)
     with contextlib.ExitStack() as ends:
         reader, terminal = (ends.enter_context(open(fd, "rb", 0)) for fd in pty.openpty())
-        job = office.start_plain(f"exec {RUN} {PYTHON} {lab.scratch}/program.py 3>&1 >{os.ttyname(terminal.fileno())}", stdin=subprocess.PIPE)
+        job = office.start_plain(f"exec {RUN} {PYTHON} {lab.scratch}/program.py 3>&1 >{os.ttyname(terminal.fileno())}", stdin=subprocess.PIPE,
+                                 env={"TMPDIR": str(lab.scratch)})
         job.read_line(), office.link("--cut"), job.tell(), await_rest(job), job.tell(), await_rest(job), office.link("--heal")
-        eventually((centre.mount / "flag").exists, seconds=5 if place == "$TMPDIR" else 60)
-        assert place == "$TMPDIR" or (centre.mount / old).exists()
+        eventually((centre.mount / "flag").exists, seconds=60)
+        assert list(lab.scratch.glob("*/**/old")) if place == "$TMPDIR" else (centre.mount / old).exists()
         left = 200_000
         while left:
             left -= len(reader.read(left))

@@ -56,6 +56,8 @@ enum class Risk : uint8_t {
 struct Streamed {
   void learn(const Streamed& more) { last = std::max(last, more.last), bits |= more.bits; }
 
+  bool operator==(const Streamed&) const = default;
+
   Position last = 0;
   uint64_t bits = 0;  // of the streams: see TroubledStreams::bit_of()
 };

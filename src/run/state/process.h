@@ -243,6 +243,9 @@ struct Process {
 
     Position at = 0, effect = 0;
   } ordered_guesses, ordered_looks;
+  // Its last check that this output has been taken: see check_streams().
+  Position last_stream_check = 0;
+  Streamed checked_streams;
   uint32_t checks_for_reads = 0;  // since it last had none that was unconfirmed
   // The times of its own last change to the share, and of the last that it has heard of from
   // others. If the sequencer gives such a change a later time, its own must follow: see

@@ -29,26 +29,6 @@ BatchCost::Context cost_context(const Change& change) REQUIRES_JOB_LOCK {
   return context;
 }
 
-// Whether it may remove or replace something of which the output up to `output` has a copy. A file
-// that was made later cannot have been copied: the assembler goes back to fill in its headers.
-bool may_destroy_original(const Mutation& mutation, const Plan& plan,
-                          Position output) REQUIRES_JOB_LOCK {
-  const auto is_older = [&](Ino ino) REQUIRES_JOB_LOCK {
-    const Overlay::Node* node = job().overlay.find(ino);
-    return !node || node->created_at < output;
-  };
-  // Sizes are not always guessed, so they count only for a write.
-  if (mutation.verb == Verb::write) {
-    const Overlay::Node* node = job().overlay.find(mutation.ino);
-    if (mutation.is_append() || (node && mutation.offset >= node->now.size)) return false;
-  }
-  if (mutation.changes_bytes() || mutation.verb == Verb::set_xattrs) return is_older(mutation.ino);
-  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
-    if (touch.role == Touch::Role::named && touch.links == -1 && is_older(touch.ino)) return true;
-  }
-  return false;
-}
-
 // Journals a record with a copy of the mutation, and the patch that stands for its bytes.
 template <class R>
 R& append_with(Process& actor, const Mutation& mutation) REQUIRES_JOB_LOCK {
@@ -87,6 +67,23 @@ void Writing::begin() {
   offset_before = description->state.offset;
   if (!appends) patch.offset = offset_before;
   description->state.offset = appends ? Description::kAtEnd : offset_before + patch.length;
+}
+
+bool may_destroy_original(const Mutation& mutation, const Plan& plan, Position output) {
+  const auto is_older = [&](Ino ino) REQUIRES_JOB_LOCK {
+    const Overlay::Node* node = job().overlay.find(ino);
+    return !node || node->created_at < output;
+  };
+  // Sizes are not always guessed, so they count only for a write.
+  if (mutation.verb == Verb::write) {
+    const Overlay::Node* node = job().overlay.find(mutation.ino);
+    if (mutation.is_append() || (node && mutation.offset >= node->now.size)) return false;
+  }
+  if (mutation.changes_bytes() || mutation.verb == Verb::set_xattrs) return is_older(mutation.ino);
+  for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
+    if (touch.role == Touch::Role::named && touch.links == -1 && is_older(touch.ino)) return true;
+  }
+  return false;
 }
 
 Position effect_before(const Process& actor, const Mutation& mutation, const Plan& plan) {

@@ -119,6 +119,7 @@ struct Output : Writing {
   // For a check of the guesses that its process goes on to make: the effect after which they must
   // still be true. See run/supervisor/batches/rechecks.h.
   Position guesses_follow;
+  bool awaits_readers;  // a check that fails if what it has `streamed` is in a backlog
   const Change* appended;
 
   char* data() { return reinterpret_cast<char*>(this + 1); }
@@ -253,6 +254,10 @@ decltype(auto) visit(Record& record, auto visitor)
 }
 #pragma GCC diagnostic pop
 
+// Whether it may remove or replace something of which the output up to `output` has a copy. A file
+// that was made later cannot have been copied: the assembler goes back to fill in its headers.
+bool may_destroy_original(const Mutation& mutation, const Plan& plan,
+                          Position output) REQUIRES_JOB_LOCK;
 // The last effect on the outside that must have been made before this change is sent.
 Position effect_before(const Process& actor, const Mutation& mutation,
                        const Plan& plan) REQUIRES_JOB_LOCK;

@@ -96,6 +96,19 @@ long admit_change(const Mutation& mutation, const Plan& plan) {
   return has_closed ? need_nothing() : 0;
 }
 
+long check_streams() {
+  Process& me = actor();
+  const Streamed streamed = me.antecedents.streamed;
+  if (streamed.last <= job().journal.released ||
+      (me.last_stream_check > job().journal.last_rollback && me.checked_streams == streamed))
+    return 0;
+  AHEAD_PASS(admit_effect(Risk::check));
+  LocalChange& check = append_local_change(me, Output::Action::check_local, {}, Risk::check);
+  check.awaits_readers = true;
+  me.last_stream_check = check.at, me.checked_streams = streamed;
+  return 0;
+}
+
 long admit_fleeting_file(bool& is_fleeting) {
   Process& me = actor();
   Journal& journal = job().journal;

@@ -35,6 +35,10 @@ long admit_change(const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;
 // trip to the queue of batches.
 long admit_barrier() REQUIRES_JOB_LOCK;
 
+// Comes before a local change that cannot fail by itself. The output before it may yet find its
+// terminal full, and the process must then be able to go back and wait, out of the job's queue.
+long check_streams() REQUIRES_JOB_LOCK;
+
 // Comes before a file is made in the job's own folders, and says whether it is guessed to be
 // fleeting: see run/state/fleeting.h.
 long admit_fleeting_file(bool& is_fleeting) REQUIRES_JOB_LOCK;

@@ -278,6 +278,19 @@ long LocalView::await_watch(File& file, const Mutation& mutation) {
   return need_progress("a watch on a local file", job().sinks.arrivals);
 }
 
+// Whether nobody looks for the change, and it destroys nothing that the output may be a copy of. A
+// compiler under a talkative make then needs no checkpoint for its temporary files.
+bool LocalView::may_pass_backlog(const Mutation& mutation) const {
+  const auto is_unseen = [](const File& file) REQUIRES_JOB_LOCK {
+    return file.is_as_by_mkstemp || file.is_fleeting || file.zone == Zone::declared ||
+           job().local.scratch_slot_of(file.id).id == file.id;
+  };
+  const bool is_declared =
+      name_count_ > 0 && names_[name_count_ - 1].target->zone == Zone::declared;
+  return (is_declared || std::ranges::any_of(std::span(files_, file_count_), is_unseen)) &&
+         !may_destroy_original(mutation, plan_, actor().antecedents.streamed.last);
+}
+
 long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk risk) {
   if (const long error = mutation ? -plan(*this, user, *mutation, plan_) : 0) {
     // Rights also hang on access lists and capabilities, and outside the job's own folders an
@@ -288,6 +301,9 @@ long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk ris
   }
   if (mutation && plan_.touch_count == 0) return kMustWait;
   if (mutation) AHEAD_PASS(require_streams_drained());
+  const bool cannot_fail =
+      risk == Risk::none || (risk == Risk::testable && actor().may_join_group());
+  if (mutation && cannot_fail && !may_pass_backlog(*mutation)) AHEAD_PASS(check_streams());
   AHEAD_PASS(admit_effect(risk));
   for (File& file : std::span(files_, file_count_)) AHEAD_PASS(give_sink(file));
   if (!mutation || risk == Risk::none) return 0;

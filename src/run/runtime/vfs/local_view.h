@@ -104,6 +104,7 @@ class LocalView final : public View {
   static long ask_kernel(File& file);
   long validate() REQUIRES_JOB_LOCK;
   File& file_of(Ino ino);
+  bool may_pass_backlog(const Mutation& mutation) const REQUIRES_JOB_LOCK;
   bool track_fleeting_file(LocalChange& change, const File& subject) REQUIRES_JOB_LOCK;
   bool may_be_overtaken(const LocalChange& change, const File& subject) const REQUIRES_JOB_LOCK;
   static long give_sink(File& file) REQUIRES_JOB_LOCK;

@@ -32,13 +32,14 @@ int Outside::test(std::span<Output* const> group) {
 int Outside::make(Output& output) {
   if (is_for_stream(&output)) return streams_.make(output);
   // In `cat x && rm x`, the output is about to be the only copy.
-  if (output.action == Output::Action::change_local) {
+  if (output.action == Output::Action::change_local || output.awaits_readers) {
     streams_.flush();
-    // A process that can go back waits for a slow reader by itself, and so holds up no other.
+    // Its process waits for a slow reader by itself, and so holds up no other. A change that cannot
+    // fail has a check before it for that.
     if (output.group == output.at && job().streams.has_backlog()) {
       if (const JobLock lock; job().streams.holds_up(output.streamed)) return EAGAIN;
     }
-    streams_.finish(output.streamed);
+    streams_.save_to_share();
   } else if (output.risk != Risk::none) {
     streams_.flush();
   }

@@ -137,17 +137,6 @@ void Streams::flush() {
   if (std::exchange(is_awaited_by_share_, false)) save_to_share();
 }
 
-void Streams::finish(const Streamed& streamed) {
-  flush();
-  save_to_share();
-  if (!job().streams.has_backlog()) return;
-  std::unique_lock lock(mutex_);
-  finished_.wait(lock, [&] {
-    const JobLock job_lock;
-    return !job().streams.holds_up(streamed);
-  });
-}
-
 void Streams::save_to_share() {
   for (auto& [key, file] : std::exchange(unsaved_, {})) {
     if ((::fsync(file.get()) < 0 && errno != EINVAL) || ::close(file.release()) < 0)

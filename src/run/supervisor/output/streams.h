@@ -28,9 +28,6 @@ class Streams {
   int test(std::span<Output* const> group);
   int make(Output& output);
   void flush();
-  // Also waits until the output is as safe as its writer takes it to be: saved if it went to the
-  // share, and taken by its stream if it is among that which has been `streamed`.
-  void finish(const Streamed& streamed);
   bool has_unsaved() const { return !unsaved_.empty(); }
   // Waits until the servers have what has been written to inherited files of the share, or of
   // another network file system.
