@@ -8,17 +8,19 @@ Bug: k8, output1
 **Cause.** Output that needs no checkpoint raised no barrier either.
 
 **Fix.** Output to files, pipes and sockets, and changes in `$TMPDIR`, now raise barriers as other effects do. A kernel lease
-on the file would spare them only until a kill, and holds up neither `stat` nor a descriptor that is open already. **Two
-cases remain (output1).** Changes that destroy nothing still overtake output to a terminal, and a file that a running process
-has made with `mkstemp` and only its children have written. We built and timed the version that is exact for those temporary
-files. It makes every build, even a quiet one into an empty folder, finish one file a round trip in each job slot, and no
-exact answer can be faster, since each command's temporary file follows the last one's object. Removing
-`track_scratch_file()` and the test for a terminal in `hold_write()` gives that version.
+on the file would spare them only until a kill, and holds up neither `stat` nor a descriptor that is open already. Terminals were
+left out at first (output1), and now count like pipes. So does a file from `mkstemp` as soon as its name may have got out: when its maker or a writer has
+printed, or its maker has waited or changed the share.
 
-**Cost.** A job that alternates redirected output or `$TMPDIR` with changes to the share takes a round trip for each turn:
-`tar xvf >log` one for each file, and `make >log` one for each command in each job slot. With eight slots, 60 ms and small
+**One case remains (output1).** An outsider who lists the job's `$TMPDIR` can find a compiler's temporary file missing or short after it has seen the
+object. We built and timed the exact version twice. It makes every build, even `make -s` into an empty folder, finish one file a round trip in each
+job slot, since each command's temporary file follows the last one's object. SCOSTS Removing `track_scratch_file()` gives that version.
+To [leave the file unnamed](no-space-on-a-disk-with-room.md) does not serve either, because a compile outlasts its batch.
+
+**Cost.** A job that alternates output or `$TMPDIR` with changes to the share takes a round trip for each turn:
+`tar xvf >log` one for each file, and `make` without `-s` one for each command in each job slot. With eight slots, 60 ms and small
 files, `make` into a pipe took 39 turns for about 190 commands, and on a busy machine 1.5 times as long as on local disk.
 Commands that take longer than a round trip lose nothing.
 
-**Test.** The three `test_a_flag_on_the_share_is_not_seen_before_...` in `tests/system/test_outsiders_order.py`. Two cases of
-them are expected failures.
+**Test.** The four `test_a_flag_on_the_share_is_not_seen_before_...` in `tests/system/test_outsiders_order.py`. The one that lists
+`$TMPDIR` is an expected failure.

@@ -70,14 +70,15 @@ RESULTS = {
     "mktemp": "name=$(mktemp); echo $name; read; [ -e old ]; echo result >$name; : >done",
     "mkstemp": python(f'{TEMPORARY}; os.write(fd, b"result"); open("done", "w")'),
     "mkstemp for a child": python(f'{TEMPORARY}; subprocess.run(["printf", "result"], stdout=fd); open("done", "w")'),
+    "mkstemp for a child that sets the flag": python(f'{TEMPORARY}; subprocess.run(["sh", "-c", "printf result; : >done"], stdout=fd)'),
     "a new name": "echo $TMPDIR/data; read; [ -e old ]; echo result >$TMPDIR/data; : >done",
     "a rename": "echo result >$TMPDIR/part; echo $TMPDIR/data; read; [ -e old ]; mv $TMPDIR/part $TMPDIR/data; : >done",
 }
 
 
-@pytest.mark.parametrize("how", [pytest.param(how, marks=[pytest.mark.known_bug("output1")] * ("child" in how)) for how in RESULTS])
+@pytest.mark.parametrize("how", RESULTS)
 def test_a_flag_on_the_share_is_not_seen_before_a_temporary_file_whose_name_was_told(lab, how):
-    """A file that a running process has made with mkstemp() for its children to fill is taken for a compiler's, and is overtaken."""
+    """A file that has been made with mkstemp() for a child to fill must not be taken for a compiler's."""
     client, other = lab.client("client"), lab.client("other")
     client.run(": >old; ls -l")
     job = client.start(RESULTS[how], stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
@@ -88,9 +89,24 @@ def test_a_flag_on_the_share_is_not_seen_before_a_temporary_file_whose_name_was_
     assert not is_early
 
 
-@pytest.mark.parametrize("kind", ["pipe", "socket", pytest.param("terminal", marks=pytest.mark.known_bug("output1"))])
+@pytest.mark.known_bug("output1", race=True)
+def test_a_flag_on_the_share_is_not_seen_before_a_temporary_file_that_an_outsider_finds_by_listing(lab):
+    """A process treats it as a compiler's driver does, and tells nobody its name. A child fills it, sets the flag and goes on."""
+    client, other = lab.client("client"), lab.client("other")
+    client.run(": >old; ls -l")
+    job = client.start(python("""import os, subprocess, tempfile
+print(tempfile.gettempdir()), input(), os.stat("old")
+subprocess.run(["sh", "-c", "printf result; : >done; read x"], stdout=tempfile.mkstemp()[0])"""),
+                       stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    temp = Path(job.read_line().strip())
+    client.link("--cut-down"), job.tell(), time.sleep(1)
+    is_early = "done" in os.listdir(other.mount) and not any(file.read_text() == "result" for file in temp.iterdir())
+    client.link("--heal"), job.tell(), job.finish()
+    assert not is_early
+
+
+@pytest.mark.parametrize("kind", ["pipe", "socket", "terminal"])
 def test_a_flag_on_the_share_is_not_seen_before_the_output_behind_it(lab, kind):
-    """Output to a terminal is overtaken."""
     client, other = lab.client("client"), lab.client("other")
     client.run(": >old; ls -l")
     reader, writer = {"pipe": os.pipe, "socket": lambda: [end.detach() for end in socket.socketpair()], "terminal": os.openpty}[kind]()

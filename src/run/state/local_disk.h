@@ -160,10 +160,12 @@ class Exposures {
 
 // A compiler's driver makes an empty file with mkstemp(), has its children fill and read it, and
 // removes it before it ends. Only they are told its name, so changes to the share may overtake it.
+// That ends as soon as its name may have got out, in output or on the share.
 // Files share slots, and one that has lost its slot counts as any other, which costs only time.
 struct ScratchFile {
   FileId id;
   pid_t maker;
+  Position made_at;
 };
 
 // A folder in which files, folders and links wait, without their names, until their creation is

@@ -35,8 +35,7 @@ void hold_write(Sink& sink, std::span<const char> bytes, Risk risk) {
     output.patch = {
         .verb = Verb::write, .offset = done, .length = part.size(), .data = output.data()};
     job().sinks.apply(output);
-    // What a terminal shows is always a little behind.
-    if (risk == Risk::none) actor().note_sure_output(output, S_ISCHR(sink.status.st_mode));
+    if (risk == Risk::none) actor().note_sure_output(output, false);
     if (risk != Risk::none) actor().antecedents.told = output.at;
     if (sink.bit) actor().antecedents.streamed.learn({output.at, sink.bit});
   }

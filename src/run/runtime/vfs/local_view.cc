@@ -37,11 +37,14 @@ bool are_all_hidden(Ino folder, std::span<const char> entries) REQUIRES_JOB_LOCK
 bool track_scratch_file(const LocalChange& change, const LocalView::File& file) REQUIRES_JOB_LOCK {
   ScratchFile& slot = job().local.scratch_slot_of(file.id);
   Process& me = process();
-  if (file.is_as_by_mkstemp) return slot = {file.id, me.pid}, me.scratch_files++, true;
+  if (file.is_as_by_mkstemp) return slot = {file.id, me.pid, change.at}, me.scratch_files++, true;
   if (slot.id != file.id) return false;
   const Process* maker = job().processes.find(slot.maker);
   const bool is_live = !file.is_new && maker && maker->state == Process::State::running;
-  if (is_live && maker != &me && change.mutation.changes_bytes()) return true;
+  const bool is_secret =
+      is_live && std::max({maker->antecedents.told, maker->last_public_step.load(),
+                           me.antecedents.told}) < slot.made_at;
+  if (is_secret && maker != &me && change.mutation.changes_bytes()) return true;
   slot = {};
   const bool is_cleared_up = is_live && maker == &me && change.mutation.verb == Verb::remove;
   if (is_cleared_up && me.scratch_files > 0) me.scratch_files--;
