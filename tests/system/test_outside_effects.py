@@ -325,7 +325,8 @@ def test_a_file_of_the_share_is_read_under_the_local_lock_that_protects_it(lab, 
 
 
 def test_a_change_does_not_wait_for_effects_that_it_has_not_heard_of(lab):
-    office, job, _ = run_ahead_of_cut_link(lab, """(echo x >$LOCAL/data; sleep 100) &
+    """The writer must not search the PATH. bash then asks for the times of its working folder, which puts the change after the effect."""
+    office, job, _ = run_ahead_of_cut_link(lab, """(echo x >$LOCAL/data; /bin/sleep 100) &
         sleep 0.1; : >independent; exec -a reached-the-end sleep 100""")
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
     await_rest(job)

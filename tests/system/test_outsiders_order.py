@@ -239,8 +239,7 @@ print("ready"), input(), os.mkdir("request"), print("{disk}" in open("/proc/self
     assert job.finish().output == "False\n"
 
 
-@pytest.mark.parametrize("look", ['os.path.exists("theirs")', '"theirs" in os.listdir(".")',
-                                  pytest.param('os.stat(".").st_mtime_ns != before', marks=pytest.mark.known_bug("order1", race=True))])
+@pytest.mark.parametrize("look", ['os.path.exists("theirs")', '"theirs" in os.listdir(".")', 'os.stat(".").st_mtime_ns != before'])
 def test_a_change_is_not_seen_before_a_local_effect_that_it_must_follow(lab, look):
     """A parent makes `mine` on local disk and then finds no `theirs` on the share, which its child makes a moment later. An
     outsider must not find `theirs` and no `mine`, though the child has not heard of that effect."""

@@ -37,16 +37,11 @@ bool had_better_wait(Process& me) REQUIRES_JOB_LOCK {
   return false;
 }
 
-// A folder's own times are left out when it gains or loses a name. bash asks for those of its
-// working folder at every search of the PATH, and each change there would wait for all its
-// siblings' effects.
 void follow_siblings_guesses(const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK {
   const auto& effects = job().effects_before_guesses;
   Position last = 0;
-  for_each_changed_fact(mutation, plan, [&](Key fact) {
-    if (fact != key_of(mutation.folder, Aspect::attributes))
-      last = std::max(last, effects[fact % std::size(effects)]);
-  });
+  for_each_changed_fact(
+      mutation, plan, [&](Key fact) { last = std::max(last, effects[fact % std::size(effects)]); });
   actor().antecedents.learn({.effect = last});
 }
 
