@@ -12,7 +12,7 @@ do the same, and so does `6784f15`.
 read, and backdates the job's change past it. A fresh fetch is reported, and has no such hole. The test bears this out, but
 it does not explain why all four findings were of `getxattr` and none of `stat`. So run `./dev history --trials litmus` after a fix.
 
-**Fix.** `Walk::answer()` fetches whenever a guess about the name or its attributes has failed. By reading, `Engine::want()` leaves a like hole, since it reports no fresh fetch of a folder's attributes.
+**Fix.** `Walk::answer()` fetches whenever a guess about the name or its attributes has failed. [A folder's attributes](fetched-folder-was-no-read.md) had a like hole.
 
 **Cost.** One more round trip on the mount for the first look at a file that has changed within the last one.
 

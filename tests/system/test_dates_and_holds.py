@@ -153,6 +153,8 @@ LOOKS = {  # how a file is given a number, and one call that reads it
     "getxattr": ("setfattr -n user.number -v {} file", "os.getxattr('file', 'user.number')"),
     "stat": ("truncate -s {} file", "os.stat('file').st_size"),
     "read": ("echo {} >file", "os.read(os.open('file', os.O_RDONLY), 1)"),
+    "a folder's time": ("mkdir -p folder; touch -d @{} folder", "os.stat('folder').st_mtime"),
+    "the working folder's time": ("touch -d @{} .", "os.stat('.').st_mtime"),
 }
 
 

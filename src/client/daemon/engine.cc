@@ -72,11 +72,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
 // A fresh answer is a read that no guess will tell the sequencer of, and it may come from another
 // server. So the sequencer is told at the same time, and the program waits for both replies.
 void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
-  Inode inode;
-  const bool is_folders_attributes = want.kind == Want::Kind::inode &&
-                                     cache_.view().find_inode(want.ino, inode) && inode.is_folder();
-  if (!want.fresh || is_folders_attributes)
-    return demand_fetcher_.want(std::move(want), std::move(done));
+  if (!want.fresh) return demand_fetcher_.want(std::move(want), std::move(done));
 
   struct Both {
     Want want;
@@ -97,7 +93,10 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
     }
     demand_fetcher_.want(std::move(both->want), std::move(both->done));
   };
-  const PastRead read{want.ino, want.kind == Want::Kind::name ? want.name : "", ReportReads::kNow};
+  PastRead read{want.ino, want.kind == Want::Kind::name ? want.name : "", ReportReads::kNow};
+  if (Inode inode; want.kind == Want::Kind::inode && cache_.view().find_inode(want.ino, inode) &&
+                   inode.is_folder())
+    read.name = PastRead::kStatus;
   fetcher_.fetch({ReportReads{{read}, job}},
                  [one_done](Fetcher::Outcome& outcome) { one_done(outcome.error); });
   demand_fetcher_.want(std::move(want), one_done);

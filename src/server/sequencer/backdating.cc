@@ -28,6 +28,11 @@ void Backdating::note_lock(Ino ino) {
   if (uses_) uses_->flush();
 }
 
+void Backdating::note_stat_of_folder(Ino folder, StreamId reader) {
+  note(Use::status, folder, {}, reader);
+  if (uses_) uses_->flush();
+}
+
 void Backdating::note_tree(Ino top) {
   note(Use::tree, top, {}, StreamId{});
   if (uses_) uses_->flush();

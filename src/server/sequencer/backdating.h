@@ -33,6 +33,8 @@ class Backdating {
   std::optional<Date> now() const { return uses_ ? std::optional(now_) : std::nullopt; }
   // Outside any batch, somebody has tested the file's locks, or has lost one.
   void note_lock(Ino ino);
+  // Somebody is given the folder's attributes, with no guess.
+  void note_stat_of_folder(Ino folder, StreamId reader);
   // Somebody reads the inode and all below it, with no guess: an export, a clone or a snapshot.
   void note_tree(Ino top);
   // The batch's job counts on its guesses until their hold is over, so they count as used till

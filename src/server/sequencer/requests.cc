@@ -104,6 +104,10 @@ void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& re
     // paused. Whoever has changed those facts since must not now fetch the state before that batch.
     return state_.depend_on(last_written());
   }
+  if (name == PastRead::kStatus && facts) {
+    backdating_.note_stat_of_folder(ino, reader);
+    return tell_of(state_, caller, {Aspect::attributes, ino}, *facts);
+  }
   if (!name.empty() && !caller.user.may(X_OK, row->inode)) return;
   timestamps_.note_reported_read(*row, name, time, reader);
   if (!facts) return;
@@ -111,7 +115,9 @@ void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& re
   const NameRow* const found =
       name.empty() || name.size() > kMaxName ? nullptr : state_.find(name_key(ino, name));
   const InodeRow* const child = found ? state_.find(found->ino) : nullptr;
-  if (child && !child->inode.is_folder()) timestamps_.note_reported_read(*child, {}, time, reader);
+  if (!child) return;
+  child->inode.is_folder() ? backdating_.note_stat_of_folder(child->inode.ino, reader)
+                           : timestamps_.note_reported_read(*child, {}, time, reader);
 }
 
 Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& test) {
