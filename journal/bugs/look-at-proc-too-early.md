@@ -9,10 +9,11 @@ had no request even afterwards.
 
 **Fix.** The parts that tell what outsiders have done are a zone of their own, in which a look waits until its process is committed, by
 path or through a descriptor: outsiders' processes, locks, sockets, System V objects, devices, and the members of a cgroup.
-The table of mounts and the machine's settings (`/proc/sys`, `/sys/kernel`, a cgroup's limits) are **still unordered**. Libraries read
-them as nearly every program starts, so each process of a build would wait.
+So do the table of mounts, cgroups, and the machine's settings. Libraries read a few of those as nearly every program starts, such as
+`/proc/filesystems`, and each process of a build would wait. Those are logged like other looks, with a digest of their text (`Zone::setting`).
 
-**Cost.** A round trip for such a look after a guess.
+**Cost.** A round trip for such a look after a guess. A JVM, or whatever else reads its cgroup's limits, pays that as it starts. So do coreutils in a container
+whose kernel has SELinux, where they read the mounts.
 
 **Test.** `test_a_look_at_proc_follows_the_change_before_it` and the test after it, in `tests/system/test_outsiders_order.py`.
-What is left has an expected failure, `test_a_look_at_the_table_of_mounts_follows_the_change_before_it`.
+Also `test_a_look_at_the_table_of_mounts_...` and the test after it.

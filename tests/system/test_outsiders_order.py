@@ -224,19 +224,31 @@ print("ready"), input(), os.mkdir("mine"), print(theirs[:].decode())"""))
     assert job.finish().output == "A\n"
 
 
-@pytest.mark.known_bug("k13", race=True)
-def test_a_look_at_the_table_of_mounts_follows_the_change_before_it(lab):
+@pytest.mark.parametrize("table", ["/proc/self/mounts", "/proc/mounts", "/proc/self/mountinfo"])
+def test_a_look_at_the_table_of_mounts_follows_the_change_before_it(lab, table):
     """A job leaves a request on the share and then looks for a disk. That has been unmounted, and the share had no request even
-    afterwards, so the job must find it gone. It does not wait before that look."""
+    afterwards, so the job must find it gone."""
     client, other, disk, order = lab.client("client"), lab.client("other"), lab.scratch / "disk", lab.scratch / "order"
     disk.mkdir(), os.mkfifo(order)
     prepare = f"mount -t tmpfs disk {disk}; mount --make-rshared /; (read x <{order}; umount {disk}; echo >{order}) >/dev/null & :"
     job = job_with_mounts_of_its_own(lab, client, prepare, python(f"""import os
-print("ready"), input(), os.mkdir("request"), print("{disk}" in open("/proc/self/mounts").read())"""))
+print("ready"), input(), os.mkdir("request"), print("{disk}" in open("{table}").read())"""))
     order.write_text("\n"), order.read_text()
     assert other.plain("[ -e request ] || echo none").output == "none\n"
     client.link("--heal")
     assert job.finish().output == "False\n"
+
+
+@pytest.mark.parametrize("setting", ["/proc/filesystems", "/sys/devices/system/cpu/online", "/proc/sys/kernel/pid_max"])
+def test_a_look_at_a_setting_of_the_machine_follows_the_change_before_it(lab, setting):
+    """A plain file stands in for it, since the test must not change the machine."""
+    client, other, text = lab.client("client"), lab.client("other"), lab.scratch / "text"
+    text.write_text("0")
+    job = job_with_mounts_of_its_own(lab, client, f"mount --bind {text} {setting}", python(f"""import os
+print("ready"), input(), os.mkdir("mine"), print(open("{setting}").read())"""))
+    assert other.plain(f"printf 1 1<>{text}; [ -e mine ] || echo first").output == "first\n"
+    client.link("--heal")
+    assert job.finish().output == "1\n"
 
 
 @pytest.mark.parametrize("look", ['os.path.exists("theirs")', '"theirs" in os.listdir(".")', 'os.stat(".").st_mtime_ns != before'])

@@ -31,8 +31,11 @@ enum class Zone : uint8_t {
   // /proc and /sys. What they show is a measurement of the machine, like the time of day, and could
   // not be repeated.
   kernel,
-  // The parts of those that tell what outsiders have done: their processes, locks, sockets and
-  // devices. A look there waits until its process is committed.
+  // The few settings there that libraries read as nearly every program starts. A look is repeated
+  // by reading the text again.
+  setting,
+  // The parts that tell what outsiders have done: their processes, locks, sockets and devices, the
+  // mounts, and all other settings. A look there waits until its process is committed.
   live,
   // Only the job, as in its $TMPDIR. Nothing needs confirming.
   own,
@@ -40,7 +43,7 @@ enum class Zone : uint8_t {
   declared,
 };
 
-constexpr bool is_kernels(Zone zone) { return zone == Zone::kernel || zone == Zone::live; }
+constexpr bool is_kernels(Zone zone) { return zone >= Zone::kernel && zone <= Zone::live; }
 
 inline bool is_own_or_declared(Zone zone) { return zone >= Zone::own; }
 

@@ -23,9 +23,20 @@ Look Look::of(const struct stat& status, uint8_t parts) {
           .parts = parts};
 }
 
+Look Look::of_text(const char* path) {
+  const long fd = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
+  Key digest = 0;
+  long got = fd;
+  for (char piece[512]; fd >= 0 && (got = sys(SYS_read, fd, piece, sizeof piece)) > 0;)
+    digest = key_of(Ino{digest}, std::string_view(piece, got));
+  if (fd >= 0) sys(SYS_close, fd);
+  return {.size = static_cast<off_t>(digest), .parts = got < 0 ? kUnrepeatable : kText};
+}
+
 bool Look::is_borne_out_by(const Look& now) const {
   if (parts & kUnrepeatable || error != now.error) return false;
   if (error != 0) return true;
+  if (parts & kText) return now.parts & kText && size == now.size;
   return id == now.id && (mode & S_IFMT) == (now.mode & S_IFMT) &&
          (!(parts & kAccess) || std::tie(mode, uid, gid) == std::tie(now.mode, now.uid, now.gid)) &&
          (!(parts & kContent) || (size == now.size && modified == now.modified)) &&

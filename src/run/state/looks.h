@@ -45,9 +45,11 @@ struct Look {
     kContent = 1 << 1,       // size and modified
     kChanged = 1 << 2,       // changed
     kUnrepeatable = 1 << 3,  // nothing could show that it still holds
+    kText = 1 << 4,          // it is of a setting, and `size` is a digest of its text
   };
 
   static Look of(const struct stat& status, uint8_t parts);
+  static Look of_text(const char* path);
   // Whether `now`, which has every part, agrees with this.
   bool is_borne_out_by(const Look& now) const;
   static size_t bytes_for(size_t path) { return (sizeof(Look) + path + 7) & ~size_t{7}; }

@@ -215,6 +215,14 @@ bool needs_entry(const Descriptor& file) {
   return log_by_descriptor(Look::of(target.status, parts_of_content(target)), target);
 }
 
+[[gnu::noinline]] long log_setting(int fd) {
+  Target target;
+  AHEAD_PASS(find_descriptor(fd, target));
+  Path link;
+  set_path_by_descriptor(link, fd);
+  return log_by_descriptor(Look::of_text(link.c_str()), target);
+}
+
 }  // namespace
 
 long note_look_at_name(Target& target, long error) {
@@ -251,6 +259,8 @@ long await_live_look(Zone zone) {
 
 long note_look_through(int fd) {
   AHEAD_PASS(await_live_look(descriptor(fd).zone));
+  if (descriptor(fd).zone == Zone::setting && begin_look() && !is_covered(descriptor(fd)))
+    return log_setting(fd);
   if (needs_entry(descriptor(fd))) AHEAD_PASS(log_open_file(fd));
   return await_made_writes(descriptor(fd).id);
 }

@@ -28,19 +28,16 @@ bool is_below_any(std::string_view folder, const Path& roots) {
   return false;
 }
 
-bool is_live(std::string_view folder) {
-  if (folder.starts_with("/proc/") && folder[6] >= '1' && folder[6] <= '9') return true;
-  if (is_below(folder, "/sys/devices/system")) return false;  // libc counts processors there
-  for (const char* live : {"/proc/sysvipc", "/sys/block", "/sys/bus", "/sys/class", "/sys/dev",
-                           "/sys/devices", "/sys/module"}) {
-    if (is_below(folder, live)) return true;
+Zone kernels_zone_of(std::string_view folder) {
+  if (folder.starts_with("/proc/") && folder[6] >= '1' && folder[6] <= '9') return Zone::live;
+  if (is_below(folder, "/proc"))
+    return is_below(folder, "/proc/sys") || is_below(folder, "/proc/sysvipc") ? Zone::live
+                                                                              : Zone::kernel;
+  // libc counts processors, allocators ask about huge pages, and coreutils look for SELinux.
+  for (const char* settings : {"/sys/devices/system", "/sys/kernel/mm", "/sys/fs/selinux"}) {
+    if (is_below(folder, settings)) return Zone::setting;
   }
-  return false;
-}
-
-bool tells_members_of_cgroup(std::string_view name) {
-  return name == "cgroup.procs" || name == "cgroup.threads" || name == "cgroup.events" ||
-         name == "tasks";
+  return folder == "/sys" || folder == "/sys/fs" ? Zone::kernel : Zone::live;
 }
 
 // `folder` is absolute, and has neither links nor dots.
@@ -48,8 +45,7 @@ Zone zone_of(std::string_view folder) {
   if (is_below_any(folder, job().settings.own_folders)) return Zone::own;
   if (is_below_any(folder, job().settings.declared_folders)) return Zone::declared;
   if (is_below(folder, "/dev/shm")) return Zone::outside;
-  if (is_below(folder, "/proc") || is_below(folder, "/sys"))
-    return is_live(folder) ? Zone::live : Zone::kernel;
+  if (is_below(folder, "/proc") || is_below(folder, "/sys")) return kernels_zone_of(folder);
   for (const char* system : {"/usr", "/etc", "/dev", "/lib", "/lib64", "/bin", "/sbin"}) {
     if (is_below(folder, system)) return Zone::system;
   }
@@ -269,8 +265,6 @@ long Walk::examine() {
 
 long Walk::finish_on_disk(long result) {
   AHEAD_PASS(claim_if_declared(target_.zone));
-  if (target_.zone == Zone::kernel && tells_members_of_cgroup(target_.name))
-    target_.zone = Zone::live;
   if (target_.zone == Zone::live && !is_committed()) {
     AHEAD_PASS(await_live_look(target_.zone));
     result = examine();

@@ -3,6 +3,29 @@
 #include "run/runtime/vfs/walk.h"
 
 namespace ahead::run {
+namespace {
+
+// Of a name in the folder of one of the job's processes.
+bool is_set_by_outsiders(std::string_view name) {
+  return name == "net" || name == "cgroup" || name.starts_with("mount");
+}
+
+// Of a path in /proc that is not a process's.
+Zone zone_in_proc(std::string_view path) {
+  for (const char* setting : {"/proc/filesystems", "/proc/sys/crypto/fips_enabled",
+                              "/proc/sys/kernel/ngroups_max", "/proc/sys/vm/overcommit_memory"}) {
+    if (path == setting) return Zone::setting;
+  }
+  path.remove_prefix(sizeof "/proc");
+  const std::string_view name = next_name(path);
+  for (const char* live : {"cgroups", "devices", "keys", "locks", "modules", "mounts", "net",
+                           "partitions", "swaps", "sys", "sysvipc"}) {
+    if (name == live) return Zone::live;
+  }
+  return Zone::kernel;
+}
+
+}  // namespace
 
 long Walk::leave_to_kernel() {
   AHEAD_PASS(await_live_look(target_.zone));
@@ -24,7 +47,7 @@ long Walk::in_own_proc(std::string_view path) {
   const int fd = static_cast<int>(std::clamp<int64_t>(number, -1, kMaxDescriptors));
   if (fd == kMaxDescriptors || is_hidden(fd)) return -ENOENT;
 
-  if (name == "net") target_.zone = Zone::live;
+  if (is_set_by_outsiders(name)) target_.zone = Zone::live;
   if (path.empty() && !follow_) {
     if (name == "cwd") target_.own_link = OwnLink::cwd;
     if (name == "exe") target_.own_link = OwnLink::executable;
@@ -73,8 +96,9 @@ long Walk::in_proc() {
     return in_own_proc(path);
   }
   const uint64_t pid = parse_decimal(who).value_or(0);
-  if (who == "locks" || who == "net" || who == "sysvipc") target_.zone = Zone::live;
-  if (pid == 0 || pid > INT32_MAX) return leave_to_kernel();
+  if (pid == 0 || pid > INT32_MAX) return target_.zone = zone_in_proc(rest_), leave_to_kernel();
+  if (std::string_view inside = path; is_set_by_outsiders(next_name(inside)))
+    target_.zone = Zone::live;
   Path real;
   if (const JobLock lock; !job().processes.find(static_cast<pid_t>(pid)) &&
                           !job().processes.find_real(static_cast<pid_t>(pid)))

@@ -54,7 +54,9 @@ const LookRepeater::Entry* LookRepeater::repeat(Position anchor) {
   if (anchored == entries_.end()) return nullptr;
   for (const Entry& entry : anchored->second) {
     const auto [answer, is_new] = answers_.try_emplace(entry.path);
-    if (struct stat status; is_new) {
+    if (struct stat status; is_new && entry.look.parts & Look::kText) {
+      answer->second = Look::of_text(entry.path.c_str());
+    } else if (is_new) {
       answer->second = ::lstat(entry.path.c_str(), &status) == 0
                            ? Look::of(status, 0)
                            : Look{.error = static_cast<uint8_t>(errno)};
