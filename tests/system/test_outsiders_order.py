@@ -210,9 +210,8 @@ def job_with_mounts_of_its_own(lab, client, prepare, script):
 
 
 @pytest.mark.parametrize("is_installed", [False, True])
-@pytest.mark.known_bug("k2", controls=["False"], race=True)
 def test_a_load_from_a_mapped_installed_file_follows_the_change_before_it(lab, is_installed):
-    """Each side raises its flag and then looks at the other's. A read-only mapping of a file in the system's folders is not waited for."""
+    """Each side raises its flag and then looks at the other's."""
     client, other, flag = lab.client("client"), lab.client("other"), lab.scratch / "installed/flag"
     flag.parent.mkdir(), flag.write_text("-")
     place = "/usr/local" if is_installed else flag.parent

@@ -84,6 +84,13 @@ struct LookBlock {
   std::atomic<uint32_t> used = 0;
 };
 
+// An installed file that some process has mapped shared and read-only, as a JVM does its modules.
+// That process may load from it at any moment, so each of its calls ends with this look.
+struct MappedFile {
+  Look look;
+  char path[200];
+};
+
 class Looks {
  public:
   // Afterwards the process's block has room for a look at a path of that length.
@@ -104,6 +111,8 @@ class Looks {
   // A batch has been begun.
   void date_open_batch() REQUIRES_JOB_LOCK;
 
+  MappedFile mapped_files[32];  // added under the job's lock, and never changed
+  uint32_t mapped_file_count;
   RemoteClock sequencer_clock;  // guarded by the job's lock, as are the next two
   bool dates_batches;
   Date open_date;

@@ -103,9 +103,11 @@ struct SpawnInheritedState : ExecPersistentState {
   bool leaves_at_exec;             // see kInsideJobCall
   MappingTable* mappings;          // null until it has one: see mm/table.h
   MappingTable* parents_mappings;  // in a vfork child
-  bool shares_memory;    // it has a mapping that is guarded (mm/access.h), or real and of the share
-  bool sees_outsiders;   // through a shared mapping that is not guarded
-  bool has_held_output;  // to a stream that the job inherited
+  bool shares_memory;   // it has a mapping that is guarded (mm/access.h), or real and of the share
+  bool sees_outsiders;  // through a shared mapping that is not guarded
+  uint32_t logged_mappings;  // see Mapping::logged_as
+  Position loads_logged_at;  // the anchor of their last looks
+  bool has_held_output;      // to a stream that the job inherited
   size_t timer_count;
   size_t interest_count;
   uint32_t epoll_sets;

@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/vfs/local.h"
 
 namespace ahead::run {
 namespace {
@@ -315,7 +316,9 @@ void open_shared_memory() {
 // The program's next store could tell others of its last call, before that call's output has left.
 // And its next load could be of a counter whose lock it has only guessed to be free.
 void settle_shared_memory() {
-  if ((program().has_system_v_memory || program().sees_outsiders) && !is_committed())
+  const bool has_unordered_loads = program().has_system_v_memory || program().sees_outsiders ||
+                                   (program().logged_mappings && !log_loads());
+  if (has_unordered_loads && !is_committed())
     retry_on_restart([] { return wait_until_committed("shared memory"); });
   if (!program().mappings || !program().shares_memory) return;
   if (mapping_summary().has_closed && (cannot_fault() || holds_robust_mutex(thread())))

@@ -83,12 +83,14 @@ void MappingTable::summarise() {
   using enum Mapping::State;
   summary = {};
   program().sees_outsiders = false;
+  program().logged_mappings = 0, program().loads_logged_at = 0;
   for (const Mapping& one : all()) {
     summary.has_leases |= one.state == leased;
     summary.has_shared_copies |= one.state == copy && one.is_shared;
     summary.has_real_share_files |= one.state == real && one.is_of_share();
     summary.has_real_local_files |= one.state == real && one.is_of_local_file();
     program().sees_outsiders |= !one.is_guarded() && one.shows_outsiders();
+    program().logged_mappings |= one.logged_as;
     if (!one.is_guarded()) continue;
     summary.is_guarded = true;
     summary.shows_stores |= one.shows_stores() && one.access == Access::write;

@@ -53,6 +53,7 @@ struct Mapping {
   bool is_being_lowered = false;    // between the two passes of lower_access()
   bool made_its_file = false;       // its descriptor came from the open() that created the file
   bool may_change_outside = false;  // its file, which is not of the share
+  uint32_t logged_as = 0;           // otherwise perhaps a bit, for one of Looks::mapped_files
   bool dont_fork = false, wipe_on_fork = false;
   int protection = 0;             // as the program has set it
   Access access = Access::write;  // as far as the runtime allows it just now

@@ -332,10 +332,12 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
     mapping.id = file.id, mapping.made_its_file = file.was_created;
   }
   if (file.is_ours()) mapping.may_write = file.may_write();
-  // Installed files, such as the gconv cache that libc maps, are replaced and never stored to.
-  const bool is_steady = file.kind == Kind::local && !mapping.may_write &&
-                         (file.zone == Zone::system || is_private(file));
-  mapping.may_change_outside = !mapping.is_of_share() && !is_steady;
+  const bool only_loads = file.kind == Kind::local && !mapping.may_write;
+  const std::optional<uint32_t> logged =
+      only_loads && is_shared && file.zone == Zone::system ? plan_to_log_loads(fd) : std::nullopt;
+  mapping.logged_as = logged.value_or(0);
+  mapping.may_change_outside =
+      !mapping.is_of_share() && !logged && !(only_loads && is_private(file));
   const bool has_held_writes =
       file.kind == Kind::local && !file.is_folder && job().sinks.might_have(file.id);
   return is_shared || mapping.is_of_share() || has_held_writes ? map_and_track(call, mapping, fd)

@@ -113,6 +113,11 @@ long note_look_at_content(Target& target);
 // Before an open file is read or mapped, and before an open folder is listed.
 long note_look_through(int fd);
 long note_listing(int fd);
+// For a read-only shared mapping of an installed file. Gives its Mapping::logged_as, or nothing if
+// its process must wait instead.
+std::optional<uint32_t> plan_to_log_loads(int fd);
+// As a program that has such mappings is about to run again. False if it must wait instead.
+bool log_loads();
 // Comes before a look. One in Zone::live could not be repeated, so it must not be made early.
 long await_live_look(Zone zone);
 

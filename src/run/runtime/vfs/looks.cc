@@ -1,4 +1,6 @@
 // A process's part in keeping its looks at local disk in order, which run/state/looks.h explains.
+#include <bit>
+
 #include "run/runtime/vfs/local.h"
 
 namespace ahead::run {
@@ -263,6 +265,44 @@ long note_look_through(int fd) {
     return log_setting(fd);
   if (needs_entry(descriptor(fd))) AHEAD_PASS(log_open_file(fd));
   return await_made_writes(descriptor(fd).id);
+}
+
+std::optional<uint32_t> plan_to_log_loads(int fd) {
+  Path path;
+  struct stat status;
+  if (path_of_open_file(fd, path) < 0 || path.length >= sizeof(MappedFile::path) ||
+      sys(SYS_fstat, fd, &status) < 0 || !S_ISREG(status.st_mode) || has_just_changed(status))
+    return std::nullopt;
+  // libc maps this in every program that has a locale, and iconvconfig replaces it as a whole.
+  if (path.text().ends_with("/gconv/gconv-modules.cache")) return 0;
+  const Look look = Look::of(status, Look::kContent | Look::kChanged);
+  const JobLock lock;
+  Looks& looks = job().looks;
+  for (uint32_t i = 0; i < std::size(looks.mapped_files); i++) {
+    MappedFile& file = looks.mapped_files[i];
+    if (i == looks.mapped_file_count) {
+      file.look = look, path.text().copy(file.path, path.length);
+      looks.mapped_file_count++;
+    }
+    if (file.look.is_borne_out_by(look)) return 1u << i;
+  }
+  return std::nullopt;
+}
+
+// The call is over, so it is too late for a checkpoint, and hence for a check.
+bool log_loads() {
+  if (!begin_look()) return true;
+  const Process& me = actor();
+  if (me.last_undated(false) || me.last_untold()) return false;
+  const Anchor anchor = me.anchor;
+  if (anchor.at <= job().journal.confirmed || anchor.at == program().loads_logged_at) return true;
+  for (uint32_t left = program().logged_mappings; left; left &= left - 1) {
+    const MappedFile& file = job().looks.mapped_files[std::countr_zero(left)];
+    Look look = file.look;
+    look.anchor = anchor;
+    if (add_to_log(look, file.path) < 0) return false;
+  }
+  return program().loads_logged_at = anchor.at, true;
 }
 
 long note_listing(int fd) {
