@@ -75,13 +75,7 @@ The first version left out `/proc` and `/sys`, loads from a shared mapping, a fo
 the job. Each was a wrong answer, and [the notes on bugs](bugs) say how it was closed. [The deviations](../docs/system-calls.md#local-files) list
 what is still not ordered.
 
-The argument needs all of these. Whoever adds a way to read or to look must say which covers it.
-
-1. Every read of the share is known to its sequencer before a change to that fact is judged: as a guess, a lease, a hold or a report.
-2. Every look outside the share that follows an unconfirmed step is logged and can be repeated, or else waits. A load is a look.
-3. A date is never later than its step, and a step with no date has its later looks checked.
-4. A guess that follows a local effect stays true until that effect is made, against other jobs by a hold or a recheck, and against its own job by a barrier.
-5. Only the end of a hold or a lease rests on the client's clock, and neither is used if that clock may stand still.
+[docs/dates-and-holds.md](../docs/dates-and-holds.md) lists what the argument needs.
 
 ## A convoy of rechecks
 

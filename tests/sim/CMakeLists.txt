@@ -25,6 +25,10 @@ ahead_simulator(snapshots servers/consensus.cc servers/model.cc servers/server.c
 target_link_libraries(simulate-snapshots ahead_client ahead_server)
 target_link_options(simulate-snapshots PRIVATE LINKER:--as-needed)
 
+ahead_simulator(dates servers/consensus.cc servers/model.cc servers/server.cc)
+target_link_libraries(simulate-dates ahead_client ahead_server)
+target_link_options(simulate-dates PRIVATE LINKER:--as-needed)
+
 # All of src/run is compiled again, over the simulated kernel. job/seams.cc stands in for the
 # runtime's own libc and assertions, and for the view of the cache.
 set(src ${CMAKE_SOURCE_DIR}/src)

@@ -29,6 +29,8 @@ def totals(output):
                       "batches sent back for a silent volume", "outages of a whole group", "presentations of handles"]),
     ("snapshots", 200, ["snapshots deleted", "guesses about snapshots passed", "guesses about snapshots failed",
                         "copies from snapshots", "changes over a quota", "server crashes"]),
+    ("dates", 200, ["late batches", "dates that were too early", "looks that had changed", "holds relied on", "holds that ran out",
+                    "server crashes"]),
     ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused",
                   "writes merged", "signals taken", "writes to a broken pipe",
                   "writes that local disk had no room for", "writes that the servers refused",
@@ -39,7 +41,7 @@ def test_hundreds_of_seeds(name, seeds, exercised):
     assert [what for what in exercised if not counts.get(what)] == []
 
 
-@pytest.mark.parametrize("name", ["servers", "volumes", "snapshots", "job"])
+@pytest.mark.parametrize("name", ["servers", "volumes", "snapshots", "dates", "job"])
 def test_a_seed_replays(name):
     assert simulate(name, 1, 20) == simulate(name, 1, 20, 3)
     assert simulate(name, 7) == simulate(name, 7) != simulate(name, 8)
@@ -50,6 +52,13 @@ def test_a_planted_ordering_bug_is_caught(bug, finding):
     done = subprocess.run([BIN.parent / "tests/simulate-volumes", "1", "30"], env={**os.environ, "SIMULATE": bug},
                           capture_output=True, text=True)
     assert done.returncode == 1 and finding in done.stdout
+
+
+@pytest.mark.parametrize("rule", ["dates", "dates-are-early", "repeats", "holds", "checks"])
+def test_a_job_that_breaks_a_rule_of_dates_and_holds_is_caught(rule):
+    done = subprocess.run([BIN.parent / "tests/simulate-dates", "1", "300"], env={**os.environ, "SIMULATE": rule},
+                          capture_output=True, text=True)
+    assert done.returncode == 1 and "no order explains" in done.stdout
 
 
 def test_no_seed_lets_a_client_read_stale_under_a_lease():

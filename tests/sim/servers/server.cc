@@ -19,6 +19,10 @@ Server::Server(Log& log, LogWitness& history, Place place)
   keep_ticking();
 }
 
+bool Server::needs_clock() const {
+  return place_.send_to_volume || place_.keeps_dates || with_leases();
+}
+
 void Server::keep_ticking() {
   tick_due_ = true;
   wake();
@@ -62,7 +66,7 @@ void Server::lead(Epoch epoch, Position last) {
                          .send_to_volume = std::bind_front(place_.send_to_volume, std::ref(*this))},
       store_, log_, counters_);
   if (with_leases()) sequencer_->raise_version(kNewestVersion);
-  if (place_.send_to_volume || with_leases()) sequencer_->take_office(moment(now()));
+  if (needs_clock()) sequencer_->take_office(moment(now()));
   scheduler_.emplace(std::bind_front(&Server::run_job, this));
 }
 
@@ -199,7 +203,8 @@ void Server::enqueue(Guest& guest, std::optional<ToServer> message) {
 }
 
 void Server::work() {
-  if (place_.send_to_volume || with_leases()) sequencer_->set_clock(moment(now()));
+  if (needs_clock()) sequencer_->set_clock(moment(now()));
+  if (place_.keeps_dates) sequencer_->set_time_of_day(now());
   for (const Event& errand : std::exchange(errands_, {})) errand();
   sequencer_->saved(store_.applied());
   if (percent(applying_percent_)) sequencer_->committed(store_.applied());

@@ -16,12 +16,13 @@ inline const Hash kShareSecret = hash_chunk("the secret of the share");
 // server/sequencer/thread/sequencer_thread.cc do, but without threads.
 class Server final : private LogListener {
  public:
-  // Only for a share of several volumes.
+  // All but the last are only for a share of several volumes.
   struct Place {
     VolumeId volume{};
     Time orphan_grace = kOrphanGrace;
     // Carries a message to that volume's sequencer, and gives back what comes of it to hear().
     std::function<void(Server&, VolumeId, FromVolume)> send_to_volume;
+    bool keeps_dates = false;  // the sequencer is told the time of day, and so can backdate
   };
 
   Server(Log& log, LogWitness& history) : Server(log, history, Place()) {}
@@ -71,6 +72,7 @@ class Server final : private LogListener {
   void visit(Scheduler::Queue& queue);
   void run_job(Scheduler::Queue& queue, ContentJob& job, bool is_large);
   void keep_ticking();
+  bool needs_clock() const;
 
   Log& log_;
   LogWitness& history_;

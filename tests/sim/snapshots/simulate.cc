@@ -1,9 +1,8 @@
 // Users change a small tree, guess about its snapshots and copy from them, while an administrator
 // takes and deletes snapshots and changes a quota. The servers and their faults are those of
 // simulate-servers.
-#include "client/link/session.h"
 #include "sim/servers/consensus.h"
-#include "sim/servers/server.h"
+#include "sim/servers/plain_client.h"
 #include "sim/snapshots/judge.h"
 #include "wire/protocol/xattrs.h"
 
@@ -14,58 +13,21 @@ using Taken = SnapshotJudge::Taken;
 
 constexpr std::string_view kNames[] = {"a", "b", "c", "d", "e"};
 
-// A real Session, whose number is also its uid. So the one with number 0 is the administrator.
-class User {
+// The one with number 0 is the administrator.
+class User : public PlainClient {
  public:
   User(uint64_t uid, std::deque<Server>& servers, SnapshotJudge& judge, Time calm)
-      : uid_(uid),
-        servers_(servers),
-        judge_(judge),
-        session_([this](std::string message, Lane lane) {
-          wires_.back().up.send(std::move(message), lane);
-        }) {
-    keep_doing(150 * kMillisecond, [this] { keep_alive(); });
-    keep_doing((uid == 0 ? 200 : 20) * kMillisecond, [this, calm] {
-      if (now() < calm && session_.open_batches() + session_.open_requests() < 4)
-        uid_ == 0 ? administer() : work();
+      : PlainClient(uid, servers, one_of({kMillisecond / 4, 5 * kMillisecond})), judge_(judge) {
+    keep_doing((uid == 0 ? 200 : 20) * kMillisecond, [this, uid, calm] {
+      if (now() < calm && session.open_batches() + session.open_requests() < 4)
+        uid == 0 ? administer() : work();
     });
   }
 
-  void hang_up() {
-    if (!std::exchange(connected_, false)) return;
-    if (percent(50)) wires_.back().up.close();
-    welcomed_ = false;
-    session_.disconnected();
-  }
-  bool finished() const { return welcomed_ && !session_.waiting(); }
-
  private:
-  void keep_alive() {
-    if (now() - heard_ > 600 * kMillisecond) hang_up();
-    if (welcomed_) wires_.back().up.send(encode(ToServer{Ping{}}));
-    if (std::exchange(connected_, true)) return;
-    Server* server = &one_of(servers_);
-    for (int tries = 0; tries < 4 && !server->leads(); tries++) server = &one_of(servers_);
-    Wire& wire = wires_.emplace_back(latency_);
-    server->accept(wire);
-    wire.down.on_message = [this, &wire](const std::string& bytes) {
-      if (connected_ && &wire == &wires_.back()) receive(decode<ToClient>(bytes).value());
-    };
-    wire.up.send(encode(ToServer{Hello{.session = SessionId{uid_}, .connection = wires_.size()}}));
-    heard_ = now();
-  }
-
-  void receive(ToClient message) {
-    heard_ = now();
-    if (std::holds_alternative<Refusal>(message)) hang_up();
-    if (std::holds_alternative<Welcome>(message)) welcomed_ = true, session_.connected();
-    if (auto* judgement = std::get_if<Judgement>(&message)) session_.receive(std::move(*judgement));
-    if (auto* reply = std::get_if<Reply>(&message)) session_.receive(std::move(*reply));
-  }
-
   void ask(
       Request::Question question, Event done = [] {}) {
-    session_.ask({.question = std::move(question)}, [done = std::move(done)](const Reply& reply) {
+    session.ask({.question = std::move(question)}, [done = std::move(done)](const Reply& reply) {
       expect(reply.error == 0, "an order was refused: ", reply.error);
       done();
     });
@@ -101,9 +63,9 @@ class User {
 
   void work() {
     if (next_number_ == 0) {
-      if (session_.waiting()) return;
-      return session_.ask({.question = LeaseInos{}},
-                          [this](const Reply& reply) { next_number_ = uint64_t(*reply.lease); });
+      if (session.waiting()) return;
+      return session.ask({.question = LeaseInos{}},
+                         [this](const Reply& reply) { next_number_ = uint64_t(*reply.lease); });
     }
     if (Taken* const snapshot = percent(40) ? some_snapshot() : nullptr) return use(*snapshot);
     // So that the sequencer has in its cache, as absent, what the next snapshot will hold.
@@ -193,41 +155,25 @@ class User {
     StepWriter steps;
     steps.add(step);
     const StreamId stream{next_number_++};
-    session_.submit({stream, 1, 0, std::move(steps).finish()},
-                    [done = std::move(done)](const Batch&, const Result<Judgement>& judged) {
-                      expect(bool(judged), "a batch was given up");
-                      done(judged->verdict);
-                    });
-    session_.end_stream(stream);
+    session.submit({stream, 1, 0, std::move(steps).finish()},
+                   [done = std::move(done)](const Batch&, const Result<Judgement>& judged) {
+                     expect(bool(judged), "a batch was given up");
+                     done(judged->verdict);
+                   });
+    session.end_stream(stream);
   }
 
-  const uint64_t uid_;
-  std::deque<Server>& servers_;
   SnapshotJudge& judge_;
-  const Time latency_ = one_of({kMillisecond / 4, 5 * kMillisecond});
-  client::Session session_;
-  std::deque<Wire> wires_;  // the last is the current one
-  bool connected_ = false, welcomed_ = false;
-  Time heard_ = 0;
   uint64_t next_number_ = 0, orders_ = 0;
   std::set<std::string> created_;
 };
-
-std::string first_entry() {
-  const Inode root{.ino = Ino::root, .parent = Ino::root, .mode = S_IFDIR | 0777, .links = 2};
-  EntryWriter entry;
-  entry.add({share_key(), encode(ShareRow{.raised_to = kNewestVersion, .secret = kShareSecret})});
-  entry.add({inode_key(Ino::root), encode(InodeRow{root})});
-  entry.add({usage_key(QuotaId::volume), encode(UsageRow{.counts = 1})});
-  return entry.finish();
-}
 
 }  // namespace
 
 void simulate() {
   SnapshotJudge judge;
   Consensus consensus(judge);
-  consensus.begin_with(first_entry());
+  consensus.begin_with(entry_for_open_share());
   std::deque<Server> servers;
   std::deque<User> users;
   const Time calm = now() + 3 * kSecond;

@@ -1,0 +1,139 @@
+#include "sim/dates/actor.h"
+
+#include "run/supervisor/batches/rechecks.h"
+#include "wire/protocol/steps.h"
+
+namespace ahead::sim {
+namespace {
+
+// SIMULATE=RULE has the jobs break one rule, to show that it is needed and that this would notice.
+bool breaks(std::string_view rule) {
+  const char* const wish = std::getenv("SIMULATE");
+  return wish && wish == rule;
+}
+
+}  // namespace
+
+Actor::Actor(PlainClient& client, Trial& trial, size_t me, uint64_t first_number)
+    : client_(client),
+      trial_(trial),
+      me_(me),
+      program_(trial.programs[me]),
+      first_number_(first_number),
+      flips_seen_(program_.size()),
+      guessed_(program_.size()) {
+  send();  // an empty batch, whose verdict tells the sequencer's clock
+}
+
+void Actor::pause_then(Event next) { after(delay_of(pace_), std::move(next)); }
+
+// This is also how it goes on after a rollback.
+void Actor::begin_batch() {
+  if (begin_ == program_.size()) {
+    client_.session.end_stream(StreamId{first_number_});
+    if (--trial_.running == 0) trial_.check();
+    return;
+  }
+  end_ = begin_, effect_.reset();
+  date_ = sequencer_clock_.earliest(now());
+  run_ahead();
+}
+
+void Actor::run_ahead() {
+  // A change that follows an effect goes behind a barrier.
+  if (end_ == program_.size() || (effect_ && !program_[end_].is_look) ||
+      (waits_ && end_ > begin_)) {
+    if (breaks("dates-are-early")) date_ = sequencer_clock_.earliest(now());
+    return send();
+  }
+  Trial::Step& step = program_[end_];
+  if (step.is_local && step.is_look) {
+    flips_seen_[end_] = trial_.local_flips[step.owner];
+    step.is_up = flips_seen_[end_] % 2;
+  } else if (step.is_local) {
+    effect_ = end_;
+  } else if (step.is_look) {
+    guessed_[end_] = cached_[step.owner];
+    step.is_up = guessed_[end_] != Ino::none;
+  }
+  end_++;
+  pause_then([this] { run_ahead(); });
+}
+
+void Actor::send() {
+  StepWriter steps;
+  Batch batch{StreamId{first_number_}, ++last_id_};
+  for (size_t i = begin_; i < end_; i++) {
+    const Trial::Step& step = program_[i];
+    if (step.is_local) continue;
+    const std::string name = trial_.name_of(step.owner);
+    const Ino made{first_number_ + 1 + i};
+    if (step.is_look) {
+      steps.add(Guess{Aspect::name, Ino::root, name, uint64_t(guessed_[i])});
+      if (effect_ && i > *effect_) batch.hold = run::hold_for(2 * client_.latency);
+    } else if (step.is_up) {
+      steps.add(Mutation{
+          .verb = Verb::create, .ino = made, .folder = Ino::root, .name = name, .mode = S_IFREG});
+      if (trial_.inodes[me_].back() < made) trial_.inodes[me_].push_back(made);
+    } else {
+      steps.add(Mutation{.verb = Verb::remove, .folder = Ino::root, .name = name});
+    }
+    batch.dated_steps++;
+  }
+  batch.steps = std::move(steps).finish();
+  if (!waits_ && batch.dated_steps > 0 && !breaks("dates")) batch.date = date_;
+  if (batch.dated_steps == 0 && last_id_ > 1) return make_effect(0);
+  client_.session.submit(
+      std::move(batch), [this, sent = now()](const Batch&, const Result<Judgement>& judged) {
+        expect(bool(judged), "a batch was given up");
+        pause_then([this, sent, verdict = judged->verdict] { judge(verdict, sent); });
+      });
+}
+
+void Actor::judge(const Verdict& verdict, Time sent) {
+  if (verdict.clock) sequencer_clock_.observe(*verdict.clock, now());
+  if (verdict.outcome == Verdict::Outcome::passed)
+    return make_effect(run::end_of_hold(sent, verdict));
+  expect(!verdict.conflicts.empty(), "a batch failed for no reason");
+  if (const Conflict& first = verdict.conflicts.front(); first.is_about_date()) {
+    first.error == Conflict::kLate ? count("late batches") : count("dates that were too early");
+    date_ = sequencer_clock_.earliest(now());
+    if (breaks("repeats") || looks_still_hold(begin_, effect_.value_or(end_))) return send();
+    count("looks that had changed");
+  } else {
+    expect(first.error == 0, "a change was refused: ", first.error);
+    count("wrong guesses");
+    for (size_t i = begin_, sent_steps = 0; i < end_; i++) {
+      const size_t owner = program_[i].owner;
+      if (!program_[i].is_local && sent_steps++ == first.step)
+        cached_[owner] = one_of(trial_.inodes[owner]);
+    }
+  }
+  begin_batch();
+}
+
+// A check that fails sends the actor back to just after its effect, and so does one whose hold has
+// run out, where a real job would ask again.
+void Actor::make_effect(Time held_until) {
+  begin_ = end_;
+  if (effect_) {
+    trial_.local_flips[me_]++;
+    const size_t next = *effect_ + 1;
+    const bool has_guesses = std::any_of(program_.begin() + next, program_.begin() + end_,
+                                         [](const Trial::Step& step) { return !step.is_local; });
+    const bool has_lapsed = has_guesses && now() >= held_until && !breaks("holds");
+    if (has_guesses) has_lapsed ? count("holds that ran out") : count("holds relied on");
+    if (has_lapsed || (!looks_still_hold(next, end_) && !breaks("checks"))) begin_ = next;
+  }
+  begin_batch();
+}
+
+bool Actor::looks_still_hold(size_t from, size_t to) const {
+  for (size_t i = from; i < to; i++) {
+    const Trial::Step& step = program_[i];
+    if (step.is_local && flips_seen_[i] != trial_.local_flips[step.owner]) return false;
+  }
+  return true;
+}
+
+}  // namespace ahead::sim

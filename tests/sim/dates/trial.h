@@ -1,0 +1,34 @@
+// A litmus test. Each of a few actors owns a flag on the share and one on local disk, flips those,
+// and looks at the others'. Some one order of all their steps must explain what they saw.
+#pragma once
+
+#include <vector>
+
+#include "sim/world.h"
+
+namespace ahead::sim {
+
+struct Trial {
+  static constexpr size_t kActors = 3;
+
+  struct Step {
+    bool is_local = false;
+    bool is_look = false;
+    size_t owner = 0;    // of the flag
+    bool is_up = false;  // what it saw, or made the flag
+  };
+
+  explicit Trial(uint64_t its_number);
+  std::string name_of(size_t owner) const { return concat(number, "-", owner); }
+  void check() const;
+
+  const uint64_t number;
+  std::vector<Step> programs[kActors];
+  size_t running = kActors;
+  // The flag is up while this is odd. It serves as the file's change time, too.
+  uint64_t local_flips[kActors] = {};
+  // Whatever each name on the share has led to, or was meant to. A stale cache may have any.
+  std::vector<Ino> inodes[kActors];
+};
+
+}  // namespace ahead::sim
