@@ -16,9 +16,12 @@ No order explains that, against P1, P20 and P21. A second job was appending to t
 servers were cut off from each other, and one's log was stalled.
 
 **Cause.** Unknown. The `mkdir` took 0.4 s, so it may have waited for a hold or a lease and then been backdated past the listing,
-as in o1 and o2. If so, their fixes cure it.
+as in o1 and o2. If so, their fixes cure it. [checker3](a-look-answered-by-a-verdict-was-no-read.md) and [order2](fetched-folder-was-no-read.md) do not
+explain it: both need a wrong guess of attributes, but `names` had never changed, and a listing was always asked for again and reported.
 
 **Fix.** None. The trial's first second was played again 361 times on the same source, 164 of them under that fault, and held each time.
+So did 30 directed tries each on `6784f15` and after the fixes, in which a second job's hold on the listing kept the `mkdir` waiting, with leases and no
+fault. [`simulate-dates`](../../docs/simulator.md#simulate-dates) finds nothing either, but it has neither leases nor volumes, so aim there.
 
 **Cost.** None.
 
