@@ -458,7 +458,7 @@ def test_an_archive_that_removes_its_files_is_whole(lab, output, chaos):
                                   "echo $i >$TMPDIR/t; cat $TMPDIR/t >n; cat n"])
 def test_a_few_turns_between_the_share_and_the_log_or_temporary_files_hold_up_no_process(lab, step, redirection):
     office, job, _ = run_ahead_of_cut_link(
-        lab, f"echo 0 >n; for i in 1 2; do {step}; done; exec -a reached-the-end sleep 100", redirection)
+        lab, f"echo 0 >n; for i in {{1..6}}; do {step}; done; exec -a reached-the-end sleep 100", redirection)
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
 
 
@@ -466,6 +466,19 @@ def test_a_compilers_temporary_files_raise_no_barrier(lab):
     office = lab.client("office", "60ms")
     office.run("echo 'int f() { return 1; }' >f.c")
     assert office.run("for n in {1..20}; do cc -c f.c -o $n.o; done").stats["barriers"] == 0
+
+
+@pytest.mark.parametrize("steps, step", [
+    (6, "echo $n; rm old$n"), (6, "echo $n; echo >new$n; read <new$n; rm new$n"), (4, "read <old$n; echo $n; rm old$n")],
+    ids=["unread", "read since", "a few that may have been copied"])
+def test_removals_after_output_do_not_hold_processes_up(lab, steps, step):
+    """Each step is a turn, and a job may have only kMaxBarriers of those waiting, so that Ctrl-C does not take long."""
+    office = lab.client("office")
+    office.run("for n in {1..30}; do echo >old$n; done"), office.run("ls -l; cat old*")
+    job = office.start(f"""echo ready; read; for n in {{1..{steps}}}; do {step}; done
+        exec -a reached-the-end sleep 100""", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), job.tell()
+    eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
 
 
 def test_removals_that_follow_no_output_hold_up_nothing(lab):
