@@ -33,6 +33,12 @@ def supervisor_of(job):
     return int(eventually(children.read_text))
 
 
+def is_asleep(pid, state):
+    """A parent whose vfork child has not called execve yet is in state D, however long that child waits."""
+    clone = "56"
+    return state == "S" or (state == "D" and proc_file(pid, "syscall").partition(" ")[0] == clone)
+
+
 def await_rest(job, spinning=0):
     """Returns once the job has gone as far as it can: the same processes, asleep, at several looks."""
     looks = []
@@ -40,7 +46,7 @@ def await_rest(job, spinning=0):
     def at_rest():
         looks.append(processes(job))
         time.sleep(0.01)
-        return looks[-4:] == [looks[-1]] * 4 and sum(state != "S" for state in looks[-1].values()) == spinning
+        return looks[-4:] == [looks[-1]] * 4 and sum(not is_asleep(*one) for one in looks[-1].items()) == spinning
 
     eventually(at_rest)
 
