@@ -1,6 +1,7 @@
 # A fresh fetch of a folder's attributes did not count as a read
 
 Bug: order2
+Found by: the author of the fix for checker3, by reading
 
 **How it showed.** A job changed a folder of the share and then looked for a local flag. An outsider raised the flag and then asked for the folder's
 time on the mount. Each missed the other, if the outsider's client had guessed that time wrong.

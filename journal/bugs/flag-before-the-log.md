@@ -14,7 +14,7 @@ printed, or its maker has waited or changed the share.
 
 **One case remains (output1).** An outsider who lists the job's `$TMPDIR` can find a compiler's temporary file missing or short after it has seen the
 object. We built and timed the exact version twice. It makes every build, even `make -s` into an empty folder, finish one file a round trip in each
-job slot, since each command's temporary file follows the last one's object. SCOSTS Removing `track_scratch_file()` gives that version.
+job slot, since each command's temporary file follows the last one's object. Removing `track_scratch_file()` gives that version.
 To [leave the file unnamed](no-space-on-a-disk-with-room.md) does not serve either, because a compile outlasts its batch.
 
 **Cost.** A job that alternates output or `$TMPDIR` with changes to the share takes a round trip for each turn:

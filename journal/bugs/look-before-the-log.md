@@ -15,6 +15,6 @@ a barrier for that output anyway. Their guesses then need nothing, and the super
 
 A check also no longer serves for an effect that its process hears of only afterwards.
 
-**Cost.** A checkpoint for each turn from output to a look. A colleague's change to what was guessed can wait up to 0.35 s. COSTS
+**Cost.** A checkpoint for each turn from output to a look. A colleague's change to what was guessed can wait up to 0.35 s.
 
 **Test.** `test_of_a_job_that_prints_and_looks_for_a_flag_...` and the test after it, in `tests/system/test_outsiders_order.py`.
