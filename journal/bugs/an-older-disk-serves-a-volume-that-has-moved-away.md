@@ -1,16 +1,22 @@
-# A single server's older disk serves a volume that has moved away
+# A single server's older disk served a volume that had moved away
 
-Bug: historyb7 (open)
+Bug: historyb7
 
-**How it shows.** The single server of the first group comes back with a copy of its disk from before a move, while the group that
-has the volume is down. It serves its old copy. When that group is back, it deletes the copy with all that was saved there meanwhile.
+**How it showed.** The single server of the first group came back with a copy of its disk from before a move, while the group that
+had the volume was down. It served its old copy. When that group was back, it deleted the copy with all that was saved there meanwhile.
 
-**Cause.** Nothing on that disk says that it is old, and a silent group is waited for only after a new founding.
+**Cause.** A silent group was waited for only after a new founding, and a copy was deleted on the table's word alone.
 
-**Fix.** None. Until the other group answers, this start cannot be told from an ordinary one. Waiting at every start would let a
-group that is down stop the whole share.
+**Fix.** The first group's single server holds the volumes on its disk back until every other group has answered. The root volume
+cannot move, and is served at once. A later group must be able to restart without the first, so its single server waits only if its
+files are copies, which the inode and birth time of `data/volumes` show. It also asks every group once as it starts.
 
-**Cost.** None.
+Two cases cannot be told from an ordinary start by anybody who is up: a later group's whole device is rolled back while all who know of
+the move are down, or the disk is from before the other group was added. Waiting there would mean that no group could ever start
+alone. So a single server now deletes an old copy only if it ends with the freeze from which the present one began, and sets any other aside.
 
-**Test.** `test_a_single_server_with_an_older_disk_saves_nothing_in_a_volume_that_has_moved_away` in `test_new_foundings.py`, which
-is expected to fail.
+**Cost.** If the first group's single server starts while another group is down, its volumes other than the root are down too. The file
+`data/volumes/birth` is new. What is set aside keeps its room.
+
+**Test.** `test_a_single_server_with_an_older_disk_saves_nothing_in_a_volume_that_has_moved_away` and the three after it in
+`test_new_foundings.py`.

@@ -341,10 +341,9 @@ def test_a_folder_above_a_volume_can_be_closed_after_a_single_server_has_gone_ba
 
 
 @pytest.mark.lab(servers=2, groups=2)
-@pytest.mark.known_bug("historyb7")
 def test_a_single_server_with_an_older_disk_saves_nothing_in_a_volume_that_has_moved_away(lab):
-    """Only the other group could tell it of the move, and that is down. It serves its old copy, and deletes that, with all
-    that has been saved there since, once the other group is back."""
+    """Only the other group could tell it of the move, and that is down. Whatever it saved in its old copy would be gone once the
+    other group is back."""
     lab.volume("create", "chip", group=1)
     lab.server(1, "stop"), local(f"cp -a {data(lab, 1)} copy", lab.scratch), lab.server(1, "start")
     lab.volume("move", "chip", group=2)
@@ -355,3 +354,44 @@ def test_a_single_server_with_an_older_disk_saves_nothing_in_a_volume_that_has_m
     lab.server(2, "start")
     eventually(lambda: not (data(lab, 1) / "volumes/volume-1-0").exists())
     assert saved.status != 0 or fresh_client(lab).plain("cat chip/f", status=None).output == "saved\n"
+
+
+def go_back_to_before_a_move(lab, number, to):
+    """Every server is then down."""
+    lab.volume("create", "chip", group=number)
+    fresh_client(lab).plain("echo old >chip/f")
+    lab.server(number, "stop"), local(f"cp -a {data(lab, number)} copy", lab.scratch), lab.server(number, "start")
+    lab.volume("move", "chip", group=to)
+    lab.server("all", "kill")
+    local(f"rm -r {data(lab, number)}; mv copy {data(lab, number)}", lab.scratch)
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_later_groups_single_server_with_an_older_disk_waits_for_the_first(lab):
+    go_back_to_before_a_move(lab, 2, 1)
+    for starts in 1, 2:
+        lab.server(2, "start")
+        eventually(lambda: lab.logs()["server-2"].count("holds its volumes back until it has heard from group 1") == starts)
+        lab.server(2, "kill")
+    lab.server("all", "start")
+    assert fresh_client(lab).plain("cat chip/f").output == "old\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_single_server_serves_the_root_volume_at_once_and_its_others_when_every_group_has_answered(lab):
+    lab.volume("create", "chip", group=1)
+    lab.server("all", "kill"), lab.server(1, "start")
+    ann = fresh_client(lab)
+    ann.plain("echo root >f")
+    waiting = ann.start_plain("echo chip >chip/f; cat f chip/f")
+    lab.server(2, "start")
+    assert waiting.finish().output == "root\nchip\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_an_old_copy_of_a_volume_is_deleted_only_if_the_move_took_all_that_it_has(lab):
+    go_back_to_before_a_move(lab, 1, 2)
+    lab.server("all", "start")
+    eventually(lambda: list(data(lab, 1).glob("volumes/set-aside-volume-1-0-*/store/CURRENT")))
+    lab.volume("move", "chip", group=1)
+    eventually(lambda: not list(data(lab, 2).glob("volumes/*volume-1-*")))

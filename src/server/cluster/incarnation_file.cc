@@ -10,14 +10,6 @@
 namespace ahead::server::cluster {
 namespace {
 
-struct Birth {
-  uint64_t inode = 0;
-  Time time = 0;
-
-  bool operator==(const Birth&) const = default;
-  AHEAD_FIELDS(inode, time)
-};
-
 struct Remembered {
   ServerId id = 0;
   bool trusted = false;
@@ -32,6 +24,8 @@ struct Remembered {
   AHEAD_ADDED_FIELDS(founding_id, has_no_past)
 };
 
+}  // namespace
+
 Result<Birth> birth_of(const std::string& path) {
   struct statx facts {};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) {
@@ -40,8 +34,6 @@ Result<Birth> birth_of(const std::string& path) {
   const Time time = facts.stx_btime.tv_sec * kSecond + facts.stx_btime.tv_nsec;
   return Birth{.inode = facts.stx_ino, .time = facts.stx_mask & STATX_BTIME ? time : 0};
 }
-
-}  // namespace
 
 Result<std::string> IncarnationFile::recall(const std::string& path, Report& self) {
   self.has_no_past = true;

@@ -10,6 +10,17 @@
 
 namespace ahead::server::cluster {
 
+// What tells a file or folder from any copy of it.
+struct Birth {
+  uint64_t inode = 0;
+  Time time = 0;
+
+  bool operator==(const Birth&) const = default;
+  AHEAD_FIELDS(inode, time)
+};
+
+Result<Birth> birth_of(const std::string& path);
+
 class IncarnationFile {
  public:
   // Fills in `self`'s trusted, mark, sightings and membership. Returns the reason if it is not

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/clock.h"
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
@@ -20,6 +21,12 @@ using cluster::rest;
 using Role = Resident::Role;
 
 bool exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+// Whether this old copy of a volume ends with the freeze from which the present one began.
+bool was_handed_over(const std::string& folder, const VolumeEntry& present) {
+  const auto store = Store::open(folder + "/store", kMiB);
+  return store && (*store)->applied() == present.first_position && (*store)->latest().get(freeze_key());
+}
 
 template <class T>
 Result<std::string> encoded(const Result<T>& answer) {
@@ -170,9 +177,10 @@ Status Host::take_over_from_single_server() {
 
 Status Host::keep_residents(std::stop_token stop) {
   std::shared_ptr<const VolumeTable> saved = table_at_start_;
-  bool is_serving = false;
+  bool is_serving = false, has_noted_birth = false;
   for (auto next_tidying = Clock::now(); !stop.stop_requested();) {
     const bool may_serve = inquiry_.may_serve();  // first, so that the table below is as new
+    const bool trusts_disk = inquiry_.may_serve_stored_volumes();
     if (premises_.config.group == kFirstGroup) {
       VolumeTable read;
       bool knows_table = false;
@@ -201,7 +209,8 @@ Status Host::keep_residents(std::stop_token stop) {
       std::ignore =
           base_->with_server([](Server& server, Store&) { return server.note_table(), Status(); });
     }
-    if (may_serve) match(*saved);
+    if (trusts_disk && saved->version > 0 && !std::exchange(has_noted_birth, true)) AHEAD_TRY(inquiry_.note_birth());
+    if (may_serve) match(*saved, trusts_disk);
     if (may_serve && saved->version > 0 && Clock::now() >= next_tidying) {
       remove_obsolete(*saved);
       next_tidying = Clock::now() + 1s;
@@ -219,11 +228,13 @@ Status Host::keep_residents(std::stop_token stop) {
   return {};
 }
 
-void Host::match(const VolumeTable& table) {
+void Host::match(const VolumeTable& table, bool trusts_disk) {
   std::map<std::string, std::pair<const VolumeEntry*, Role>> wanted;
   for (const VolumeEntry& entry : table.volumes) {
     if (entry.id == VolumeId::root) continue;
     if (entry.group == premises_.config.group) {
+      const VolumeEntry* const stored = table_at_start_->find(entry.id);
+      if (!trusts_disk && stored && stored->generation == entry.generation) continue;
       wanted[name_of(entry.id, entry.generation)] = {&entry, Role::serving};
     } else if (entry.moving_to == premises_.config.group) {
       wanted[name_of(entry.id, entry.next_generation)] = {&entry, Role::arriving};
@@ -264,6 +275,12 @@ void Host::remove_obsolete(const VolumeTable& table) {
     if (generation >= entry->next_generation + (entry->moving_to == 0)) continue;
     if (premises_.node && (!premises_.node->votes() || !premises_.node->erase_log_of_guest(name)))
       continue;
+    if (!premises_.node && generation < entry->generation && !was_handed_over(folder_ + "/" + name, *entry)) {
+      const std::string aside = concat(folder_, "/set-aside-", name, "-", wall_time() / 1ms);
+      log_warning("volume /", entry->path, " is on group ", entry->group, ", which may lack what this copy has, so that is now ", aside, ": delete it when you like");
+      if (const Status renamed = rename_path(folder_ + "/" + name, aside); !renamed) log_warning(renamed.error().message);
+      continue;
+    }
     log_info("removing ", name, ", since volume /", entry->path, " is on group ", entry->group);
     if (const Status removed = remove_tree(folder_ + "/" + name); !removed)
       log_warning(removed.error().message);
@@ -326,12 +343,14 @@ void Host::keep_asking_for_table(std::stop_token stop) {
 }
 
 // Before any port is open, or a user who was revoked while this group was down would get in first.
-// The group must also start while the first one is down, so this is tried only once.
+// The group must also start while the first one is down, so this is tried only once. Any
+// other group may know of a move that this one's disk is too old for.
 void Host::ask_for_missed_revocations() {
   std::set servers(premises_.config.known_servers.begin(), premises_.config.known_servers.end());
   const auto known = table();
-  if (const GroupEntry* const first = known->find_group(kFirstGroup))
-    servers.insert(first->servers.begin(), first->servers.end());
+  for (const GroupEntry& group : known->groups) {
+    if (group.id == kFirstGroup || (!premises_.cluster && group.id != premises_.config.group)) servers.insert(group.servers.begin(), group.servers.end());
+  }
   cluster::Caller caller(premises_.tls);
   for (const auto& answer : caller.ask_all(control_addresses({servers.begin(), servers.end()}),
                                            cluster::ExchangeTables{known->version}, 2s)) {

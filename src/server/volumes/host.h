@@ -3,6 +3,7 @@
 //
 //   <data>/store, log or cluster   the group's own log and store; in group 1, the root volume
 //          volumes/table           the newest table of volumes that this server has seen
+//                  birth           by which a single server knows a copy of its files
 //                  volume-V-G/     generation G of volume V, laid out like <data> itself
 //
 // The true table is a row of the root volume. Servers pass newer ones to each other, and each keeps
@@ -41,7 +42,7 @@ class Host final : private Directory {
   Status open();
   Status take_over_from_single_server();
   Status keep_residents(std::stop_token stop);
-  void match(const VolumeTable& table);
+  void match(const VolumeTable& table, bool trusts_disk);
   void remove_obsolete(const VolumeTable& table);
   void mend_true_table();
   void keep_walls(std::stop_token stop);

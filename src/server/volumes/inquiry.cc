@@ -1,6 +1,9 @@
 #include "server/volumes/inquiry.h"
 
+#include "base/durable.h"
+#include "base/fd.h"
 #include "base/log.h"
+#include "server/cluster/incarnation_file.h"
 
 namespace ahead::server::volumes {
 namespace {
@@ -26,12 +29,14 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     if (!rest(stop, 10ms)) return;
   }
   const bool is_first = premises_.config.group == kFirstGroup, must_hear_all = *founded_on > 0;
+  const bool is_in_doubt = premises_.directory.table()->version > 0 && doubts_its_disk();
+  may_serve_stored_volumes_ = !is_in_doubt;
   while (premises_.directory.table()->version == 0) {
     if (!must_hear_all || (is_first && has_no_table_by(base, *founded_on))) may_serve_ = true;
     if (!rest(stop, may_serve_ ? 100ms : 10ms)) return;
   }
   if (!is_first && !must_hear_all) may_serve_ = true;
-  if (!is_first && may_serve_) return;
+  if (!is_first && may_serve_ && !is_in_doubt) return;
 
   cluster::Caller caller(premises_.tls);
   GroupId said = 0;
@@ -40,8 +45,9 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     const auto table = premises_.directory.table();
     const GroupId silent = silent_group(*table);
     if (silent == 0 || !must_hear_all) may_serve_ = true;
-    if (!may_serve_ && std::exchange(said, silent) != silent) {
-      log_warning("it serves nothing until it has heard from group ", silent,
+    if (silent == 0) may_serve_stored_volumes_ = true;
+    if (!(may_serve_ && may_serve_stored_volumes_) && std::exchange(said, silent) != silent) {
+      log_warning(may_serve_ ? "it holds its volumes back" : "it serves nothing", " until it has heard from group ", silent,
                   ", which may know of moves that this group has lost");
     }
     const auto has_answered = [&](const VolumeEntry& volume) {
@@ -51,6 +57,22 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     if (silent == 0 && (!is_first || std::ranges::all_of(table->volumes, has_answered))) return;
     if (!rest(stop, pause)) return;
   }
+}
+
+bool Inquiry::doubts_its_disk() const {
+  if (premises_.node) return false;
+  if (premises_.config.group == kFirstGroup) return true;
+  const auto noted = read_file(birth_file_);
+  if (!noted) return noted.error().code != ENOENT;  // an older release wrote none
+  const auto birth = cluster::birth_of(folder_);
+  return !birth || encode(*birth) != *noted;
+}
+
+Status Inquiry::note_birth() const {
+  if (premises_.node) return {};
+  const auto birth = cluster::birth_of(folder_);
+  AHEAD_TRY(birth);
+  return replace_file(birth_file_, encode(*birth));
 }
 
 void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table) {

@@ -5,6 +5,11 @@
 // One that is silent is not waited for, but asked again until it answers. Only after "Most disks
 // are lost for good" (docs/cluster.md), when a loss is to be expected, must every group be heard
 // first. A later group that has been founded again likewise waits for the first.
+//
+// A single server has no peers to tell it that its disk is old. Whatever it saved in a volume that
+// has moved away would be lost, so it holds the volumes on its disk back until it has heard. In the
+// first group it always does. In a later one, which must be able to restart without the first, it
+// does if its files are copies.
 #pragma once
 
 #include <set>
@@ -24,18 +29,23 @@ class Inquiry {
 
   // These are safe on any thread.
   bool may_serve() const { return may_serve_; }
+  bool may_serve_stored_volumes() const { return may_serve_stored_volumes_; }
   uint64_t highest_lease() const { return highest_lease_; }
+  // The disk is no longer a mere copy. Call it once all that was heard has been saved.
+  Status note_birth() const;
 
  private:
   void ask(cluster::Caller& caller, const VolumeTable& table);
+  bool doubts_its_disk() const;
   // The first group that should have answered and has not, or 0.
   GroupId silent_group(const VolumeTable& table) const;
 
   const Premises& premises_;
   const std::function<void(const VolumeTable&)> adopt_;
+  const std::string folder_ = premises_.config.data + "/volumes", birth_file_ = folder_ + "/birth";
   std::set<GroupId> groups_heard_;
   std::set<VolumeId> volumes_heard_;  // from their sequencers
-  std::atomic<bool> may_serve_ = false;
+  std::atomic<bool> may_serve_ = false, may_serve_stored_volumes_ = false;
   std::atomic<uint64_t> highest_lease_ = 0;
 };
 
