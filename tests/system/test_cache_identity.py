@@ -157,10 +157,9 @@ def test_a_job_that_was_suspended_while_its_client_restarted_prints_no_other_fil
 
 
 @pytest.mark.lab(servers=2, groups=2, leases=False)
-@pytest.mark.known_bug("historyb5")
 def test_guesses_are_not_confirmed_by_way_of_another_volume_after_theirs_has_gone_back(lab):
-    """Only its own connection to a volume tells a client that this has gone back in time. Alice cannot connect to it, and
-    the root volume has her guesses checked there by their versions alone, which Bob's change has reached again."""
+    """Alice cannot connect to that volume, and so cannot hear that it has gone back in time. The root volume has her guesses
+    checked there, where Bob's change has reached the same versions again."""
     lab.volume("create", "chip", group=2)
     alice = lab.client("alice", rtt="20ms")
     alice.daemon("stop")

@@ -43,7 +43,8 @@ bool vet(JobReport& report) {
 
 bool vet(const Batch& batch) {
   const bool has_daemons_parts = !batch.guards.empty() || !batch.leases.empty() || batch.crossing ||
-                                 !batch.leased_reads.empty() || !batch.doubted_groups.empty();
+                                 !batch.leased_reads.empty() || !batch.doubted_groups.empty() ||
+                                 !batch.seen.empty();
   if (has_daemons_parts || batch.after >= batch.id) return false;
   size_t count = 0, bytes = batch.steps.size();
   StepReader reader(batch.steps);

@@ -203,6 +203,7 @@ std::shared_ptr<const Batch> Router::submit_to(VolumeId volume, Batch batch,
         add_lease(number_within_volume(mutation->ino));
     }
   }
+  add_seen(volume, batch);
   auto judged = [this, done = std::move(done)](const Batch& sent, Result<Judgement> judgement) {
     if (judgement) {
       for (const auto& [other, point] : judgement->foreign_points) link(other).note_seen(point);
@@ -210,6 +211,23 @@ std::shared_ptr<const Batch> Router::submit_to(VolumeId volume, Batch batch,
     done(sent, std::move(judgement));
   };
   return link(volume).submit(std::move(batch), std::move(judged), std::move(deduplication));
+}
+
+// The link to that volume would find out that it has gone back in time, but may be unable to
+// connect.
+void Router::add_seen(VolumeId home, Batch& batch) const {
+  batch.seen.clear();
+  if (links_.size() < 2) return;
+  std::set<VolumeId> others;
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const auto* guess = std::get_if<Guess>(step);
+    if (guess && volume_of(*guess) != home) others.insert(volume_of(*guess));
+  }
+  for (const VolumeId volume : others) {
+    const auto link = links_.find(volume);
+    if (link == links_.end()) continue;
+    for (const LogPoint& point : link->second.seen()) batch.seen.push_back({volume, point});
+  }
 }
 
 void Router::keep_open(const std::vector<Ino>& inos) {

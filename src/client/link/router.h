@@ -66,6 +66,7 @@ class Router {
   // Gives the batch to that volume's link, with the leases that its numbers need there.
   std::shared_ptr<const Batch> submit_to(VolumeId volume, Batch batch, Session::OnJudgement done,
                                          Deduplication deduplication);
+  void add_seen(VolumeId home, Batch& batch) const;
 
   BatchRouter::Volumes links_for_batches();
   // This client may reach two groups that cannot reach each other, so that no link has any trouble.

@@ -226,9 +226,6 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   const bool shows_root = root && reach_of(*caller, state_).reaches(*root);
   caller->own_version = hello.version;
   caller->version = std::min(hello.version, share->cluster_version());
-  const auto is_in_history = [this](const LogPoint& point) {
-    return point.position <= last_written() && lineage_.point_at(point.position) == point;
-  };
   return Welcome{.cluster = share->cluster,
                  .epoch = epoch_for_clients(options_.generation, options_.epoch),
                  .user = caller->user,
@@ -237,7 +234,8 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
                  .orphan_grace = options_.orphan_grace,
                  .version = caller->version,
                  .clock = clock_for(*caller),
-                 .has_gone_back = !std::ranges::all_of(hello.seen, is_in_history)};
+                 .has_gone_back = !std::ranges::all_of(
+                     hello.seen, std::bind_front(&Sequencer::is_in_history, this))};
 }
 
 // An older server, which could take over, would pass a dated batch without looking at its date.

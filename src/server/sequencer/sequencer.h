@@ -211,6 +211,7 @@ class Sequencer {
 
   // These are in spanning/questions.cc.
   Progress try_check(Caller& caller, const Batch& batch, Attempt& attempt);
+  bool is_in_history(const LogPoint& point) const;
   ToClient check_guesses(Caller& caller, const Batch& batch, Attempt& attempt);
   ToVolume answer_for(const Asker& asker, uint64_t question, Judgement judgement = {}) const;
   size_t count_guarded_files(const Batch& batch);

@@ -25,7 +25,8 @@ bool exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0;
 // Whether this old copy of a volume ends with the freeze from which the present one began.
 bool was_handed_over(const std::string& folder, const VolumeEntry& present) {
   const auto store = Store::open(folder + "/store", kMiB);
-  return store && (*store)->applied() == present.first_position && (*store)->latest().get(freeze_key());
+  return store && (*store)->applied() == present.first_position &&
+         (*store)->latest().get(freeze_key());
 }
 
 template <class T>
@@ -209,7 +210,8 @@ Status Host::keep_residents(std::stop_token stop) {
       std::ignore =
           base_->with_server([](Server& server, Store&) { return server.note_table(), Status(); });
     }
-    if (trusts_disk && saved->version > 0 && !std::exchange(has_noted_birth, true)) AHEAD_TRY(inquiry_.note_birth());
+    if (trusts_disk && saved->version > 0 && !std::exchange(has_noted_birth, true))
+      AHEAD_TRY(inquiry_.note_birth());
     if (may_serve) match(*saved, trusts_disk);
     if (may_serve && saved->version > 0 && Clock::now() >= next_tidying) {
       remove_obsolete(*saved);
@@ -275,10 +277,14 @@ void Host::remove_obsolete(const VolumeTable& table) {
     if (generation >= entry->next_generation + (entry->moving_to == 0)) continue;
     if (premises_.node && (!premises_.node->votes() || !premises_.node->erase_log_of_guest(name)))
       continue;
-    if (!premises_.node && generation < entry->generation && !was_handed_over(folder_ + "/" + name, *entry)) {
+    if (!premises_.node && generation < entry->generation &&
+        !was_handed_over(folder_ + "/" + name, *entry)) {
       const std::string aside = concat(folder_, "/set-aside-", name, "-", wall_time() / 1ms);
-      log_warning("volume /", entry->path, " is on group ", entry->group, ", which may lack what this copy has, so that is now ", aside, ": delete it when you like");
-      if (const Status renamed = rename_path(folder_ + "/" + name, aside); !renamed) log_warning(renamed.error().message);
+      log_warning("volume /", entry->path, " is on group ", entry->group,
+                  ", which may lack what this copy has, so that is now ", aside,
+                  ": delete it when you like");
+      if (const Status renamed = rename_path(folder_ + "/" + name, aside); !renamed)
+        log_warning(renamed.error().message);
       continue;
     }
     log_info("removing ", name, ", since volume /", entry->path, " is on group ", entry->group);
@@ -349,7 +355,8 @@ void Host::ask_for_missed_revocations() {
   std::set servers(premises_.config.known_servers.begin(), premises_.config.known_servers.end());
   const auto known = table();
   for (const GroupEntry& group : known->groups) {
-    if (group.id == kFirstGroup || (!premises_.cluster && group.id != premises_.config.group)) servers.insert(group.servers.begin(), group.servers.end());
+    if (group.id == kFirstGroup || (!premises_.cluster && group.id != premises_.config.group))
+      servers.insert(group.servers.begin(), group.servers.end());
   }
   cluster::Caller caller(premises_.tls);
   for (const auto& answer : caller.ask_all(control_addresses({servers.begin(), servers.end()}),

@@ -47,7 +47,8 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     if (silent == 0 || !must_hear_all) may_serve_ = true;
     if (silent == 0) may_serve_stored_volumes_ = true;
     if (!(may_serve_ && may_serve_stored_volumes_) && std::exchange(said, silent) != silent) {
-      log_warning(may_serve_ ? "it holds its volumes back" : "it serves nothing", " until it has heard from group ", silent,
+      log_warning(may_serve_ ? "it holds its volumes back" : "it serves nothing",
+                  " until it has heard from group ", silent,
                   ", which may know of moves that this group has lost");
     }
     const auto has_answered = [&](const VolumeEntry& volume) {

@@ -8,6 +8,7 @@
 #include "fs/date.h"
 #include "fs/volume.h"
 #include "wire/protocol/codec.h"
+#include "wire/protocol/lineage.h"
 
 namespace ahead::inline wire {
 
@@ -107,20 +108,31 @@ struct Batch {
   // The user has joined or left these since the steps were made; in rising order. A guess of the
   // access or attributes of an inode of such a group is wrong, whatever its version.
   std::vector<uint32_t> doubted_groups;
+  // What the client has seen of each other volume that it guesses about, as in a Hello. One whose
+  // history lacks that counts as unreachable, since its versions mean other things by now.
+  std::vector<VolumePoint> seen;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
   AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires,
-                     assumed_groups, doubted_groups)
+                     assumed_groups, doubted_groups, seen)
 };
 
 inline Batch without_steps(const Batch& batch) {
-  return {batch.stream,         batch.id,
-          batch.after,          {},
-          batch.guards,         batch.leases,
-          batch.date,           batch.dated_steps,
-          batch.crossing,       batch.leased_reads,
-          batch.hold,           batch.expires,
-          batch.assumed_groups, batch.doubted_groups};
+  return {batch.stream,
+          batch.id,
+          batch.after,
+          {},
+          batch.guards,
+          batch.leases,
+          batch.date,
+          batch.dated_steps,
+          batch.crossing,
+          batch.leased_reads,
+          batch.hold,
+          batch.expires,
+          batch.assumed_groups,
+          batch.doubted_groups,
+          batch.seen};
 }
 
 // A step that the server would not accept.

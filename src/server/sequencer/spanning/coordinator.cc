@@ -122,6 +122,10 @@ void Coordinator::split(const Caller& caller, const Batch& batch, Time time_of_d
        batch.crossing ? std::span(batch.crossing->guards) : std::span<const ForeignGuard>()) {
     if (territory_.is_another(volume)) by_volume[volume].part.batch.guards.push_back(stream);
   }
+  for (const VolumePoint& seen : batch.seen) {
+    if (const auto asked = by_volume.find(seen.volume); asked != by_volume.end())
+      asked->second.part.batch.seen.push_back(seen);
+  }
 
   Waiter& waiter = waiter_for(caller, batch, time_of_day);
   AHEAD_CHECK(waiter.parts.empty());
@@ -152,6 +156,8 @@ Coordinator::Admission Coordinator::check_parts(Waiter& waiter, const Caller& ca
       release(waiter);
       return probe(waiter, part.volume);
     }
+    if (part.answer && part.answer->unreachable)
+      return {.is_skipped = true, .unreachable = part.volume};
     if (part.answer && part.answer->deferred) {
       release(waiter);
       waiter.refusals++;
@@ -201,8 +207,8 @@ void Coordinator::ask_to_check(Waiter& waiter, Part& part, const Caller& caller)
         free_room(waiter, part);
         if (!answer) part.question = 0;
         if (std::exchange(part.batch.crossing, std::nullopt) && answer) {
-          const bool is_skipped =
-              answer->verdict.outcome == Verdict::Outcome::skipped && !answer->deferred;
+          const bool is_skipped = answer->verdict.outcome == Verdict::Outcome::skipped &&
+                                  !answer->deferred && !answer->unreachable;
           waiter.predecessor =
               Judgement{.verdict = {.outcome = is_skipped ? Verdict::Outcome::skipped
                                                           : Verdict::Outcome::passed},

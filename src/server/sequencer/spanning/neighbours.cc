@@ -17,7 +17,9 @@ Time at_least(Time span) {
 
 size_t Neighbours::bytes_of(const CheckGuesses& check) {
   return sizeof check + check.batch.steps.size() + sizeof(StreamId) * check.batch.guards.size() +
-         sizeof(SignedHandle) * check.handles.size();
+         sizeof(SignedHandle) * check.handles.size() +
+         sizeof(VolumePoint) * check.batch.seen.size() +
+         sizeof(uint32_t) * check.batch.doubted_groups.size();
 }
 
 Neighbours::Neighbour& Neighbours::writing_to(VolumeId volume) {

@@ -91,9 +91,17 @@ Sequencer::Progress Sequencer::try_check(Caller& caller, const Batch& batch, Att
   return {};
 }
 
+bool Sequencer::is_in_history(const LogPoint& point) const {
+  return point.position <= last_written() && lineage_.point_at(point.position) == point;
+}
+
 ToClient Sequencer::check_guesses(Caller& caller, const Batch& batch, Attempt& attempt) {
   Judgement judgement{.verdict = {batch.stream, batch.id, Verdict::Outcome::passed}};
-  if (lost_a_guard(caller, batch)) {
+  if (!std::ranges::all_of(batch.seen, std::bind_front(&Sequencer::is_in_history, this),
+                           &VolumePoint::point)) {
+    judgement.verdict.outcome = Verdict::Outcome::skipped;
+    judgement.unreachable = options_.volume;
+  } else if (lost_a_guard(caller, batch)) {
     judgement.fenced = true;
     judgement.verdict.outcome = Verdict::Outcome::failed;
   } else if (count_guarded_files(batch) > kMaxReadLocksPerUser) {
