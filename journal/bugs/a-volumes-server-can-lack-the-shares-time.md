@@ -1,6 +1,6 @@
-# A volume's server can lack the share's time
+# A volume's server could lack the share's time
 
-Bug: serverb4 (open; what o9 left)
+Bug: serverb4 (what o9 left)
 
 **How it showed.** `make` would skip an edit in two cases. A server whose clock was ten minutes ahead started while the
 root volume was down, and gave an object a time by that clock. And the root volume's clock stepped forward, a client
@@ -8,10 +8,15 @@ heard of it before another volume's server did, and that server set the time of 
 
 **Cause.** Other volumes learn the time by asking the root volume's sequencer ten times a second.
 
-**Fix.** None yet. Waiting for the root volume would keep every group from starting while the first is down. Keeping the
-offset on disk is wrong when a reboot has changed the clock, which is when it matters. Clients know the time in both
-cases, but one user's word must not set everybody's.
+**Fix.** Clients know the time in both cases, but one user's word must not set everybody's. So a `Hello` says how far the share's time
+is from that server's clock, and a server that has never been told the time uses that for this client's messages alone. And a batch with
+a time in the future waits until the root volume has answered a question that was asked after it arrived, or has been silent for two seconds.
 
-**Cost.** None.
+Waiting for the root volume at the start would keep every group from starting while the first is down. Keeping the
+offset on disk is wrong when a reboot has changed the clock, which is when it matters.
 
-**Test.** The two tests marked `serverb4` in `tests/system/test_leases_and_order.py`, which are expected to fail.
+**Cost.** An added field in `Hello`. A server reads each batch for a volume other than the root once more. A client whose clock is ahead
+of the share's gets ten batches a second there.
+
+**Test.** `test_a_server_that_starts_while_the_root_volume_is_down_hides_no_edit` and `test_a_step_of_the_root_volumes_clock_hides_no_edit`
+in `tests/system/test_leases_and_order.py`.

@@ -163,6 +163,8 @@ inline constexpr size_t kReadTimeBuckets = 1 << 18;  // 32 MiB, for a million fa
 // patience, and if they are no further ahead than this.
 inline constexpr int64_t kClockMemoryNanoseconds = 15 * 60 * kSecond;
 inline constexpr int64_t kMaxSetbackNanoseconds = 86'400 * kSecond;
+// Clients correct their clocks by the servers', so only a broken or hostile one is further ahead.
+inline constexpr int64_t kFutureToleranceNanoseconds = 100'000'000;
 // Of a user's floors of times (server/sequencer/timestamps.h). Beyond it his streams share one.
 inline constexpr size_t kMaxFloorBytesPerUser = 16 * kMiB;
 inline constexpr size_t kMaxReadsPerReport = 1000;

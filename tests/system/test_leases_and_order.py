@@ -164,7 +164,6 @@ def test_a_volume_whose_sequencers_clock_is_ahead_hides_no_edit(lab):
 
 
 @TWO_SINGLE_SERVERS
-@pytest.mark.known_bug("serverb4", race=True)
 def test_a_server_that_starts_while_the_root_volume_is_down_hides_no_edit(lab):
     """Its clock is ahead, and it has nobody to ask for the share's time. An object that has waited for it is restamped."""
     lab.volume("create", "work", group=2)

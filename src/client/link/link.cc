@@ -229,11 +229,14 @@ void Link::on_pong(Line& line, const Pong& pong) {
   if (greets) {
     line.said_hello = true;
     line.claimed = seen_;
-    line.connection->send(encode(ToServer(Hello{.session = session_id_,
-                                                .connection = ++hellos_,
-                                                .oldest_version = kOldestVersion,
-                                                .setback = setback_.amount(),
-                                                .seen = seen_})));
+    line.connection->send(encode(
+        ToServer(Hello{.session = session_id_,
+                       .connection = ++hellos_,
+                       .oldest_version = kOldestVersion,
+                       .setback = setback_.amount(),
+                       .seen = seen_,
+                       .share_clock_ahead =
+                           options_.share_timing ? options_.share_timing->ahead_of(timing_) : 0})));
   }
   if (&line == current_ && !session_.waiting()) last_contact_ = Clock::now();
 }

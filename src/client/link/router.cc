@@ -66,6 +66,8 @@ Link& Router::link(VolumeId volume) {
   Link::Options options = options_;
   options.volume = volume;
   options.handles_for = std::bind_front(&Router::handles_for, this);
+  if (const auto root = links_.find(VolumeId::root); root != links_.end())
+    options.share_timing = &root->second.timing();
   // Batches for any volume may carry guesses about that one.
   options.on_gone_back = std::bind_front(&Router::stop, this);
   Link& made = links_.try_emplace(volume, io_, std::move(options)).first->second;

@@ -25,6 +25,14 @@ class Timing {
 
   Time round_trip() const { return round_trip_; }
   Time clock_offset() const { return clock_offset_; }
+  // How far this server's clock is ahead of the other's, or 0 if the difference may be mere error.
+  Time ahead_of(const Timing& other) const {
+    const Time ahead = clock_offset_ - other.clock_offset_;
+    return round_trip_ == 0 ||
+                   std::abs(ahead) <= (round_trip_ + other.round_trip_) / 2 + 2 * kTolerance
+               ? 0
+               : ahead;
+  }
 
  private:
   // The corrected clock never contradicts a sample. So a file that is written after this client has

@@ -43,6 +43,14 @@ bool stays_in_its_volumes(const Principal& peer, const Batch& batch) {
   return true;
 }
 
+bool has_time_after(const Batch& batch, Time time) {
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const auto* mutation = std::get_if<Mutation>(step);
+    if (mutation && mutation->time > time) return true;
+  }
+  return false;
+}
+
 // What a backup's credentials may send. Whatever a later release adds is refused until it is
 // listed.
 bool only_reads(const ToServer& message) {
@@ -317,6 +325,29 @@ void ConnectionHandler::pong(const Ping& ping) {
 
 void ConnectionHandler::pass_on(Batch batch, Ticket ticket) {
   if (!stays_in_its_volumes(peer(), batch)) return cut_off(kBarredVolume, true);
+  if (services_.clock &&
+      has_time_after(batch, services_.clock->now() + kFutureToleranceNanoseconds))
+    return await_clock(std::move(batch), std::move(ticket), Clock::now());
+  admit(std::move(batch), std::move(ticket));
+}
+
+// The sequencer would set such a time back. It may be this server that is behind.
+void ConnectionHandler::await_clock(Batch batch, Ticket ticket, Clock::time_point arrived) {
+  awaits_clock_ = !services_.clock->is_checked_since(arrived);
+  if (!awaits_clock_) {
+    admit(std::move(batch), std::move(ticket));
+    return regulate();
+  }
+  regulate();
+  const auto timer = std::make_shared<asio::steady_timer>(connection_->io(), 10ms);
+  timer->async_wait([timer, arrived, weak = weak_from_this(), batch = std::move(batch),
+                     ticket = std::move(ticket)](std::error_code) mutable {
+    const auto self = weak.lock();
+    if (self && !self->closed_) self->await_clock(std::move(batch), std::move(ticket), arrived);
+  });
+}
+
+void ConnectionHandler::admit(Batch batch, Ticket ticket) {
   if (admission_.lets_by(batch)) return to_sequencer(std::move(batch), std::move(ticket));
   const StreamId stream = batch.stream;
   const size_t id = batch.id, bytes = batch.steps.size();
@@ -541,7 +572,7 @@ void ConnectionHandler::regulate() {
     const bool crowded = services_.counters.unanswered_bytes > kMaxUnansweredBytesInAll;
     const bool roomy = services_.counters.unanswered_bytes < kMaxUnansweredBytesInAll / 2;
     const size_t extra = roomy ? std::min(admission_.bytes(), kBulkWindowBytes) : 0;
-    return awaits_identity_ || holding_a_message_ ||
+    return awaits_identity_ || holding_a_message_ || awaits_clock_ ||
            unanswered_bytes_ > (crowded ? 0 : kMaxUnansweredBytes + extra) || must_read_first();
   };
   if (!paused_ && !must_wait()) return;

@@ -49,6 +49,8 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void greet(const Hello& hello, Ticket ticket);
   void pong(const Ping& ping);
   void pass_on(Batch batch, Ticket ticket);
+  void await_clock(Batch batch, Ticket ticket, Clock::time_point arrived);
+  void admit(Batch batch, Ticket ticket);
   void keep_open(std::span<const Ino> inos, const Ticket& ticket);
   void to_sequencer(ToServer message, Ticket ticket);
   void hear_volume(FromVolume message);
@@ -107,6 +109,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   std::optional<MemoryBudget::Account> memory_;  // from handlers() on
   bool watching_overdraft_ = false;
   bool holding_a_message_ = false;  // until its user has rested
+  bool awaits_clock_ = false;       // with a batch, which nothing may overtake
 };
 
 }  // namespace ahead::server

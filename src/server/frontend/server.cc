@@ -374,6 +374,7 @@ class RunningServer final : public Server, private LogListener {
       if (const auto table = directory_.table(); table->version > 0) options.table = *table;
       options.highest_lease = [this] { return directory_.highest_lease(); };
     }
+    if (clock_) options.knows_the_time = [clock = clock_] { return clock->was_told(); };
     options.send_to_volume = std::bind_front(&VolumeLinks::send, links);
     auto sequencer = std::make_shared<SequencerThread>(
         options, store_, log_, counters_, [clock = clock_]() -> std::optional<Time> {
@@ -427,7 +428,7 @@ class RunningServer final : public Server, private LogListener {
   ChangeStream changes_{store_, log_, counters_};
   Services services_{config_,  directory_, store_,  log_,   counters_,
                      changes_, readers_,   memory_, users_, [this] { return standing(); },
-                     tls_};
+                     tls_,     clock_};
 
   RecentEntries recent_;
   std::atomic<uint64_t> highest_lease_ = 0;

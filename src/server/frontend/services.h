@@ -6,6 +6,7 @@
 #include "server/frontend/memory_budget.h"
 #include "server/frontend/reading/change_stream.h"
 #include "server/frontend/reading/readers.h"
+#include "server/frontend/share_clock.h"
 #include "server/frontend/user_directory.h"
 #include "server/sequencer/thread/sequencer_thread.h"
 #include "wire/net/tls.h"
@@ -34,6 +35,7 @@ struct Services {
   UserDirectory& users;
   std::function<Standing()> standing;
   const std::shared_ptr<Tls>& tls;
+  const std::shared_ptr<const ShareClock>& clock;  // null in the root volume
 };
 
 }  // namespace ahead::server

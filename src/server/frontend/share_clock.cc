@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 constexpr auto kAskEvery = 100ms;
 constexpr auto kSuspiciousSilence = 250ms;  // then every server of the root volume is asked
 constexpr auto kDeadSilence = 3s;
+constexpr int kMostRoundsInVain = 20;
 // A group must be able to start while the first is down.
 constexpr auto kWaitAtStart = 2s;
 
@@ -45,7 +46,13 @@ bool ShareClock::is_set() const { return was_told_ || Clock::now() > started_ + 
 
 Time ShareClock::now() const { return was_told_ ? steady_time() + offset_ : wall_time().count(); }
 
+bool ShareClock::is_checked_since(Clock::time_point then) const {
+  return rounds_in_vain_ == kMostRoundsInVain ||
+         std::chrono::nanoseconds(checked_) >= then.time_since_epoch();
+}
+
 void ShareClock::keep_asking() {
+  if (rounds_in_vain_ < kMostRoundsInVain) rounds_in_vain_++;
   if (Clock::now() - heard_ < kSuspiciousSilence) {
     ask(sequencer_);
   } else {
@@ -85,6 +92,8 @@ void ShareClock::hear(const std::string& address, const std::string& bytes) {
   const Time steady = steady_time(), offset = was_told_ ? +offset_ : wall_time().count() - steady;
   offset_ = std::clamp(offset, pong->now - steady, pong->now - std::min(pong->sent, steady));
   was_told_ = true;
+  checked_ = std::min(pong->sent, steady);
+  rounds_in_vain_ = 0;
 }
 
 }  // namespace ahead::server

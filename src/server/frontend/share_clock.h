@@ -5,6 +5,11 @@
 // `make` would skip that edit. So a server that holds such a volume keeps asking the root volume's
 // sequencer for the time. While that cannot be reached, the steady clock carries the time on, as
 // it does in the clients.
+//
+// A client may know the time better: it may have heard of a step of that clock first, or this
+// server may have started while the root volume was down. One user's word must not set everybody's
+// time. So in the first case its batch waits until this has asked again, and in the second its own
+// messages alone are judged by its clock.
 #pragma once
 
 #include <asio/io_context.hpp>
@@ -31,6 +36,9 @@ class ShareClock {
   bool is_set() const;
   // By this machine's clock, if it has never been told.
   Time now() const;
+  bool was_told() const { return was_told_; }
+  // Whether a question that was asked since then has been answered, or no answer is to be had.
+  bool is_checked_since(Clock::time_point then) const;
 
  private:
   struct Line {
@@ -46,7 +54,10 @@ class ShareClock {
   const std::shared_ptr<Tls> tls_;
   const Clock::time_point started_ = Clock::now();
   std::atomic<bool> was_told_ = false;
-  std::atomic<Time> offset_ = 0;  // from the steady clock
+  std::atomic<Time> offset_ = 0;   // from the steady clock
+  std::atomic<Time> checked_ = 0;  // when the latest question that has been answered was asked
+  // Counted and not timed, so that a server that has been paused asks before it gives up.
+  std::atomic<int> rounds_in_vain_ = 0;
 
   // The thread's.
   asio::io_context io_{1};

@@ -153,9 +153,9 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
   }
 }
 
-Sequencer::Progress Sequencer::try_handle(const std::shared_ptr<Caller>& caller,
-                                          const ToServer& message, Respond& respond,
-                                          std::shared_ptr<ContentJob>& job) {
+Sequencer::Progress Sequencer::try_message(const std::shared_ptr<Caller>& caller,
+                                           const ToServer& message, Respond& respond,
+                                           std::shared_ptr<ContentJob>& job) {
   Attempt attempt{.prepared = std::exchange(job, nullptr), .job = job};
   if (attempt.prepared) {
     for (const auto& [ino, draft] : attempt.prepared->drafts()) AHEAD_CHECK(reserved_.erase(ino));
@@ -206,6 +206,7 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   caller->session = hello.session;
   caller->connection = hello.connection;
   caller->setback = hello.setback;
+  caller->share_clock_ahead = std::clamp(hello.share_clock_ahead, -time_of_day_, time_of_day_);
   const ShareRow* const share = state_.find(share_key());
   const InodeRow* const root = state_.find(root_of(options_.volume));
   if (!share || (!root && options_.volume == VolumeId::root)) {

@@ -58,6 +58,8 @@ class Sequencer {
     // What other servers know, and the root volume will have lost if it has gone back in time.
     std::optional<VolumeTable> table;
     std::function<uint64_t()> highest_lease = [] { return uint64_t{0}; };
+    // Whether the time of day that its thread reads next will be the share's.
+    std::function<bool()> knows_the_time = [] { return true; };
     // For a share that is new.
     ClusterId cluster{};
     Inode root;
@@ -76,7 +78,13 @@ class Sequencer {
   // later. A Welcome's `now` is left to it. `job` starts out null, and is kept with the message
   // from one call to the next. If a call leaves it as it was, the job's results are still wanted.
   Progress try_handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
-                      Respond& respond, std::shared_ptr<ContentJob>& job);
+                      Respond& respond, std::shared_ptr<ContentJob>& job) {
+    const Time shift = knows_the_time_ ? 0 : caller->share_clock_ahead;
+    shift_time_of_day(shift);
+    const Progress progress = try_message(caller, message, respond, job);
+    shift_time_of_day(-shift);
+    return progress;
+  }
   // For a driver that never uses try_handle(), and does not mind how long this takes. It must have
   // no real clients, since the clock is moved on past any read lease that is in the way.
   void handle(const std::shared_ptr<Caller>& caller, const ToServer& message, Respond respond);
@@ -126,7 +134,9 @@ class Sequencer {
   void take_office(Clock::time_point now);
   void set_clock(Clock::time_point now);
   // Just after set_clock(). Without it, mutations keep the times that their clients gave them.
-  void set_time_of_day(Time now) {
+  // Unless it `is_the_shares`, each client is judged by its own: see frontend/share_clock.h.
+  void set_time_of_day(Time now, bool is_the_shares = true) {
+    knows_the_time_ = is_the_shares;
     timestamps_.set_clock(clock_, time_of_day_ = now);
     snapshots_.set_time_of_day(now);
     backdating_.set_clock(clock_);
@@ -211,6 +221,9 @@ class Sequencer {
 
   // These are in spanning/questions.cc.
   Progress try_check(Caller& caller, const Batch& batch, Attempt& attempt);
+  Progress try_message(const std::shared_ptr<Caller>& caller, const ToServer& message,
+                       Respond& respond, std::shared_ptr<ContentJob>& job);
+  void shift_time_of_day(Time by) { time_of_day_ += by, timestamps_.shift_clock(by); }
   bool is_in_history(const LogPoint& point) const;
   ToClient check_guesses(Caller& caller, const Batch& batch, Attempt& attempt);
   ToVolume answer_for(const Asker& asker, uint64_t question, Judgement judgement = {}) const;
@@ -255,6 +268,7 @@ class Sequencer {
   absl::flat_hash_map<uint32_t, size_t> streams_heard_of_;  // by uid: all its Callers' `streams`
   Clock::time_point clock_;
   Time time_of_day_ = 0;
+  bool knows_the_time_ = true;
   Time now_ = 0;  // since this term began
   bool disk_full_ = false;
   bool busy_ = false;

@@ -8,8 +8,7 @@
 namespace ahead::server {
 namespace {
 
-// Clients correct their clocks by the servers', so only a broken or hostile one is further ahead.
-constexpr Time kFutureTolerance = 100 * kMillisecond;
+constexpr Time kFutureTolerance = kFutureToleranceNanoseconds;
 // A program that waits for the server takes about this long from its last write to a rename.
 constexpr Time kOrdinaryDelay = 250 * kMillisecond;
 constexpr size_t kMostAuthors = 1024, kMostNamesSearched = 256;

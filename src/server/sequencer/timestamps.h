@@ -54,6 +54,8 @@ class Timestamps {
   void distrust_until(Clock::time_point end);
   // Until the first call, every mutation keeps its time, as restoring a backup needs.
   void set_clock(Clock::time_point steady, Time time_of_day);
+  // Goes by a clock that is this far ahead, until the opposite call. It is no step of its own.
+  void shift_clock(Time by) { now_ += by; }
   // A read that was answered without a guess, at `time_of_day`. An empty name stands for the inode.
   // The caller keeps the state cache's changes.
   void note_reported_read(const InodeRow& row, std::string_view name, Time time_of_day,

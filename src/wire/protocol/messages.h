@@ -28,9 +28,11 @@ struct Hello {
   // carry times by that clock.
   Time setback = 0;
   LogPoints seen;  // all that the client knows of the volume comes from these
+  // How far the share's time of day is ahead of this server's own clock, if that is far.
+  Time share_clock_ahead = 0;
 
   AHEAD_FIELDS(version, session, connection)
-  AHEAD_ADDED_FIELDS(oldest_version, setback, seen)
+  AHEAD_ADDED_FIELDS(oldest_version, setback, seen, share_clock_ahead)
 };
 
 // Only the sequencer welcomes, and it closes its connections when it ceases to be one. What a

@@ -44,6 +44,7 @@ class SequencerThread::Loop {
       : owner_(owner),
         log_(log),
         counters_(counters),
+        knows_the_time_(options.knows_the_time),
         sequencer_(posting_to_dispatcher(options), store.latest(), log, counters),
         loader_(store.latest(), [&owner] { owner.tell([](News&) {}); }) {}
 
@@ -90,6 +91,7 @@ class SequencerThread::Loop {
   SequencerThread& owner_;
   Log& log_;
   Counters& counters_;
+  const std::function<bool()> knows_the_time_;
   ReplyDispatcher dispatcher_;
   Sequencer sequencer_;
   Scheduler scheduler_{std::bind_front(&Loop::run_job, this)};
@@ -125,7 +127,8 @@ void SequencerThread::Loop::run() {
 
     const Clock::time_point start = Clock::now();
     sequencer_.set_clock(start);
-    sequencer_.set_time_of_day(*owner_.time_of_day_());
+    const bool knows_the_time = knows_the_time_();  // first, since it never ceases to
+    sequencer_.set_time_of_day(*owner_.time_of_day_(), knows_the_time);
     sequencer_.committed(news.committed);
     sequencer_.saved(news.saved);
     dispatcher_.dispatch();
