@@ -26,18 +26,25 @@ def test_a_job_that_waits_out_two_outages_is_not_rolled_back(lab, outages):
 
 
 @pytest.mark.parametrize("looks", [1000, 3_000_000])
-@pytest.mark.known_bug("o10", controls=["1000"])
 @pytest.mark.lab(leases=False)  # a look under a lease does not reach the servers
 def test_a_colleagues_looks_at_other_names_roll_nobody_back(lab, looks):
-    """A job has looked at the times of files in a folder that only it has used, and is rolled back for a colleague's reads elsewhere.
-
-    The table of read times holds a million facts, and one without an entry counts as read when the last one in its bucket was evicted
-    (src/server/sequencer/read_times.cc:70-75). That is applied even to an inode that is private to the job (timestamps.cc:131)."""
+    """A job has looked at the times of files in a folder that only it has used. A table of read times holds a million facts, and
+    one without an entry counts as read when the last one in its bucket was evicted."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.run("mkdir elsewhere; ls elsewhere")
     job = paused_job(office, "for i in $(seq 20); do echo $i >own/$i; done; stat own/* >/dev/null", before="mkdir own")
     office.link("--cut"), go_as_far_as_it_can(job)
     centre.run(f"""cd elsewhere; {PYTHON} -c 'import os\nfor i in range({looks}): os.access(str(i), 0)'""")
+    office.link("--heal")
+    assert job.finish().stats["processes_rolled_back"] == 0
+
+
+def test_a_colleagues_looks_at_other_names_do_not_roll_back_the_editor_of_old_files(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.run("mkdir -m 777 elsewhere old; ls elsewhere; cd old; umask 0; touch $(seq 20)")
+    job = paused_job(office, "for i in $(seq 20); do echo $i >old/$i; echo >old/new$i; done; stat old/* >/dev/null", before="cat old/*")
+    office.link("--cut"), go_as_far_as_it_can(job)
+    centre.run(f"""cd elsewhere; {PYTHON} -c 'import os\nfor i in range(3_000_000): os.access(str(i), 0)'""")
     office.link("--heal")
     assert job.finish().stats["processes_rolled_back"] == 0
 

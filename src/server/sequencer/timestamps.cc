@@ -34,6 +34,7 @@ void Timestamps::set_clock(Clock::time_point steady, Time time_of_day) {
   setback_.note(now_ - steady_, steady_);
   if (reads_) return;
   reads_.emplace(kReadTimeBuckets, 0);
+  names_read_.emplace(kReadTimeBuckets, 0);
   if (inherits_) took_office_ = std::max(took_office_, steady_);
 }
 
@@ -44,16 +45,19 @@ void Timestamps::note_reported_read(const InodeRow& row, std::string_view name, 
   if (!reads_) return;
   const Ino ino = row.inode.ino;
   const Time at = to_steady(std::clamp<Time>(time_of_day, 0, now_));
-  reads_->note(ReadTimes::fact_of(ino, name), reader, at);
+  (name.empty() ? reads_ : names_read_)->note(ReadTimes::fact_of(ino, name), reader, at);
   if (!name.empty()) reads_->note(ReadTimes::fact_of(ino, kAnyName), reader, at);
   reads_->flush();
+  names_read_->flush();
   if (row.private_to != reader && is_private(row)) state_.change(inode_key(ino))->private_to = {};
 }
 
 Time Timestamps::last_read(Ino ino, std::string_view name, StreamId except) const {
   if (!reads_) return 0;
-  return std::max(reads_->last_read(ReadTimes::fact_of(ino, name), except),
-                  to_time(leases_.last_use(ino, writer_, except)));
+  Time read = reads_->last_read(ReadTimes::fact_of(ino, name.empty() ? name : kAnyName), except);
+  if (!name.empty() && name != kAnyName)
+    read = std::min(read, names_read_->last_read(ReadTimes::fact_of(ino, name), except));
+  return std::max(read, to_time(leases_.last_use(ino, writer_, except)));
 }
 
 std::optional<Timestamps::Floor> Timestamps::find_floor(uint32_t uid, StreamId stream) const {
@@ -137,7 +141,9 @@ BatchStamper::BatchStamper(Timestamps& timestamps, const Caller& caller, StreamI
 
 BatchStamper::~BatchStamper() {
   all_.writer_ = nullptr;
-  if (all_.reads_) all_.reads_->flush();
+  if (!all_.reads_) return;
+  all_.reads_->flush();
+  all_.names_read_->flush();
 }
 
 bool BatchStamper::is_own(const InodeRow& row) const {
@@ -149,7 +155,8 @@ bool BatchStamper::is_own(const InodeRow& row) const {
 void BatchStamper::note_read(const Guess& guess, const InodeRow& row) {
   if (!all_.reads_ || guess.aspect == Aspect::access) return;
   if (guess.aspect == Aspect::attributes && row.inode.is_folder()) return;
-  all_.reads_->note(ReadTimes::fact_of(guess.ino, guess.name), stream_, all_.steady_);
+  (guess.aspect == Aspect::name ? all_.names_read_ : all_.reads_)
+      ->note(ReadTimes::fact_of(guess.ino, guess.name), stream_, all_.steady_);
   if (guess.aspect == Aspect::name) {
     if (std::exchange(searched_, guess.ino) == guess.ino) return;
     all_.reads_->note(ReadTimes::fact_of(guess.ino, kAnyName), stream_, all_.steady_);
@@ -168,8 +175,11 @@ bool BatchStamper::publish_reads() {
 bool BatchStamper::was_read_since(Time time, Ino ino, std::string_view name) const {
   if (time > all_.now_ + kFutureTolerance) time -= setback_;
   time = std::clamp<Time>(time, 0, all_.now_);
-  return all_.last_read(ino, name, stream_) > all_.to_steady(time) ||
-         was_read_by_predecessor_since(time, ino);
+  if (all_.last_read(ino, name, stream_) <= all_.to_steady(time))
+    return was_read_by_predecessor_since(time, ino);
+  // The tables forget, and then err towards later times. The mark is exact.
+  const InodeRow* const row = all_.state_.find(ino);
+  return !row || !is_own(*row);
 }
 
 bool BatchStamper::was_read_by_predecessor_since(Time time, Ino ino) const {

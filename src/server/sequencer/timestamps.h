@@ -105,7 +105,9 @@ class Timestamps {
   const ReadLeases& leases_;
   const Caller* writer_ = nullptr;  // of the batch that is being judged
   const bool inherits_;
-  std::optional<ReadTimes> reads_;
+  // Names have a table of their own, since a search path can try millions that are absent. Each is
+  // also noted in `reads_`, as a read of some name in its folder.
+  std::optional<ReadTimes> reads_, names_read_;
   Time now_ = 0;
   Time steady_ = 0;
   Time took_office_ = 0;  // by the steady clock
