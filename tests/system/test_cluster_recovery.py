@@ -152,10 +152,9 @@ def wrap_etcd(lab, numbers, before):
             config.write(f"cluster.etcd_program = '{program}'\n")
 
 
-@pytest.mark.known_bug("storeb3")
 @pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=115)
 def test_a_member_of_etcd_that_hangs_as_it_starts_is_started_again(lab):
-    """A member says nothing until it has found a majority, so its silence counts only after its first answer."""
+    """A member says nothing until it has found a majority, so its silence counts only while the others have one."""
     lab.server(3, "stop")
     wrap_etcd(lab, [3], f"mkdir {lab.scratch}/once 2>/dev/null && exec sleep 100")
     with server(lab.folder, 3):

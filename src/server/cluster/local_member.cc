@@ -20,6 +20,8 @@ constexpr auto kSteadyAfter = 10s;  // a member that ran this long did not fail 
 constexpr int kGoodLooksToHandOver = 3;
 constexpr int kFailuresToRebuild = 2;
 constexpr int kSilencesToRestart = 20;
+constexpr auto kFirstStartWithin = 8s;
+constexpr int kMostDoublings = 10;
 constexpr int64_t kDefragmentAbove = 256 * kMiB;
 constexpr char kLeftBehind[] = "its disk is from before the cluster was founded again";
 
@@ -141,7 +143,7 @@ Status LocalMember::keep_member(std::stop_token stop) {
       self.admitted = failures_ < kFailuresToRebuild;
       self.tip_term = self.tip_index = 0;  // so that nobody waits for a member that keeps failing
     });
-    const auto began = Clock::now();
+    const auto began = starting_since_ = Clock::now();
     auto process = start_member(member_options(members), stop);
     AHEAD_TRY(process);
     const Status watched = watch(**process, stop);
@@ -211,6 +213,7 @@ Result<std::unique_ptr<etcd::Process>> LocalMember::start_member(
   auto process = etcd::Process::start(options);
   AHEAD_TRY(process);
   while (rest(stop, 10ms) && !(*process)->ending() && !context_.own_member().status(200ms)) {
+    if (is_overdue()) break;
     if (!etcd::Process::has_snapshot(places_.member)) continue;
     process->reset();
     return etcd::Process::start(options);
@@ -218,9 +221,15 @@ Result<std::unique_ptr<etcd::Process>> LocalMember::start_member(
   return process;
 }
 
+// A member says nothing until it has found a majority, so its silence counts only while the others
+// work. A large one takes long to start, so each try gets twice as long as the last.
+bool LocalMember::is_overdue() {
+  if (!others_work(context_.peers.view())) starting_since_ = Clock::now();
+  return Clock::now() > starting_since_ + kFirstStartWithin * (1 << overdue_starts_);
+}
+
 Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
-  // A member says nothing until it has found a majority, so silence counts only after that.
-  std::optional<int> silences;
+  std::optional<int> silences;  // since its first answer
   while (rest(stop, context_.peers.view().self.votes ? kSteadyWatch : 10ms)) {
     if (const auto ending = process.ending()) {
       log_error("its etcd member ", *ending);
@@ -231,6 +240,12 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
     if (context_.peers.take_left_behind()) {
       doubt_ = kLeftBehind;
       return incarnation_.distrust();
+    }
+    if (!silences && is_overdue()) {
+      log_error("its etcd member has not started");
+      overdue_starts_ = std::min(overdue_starts_ + 1, kMostDoublings);
+      failures_ = 0;  // it may only be slow, which a new member would be too
+      return {};
     }
     if (founding_ && !etcd::Process::has_state(places_.member)) continue;
     context_.peers.publish([](Report& self) { self.member_made = true; });
@@ -247,7 +262,7 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
       log_error("its etcd member has hung");
       return {};
     }
-    silences = 0;
+    silences = overdue_starts_ = 0;
     context_.etcd.set_bytes_used(status->db_size_in_use());
     if (!std::exchange(doubt_, {}).empty()) AHEAD_TRY(incarnation_.trust());
     const uint64_t id = status->header().member_id();

@@ -41,6 +41,7 @@ class LocalMember {
   etcd::Process::Options member_options(std::string members) const;
   Result<std::unique_ptr<etcd::Process>> start_member(const etcd::Process::Options& options,
                                                       std::stop_token stop);
+  bool is_overdue();
   // Returns once the member must be started again.
   Status watch(etcd::Process& process, std::stop_token stop);
   void tend(const etcd::api::StatusResponse& status);
@@ -59,6 +60,8 @@ class LocalMember {
   uint64_t sequencer_probes_ = 0;  // at the last look
   int good_looks_ = 0;  // in a row, at which the sequencer's disk had finished another probe
   int failures_ = 0;    // of the member, in a row
+  Clock::time_point starting_since_;
+  int overdue_starts_ = 0;  // in a row
   std::optional<Position> goal_;
   std::string said_;
 };
