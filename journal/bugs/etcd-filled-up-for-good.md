@@ -8,7 +8,7 @@ refused every put, so nobody could claim the office or trim the log.
 **Cause.** Nothing is trimmed until a majority of stores hold it, and nothing slowed the writes.
 
 **Fix.** Once the member uses twice `retained_log`, every record travels as a blob, so etcd gets only its name. At three
-quarters of the quota the sequencer commits no more entries until the log has been trimmed. A group whose alarm is already raised still needs `etcdctl`.
+quarters of the quota the sequencer commits no more entries until the log has been trimmed. For an alarm that is already raised, see [storeb4](nothing-disarms-etcds-alarm.md).
 
 **Cost.** Small writes are slower in that state, by a sync of a blob.
 

@@ -1,12 +1,16 @@
-# Nothing disarms etcd's alarm
+# Nothing disarmed etcd's alarm
 
-Bug: storeb4 (open; what is left of c14)
+Bug: storeb4 (what c14 left)
 
-**How it showed.** A group whose etcd has once reached its quota, as the previous release allowed, chooses no sequencer, even
-after restarts and with room to spare. Nothing is lost.
+**How it showed.** A group whose etcd had once reached its quota, as the previous release allowed, chose no sequencer, even
+after restarts and with room to spare. Nothing was lost.
 
-**Cause.** The alarm is part of etcd's state, and refuses every put. The fix of c14 only keeps it from being raised.
+**Cause.** The alarm is part of etcd's state, and refuses every put. The fix of c14 only kept it from being raised.
 
-**Fix.** None tried. It takes `etcdctl alarm disarm` and, if the file is still at its quota, a larger quota until the log is trimmed.
+**Fix.** A server whose member reports that alarm disarms it, at most once a second. A member is started with a quota that leaves it
+an eighth to spare above its file's size, so that a sequencer can be chosen and trim the log. Other alarms, and an etcd that is not ours, are left alone.
 
-**Test.** `test_a_group_whose_etcd_once_reached_its_quota_works_again_when_there_is_room` in `test_cluster_recovery.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_group_whose_etcd_once_reached_its_quota_works_again_when_there_is_room` in `test_cluster_recovery.py`. No test fills a
+file to the real quota.

@@ -161,10 +161,9 @@ def test_a_member_of_etcd_that_hangs_as_it_starts_is_started_again(lab):
         assert within(20, lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output), state(lab.folder, 3)
 
 
-@pytest.mark.known_bug("storeb4", race=True)
 @pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=115)
 def test_a_group_whose_etcd_once_reached_its_quota_works_again_when_there_is_room(lab):
-    """The previous release could take etcd that far. Its alarm outlasts every restart, and nothing disarms it."""
+    """The previous release could take etcd that far. Its alarm outlasts every restart, and must be disarmed."""
     full = lab.scratch / "full"
     full.touch()
     lab.server("all", "stop")

@@ -277,6 +277,15 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
 }
 
 void LocalMember::tend(const etcd::api::StatusResponse& status) {
+  // The alarm refuses every put, and outlasts both its cause and a restart.
+  const auto is_about_quota = [](const std::string& error) {
+    return error.find("NOSPACE") != error.npos;
+  };
+  if (std::ranges::any_of(status.errors(), is_about_quota) && Clock::now() >= next_disarming_) {
+    next_disarming_ = Clock::now() + 1s;
+    if (context_.own_member().disarm_quota_alarms(kCallTimeout))
+      log_warning("etcd had reached its quota, and may now try again");
+  }
   const PeerView view = context_.peers.view();
   const Report* sequencer = view.find(view.self.sequencer);
   if (!sequencer || sequencer == &view.self || !sequencer->votes) return;

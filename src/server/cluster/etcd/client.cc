@@ -112,6 +112,24 @@ Status Endpoint::defragment(Timeout timeout) {
                    timeout));
 }
 
+Status Endpoint::disarm_quota_alarms(Timeout timeout) {
+  const auto ask = [&](const api::AlarmRequest& request) {
+    return call(*stubs_->channel, stubs_->maintenance, &api::Maintenance::Stub::Alarm, request,
+                timeout);
+  };
+  const auto raised = ask({});
+  AHEAD_TRY(raised);
+  for (const api::AlarmMember& one : raised->alarms()) {
+    if (one.alarm() != api::NOSPACE) continue;
+    api::AlarmRequest request;
+    request.set_action(api::AlarmRequest::DEACTIVATE);
+    request.set_member_id(one.member_id());
+    request.set_alarm(api::NOSPACE);
+    AHEAD_TRY(ask(request));
+  }
+  return {};
+}
+
 Status Endpoint::move_leader(uint64_t member, Timeout timeout) {
   return done(call(*stubs_->channel, stubs_->maintenance, &api::Maintenance::Stub::MoveLeader,
                    naming(member), timeout));

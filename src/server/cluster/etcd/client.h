@@ -38,6 +38,8 @@ class Endpoint {
 
   Result<api::StatusResponse> status(Timeout timeout);
   Status defragment(Timeout timeout);
+  // Ends every member's alarm about its quota. One that still has no room raises it again.
+  Status disarm_quota_alarms(Timeout timeout);
   // Only the leader takes this.
   Status move_leader(uint64_t member, Timeout timeout);
 

@@ -1,6 +1,7 @@
 #include "server/cluster/etcd/process.h"
 
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -37,6 +38,13 @@ Result<std::string> find_program(const std::string& name) {
                "cannot find '" + name + "': install etcd-server, or set cluster.etcd_program"};
 }
 
+// An older release could fill the file, and it takes room to choose a sequencer and trim the log.
+uint64_t quota_for(const std::string& folder) {
+  struct stat file {};
+  ::stat((folder + "/member/snap/db").c_str(), &file);
+  return std::max<uint64_t>(kEtcdQuotaBytes, file.st_size + kEtcdQuotaBytes / 8);
+}
+
 std::vector<std::string> arguments_for(const Process::Options& o) {
   std::vector<std::string> words{
       o.program,
@@ -55,7 +63,7 @@ std::vector<std::string> arguments_for(const Process::Options& o) {
       "--snapshot-count=1000",
       "--max-snapshots=2",
       "--max-wals=2",
-      concat("--quota-backend-bytes=", kEtcdQuotaBytes),
+      concat("--quota-backend-bytes=", quota_for(o.folder)),
       // It would refuse a change for 5 s after any start. We count the voters ourselves.
       "--strict-reconfig-check=false",
       // The authority's signature is what admits a peer, whichever address it calls from.
