@@ -1,15 +1,19 @@
-# A server that has no descriptor left stops
+# A server that had no descriptor left stopped
 
-Bug: serverb5 (open; what c16 left)
+Bug: serverb5 (what c16 left)
 
 **How it showed.** A server whose limit on open files was lowered while it ran stopped with "Too many open files". With
 a limit of 150, `ahead volume create` took a server's last descriptors at the ninth volume, and did not return.
 
-**Cause.** A failure to write a file of the store or the cluster is fatal, whatever its reason, and nothing compares the
-number of volumes with the limit. Connections can no longer bring this about. Nothing that was saved is lost.
+**Cause.** A failure to write a file of the store or the cluster is fatal, whatever its reason, and nothing compared the
+number of volumes with the limit.
 
-**Fix.** None yet. Each volume takes about 14 descriptors when it is empty; raise the limit.
+**Fix.** In a server, opening a file or folder waits for a descriptor, and the log says so. That goes for RocksDB too. To the rest of the
+system it is like a slow disk. `ahead volume create` first asks the group's servers, and refuses if one is near its limit.
 
-**Cost.** None.
+A server that has to start a volume or its etcd member at the very moment when it has no descriptor can still stop, since libraries
+open those. Nothing that was saved is lost.
 
-**Test.** `test_a_server_outlasts_a_spell_without_descriptors`, which is expected to fail.
+**Cost.** An added field in `VolumeStatus`, and one more question for each new volume.
+
+**Test.** `test_a_server_outlasts_a_spell_without_descriptors` and the two after it, in `test_server_descriptors.py`.

@@ -71,7 +71,8 @@ Status rename_path(const std::string& from, const std::string& to) {
 
 Status remove_tree(const std::string& path) {
   std::error_code why;
-  const auto removed = stdfs::remove_all(path, why);
+  auto removed = stdfs::remove_all(path, why);
+  while (why && has_waited_for_descriptor(why.value())) removed = stdfs::remove_all(path, why);
   if (why) return system_error(path, why);
   return removed ? sync_path(parent_of(path)) : Status{};
 }
@@ -79,7 +80,9 @@ Status remove_tree(const std::string& path) {
 Result<std::vector<std::string>> list_folder(const std::string& path) {
   std::vector<std::string> names;
   std::error_code why;
-  for (stdfs::directory_iterator at(path, why); !why && at != end(at); at.increment(why)) {
+  stdfs::directory_iterator at(path, why);
+  while (why && has_waited_for_descriptor(why.value())) at = stdfs::directory_iterator(path, why);
+  for (; !why && at != end(at); at.increment(why)) {
     names.push_back(at->path().filename());
   }
   if (why) return system_error(path, why);

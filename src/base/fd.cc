@@ -5,10 +5,17 @@
 #include <string.h>
 #include <sys/socket.h>
 
+#include <atomic>
 #include <cerrno>
+#include <thread>
+
+#include "base/clock.h"
+#include "base/log.h"
 
 namespace ahead::inline base {
 namespace {
+
+std::atomic<bool> waits_for_descriptors = false;
 
 bool worth_retrying(int fd, short event) {
   if (errno != EAGAIN) return errno == EINTR;
@@ -19,10 +26,25 @@ bool worth_retrying(int fd, short event) {
 
 }  // namespace
 
+void set_waiting_for_descriptors(bool waits) { waits_for_descriptors = waits; }
+
+bool has_waited_for_descriptor(int error) {
+  using namespace std::chrono_literals;
+  if ((error != EMFILE && error != ENFILE) || !waits_for_descriptors) return false;
+  static std::atomic<Clock::time_point> said;
+  if (const Clock::time_point now = Clock::now(); now > said.load() + 10s) {
+    said = now;
+    log_warning("it has too many files open, and waits for some to close: raise its limit");
+  }
+  std::this_thread::sleep_for(20ms);
+  return true;
+}
+
 Result<Fd> open_file(const std::string& path, int flags, mode_t mode) {
-  Fd fd(::open(path.c_str(), flags | O_CLOEXEC, mode));
-  if (!fd) return system_error(path);
-  return fd;
+  for (;;) {
+    if (Fd fd{::open(path.c_str(), flags | O_CLOEXEC, mode)}) return fd;
+    if (!has_waited_for_descriptor(errno)) return system_error(path);
+  }
 }
 
 Result<std::string> read_file(const std::string& path) {

@@ -33,6 +33,12 @@ class Fd {
   int number_ = -1;
 };
 
+// While this is set, opening a file or folder waits for a descriptor instead of failing for want of
+// one. A server takes any failure of its disk to be fatal, and this one passes.
+void set_waiting_for_descriptors(bool waits);
+// After a failure with this errno. True if it has waited, and the call is to be made again.
+bool has_waited_for_descriptor(int error);
+
 // Adds O_CLOEXEC.
 Result<Fd> open_file(const std::string& path, int flags, mode_t mode = 0600);
 Result<std::string> read_file(const std::string& path);

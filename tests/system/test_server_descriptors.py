@@ -5,7 +5,7 @@ import socket
 import time
 
 import pytest
-from cluster_rig import fresh_client
+from cluster_rig import ahead, fresh_client
 from replica_rig import address_of, is_running, last_words, within
 
 
@@ -55,7 +55,6 @@ def test_a_crowd_at_the_clients_port_does_not_stop_servers_that_have_many_volume
 
 
 @pytest.mark.lab(servers=3)
-@pytest.mark.known_bug("serverb5", race=True)
 def test_a_server_outlasts_a_spell_without_descriptors(lab):
     """Connections cannot take the last ones, but too many volumes for the limit can. Lowering the limit stands in for that."""
     fresh_client(lab).start_plain("while :; do touch f; sleep 0.05; done")
@@ -63,3 +62,30 @@ def test_a_server_outlasts_a_spell_without_descriptors(lab):
     pid = lab.pid(f"server-{follower}")
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, resource.prlimit(pid, resource.RLIMIT_NOFILE)[1]))
     assert not within(15, lambda: not is_running(lab, follower)), last_words(lab, follower)
+
+
+@pytest.mark.parametrize("servers", [pytest.param(count, marks=pytest.mark.lab(servers=count)) for count in (1, 3)])
+def test_work_waits_while_no_server_has_a_descriptor_and_then_goes_on(lab, servers):
+    """It takes new files for the log and the store to save this much."""
+    ann = fresh_client(lab)
+    ann.plain("echo >first")
+    pids = [lab.pid(f"server-{number + 1}") for number in range(servers)]
+    limits = [resource.prlimit(pid, resource.RLIMIT_NOFILE) for pid in pids]
+    for pid, (_, hard) in zip(pids, limits):
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, hard))
+    writer = ann.start_plain("head -c 150M /dev/urandom >large; stat -c %s large")
+    assert within(30, lambda: any("waits for some to close" in text for text in lab.logs().values()))
+    time.sleep(3)
+    for pid, limit in zip(pids, limits):
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limit)
+    assert writer.finish().output == f"{150 << 20}\n"
+    assert all(is_running(lab, number + 1) for number in range(servers)), last_words(lab, 1)
+
+
+def test_a_volume_for_which_the_descriptors_would_not_do_is_refused(lab):
+    restart_with_few_descriptors(lab, 200)
+    for number in range(20):
+        if "too many files open" in ahead("volume", "create", lab.folder, f"v{number}", status=None):
+            break
+    assert 0 < number < 19
+    fresh_client(lab).plain(f"echo served >v{number - 1}/f; [ ! -e v{number} ]")

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "fs/content/chunk.h"
 #include "server/store/history.h"
+#include "server/store/patient_files.h"
 
 namespace ahead::server {
 namespace {
@@ -213,6 +214,7 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint
   });
   options.create_missing_column_families = true;
   options.atomic_flush = true;  // rows never reach the disk without their chunks
+  options.env = patient_env();
   options.max_background_jobs = 4;
   options.max_open_files = 4096;
   options.bytes_per_sync = kMiB;  // a flush must not hold up the log's fsync

@@ -1,5 +1,6 @@
 #include "server/volumes/host.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <set>
@@ -8,6 +9,7 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
+#include "base/program.h"
 #include "server/cluster/checksum.h"
 #include "server/volumes/mover.h"
 #include "server/volumes/reception.h"
@@ -21,6 +23,15 @@ using cluster::rest;
 using Role = Resident::Role;
 
 bool exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+// Beside those that the ports leave free, and a few clients'. A volume takes about 14 when it is
+// empty.
+bool has_descriptors_for_a_volume() {
+  constexpr size_t kForVolume = 40;
+  const Fd lowest_free(::open("/", O_PATH | O_CLOEXEC));
+  const size_t all = most_descriptors();
+  return lowest_free && lowest_free.get() + kForVolume + std::min(all / 8, kSpareDescriptors) < all;
+}
 
 // Whether this old copy of a volume ends with the freeze from which the present one began.
 bool was_handed_over(const std::string& folder, const VolumeEntry& present) {
@@ -404,6 +415,8 @@ std::vector<VolumeStatus> Host::hosted() const {
   lock.unlock();
   std::vector<VolumeStatus> statuses;
   for (const auto& [name, resident] : all) statuses.push_back(resident->status());
+  const bool lacks_descriptors = !has_descriptors_for_a_volume();
+  for (VolumeStatus& status : statuses) status.lacks_descriptors = lacks_descriptors;
   return statuses;
 }
 

@@ -1,6 +1,7 @@
 // `ahead-server --config FILE`, which `ahead server` runs.
 #include <signal.h>
 
+#include "base/fd.h"
 #include "base/log.h"
 #include "base/program.h"
 #include "server/volumes/host.h"
@@ -27,6 +28,7 @@ std::stop_token stop_at_signal() {
     int number = 0;
     sigwait(&signals, &number);
     source.request_stop();
+    set_waiting_for_descriptors(false);
   }).detach();
   return source.get_token();
 }
@@ -65,6 +67,7 @@ int main(int argc, char** argv) {
   ::signal(SIGPIPE, SIG_IGN);
   ::signal(SIGXFSZ, SIG_IGN);
   allow_many_descriptors();
+  set_waiting_for_descriptors(true);
 
   const Status served = serve(argv[2]);
   if (!served) log_error(served.error().message);

@@ -246,6 +246,7 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
     } else if (table.volumes.size() == kMaxVolumes) {
       return Error{ENOSPC, concat("a share can have only ", kMaxVolumes, " volumes")};
     } else {
+      AHEAD_TRY(check_descriptors(arguments, *table.find_group(*group)));
       table.volumes.push_back(made);
     }
     return {};

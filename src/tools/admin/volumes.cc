@@ -106,6 +106,19 @@ Result<VolumeTable> change_volume_table(const Arguments& arguments, client::Dire
   }
 }
 
+Status check_descriptors(const Arguments& arguments, const GroupEntry& group) {
+  const auto tls = administrator_tls(authority_of(arguments));
+  AHEAD_TRY(tls);
+  const Statuses all =
+      Caller(*tls).ask_all(control_addresses(group.servers), server::cluster::AskVolumes{}, 2s);
+  for (size_t i = 0; i < all.size(); i++) {
+    if (all[i] && std::ranges::any_of(*all[i], &VolumeStatus::lacks_descriptors))
+      return Error{EMFILE, group.servers[i] +
+                               " has too many files open for another volume: raise its limit"};
+  }
+  return {};
+}
+
 Status note_named_volumes(client::DirectLink& root, VolumeTable& table) {
   for (VolumeEntry& volume : table.volumes) {
     if (volume.is_attached || volume.path.ends_with(kAbandoned)) continue;

@@ -37,6 +37,9 @@ Status create_volume(const Arguments& arguments, ParentTime parent_time);
 // is lost itself, it gets an empty root, which is closed to users.
 Status mend_volume(const Arguments& arguments, const VolumeEntry& volume);
 
+// Fails if a server of the group says that it has too few descriptors for one more volume.
+Status check_descriptors(const Arguments& arguments, const GroupEntry& group);
+
 // The names on a path of the share. EINVAL if it has "..", or a name that no folder may hold.
 Result<std::vector<std::string>> names_on(const std::string& path);
 // As VolumeEntry::path has it.

@@ -247,11 +247,12 @@ struct VolumeStatus {
   uint64_t snapshot_overdue_seconds = 0;  // for the schedule that is furthest behind
   bool is_lost = false;                   // it has been made, and yet its store has no root
   uint64_t highest_lease = 0;             // of inode numbers, that any batch has brought to it
+  bool lacks_descriptors = false;         // its server has too few for another volume
 
   AHEAD_FIELDS(id, generation, is_arriving, is_sequencer, applied, durable, inodes, content_bytes,
                connections, guesses, mutations, fetches, busy_nanoseconds, trouble)
   AHEAD_ADDED_FIELDS(used_bytes, quota_bytes, users_near_quota, snapshots, snapshot_overdue_seconds,
-                     is_lost, highest_lease)
+                     is_lost, highest_lease, lacks_descriptors)
 };
 
 }  // namespace ahead::inline wire
