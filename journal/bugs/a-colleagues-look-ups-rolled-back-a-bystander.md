@@ -1,6 +1,7 @@
 # A colleague's look-ups rolled back a bystander
 
 Bug: o10
+Found by: the review that listed the bugs
 
 **How it showed.** While a job's link was cut, a colleague looked up three million names elsewhere. The job's changes were restamped,
 and it was rolled back for having seen their first times.

@@ -1,6 +1,7 @@
 # A lost write was confirmed by way of another volume
 
 Bug: historyb5
+Found by: a tester of the fixes for histories
 
 **How it showed.** A volume went back in time while a running client could not connect to it, and somebody else's change reached the
 version that this client had cached. A job there that read the file and wrote to another volume was confirmed, and saved the

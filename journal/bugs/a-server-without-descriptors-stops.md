@@ -1,6 +1,7 @@
 # A server that had no descriptor left stopped
 
 Bug: serverb5 (what c16 left)
+Found by: a tester of the fix for c16
 
 **How it showed.** A server whose limit on open files was lowered while it ran stopped with "Too many open files". With
 a limit of 150, `ahead volume create` took a server's last descriptors at the ninth volume, and did not return.

@@ -1,6 +1,7 @@
 # A volume's server could lack the share's time
 
 Bug: serverb4 (what o9 left)
+Found by: a tester of the fix for o9
 
 **How it showed.** `make` would skip an edit in two cases. A server whose clock was ten minutes ahead started while the
 root volume was down, and gave an object a time by that clock. And the root volume's clock stepped forward, a client

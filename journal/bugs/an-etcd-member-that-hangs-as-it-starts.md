@@ -1,6 +1,7 @@
 # An etcd member that hung as it started was never restarted
 
 Bug: storeb3
+Found by: a tester of the fixes for the store and etcd
 
 **How it showed.** With a stand-in for etcd that hangs once, its server said "its etcd member is starting, or has no majority"
 until somebody restarted it. The group worked meanwhile, with no spare.

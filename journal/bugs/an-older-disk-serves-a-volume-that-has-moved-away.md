@@ -1,6 +1,7 @@
 # A single server's older disk served a volume that had moved away
 
 Bug: historyb7
+Found by: a tester of the fixes for histories
 
 **How it showed.** The single server of the first group came back with a copy of its disk from before a move, while the group that
 had the volume was down. It served its old copy. When that group was back, it deleted the copy with all that was saved there meanwhile.

@@ -1,6 +1,7 @@
 # Nothing disarmed etcd's alarm
 
 Bug: storeb4 (what c14 left)
+Found by: a tester of the fix for c14
 
 **How it showed.** A group whose etcd had once reached its quota, as the previous release allowed, chose no sequencer, even
 after restarts and with room to spare. Nothing was lost.
