@@ -116,6 +116,37 @@ def test_a_new_local_file_inherits_the_attributes_of_its_folder(lab, flags):
     assert local("lsattr -d f*1", folder).output.replace("1\n", "0\n") == local("lsattr -d f*0", folder).output
 
 
+RARE_CALLS = """
+import ctypes, errno, fcntl, os, sys
+def link(fd):
+    os.link(f"/proc/self/fd/{fd}", "back", src_dir_fd=fd, follow_symlinks=True), os.unlink("back")
+share = os.open(".", 0)
+os.chdir(sys.argv[1])
+removed, reader = os.open("file", os.O_RDWR | os.O_CREAT), os.open("file", os.O_RDONLY)
+other = os.open("other", os.O_WRONLY | os.O_CREAT)
+writer = os.open("other", os.O_WRONLY)
+unnamed, private = (os.open(".", os.O_RDWR | os.O_TMPFILE | more) for more in (0, os.O_EXCL))
+os.fchmod(unnamed, 0o600), os.unlink("file")
+for call in (lambda: link(removed), lambda: link(private), lambda: link(unnamed), lambda: link(unnamed),
+             lambda: os.copy_file_range(unnamed, reader, 1), lambda: os.copy_file_range(other, removed, 1),
+             lambda: fcntl.fcntl(writer, fcntl.F_GETOWN), lambda: fcntl.fcntl(other, fcntl.F_GET_SEALS)):
+    try:
+        os.utime(share)
+        print(call())
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+"""
+
+
+@pytest.mark.parametrize("place", ["share", "local disk"])
+def test_rare_calls_on_descriptors_answer_as_linux_does(lab, place):
+    client = lab.client("client", rtt="20ms")
+    script = f"{PYTHON} {script_file(lab, RARE_CALLS)} {'.' if place == 'share' else lab.scratch}"
+    expected = client.plain(script).output
+    assert expected.split()[:7] == ["ENOENT", "ENOENT", "None", "ENOENT", "EBADF", "EBADF", "0"]
+    assert client.run(script).output == expected
+
+
 COUNT = """
 import fcntl, os, subprocess, sys
 counter = os.open("counter", os.O_RDWR)

@@ -240,6 +240,19 @@ def sendfile(c):
     return os.sendfile(target, source, c.number(), c.number() + 1)
 
 
+@call(1)
+def copy_nothing(c):
+    """From beyond the end, where only the descriptors' rights matter. Two file systems may refuse to copy at all."""
+    source, target = c.regular_file(), c.regular_file()
+    same_disk = os.fstat(source).st_dev == os.fstat(target).st_dev
+    return os.copy_file_range(source, target, 1, 1 << 30, 0) if same_disk else "two disks"
+
+
+@call(1)
+def owner(c):
+    return fcntl.fcntl(c.file(), fcntl.F_GETOWN)
+
+
 def in_child(work):
     sys.stdout.flush()
     if child := os.fork():

@@ -41,6 +41,7 @@ struct Descriptor {
   bool cloexec = false;
   bool is_folder = false;
   bool was_created = false;    // by the open() that it came from
+  bool awaits_name = false;    // of the share: made by O_TMPFILE without O_EXCL, and not yet linked
   bool holds_output = false;   // inherited, and output may be held for it
   bool is_standard = false;    // the same, as the job's standard output or error
   uint16_t stream_type = 0;    // S_IFMT, if it holds output
@@ -104,6 +105,10 @@ void notice_locks();
 inline bool is_file(int fd) {
   const Descriptor::Kind kind = descriptor(fd).kind;
   return kind == Descriptor::Kind::local || kind == Descriptor::Kind::share;
+}
+// Whether the kernel has something else under this number than the file's description.
+inline bool is_placeholder(int fd) {
+  return descriptor(fd).kind == Descriptor::Kind::share || descriptor(fd).is_stand_in;
 }
 // Null unless the descriptor is an end of one of the job's own channels.
 inline Pipe* own_pipe(int fd) {

@@ -148,8 +148,9 @@ long sys_fcntl(int fd, int command, long argument) {
       return own_pipe(fd) ? set_pipe_size(fd, static_cast<unsigned>(argument))
                           : pass(call, "f", "fcntl");
     case F_GETFD:
-    case F_GET_SEALS:
       return call_now(call);
+    case F_GET_SEALS:
+      return is_placeholder(fd) ? pass(call, "f", "fcntl") : call_now(call);
     case F_SETFD:
       return set_cloexec(fd, argument & FD_CLOEXEC);
     case F_GETFL:

@@ -375,7 +375,7 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
   if (!is_file(from) || !is_file(to)) return -EXDEV;
   const Descriptor &source = descriptor(from), &target = descriptor(to);
   if (source.is_folder || target.is_folder) return -EISDIR;
-  if (target.flags() & O_APPEND) return -EBADF;
+  if (!source.may_read() || !target.may_write() || target.flags() & O_APPEND) return -EBADF;
   // The kernel knows whether the ranges overlap.
   if (source.ino == target.ino && source.id == target.id)
     return pass(syscall_args(SYS_copy_file_range, from, from_offset, to, to_offset, count, 0),

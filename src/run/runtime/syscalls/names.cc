@@ -48,6 +48,19 @@ long refuse_if_above(const Target& upper, const Target& lower, int error) {
   return -error;
 }
 
+// The servers cannot tell a removed file from one that has never had a name.
+long refuse_if_removed(Target& file) {
+  if (!file.in_share || file.has_plain_name() || descriptor(file.fd).awaits_name) return 0;
+  AHEAD_PASS(read_and_guess(file.inode.ino, Aspect::access, file.inode));
+  return file.inode.links == 0 && !file.is_folder() ? -ENOENT : 0;
+}
+
+void note_named(Ino ino) {
+  for (Descriptor& file : std::span(program().descriptors, program().descriptor_end)) {
+    if (file.ino == ino) file.awaits_name = false;
+  }
+}
+
 // Somebody may be working in it, or below it.
 long note_move(const Target& moved, const Target& to) {
   if (!moved.in_share || !moved.is_folder()) return 0;
@@ -100,6 +113,7 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
     return syscall_args(SYS_linkat, old.base, old.path, added.base, added.path,
                         old.kernel_follows ? AT_SYMLINK_FOLLOW : 0);
   };
+  AHEAD_PASS(refuse_if_removed(old));
   const long needs_kernel = might_refuse_to_link(old);
   AHEAD_PASS(needs_kernel);
   if (needs_kernel && !old.in_share)
@@ -109,9 +123,12 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
     old.use_mount(), added.use_mount();
     return call_outside(by_kernel());
   }
-  return change(
-      {.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
-      {&old, &added}, "a link on local disk", by_kernel);
+  AHEAD_PASS(
+      change({.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
+             {&old, &added}, "a link on local disk", by_kernel));
+  if (!descriptor(old.fd).awaits_name) return 0;
+  AHEAD_PASS(await_verdict());
+  return note_named(old.inode.ino), 0;
 }
 
 long sys_unlinkat(int base, const char* path, int flags) {

@@ -38,6 +38,7 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
   return install(placeholder, {.kind = Kind::share,
                                .cloexec = (flags & O_CLOEXEC) != 0,
                                .is_folder = is_folder,
+                               .awaits_name = is_unnamed(flags) && !(flags & O_EXCL),
                                .mount = file.mount,
                                .earlier_losses = job().lost_stores.count,
                                .own = {.flags = flags & ~kOnlyForOpen},

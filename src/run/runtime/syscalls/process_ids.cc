@@ -137,7 +137,8 @@ long signal_owner(int fd, int command, long argument) {
   auto* extended = reinterpret_cast<f_owner_ex*>(argument);
   f_owner_ex owner{};
   if (command == F_GETOWN || command == F_GETOWN_EX) {
-    AHEAD_PASS(sys(SYS_fcntl, fd, F_GETOWN_EX, &owner));
+    const SyscallArgs call = syscall_args(SYS_fcntl, fd, F_GETOWN_EX, &owner);
+    AHEAD_PASS(is_placeholder(fd) ? pass(call, "f", "fcntl") : call_now(call));
     const bool is_group = owner.type == F_OWNER_PGRP;
     if (owner.pid) owner.pid = is_group ? known_group(owner.pid) : known_pid(owner.pid);
     if (command == F_GETOWN_EX) return give(extended, owner);
