@@ -118,10 +118,8 @@ def test_a_watcher_hears_of_no_open_that_came_of_a_wrong_guess(lab):
     assert watch.names() == [NEW]
 
 
-@pytest.mark.known_bug("k21")
 def test_a_watcher_hears_that_a_folder_was_created(lab):
-    """An outsider watches a local folder for IN_CREATE, and never hears of the folder and the FIFO that a job makes there. They
-    are moved in from the staging folder (src/run/supervisor/output/local_effects.cc:78)."""
+    """An outsider watches a local folder for IN_CREATE."""
     (lab.scratch / "local").mkdir()
     watch = Watch(lab.scratch / "local", Watch.CREATE)
     Scene(lab, f"{PAUSE}; read -r _ <old || :; mkdir $L/folder; mkfifo $L/fifo; : >$L/file").heal()

@@ -201,6 +201,8 @@ class Staged {
     if (!S_ISLNK(creation.mode) && !S_ISFIFO(creation.mode) &&
         (!is_folder_ || ~creation.mode & S_IRWXU))
       return kMustWait;
+    // A watcher would hear that it was moved in, and not that it was created. A link is linked in.
+    if (!S_ISLNK(creation.mode) && !is_private(target.zone)) return kMustWait;
     folder_path_of(target, path_);
     const StagingFolder* staging;
     AHEAD_PASS(find_staging(target.base, path_.c_str(), staging));
