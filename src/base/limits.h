@@ -275,6 +275,8 @@ inline constexpr uint64_t kCheapCheckpointBytes = 128 * kMiB;
 inline constexpr uint64_t kShareRoomMargin = 2 * kGiB;
 // What a job remembers for getcwd of folders that no listing shows: about a million names.
 inline constexpr size_t kMaxUnlistedNameBytes = 64 * kMiB;
+// Files in its own folders whose change time a job keeps as it first saw it.
+inline constexpr size_t kMaxShownTimes = 1'000'000;
 // Mounts of the share that a job can use, and as many inside it.
 inline constexpr size_t kMaxShareMounts = 256;
 inline constexpr uint32_t kMaxSinks = 900;

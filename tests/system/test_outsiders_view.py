@@ -8,7 +8,7 @@ import tempfile
 import time
 
 import pytest
-from harness import BIN, Job, local
+from harness import BIN, PYTHON, Job, local
 from harness.stale import NEW, OLD, PAUSE, Stale
 from outsider_rig import Scene
 
@@ -66,21 +66,34 @@ def test_the_size_of_standard_output_includes_what_the_job_has_written(lab, plac
 
 
 @pytest.mark.parametrize("time_of", ["%z $L/file", "%y $L"], ids=["change time of a file", "time of a folder"])
-@pytest.mark.known_bug("k10")
 def test_a_local_time_that_a_job_has_seen_stays(lab, time_of):
-    """A job writes a local file and asks for its change time, or for its folder's time, twice. Nothing has touched them in
-    between, but the answers differ. The first is the overlay's (src/run/runtime/vfs/local_content.cc:72), and the kernel stamps
-    them anew when the held change is made."""
+    """A job writes a local file and asks for its change time, or for its folder's time, twice. Nothing touches them in between."""
     scene = Scene(lab, f"{PAUSE}; read -r _ <old || :; echo x >$L/file; stat -c {time_of}; read; stat -c {time_of}")
     scene.job.tell()
     first, second = scene.heal().output.splitlines()
     assert first == second
 
 
-@pytest.mark.known_bug("k10")
+@pytest.mark.parametrize("change", ["echo x >>$F", "chmod 600 $F", "mv $F $F.2; mv $F.2 $F", "ln $F $F.2", "rm $F; mkdir $F; : >$F/file"])
+@pytest.mark.parametrize("place", ["$L", "$TMPDIR"])
+def test_a_change_time_stays_until_the_next_change(lab, place, change):
+    ask = f"{PYTHON} -c 'import os, sys; print(os.stat(sys.argv[1]).st_ctime_ns)' $F; stat -c %.9Z $F | tr -d ."
+    scene = Scene(lab, f"F={place}/file; : >$F; {PAUSE}; read -r _ <old || :; {change}; {ask}; read; {ask}; sleep 0.02; touch $F; {ask}; rm -r $F*")
+    scene.job.tell()
+    times = scene.heal().output.split()
+    assert times[:4] == [times[0]] * 4 and times[0] < times[4] == times[5]
+
+
+@pytest.mark.parametrize("text", ["x", pytest.param("", marks=pytest.mark.known_bug("k10"))], ids=["written", "empty"])
+def test_an_outsider_finds_the_change_time_that_a_writer_was_shown(lab, text):
+    """`git checkout` asks its descriptor before it closes it."""
+    program = f"import os; fd = os.open('$L/file', os.O_WRONLY | os.O_CREAT); os.write(fd, b'{text}') if '{text}' else 0; print(os.fstat(fd).st_ctime_ns)"
+    scene = Scene(lab, f'{PAUSE}; read -r _ <old || :; {PYTHON} -c "{program}"')
+    assert int(scene.heal().output) == (scene.local / "file").stat().st_ctime_ns
+
+
 def test_git_finds_a_local_file_unchanged_that_it_has_just_added(lab):
-    """The same with a real program. Git records the held change time in its index, and afterwards reports the file as changed.
-    It compares whole seconds, so the link is slow here."""
+    """The same with a real program, which records the change time in its index. It compares whole seconds, so the link is slow here."""
     client = lab.client("client")
     client.run(": >old; ls -l"), client.link("--rtt", "1200ms")
     for _ in range(3):

@@ -165,9 +165,32 @@ void Overlay::retire(LocalChange& change) {
   if (change.plan.touch_count == 0) return;
   AHEAD_CHECK(change.is_made && local_changes_.first() == &change);
   local_changes_.remove(change);
-  for (const Touch& touch : std::span(change.plan.touches, change.plan.touch_count))
+  for (const Touch& touch : std::span(change.plan.touches, change.plan.touch_count)) {
     retired_.note_change(touch.ino);
+    if (const Node& node = *find(touch.ino); node.last_change == change.at) note_shown_time(node);
+  }
   forget(change, change.mutation, change.plan);
+}
+
+void Overlay::note_shown_time(const Node& node) {
+  const Key key = key_of(node.now.ino, Aspect::attributes);
+  if (ShownTime* old = shown_times_.find(key)) {
+    shown_times_.remove(*old), job().heap.destroy(*old);
+    shown_time_count_--;
+  }
+  if (node.time_shown_at != node.last_change || node.now.links == 0 ||
+      shown_time_count_ == kMaxShownTimes)
+    return;
+  ShownTime& time = job().heap.make<ShownTime>();
+  time.real = job().sinks.find(job().local.inos.id_of(node.now.ino))->real_change_time;
+  time.shown = node.now.ctime;
+  shown_times_.add(key, time);
+  shown_time_count_++;
+}
+
+Time Overlay::shown_time(Ino ino, Time real) const {
+  const ShownTime* time = shown_times_.find(key_of(ino, Aspect::attributes));
+  return time && time->real == real ? time->shown : real;
 }
 
 // The verdict on a batch that was sent twice may show later batches too. Patches can be laid over

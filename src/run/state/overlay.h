@@ -51,6 +51,7 @@ class Overlay {
     // The rest is for local files.
     Name* home = nullptr;  // the held name that it was last given, while that leads to it
     Position mode_changed_at = 0;
+    Position time_shown_at = 0;  // of a private file: `last_change` when it was last asked about
     // A folder in which all processes make files, as compilers do in $TMPDIR. It has no stamp,
     // which would cost each of them a checkpoint, and so whoever looks at it goes by its names'
     // stamps.
@@ -91,6 +92,13 @@ class Overlay {
   // The supervisor has made this change, and its batch is being released.
   void retire(LocalChange& change) REQUIRES_JOB_LOCK;
 
+  // The kernel gives a file a new change time when a held change is made. Where only the job looks,
+  // it goes on seeing the one that it has been shown, for as long as the kernel's stays `real`.
+  bool might_have_shown_time(Ino ino) const {
+    return shown_times_.might_have(key_of(ino, Aspect::attributes));
+  }
+  Time shown_time(Ino ino, Time real) const REQUIRES_JOB_LOCK;
+
   // The server has passed this change; then, has left this inode so.
   void confirm(Change& change) REQUIRES_JOB_LOCK;
   void confirm(const Inode& saved) REQUIRES_JOB_LOCK;
@@ -120,6 +128,12 @@ class Overlay {
 
   static constexpr size_t kNameSlots = 4096;
 
+  struct ShownTime {
+    Entry<ShownTime> entry;
+    Time real = 0, shown = 0;
+  };
+
+  void note_shown_time(const Node& node) REQUIRES_JOB_LOCK;
   Node& add(Ino ino) REQUIRES_JOB_LOCK;
   void reset(Node& node) REQUIRES_JOB_LOCK;
   void restore_confirmed_local_changes() REQUIRES_JOB_LOCK;
@@ -147,6 +161,8 @@ class Overlay {
   std::atomic<int> mapped_end_;
   std::atomic<Ino> mapped_[kMaxMapped];
   Ino kept_[kMaxMapped];  // those of them that stay
+  size_t shown_time_count_;
+  Table<ShownTime> shown_times_;
 };
 
 }  // namespace ahead::run

@@ -46,6 +46,7 @@ struct Sink {
   int writer_fd = -1;
   Staged staged;
   Position fleeting_since = 0;  // its creation, until it loses that name: see run/state/fleeting.h
+  Time real_change_time = 0;  // of a private file, once the batch that is being released is made
 
   // Of a regular file that outsiders can read. See run/supervisor/output/outside_readers.h.
   struct Readers {

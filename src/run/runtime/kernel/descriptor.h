@@ -56,6 +56,7 @@ struct Descriptor {
   bool was_mapped = false;     // of a local file, whose flock a mapping keeps
   bool is_listed_by_us = false;     // a local folder whose offsets are vfs/listing.h's cookies
   bool has_unsaved_writes = false;  // of a local file: see saves_at_close()
+  bool was_written = false;         // by this process, if it is of a local file
   bool met_end = false;             // the last read was at the end of the file
   uint32_t earlier_losses = 0;      // Job::lost_stores, when a file of the share was opened
   Description* shared = nullptr;    // once it has been inherited, locked or appended to

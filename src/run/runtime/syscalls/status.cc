@@ -19,13 +19,18 @@
 namespace ahead::run {
 namespace {
 
-// Leaves it in target.status.
-long get_status(Target& target) {
+// Leaves it in target.status. `wanted` is as for statx.
+long get_status(Target& target, unsigned wanted = STATX_BASIC_STATS) {
   if (!target.in_share && is_inherited_from_share(descriptor(target.fd)))
     return stat_inherited_from_share(target.fd, target.status);
   if (!target.in_share) {
+    bool is_settled = false;
+    if (wanted & (STATX_CTIME | (target.is_folder() ? STATX_MTIME : 0)))
+      AHEAD_PASS(await_real_times(target, is_settled));
+    if (is_settled) return 0;
     AHEAD_PASS(add_held_changes(target));
     AHEAD_PASS(note_look_at_content(target));
+    if (!target.has_held_changes) keep_shown_change_time(target.status);
     Descriptor& file = descriptor(target.fd);
     return file.kind == Descriptor::Kind::local && target.kernel_follows
                ? steady_change_time(file, target)
@@ -189,13 +194,14 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   const FileId id = FileId::of(target.status);
-  if (!target.in_share && !target.held && !job().sinks.might_have(id) &&
-      !is_inherited_from_share(descriptor(target.fd))) {
+  if (struct stat shown = target.status;
+      !target.in_share && !target.held && !job().sinks.might_have(id) &&
+      !is_inherited_from_share(descriptor(target.fd)) && !keep_shown_change_time(shown)) {
     AHEAD_PASS(note_look_at_content(target));
     return sys(SYS_statx, target.base, target.path,
                (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
   }
-  AHEAD_PASS(get_status(target));
+  AHEAD_PASS(get_status(target, mask));
   return give(status, to_statx(target.status));
 }
 

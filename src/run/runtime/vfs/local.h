@@ -140,7 +140,12 @@ long replace_stand_in(int fd);
 
 // Brings `target.status` up to date with held changes.
 long add_held_changes(Target& target);
-// After that, for a descriptor.
+// Before that, if the program is to see a time that will move when they are made. Sets `is_settled`
+// if `target.status` will do as it is.
+long await_real_times(Target& target, bool& is_settled);
+// After it, for a file that has none left. See Overlay::shown_time(). False if it changes nothing.
+bool keep_shown_change_time(struct stat& status);
+// And for a descriptor.
 long steady_change_time(Descriptor& file, Target& target);
 // As faccessat2 does, with a held mode.
 long require_local(int rights, Target& target, int flags);

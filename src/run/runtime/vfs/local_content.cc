@@ -303,6 +303,7 @@ long add_held_changes(Target& target) {
     AHEAD_PASS(observe_file(*node));
     AHEAD_PASS(rely_on_time(id));
     lay_over(*node, target.held, status);
+    if (is_private(target)) node->time_shown_at = node->last_change;
     target.has_held_changes = true;
     return 0;
   });
@@ -311,11 +312,44 @@ long add_held_changes(Target& target) {
   return sys(SYS_newfstatat, target.base, target.path, &status, target.at_flags());
 }
 
+// Outsiders must find the times that the job has been shown, since git writes them down. But the
+// kernel gives a file a new change time when a held change is made, and a folder its other time
+// too. So the job asks only once that has happened.
+//
+// Two kinds of descriptor are spared, which libc and every interpreter ask about as they open them:
+// one of a folder, and one that has yet to be written, which will move its times anyway.
+long await_real_times(Target& target, bool& is_settled) {
+  const Descriptor& file = descriptor(target.fd);
+  const bool is_spared = target.kernel_follows && file.kind == Descriptor::Kind::local &&
+                         (file.is_folder || (file.may_write() && !file.was_written));
+  const FileId id = FileId::of(target.status);
+  if (is_spared || is_private(target) || !might_have_held_changes(id)) return 0;
+  Position last = 0;
+  if (const JobLock lock; const Overlay::Node* node = job().overlay.find(local_ino(id)))
+    last = node->last_change;
+  if (last == 0) return 0;
+  // What others have held since we waited may count as later, or they could keep us here for ever.
+  if (thread().has_waited_for_times && !target.held && is_committed()) return is_settled = true, 0;
+  AHEAD_PASS(wait_until_committed("the times of a local file with held changes", last));
+  thread().has_waited_for_times = true;
+  return kRestart;
+}
+
+bool keep_shown_change_time(struct stat& status) {
+  const Ino ino = local_ino(FileId::of(status));
+  if (ino == Ino::none || !job().overlay.might_have_shown_time(ino)) return false;
+  const JobLock lock;
+  const Time real = to_time(status.st_ctim), shown = job().overlay.shown_time(ino, real);
+  status.st_ctim = to_span(shown);
+  return shown != real;
+}
+
 // tar compares a file's change time before and after reading it, and that moves when a held change
 // is made. It does the same around the listing of a folder, whose time of change moves too.
 long steady_change_time(Descriptor& file, Target& target) {
   struct stat& status = target.status;
-  if (file.is_folder && !is_private(file)) return steady_folder_times(file, target);
+  if (is_private(file)) return 0;
+  if (file.is_folder) return steady_folder_times(file, target);
   const Time modified = to_time(status.st_mtim);
   if (file.times_seen.changed && file.times_seen.modified == modified) {
     status.st_ctim = to_span(file.times_seen.changed);
@@ -420,6 +454,7 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
                  std::optional<uint64_t> offset) {
   AHEAD_PASS(await_verdict());
   AHEAD_PASS(claim_if_declared(file.zone));
+  file.was_written = true;
   if (must_hold(file)) {
     if (const long held = hold_write(fd, file, bytes, offset); held != kMustWait) return held;
     AHEAD_PASS(wait_until_files_committed("writing a local file"));

@@ -1,6 +1,7 @@
 #include "run/supervisor/output/releaser.h"
 
 #include <map>
+#include <set>
 
 #include "run/supervisor/batches/dates.h"
 #include "run/supervisor/batches/rechecks.h"
@@ -8,6 +9,23 @@
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
+namespace {
+
+// For Overlay::shown_time().
+void note_real_change_times(const std::vector<Record*>& records) {
+  std::set<Sink*> seen = {nullptr};
+  for (Record* record : records) {
+    Output* const output = record->as<Output>();
+    if (!output || output->action != Output::Action::change_local) continue;
+    const LocalChange& change = *as_local_change(*output);
+    for (Sink* sink : {change.sink, change.folder, change.to_folder}) {
+      if (struct stat status; seen.insert(sink).second && ::fstat(sink->fd, &status) == 0)
+        sink->real_change_time = to_time(status.st_ctim);
+    }
+  }
+}
+
+}  // namespace
 
 void Releaser::attempt(BatchRange range, Time held_until) {
   worker_.post([this, range, held_until] {
@@ -104,6 +122,7 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
 
 void Releaser::retire(const BatchRange& range) {
   const std::vector<Record*> records = records_to_retire(*range.after, *range.boundary);
+  note_real_change_times(records);
   std::optional<int> status;
   std::vector<Fd> closing;
   std::vector<Sink::Staged> abandoned;
