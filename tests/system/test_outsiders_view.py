@@ -15,7 +15,7 @@ from outsider_rig import Scene
 
 class Watch:
     """inotify on a local folder."""
-    OPEN, CREATE = 0x20, 0x100
+    CLOSE_WRITE, OPEN, CREATE = 0x8, 0x20, 0x100
 
     def __init__(self, folder, events):
         libc = ctypes.CDLL(None)
@@ -123,12 +123,27 @@ def test_a_job_cannot_write_through_a_mount_that_has_been_made_read_only(lab):
 
 @pytest.mark.known_bug("k20")
 def test_a_watcher_hears_of_no_open_that_came_of_a_wrong_guess(lab):
-    """A job opens the local file that a stale header names. An outsider who watches that folder hears the stale name, though
-    the job is rolled back. An open for reading goes to the kernel at once (src/run/runtime/vfs/local_names.cc:252)."""
+    """A job reads the local file that a stale header names. An outsider who watches that folder hears the stale name, though
+    the job is rolled back. See journal/bugs/watchers-hear-a-wrong-guess.md."""
     local(f"mkdir watched; echo x | tee watched/{OLD} >watched/{NEW}", lab.scratch)
     watch = Watch(lab.scratch / "watched", Watch.OPEN)
     Stale(lab, f"{PAUSE}; cat {lab.scratch}/watched/$(cat header)").heal()
     assert watch.names() == [NEW]
+
+
+WRITERS = ": >file; : >>file; : <>file; echo x 1<>file; truncate -s 0 file"
+
+
+@pytest.mark.parametrize("place, doomed", [("$L", WRITERS), ("$L", ": >new"), ("$TMPDIR", WRITERS),
+                                           pytest.param("$TMPDIR", ": >new", marks=pytest.mark.known_bug("k20"))])
+def test_a_watcher_hears_of_no_writer_that_came_of_a_wrong_guess(lab, place, doomed):
+    """Such watchers start builds."""
+    (lab.scratch / "local").mkdir()
+    stale = Stale(lab, f"""echo old >{place}/file; echo {place} >$L/place; read -t 0.2 || :; {PAUSE}; read; read v <header; cd {place}
+        [ $v = {NEW} ] || {{ {doomed}; }}; cat file""", env={"L": str(lab.scratch / "local"), "TMPDIR": str(lab.scratch)})
+    watch = Watch((lab.scratch / "local/place").read_bytes().strip(), Watch.CLOSE_WRITE)
+    stale.go_on()
+    assert stale.heal().output == "old\n" and watch.names() == []
 
 
 def test_a_watcher_hears_that_a_folder_was_created(lab):

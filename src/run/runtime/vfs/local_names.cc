@@ -261,6 +261,12 @@ long open_as_found(const Target& target, int flags) {
   return target.held ? open_held(id, flags) : sys(SYS_openat, target.base, target.path, flags);
 }
 
+bool is_append_only(int fd) {
+  struct statx status;
+  return sys(SYS_statx, fd, "", AT_EMPTY_PATH, 0, &status) == 0 &&
+         status.stx_attributes & STATX_ATTR_APPEND;
+}
+
 // Returns the stand-in.
 long open_deferred(Target& target, int flags) {
   const bool reads = (flags & O_ACCMODE) != O_WRONLY;
@@ -274,6 +280,7 @@ long open_deferred(Target& target, int flags) {
   OwnedFd stand_in(open_as_found(target, stand_in_flags));
   if (stand_in.get() < 0) return stand_in.get() == kRestart ? kRestart : kMustWait;
   if (writes(flags) && saves_at_close(static_cast<int>(stand_in.get()), id)) return kMustWait;
+  if (writes(flags) && is_append_only(static_cast<int>(stand_in.get()))) return kMustWait;
 
   LocalView view;
   File *file, *folder;
@@ -285,7 +292,8 @@ long open_deferred(Target& target, int flags) {
                             .folder = folder->ino,
                             .name = target.name};
   // A reader loses nothing if the open fails, for it can go on with its stand-in.
-  const Risk risk = writes(flags) || flags & O_TRUNC ? Risk::decisive : Risk::none;
+  const bool may_fail = (writes(flags) || flags & O_TRUNC) && !is_private(target);
+  const Risk risk = may_fail ? Risk::decisive : Risk::none;
   Description* description;
   AHEAD_PASS(view.run([&]() REQUIRES_JOB_LOCK -> long {
     const bool truncates = flags & O_TRUNC;
@@ -361,7 +369,10 @@ long try_to_open(Target& target, int flags) {
       might_have_held_changes(id))
     AHEAD_PASS(require_local((reads ? R_OK : 0) | (changes ? W_OK : 0), target, AT_EACCESS));
   if (flags & O_TRUNC && !writes(flags)) return kMustWait;
-  if (is_private(target)) return open_at_once(target, flags);
+  // Somebody may watch all of /tmp, and would hear that the file is closed.
+  const bool is_heard = changes && target.zone == Zone::own && !target.held && !is_committed();
+  if (is_private(target))
+    return is_heard ? open_deferred(target, flags) : open_at_once(target, flags);
   if (!changes) {
     // A file that is still in a staging folder would go by that folder's name in /proc.
     const long deferred = target.held ? open_deferred(target, flags) : kMustWait;

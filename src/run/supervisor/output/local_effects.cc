@@ -133,6 +133,15 @@ Fd open_without_name(const LocalChange& creation) {
       ::open(link_to(creation.sink->fd).c_str(), (creation.open_flags & ~O_NOFOLLOW) | O_CLOEXEC));
 }
 
+// In the job's own folders an open cannot be taken back, and somebody may have cleaned them out.
+int make_open(const LocalChange& change) {
+  const int error = open_description(change);
+  if (error == 0 || change.risk != Risk::none || (change.open_flags & O_ACCMODE) == O_RDONLY)
+    return error;
+  change.opened->kernel_fd = open_without_name(change).release();
+  return change.opened->kernel_fd < 0 ? errno : 0;
+}
+
 int sync(const LocalChange& change) {
   const int fd = descriptor_for(change);
   if (::fsync(fd) == 0) return 0;
@@ -230,7 +239,7 @@ int LocalEffects::make(Output& output) {
     return flush(), sync(change);
   }
   if (change.action == Action::open_local) {
-    const int error = open_description(change);
+    const int error = make_open(change);
     return change.risk == Risk::none ? 0 : error;
   }
   const int error = names_.was_freed_by_outsider(change) ? ESTALE : mutate(change);
@@ -281,7 +290,7 @@ int LocalEffects::mutate(LocalChange& change) {
       return set_attributes(*change.sink, mutation);
     case Verb::resize:
     case Verb::write: {
-      if (const int error = change.opens ? open_description(change) : 0) return error;
+      if (const int error = change.opens ? make_open(change) : 0) return error;
       const int fd = descriptor_for(change);
       const int error = mutation.verb == Verb::write
                             ? write_bytes(fd, change)
