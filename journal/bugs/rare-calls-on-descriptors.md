@@ -2,6 +2,8 @@
 
 Bug: local1
 
+Found by: the review that listed the bugs
+
 **How it showed.** `linkat` through `/proc/self/fd` brought back a removed file of the share. `copy_file_range` to a
 read-only descriptor gave 0 at the source's end. `F_GETOWN` and `F_GET_SEALS` gave `EBADF`.
 

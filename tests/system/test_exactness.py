@@ -240,10 +240,12 @@ for place in ".", "{lab.scratch}":
 
 
 def test_a_new_local_file_is_renamed_and_given_a_mode_and_times_without_waiting(lab):
+    """Asking for its change time or its folder's would wait, so the script avoids chmod, test, and working in that folder."""
     script = f"""cd {lab.scratch}; ln -s $OLDPWD/header header; mkdir place; echo old >place/kept; {PAUSE}
-        read v <header; cd place; echo "echo $v" >new; chmod +x new; touch -d @${{#v}} new
-        perl -e 'rename "new", "kept"'; [ -x kept -a ! -e new ]; stat -c '%a %X %Y %h' kept; ./kept
-        [ $v = {NEW} ] || chmod 700 kept; exec -a done cat"""
+        read v <header; echo "echo $v" >place/new; perl -e 'chmod 0755, "place/new"'; touch -d @${{#v}} place/new
+        {PYTHON} -c 'from os import *; chdir("place"), rename("new", "kept"); assert access("kept", X_OK) and not access("new", F_OK)'
+        stat -c '%a %X %Y %h' place/kept; env place/kept
+        [ $v = {NEW} ] || perl -e 'chmod 0700, "place/kept"'; exec -a done cat"""
     stale = Stale(lab, script)
     assert "done\0" in [Path(f"/proc/{pid}/cmdline").read_text() for pid in processes(stale.job)]
     assert local(f"cd {lab.scratch}/place; stat -c '%n %A' *; cat *").output.split()[::2] == ["kept", "old"]

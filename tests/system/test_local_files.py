@@ -80,14 +80,27 @@ FOLDER_WORK = """d=$(mktemp -d -p $PLACE); mkdir -p $d/a/b; cp header $d/a/b/f; 
     mv $d/a $d/c; (cd $d/c/b; [ "$(/bin/pwd -P)" = $d/c/b ]; cat f ../../g); [ ! -e $d/link/f ]; touch -d 2001-01-01 $d/g; stat -c %h:%Y $d/g"""
 
 
-@pytest.mark.parametrize("place, more", [("$TMPDIR", "ls $d $d/c; rm -r $d"), ("{folder}", "rm $d/c/b/f $d/link $d/g; rmdir $d/c/b $d/c $d")],
+# The same steps, but for those that do wait outside the job's own folders: mkdir, and asking for a change time, as cp and rm do.
+BARE_FOLDER_WORK = f"""d=$PLACE/d; {PYTHON} -c 'from os import *
+import sys
+d, text = sys.argv[1], read(open("header", 0), 99)
+chdir(d), write(open("a/b/f", O_WRONLY | O_CREAT), text), symlink("a/b", "link"), link("link/f", "g"), chmod("a", 0o700), rename("a", "c")
+chdir("c/b"), write(1, read(open("f", 0), 99) + read(open("../../g", 0), 99)), utime("../../g", (0, 978307200))
+assert getcwd() == d + "/c/b" and not access(d + "/link/f", F_OK)' $d; stat -c %h:%Y $d/g"""
+
+
+@pytest.mark.parametrize("place, work", [("$TMPDIR", f"{FOLDER_WORK}; ls $d $d/c; rm -r $d"),
+                                         ("{folder}", f"{BARE_FOLDER_WORK}; unlink $d/c/b/f; unlink $d/link; unlink $d/g; rmdir $d/c/b $d/c $d")],
                          ids=["private", "outside"])
-def test_folders_links_and_modes_do_not_wait(lab, folder, place, more):
+def test_folders_links_and_modes_do_not_wait(lab, folder, place, work):
     """With the link cut, any wait would be for ever. So the job's last step shows that there was none."""
-    script = f"PLACE={place.format(folder=folder)}; {PAUSE}; read x <header; {FOLDER_WORK}; {more} | sed 's/.*tmp.*:/:/'; exec -a got-there head -n1"
+    if place != "$TMPDIR":
+        (folder / "d/a/b").mkdir(parents=True)
+    before = sorted(folder.rglob("*"))
+    script = f"PLACE={place.format(folder=folder)}; {PAUSE}; read x <header; {work} | sed 's/.*tmp.*:/:/'; exec -a got-there head -n1"
     stale = Stale(lab, script, env={"TZ": "UTC"})
     eventually(lambda: any(proc_file(pid, "cmdline").startswith("got-there") for pid in processes(stale.job)), seconds=20)
-    assert not list(folder.iterdir())
+    assert sorted(folder.rglob("*")) == before
     stale.job.tell()
     assert stale.heal().output.split()[:3] == [NEW, NEW, "2:978307200"]
     assert not list(folder.iterdir())

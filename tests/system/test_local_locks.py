@@ -51,7 +51,7 @@ open('calm').read()
 if not os.fork():
     work(), os._exit(0)
 work(), os.wait()
-print(open(path).read(), flush=True)
+print(os.read(os.open(path, os.O_RDONLY), 99).decode(), flush=True)
 os.execvp('sleep', ['reached-the-end', '100'])"""))
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(stale.job)), seconds=20)
     stale.office.link("--heal")

@@ -6,6 +6,7 @@ import struct
 import subprocess
 import tempfile
 import time
+from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, Job, local
@@ -139,9 +140,11 @@ WRITERS = ": >file; : >>file; : <>file; echo x 1<>file; truncate -s 0 file"
 def test_a_watcher_hears_of_no_writer_that_came_of_a_wrong_guess(lab, place, doomed):
     """Such watchers start builds."""
     (lab.scratch / "local").mkdir()
-    stale = Stale(lab, f"""echo old >{place}/file; echo {place} >$L/place; read -t 0.2 || :; {PAUSE}; read; read v <header; cd {place}
+    stale = Stale(lab, f"""echo {place} >$L/place; {PAUSE}; read; read v <header; cd {place}
         [ $v = {NEW} ] || {{ {doomed}; }}; cat file""", env={"L": str(lab.scratch / "local"), "TMPDIR": str(lab.scratch)})
-    watch = Watch((lab.scratch / "local/place").read_bytes().strip(), Watch.CLOSE_WRITE)
+    folder = Path((lab.scratch / "local/place").read_text().strip())
+    (folder / "file").write_text("old\n")
+    watch = Watch(folder, Watch.CLOSE_WRITE)
     stale.go_on()
     assert stale.heal().output == "old\n" and watch.names() == []
 
