@@ -121,15 +121,50 @@ else:
 
 
 @pytest.mark.parametrize("case", ["file 256", "socket 1024"])
-@pytest.mark.known_bug("e7")
 def test_a_process_with_no_descriptor_left_can_use_those_that_it_has(lab, case):
-    """A process that has opened files until EMFILE gets EMFILE from read, mmap, setsockopt, poll, send and recv on descriptors that it
-    already has, which Linux never gives. with_descriptor() (src/run/runtime/vfs/content.h:26) has no spare number if the soft limit is under
-    1,021, and fetch_description() (kernel/descriptor.cc:182) needs two free ones to adopt a channel that turns real."""
+    """A process that has opened files until EMFILE can still read, poll and receive, as on Linux."""
     client = lab.client("client")
     client.plain("echo word >file")
     for run in client.plain, client.run:
         assert run(f"{python(lab, NO_DESCRIPTOR_LEFT)} {case}").output == "b'word'\n"
+
+
+AT_THE_FILE_LIMIT = """
+import array, mmap, os, resource, socket, subprocess, sys, time
+limit, tmp = int(sys.argv[1]), os.environ["TMPDIR"]
+file, (near, far), (reader, writer) = os.open("file", os.O_RDWR), socket.socketpair(), os.pipe()
+near.send(b"word"), os.write(writer, b"piped")
+os.utime("file"), os.mkdir(f"{tmp}/new"), os.close(os.open(f"{tmp}/new/old", os.O_CREAT))
+resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+try:
+    while True:
+        last = os.dup(2)
+except OSError:
+    pass
+os.close(last), print(os.open(f"{tmp}/new/old", os.O_RDONLY) == last)
+print(os.stat(f"{tmp}/new/old").st_size, os.pread(file, 4, 0), resource.getrlimit(resource.RLIMIT_NOFILE))
+share = os.getcwd()
+os.chdir(f"{tmp}/new"), os.rename("old", "moved"), os.truncate("moved", 3), print(os.stat("moved").st_size), os.chdir(share)
+near.sendmsg([b"!"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [reader, file]))])
+print(far.recv(4), os.read(reader, 5), os.read(file, 2))
+os.unlink(f"{tmp}/new/moved"), os.rmdir(f"{tmp}/new")
+for attempt in lambda: os.dup(2), lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit + 1)):
+    try:
+        attempt()
+    except (OSError, ValueError):
+        print("refused")
+"""
+
+
+@pytest.mark.parametrize("limit", [64, 1024])
+def test_a_process_at_its_hard_limit_on_open_files_gets_only_the_kernels_errors(lab, limit):
+    """`ulimit -n` lowers the hard limit too. The last free number goes to the program, and calls that make no descriptor work."""
+    client = lab.client("client", "40ms")
+    client.plain("echo word >file")
+    script = f"setpriv --bounding-set -sys_resource {python(lab, AT_THE_FILE_LIMIT)} {limit}"
+    expected = client.plain(script, env={"TMPDIR": str(lab.scratch)}).output
+    assert expected.endswith("refused\nrefused\n")
+    assert client.run(script).output == expected
 
 
 @pytest.mark.known_bug("e12")

@@ -10,6 +10,7 @@
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
@@ -29,7 +30,7 @@ bool holds_local_locks() {
 // The kernel hangs up a terminal when the leader of its session dies.
 bool controls_a_terminal() {
   return program().leads_session && !process().has_session_keeper &&
-         OwnedFd(sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC)).get() >= 0;
+         OwnedFd(open_own("/dev/tty", O_RDONLY | O_NONBLOCK)).get() >= 0;
 }
 
 bool could_be_cloned() {

@@ -1,6 +1,7 @@
 #include "run/runtime/checkpoint/usage.h"
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/waiting.h"
 
 namespace ahead::run {
@@ -37,7 +38,7 @@ Time translate(clockid_t& clock) {
 }
 
 uint64_t count_private_pages() {
-  const OwnedFd statm(sys(SYS_open, "/proc/self/statm", O_RDONLY | O_CLOEXEC));
+  const OwnedFd statm(open_own("/proc/self/statm", O_RDONLY));
   char line[128];
   const long length = sys(SYS_read, statm.get(), line, sizeof line);
   uint64_t pages[3] = {};  // all, resident, and resident but shared

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "run/runtime/kernel/program.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 
@@ -55,7 +56,7 @@ void notice_real_pipes() {
       // A FIFO's writer that was still waiting for a reader has been given none.
       if (end.shared->kernel_fd < 0) continue;
       const OwnedFd real(retry_on_restart([&] { return fetch_description(*end.shared); }));
-      if (real.get() < 0 || sys(SYS_dup3, real.get(), fd, end.cloexec ? O_CLOEXEC : 0) < 0) {
+      if (real.get() < 0 || replace_descriptor(fd, real.get(), end.cloexec) < 0) {
         mine.real_pipes_noticed = kCouldNotAdopt;
         continue;
       }
@@ -188,13 +189,25 @@ long deliver_to_supervisor(const Delivery& delivery, int fd) {
 
 long fetch_description(Description& description) {
   int ends[2];
-  AHEAD_PASS(sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends));
+  const auto make_pair = [&] {
+    return sys(SYS_socketpair, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends);
+  };
+  if (const long made = make_pair(); made == -EMFILE) {
+    const SpareNumbers numbers;
+    AHEAD_PASS(make_pair());
+    for (int& end : ends) end = static_cast<int>(SpareNumbers::keep(end));
+  } else {
+    AHEAD_PASS(made);
+  }
   const OwnedFd ours(ends[0]);
   OwnedFd theirs(ends[1]);
+  AHEAD_PASS(std::min(ends[0], ends[1]));
   AHEAD_PASS(deliver_to_supervisor({.wanted = &description}, ends[1]));
   theirs.reset(-1);
   char byte;
-  return receive_descriptor(ends[0], &byte, sizeof byte);
+  if (!is_borrowed(ends[0])) return receive_descriptor(ends[0], &byte, sizeof byte);
+  const SpareNumbers numbers;
+  return SpareNumbers::keep(receive_descriptor(ends[0], &byte, sizeof byte));
 }
 
 long observe_state(Description& description) {

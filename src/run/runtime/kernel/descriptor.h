@@ -76,6 +76,9 @@ struct Descriptor {
   } times_seen;  // of a local file with held writes
 };
 
+// For one that the runtime has opened: see spare_descriptors.h.
+long close_own(long fd);
+
 // Closes a real descriptor unless it is kept.
 class OwnedFd {
  public:
@@ -85,7 +88,7 @@ class OwnedFd {
 
   long get() const { return number_; }
   void reset(long number_or_error) {
-    if (number_ >= 0) sys(SYS_close, number_);
+    if (number_ >= 0) close_own(number_);
     number_ = number_or_error;
   }
   long keep() { return std::exchange(number_, -1); }
@@ -146,7 +149,7 @@ long require_offset(Description& description) REQUIRES_JOB_LOCK;
 inline constexpr uint64_t kCouldNotAdopt = UINT64_MAX;
 // Sends the supervisor a descriptor, and wakes it.
 long deliver_to_supervisor(const Delivery& delivery, int fd);
-// Returns a new descriptor for the supervisor's Description::kernel_fd.
+// Returns a new descriptor for the supervisor's Description::kernel_fd, as open_own() does.
 long fetch_description(Description& description);
 // Before using its offset.
 long observe_state(Description& description) REQUIRES_JOB_LOCK;

@@ -6,6 +6,7 @@
 
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 
 namespace ahead::run {
 namespace {
@@ -14,7 +15,7 @@ namespace {
 constexpr uint64_t kSaved = ~(kReservedSignals | bit_of(SIGCHLD));
 
 uint64_t pending_for_thread() {
-  const OwnedFd file(sys(SYS_open, "/proc/thread-self/status", O_RDONLY | O_CLOEXEC));
+  const OwnedFd file(open_own("/proc/thread-self/status", O_RDONLY));
   char text[2048];
   const std::string_view status(text, std::max(0L, sys(SYS_read, file.get(), text, sizeof text)));
   constexpr std::string_view kLabel = "SigPnd:\t";

@@ -68,7 +68,8 @@ struct ExecPersistentState {
   uint64_t untracked_state_tag = 0;
   uint64_t last_dup_group = 0;  // see Descriptor
   SharedFile executable;
-  rlimit core_limit{};  // see core/core_limit.h
+  rlimit core_limit{};                    // see core/core_limit.h
+  std::optional<rlim_t> hard_file_limit;  // see kernel/spare_descriptors.h
 
   std::optional<uint64_t> size_limit;  // see calls/limits.h
   rusage children{};
@@ -124,6 +125,7 @@ struct SpawnInheritedState : ExecPersistentState {
   } contended_names[8];  // by inode number: where the last few led
   FileId local_cwd;      // empty if it has not been found out
   std::optional<uint32_t> segments[kSegmentFds];
+  bool is_segment_fd_borrowed[kSegmentFds];  // see kernel/spare_descriptors.h
   struct {
     Ino folder;
     char* bytes;

@@ -4,6 +4,7 @@
 #include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/waiting.h"
 
@@ -52,7 +53,7 @@ void join_assigned_group() {
 // made. Whoever made it has been resumed, or else the process that forked that one has.
 void restore_foreground() {
   if (!job().has_guessed_foreground) return;
-  const OwnedFd real(sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const OwnedFd real(open_own("/dev/tty", O_RDONLY | O_NONBLOCK));
   unsigned device = 0;
   if (sys(SYS_ioctl, real.get(), TIOCGDEV, &device) < 0) return;
   const JobLock lock;

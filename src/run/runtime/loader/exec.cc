@@ -4,6 +4,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/loader/elf.h"
 #include "run/runtime/loader/plain_detection.h"
 #include "run/runtime/mm/mappings.h"
@@ -41,7 +42,13 @@ long require_executable(Target& target) {
 }
 
 long open_program(Target& target) {
-  return target.in_share ? open_shared(target, O_RDONLY) : open_local_file(target, O_RDONLY);
+  const auto open = [&] {
+    return target.in_share ? open_shared(target, O_RDONLY) : open_local_file(target, O_RDONLY);
+  };
+  if (const long fd = open(); fd != -EMFILE) return fd;
+  // Linux needs no number for it, and those that close at execve may leave the new program plenty.
+  const RaisedFileLimit limit;
+  return open();
 }
 
 // The arguments, with room in front for the interpreters of scripts.

@@ -1,6 +1,7 @@
 #include "run/runtime/mm/mappings.h"
 
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/vfs/content.h"
@@ -45,7 +46,7 @@ Description* find_real_file(Ino ino) {
 long open_through_mount(Ino ino, int access) {
   Path path;
   set_path_by_inode(path, ino);
-  return sys(SYS_open, path.c_str(), access | O_CLOEXEC);
+  return open_own(path.c_str(), access);
 }
 
 // The writer and the reader then take turns at the pages, and neither waits for the server.
@@ -355,12 +356,9 @@ void release_unmapped_files() {
 void map_through_mount(Mapping& mapping) {
   AHEAD_CHECK(mapping.only_seems_shared() && find_real_file(mapping.ino));
   const int access = mapping.may_write ? O_RDWR : O_RDONLY;
-  const long result =
-      with_descriptor([&] { return open_through_mount(mapping.ino, access); },
-                      [&](long file) {
-                        return sys(SYS_mmap, mapping.start, mapping.length, mapping.protection,
-                                   MAP_SHARED | MAP_FIXED, file, mapping.offset);
-                      });
+  const OwnedFd file(open_through_mount(mapping.ino, access));
+  const long result = sys(SYS_mmap, mapping.start, mapping.length, mapping.protection,
+                          MAP_SHARED | MAP_FIXED, file.get(), mapping.offset);
   if (result < 0) die("cannot map a file of the share through the mount");
   mapping.state = State::real;
   mapping.region = nullptr;

@@ -153,6 +153,7 @@ long sys_truncate(const char* path, int64_t size) {
   if (program().took_local_locks || (ino != Ino::none && find_process_locks(ino)))
     return pass(call, "p", "a lock on local disk");
   const long fd = sys_openat(AT_FDCWD, path, O_WRONLY | O_CLOEXEC, 0);
+  if (fd == -EMFILE) return pass(call, "p", "a process with no descriptor left");
   AHEAD_PASS(fd);
   const long result = sys_ftruncate(static_cast<int>(fd), size);
   const long verdict = await_verdict();  // closing changes the process's private state

@@ -1,5 +1,6 @@
 #include "run/runtime/syscalls/hand_over.h"
 
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/local_locks.h"
@@ -28,9 +29,10 @@ long open_for_real(int fd, uint64_t offset, int extra_flags) {
   const Descriptor& file = descriptor(fd);
   Path path;
   if (file.kind == Kind::share) set_path_by_inode(path, file.ino);
-  const long real = file.kind == Kind::share
-                        ? sys(SYS_open, path.c_str(), file.flags() | extra_flags)
-                        : sys(SYS_fcntl, fd, F_DUPFD, 0);
+  const long real = open_own([&] {
+    return file.kind == Kind::share ? sys(SYS_open, path.c_str(), file.flags() | extra_flags)
+                                    : sys(SYS_fcntl, fd, F_DUPFD, 0);
+  });
   AHEAD_PASS(real);
   sys(SYS_fcntl, real, F_SETFL, file.flags());
   const bool is_at_end = offset == Description::kEndLost;
@@ -43,7 +45,7 @@ long open_for_real(int fd, uint64_t offset, int extra_flags) {
 void replace(int fd, long real) {
   const Descriptor& file = descriptor(fd);
   if (file.kind == Kind::local && file.locked_below > 0) return;
-  sys(SYS_dup3, real, fd, file.cloexec ? O_CLOEXEC : 0);
+  replace_descriptor(fd, real, file.cloexec);
 }
 
 long give_separate_description(int fd, int extra_flags) {
@@ -141,7 +143,7 @@ void adopt_handed_over_files() {
     if (!is_file(fd) || !file.shared || !file.shared->is_kernel_file) continue;
     const OwnedFd real(retry_on_restart([&] { return fetch_description(*file.shared); }));
     if (real.get() < 0) {
-      // Calls on this file fail with EMFILE, until one finds two descriptors free.
+      // Calls on this file fail with EMFILE, until one can fetch it.
       mine.handed_over_files_noticed = kCouldNotAdopt;
       return;
     }

@@ -2,6 +2,7 @@
 
 #include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/processes.h"
 #include "run/runtime/syscalls/signals.h"
@@ -42,6 +43,7 @@ long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before
   }
   if (resource == RLIMIT_NOFILE && wanted && readable(wanted) && wanted->rlim_cur < kHiddenFdEnd)
     break_own_leases();
+  if (own && resource == RLIMIT_NOFILE) return change_file_limit(wanted, before);
   const long result = sys_set_own(syscall_args(SYS_prlimit64, pid, resource, wanted, before));
   if (resource == RLIMIT_FSIZE) learn_size_limit();
   return result;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/fifos.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -52,7 +53,7 @@ bool is_control_file(const Target& target) {
   const bool has_device = (status.st_dev >> 8 & 0xfff) != 0;
   if (target.in_share || target.held || target.fd >= 0 || has_device || status.st_blocks > 0)
     return false;
-  const OwnedFd file(sys(SYS_openat, target.base, target.path, O_PATH | O_CLOEXEC));
+  const OwnedFd file(open_own(target.base, target.path, O_PATH));
   struct statfs system;
   return S_ISREG(status.st_mode) && sys(SYS_fstatfs, file.get(), &system) == 0 &&
          system.f_blocks == 0;

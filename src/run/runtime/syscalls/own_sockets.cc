@@ -3,6 +3,7 @@
 #include <climits>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/accepting.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/pass.h"
@@ -362,7 +363,7 @@ long bind_own(int fd, long (*bind_now)(const SyscallArgs&), const SyscallArgs& c
   if (struct stat status; has_path(socket->name)) {
     char path[sizeof socket->name.local.sun_path + 1] = {};
     memcpy(path, socket->name.local.sun_path, sizeof path - 1);
-    const OwnedFd file(sys(SYS_open, path, O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    const OwnedFd file(open_own(path, O_PATH | O_NOFOLLOW));
     const bool is_found = sys(SYS_fstat, file.get(), &status) == 0 &&
                           retry_on_restart([&] {
                             return deliver_to_supervisor({.slot = &own_pipe(fd)->path_fd},

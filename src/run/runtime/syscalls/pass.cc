@@ -8,6 +8,7 @@
 #include <linux/magic.h>
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signal_log.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -31,7 +32,7 @@ class StandIn {
   StandIn() = default;
   StandIn(const StandIn&) = delete;
   ~StandIn() {
-    if (real_ != ours_) sys(SYS_close, real_);
+    if (real_ != ours_) close_own(real_);
   }
 
   long prepare(long& argument) {
@@ -51,7 +52,7 @@ class StandIn {
     if (file.kind == Kind::share) {
       Path path;
       set_path_by_inode(path, file.ino);
-      const long opened = sys(SYS_open, path.c_str(), file.flags() | O_CLOEXEC);
+      const long opened = open_own(path.c_str(), file.flags());
       AHEAD_PASS(opened);
       argument = real_ = opened;
     }
@@ -66,7 +67,7 @@ class StandIn {
     if (const Descriptor& file = descriptor(ours_); file.kind == Kind::local && file.may_write())
       note_direct_change(file.id);
     const long offset = ours_ < 0 ? -1 : sys(SYS_lseek, real_, 0, SEEK_CUR);
-    if (real_ != ours_) AHEAD_PASS(sys(SYS_close, std::exchange(real_, ours_)));
+    if (real_ != ours_) AHEAD_PASS(close_own(std::exchange(real_, ours_)));
     if (offset >= 0 && static_cast<uint64_t>(offset) != offset_)
       retry_on_restart([&] { return set_offset(descriptor(ours_), offset); });
     return 0;

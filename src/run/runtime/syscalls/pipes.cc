@@ -13,6 +13,7 @@
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/held.h"
@@ -108,7 +109,7 @@ long move_into_kernel(int fd, Pipe& pipe) {
   }
   Path path;
   set_path_by_descriptor(path, fd);
-  const OwnedFd real(sys(SYS_open, path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  const OwnedFd real(open_own(path.c_str(), O_RDWR | O_NONBLOCK));
   AHEAD_PASS(real.get());
   const std::span<char> room = scratch<char>(Thread::kScratchBytes);
   const size_t ours = pipe.unread();

@@ -5,6 +5,7 @@
 
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/job_control.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 
 namespace ahead::run {
 namespace {
@@ -62,7 +63,7 @@ long acquire_terminal(int fd, long steals) {
 
 void end_kept_session() {
   if (!process().has_session_keeper) return;
-  const OwnedFd keeper(sys(SYS_pidfd_open, process().pid, 0));
+  const OwnedFd keeper(open_own([] { return sys(SYS_pidfd_open, process().pid, 0); }));
   if (const JobLock lock; process().forget_session_keeper()) sys(SYS_kill, process().pid, SIGKILL);
   pollfd death{.fd = static_cast<int>(keeper.get()), .events = POLLIN};
   if (keeper.get() >= 0) sys(SYS_poll, &death, 1, -1);
@@ -70,7 +71,7 @@ void end_kept_session() {
 
 void hang_up_foreground() {
   if (!process().has_session_keeper) return;
-  const OwnedFd terminal(sys(SYS_open, "/dev/tty", O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const OwnedFd terminal(open_own("/dev/tty", O_RDONLY | O_NONBLOCK));
   pid_t foreground = 0;
   if (sys(SYS_ioctl, terminal.get(), TIOCGPGRP, &foreground) < 0) return;
   bool leaves_others = false;

@@ -7,6 +7,7 @@
 #include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/groups.h"
@@ -72,7 +73,7 @@ long take_pending(uint64_t wanted, siginfo_t& got) {
 uint64_t kernel_mask_of(int signalfd) {
   Path path;
   path.assign("/proc/thread-self/fdinfo/"), path.append(Decimal(signalfd));
-  const OwnedFd file(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
+  const OwnedFd file(open_own(path.c_str(), O_RDONLY));
   const std::string_view text(
       path.bytes, std::max(0L, sys(SYS_read, file.get(), path.bytes, sizeof path.bytes)));
   constexpr std::string_view kLabel = "sigmask:\t";

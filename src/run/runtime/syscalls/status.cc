@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/cwd.h"
@@ -74,7 +75,7 @@ struct statx to_statx(const struct stat& status) {
 }
 
 long canonical_local_path(const char* path, Path& canonical) {
-  const OwnedFd opened(sys(SYS_open, path, O_PATH | O_CLOEXEC));
+  const OwnedFd opened(open_own(path, O_PATH));
   if (opened.get() < 0) {
     canonical.assign(path);
     return 0;
@@ -161,7 +162,7 @@ long hold_access_list(const SyscallArgs& call, Target& file) {
 long read_local_xattrs(const SyscallArgs& call, const Target& target, bool lists) {
   const bool by_descriptor = call.number == SYS_fgetxattr || call.number == SYS_flistxattr;
   if (by_descriptor && !descriptor(target.fd).is_stand_in) return call_now(call);
-  const OwnedFd held(target.held ? open_held(FileId::of(target.status), O_PATH | O_CLOEXEC) : -1);
+  const OwnedFd held(target.held ? reach_held(FileId::of(target.status)) : -1);
   Path link;
   if (target.held) AHEAD_PASS(held.get());
   if (target.held) set_path_by_descriptor(link, static_cast<int>(held.get()));
@@ -321,7 +322,7 @@ long sys_statfs(const SyscallArgs& call) {
   Target target;
   AHEAD_PASS(find_first_argument(call, call.number == SYS_fstatfs, 0, target));
   if (target.held) {
-    const OwnedFd held(open_held(FileId::of(target.status), O_PATH | O_CLOEXEC));
+    const OwnedFd held(reach_held(FileId::of(target.status)));
     return held.get() < 0 ? held.get() : sys(SYS_fstatfs, held.get(), call.arguments[1]);
   }
   if (!target.in_share) return sys(SYS_statfs, target.path, call.arguments[1]);

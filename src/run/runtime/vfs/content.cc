@@ -5,6 +5,7 @@
 #include "fs/blocks.h"
 #include "fs/successors.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 
 namespace ahead::run {
 namespace {
@@ -25,11 +26,11 @@ long with_segment(uint32_t segment, auto use) {
   Path path;
   path.assign(job().settings.segments.text());
   path.append(Decimal(segment));
-  const auto open = [&] { return sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC); };
-  return with_descriptor(open, [&](long opened) {
-    if (sys(SYS_dup3, opened, kFirstSegmentFd + slot, 0) >= 0) kept = segment;
-    return use(opened);
-  });
+  const OwnedFd opened(open_own(path.c_str(), O_RDONLY));
+  AHEAD_PASS(opened.get());
+  const int place = kFirstSegmentFd + slot;
+  if (!is_borrowed(place) && sys(SYS_dup3, opened.get(), place, 0) >= 0) kept = segment;
+  return use(opened.get());
 }
 
 // A chunk reads as zeros beyond its end. -ENOENT if the cache has lost it.
@@ -318,13 +319,12 @@ long map_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uin
 
 long back_by_file(std::span<char> memory) {
   if (exceeds_size_limit(memory.size())) return 0;
-  const auto create = [] { return sys(SYS_memfd_create, "ahead-copy", MFD_CLOEXEC); };
-  return with_descriptor(create, [&](long file) -> long {
-    if (sys(SYS_write, file, memory.data(), memory.size()) != as_word(memory.size()))
-      return -ENOMEM;
-    return std::min(0L, sys(SYS_mmap, memory.data(), memory.size(), PROT_READ | PROT_WRITE,
-                            MAP_PRIVATE | MAP_FIXED, file, 0));
-  });
+  const OwnedFd file(open_own([] { return sys(SYS_memfd_create, "ahead-copy", MFD_CLOEXEC); }));
+  AHEAD_PASS(file.get());
+  if (sys(SYS_write, file.get(), memory.data(), memory.size()) != as_word(memory.size()))
+    return -ENOMEM;
+  return std::min(0L, sys(SYS_mmap, memory.data(), memory.size(), PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_FIXED, file.get(), 0));
 }
 
 }  // namespace ahead::run

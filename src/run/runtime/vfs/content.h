@@ -17,19 +17,4 @@ long map_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uin
 // Makes a copy in anonymous memory outlast MADV_DONTNEED, as a mapped file does.
 long back_by_file(std::span<char> memory);
 
-// Calls `use` with the descriptor that `make` opens. If the program has taken every number, that of
-// a segment is borrowed.
-long with_descriptor(auto make, auto use) {
-  if (const OwnedFd made(make()); made.get() != -EMFILE)
-    return made.get() < 0 ? made.get() : use(made.get());
-  const auto fill_place = [] { return sys(SYS_dup3, kPlaceholderFd, kFirstSegmentFd, 0); };
-  if (fill_place() < 0) return -EMFILE;  // it is above the limit
-  program().segments[0].reset();
-  sys(SYS_close, kFirstSegmentFd);
-  const long made = make();
-  const long result = made < 0 ? made : use(made);
-  fill_place();
-  return result;
-}
-
 }  // namespace ahead::run

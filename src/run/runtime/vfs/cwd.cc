@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/proc_view.h"
@@ -53,8 +54,7 @@ long enter_folder(Target& folder, const char* path) {
   if (!folder.in_share) {
     if (folder.held) AHEAD_PASS(reach_held_folder(folder));
     AHEAD_PASS(await_verdict());
-    const OwnedFd opened(
-        sys(SYS_openat, folder.base, folder.path, O_PATH | O_DIRECTORY | O_CLOEXEC));
+    const OwnedFd opened(open_own(folder.base, folder.path, O_PATH | O_DIRECTORY));
     AHEAD_PASS(opened.get());
     AHEAD_PASS(sys(SYS_fchdir, opened.get()));
     mine.cwd = Ino::none;

@@ -7,6 +7,7 @@
 
 #include "fs/snapshot.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/local_view.h"
 
 namespace ahead::run {
@@ -153,7 +154,7 @@ long try_to_list_local(int fd, Ino folder) {
   program().listing.count = 0;
   const uint64_t asked_at = job().overlay.retired().now();
   // Other processes may share the descriptor's offset.
-  const OwnedFd own(sys(SYS_openat, fd, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const OwnedFd own(open_own(fd, ".", O_RDONLY | O_DIRECTORY));
   if (own.get() < 0) AHEAD_PASS(sys(SYS_lseek, fd, 0, SEEK_SET));
   const std::span<char> buffer = scratch<char>(32 * kKiB);
   size_t bytes = 0;

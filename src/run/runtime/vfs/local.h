@@ -74,6 +74,8 @@ long find_held_name(FileId folder, std::string_view name, HeldName& held, struct
 long find_held_parent(FileId folder, std::optional<FileId>& parent);
 // Opens a file that the overlay has. kRestart if it no longer does.
 long open_held(FileId id, int flags);
+// The same with O_PATH, for the runtime itself: see open_own().
+long reach_held(FileId id);
 // Opens such a folder as the target's anchor, and sets `path` to the kernel's way to it.
 long anchor_at(FileId folder, Target& target, Path& path);
 // Makes the path of a target that is such a folder one that the kernel can follow now.

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/local_view.h"
 #include "run/runtime/vfs/protections.h"
 
@@ -548,7 +549,7 @@ long replace_stand_in(int fd) {
   for (int other = 0; other < program().descriptor_end; other++) {
     Descriptor& file = descriptor(other);
     if (file.shared != &description) continue;
-    if (real.get() >= 0) AHEAD_PASS(sys(SYS_dup3, real.get(), other, file.cloexec ? O_CLOEXEC : 0));
+    if (real.get() >= 0) AHEAD_PASS(replace_descriptor(other, real.get(), file.cloexec));
     file.is_stand_in = false;
     program().touches_outside |= file.may_write() && !is_private(file.zone);
   }

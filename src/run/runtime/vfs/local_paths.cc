@@ -3,6 +3,8 @@
 
 #include "run/runtime/vfs/local_view.h"
 
+#include "run/runtime/kernel/spare_descriptors.h"
+
 namespace ahead::run {
 namespace {
 
@@ -73,7 +75,7 @@ bool prepend_name(Path& path, std::string_view name) {
     const std::string_view name = above.text().substr(above.text().rfind('/') + 1);
     if (!prepend_name(path, home.folder ? home.name : name)) return -ENAMETOOLONG;
     if (home.folder) {
-      held.reset(open_held(*home.folder, O_PATH | O_CLOEXEC));
+      held.reset(reach_held(*home.folder));
       AHEAD_PASS(held.get());
       fd = static_cast<int>(held.get());
       AHEAD_PASS(kernel_path_of(fd, above));
@@ -93,7 +95,7 @@ long restore_name(FileId id, Path& text) {
   if (!last.starts_with('#') || !last.ends_with(kDeleted)) return 0;
   Path path = text;
   path.cut_to(path.length - last.size());
-  const OwnedFd folder(sys(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const OwnedFd folder(open_own(path.c_str(), O_RDONLY | O_DIRECTORY));
   const std::span<char> entries = scratch<char>(32 * kKiB);
   for (long got; (got = sys(SYS_getdents64, folder.get(), entries.data(), entries.size())) > 0;) {
     for (long at = 0; at < got;) {
@@ -166,13 +168,24 @@ long open_held(FileId id, int flags) {
   return sink && sink->fd == theirs ? opened.get() : kRestart;
 }
 
+long reach_held(FileId id) {
+  return open_own([&] { return open_held(id, O_PATH | O_CLOEXEC); });
+}
+
 // The descriptor is moved out of the way, since open() must give the program the lowest number.
 long anchor_at(FileId folder, Target& target, Path& path) {
   constexpr int kOutOfTheWay = kFirstHiddenFd - 24;
-  OwnedFd opened(open_held(folder, O_PATH | O_CLOEXEC));
+  OwnedFd opened(reach_held(folder));
   AHEAD_PASS(opened.get());
-  const long moved = sys(SYS_fcntl, opened.get(), F_DUPFD_CLOEXEC, kOutOfTheWay);
-  target.anchor.reset(moved >= 0 ? moved : opened.keep());
+  long moved = is_borrowed(opened.get())
+                   ? opened.keep()
+                   : sys(SYS_fcntl, opened.get(), F_DUPFD_CLOEXEC, kOutOfTheWay);
+  if (moved < 0) {
+    const SpareNumbers numbers;
+    moved = SpareNumbers::keep(opened.keep());
+  }
+  AHEAD_PASS(moved);
+  target.anchor.reset(moved);
   set_path_by_descriptor(path, static_cast<int>(target.anchor.get()));
   return 0;
 }
@@ -218,8 +231,7 @@ long link_text_of_local(int fd, Path& text) {
     home.name = {home.bytes, name.copy(home.bytes, sizeof home.bytes)};
     text.cut_to(text.length - name.size());
   }
-  const OwnedFd folder(home.folder ? open_held(*home.folder, O_PATH | O_CLOEXEC)
-                                   : sys(SYS_open, text.c_str(), O_PATH | O_CLOEXEC));
+  const OwnedFd folder(home.folder ? reach_held(*home.folder) : open_own(text.c_str(), O_PATH));
   const long found = folder.get() < 0
                          ? folder.get()
                          : absolute_local_path(static_cast<int>(folder.get()), home.name, text);
@@ -293,7 +305,7 @@ long is_within_local(const Target& target, FileId folder) {
     std::optional<FileId> parent;
     AHEAD_PASS(find_held_parent(below, parent));
     if (parent) {
-      held.reset(open_held(*parent, O_PATH | O_CLOEXEC));
+      held.reset(reach_held(*parent));
       AHEAD_PASS(held.get());
       set_path_by_descriptor(route, static_cast<int>(held.get()));
     } else if (!route.append("/..")) {
@@ -304,7 +316,7 @@ long is_within_local(const Target& target, FileId folder) {
 }
 
 long read_local_link(const Target& link, Path& text) {
-  const OwnedFd held(link.held ? open_held(FileId::of(link.status), O_PATH | O_CLOEXEC) : -1);
+  const OwnedFd held(link.held ? reach_held(FileId::of(link.status)) : -1);
   if (link.held) AHEAD_PASS(held.get());
   const long length = sys(SYS_readlinkat, link.held ? held.get() : link.base,
                           link.held ? "" : link.path, text.bytes, kMaxPath - 1);

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 
 namespace ahead::run {
 namespace {
@@ -24,7 +25,7 @@ class Text {
   std::string_view view() const { return {bytes_, size_}; }
   void add(const auto&... parts) { (append(parts), ...); }
   long read(const char* path) {
-    const OwnedFd file(sys(SYS_open, path, O_RDONLY | O_CLOEXEC));
+    const OwnedFd file(open_own(path, O_RDONLY));
     AHEAD_PASS(file.get());
     const long got = sys(SYS_read, file.get(), bytes_, sizeof bytes_);
     size_ = std::max(got, 0L);
@@ -320,7 +321,7 @@ long list_threads(pid_t pid, uint64_t offset, Entries& entries) {
   AHEAD_PASS(find_standing(pid, who));
   Path path;
   set_path(path, {"/proc/", Decimal(who.real_pid), "/task"});
-  const OwnedFd folder(sys(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const OwnedFd folder(open_own(path.c_str(), O_RDONLY | O_DIRECTORY));
   AHEAD_PASS(folder.get());
   return copy_entries(folder.get(), offset, entries,
                       [&](pid_t real) { return known_tid(real, pid, who.real_pid); });
@@ -340,7 +341,7 @@ long locate_zombie(std::string_view rest, Path& real, ProcName& name) {
 bool is_hidden_process(pid_t real_pid, bool is_asked_for) {
   Path path;
   set_path(path, {"/proc/", Decimal(real_pid), "/stat"});
-  const OwnedFd file(sys(SYS_open, path.c_str(), O_RDONLY | O_CLOEXEC));
+  const OwnedFd file(open_own(path.c_str(), O_RDONLY));
   char bytes[128];
   const std::string_view stat(bytes, std::max(0L, sys(SYS_read, file.get(), bytes, sizeof bytes)));
   const size_t open = stat.find('('), close = stat.rfind(") ");

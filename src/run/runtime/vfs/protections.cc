@@ -3,6 +3,7 @@
 #include <linux/openat2.h>
 #include <sys/statfs.h>
 
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/local.h"
 
 namespace ahead::run {
@@ -33,7 +34,7 @@ long ask_by_following(int base, const char* path) {
 // that it would have followed this one.
 long ask_without_following(int folder, const char* name) {
   open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
-  const OwnedFd opened(sys(SYS_openat2, folder, name, &how, sizeof how));
+  const OwnedFd opened(open_own([&] { return sys(SYS_openat2, folder, name, &how, sizeof how); }));
   if (opened.get() == -ELOOP) return 0;
   if (opened.get() == -EACCES) return -EACCES;
   if (opened.get() >= 0 || opened.get() == -ENOENT) return kRestart;  // it was a link a moment ago
@@ -65,15 +66,14 @@ long reach_on_mount(const Target& target, Path& path) {
   const std::string_view whole = path, above = whole.substr(0, whole.rfind('/') + 1);
   Path folder_path;
   folder_path.assign(above.empty() ? "." : above);
-  const OwnedFd folder(
-      sys(SYS_openat, base, folder_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const OwnedFd folder(open_own(base, folder_path.c_str(), O_PATH | O_DIRECTORY));
   struct stat status;
   struct statfs system;
   const bool knows_folder =
       sys(SYS_fstat, folder.get(), &status) == 0 && sys(SYS_fstatfs, folder.get(), &system) == 0;
   if (!knows_folder || (is_last && is_public(status.st_mode, S_IWOTH))) {
     if (is_held) {
-      const OwnedFd link(open_held(id, O_PATH | O_CLOEXEC));
+      const OwnedFd link(reach_held(id));
       if (!knows_folder || sys(SYS_fstat, link.get(), &status) < 0 || !is_own(status.st_uid))
         return wait_until_files_committed("another user's name in a sticky folder") ?: kRestart;
     } else if (knows_folder) {

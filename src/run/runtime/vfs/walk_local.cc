@@ -206,7 +206,7 @@ class Walk::Cursor {
     if (++links_ > kMaxSymlinks) return -ELOOP;
     AHEAD_PASS(check_local_link(base_, route.c_str(), is_held, id,
                                 rest.find_first_not_of('/') == rest.npos));
-    const OwnedFd held(is_held ? open_held(id, O_PATH | O_CLOEXEC) : -1);
+    const OwnedFd held(is_held ? reach_held(id) : -1);
     if (is_held) AHEAD_PASS(held.get());
     Path text;
     const long length = sys(SYS_readlinkat, is_held ? held.get() : base_,
