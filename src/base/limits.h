@@ -280,6 +280,7 @@ inline constexpr size_t kMaxShownTimes = 1'000'000;
 // Mounts of the share that a job can use, and as many inside it.
 inline constexpr size_t kMaxShareMounts = 256;
 inline constexpr uint32_t kMaxSinks = 900;
+inline constexpr uint32_t kMaxClosedTerminals = 32;  // whose closing has yet to be released
 inline constexpr int kMaxDescriptors = 65536;
 
 }  // namespace ahead::inline base

@@ -1,4 +1,5 @@
 """Jobs, and their daemon, at the limits on processes, signals, descriptors and memory."""
+import os
 import re
 import subprocess
 import time
@@ -6,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, Job, eventually, local
-from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes, supervisor_of
 from test_outside_effects import OWN_MOUNTS
 from test_shared_host import Login
 
@@ -167,11 +168,9 @@ def test_a_process_at_its_hard_limit_on_open_files_gets_only_the_kernels_errors(
     assert client.run(script).output == expected
 
 
-@pytest.mark.known_bug("e12")
-def test_terminals_that_a_job_has_closed_do_not_use_up_the_machines(lab):
-    """A program that has one pseudo-terminal at a time gets ENOSPC from openpty, here where 64 are allowed. The supervisor keeps each until its
-    closing is released, and nothing bounds their number or waits for them (open_master, src/run/runtime/syscalls/terminals.cc:309-320). In a pause it held 1,870 under
-    --max-undo 32MiB, so at the default cap it would take all of a machine's 3,072, and nobody could log in."""
+@pytest.mark.parametrize("most", [64, 8])
+def test_terminals_that_a_job_has_closed_do_not_use_up_the_machines(lab, most):
+    """A program that has one pseudo-terminal at a time never gets ENOSPC from openpty, however few are allowed."""
     client = lab.client("client")
     client.run("touch header; ls")
     program = python(lab, """
@@ -181,10 +180,23 @@ for _ in range(300):
     for end in os.openpty():
         os.close(end)
 """)
-    mount = "mount -t devpts -o newinstance,max=64,ptmxmode=666 few /dev/pts; mount --bind /dev/pts/ptmx /dev/ptmx"
+    mount = f"mount -t devpts -o newinstance,max={most},ptmxmode=666 few /dev/pts; mount --bind /dev/pts/ptmx /dev/ptmx"
     for launcher, rtt in ("", "0ms"), (RUN, "100ms"):
         client.link("--rtt", rtt)
         lab.adopt(Job(f"{mount}; {launcher} {program}", client.mount, OWN_MOUNTS.split())).finish()
+
+
+def test_a_job_keeps_few_closed_terminals_during_a_pause(lab):
+    program = python(lab, """
+import os
+print("ready", flush=True), os.read(0, 1)
+for _ in range(300):
+    os.utime("header")
+    for end in os.openpty():
+        os.close(end)
+""")
+    folder = Path(f"/proc/{supervisor_of(Stale(lab, program).job)}/fd")
+    assert sum(os.readlink(path).endswith("ptmx") for path in folder.iterdir()) <= 32
 
 
 def test_the_daemon_does_not_abort_when_it_cannot_start_a_thread(lab, monkeypatch):

@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/syscalls/signals.h"
+#include "run/runtime/vfs/effects.h"
 
 namespace ahead::run {
 namespace {
@@ -312,8 +313,22 @@ long install_end(OwnedFd& real, Description& end, int flags) {
       real, {.kind = Descriptor::Kind::pipe, .cloexec = (flags & O_CLOEXEC) != 0, .shared = &end});
 }
 
+// The supervisor keeps each until its closing has been released, and the machine has only so many.
+long limit_closed_terminals() REQUIRES_JOB_LOCK {
+  uint32_t closed = 0;
+  for (const Pipe& pipe : job().channels)
+    closed += pipe.terminal && pipe.writer() && pipe.writer()->holders == 0;
+  return closed < kMaxClosedTerminals ? 0 : need_progress("terminals that the job has closed");
+}
+
 long open_master(const Target& target, int flags) {
-  OwnedFd real(sys(SYS_openat, target.base, target.path, flags));
+  AHEAD_PASS(with_job_lock(limit_closed_terminals));
+  const auto open = [&] { return sys(SYS_openat, target.base, target.path, flags); };
+  OwnedFd real(open());
+  if (real.get() == -ENOSPC) {
+    AHEAD_PASS(wait_until_committed("terminals that the job has closed"));
+    real.reset(with_all_room(open));
+  }
   AHEAD_PASS(real.get());
   unsigned device = 0;
   Terminal terminal;
