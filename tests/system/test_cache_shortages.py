@@ -61,12 +61,8 @@ AHEAD_RUN = BIN / "ahead", "run", "--"
 
 @pytest.mark.parametrize("launcher, script, output", [((), "ls many | wc -l", "20001\n"), (AHEAD_RUN, "echo more >>many/7; echo done", "done\n")],
                          ids=["listing", "append"])
-@pytest.mark.known_bug("x6", race=True)
 def test_names_and_writes_go_on_while_the_caches_disk_is_full(lab, launcher, script, output):
-    """client.md: "With no room at all, reads fail with ENOSPC, and writes go on." But a look-up brings the file's small content unasked,
-    and a listing its links' targets. When those cannot be stored, the whole fetch counts as failed
-    (src/client/fetch/fetcher.cc:31-35, demand_fetcher.cc:97), though its names and inodes are in the index. So the first open
-    or readdir of each such name gives ENOSPC."""
+    """A look-up brings the file's small content unasked, and a listing its links' targets. Neither fails for want of room for those."""
     near = lab.client("near")
     with cache_on_tmpfs(lab, lab.client("far"), "size=4k", "head -c 4096 /dev/zero >cache/other") as run:
         near.run("mkdir many; ln -s 1 many/link; for i in $(seq 20000); do echo $i >many/$i; done")

@@ -25,7 +25,8 @@ std::vector<NameFact> facts_of(const Names& names) {
 
 Status CacheFiller::take(Facts& facts) {
   Pages pages;
-  return take(facts, pages);
+  const auto [chunks, names] = take(facts, pages);
+  return names ? chunks : names;
 }
 
 void CacheFiller::take_hint(Facts& facts) {
@@ -38,12 +39,12 @@ void CacheFiller::take_hint(Facts& facts) {
 }
 
 // A reader that finds a name goes on to its inode and then its content, so those come first.
-Status CacheFiller::take(Facts& facts, Pages& pages) {
-  Status status = take_chunks(facts.chunks);
+CacheFiller::Taken CacheFiller::take(Facts& facts, Pages& pages) {
+  Taken status{.chunks = take_chunks(facts.chunks)};
   for (const Ino ino : facts.gone) index_.forget_inode(ino);
   for (const Inode& inode : facts.inodes) index_.put_inode(inode);
   for (Names& names : facts.names) {
-    if (Status taken = take_names(names, pages); !taken) status = taken;
+    if (Status taken = take_names(names, pages); !taken) status.names = taken;
   }
   return status;
 }

@@ -19,11 +19,15 @@ class CacheFiller {
  public:
   // Listings of which only some pages have come, within one answer.
   using Pages = std::unordered_map<Ino, Names>;
+  // A full disk has no room for chunks, though the index still takes names.
+  struct Taken {
+    Status chunks, names;
+  };
 
   explicit CacheFiller(Cache& cache) : cache_(cache), index_(cache.index()) {}
 
   // An error means that the cache had no room for some of it.
-  Status take(Facts& facts, Pages& pages);
+  Taken take(Facts& facts, Pages& pages);
   Status take(Facts& facts);
   void take_xattrs(Ino ino, Version access_version, std::string_view bytes);
   // For what the change stream tells.

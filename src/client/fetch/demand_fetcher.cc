@@ -110,7 +110,9 @@ void DemandFetcher::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order or
     if (shared) asked_.erase(question);
     waiter->asking = waiter->want.fresh = false;
     waiter->answers++;
-    waiter->error = outcome.error;
+    // Small files and the targets of links come unasked with their names.
+    const bool has_all = outcome.lost_only_content && waiter->want.kind != Want::Kind::content;
+    waiter->error = has_all ? 0 : outcome.error;
     if (outcome.file) note_successor(*waiter, *outcome.file);
   });
 }

@@ -32,13 +32,15 @@ void Fetcher::fetch(Order order, Done done) {
       const Inode& inode = reply.facts.inodes.front();
       cache_filler_.take_xattrs(inode.ino, inode.access_version, reply.xattrs);
     }
-    const Status taken = cache_filler_.take(reply.facts, progress->pages);
-    if (!taken) {
+    const auto [chunks, names] = cache_filler_.take(reply.facts, progress->pages);
+    if (const Status& taken = names ? chunks : names; !taken && !outcome.error) {
+      log_warning("cannot cache what was fetched: ", taken.error().message);
       // Its own errno would seem to be about the program's file.
-      if (!outcome.error) log_warning("cannot cache what was fetched: ", taken.error().message);
       outcome.error = ENOSPC;
+      outcome.lost_only_content = true;
     }
     if (reply.error) outcome.error = reply.error;
+    if (reply.error || !names) outcome.lost_only_content = false;
     const uint64_t content = cache_filler_.content_bytes() - before;
     outcome.content_bytes += content;
     outcome.inodes += reply.facts.inodes.size();

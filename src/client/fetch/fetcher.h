@@ -32,7 +32,8 @@ class Fetcher {
 
   struct Outcome {
     int error = 0;
-    uint64_t bytes = 0;  // roughly as a FetchTree's budget counts them
+    bool lost_only_content = false;  // that is ENOSPC, and all names and inodes are in the index
+    uint64_t bytes = 0;              // roughly as a FetchTree's budget counts them
     uint64_t content_bytes = 0;
     uint64_t inodes = 0;
     std::optional<Inode> file;  // for a FetchContent, the version that the servers had
