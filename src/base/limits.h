@@ -243,6 +243,10 @@ inline constexpr uint64_t kStretchedPipeBytes = 512 * kKiB;
 inline constexpr uint64_t kSocketPairBytes =
     256 * kKiB;  // each way; more than the kernel would take
 inline constexpr uint64_t kMaxCopiedMapping = 1 * kGiB;  // a larger one is paged in by the mount
+// Of the cache, in all the mappings of a process. Each can take two of the kernel's. A mapping that
+// would need more is read into memory if it is small, and otherwise paged in by the mount.
+inline constexpr uint32_t kMaxMappedPieces = 16384;
+inline constexpr uint64_t kMaxReadMapping = 4 * kMiB;
 inline constexpr size_t kMaxMappings = 65536;  // in a process's table; the kernel allows as many
 // By one mapping of a file of the share, and by a whole job. Larger ones go through the mount.
 inline constexpr uint32_t kMaxRegions = 1024;  // of shared memory in a job that are stored to ahead

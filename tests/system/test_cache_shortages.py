@@ -70,11 +70,9 @@ def test_names_and_writes_go_on_while_the_caches_disk_is_full(lab, launcher, scr
     assert done.output == output, done.errors
 
 
-@pytest.mark.known_bug("x7")
 def test_a_job_runs_the_shares_programs_though_its_cache_is_on_a_noexec_disk(lab):
-    """The client's folder is on a file system that is mounted noexec, as hardened machines have /var or /home. A job maps the share's
-    programs and libraries straight from the cache's segments (src/run/runtime/vfs/content.cc:139-141), so the kernel refuses
-    PROT_EXEC: "cannot load", and dlopen fails. No document says so. The control, the plain mount, runs them."""
+    """The client's folder is on a file system that is mounted noexec, as hardened machines have /var or /home. The control is the
+    plain mount."""
     lab.client("near").plain("cp /bin/ls .")
     with cache_on_tmpfs(lab, lab.client("far"), "noexec") as run:
         control, job = run("./ls"), run("./ls", *AHEAD_RUN)
@@ -82,11 +80,27 @@ def test_a_job_runs_the_shares_programs_though_its_cache_is_on_a_noexec_disk(lab
     assert job.output == "ls\n", job.errors
 
 
-@pytest.mark.known_bug("x8")
+def test_a_job_runs_large_programs_and_makes_mappings_executable_with_a_noexec_cache(lab):
+    lab.client("near").plain(f"cp {PYTHON.split()[0]} python; head -c 9M /dev/urandom >large; head -c 90K large >small")
+    program = python(lab, """
+        import ctypes, zlib
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.c_void_p
+        for name in "small", "large":
+            for flags in mmap.MAP_PRIVATE, mmap.MAP_SHARED:
+                size = os.stat(name).st_size
+                at = ctypes.c_void_p(libc.mmap(None, size, mmap.PROT_READ, flags, os.open(name, os.O_RDONLY), 0))
+                print(libc.mprotect(at, size, mmap.PROT_READ | mmap.PROT_EXEC), zlib.crc32(ctypes.string_at(at, size)))""")
+    script = program.replace(PYTHON.split()[0], "PYTHONHOME=/usr ./python")
+    with cache_on_tmpfs(lab, lab.client("far"), "noexec") as run:
+        job, control = run(script, *AHEAD_RUN), run(script)
+    assert control.output.startswith("0 ")
+    assert job.output == control.output, job.errors
+
+
 def test_a_job_maps_five_gibibytes_of_files_whose_blocks_lie_apart(lab):
-    """A job maps each run of blocks that lie together in a segment by itself (src/run/runtime/vfs/content.cc:119-135). Blocks that
-    repeat, or are short, or came out of order, thus take one of the process's 65,530 mappings for each 64 KiB, and mmap gives
-    ENOMEM at about 4 GiB. The control, the plain mount, takes one for each file."""
+    """Blocks that repeat, or are short, or came out of order, must not each take one of the process's 65,530 mappings. The control,
+    the plain mount, takes one for each file."""
     if int(Path("/proc/sys/vm/max_map_count").read_text()) > 65530:
         pytest.skip("this machine allows more mappings than the kernel's default")
     client = lab.client("far")
@@ -95,3 +109,15 @@ def test_a_job_maps_five_gibibytes_of_files_whose_blocks_lie_apart(lab):
         file = os.open("image", os.O_RDONLY)
         print(sum(view[-1] for view in [mmap.mmap(file, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) for _ in range(20)]))""")
     assert client.plain(program).output == client.run(program).output == "5100\n"
+
+
+@pytest.mark.parametrize("flags", ["MAP_PRIVATE", "MAP_SHARED"])
+def test_a_job_maps_many_small_files_whose_blocks_lie_apart(lab, flags):
+    """The mappings have 81,920 blocks together, most of which are short."""
+    client = lab.client("far")
+    client.run(python(lab, """open("image", "wb").write((b"\\xff" * 20000).ljust(65536, b"\\0") * 127 + b"\\x01" * 65536)"""))
+    program = python(lab, f"""
+        file = os.open("image", os.O_RDONLY)
+        views = [mmap.mmap(file, 0, mmap.{flags}, mmap.PROT_READ) for _ in range(640)]
+        print(sum(view[65536] + view[-1] for view in views), len(open("/proc/self/maps").readlines()) < 40000)""")
+    assert client.run(program).output == f"{640 * 256} True\n"

@@ -113,7 +113,8 @@ struct Settings {
   Path own_folders, declared_folders;
   Path mount;
   Path segments;
-  Path plain_programs;  // names from the configuration, each followed by a slash
+  bool is_cache_noexec;  // their file system is mounted so
+  Path plain_programs;   // names from the configuration, each followed by a slash
   IdMap users, groups;
 };
 

@@ -104,6 +104,7 @@ struct SpawnInheritedState : ExecPersistentState {
   bool leaves_at_exec;             // see kInsideJobCall
   MappingTable* mappings;          // null until it has one: see mm/table.h
   MappingTable* parents_mappings;  // in a vfork child
+  uint32_t mapped_pieces;          // no less than the sum of their Mapping::pieces
   bool shares_memory;   // it has a mapping that is guarded (mm/access.h), or real and of the share
   bool sees_outsiders;  // through a shared mapping that is not guarded
   uint32_t logged_mappings;  // see Mapping::logged_as

@@ -63,6 +63,7 @@ struct Mapping {
   FileId id;
   uint64_t offset = 0;
   ValidatedVersion validated;  // of the content that a copy shows
+  uint32_t pieces = 0;         // of the cache that it was made of, before any split
   Region* region = nullptr;
   size_t open_bytes = 0;  // how much of a lease has that access; the rest lies beyond the file
   // A mapping keeps its open file description, and so a flock, after the last close. This has the

@@ -1,5 +1,6 @@
 #include "run/runtime/syscalls/memory.h"
 
+#include "fs/blocks.h"
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/leases.h"
@@ -69,15 +70,46 @@ long read_all(int fd, std::span<char> memory, uint64_t offset) {
   return done > 0 ? back_by_file(memory.first(done)) : 0;
 }
 
-// Puts the file's bytes, as the job sees them now, at mapping.start. A file of the share that is in
-// the cache needs no descriptor.
-long fill_copy(Mapping& mapping, int fd, int flags = 0) {
+// How many pieces of the cache a new mapping may be made of. The kernel allows a process 65,530
+// mappings, and never lets it run code from a file on a noexec disk.
+uint32_t pieces_left(const Mapping& added) {
+  if (job().settings.is_cache_noexec) return 0;
+  uint32_t& used = program().mapped_pieces;
+  if (added.length > kBlockBytes && used + added.length / kBlockBytes >= kMaxMappedPieces) {
+    used = 0;
+    for (const Mapping& one : all_mappings())
+      used += std::min<uint64_t>(one.pieces, one.length / kBlockBytes + 2);
+  }
+  return std::max(kMaxMappedPieces - std::min(used, kMaxMappedPieces), 1u);
+}
+
+long clear(const Mapping& mapping, int flags) {
+  return sys(SYS_mmap, mapping.start, mapping.length, kReadWrite,
+             MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | (flags & MAP_NORESERVE), -1, 0);
+}
+
+long fill_from_cache(Mapping& mapping, int flags, uint64_t most_read) {
   const std::span memory(mapping.start, mapping.length);
-  AHEAD_PASS(sys(SYS_mmap, mapping.start, mapping.length, kReadWrite,
-                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED | (flags & MAP_NORESERVE), -1, 0));
+  mapping.pieces = 0;
+  const long mapped = map_share(mapping.ino, mapping.validated, memory, mapping.offset,
+                                pieces_left(mapping), mapping.pieces);
+  program().mapped_pieces += mapping.pieces;
+  if (mapped != kUseMount) return mapped;
+  mapping.pieces = 0;
+  if (mapping.length > most_read) return kUseMount;
+  AHEAD_PASS(clear(mapping, flags));
+  return copy_share(mapping.ino, mapping.validated, memory, mapping.offset);
+}
+
+// Puts the file's bytes, as the job sees them now, at mapping.start. A file of the share that is in
+// the cache needs no descriptor. kUseMount if the cache cannot be mapped, and more than `most_read`
+// would have to be read instead.
+long fill_copy(Mapping& mapping, int fd, int flags = 0, uint64_t most_read = UINT64_MAX) {
+  const std::span memory(mapping.start, mapping.length);
+  AHEAD_PASS(clear(mapping, flags));
   const bool is_cached = mapping.is_of_share() && (fd < 0 || !job().overlay.is_mapped(mapping.ino));
   if (mapping.is_of_share()) AHEAD_PASS(before_reading(mapping.ino));
-  AHEAD_PASS(is_cached ? map_share(mapping.ino, mapping.validated, memory, mapping.offset)
+  AHEAD_PASS(is_cached ? fill_from_cache(mapping, flags, most_read)
                        : read_all(fd, memory, mapping.offset));
   AHEAD_PASS(await_verdict());
   mapping.state = State::copy;
@@ -151,7 +183,9 @@ long establish(Mapping& mapping, const SyscallArgs& call, int fd) {
   if (!mapping.is_shared) {
     if (mapping.is_of_share() && mapping.length > kMaxCopiedMapping) return map_real(mapping, call);
     checkpoint_before_growing(mapping.is_of_share() ? mapping.length : 0);
-    AHEAD_PASS(fill_copy(mapping, fd, flags));
+    const long filled = fill_copy(mapping, fd, flags, kMaxReadMapping);
+    if (filled == kUseMount) return map_real(mapping, call);
+    AHEAD_PASS(filled);
     if (mapping.is_of_share()) descriptor(fd).validated = mapping.validated;
     return 0;
   }
@@ -159,8 +193,13 @@ long establish(Mapping& mapping, const SyscallArgs& call, int fd) {
   const bool is_ordinary = mapping.is_of_share() && (flags & ~kHarmless) == MAP_SHARED;
   if (is_ordinary && !mapping.may_write && mapping.length <= kMaxCopiedMapping &&
       !mapping_summary().has_real_share_files) {
-    if (const long held = hold_shared_copy(mapping.ino); held != kUseMount)
-      return held ?: fill_copy(mapping, fd, flags);
+    if (const long held = hold_shared_copy(mapping.ino); held != kUseMount) {
+      const long filled = held ?: fill_copy(mapping, fd, flags, kMaxReadMapping);
+      if (filled != kUseMount) return filled;
+      AHEAD_PASS(await_verdict());
+      release_unmapped_files();
+      return map_real(mapping, call);
+    }
   }
   if (is_ordinary) {
     Inode file;

@@ -120,9 +120,12 @@ uint64_t bytes_from(uint64_t offset, uint64_t file_size) {
 // Maps runs of neighbouring chunks in one piece.
 class Mapper {
  public:
+  Mapper(uint32_t most_pieces, uint32_t& pieces) : most_pieces_(most_pieces), pieces_(pieces) {}
+
   long add(const ChunkPlace& place, uint64_t offset, std::span<char> memory) {
     if (place.length <= offset) return 0;
     if (place.offset % kPage != 0) {
+      if (++pieces_ > most_pieces_) return kUseMount;
       AHEAD_PASS(read_chunk(place, offset, memory));
       return back_by_file(memory);
     }
@@ -130,6 +133,7 @@ class Mapper {
     if (place.segment != segment_ || place.offset + offset != offset_ + length_ ||
         memory.data() != memory_ + length_) {
       AHEAD_PASS(flush());
+      if (++pieces_ > most_pieces_) return kUseMount;
       segment_ = place.segment;
       offset_ = place.offset + offset;
       memory_ = memory.data();
@@ -152,6 +156,8 @@ class Mapper {
   const char* unflushed() const { return memory_; }
 
  private:
+  const uint32_t most_pieces_;
+  uint32_t& pieces_;
   uint32_t segment_ = 0;
   uint64_t offset_ = 0;
   uint64_t length_ = 0;
@@ -297,7 +303,8 @@ long read_symlink(const Inode& link, Path& target) {
   return 0;
 }
 
-long map_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uint64_t offset) {
+long map_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uint64_t offset,
+               uint32_t most_pieces, uint32_t& pieces) {
   if (validated.in_overlay) validated = {};  // or our next write could leave the version as it is
   std::optional<Hash> started_with;
   const long copied =
@@ -305,7 +312,7 @@ long map_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uin
         // Part of another version is in place, so the memory is no longer fresh.
         if (std::exchange(started_with, tree.root).value_or(tree.root) != tree.root)
           return kRestart;
-        Mapper mapper;
+        Mapper mapper(most_pieces, pieces);
         const size_t size = std::min(memory.size(), bytes_from(offset, tree.size));
         const long visited = for_each_block(tree, memory.first(size), offset, done,
                                             [&](auto... block) { return mapper.add(block...); });
@@ -313,6 +320,18 @@ long map_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uin
         if (flushed != -ENOENT) return flushed ?: visited;
         done.bytes = mapper.unflushed() - memory.data();
         return need_content(tree, offset + done.bytes, size - done.bytes);
+      });
+  return copied > 0 ? back_by_file(memory.first(copied)) : copied;
+}
+
+long copy_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uint64_t offset) {
+  if (validated.in_overlay) validated = {};
+  std::optional<Hash> started_with;
+  const long copied =
+      with_content(ino, validated, memory, offset, [&](const Tree& tree, Progress& done) {
+        const bool is_fresh =
+            std::exchange(started_with, tree.root).value_or(tree.root) == tree.root;
+        return is_fresh ? read_saved(tree, memory, offset, done) : kRestart;
       });
   return copied > 0 ? back_by_file(memory.first(copied)) : copied;
 }

@@ -11,8 +11,13 @@ long read_share(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uin
 long read_cached_chunk(const Hash& name, std::span<char> room);
 long read_symlink(const Inode& link, Path& target);
 
-// Fills fresh, writable memory with a private copy of the file, mapping the cache where it can.
-long map_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uint64_t offset);
+// Fills fresh, writable memory with a private copy of the file, by mapping the cache. Blocks that
+// do not lie together there each take one of the kernel's mappings, which are counted in `pieces`.
+// kUseMount if they would be more than `most_pieces`, and the memory is then no longer fresh.
+long map_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uint64_t offset,
+               uint32_t most_pieces, uint32_t& pieces);
+// The same in one piece, by reading.
+long copy_share(Ino ino, ValidatedVersion& validated, std::span<char> memory, uint64_t offset);
 
 // Makes a copy in anonymous memory outlast MADV_DONTNEED, as a mapped file does.
 long back_by_file(std::span<char> memory);

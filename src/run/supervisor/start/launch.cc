@@ -145,6 +145,8 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   }
   add_mounts(client);
   settings.segments.assign(client.welcome.segments_folder + "/");
+  if (struct statfs disk; ::statfs(settings.segments.c_str(), &disk) == 0)
+    settings.is_cache_noexec = disk.f_flags & ST_NOEXEC;
 }
 
 void close_all_but(std::set<int> keep) {
