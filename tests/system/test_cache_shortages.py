@@ -17,14 +17,10 @@ def python(lab, source):
     return f"{PYTHON} -u {path}"
 
 
-@pytest.mark.parametrize("way, cache, readers, mebibytes", [("job", 64, 12, 20), ("job maps", 64, 12, 20), ("mount", 4, 12, 4)])
-@pytest.mark.known_bug("x2")
+@pytest.mark.parametrize("way, cache, readers, mebibytes", [("job", 64, 12, 20), ("job maps", 64, 12, 20), ("mount", 4, 12, 4), ("job", 4, 40, 3)])
 def test_readers_that_together_want_more_than_the_cache_holds_make_progress(lab, way, cache, readers, mebibytes):
-    """Twelve processes each read, or map, a file of their own in one call. None ever gets a byte, while the client downloads at
-    the link's full speed. A want is for up to a quarter of the cache (src/client/fetch/demand_fetcher.cc:33), any number
-    are served at once, and the reader is told only when the last block has come (:136-140). By then the other readers' blocks
-    have evicted its first, so it starts again (src/run/runtime/vfs/content.cc:105, src/client/daemon/client.cc:213).
-    The control, the same readers one after another, downloads each file about once."""
+    """Many processes each read, or map, a file of their own in one call, and must not evict each other's blocks before they are
+    taken. The control is the same readers one after another."""
     lab.client("near").plain(f"for i in $(seq {readers}); do mkdir $i; head -c {mebibytes}M /dev/urandom >$i/file; done")
     read = python(lab, f"""
         file = os.open(sys.argv[1], os.O_RDONLY)

@@ -13,6 +13,7 @@
 #include "base/clock.h"
 #include "base/private_folder.h"
 #include "client/daemon/job_server.h"
+#include "fs/blocks.h"
 #include "fs/successors.h"
 
 namespace ahead::client {
@@ -238,8 +239,21 @@ class Daemon final : public Client {
     });
   }
 
+  // Takes the blocks at the front that are cached, since a want may bring no more than some of
+  // those.
+  bool read_cached(const Inode& file, uint64_t& offset, std::span<char>& buffer) {
+    if (cache_->read(file, offset, buffer)) return true;
+    while (!buffer.empty()) {
+      const size_t size = std::min(buffer.size(), kBlockBytes - offset % kBlockBytes);
+      if (!cache_->read(file, offset, buffer.first(size))) return false;
+      offset += size;
+      buffer = buffer.subspan(size);
+    }
+    return true;
+  }
+
   Status read_piece(const Inode& file, uint64_t offset, std::span<char> buffer) {
-    for (int tries = 0; !cache_->read(file, offset, buffer); tries++) {
+    for (int tries = 0; !read_cached(file, offset, buffer); tries++) {
       if (tries == kMaxReadTries) return Error{ENOSPC, "the cache keeps losing what it fetches"};
       Inode now;
       if (tries > 0 && cache().find_inode(file.ino, now) && now.content != file.content) {

@@ -26,7 +26,7 @@ std::vector<std::string> names_on_path(const Want& want) {
 
 }  // namespace
 
-void DemandFetcher::want(Want want, Done done) {
+void DemandFetcher::want(Want want, Done done, Extent extent) {
   if (want.kind == Want::Kind::content) {
     if (want.root == kHiddenContent) return reveal(want.ino, std::move(done));
     if (want.size > kMaxFileSize) return done(EINVAL);
@@ -34,15 +34,22 @@ void DemandFetcher::want(Want want, Done done) {
     want.length =
         std::min({want.length, want.size - want.offset, cache_.segments().capacity() / 4});
   }
-  const auto waiter = std::make_shared<Waiter>(std::move(want), std::move(done));
+  const auto waiter = std::make_shared<Waiter>(std::move(want), std::move(done), extent);
   if (!waiter->want.fresh) {
     const bool content = waiter->want.kind == Want::Kind::content;
     if (content ? !first_missing(waiter->want) : has_metadata(waiter->want)) return waiter->done(0);
     misses_++;
     prefetcher_.missed(waiter->want, waiters_.size());
   }
-  if (const auto outcome = advance(waiter)) return waiter->done(*outcome);
-  waiters_.push_back(waiter);
+  count_readers(*waiter, 1);
+  const auto outcome = advance(waiter);
+  if (!outcome) return waiters_.push_back(waiter);
+  count_readers(*waiter, -1);
+  waiter->done(*outcome);
+}
+
+void DemandFetcher::count_readers(const Waiter& waiter, int change) {
+  if (waiter.want.kind == Want::Kind::content) read_ahead_.count_readers(change);
 }
 
 // The server that hid it may not yet have heard that the user has joined the file's group.
@@ -62,8 +69,10 @@ void DemandFetcher::look_again() {
   std::vector<std::pair<Done, int>> finished;
   waiters_.remove_if([&](const auto& waiter) {
     const auto outcome = advance(waiter);
-    if (outcome) finished.emplace_back(std::move(waiter->done), *outcome);
-    return outcome.has_value();
+    if (!outcome) return false;
+    count_readers(*waiter, -1);
+    finished.emplace_back(std::move(waiter->done), *outcome);
+    return true;
   });
   for (const auto& [done, error] : finished) done(error);
 }
@@ -166,7 +175,9 @@ std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>&
   Want& want = waiter->want;
   const uint64_t before = want.offset;
   const auto missing = first_missing(want);
-  if (!missing) return 0;
+  const uint64_t share = read_ahead_.share_of_cache();
+  if (!missing || (waiter->extent == Extent::front && want.offset - waiter->first_offset >= share))
+    return 0;
   if (want.offset > before) waiter->answers = std::min(waiter->answers, 1);
   if (waiter->asking) return std::nullopt;
   if (waiter->answers > 0) {
@@ -187,7 +198,7 @@ std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>&
   const bool comes_with_root = want.offset < kMiB && fetcher_.is_coming(want.root);
   if (!comes_with_root && !fetcher_.is_coming(missing->hash)) {
     const uint64_t length = want.offset == 0 ? kMiB : std::clamp(want.length, kUrgentBytes, kMiB);
-    asked = std::min(want.offset + length, want.size);
+    asked = std::min(want.offset + std::min(length, share), want.size);
     Gaps gaps = find_gaps(fetcher_, content, want.offset, asked);
     Fetcher::Order order = std::move(gaps.leaves);
     if (missing->height > 0 && fetcher_.is_shared()) {

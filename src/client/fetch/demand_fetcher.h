@@ -21,8 +21,13 @@ class DemandFetcher {
         user_(user),
         read_ahead_(fetcher) {}
 
+  // Readers who wait at the same time share a quarter of the cache, or each would evict what has
+  // come for the others. So a reader may be told when only the front of its range is there, and
+  // must take that before it asks again.
+  enum class Extent : uint8_t { front, whole };
+
   // `done` may be called before this returns.
-  void want(Want want, Done done);
+  void want(Want want, Done done, Extent extent = Extent::front);
   // The cache or what is on its way has changed.
   void look_again();
 
@@ -33,6 +38,7 @@ class DemandFetcher {
   struct Waiter {
     Want want;
     Done done;
+    Extent extent;
     uint64_t first_offset = want.offset;
     bool asking = false;
     int answers = 0;  // since it last got further
@@ -44,6 +50,7 @@ class DemandFetcher {
   std::optional<int> advance(const std::shared_ptr<Waiter>& waiter);
   std::optional<int> advance_content(const std::shared_ptr<Waiter>& waiter);
 
+  void count_readers(const Waiter& waiter, int change);
   void reveal(Ino file, Done done);
   bool has_metadata(const Want& want) const;
   std::optional<TreeNode> first_missing(Want& want);

@@ -56,9 +56,14 @@ void ReadAhead::missed(const Content& content, uint64_t offset, uint64_t asked, 
   // last.
   if (!run->awaits_index) run->asked = std::max(run->asked, asked);
   const uint64_t window = std::min({8 * (run->reader - run->start) + (offset == 0 ? 2 * kMiB : 0),
-                                    kMaxWindow, fetcher_.cache().segments().capacity() / 4});
+                                    kMaxWindow, share_of_cache()});
   run->goal = std::max(run->goal, std::min(std::max(end, offset + window), content.size));
   pump(run);
+}
+
+uint64_t ReadAhead::share_of_cache() const {
+  const uint64_t share = fetcher_.cache().segments().capacity() / 4 / std::max(readers_, 1);
+  return std::max<uint64_t>(share / kBlockBytes, 1) * kBlockBytes;
 }
 
 bool ReadAhead::carry_on(Run& run, const Fetcher::Outcome& outcome) const {
@@ -69,6 +74,8 @@ bool ReadAhead::carry_on(Run& run, const Fetcher::Outcome& outcome) const {
 
 void ReadAhead::pump(const std::shared_ptr<Run>& run) {
   const Content& content = run->content;
+  // Other readers may have come since the goal was set.
+  run->goal = std::min(run->goal, run->reader + share_of_cache());
   while (run->asked < run->goal && run->in_flight < kMaxInFlight && !run->awaits_index) {
     // While the link is busy, small requests would gain nothing.
     const bool scrap = run->goal - run->asked < kPieceBytes && run->goal < content.size;

@@ -29,6 +29,11 @@ class ReadAhead {
   // A reader waits for the bytes from `offset` to `end`. Those before `asked` have been asked for.
   void missed(const Content& content, uint64_t offset, uint64_t asked, uint64_t end);
 
+  // Of those who are waiting for content.
+  void count_readers(int change) { readers_ += change; }
+  // How much may come for one of them before it takes any.
+  uint64_t share_of_cache() const;
+
  private:
   struct Run {
     Content content;
@@ -44,6 +49,7 @@ class ReadAhead {
   bool carry_on(Run& run, const Fetcher::Outcome& outcome) const;
 
   Fetcher& fetcher_;
+  int readers_ = 0;
   std::deque<std::shared_ptr<Run>> runs_;  // the latest first
 };
 

@@ -113,12 +113,15 @@ void Warmer::fetch_content() {
     large_.pop_front();
     in_flight_++;
     large_in_flight_ += want.length;
-    demand_fetcher_.want(want, [self, bytes = want.length](int error) {
-      self->in_flight_--;
-      self->large_in_flight_ -= bytes;
-      self->progress_.missing_bytes -= std::min(bytes, self->progress_.missing_bytes);
-      self->advance(error);
-    });
+    demand_fetcher_.want(
+        want,
+        [self, bytes = want.length](int error) {
+          self->in_flight_--;
+          self->large_in_flight_ -= bytes;
+          self->progress_.missing_bytes -= std::min(bytes, self->progress_.missing_bytes);
+          self->advance(error);
+        },
+        DemandFetcher::Extent::whole);
   }
 }
 
