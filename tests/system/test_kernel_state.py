@@ -52,12 +52,9 @@ def memory_of(supervisor):
 
 
 @pytest.mark.parametrize("what", ["pairs 200000", "memory 40", "datagram 500000"])
-@pytest.mark.known_bug("r12")
 def test_what_a_job_has_closed_during_a_pause_counts_towards_the_cap(lab, what):
-    """While the link is cut, a process makes and at once drops socket pairs, shared memory or UDP sockets. Each is kept until its closing
-    is released, and only its small records are charged (state/description.cc, sweep_descriptions); count_holders() does not even look at
-    the cap (runtime/kernel/descriptor.cc:82). With --max-undo 32MiB the job holds about 600 MB. At the default it ends with
-    "internal error at src/run/state/heap.cc:106"."""
+    """While the link is cut, a process makes and at once drops socket pairs, shared memory or UDP sockets. Each is kept until its
+    closing is released."""
     stale = Stale(lab, f"{CASES} churn {what}", "--max-undo", "32MiB")
     supervisor = supervisor_of(stale.job)
     before = memory_of(supervisor)

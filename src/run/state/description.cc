@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <bit>
+
 #include "run/state/job.h"
 
 namespace ahead::run {
@@ -33,6 +35,19 @@ bool is_needed(const Description& description) {
   const bool is_queued = description.pipe && description.state.offset & Pipe::kQueued;
   const Pipe* listener = is_queued ? description.pipe->socket->listener : nullptr;
   return listener && (listener->reader()->holders > 0 || is_needed(*listener->reader()));
+}
+
+// What cannot be freed until its closing has been released. The heap gives out powers of two.
+uint32_t bytes_kept_for(const Description& description) {
+  uint64_t bytes = std::bit_ceil(sizeof description);
+  if (const Pipe* pipe = description.pipe) {
+    bytes += std::bit_ceil(sizeof(Pipe)) + std::bit_ceil(sizeof(Piece));
+    if (pipe->socket) bytes += std::bit_ceil(sizeof(Socket));
+  }
+  // A lease's pages are bounded by kMaxLeasedBytesInJob.
+  if (const Region* region = description.region; region && !region->is_lease())
+    bytes += std::bit_ceil(sizeof(Region)) + region->length;
+  return std::min(bytes, 2 * kMaxJournalBytes);
 }
 
 }  // namespace
@@ -74,6 +89,7 @@ void Description::release(Process& actor, Process& holder) {
   released.affect(record);
   remove_holder(holder);
   if (holders > 0) return;
+  job().journal.charge(record, bytes_kept_for(*this));
   // The kernel keeps it open for as long as any checkpoint of any earlier holder has it.
   if (has_kernel_lock || has_outside_peer) record_visible_close(actor);
   const bool owns_local_locks = locked != Ino::none && LocalInos::is_local(locked);

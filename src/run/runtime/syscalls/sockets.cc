@@ -143,6 +143,7 @@ long sys_socket(int domain, int type, int protocol) {
   OwnedFd made(sys(SYS_socket, domain, type, protocol));
   AHEAD_PASS(made.get());
   if (can_be_own(domain, type, protocol)) return open_own_socket(made, domain, type);
+  AHEAD_PASS(with_job_lock([] { return 0L; }));  // which waits at the cap
   return count_holders(made.keep(), type & SOCK_CLOEXEC, false);
 }
 
@@ -150,6 +151,7 @@ long sys_socketpair(int domain, int type, int protocol, int* ends) {
   AHEAD_PASS(sys(SYS_socketpair, domain, type, protocol, ends));
   OwnedFd one(ends[0]), other(ends[1]);
   if (domain == AF_UNIX) return open_own_pair(one, other, type);
+  AHEAD_PASS(with_job_lock([] { return 0L; }));  // which waits at the cap
   for (OwnedFd* end : {&one, &other}) count_holders(end->keep(), type & SOCK_CLOEXEC, true);
   return 0;
 }
