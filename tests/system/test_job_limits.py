@@ -284,11 +284,8 @@ for n in range(3000):
         client.plain(f"ulimit -n 1024; {launcher} {program}", env={"TMPDIR": str(lab.scratch)})
 
 
-@pytest.mark.known_bug("e19")
 def test_the_page_tables_of_checkpoints_count_towards_the_cap(lab):
-    """A process that has read a large, sparse mapping has 32 MiB of page tables and little resident memory. During a pause its checkpoints take over
-    ten times --max-undo, because each fork copies those tables and is charged by resident memory alone (footprint(),
-    src/run/runtime/checkpoint/usage.cc:58)."""
+    """A process that has read a large, sparse mapping has 32 MiB of page tables and little resident memory. Each fork copies them."""
     program = python(lab, """
 import mmap, os
 sparse = mmap.mmap(-1, 16 << 30, mmap.MAP_PRIVATE | 0x4000)  # MAP_NORESERVE

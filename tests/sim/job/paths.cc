@@ -189,7 +189,7 @@ std::optional<std::string> Files::generated_file(std::string_view path) {
   char text[80];
   std::snprintf(text, sizeof text, "State:\tR\nSigPnd:\t%016x\nShdPnd:\t%016lx\n", 0,
                 Kernel::instance().pending_signals(*pid));
-  return text;
+  return concat(text, "RssAnon:\t", 4 * below(most_pages_), " kB\n");
 }
 
 long Files::open(long folder, const char* path, long flags, long mode) {

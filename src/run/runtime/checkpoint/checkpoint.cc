@@ -89,23 +89,27 @@ uint64_t count_guesses() {
   return count;
 }
 
+uint64_t page_tables_of(const Footprint& memory) {
+  return std::max(memory.page_tables, page_table_bytes(memory.bytes));
+}
+
 // Whether the process's size allows a clone, and one is better than a wait.
 bool is_worth_cloning(const Footprint& memory) {
   constexpr Time kLull = 2 * kSecond;
   const uint64_t cap = job().settings.max_undo;
-  if (!is_metered(memory.bytes, cap)) return memory.bytes + kProcessCost <= cap / 2;
+  if (!is_metered(memory.bytes, cap)) return memory.whole_cost() <= cap / 2;
   ForkHistory& history = program().fork_history;
   const Time now = read_clock();
   const uint64_t guesses = count_guesses();
   if (now - std::exchange(history.last_asked, now) > kLull + job().round_trip ||
       guesses < history.guesses)
     history.guesses = guesses;
-  return page_table_bytes(memory.bytes) <= cap / 4 &&
+  return page_tables_of(memory) <= cap / 4 &&
          history.fork_pays(memory.bytes, memory.faults, guesses, job().round_trip);
 }
 
 Checkpoint* reserve_metered_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
-  Checkpoint* added = reserve_checkpoint(actor(), page_table_bytes(memory.bytes) + kProcessCost);
+  Checkpoint* added = reserve_checkpoint(actor(), page_tables_of(memory) + kProcessCost);
   if (!added) return nullptr;
   const rusage& before = program().used_before;
   added->metered_bytes = memory.bytes;
@@ -122,13 +126,14 @@ Checkpoint* reserve_metered_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
 // A clone shares with the next one every page that was neither written nor freed in between.
 Checkpoint* reserve_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
   if (is_metered(memory.bytes, job().settings.max_undo)) return reserve_metered_clone(memory);
-  const uint64_t cost = memory.bytes + kProcessCost;
+  const uint64_t cost = memory.whole_cost();
   Checkpoint* added = reserve_checkpoint(actor(), cost);
   if (!added) return nullptr;
   added->faults = memory.faults;
   if (Checkpoint* last = added->earlier; last && last->faults) {
     const uint64_t copied = (memory.faults - last->faults) * kPage;
-    const uint64_t freed = last->cost - std::min(last->cost, cost), page_tables = last->cost / 256;
+    const uint64_t freed = last->cost - std::min(last->cost, cost);
+    const uint64_t page_tables = std::max(last->cost / 256, memory.sparse_page_tables());
     last->set_cost(std::min(last->cost, copied + freed + page_tables + 2 * kProcessCost));
   }
   return added;

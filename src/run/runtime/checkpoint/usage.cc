@@ -37,19 +37,32 @@ Time translate(clockid_t& clock) {
   return of_thread ? named->used_before : processor_time(program().used_before);
 }
 
-uint64_t count_private_pages() {
-  const OwnedFd statm(open_own("/proc/self/statm", O_RDONLY));
-  char line[128];
-  const long length = sys(SYS_read, statm.get(), line, sizeof line);
-  uint64_t pages[3] = {};  // all, resident, and resident but shared
-  for (long i = 0, field = 0; i < length && field < 3; i++) {
-    if (line[i] == ' ') {
-      field++;
-    } else {
-      pages[field] = pages[field] * 10 + (line[i] - '0');
-    }
+uint64_t bytes_after(std::string_view label, std::string_view status) {
+  const size_t at = status.find(label);
+  if (at == status.npos) return 0;
+  uint64_t kibibytes = 0;
+  for (const char digit : status.substr(at + label.size())) {
+    if (digit == 'k') break;
+    if (digit >= '0' && digit <= '9') kibibytes = kibibytes * 10 + (digit - '0');
   }
-  return pages[1] - pages[2];
+  return kibibytes * kKiB;
+}
+
+// A fork copies the page tables too, and those of a sparse mapping can be far more than its pages.
+[[gnu::noinline]] Footprint measure(uint64_t faults) {
+  const OwnedFd file(open_own("/proc/self/status", O_RDONLY));
+  Footprint memory{.faults = faults};
+  // The list of the user's groups comes before these, and can be of any length.
+  char text[4096];
+  constexpr size_t kOverlap = 64;
+  for (size_t kept = 0;; kept = kOverlap) {
+    const long got = sys(SYS_read, file.get(), text + kept, sizeof text - kept);
+    const std::string_view status(text, kept + std::max(got, 0L));
+    memory.bytes = std::max(memory.bytes, bytes_after("\nRssAnon:", status));
+    memory.page_tables = std::max(memory.page_tables, bytes_after("\nVmPTE:", status));
+    if (status.size() < sizeof text) return memory;
+    memcpy(text, text + sizeof text - kOverlap, kOverlap);
+  }
 }
 
 }  // namespace
@@ -61,9 +74,11 @@ Footprint footprint() {
   const rusage usage = own_usage();
   const auto faults = static_cast<uint64_t>(usage.ru_minflt + usage.ru_majflt);
   auto& counted = program().pages_counted;
-  if (faults - counted.faults > kFewFaults || usage.ru_maxrss * kKiB > kSmall)
-    counted = {count_private_pages(), faults};
-  return {(counted.pages + faults - counted.faults) * kPage, faults};
+  if (faults - counted.faults > kFewFaults || usage.ru_maxrss * kKiB > kSmall) {
+    const Footprint now = measure(faults);
+    counted = {now.bytes, now.page_tables, faults};
+  }
+  return {counted.bytes + (faults - counted.faults) * kPage, faults, counted.page_tables};
 }
 
 void add_usage(rusage& sum, const rusage& more) {

@@ -93,7 +93,7 @@ struct SpawnInheritedState : ExecPersistentState {
   uint64_t locks_noticed;
   uint64_t handed_over_files_noticed;  // or kCouldNotAdopt
   struct {
-    uint64_t pages, faults;
+    uint64_t bytes, page_tables, faults;
   } pages_counted;                 // see footprint()
   uint32_t spawns;                 // by vfork
   bool forked_lately;              // and has not slept since

@@ -117,7 +117,8 @@ long finish_birth(Process& child, long real_pid) {
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child = nullptr;
   Checkpoint* checkpoint;
-  const uint64_t bytes = process().child_checkpoints_due ? footprint().bytes : kUnmeasured;
+  const uint64_t bytes =
+      process().child_checkpoints_due ? footprint().whole_cost() - kProcessCost : kUnmeasured;
   AHEAD_PASS(add_child(false, child, [&]() REQUIRES_JOB_LOCK {
     checkpoint = reserve_child_checkpoint(*child, bytes);
   }));
