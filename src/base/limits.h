@@ -284,6 +284,9 @@ inline constexpr size_t kMaxShownTimes = 1'000'000;
 // Mounts of the share that a job can use, and as many inside it.
 inline constexpr size_t kMaxShareMounts = 256;
 inline constexpr uint32_t kMaxSinks = 900;
+// Of the supervisor's limit on open files: for itself, and for the sinks that are always allowed.
+inline constexpr uint64_t kSupervisorsOwnFiles = 96;
+inline constexpr uint32_t kLeastSinks = 16;
 inline constexpr uint32_t kMaxClosedTerminals = 32;  // whose closing has yet to be released
 inline constexpr int kMaxDescriptors = 65536;
 

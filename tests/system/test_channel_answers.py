@@ -79,17 +79,14 @@ def test_an_outsider_who_opens_a_terminal_of_the_jobs_can_read_it(lab):
     assert shown(lab.client("client").start(f"{CASES} serial_port", stdin=subprocess.PIPE)) == b"booted\n"
 
 
-@pytest.mark.known_bug("r20")
 def test_the_limit_on_open_files_is_each_processs_own(lab):
-    """Twelve processes have a hundred sockets each, under the hard limit of 1,024 that `ahead run` asks for. The supervisor keeps both ends
-    of every connection that has turned real, runs out, and ends the job (supervisor/output/channels.cc:31)."""
+    """Twelve processes have a hundred sockets each, all of which turn real, under the hard limit of 1,024 that `ahead run` asks for."""
     assert local(f"ulimit -n 1024; {CASES} many_real_sockets", lab.scratch).output == "12\n"
     assert lab.client("client").plain(f"ulimit -n 1024; {BIN}/ahead run -- bash -c '{CASES} many_real_sockets'").output == "12\n"
 
 
-@pytest.mark.known_bug("r20")
 def test_a_terminal_that_is_still_locked_can_turn_real(lab):
-    """refill_terminal() cannot open the slave before unlockpt, and that ends the whole job (supervisor/output/channels.cc:182)."""
+    """A program types at a terminal before it calls unlockpt, when nobody can open the slave."""
     check_against_local_disk(lab, f"{FAULTLESS} type_at_locked_terminal")
 
 

@@ -265,11 +265,9 @@ print(len(far.recv(60000, socket.MSG_WAITALL)))
         assert run(program, timeout=50).output == "60000\n"
 
 
-@pytest.mark.known_bug("e18")
 def test_locking_temporary_files_one_at_a_time_does_not_use_up_the_supervisors_descriptors(lab):
-    """With the hard limit of 1,024 open files that the documents ask for, a program creates, locks and removes temporary files, one at a time,
-    over a slow link. The job ends with "the supervisor has too many files open" (src/run/supervisor/supervisor.cc:273). The supervisor keeps a
-    descriptor for each locked description until its close is released, and only sinks are counted against kMaxSinks."""
+    """With the hard limit of 1,024 open files that the documents ask for, a program creates, locks and removes temporary files, one
+    at a time, over a slow link. The supervisor keeps a descriptor for each until its close is released."""
     client = lab.client("client")
     program = python(lab, """
 import fcntl, os
@@ -282,6 +280,35 @@ for n in range(3000):
     for launcher, rtt in ("", "0ms"), (RUN, "1s"):
         client.link("--rtt", rtt)
         client.plain(f"ulimit -n 1024; {launcher} {program}", env={"TMPDIR": str(lab.scratch)})
+
+
+KEPT_BY_THE_SUPERVISOR = {
+    "memory": "mmap.mmap(-1, 4096)",
+    "FIFOs": "os.mkfifo(path) or os.open(path, os.O_RDWR)",
+    "listeners": "socket.create_server(path, family=socket.AF_UNIX)",
+    "files": "os.open(path, os.O_WRONLY | os.O_CREAT)",
+}
+
+
+@pytest.mark.parametrize("what", KEPT_BY_THE_SUPERVISOR)
+def test_processes_together_may_keep_more_open_than_the_supervisor_can(lab, what):
+    """Four processes keep 300 each, under a hard limit of 1,024, and then each writes a temporary file."""
+    program = python(lab, f"""
+import mmap, os, socket, sys
+gate, opener = os.pipe()
+for child in range(4):
+    if os.fork() == 0:
+        kept = []
+        for n in range(300):
+            path = f"{{sys.argv[1]}}/{{child}}-{{n}}"
+            os.utime("."), kept.append({KEPT_BY_THE_SUPERVISOR[what]})
+        os.close(opener), os.read(gate, 1)
+        os._exit(os.write(os.open(f"{{os.environ['TMPDIR']}}/{{child}}", os.O_WRONLY | os.O_CREAT), b"123"))
+os.close(opener)
+print([os.wait()[1] >> 8 for _ in range(4)])
+""")
+    local("mkdir kept", lab.scratch)
+    assert lab.client("client", "10ms").plain(f"ulimit -n 1024; {RUN} {program} {lab.scratch}/kept").output == "[3, 3, 3, 3]\n"
 
 
 def test_the_page_tables_of_checkpoints_count_towards_the_cap(lab):

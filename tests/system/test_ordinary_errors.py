@@ -50,11 +50,9 @@ except OSError as error:
     assert in_own_mounts(client, f"{setting}; {BIN}/ahead run --private $CACHE -- {PYTHON} {program}").output == expected
 
 
-@pytest.mark.known_bug("f11", race=True)
 def test_a_job_may_have_as_many_local_files_open_as_its_limit_allows(lab):
-    """With the hard limit of 1,024 open files that the documents ask for, a process that has 600 local files open for writing ends the job with
-    "the supervisor has too many files open". For each, the supervisor keeps a sink's descriptor and a deferred description (defer_open,
-    src/run/runtime/vfs/local_names.cc:240), and nothing counts the latter against kMaxSinks. Waiting would do."""
+    """With the hard limit of 1,024 open files that the documents ask for, a process has 600 local files open for writing. For each,
+    the supervisor might keep a sink's descriptor and a deferred description."""
     client = lab.client("client", rtt="40ms")
     program = script_file(lab, """
 import os, sys

@@ -128,7 +128,11 @@ void Description::move(Process& actor, State to) {
   moved.supersede(record);
 }
 
-void Description::add_holder(Process& holder) {
+void Description::count_kernel_fd() {
+  if (!std::exchange(is_counted, true)) job().supervisor_files.add(1);
+}
+
+Hold& Description::add_holder(Process& holder) {
   Hold& hold = job().heap.make<Hold>();
   hold.description = this;
   holder.holds.push(hold);
@@ -141,6 +145,7 @@ void Description::add_holder(Process& holder) {
     if (unlock) unlock->undone = true;
     unlock = nullptr;
   }
+  return hold;
 }
 
 void Description::end_write(const Process& holder) {
@@ -177,6 +182,7 @@ void sweep_descriptions() {
     // It was lent for a lock that has been undone.
     if (description.is_lent && description.kernel_fd >= 0)
       sys(SYS_close, description.kernel_fd.load());
+    job().supervisor_files.remove(description.is_counted);
     job().heap.destroy(description);
   }
 }

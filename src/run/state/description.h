@@ -5,6 +5,7 @@
 namespace ahead::run {
 
 struct Change;
+struct Hold;
 struct LocalChange;
 class Pipe;
 struct Region;
@@ -41,7 +42,9 @@ struct Description {
   void edit(Process& actor, uint64_t& setting, uint64_t value) REQUIRES_JOB_LOCK;
 
   // These leave no record.
-  void add_holder(Process& holder) REQUIRES_JOB_LOCK;
+  // The supervisor has a `kernel_fd` for it, or is about to.
+  void count_kernel_fd() REQUIRES_JOB_LOCK;
+  Hold& add_holder(Process& holder) REQUIRES_JOB_LOCK;
   void remove_holder(Process& holder) REQUIRES_JOB_LOCK;
   // If this process is the `writer`, it no longer is.
   void end_write(const Process& holder) REQUIRES_JOB_LOCK;
@@ -91,6 +94,7 @@ struct Description {
   // Of a local file that the supervisor opens on the job's behalf: see run/runtime/vfs/local.h.
   bool is_deferred = false;
   std::atomic<int> kernel_fd = -1;  // the supervisor's, from the open to the close
+  bool is_counted = false;          // among the SupervisorFiles
   LocalChange* closing = nullptr;
   // Of a local folder: the held change that its times were last shown with, the record that notes
   // the kernel's change time once that has been made, and that time.

@@ -102,7 +102,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
     const Pipe* pipe = hold.description->pipe;
     child.has_real_pipes |= pipe && pipe->nature != Pipe::Nature::ours;
     if (hold.description->role != Description::Role::process_locks)
-      hold.description->add_holder(child);
+      hold.description->add_holder(child).adopted_at = hold.adopted_at;
   }
   return child;
 }

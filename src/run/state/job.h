@@ -22,6 +22,7 @@
 #include "run/state/share_mounts.h"
 #include "run/state/statistics.h"
 #include "run/state/streams.h"
+#include "run/state/supervisor_files.h"
 #include "run/state/unlisted_names.h"
 #include "wire/local/lease_table.h"
 
@@ -251,6 +252,7 @@ struct Job {
   LocalLocks local_locks;
   Overlay overlay;
   Sinks sinks;
+  SupervisorFiles supervisor_files;
   LocalDisk local;
   Looks looks;
   TroubledStreams streams;

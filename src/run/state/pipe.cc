@@ -424,6 +424,7 @@ void Pipe::discard() {
     other->pipe->socket->listener = nullptr;
   if (is_published) job().channels.remove(*this);
   if (path_fd >= 0) sys(SYS_close, path_fd);
+  job().supervisor_files.remove(supervisor_files);
   if (socket) job().heap.destroy(*socket);
   retire_read(nullptr);
   job().heap.destroy(*this);

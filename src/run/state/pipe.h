@@ -182,8 +182,9 @@ class Pipe {
   Terminal* terminal = nullptr;
   // The supervisor's O_PATH descriptor for a local FIFO, or for the file of a listener.
   int path_fd = -1;
-  pid_t watched = 0;           // by a pidfd
-  Position watched_birth = 0;  // which tells that process from a later one with its pid
+  uint32_t supervisor_files = 0;  // that one, and those with which a FIFO is watched
+  pid_t watched = 0;              // by a pidfd
+  Position watched_birth = 0;     // which tells that process from a later one with its pid
   // The real thread that has peeked at bytes for splice, and will consume them once it has written
   // them. Other readers wait meanwhile, as they would for the kernel's lock on the pipe.
   Wakeups::Thread splicer{};

@@ -78,6 +78,7 @@ struct ChildNews {
 struct Hold {
   Link<Hold> link;
   Description* description = nullptr;
+  Position adopted_at = 0;  // when the process fetched the real end of a channel that was replaced
 };
 
 struct Process {

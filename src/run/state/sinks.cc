@@ -17,8 +17,12 @@ uint64_t Sinks::held_bytes() const {
   return bytes;
 }
 
+bool Sinks::has_room() const {
+  return count_ < kLeastSinks || job().supervisor_files.has_room(SupervisorFiles::Claim::brief);
+}
+
 Sink* Sinks::add(int fd, FileId id, Sink::Kind kind) {
-  if (count_ == kMaxSinks) return nullptr;
+  if (count_ == kMaxSinks || !has_room()) return nullptr;
   Sink& sink = job().heap.make<Sink>();
   if (send_to_supervisor({.slot = &sink.fd}, fd) < 0) {
     job().heap.destroy(sink);
@@ -29,6 +33,7 @@ Sink* Sinks::add(int fd, FileId id, Sink::Kind kind) {
   sinks_.add(id.key(), sink);
   all_.push(sink);
   count_++;
+  job().supervisor_files.add(1);
   job().wakeups.supervisor = true;
   return &sink;
 }
@@ -79,7 +84,8 @@ Sink* Sinks::open_file(int fd, const struct stat& status, bool is_writable) {
 
 bool Sinks::add_writer(Sink& file, int fd) {
   if (file.has_writer) return true;
-  if (send_to_supervisor({.slot = &file.writer_fd}, fd) < 0) return false;
+  if (!has_room() || send_to_supervisor({.slot = &file.writer_fd}, fd) < 0) return false;
+  job().supervisor_files.add(1);
   return file.has_writer = file.awaits_writer = true;
 }
 

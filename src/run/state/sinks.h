@@ -68,7 +68,7 @@ class Sinks {
   Sink* find(FileId id) const REQUIRES_JOB_LOCK;
 
   uint64_t held_bytes() const;
-  bool is_half_full() const { return count_ >= kMaxSinks / 2; }
+  bool empty() const { return count_ == 0; }
 
   // These send `fd` to the supervisor. They give null or false if there is no room just now.
   Sink* open_stream(int fd, FileId id) REQUIRES_JOB_LOCK;
@@ -98,6 +98,7 @@ class Sinks {
   std::atomic<uint64_t> streams_dropped;
 
  private:
+  bool has_room() const REQUIRES_JOB_LOCK;
   Sink* add(int fd, FileId id, Sink::Kind kind) REQUIRES_JOB_LOCK;
   void drop(Sink& sink) REQUIRES_JOB_LOCK;
 

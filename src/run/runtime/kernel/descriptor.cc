@@ -27,6 +27,21 @@ bool is_another_living_process(pid_t pid) REQUIRES_JOB_LOCK {
   return other && other->state == Process::State::running;
 }
 
+// So that the supervisor can close its copies: see supervisor/output/channels.h.
+void note_adopted_ends(std::span<const Descriptor> descriptors) {
+  const JobLock lock;
+  const Position now = job().journal.tail();
+  for (Hold& hold : process().holds) {
+    const Description& end = *hold.description;
+    if (hold.adopted_at || !end.pipe || end.pipe->nature != Pipe::Nature::real || end.kernel_fd < 0)
+      continue;
+    const auto stands_in = [&](const Descriptor& one) {
+      return one.shared == &end && one.kind == Descriptor::Kind::pipe;
+    };
+    if (std::ranges::none_of(descriptors, stands_in)) hold.adopted_at = now;
+  }
+}
+
 }  // namespace
 
 Descriptor& descriptor(int fd) {
@@ -48,6 +63,7 @@ void notice_real_pipes() {
   Program& mine = program();
   if (mine.real_pipes_noticed == job().real_pipes) return;
   mine.real_pipes_noticed = job().real_pipes;
+  bool has_adopted = false;
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     Descriptor& end = mine.descriptors[fd];
     if (end.kind != Descriptor::Kind::pipe || end.shared->pipe->nature != Pipe::Nature::real)
@@ -60,6 +76,7 @@ void notice_real_pipes() {
         mine.real_pipes_noticed = kCouldNotAdopt;
         continue;
       }
+      has_adopted = true;
     } else {
       const JobLock lock;
       // Whoever noticed first may have changed the kernel's flags since.
@@ -69,6 +86,7 @@ void notice_real_pipes() {
     end = {.cloexec = end.cloexec, .in_epoll = end.in_epoll, .shared = end.shared};
     mine.touches_outside = true;
   }
+  if (has_adopted) note_adopted_ends({mine.descriptors, mine.descriptors + mine.descriptor_end});
 }
 
 long install(OwnedFd& fd, const Descriptor& what) {
@@ -177,6 +195,20 @@ long require_offset(Description& description) {
   return is_another_living_process(description.frozen_by)
              ? need_progress("a file that is shared with a process outside the job")
              : 0;
+}
+
+long admit_supervisor_file() {
+  using enum SupervisorFiles::Claim;
+  if (job().supervisor_files.has_room(brief)) return 0;
+  const bool has_room = job().supervisor_files.has_room(needed);
+  bool is_worth_waiting = !has_room && !job().sinks.empty();
+  for (const Description& closed : job().unheld) {
+    is_worth_waiting |=
+        closed.is_counted && closed.holders == 0 && closed.last_use > job().journal.released;
+  }
+  return is_worth_waiting ? need_progress("the supervisor's limit on open files")
+         : has_room       ? 0
+                          : -ENFILE;
 }
 
 long deliver_to_supervisor(const Delivery& delivery, int fd) {

@@ -147,6 +147,9 @@ void forget(int fd, Descriptor becomes = {});
 // descriptor.
 long require_offset(Description& description) REQUIRES_JOB_LOCK;
 inline constexpr uint64_t kCouldNotAdopt = UINT64_MAX;
+// Before the supervisor is given a descriptor that the call cannot do without. It waits for those
+// that are about to be closed, and gives -ENFILE if the job's processes are keeping all the room.
+long admit_supervisor_file() REQUIRES_JOB_LOCK;
 // Sends the supervisor a descriptor, and wakes it.
 long deliver_to_supervisor(const Delivery& delivery, int fd);
 // Returns a new descriptor for the supervisor's Description::kernel_fd, as open_own() does.

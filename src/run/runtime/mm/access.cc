@@ -416,12 +416,14 @@ long join_memory(Mapping& mapping, int fd) {
       reaches_beyond = !mapping.region->covers(mapping.offset, mapping.length);
       return 0;
     }
-    const bool has_room = !regions.is_full();
+    const bool has_room =
+        !regions.is_full() && job().supervisor_files.has_room(SupervisorFiles::Claim::optional);
     Region& memory = regions.add_memory(process(), mapping.id, mapping.offset, mapping.length);
     const bool may_be_owned = has_room && could_be_private && could_be_restored &&
                               (is_anonymous || !regions.has_left(mapping.id)) &&
                               send_to_supervisor({.kept_for = memory.description}, fd) >= 0;
     job().wakeups.supervisor = true;
+    if (may_be_owned) memory.description->count_kernel_fd();
     memory.privacy = !may_be_owned ? Privacy::exposed
                      : is_memfd    ? Privacy::job_only
                                    : Privacy::unknown;

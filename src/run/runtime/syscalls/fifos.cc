@@ -74,6 +74,8 @@ long add_end(const Target& target, FileId id, int path_fd, int flags,
       return end.moved.observe(actor()) ? 0 : need_checkpoint();
     }));
   } else {
+    if (!job().supervisor_files.has_room(SupervisorFiles::Claim::optional))
+      return job().fifos.has_been_real(id) = true, kUseMount;
     fifo = &Pipe::make(Pipe::Kind::fifo);
     fifo->fifo.id = id;
     if (!target.in_share && send_to_supervisor({.slot = &fifo->path_fd}, path_fd) < 0) {
@@ -81,6 +83,7 @@ long add_end(const Target& target, FileId id, int path_fd, int flags,
       return kUseMount;
     }
     job().wakeups.supervisor = true;
+    job().supervisor_files.add(fifo->supervisor_files = 4);
     fifo->publish();
   }
   for_each_waiting(*fifo, flags, [](Description& end) REQUIRES_JOB_LOCK {

@@ -87,6 +87,8 @@ long hand_over_file(int fd, int extra_flags) {
     const bool stays = file.is_folder || file.flags() & O_PATH ||
                        (file.kind == Kind::share && is_locked_by_job(file.ino));
     if (stays) return 0;
+    if (!file.shared->is_counted) AHEAD_PASS(admit_supervisor_file());
+    file.shared->count_kernel_fd();
     file.shared->frozen_by = process().pid;
     frozen_at = file.shared->last_use;
     return 0;

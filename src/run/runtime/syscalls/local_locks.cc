@@ -86,9 +86,12 @@ long refuse(Request& request, const LocalLocks::Held& held) REQUIRES_JOB_LOCK {
 // Gives the supervisor a descriptor of the description, unless it has one or will open it itself.
 long lend(int fd, Description& description) REQUIRES_JOB_LOCK {
   if (description.is_deferred || description.is_lent) return 0;
+  if (const long admitted = admit_supervisor_file())
+    return admitted == -ENFILE ? -ENOLCK : admitted;
   if (send_to_supervisor({.kept_for = &description}, fd) < 0)
     return need_progress("too many local files with held changes");
   description.is_lent = true;
+  description.count_kernel_fd();
   description.last_use = job().journal.tick();
   return 0;
 }

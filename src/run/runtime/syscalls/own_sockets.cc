@@ -353,6 +353,10 @@ long bind_own(int fd, long (*bind_now)(const SyscallArgs&), const SyscallArgs& c
   AHEAD_PASS(wait_until_committed("a socket"));
   AHEAD_PASS(with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(require_settled(end));
+    if (pipe.socket->domain == AF_UNIX && pipe.supervisor_files == 0) {
+      if (!job().supervisor_files.has_room(SupervisorFiles::Claim::optional)) return kTurningReal;
+      job().supervisor_files.add(pipe.supervisor_files = 1);
+    }
     return pipe.socket->apply_options(fd), 0;
   }));
   AHEAD_PASS(bind_now(call));

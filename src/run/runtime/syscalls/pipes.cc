@@ -170,6 +170,7 @@ long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
       if (is_being_spliced(*each) && each->splicer.thread != thread().real_tid)
         return need_event(each->event_count);
     }
+    if (pipe.is_replaced()) AHEAD_PASS(admit_supervisor_file());
     if (!pipe.is_replaced()) outlast_checkpoints(pipe);
     pipe.begin_turning_real();
   }

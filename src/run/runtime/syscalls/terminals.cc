@@ -339,9 +339,11 @@ long open_master(const Target& target, int flags) {
   std::ranges::copy(terminal.modes, terminal.first_modes);
   Description* master = nullptr;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    if (!job().supervisor_files.has_room(SupervisorFiles::Claim::optional)) return kUseMount;
     master = &Description::open(actor(), process(), {.flags = (flags & kKeptFlags) | kLargeFile});
     if (send_to_supervisor({.kept_for = master}, static_cast<int>(real.get())) < 0)
       return master->release(actor(), process()), kUseMount;
+    master->count_kernel_fd();
     job().wakeups.supervisor = true;
     return Pipe::make_terminal(*master, terminal), 0;
   }));

@@ -243,12 +243,17 @@ long add_old(const Target& target, bool is_destroyed, LocalView& view, File*& fi
   return is_destroyed && target.is_folder() ? LocalView::find_out_if_empty(target, *file) : 0;
 }
 
+long require_room_to_defer() REQUIRES_JOB_LOCK {
+  return job().supervisor_files.has_room(SupervisorFiles::Claim::optional) ? 0 : kMustWait;
+}
+
 // Has the supervisor open the file when it makes the change, and keep the description for us.
 Description* defer_open(LocalChange& change, int flags) REQUIRES_JOB_LOCK {
   change.opens = true;
   change.open_flags = flags & ~(kOnlyForOpen | kOurFlags);
   change.opened = &Description::open(actor(), process(), {.flags = flags & ~kOnlyForOpen});
   change.opened->is_deferred = true;
+  change.opened->count_kernel_fd();
   return change.opened;
 }
 
@@ -298,6 +303,7 @@ long open_deferred(Target& target, int flags) {
   Description* description;
   AHEAD_PASS(view.run([&]() REQUIRES_JOB_LOCK -> long {
     const bool truncates = flags & O_TRUNC;
+    AHEAD_PASS(require_room_to_defer());
     AHEAD_PASS(view.prepare(truncates ? &truncation : nullptr, Identity{}, risk));
     LocalChange& change =
         view.record(truncates ? Action::change_local : Action::open_local, truncation, file, risk);
@@ -432,6 +438,7 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   AHEAD_PASS(view.run([&]() REQUIRES_JOB_LOCK -> long {
     const Risk risk = is_own ? Risk::none : Risk::decisive;
     if (is_own && target.zone == Zone::own) AHEAD_PASS(admit_fleeting_file(file->is_fleeting));
+    if (!is_own) AHEAD_PASS(require_room_to_defer());
     AHEAD_PASS(view.prepare(&creation, user, risk));
     LocalChange& change = view.record(Action::change_local, creation, file, risk);
     if (!is_own) description = defer_open(change, flags);

@@ -51,7 +51,8 @@ std::string drain(Pipe& pipe) REQUIRES_JOB_LOCK {
   return bytes;
 }
 
-void give_to(Description& end, Fd real) {
+void give_to(Description& end, Fd real) REQUIRES_JOB_LOCK {
+  end.count_kernel_fd();
   ::fcntl(real.get(), F_SETFL, end.state.flags);
   end.kernel_fd = real.release();
 }
@@ -218,8 +219,13 @@ void refill_terminal(Pipe& input) REQUIRES_JOB_LOCK {
   adopt_outsiders_modes(master, terminal);
   const std::string keys = drain(input), shown = drain(*input.partner);
   if (!keys.empty() || !shown.empty()) {
+    // A program can type before it calls unlockpt.
+    int was_locked = 0, unlocked = 0;
+    ::ioctl(master, TIOCGPTLCK, &was_locked);
+    if (was_locked) ::ioctl(master, TIOCSPTLCK, &unlocked);
     const Fd slave =
         required(Fd(::ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_NONBLOCK | O_CLOEXEC)));
+    if (was_locked) ::ioctl(master, TIOCSPTLCK, &was_locked);
     termios given;
     std::memcpy(&given, terminal.modes, sizeof given);
     termios bare{.c_cflag = given.c_cflag, .c_lflag = given.c_lflag & ICANON};
@@ -252,6 +258,31 @@ void tend_pidfd(Pipe& pidfd) REQUIRES_JOB_LOCK {
                                       watched->life.at() <= job().journal.released);
   pollfd state{.fd = end.kernel_fd, .events = POLLIN};
   if (has_ended && ::poll(&state, 1, 0) == 0) ::eventfd_write(end.kernel_fd, 1);
+}
+
+// A rollback to an earlier checkpoint would bring the placeholder back.
+bool has_adopted_for_good(const Process& holder, const Hold& hold) {
+  const Process& actor = holder.lender ? *holder.lender : holder;
+  for (const Checkpoint* one = actor.checkpoint; one; one = one->earlier) {
+    if (one->at <= hold.adopted_at) return false;
+  }
+  return hold.adopted_at != 0;
+}
+
+void close_adopted_ends() REQUIRES_JOB_LOCK {
+  std::map<Description*, uint32_t> adopters;
+  job().processes.for_each([&](const Process& holder) {
+    for (const Hold& hold : holder.holds) {
+      if (has_adopted_for_good(holder, hold)) adopters[hold.description]++;
+    }
+  });
+  for (const auto& [end, count] : adopters) {
+    const bool is_spare = end->pipe->is_replaced() && end->pipe->kind != Pipe::Kind::process &&
+                          count == end->holders && end->last_use <= job().journal.released;
+    if (!is_spare || end->kernel_fd < 0) continue;
+    ::close(end->kernel_fd.exchange(-1));
+    job().supervisor_files.remove(std::exchange(end->is_counted, false));
+  }
 }
 
 bool is_ready_to_turn(const Pipe& pipe) {
@@ -398,7 +429,7 @@ void Channels::replace_fifo(Pipe& fifo) {
   const auto waits = [&](const Description& end) {
     return end.state.offset & Pipe::kAwaitsPartner && !fifo.fifo.has_outside_partner;
   };
-  const auto open_ends = [&](int access, bool waiting) {
+  const auto open_ends = [&](int access, bool waiting) REQUIRES_JOB_LOCK {
     for (Description* end = fifo.more_ends(); end; end = end->next_end) {
       if ((end->state.flags & O_ACCMODE) != access || waits(*end) != waiting) continue;
       // The mirror's reader has seen the outsider's open, and so will report its close.
@@ -443,6 +474,7 @@ void Channels::tend(Position through) {
   std::vector<Pipe*> fifos;
   {
     const JobLock lock;
+    if (!job().supervisor_files.has_room(SupervisorFiles::Claim::optional)) close_adopted_ends();
     for (Pipe& pipe : job().channels) {
       if (pipe.kind == Pipe::Kind::fifo && pipe.nature != Pipe::Nature::real)
         fifos.push_back(&pipe);

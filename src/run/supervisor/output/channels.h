@@ -2,7 +2,7 @@
 //
 // Turning real. A FIFO, a connection or a pidfd that has been frozen gets a real counterpart here,
 // with the bytes that were unread. Each end's Description keeps its descriptor as `kernel_fd`, for
-// its holders to fetch, until it is closed.
+// its holders to fetch, until it is closed. If descriptors are short, only until they all have.
 //
 // Outsiders at a FIFO. The job's opens of its own FIFO never reach the kernel, so an outsider who
 // opened the other side would wait for ever. Therefore, once such an open is confirmed, the

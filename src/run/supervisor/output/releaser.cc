@@ -127,6 +127,7 @@ void Releaser::retire(const BatchRange& range) {
   std::vector<Fd> closing;
   std::vector<Sink::Staged> abandoned;
   bool all_ended;
+  uint32_t sink_files = 0;
   {
     const OutsideReaders::Pause pause = outside_.readers().pause();
     const JobLock lock;
@@ -135,6 +136,7 @@ void Releaser::retire(const BatchRange& range) {
     job().sinks.sweep(range.boundary->at, [&](const Sink& sink) {
       outside_.readers().forget(sink, pause);
       if (sink.staged.number) abandoned.push_back(sink.staged);
+      sink_files += 1 + sink.awaits_writer;
       if (sink.writer_fd >= 0) closing.emplace_back(sink.writer_fd);
       closing.emplace_back(sink.fd);
       // Its peer must see it closed by the time that this counts as released.
@@ -159,6 +161,12 @@ void Releaser::retire(const BatchRange& range) {
     all_ended = job().processes.count() == 0;
   }
   closing.clear();
+  if (sink_files > 0) {
+    const JobLock lock;
+    if (!job().supervisor_files.has_room(SupervisorFiles::Claim::brief))
+      job().journal.progress.notify();
+    job().supervisor_files.remove(sink_files);
+  }
   for (const Sink::Staged& staged : abandoned) remove_staged(staged);
   outside_.when_drained([this, status, all_ended] {
     events_.progressed();

@@ -117,6 +117,9 @@ void fill_settings(const JobOptions& options, const JobClient& client,
       settings.lease_reader = LeaseReader{client.welcome.lease_reader};
   }
   settings.max_undo = options.max_undo;
+  rlimit files{};
+  ::getrlimit(RLIMIT_NOFILE, &files);
+  job().supervisor_files.set_limit(files.rlim_cur);
   settings.checks_invariants = options.chaos > 0 || probe::kIsSimulated;
   settings.policies = options.policies;
   // Setting this lets profilers find libc's symbols, so set it to profile. It is unset by default
