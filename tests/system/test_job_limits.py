@@ -53,6 +53,10 @@ except BlockingIOError:
 os.utime(".")
 file = os.open(os.environ["TMPDIR"] + "/file", os.O_RDWR | os.O_CREAT)
 os.write(file, b"x") if sys.argv[1] == "write" else fcntl.lockf(file, fcntl.LOCK_EX)
+if sys.argv[1] == "more":
+    fcntl.lockf(os.open(os.environ["TMPDIR"] + "/other", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+    for _ in range(8):
+        os.utime("."), os.write(2, b"." * 60000)
 os.utime(".")
 import time; time.sleep(1)
 os.unlink(os.environ["TMPDIR"] + "/file")
@@ -62,14 +66,13 @@ print("done")
 """
 
 
-@pytest.mark.parametrize("call", ["write", "lock"])
-@pytest.mark.known_bug("e5", race=True)
+@pytest.mark.parametrize("call", ["write", "lock", "more"])
 def test_the_supervisor_does_not_abort_at_the_users_limit_on_processes(lab, call):
-    """A program starts workers until fork gives EAGAIN, and then writes or locks a temporary file. The supervisor aborts with "terminate called
-    after throwing an instance of 'std::system_error'". It starts threads as it first needs them (Worker::Worker, src/run/supervisor/output/worker.cc:8,
-    from reserves.cc:64, lock_keeper.cc:47 and streams.cc:197), and nothing catches a failure. A job's own checkpoints can use up the limit too."""
+    """A program starts workers until fork gives EAGAIN, and then writes or locks temporary files, or writes more than its pipe
+    takes. The supervisor would start a thread for each of those."""
     lab.client("centre", user="0:0").plain("chmod 1777 .; mkdir -m 777 work")
-    user = Login(lab.shared_host("farm", rtt="20ms"), 4251)
+    # The limit counts all of a user's processes, so cases that run side by side must not share one.
+    user = Login(lab.shared_host("farm", rtt="20ms"), 1_000_000 + os.getpid())
     local("mkdir -m 1777 tmp", lab.scratch)
     program = python(lab, AT_THE_PROCESS_LIMIT)
     for launcher in [], ["ahead", "run", "--"]:

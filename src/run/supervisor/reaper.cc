@@ -2,8 +2,7 @@
 
 #include <sys/wait.h>
 
-#include <thread>
-
+#include "run/supervisor/output/worker.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -76,7 +75,7 @@ bool is_forgotten(const siginfo_t& death, Checkpoints& checkpoints) {
 }  // namespace
 
 void start_reaper(Checkpoints& checkpoints) {
-  std::thread([&checkpoints] {
+  const bool has_started = try_to_start_thread([&checkpoints] {
     siginfo_t info;
     while (::waitid(P_ALL, 0, &info, WEXITED | WSTOPPED | WCONTINUED | WNOWAIT) == 0) {
       if (is_forgotten(info, checkpoints)) {
@@ -85,7 +84,8 @@ void start_reaper(Checkpoints& checkpoints) {
         reap(info.si_pid, checkpoints);
       }
     }
-  }).detach();
+  });
+  if (!has_started) abandon_job(kCannotStartThread);
 }
 
 }  // namespace ahead::run

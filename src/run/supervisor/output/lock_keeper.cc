@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <future>
 
 namespace ahead::run {
@@ -28,6 +29,9 @@ LockAnswer lock_range(int fd, const Mutation& lock, int set_command, int test_co
 
 }  // namespace
 
+// By the time of the first lock, there may be no room for a thread.
+LockKeeper::LockKeeper() { holders_.emplace_back().thread.try_to_start(); }
+
 LockAnswer LockKeeper::lock(const LocalChange& change) {
   const Mutation& lock = change.mutation;
   const int fd = change.locked_through->kernel_fd;
@@ -37,49 +41,56 @@ LockAnswer LockKeeper::lock(const LocalChange& change) {
   return {::flock(fd, operation | LOCK_NB) < 0 ? errno : 0};
 }
 
+bool LockKeeper::make_ready(Holder& holder) {
+  if (holder.has_table || !holder.thread.try_to_start()) return holder.has_table;
+  return holder.has_table = run_on(holder.thread, [kept = receiver_.get()] {
+           if (::close_range(kept + 1, ~0u, CLOSE_RANGE_UNSHARE) < 0) return false;
+           return ::close_range(0, kept - 1, 0), true;
+         });
+}
+
 LockKeeper::Holder* LockKeeper::holder_for(const Description& owner) {
   if (const auto known = by_owner_.find(&owner); known != by_owner_.end()) return known->second;
   if (int ends[2]; !sender_) {
     if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0) return nullptr;
     sender_ = Fd(ends[0]), receiver_ = Fd(ends[1]);
   }
-  if (idle_.empty()) {
-    Holder& added = holders_.emplace_back();
-    added.error = run_on(added.thread, [kept = receiver_.get()] {
-      if (::close_range(kept + 1, ~0u, CLOSE_RANGE_UNSHARE) < 0) return errno;
-      return ::close_range(0, kept - 1, 0), 0;
+  auto found = std::ranges::find_if(holders_, [](const Holder& one) { return one.open.empty(); });
+  if (found == holders_.end()) found = holders_.emplace(found);
+  if (!make_ready(*found)) {
+    found = std::ranges::find_if(holders_, [&](const Holder& one) {
+      return one.has_table && !one.open.contains(owner.locked);
     });
-    if (added.error) return nullptr;
-    idle_.push_back(&added);
   }
-  Holder* const holder = by_owner_[&owner] = idle_.back();
-  idle_.pop_back();
-  return holder;
+  if (found == holders_.end()) return nullptr;
+  found->open[owner.locked];
+  return by_owner_[&owner] = &*found;
 }
 
 LockAnswer LockKeeper::lock_as_process(const LocalChange& change) {
   const Description& through = *change.locked_through;
   Holder* const holder = holder_for(*change.opened);
   if (!holder) return {ENOLCK};
-  const bool is_new = !holder->open.contains(through.opened_at);
+  std::map<Position, int>& open = holder->open[change.opened->locked];
+  const bool is_new = !open.contains(through.opened_at);
   if (is_new && send_descriptor(sender_.get(), "", 1, through.kernel_fd, 0) < 0) return {ENOLCK};
   return run_on(holder->thread, [&]() -> LockAnswer {
     if (char byte; is_new) {
       const long fd = receive_descriptor(receiver_.get(), &byte, sizeof byte);
       if (fd < 0) return {ENOLCK};
-      holder->open[through.opened_at] = static_cast<int>(fd);
+      open[through.opened_at] = static_cast<int>(fd);
     }
-    return lock_range(holder->open[through.opened_at], change.mutation, F_SETLK, F_GETLK);
+    return lock_range(open[through.opened_at], change.mutation, F_SETLK, F_GETLK);
   });
 }
 
 void LockKeeper::unlock_all(const Description& owner) {
   if (const auto known = by_owner_.extract(&owner)) {
     Holder* const holder = known.mapped();
-    run_on(holder->thread, [holder] {
-      for (const auto& [opened_at, fd] : std::exchange(holder->open, {})) ::close(fd);
+    run_on(holder->thread, [&] {
+      for (const auto& [opened_at, fd] : holder->open[owner.locked]) ::close(fd);
     });
-    idle_.push_back(holder);
+    holder->open.erase(owner.locked);
   }
   // Closing would not do, since checkpoints may have it open still. But if it has been given to a
   // process outside the job, its locks last until that has closed it too.

@@ -20,25 +20,28 @@ namespace ahead::run {
 
 class LockKeeper {
  public:
+  LockKeeper();
+
   // Takes, frees or tests a lock. Its answer's error is EAGAIN if another lock is in the way.
   LockAnswer lock(const LocalChange& change);
   // The description's last holder has closed it.
   void unlock_all(const Description& owner);
 
  private:
-  // A thread with its own table of descriptors. It is used again when its locks have ended.
+  // A thread with its own table of descriptors. It is used again when its locks have ended. If no
+  // further thread can be started, one holds the locks of several files.
   struct Holder {
-    Worker thread;
-    int error = 0;                 // if it could not get that table
-    std::map<Position, int> open;  // by Description::opened_at
+    Worker thread{Worker::Start::later};
+    bool has_table = false;
+    std::map<Ino, std::map<Position, int>> open;  // by file, and by Description::opened_at
   };
 
+  bool make_ready(Holder& holder);
   Holder* holder_for(const Description& owner);
   LockAnswer lock_as_process(const LocalChange& change);
 
   Fd sender_, receiver_;  // a pair of sockets that take descriptors to the holders
   std::list<Holder> holders_;
-  std::vector<Holder*> idle_;
   std::map<const Description*, Holder*> by_owner_;
 };
 

@@ -61,8 +61,8 @@ void Reserves::grow_as_wanted() {
   for (Ballast& ballast : ballasts_) {
     const uint64_t wanted = ballast.place.reserve->wanted.exchange(0);
     if (wanted == 0) continue;
-    if (!worker_) worker_.emplace();
-    worker_->post([this, &ballast, wanted] { grow(ballast, wanted); });
+    const auto task = [this, &ballast, wanted] { grow(ballast, wanted); };
+    worker_.try_to_start() ? worker_.post(task) : task();
   }
 }
 

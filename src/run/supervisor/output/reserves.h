@@ -49,7 +49,7 @@ class Reserves {
 
   std::mutex mutex_;
   std::vector<Ballast> ballasts_;
-  std::optional<Worker> worker_;  // most jobs never need one
+  Worker worker_{Worker::Start::later};  // most jobs never need one
 };
 
 }  // namespace ahead::run

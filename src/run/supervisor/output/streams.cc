@@ -199,6 +199,13 @@ void Streams::write_in_background(const Sink& sink, Pieces pieces) {
     writer = idle == writers_.end() ? &writers_.emplace_back() : &*idle;
     writer->stream = sink.id;
   }
+  if (!writer->thread.try_to_start()) {
+    lock.unlock();
+    for (const std::string& piece : task->pieces) {
+      if (!write_all(task->fd.get(), piece)) return note_broken(sink.id);
+    }
+    return;
+  }
   writer->unfinished++;
   writer->thread.post([this, task, writer, size, stream = sink.id] {
     const auto is_taken = [&](const std::string& piece) {

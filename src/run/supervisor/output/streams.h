@@ -39,7 +39,7 @@ class Streams {
   struct Writer {
     FileId stream;
     int unfinished = 0;
-    Worker thread;
+    Worker thread{Worker::Start::later};
   };
 
   // Each is given to the kernel in one write.
