@@ -230,10 +230,9 @@ def test_a_job_does_not_hang_when_a_message_to_the_daemon_cannot_be_sent(lab):
     assert job.finish(status=None, timeout=30).status == 125 or (client.mount / "file").stat().st_size == 5000
 
 
-@pytest.mark.known_bug("e16")
 def test_a_job_with_many_processes_and_open_files_does_not_fail_an_assertion(lab):
-    """A process with 15,000 files of the share open forks 1,100 children. The job ends with "internal error at src/run/state/heap.cc:106". Each
-    child gets a record for each description, in a heap of fixed size, and fork neither waits nor gives EAGAIN when that is full."""
+    """A process with 15,000 files of the share open forks up to 1,100 children. Each child gets a record for each description, in a
+    heap of fixed size, so fork must give EAGAIN before that is full."""
     client = lab.client("client")
     client.plain("touch header")
     program = python(lab, """

@@ -76,6 +76,11 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
     AHEAD_PASS(admit_attempt());
     // A signal to the whole group must not miss the child, so it comes first, as in Linux.
     if (process().needs_attention && !program().borrows_memory) return kRestart;
+    // The child holds each of our descriptions, and its exit will journal the release of each.
+    if (job().heap.is_half_full()) {
+      if (job().journal.bytes() > kMiB) return need_progress("room for another process");
+      return -EAGAIN;
+    }
     Processes& processes = job().processes;
     if (borrows_memory && processes.boundary_waits)
       return need_progress("a batch to close between spawns", processes.batch_closed);
@@ -116,7 +121,7 @@ long finish_birth(Process& child, long real_pid) {
 
 long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   Process* child = nullptr;
-  Checkpoint* checkpoint;
+  Checkpoint* checkpoint = nullptr;
   const uint64_t bytes =
       process().child_checkpoints_due ? footprint().whole_cost() - kProcessCost : kUnmeasured;
   AHEAD_PASS(add_child(false, child, [&]() REQUIRES_JOB_LOCK {
