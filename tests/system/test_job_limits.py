@@ -218,10 +218,8 @@ def test_the_daemon_does_not_abort_when_it_cannot_start_a_thread(lab, monkeypatc
     assert client.plain("cat file").output == "word\n"
 
 
-@pytest.mark.known_bug("e14")
 def test_a_job_does_not_hang_when_a_message_to_the_daemon_cannot_be_sent(lab):
-    """One send from the supervisor to the daemon fails with ENOBUFS, as when the kernel is short of memory. The batch is dropped, and the job waits
-    for its verdict for ever, in silence. Supervisor::send (src/run/supervisor/supervisor.cc:208) takes every error to mean that the daemon has gone."""
+    """One send from the supervisor to the daemon fails with ENOBUFS, as when the kernel is short of memory."""
     client, switch, library = lab.client("client"), lab.scratch / "switch", lab.scratch / "shortage.so"
     local(f"cc -shared -fPIC -o {library} {PROGRAMS}/shortage.c")
     job = client.start(f"ls; {PAUSE}; printf %5000s . >file", stdin=subprocess.PIPE, env={"LD_PRELOAD": str(library), "NO_BUFFER_ONCE": str(switch)})

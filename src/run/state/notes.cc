@@ -15,6 +15,13 @@ struct Rights {
   int fd;
 };
 
+// A kernel that is short of memory, or a user who has too many descriptors on their way, is waited
+// for as a full socket is.
+long outcome_of_send(long sent) {
+  return sent == -ENOBUFS || sent == -ENOMEM || sent == -ETOOMANYREFS ? -EAGAIN
+                                                                      : std::min(sent, 0L);
+}
+
 }  // namespace
 
 void deliver_note(const Note& note) {
@@ -25,12 +32,12 @@ void deliver_note(const Note& note) {
 }
 
 long send_note(const Note& note) {
-  return std::min(0L,
-                  sys(SYS_sendto, kNotesFd, &note, sizeof note, MSG_DONTWAIT | MSG_NOSIGNAL, 0, 0));
+  return outcome_of_send(
+      sys(SYS_sendto, kNotesFd, &note, sizeof note, MSG_DONTWAIT | MSG_NOSIGNAL, 0, 0));
 }
 
 long send_to_supervisor(const Delivery& delivery, int fd) {
-  return send_descriptor(kSinksFd, &delivery, sizeof delivery, fd, MSG_DONTWAIT);
+  return outcome_of_send(send_descriptor(kSinksFd, &delivery, sizeof delivery, fd, MSG_DONTWAIT));
 }
 
 long send_note_with(const Note& note, int fd) {

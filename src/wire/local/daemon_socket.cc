@@ -48,7 +48,13 @@ Status DaemonSocket::send(const ToDaemon& message, const std::function<Status()>
     for (pollfd answers{socket_.get(), POLLIN}; receive_one && ::poll(&answers, 1, 0) > 0;)
       AHEAD_TRY(receive_one());
     const ssize_t sent = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
-    if (sent < 0 && errno != EINTR && errno != EAGAIN) return daemon_gone();
+    if (sent < 0 && (errno == ENOBUFS || errno == ENOMEM)) {
+      ::poll(nullptr, 0, 10);  // the kernel is short of memory for the moment
+    } else if (sent < 0 && errno != EINTR && errno != EAGAIN) {
+      // Nothing can follow half a message. So whoever reads finds the end after what has come.
+      ::shutdown(socket_.get(), SHUT_RDWR);
+      return daemon_gone();
+    }
     rest.remove_prefix(std::max<ssize_t>(sent, 0));
   }
   return {};
