@@ -137,7 +137,10 @@ Status Engine::on_welcome(const Welcome& welcome) {
     prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
   }
   read_leases_.welcomed(welcome);
-  keep_open_every_ = std::chrono::nanoseconds(welcome.orphan_grace / 4);
+  // Each server has a grace period of its own.
+  const std::chrono::nanoseconds often_enough(welcome.orphan_grace / 4);
+  if (keep_open_every_ == Clock::duration{} || often_enough < keep_open_every_)
+    keep_open_every_ = often_enough;
   keep_open();
   observe_clock(welcome.clock);
   ignoring_expiry_.erase(volume);
