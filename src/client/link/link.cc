@@ -254,6 +254,7 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
   epoch_ = welcome.epoch;
   version_ = welcome.version;
   welcomes_++;
+  keep_locks_within(std::chrono::nanoseconds(welcome.lock_lease));
   may_have_moved_ = false;
   for (Line& other : lines_) {
     if (other.server->holds_volume == false && &other != &line) close(other);

@@ -131,6 +131,7 @@ class Link {
   std::vector<std::string> addresses_for_reading() const;
 
   void expect_answer();
+  void keep_locks_within(Clock::duration lease);
   void tick_in(Clock::duration delay);
   void tick();
   void search(Clock::time_point now, Clock::duration lost_for);
@@ -161,6 +162,7 @@ class Link {
 
   Clock::time_point awaited_since_;  // the last answer, or when the session began to wait
   Clock::time_point last_contact_;   // with a sequencer
+  Clock::duration idle_ping_{};      // how often the sequencer must hear from us
   std::string hint_;                 // where others say that the sequencer is
   Clock::time_point hinted_since_;
   bool may_have_moved_ = false;

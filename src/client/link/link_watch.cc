@@ -11,7 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kBusyTick = 25ms;
-constexpr auto kIdlePing = 2s;
+constexpr auto kIdlePing = 2s;         // at most
 constexpr auto kLateAfter = 100ms;     // beyond a round trip
 constexpr auto kTroubleAfter = 2s;     // beyond two
 constexpr auto kRedialAfter = 3s;      // of silence: TCP's own retries back off for much longer
@@ -27,6 +27,11 @@ void Link::expect_answer() {
   if (session_.waiting()) return;
   awaited_since_ = Clock::now();
   tick_in(stopped_ ? 0ms : kBusyTick);
+}
+
+void Link::keep_locks_within(Clock::duration lease) {
+  idle_ping_ = std::clamp<Clock::duration>(lease / 4, 2 * kBusyTick, kIdlePing);
+  tick_in(idle_ping_);
 }
 
 void Link::tick_in(Clock::duration delay) {
@@ -53,7 +58,7 @@ void Link::tick() {
       !current_ ? now - last_contact_ : now - current_->silent_since.value_or(now);
   const Clock::duration lost_for = std::max(waited, silent);
   if (!current_ || lost_for > round_trip() + kLateAfter) search(now, lost_for);
-  if (current_ && now - current_->last_ping >= kIdlePing - kBusyTick) ping(*current_);
+  if (current_ && now - current_->last_ping >= idle_ping_ - kBusyTick) ping(*current_);
 
   if (lost_for < kTroubleAfter + 2 * round_trip()) {
     if (current_) set_trouble("");
@@ -68,7 +73,7 @@ void Link::tick() {
     give_up({EIO, "gave up after " + format_duration(now - last_contact_) + ": " + trouble_});
   }
   if (session_.waiting() || (!current_ && lost_for < 10s)) return tick_in(kBusyTick);
-  tick_in(current_ ? kIdlePing : 1s);
+  tick_in(current_ ? idle_ping_ : 1s);
 }
 
 void Link::search(Clock::time_point now, Clock::duration lost_for) {
