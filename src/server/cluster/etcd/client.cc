@@ -13,13 +13,14 @@ using namespace std::chrono_literals;
 
 constexpr auto kAvoidFor = 2s;
 constexpr auto kConnectFor = 5ms;
+constexpr auto kReconnectEvery = 100ms;
 
 std::shared_ptr<grpc::Channel> open_channel(const std::string& address, const Credentials& own) {
   grpc::ChannelArguments arguments;
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
-  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
-  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kReconnectEvery.count());
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, kReconnectEvery.count());
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 10'000);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, 5'000);
   arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
@@ -35,16 +36,58 @@ gpr_timespec deadline_in(Timeout time) {
                       gpr_time_from_millis(time.count(), GPR_TIMESPAN));
 }
 
+bool has_event(grpc::CompletionQueue& queue, Timeout within) {
+  void* tag = nullptr;
+  bool is_ok = false;
+  return queue.AsyncNext(&tag, &is_ok, deadline_in(within)) == grpc::CompletionQueue::GOT_EVENT;
+}
+
+// gRPC's timers all hang on one thread, which sleeps until a time of day. When the clock is set
+// back they stand still for as long. So we end calls and start reconnections ourselves.
+class Line {
+ public:
+  Line(const std::string& address, const Credentials& own) : channel(open_channel(address, own)) {}
+
+  // Only a thread that waits on some queue drives a connection.
+  void connect(grpc::CompletionQueue& idle) {
+    const Clock::time_point began = Clock::now();
+    for (;;) {
+      const grpc_connectivity_state state = channel->GetState(true);
+      if (state == GRPC_CHANNEL_READY || Clock::now() - began >= kConnectFor) return;
+      if (state == GRPC_CHANNEL_TRANSIENT_FAILURE && began >= next_try_.load()) {
+        next_try_ = began + kReconnectEvery;
+        grpc::experimental::ChannelResetConnectionBackoff(channel.get());
+      }
+      has_event(idle, 1ms);
+    }
+  }
+
+  const std::shared_ptr<grpc::Channel> channel;
+
+ private:
+  std::atomic<Clock::time_point> next_try_;
+};
+
 template <class Stub, class Request, class Response>
-Result<Response> call(grpc::Channel& channel, Stub& stub,
-                      grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
+Result<Response> call(Line& line, Stub& stub,
+                      std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (Stub::*start)(
+                          grpc::ClientContext*, const Request&, grpc::CompletionQueue*),
                       const Request& request, Timeout timeout) {
+  grpc::CompletionQueue queue;
   grpc::ClientContext context;
-  context.set_deadline(deadline_in(timeout));
-  // With only blocking calls, nothing else drives a reconnection.
-  channel.WaitForConnected(deadline_in(kConnectFor));
+  context.set_deadline(deadline_in(timeout));  // which tells etcd too
+  line.connect(queue);
   Response response;
-  const grpc::Status status = (stub.*method)(&context, request, &response);
+  grpc::Status status;
+  const auto reader = (stub.*start)(&context, request, &queue);
+  reader->Finish(&response, &status, &status);
+  const bool is_late = !has_event(queue, timeout);
+  if (is_late) context.TryCancel();
+  queue.Shutdown();
+  void* tag = nullptr;
+  for (bool is_ok = false; queue.Next(&tag, &is_ok);) continue;
+  if (is_late && status.error_code() == grpc::CANCELLED)
+    return Error{ETIMEDOUT, "etcd: Deadline Exceeded"};
   if (status.ok()) return response;
   const int code = status.error_code() == grpc::DEADLINE_EXCEEDED ? ETIMEDOUT
                    : status.error_code() == grpc::UNAVAILABLE     ? ECONNREFUSED
@@ -63,58 +106,58 @@ api::MemberId naming(uint64_t member) {
 }  // namespace
 
 struct Endpoint::Stubs {
-  std::shared_ptr<grpc::Channel> channel;
-  api::KV::Stub kv{channel};
-  api::Cluster::Stub cluster{channel};
-  api::Maintenance::Stub maintenance{channel};
+  Line line;
+  api::KV::Stub kv{line.channel};
+  api::Cluster::Stub cluster{line.channel};
+  api::Maintenance::Stub maintenance{line.channel};
 };
 
 Endpoint::Endpoint(const std::string& address, const Credentials& credentials)
-    : address_(address), stubs_(new Stubs{open_channel(address, credentials)}) {}
+    : address_(address), stubs_(new Stubs{{address, credentials}}) {}
 
 Result<api::TxnResponse> Endpoint::txn(const api::TxnRequest& request, Timeout timeout) {
-  return call(*stubs_->channel, stubs_->kv, &api::KV::Stub::Txn, request, timeout);
+  return call(stubs_->line, stubs_->kv, &api::KV::Stub::AsyncTxn, request, timeout);
 }
 
 Status Endpoint::compact(int64_t revision, Timeout timeout) {
   api::CompactRequest request;
   request.set_revision(revision);
-  return done(call(*stubs_->channel, stubs_->kv, &api::KV::Stub::Compact, request, timeout));
+  return done(call(stubs_->line, stubs_->kv, &api::KV::Stub::AsyncCompact, request, timeout));
 }
 
 Result<api::MemberListResponse> Endpoint::members(Timeout timeout) {
-  return call(*stubs_->channel, stubs_->cluster, &api::Cluster::Stub::MemberList, {}, timeout);
+  return call(stubs_->line, stubs_->cluster, &api::Cluster::Stub::AsyncMemberList, {}, timeout);
 }
 
 Result<api::MemberAddResponse> Endpoint::add_learner(const std::string& peer_url, Timeout timeout) {
   api::MemberAddRequest request;
   request.add_peer_urls(peer_url);
   request.set_is_learner(true);
-  return call(*stubs_->channel, stubs_->cluster, &api::Cluster::Stub::MemberAdd, request, timeout);
+  return call(stubs_->line, stubs_->cluster, &api::Cluster::Stub::AsyncMemberAdd, request, timeout);
 }
 
 Status Endpoint::remove(uint64_t member, Timeout timeout) {
-  return done(call(*stubs_->channel, stubs_->cluster, &api::Cluster::Stub::MemberRemove,
+  return done(call(stubs_->line, stubs_->cluster, &api::Cluster::Stub::AsyncMemberRemove,
                    naming(member), timeout));
 }
 
 Status Endpoint::promote(uint64_t member, Timeout timeout) {
-  return done(call(*stubs_->channel, stubs_->cluster, &api::Cluster::Stub::MemberPromote,
+  return done(call(stubs_->line, stubs_->cluster, &api::Cluster::Stub::AsyncMemberPromote,
                    naming(member), timeout));
 }
 
 Result<api::StatusResponse> Endpoint::status(Timeout timeout) {
-  return call(*stubs_->channel, stubs_->maintenance, &api::Maintenance::Stub::Status, {}, timeout);
+  return call(stubs_->line, stubs_->maintenance, &api::Maintenance::Stub::AsyncStatus, {}, timeout);
 }
 
 Status Endpoint::defragment(Timeout timeout) {
-  return done(call(*stubs_->channel, stubs_->maintenance, &api::Maintenance::Stub::Defragment, {},
+  return done(call(stubs_->line, stubs_->maintenance, &api::Maintenance::Stub::AsyncDefragment, {},
                    timeout));
 }
 
 Status Endpoint::disarm_quota_alarms(Timeout timeout) {
   const auto ask = [&](const api::AlarmRequest& request) {
-    return call(*stubs_->channel, stubs_->maintenance, &api::Maintenance::Stub::Alarm, request,
+    return call(stubs_->line, stubs_->maintenance, &api::Maintenance::Stub::AsyncAlarm, request,
                 timeout);
   };
   const auto raised = ask({});
@@ -131,7 +174,7 @@ Status Endpoint::disarm_quota_alarms(Timeout timeout) {
 }
 
 Status Endpoint::move_leader(uint64_t member, Timeout timeout) {
-  return done(call(*stubs_->channel, stubs_->maintenance, &api::Maintenance::Stub::MoveLeader,
+  return done(call(stubs_->line, stubs_->maintenance, &api::Maintenance::Stub::AsyncMoveLeader,
                    naming(member), timeout));
 }
 
