@@ -9,7 +9,7 @@ often lock another file than the one that they map.
 
 **Fix.** Whoever opens a file, or takes a lock on the mount, first has the other users' stores saved: to that file, or to all that they
 have open. After a lock their own pages of those files are brought up to date. [Stores without such a lock](two-users-stores-to-one-page.md)
-are still open.
+are another matter.
 
 **Cost.** On a shared host, an open or a lock waits for those saves if another user has the file open for reading and writing, and that
 user's pages are dropped.

@@ -57,6 +57,8 @@ inline constexpr uint64_t kMinCacheBytes = 4 * kMiB;
 inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait above this
 // But a write() that has begun goes on until its own file has this much unsaved.
 inline constexpr size_t kMaxUnsavedBytesOverBudget = 8 * kMiB;
+// Of one user of a shared host: see client/fuse/user_pages.h.
+inline constexpr size_t kCopiedPageBytesOfUser = 32 * kMiB;
 inline constexpr int kOpenFileRefreshSeconds = 1;    // a file in use is checked at least this often
 inline constexpr unsigned kMaxMountThreads = 10000;  // one for each call that waits
 inline constexpr unsigned kIdleMountThreads = 64;

@@ -178,7 +178,6 @@ def test_users_hand_a_mapping_over_with_a_lock(host, lock):
     assert session(host, EVE)("open('counter', 'rb').read()[0]") == "5"
 
 
-@pytest.mark.known_bug("hostb4")
 def test_users_who_store_to_one_page_without_a_lock_keep_each_others_bytes(host):
     Login(host, ALICE).plain("umask 0; printf .. >counter")
     users = session(host, ALICE), session(host, BOB)
@@ -189,6 +188,62 @@ def test_users_who_store_to_one_page_without_a_lock_keep_each_others_bytes(host)
     for user in users:
         user("view.flush()")
     assert Login(host, EVE).plain("cat counter").output == "xx"
+
+
+def two_with_a_mapping(host, content="printf ...."):
+    Login(host, ALICE).plain(f"umask 0; {content} >counter")
+    users = session(host, ALICE), session(host, BOB)
+    for user in users:
+        user(f"len({MAP_COUNTER})")
+    for user in users:
+        user("len(view[:])")
+    return users
+
+
+@pytest.mark.parametrize("change, left", [("os.pwrite(counter, b'ww', 2)", "b'x.ww'"), ("os.ftruncate(counter, 2)", "b'x.'"),
+                                          ("os.ftruncate(counter, 1), os.pwrite(counter, b'w', 3)", r"b'x\x00\x00w'")])
+def test_a_store_to_a_mapping_does_not_undo_another_users_change_to_that_page(host, change, left):
+    alice, bob = two_with_a_mapping(host)
+    alice("view.write(b'x')"), bob(change), alice("view.flush()"), bob("os.fsync(counter)")
+    assert session(host, EVE)("open('counter', 'rb').read()") == left
+
+
+def test_users_see_each_others_synced_stores_and_can_store_the_old_value_again(host):
+    alice, bob = two_with_a_mapping(host)
+    for _ in range(3):
+        alice("view.__setitem__(0, ord('x')), view.flush()")
+        assert bob("view[:1], view.__setitem__(0, ord('.')), view.flush()") == "(b'x', None, None)"
+        assert alice("view[:1]") == "b'.'"
+
+
+def test_users_who_keep_storing_to_the_same_pages_at_once_lose_nothing(host):
+    Login(host, ALICE).plain("umask 0; truncate -s 20000 table")
+    program = """import mmap, os, sys
+view, me = mmap.mmap(os.open("table", os.O_RDWR), 0), int(sys.argv[1])
+print(flush=True), input()
+for turn in range(100):
+    for page in range(5): view[4000 * page + 3 * turn + me] = 1 + me
+    if turn % (1 + me) == 0: view.flush()
+view.flush()"""
+    users = [Login(host, ALICE + me).start(f"{PYTHON} -c '{program}' {me}", stdin=subprocess.PIPE) for me in range(3)]
+    for step in (lambda user: user.read_line()), (lambda user: user.tell()), (lambda user: user.finish()):
+        for user in users:
+            step(user)
+    assert session(host, EVE)("open('table', 'rb').read() == (bytes([1, 2, 3]) * 100 + bytes(3700)) * 5") == "True"
+
+
+def test_stores_are_kept_apart_in_more_pages_than_the_daemon_keeps_copies_of(host):
+    alice, bob = two_with_a_mapping(host, "head -c 40M /dev/zero")
+    alice("view.__setitem__(slice(0, None, 4096), b'a' * 10240)"), bob("view.__setitem__(slice(1, None, 64 * 4096), b'b' * 160)")
+    alice("view.flush()"), bob("view.flush()")
+    assert session(host, EVE)("(saved := open('counter', 'rb').read()).count(b'a'), saved.count(b'ab')") == "(10240, 160)"
+
+
+@pytest.mark.known_bug("host5")
+def test_a_store_shows_in_another_users_mapping_at_once(host):
+    alice, bob = two_with_a_mapping(host)
+    alice("view.write(b'x')")
+    assert bob("view[:]") == "b'x...'"
 
 
 @pytest.mark.known_bug("host1")

@@ -75,6 +75,9 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
     file.keep_cache = !through.program || through.program == inode.content_version;
     return handle->id;
   }
+  if (request.mount.host && handle->reads && handle->writes &&
+      handle->inode->pages.begin(request.mount.copied_page_bytes))
+    handles.forget_pages(inode.ino);
   handle->drop = handles.check_pages(inode);
   file.keep_cache = !handle->drop && !request.is_self_access();
   file.noflush = request.is_self_access();
@@ -146,13 +149,23 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
                   fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  const Node node = node_at(number);
+  UserPages& pages = (*handle)->inode->pages;
+  // A read that passes by the page cache names its caller's locks.
+  const bool fills_pages = node.user == request.mount.number && file->lock_owner == 0;
+  if (fills_pages) pages.will_have({uint64_t(offset), offset + size});
+  const bool may_miss_change =
+      fills_pages && is_changed_by_others(request.mount, *(*handle)->inode);
   AHEAD_TRY(catch_up_with_other_users(request.mount, (*handle)->inode->ino()));
   const auto buffer = std::make_unique_for_overwrite<char[]>(size);
-  const Node node = node_at(number);
   const Result<size_t> length =
       node.program ? read_program(request.mount, node, offset, {buffer.get(), size})
                    : (*handle)->inode->read(offset, {buffer.get(), size});
   AHEAD_TRY(length);
+  if (fills_pages) {
+    pages.has(offset, {buffer.get(), *length}, may_miss_change);
+    pages.has_zeros({offset + *length, offset + size});
+  }
   request.reply(fuse_reply_buf, buffer.get(), *length);
   return {};
 }
@@ -205,6 +218,28 @@ std::optional<WriteCall> call_of_write(Request& request, Handle& handle) {
   return call;
 }
 
+// Of a mapping's pages, this takes only what has been stored: see user_pages.h.
+Status take_write(Request& request, Handle& handle, Write write,
+                  const std::optional<WriteCall>& call, const Guards& guards) {
+  OpenInode& file = *handle.inode;
+  if (!request.mount.host) return file.write(request, std::move(write), call, guards);
+  const uint64_t offset = write.offset;
+  const std::string bytes = std::move(write.data);
+  const ByteRange whole{offset, offset + bytes.size()};
+  const PageChange change(request.mount, &file, file.ino(), write.append ? ByteRange{} : whole,
+                          true);
+  if (write.paged) file.pages.will_have(whole);
+  for (const ByteRange part : write.thread == 0
+                                  ? file.pages.stores_in(request.mount, file, offset, bytes)
+                                  : std::vector{whole}) {
+    write.offset = part.from;
+    write.data = bytes.substr(part.from - offset, part.to - part.from);
+    AHEAD_TRY(file.write(request, write, call, guards));
+  }
+  file.pages.has(offset, bytes);
+  return {};
+}
+
 Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
                    fuse_file_info* file) {
   const auto found = request.mount.handles.find(file->fh);
@@ -220,15 +255,14 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
     if (barrier) barrier_node = barrier->node;
     const auto call = file->writepage ? std::nullopt : call_of_write(request, handle);
     const bool opened_to_append = (file->flags & O_APPEND) && !file->writepage;
-    taken =
-        handle.inode->write(request,
-                            {.offset = static_cast<uint64_t>(offset),
-                             .append = call && call->appends ? *call->appends : opened_to_append,
-                             .paged = !handle.direct,
-                             .data = {bytes, size},
-                             .thread = file->writepage ? 0 : request.thread,
-                             .barrier = barrier},
-                            call, guards_of_write(request, handle, file->writepage));
+    taken = take_write(request, handle,
+                       {.offset = static_cast<uint64_t>(offset),
+                        .append = call && call->appends ? *call->appends : opened_to_append,
+                        .paged = !handle.direct,
+                        .data = {bytes, size},
+                        .thread = file->writepage ? 0 : request.thread,
+                        .barrier = barrier},
+                       call, guards_of_write(request, handle, file->writepage));
   }
   // After EINTR the thread may be in its next call already. Only one that is killed gets that in
   // the middle of a call, and it then closes the file.
@@ -271,6 +305,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
                 : handle.inode->report_loss_since(handle.earlier_losses);
   }
   request.note_unsaved(Ino::none);
+  if (handle.writes && saved) show_to_other_users(request.mount, *handle.inode);
   if (!saved) request.mount.share.client().note_lost_writes(request.thread, saved.error().code);
   const Status unlocked = releasing ? release_locks(request.mount, handle, owner) : Status();
   return saved ? unlocked : saved;
@@ -286,7 +321,9 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   // A job does this as it locks the file, and must then find what others on this machine have
   // written.
   if ((*handle)->inode->locked_while_mapped) request.mount.handles.drain_each();
-  return save(**handle);
+  AHEAD_TRY(save(**handle));
+  show_to_other_users(request.mount, *(*handle)->inode);
+  return {};
 }
 
 // Comes after the last close, and nobody waits for it.
@@ -321,6 +358,12 @@ Status allocate(Request& request, fuse_ino_t node, int mode, off_t offset, off_t
     changes.push_back({.verb = Verb::write, .ino = ino, .offset = start + count});
   }
   return changes.empty() ? Status{} : change_bytes(request, ino, std::move(changes));
+}
+
+ByteRange zeroed_by(const Mutation& change) {
+  if (change.verb == Verb::resize) return {change.offset, INT64_MAX};
+  if (change.verb == Verb::zero) return {change.offset, change.offset + change.length};
+  return {};
 }
 
 // Holes are whole blocks of zeros, however they were written.
@@ -366,6 +409,8 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
     open->end_call();  // the kernel keeps writers out meanwhile
     open->drain();
   }
+  const ByteRange zeroed = zeroed_by(mutations.front());
+  const PageChange change(request.mount, open.get(), ino, zeroed, false);
   if (open && open->has_locks()) {
     AHEAD_TRY(request.walk().settle());
     AHEAD_TRY(request.await_servers(ino));
@@ -377,6 +422,7 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   }
   if (!open) return {};
   // The kernel sees to the pages itself.
+  open->pages.has_zeros(zeroed);
   const uint64_t rises = open->kernel_size.rises();
   const Result<Inode> changed = open->attributes();
   AHEAD_TRY(changed);

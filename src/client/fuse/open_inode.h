@@ -14,6 +14,7 @@
 #include "client/fuse/share.h"
 #include "client/fuse/sync_barriers.h"
 #include "client/fuse/system_call.h"
+#include "client/fuse/user_pages.h"
 #include "client/fuse/write_budget.h"
 
 namespace ahead::client::mount {
@@ -109,6 +110,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   pid_t process_of(uint64_t owner);
 
   KernelSize kernel_size;
+  UserPages pages;
   std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
   // The latest such lock was refused, so another machine may be storing to the file.
   std::atomic<bool> mapping_may_be_stale = false;

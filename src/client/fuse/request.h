@@ -61,6 +61,7 @@ struct MountState {
   DentryTracker dentries{share, self_access};
   Walks walks{share, dentries, self_access};
   AdvisoryLocks advisory_locks;
+  std::atomic<size_t> copied_page_bytes = 0;  // see UserPages
   Handles handles;
   Interrupts interrupts;
   ReaderThrottle reader_throttle;

@@ -1,0 +1,17 @@
+# Two users' mappings of one file are not the same memory (open)
+
+Bug: host5
+
+**How it showed.** Alice stores to a shared mapping on a shared host, and Bob's mapping still shows the old byte. Unless he hands over by a
+lock on the mount or she calls `msync`, he works from that, and a store of that same old value is not saved. This is what is left of
+[hostb4](two-users-stores-to-one-page.md).
+
+**Cause.** Since s16 each user has pages of their own.
+
+**Fix.** None. Common pages are s16 itself, since the kernel cannot take a mapping away from a user who is shut out. Untried: letting only one
+user's inode have a page at a time, by dropping it from the others at each fault. Each would take a round trip, two faults at once would wait
+for each other's page locks, and a futex in the page would still wake nobody of the other user's.
+
+**Cost.** None.
+
+**Test.** `test_a_store_shows_in_another_users_mapping_at_once`, an expected failure.
