@@ -10,8 +10,7 @@ what it had synced was gone.
 **Fix.** Twice a second the supervisor reads each process's tables of descriptors and mappings from its memory, which works
 for a stopped process too, and tells the daemon if they have changed (`src/run/state/open_files.h`). Keeping all that a job
 has ever used would be simpler, but `ahead shell` would then keep days of removed build outputs. A process whose memory may
-not be read, because it has made itself undumpable or under Yama's `ptrace_scope` 2 or 3, is taken to have what it was last
-seen with, so the bug remains (host4) for files that it opens afterwards.
+not be read, because it has made itself undumpable or under Yama's `ptrace_scope` 2 or 3, [lists its files itself](an-undumpable-process-loses-its-removed-file.md).
 
 **Cost.** A few system calls for each process twice a second, and a new message from a job to its daemon.
 

@@ -133,12 +133,14 @@ os.kill(child, signal.SIGCONT), os.wait()"""), stdin=subprocess.PIPE)
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
 @pytest.mark.lab(settings=['orphan_grace = "2s"', 'sweep_every = "300ms"'])
-@pytest.mark.known_bug("host4")
-def test_a_removed_file_lasts_while_an_undumpable_process_has_it_open(lab):
+@pytest.mark.parametrize("then", ["pass", "if os.fork(): os.close(file), os.wait(), os._exit(0)"])
+def test_a_removed_file_lasts_while_an_undumpable_process_has_it_open(lab, then):
     """Unless the supervisor is root's, it cannot read the tables of such a process."""
     lab.client("centre", user="0:0").plain("chmod 1777 .")
-    assert Login(lab.shared_host("farm"), ALICE).run(python("""import ctypes, os, time
+    assert Login(lab.shared_host("farm"), ALICE).run(python(f"""import ctypes, os, time
 ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE
 file = os.open("scratch", os.O_RDWR | os.O_CREAT)
-os.unlink("scratch"), os.write(file, b"early "), os.fsync(file), time.sleep(8)
+os.unlink("scratch"), os.write(file, b"early "), os.fsync(file)
+{then}
+time.sleep(8)
 os.write(file, b"late"), os.fsync(file), print(os.pread(file, 99, 0).decode())""")).output == "early late\n"

@@ -98,6 +98,8 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   child.hear_from(actor);
   child.reaps_automatically = parent.reaps_automatically;
   child.ignores_stops = parent.ignores_stops;
+  child.open_files.reset(parent.open_files.all().size());
+  for (const Ino file : parent.open_files.all()) child.open_files.add(file);
   for (const Hold& hold : parent.holds) {
     const Pipe* pipe = hold.description->pipe;
     child.has_real_pipes |= pipe && pipe->nature != Pipe::Nature::ours;
@@ -321,6 +323,7 @@ bool Processes::try_to_forget(Process& process) {
   if (process.has_relay) sys(SYS_kill, process.pid, SIGKILL);
   by_pid_.remove(process);
   process.free_buffers();
+  process.open_files.reset(0);
 
   for (QueuedSignal& queued : process.queued) job().heap.destroy(queued);
   for (SentSignal& sent : process.sent_signals) sent.destroy();

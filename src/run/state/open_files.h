@@ -4,10 +4,17 @@
 // to a process, so that using a descriptor takes no lock, and a process that is stopped could not
 // report them. So the supervisor reads them from its memory, where all processes have them at the
 // same addresses.
+//
+// The kernel forbids that for an undumpable process, and under Yama's `ptrace_scope` 2 or 3. From
+// then on, each process of the job keeps a list in the job's memory.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
+
+#include "fs/inode.h"
+#include "run/state/lock_annotations.h"
 
 namespace ahead::run {
 
@@ -22,6 +29,18 @@ struct OpenFilePlaces {
   uintptr_t mappings_at;  // a pointer, which may be null
   InoTable mappings;      // relative to that
   uintptr_t cwd_at, executable_at;
+};
+
+class FileList {
+ public:
+  std::span<const Ino> all() const REQUIRES_JOB_LOCK { return {inos_, count_}; }
+  // Empties it, and makes room for that many.
+  void reset(size_t capacity) REQUIRES_JOB_LOCK;
+  void add(Ino file) REQUIRES_JOB_LOCK;
+
+ private:
+  Ino* inos_ = nullptr;
+  uint32_t count_ = 0, capacity_ = 0;
 };
 
 }  // namespace ahead::run

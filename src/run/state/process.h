@@ -11,6 +11,7 @@
 #include "run/state/last_settings.h"
 #include "run/state/looks.h"
 #include "run/state/notes.h"
+#include "run/state/open_files.h"
 #include "run/state/sent_signals.h"
 #include "run/state/signals.h"
 #include "run/state/statistics.h"
@@ -220,6 +221,7 @@ struct Process {
   } told_of_exit;  // what its own Exit did to its parent's `last_exit`
   bool owed_child_signal = false;
   List<Hold> holds;
+  FileList open_files;                   // if Job::lists_open_files
   bool has_real_pipes = false;           // which its runtime may not have noticed yet
   const Pipe* last_pipe_read = nullptr;  // only compared
   Handoff* handoff = nullptr;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/fd.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -12,7 +13,9 @@ namespace {
 
 bool read_memory(pid_t pid, uintptr_t address, void* into, size_t bytes) {
   const iovec here{into, bytes}, there{reinterpret_cast<void*>(address), bytes};
-  return ::process_vm_readv(pid, &here, 1, &there, 1, 0) == static_cast<ssize_t>(bytes);
+  const ssize_t got = ::process_vm_readv(pid, &here, 1, &there, 1, 0);
+  if (got < 0 && errno != ESRCH && errno != EFAULT) job().lists_open_files = true;
+  return got == static_cast<ssize_t>(bytes);
 }
 
 bool read_table(pid_t pid, uintptr_t base, const InoTable& table, std::vector<Ino>& inos) {
@@ -43,25 +46,42 @@ std::optional<std::vector<Ino>> files_of(pid_t pid, const OpenFilePlaces& places
 
 }  // namespace
 
+void OpenFileSurvey::prepare() {
+  const Result<std::string> scope = read_file("/proc/sys/kernel/yama/ptrace_scope");
+  if (scope && *scope >= "2") job().lists_open_files = true;
+  // A container's filter may refuse the call itself.
+  char byte = 0;
+  read_memory(::getpid(), reinterpret_cast<uintptr_t>(&byte), &byte, sizeof byte);
+}
+
 std::optional<OpenFiles> OpenFileSurvey::take() {
   OpenFilePlaces places;
   std::map<pid_t, pid_t> real_pids;
+  std::map<pid_t, std::vector<Ino>> listed;
   {
     const JobLock lock;
     places = job().open_file_places;
-    job().processes.for_each([&](const Process& process) {
+    job().processes.for_each([&](const Process& process) REQUIRES_JOB_LOCK {
       // One that has ended may yet be rolled back.
-      if (!process.is_outside && (process.state == Process::State::running || process.checkpoint))
-        real_pids[process.pid] = process.real_pid;
+      if (process.is_outside || (process.state != Process::State::running && !process.checkpoint))
+        return;
+      real_pids[process.pid] = process.real_pid;
+      const std::span<const Ino> files = process.open_files.all();
+      if (!files.empty()) listed[process.pid].assign(files.begin(), files.end());
     });
   }
   if (places.cwd_at == 0) return std::nullopt;
   std::erase_if(by_process_, [&](const auto& known) { return !real_pids.contains(known.first); });
   std::vector<Ino> all;
   for (const auto& [pid, real_pid] : real_pids) {
-    // If it cannot be read just now, as in execve, it is taken to have what it had.
+    // If it cannot be read just now, as in execve, and has no list, it is taken to have what it
+    // had.
     std::vector<Ino>& files = by_process_[pid];
-    if (auto now = real_pid ? files_of(real_pid, places) : std::nullopt) files = std::move(*now);
+    if (auto now = real_pid ? files_of(real_pid, places) : std::nullopt) {
+      files = std::move(*now);
+    } else if (listed.contains(pid)) {
+      files = std::move(listed[pid]);
+    }
     all.insert(all.end(), files.begin(), files.end());
   }
   std::erase_if(all, [](Ino ino) { return ino == Ino::none || ino == Ino::root; });

@@ -13,6 +13,8 @@ namespace ahead::run {
 
 class OpenFileSurvey {
  public:
+  // Before the first process starts.
+  static void prepare();
   // Nothing if it is the same as last time. Takes the job's lock.
   std::optional<OpenFiles> take();
 

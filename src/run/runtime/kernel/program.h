@@ -91,6 +91,7 @@ struct SpawnInheritedState : ExecPersistentState {
   bool has_lease_uses;  // it has mapped them
   uint64_t real_pipes_noticed;
   uint64_t locks_noticed;
+  pid_t files_listed_by;               // the real process that last filled Process::open_files
   uint64_t handed_over_files_noticed;  // or kCouldNotAdopt
   struct {
     uint64_t bytes, page_tables, faults;

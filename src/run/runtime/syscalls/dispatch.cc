@@ -137,6 +137,27 @@ static void note_finished_writes(const SyscallArgs& call) {
   past.finish_writes();
 }
 
+// See run/state/open_files.h.
+static void list_open_files() {
+  Program& mine = program();
+  mine.files_listed_by = mine.real_pid;
+  const JobLock lock;
+  FileList& list = process().open_files;
+  list.reset(2 + mine.descriptor_end + all_mappings().size());
+  list.add(mine.cwd);
+  list.add(mine.executable.ino);
+  for (const Descriptor& file : std::span(mine.descriptors, mine.descriptor_end))
+    list.add(file.ino);
+  for (const Mapping& mapping : all_mappings()) list.add(mapping.ino);
+}
+
+static bool may_change_open_files(const SyscallArgs& call) {
+  constexpr long kChanging[] = {SYS_open,   SYS_openat,      SYS_openat2,  SYS_creat,  SYS_close,
+                                SYS_dup2,   SYS_close_range, SYS_dup3,     SYS_munmap, SYS_chdir,
+                                SYS_fchdir, SYS_recvmsg,     SYS_recvmmsg, SYS_prctl};
+  return std::ranges::count(kChanging, call.number) > 0;
+}
+
 static long run_call(const SyscallArgs& call) {
   attend();
   if (program().ignored_on_a_guess && program().ignored_after <= job().journal.confirmed)
@@ -144,6 +165,7 @@ static long run_call(const SyscallArgs& call) {
   notice_real_pipes();
   notice_locks();
   notice_handed_over_files();
+  if (job().lists_open_files && program().files_listed_by != program().real_pid) list_open_files();
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
   if (program().mappings) mappings_before_call(call);
   note_finished_writes(call);
@@ -156,6 +178,7 @@ static long run_call(const SyscallArgs& call) {
   AHEAD_CHECK(result != kAgain && result != kUseMount);  // results that no program may see
   note_finished_writes(call);
   tend_mutex_watcher(call);
+  if (job().lists_open_files && may_change_open_files(call)) list_open_files();
   if (actor().refusal.is_fresh) actor().refusal = {};
   program().mappings ? mappings_after_call(call, result) : settle_shared_memory();
   return result;

@@ -398,6 +398,10 @@ long sys_prctl(const SyscallArgs& call) {
       return 0;
     case PR_GET_NO_NEW_PRIVS:
       return std::min(call_now(call), 0L) ?: program().asked_for_no_new_privileges;
+    case PR_SET_DUMPABLE:
+      if (call.arguments[1] == 0) job().lists_open_files = true;
+      program().note_untracked_state();
+      return call_now(call);
     case PR_SET_NAME:
     case PR_GET_NAME:
     case PR_CAPBSET_READ:

@@ -1,5 +1,6 @@
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/batches/dates.h"
+#include "run/supervisor/open_files.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -147,6 +148,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
     read_id_map("/proc/self/gid_map", settings.groups);
   }
   add_mounts(client);
+  OpenFileSurvey::prepare();
   settings.segments.assign(client.welcome.segments_folder + "/");
   if (struct statfs disk; ::statfs(settings.segments.c_str(), &disk) == 0)
     settings.is_cache_noexec = disk.f_flags & ST_NOEXEC;
