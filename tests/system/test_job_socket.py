@@ -18,12 +18,17 @@ def host(lab):
     return lab.shared_host("farm")
 
 
-def random_job(host, arguments):
+def local_protocol_version(name="kLocalProtocolVersion"):
+    """As an expression for the shell."""
     newest = re.search(r"kNewestVersion = (\d+)", (ROOT / "src/wire/protocol/version.h").read_text())[1]
-    version = re.search(r"kLocalProtocolVersion = (.*);", (ROOT / "src/wire/protocol/local.h").read_text())[1]
+    version = re.search(name + r" = (.*);", (ROOT / "src/wire/protocol/local.h").read_text())[1]
+    return f"$(({version.replace('kNewestVersion', newest)}))"
+
+
+def random_job(host, arguments):
     program = shutil.copy(ROOT / "tests/system/programs/random_job.py", host.lab.scratch)
     return Login(host, EVE).start(f"ulimit -n 2048; {PYTHON} {program} {host.folder}/state "
-                                  f"$(({version.replace('kNewestVersion', newest)})) {arguments}", stdin=subprocess.PIPE)
+                                  f"{local_protocol_version()} {arguments}", stdin=subprocess.PIPE)
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("AHEAD_SEEDS", 3))))
@@ -50,3 +55,11 @@ def test_many_sockets_of_one_user_share_one_budget(host, flood):
     assert Login(host, ALICE).run("echo text >file; cat file").output == "text\n"
     eve.finish()
     assert Login(host, EVE).run("cat file").output == "text\n"
+
+
+def test_only_a_job_of_this_release_is_given_the_daemons_memory(host):
+    """One of another release would read the cache and the leases by another layout."""
+    program = shutil.copy(ROOT / "tests/system/programs/bad_job.py", host.lab.scratch)
+    given = [Login(host, EVE).plain(f"{PYTHON} {program} {host.folder}/state hello {local_protocol_version(name)} </dev/null").output
+             for name in ("kLocalProtocolVersion", "kFormerLocalProtocolVersion")]
+    assert ["descriptor" in output for output in given] == [True, False]

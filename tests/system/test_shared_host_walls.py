@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON
+from test_job_socket import local_protocol_version
 from test_shared_host import ALICE, EVE, Login
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
@@ -124,7 +125,7 @@ def test_a_user_who_is_shut_out_saves_nothing_as_another_user_of_a_host(lab, hos
 
 def misbehave(lab, host, what):
     program = shutil.copy(PROGRAMS / "bad_job.py", lab.scratch)
-    eve = Login(host, EVE).start(f"{PYTHON} {program} {host.folder}/state {what}", stdin=subprocess.PIPE)
+    eve = Login(host, EVE).start(f"{PYTHON} {program} {host.folder}/state {what} {local_protocol_version()}", stdin=subprocess.PIPE)
     assert eve.read_line() == "sent\n", eve.errors
     time.sleep(3)
 

@@ -190,18 +190,18 @@ void JobServer::share_undo() {
 }
 
 void JobServer::handle(const JobPtr& job, JobHello hello) {
-  const bool is_served =
-      hello.version == kLocalProtocolVersion || hello.version == kFormerLocalProtocolVersion;
+  const bool may_map = hello.version == kLocalProtocolVersion;
+  const bool is_served = may_map || hello.version == kFormerLocalProtocolVersion;
   if (!is_served || std::exchange(job->greeted, true)) {
     return send(*job, JobRefused{"the client is of another version: restart it"});
   }
   const Result<Fd> index = open_file(engine_.cache().index().path(), O_RDONLY);
-  if (!index || !job->socket->send_descriptor(index->get()))
+  if (may_map && (!index || !job->socket->send_descriptor(index->get())))
     return send(*job, JobRefused{"the client has too many files open to start a job"});
   Leases& leases = engine_.leases();
   job->guards = engine_.held_locks().guards_of(job->status.pid);
   // A read under a lease would not tell it that one of those locks has been lost.
-  if (job->guards.empty() && leases.uses_fd() >= 0 &&
+  if (may_map && job->guards.empty() && leases.uses_fd() >= 0 &&
       job->socket->send_descriptor(leases.uses_fd()))
     job->lease_reader = leases.new_reader();
   leases.note_activity();

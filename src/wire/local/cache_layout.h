@@ -9,7 +9,7 @@
 // A short process pays a page fault for each part of the index that it touches. So what arrives
 // together stays together: a folder's names, its files' inodes and the places of their content.
 //
-// Any change here ends kFormerLocalProtocolVersion, in wire/protocol/local.h.
+// Any change here or in lease_table.h raises kLocalProtocolVersion, in wire/protocol/local.h.
 #pragma once
 
 #include <atomic>

@@ -20,9 +20,9 @@ inline constexpr char kMountType[] = "fuse.aheadfs";
 inline constexpr char kSocketName[] = "socket";
 // A job reads its daemon's memory, so the two must match exactly; nothing is negotiated here. These
 // messages carry the servers' batches and verdicts, so their version is part of this one.
-inline constexpr uint32_t kLocalProtocolVersion = 101 * kNewestVersion + 3;
-// That of format version 7, whose jobs are still served. It must go as soon as cache_layout.h or
-// lease_table.h moves anything, or a ToJob changes other than by added fields.
+inline constexpr uint32_t kLocalProtocolVersion = 101 * kNewestVersion + 4;
+// Release 0.2's. Its messages are still answered, as they differ only by added fields. But it is
+// given none of the daemon's memory, so its `ahead run` starts no job.
 inline constexpr uint32_t kFormerLocalProtocolVersion = 101 * 7 + 3;
 
 // The first message. Answered at once, from what the daemon knows.

@@ -1,4 +1,4 @@
-"""Speaks to a client daemon's socket as a job would, but badly: bad_job.py FOLDER WHAT"""
+"""Speaks to a client daemon's socket as a job would, but badly: bad_job.py FOLDER WHAT VERSION"""
 import os
 import socket
 import struct
@@ -6,7 +6,7 @@ import sys
 
 JOB_HELLO, WANT, ASK_STATUS = 0, 2, 6
 JOB_WELCOME = 0
-LOCAL_PROTOCOL_VERSION = 101 * 7 + 3
+LOCAL_PROTOCOL_VERSION = int(sys.argv[3])
 
 
 def number(value):
@@ -25,7 +25,8 @@ def frame(*parts):
 def greet(command=b"x"):
     daemon.sendall(frame(JOB_HELLO, LOCAL_PROTOCOL_VERSION, b"", command))
     while not (length := struct.unpack("<I", daemon.recv(4, socket.MSG_WAITALL))[0]):
-        continue
+        if what == "hello":  # an empty message carries one
+            print("descriptor")
     body = daemon.recv(length, socket.MSG_WAITALL)
     assert body[0] == JOB_WELCOME, body
 
@@ -37,6 +38,8 @@ try:
     if what == "long-name":  # a fresh look-up in the root of a name that just fits the socket's largest message
         greet()
         daemon.sendall(frame(WANT, 1, 1, 1, 1, b"x" * (2**25 - 16), 0, 0, 0, 0, 0, b""))
+    elif what == "hello":
+        greet()
     elif what == "unread":  # each answer repeats the command, and none is read
         greet(b"x" * 2**20)
         daemon.settimeout(5)
