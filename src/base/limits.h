@@ -67,6 +67,8 @@ inline constexpr unsigned kIdleMountThreads = 64;
 inline constexpr size_t kMaxJobsOfUser = 4096;
 inline constexpr size_t kJobMessageBytes = 64 * kMiB;  // being read, unanswered, or answered unread
 inline constexpr size_t kMaxWarmingsOfUser = 16;
+// Of a shared host. One user has 65,536 subordinate uids as a rule, and each would get a client.
+inline constexpr size_t kMaxUsersWithoutAccount = 64;
 inline constexpr size_t kMaxOpenFilesOfJob = 200'000,
                         kMaxOpenFilesOfJobs = 1'000'000;  // on the share
 

@@ -63,3 +63,12 @@ def test_only_a_job_of_this_release_is_given_the_daemons_memory(host):
     given = [Login(host, EVE).plain(f"{PYTHON} {program} {host.folder}/state hello {local_protocol_version(name)} </dev/null").output
              for name in ("kLocalProtocolVersion", "kFormerLocalProtocolVersion")]
     assert ["descriptor" in output for output in given] == [True, False]
+
+
+def test_a_users_subordinate_uids_cannot_start_clients_without_end(host):
+    """Those who have a client keep it, and an account of the machine's still gets one."""
+    Login(host, ALICE).plain("ls")
+    answers = subprocess.run(f"for uid in $(seq 200000 200079); do setpriv --reuid=$uid --regid=$uid --clear-groups ls {host.mount}; done",
+                             shell=True, capture_output=True, text=True)
+    assert len(os.listdir(host.folder / "state/users")) == 1 + 64, answers.stderr
+    Login(host, ALICE).plain("ls"), Login(host, 65534).plain("ls")

@@ -79,8 +79,21 @@ Identity local_identity(uid_t uid, pid_t caller) {
   return user;
 }
 
+// A client stays for as long as the daemon, and so does its place.
+Status take_place_if_without_account(uid_t uid) {
+  if (uid == 0 || look_up_account(uid)) return {};
+  static auto& mutex = *new std::mutex;  // a starting thread may outlive main()
+  static auto& placed = *new std::set<uid_t>;
+  const std::lock_guard lock(mutex);
+  if (placed.size() == kMaxUsersWithoutAccount && !placed.contains(uid))
+    return Error{EACCES, "too many uids that have no account on this host are using the share"};
+  placed.insert(uid);
+  return {};
+}
+
 Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials host, uid_t uid,
                                              pid_t caller) {
+  AHEAD_TRY(take_place_if_without_account(uid));
   // They may have been renewed since the daemon started.
   if (const auto now = Credentials::load(config.credentials);
       now && now->servers_authority == host.servers_authority && Tls::create(*now) &&
