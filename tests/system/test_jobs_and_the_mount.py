@@ -144,3 +144,22 @@ os.unlink("scratch"), os.write(file, b"early "), os.fsync(file)
 {then}
 time.sleep(8)
 os.write(file, b"late"), os.fsync(file), print(os.pread(file, 99, 0).decode())""")).output == "early late\n"
+
+
+@pytest.mark.parametrize("protection", ["mmap.PROT_READ", "mmap.PROT_READ | mmap.PROT_WRITE"])
+@pytest.mark.parametrize("lock", ['subprocess.run(["flock", str(shared)], pass_fds=[shared])', "fcntl.flock(local, fcntl.LOCK_EX)",
+                                  "fcntl.flock(shared, fcntl.LOCK_EX)"])
+def test_any_lock_in_a_job_brings_its_mappings_up_to_date(lab, lock, protection):
+    """The lock is on another file, and may be a child's or on local disk. The job's client has not heard of the colleague's write."""
+    client, colleague = lab.client("client", rtt="300ms"), lab.client("colleague")
+    colleague.plain("printf old >data; : >lock")
+    job = client.start(python(f"""import fcntl, mmap, os, subprocess
+shared, local = os.open("lock", 0), os.open("{lab.scratch}/lock", os.O_RDWR | os.O_CREAT)
+view = mmap.mmap(os.open("data", os.O_RDWR), 0, prot={protection})
+print(view[:].decode()), input()
+{lock}
+print(view[:].decode())"""), stdin=subprocess.PIPE)
+    assert job.read_line() == "old\n"
+    colleague.plain("printf new | dd of=data conv=notrunc status=none")
+    job.tell()
+    assert job.finish().output == "new\n"

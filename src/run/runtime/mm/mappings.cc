@@ -134,6 +134,17 @@ void save_real_stores(const SyscallArgs& call) {
   }
 }
 
+// The lock may be on local disk, or a child may have taken it, as `flock 9` does for a shell.
+void follow_locks(const SyscallArgs& call) {
+  MappingTable& table = *program().mappings;
+  const MappingTable::Summary& summary = table.summary;
+  if (!summary.has_leases && !summary.has_shared_copies && !summary.has_real_share_files) return;
+  const uint64_t taken = job().locks_taken;
+  if (only_looks(call) || std::exchange(table.locks_followed, taken) == taken) return;
+  // The call is over, so it cannot fail. The next one tries again.
+  if (retry_on_restart(refresh_mappings) < 0) table.locks_followed = taken - 1;
+}
+
 }  // namespace
 
 long lost_stores_of(const Descriptor& file) {
@@ -163,6 +174,7 @@ void mappings_after_call(const SyscallArgs& call, long result) {
       opened != Ino::none && mapping_summary().has_shared_copies) {
     retry_on_restart([&] { return follow_files([&](auto& one) { return one.ino == opened; }); });
   }
+  follow_locks(call);
   settle_shared_memory();
 }
 
@@ -207,10 +219,14 @@ long save_real_mappings() {
 }
 
 // A lock often stands for other files than its own, as SQLite's does for its index.
-long refresh_mappings(Ino locked) {
-  return follow_files(
-             [&](const Mapping& one) { return one.state == State::leased || one.ino == locked; })
-             ?: save_real_mappings();
+long refresh_mappings() {
+  return follow_files([](const Mapping&) { return true; }) ?: save_real_mappings();
+}
+
+void note_lock_taken(bool has_refreshed) {
+  const uint64_t before = job().locks_taken++;
+  MappingTable* const table = program().mappings;
+  if (has_refreshed && table && table->locks_followed == before) table->locks_followed++;
 }
 
 bool is_mapped_for_writing(Ino ino) {

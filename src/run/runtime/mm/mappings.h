@@ -39,8 +39,10 @@ long save_real_mappings();
 // For fsync and close: the error with which stores to this file of the share were lost while the
 // descriptor was open, or 0.
 long lost_stores_of(const Descriptor& file);
-// After a lock on this file is taken: shared mappings show what other clients have written.
-long refresh_mappings(Ino locked);
+// After a lock is taken: shared mappings show what other clients have written.
+long refresh_mappings();
+// Each process of the job does that after its next call, but this one need not do so twice.
+void note_lock_taken(bool has_refreshed);
 bool is_mapped_for_writing(Ino ino);
 
 void begin_mappings_of_child();

@@ -107,6 +107,7 @@ class MappingTable {
   Summary summary;
   size_t open_descriptors = 0;   // how many entries have an `fd`
   uint64_t writes_followed = 0;  // see follow_writes()
+  uint64_t locks_followed = 0;   // of Job::locks_taken
   bool has_made_call = false;    // since it last took a region from another process
   bool is_writing_stores = false;
   const Region* filling = nullptr;  // the lease that is being brought up to date

@@ -38,7 +38,7 @@ long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits)
     if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
     const long result = retry_on_restart([&] { return mutate(lock, true); });
     if (result == 0 && lock.mode != F_UNLCK)
-      return retry_on_restart([&] { return refresh_mappings(lock.ino); });
+      return retry_on_restart([&] { return refresh_mappings(); });
     if (result != -EAGAIN || !waits) return result;
     timespec left = to_span(pause);
     const long slept = sleep_in(syscall_args(SYS_nanosleep, &left, &left));
@@ -55,7 +55,7 @@ long take(int fd, const Mutation& lock, bool by_process, bool waits) {
   const long result = file.kind == Descriptor::Kind::share
                           ? lock_on_share(file, lock, by_process, waits)
                           : lock_local(fd, lock, by_process, waits);
-  if (result == 0 && lock.mode != F_UNLCK) job().locks_taken++;
+  if (result == 0 && lock.mode != F_UNLCK) note_lock_taken(file.kind == Descriptor::Kind::share);
   return result;
 }
 
@@ -153,7 +153,7 @@ long lock_on_disk(const SyscallArgs& call) {
   if (file.kind == Descriptor::Kind::local && file.shared) file.shared->has_kernel_lock = true;
   program().touches_outside = true;
   const long result = pass(call, "f", "a lock on local disk");
-  if (result == 0) job().locks_taken++;
+  if (result == 0) note_lock_taken(false);
   return result;
 }
 
