@@ -43,17 +43,38 @@ os.write(file, b"late"), os.fsync(file), print(os.pread(file, 99, 0).decode())""
     assert job.output == "begun\nearly late\n", job.errors
 
 
-@pytest.mark.known_bug("k11")
 def test_a_job_and_a_plain_program_cannot_both_lock_a_folder(lab):
-    """A plain program holds a flock on a folder of the share, and a job on the same mount gets it too. The kernel keeps a
-    folder's flock to itself and never tells the daemon, while the job asks only the servers
-    (src/run/runtime/syscalls/locks.cc:20)."""
+    """The kernel keeps a folder's flock to itself, and never tells the daemon."""
     client = lab.client("client")
     holder = client.start_plain("mkdir folder; flock folder -c 'echo held; read _'", stdin=subprocess.PIPE)
     assert holder.read_line() == "held\n"
     attempt = "flock -n folder echo also held || echo busy"
     assert client.plain(attempt).output == "busy\n"
     assert client.run(attempt).output == "busy\n"
+    waiter = client.start("echo; flock folder echo in")
+    waiter.read_line(), holder.tell(), holder.finish()
+    assert waiter.finish().output == "in\n"
+
+
+@pytest.mark.parametrize("release", ["flock -u 9", "exec 9<&-"])
+def test_a_jobs_lock_on_a_folder_keeps_out_plain_programs_and_other_jobs_until_it_is_released(lab, release):
+    client, colleague = lab.client("client", rtt="20ms"), lab.client("colleague")
+    job = client.start(f"mkdir folder; exec 9<folder; flock 9; echo; read _; {release}; echo; read _; flock -n folder echo again",
+                       stdin=subprocess.PIPE)
+    for expected in "busy\n", "free\n":
+        job.read_line()
+        for way in client.plain, client.run, colleague.run:
+            assert way("flock -n folder echo free || echo busy").output == expected
+        job.tell()
+    assert job.finish().output == "again\n"
+
+
+def test_a_job_that_a_colleague_keeps_from_a_folder_keeps_no_lock_on_it(lab):
+    client, colleague = lab.client("client", rtt="20ms"), lab.client("colleague")
+    colleague.start("mkdir folder; flock folder -c 'echo; read _'", stdin=subprocess.PIPE).read_line()
+    job = client.start("exec 9<folder; flock -n 9 || echo busy; read _", stdin=subprocess.PIPE)
+    assert job.read_line() == "busy\n"
+    client.plain("flock -n folder true")
 
 
 def test_of_two_clients_that_claim_a_file_by_renaming_it_one_wins_though_the_daemon_cannot_inspect_them(lab):

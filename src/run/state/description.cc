@@ -96,7 +96,8 @@ void Description::release(Process& actor, Process& holder) {
   if (is_deferred || is_kernel_file || is_lent || owns_local_locks) {
     const Mutation unlock{.verb = Verb::lock, .ino = locked, .mode = F_UNLCK, .owner = opened_at};
     // Who sees a later change to the share must find the lock free.
-    const bool is_seen = has_public_lock && job().local_locks.holds_any(locked, opened_at);
+    const bool is_seen =
+        has_public_lock && (!owns_local_locks || job().local_locks.holds_any(locked, opened_at));
     closing = &append_local_change(actor, Output::Action::close_local,
                                    owns_local_locks ? unlock : Mutation{},
                                    is_seen ? Risk::unguarded : Risk::none);

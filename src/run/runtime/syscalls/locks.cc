@@ -10,12 +10,64 @@
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
+#include "run/runtime/vfs/inherited.h"
+#include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
 namespace {
+
+constexpr const char* kFolderLock = "a lock on a folder";
+
+// Gives the supervisor the folder's descriptor, which it closes with the description. Only its path
+// leads to the inode that plain programs lock. If it has none, they cannot open it either.
+long lend_folder(const Descriptor& folder) {
+  Path path;
+  path.assign("");
+  const long named = append_path_of({.ino = folder.ino, .mount = folder.mount}, path);
+  if (named < 0) return named == kRestart ? named : 0;
+  AHEAD_PASS(wait_until_files_committed(kFolderLock));
+  const OwnedFd real(sys(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (real.get() == -ENOENT || real.get() == -ENOTDIR || real.get() == -EACCES) return 0;
+  struct stat status;
+  if (real.get() < 0 || stat_without_asking(static_cast<int>(real.get()), status) < 0)
+    return -ENOLCK;
+  if (Ino{status.st_ino} != folder.ino) return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Description& description = *folder.shared;
+    if (description.is_lent) return 0;
+    if (send_to_supervisor({.kept_for = &description}, static_cast<int>(real.get())) < 0)
+      return need_progress("too many local files with held changes");
+    description.is_lent = description.has_public_lock = true;
+    description.last_use = job().journal.tick();
+    return 0;
+  });
+}
+
+// The kernel keeps a folder's flock to itself, so the servers know nothing of plain programs'. A
+// job therefore takes both. Once it is committed, a rollback can only repeat this call.
+long lock_folder_in_kernel(const Descriptor& folder, uint32_t mode) {
+  if (!folder.shared->is_lent && mode != F_UNLCK) AHEAD_PASS(lend_folder(folder));
+  if (!folder.shared->is_lent) return 0;
+  AHEAD_PASS(wait_until_files_committed(kFolderLock));
+  const OwnedFd real(fetch_description(*folder.shared));
+  if (real.get() < 0) return real.get() == kRestart ? kRestart : -ENOLCK;
+  return sys(SYS_flock, real.get(),
+             LOCK_NB | (mode == F_WRLCK   ? LOCK_EX
+                        : mode == F_RDLCK ? LOCK_SH
+                                          : LOCK_UN));
+}
+
+long try_on_share(const Descriptor& file, Mutation& lock) {
+  const bool is_in_kernel = file.is_folder && lock.has(Mutation::kFlock);
+  if (is_in_kernel) AHEAD_PASS(lock_folder_in_kernel(file, lock.mode));
+  const long result = retry_on_restart([&] { return mutate(lock, true); });
+  if (is_in_kernel && result < 0)
+    retry_on_restart([&] { return lock_folder_in_kernel(file, F_UNLCK); });
+  return result;
+}
 
 long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits) {
   lock.ino = file.ino;
@@ -36,7 +88,7 @@ long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits)
     // A lock that is often taken is not worth running ahead of.
     thread().cautious = lock.mode != F_UNLCK && job().contended.has(key_of_locks(lock.ino));
     if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
-    const long result = retry_on_restart([&] { return mutate(lock, true); });
+    const long result = try_on_share(file, lock);
     if (result == 0 && lock.mode != F_UNLCK)
       return retry_on_restart([&] { return refresh_mappings(); });
     if (result != -EAGAIN || !waits) return result;
