@@ -63,6 +63,9 @@ inline constexpr int kOpenFileRefreshSeconds = 1;    // a file in use is checked
 inline constexpr unsigned kMaxMountThreads = 10000;  // one for each call that waits
 inline constexpr unsigned kIdleMountThreads = 64;
 
+// See server/sequencer/lock_turns.h.
+inline constexpr size_t kMaxLockTurnsOfFile = 64, kMaxFilesWithLockTurns = 16'384;
+
 // The daemon's socket: see client/daemon/job_server.h. These are for all jobs of one user together.
 inline constexpr size_t kMaxJobsOfUser = 4096;
 inline constexpr size_t kJobMessageBytes = 64 * kMiB;  // being read, unanswered, or answered unread

@@ -47,6 +47,9 @@ struct Mutation {
     // A create, from version 7 on, that takes its bytes, times and extended attributes from the
     // inode `to_folder`, as that is when the batch is applied. No content is sent or stored.
     kCopies = 1 << 22,
+    // Hints, which an older server ignores: see server/sequencer/lock_turns.h.
+    kWaits = 1 << 26,    // a lock that is asked for again until it is had
+    kClosing = 1 << 27,  // with kOnlyTests: the stream's locks may end within `length` nanoseconds
   };
 
   Verb verb{};

@@ -1,4 +1,5 @@
 """Outages and colleagues' work neither roll back nor starve a job that guessed right."""
+import subprocess
 import time
 
 import pytest
@@ -89,12 +90,8 @@ for turn in range(300):
 
 
 @pytest.mark.parametrize("place", ["local disk", "the share"])
-@pytest.mark.known_bug("o13", controls=["local disk"])
 def test_a_waiter_gets_a_lock_that_a_job_gives_up_three_hundred_times(lab, place):
-    """On local disk a blocked waiter gets the lock as soon as it is free. On the share it waits for as long as the job goes on.
-
-    The sequencer keeps no waiters, who can only ask again now and then (src/server/sequencer/transaction.cc:279-281). A job's unlock and
-    its next lock travel in one batch, or in two that follow at once, so the lock is hardly ever free when they ask."""
+    """A job's unlock and its next lock travel in one batch, or in two that follow at once, so the lock is hardly ever free."""
     ann, bob = lab.client("ann", "60ms"), lab.client("bob", "60ms")
     enter = f"cd {lab.scratch}" if place == "local disk" else ":"
     holder = (ann.start_plain if place == "local disk" else ann.start)(f"{enter}; : >lock; {PYTHON} -c '{TAKES_TURNS}'")
@@ -102,3 +99,21 @@ def test_a_waiter_gets_a_lock_that_a_job_gives_up_three_hundred_times(lab, place
     waiter = bob.start_plain(f"{enter}; flock lock touch waiter-was-here")
     assert holder.finish().output == "let in\n"
     waiter.finish()
+
+
+@pytest.mark.parametrize("call", ["flock", "lockf"])
+def test_a_job_that_waits_for_a_lock_gets_its_turn_too(lab, call):
+    ann, bob = lab.client("ann", "60ms"), lab.client("bob", "60ms")
+    holder = ann.start(f""": >lock; {PYTHON} -c '{TAKES_TURNS.replace("flock", call).replace('"lock"', '"lock", "w"')}'""")
+    holder.read_line()
+    waiter = bob.start(f"""{PYTHON} -c 'import fcntl; fcntl.{call}(lock := open("lock", "a"), fcntl.LOCK_EX); open("waiter-was-here", "w")'""")
+    assert holder.finish().output == "let in\n"
+    waiter.finish()
+
+
+def test_a_waiter_that_has_given_up_keeps_nobody_from_a_lock(lab):
+    ann, bob = lab.client("ann"), lab.client("bob")
+    holder = ann.start_plain("exec 9>lock; flock 9; echo; read _; flock -u 9; flock -n lock true; flock lock true", stdin=subprocess.PIPE)
+    holder.read_line()
+    bob.plain("flock -w 2 lock true", status=1)
+    holder.tell(), holder.finish()

@@ -102,15 +102,28 @@ while True:
         assert winners == 1, f"{winners} winners in turn {turn}"
 
 
-@pytest.mark.known_bug("k23")
 def test_a_flock_is_free_once_its_holder_has_ended(lab):
-    """`flock FILE true` has ended on a plain mount, and a colleague who then tries the lock is refused. The kernel does not wait
-    for the last close, which is where the daemon frees a flock (src/client/fuse/files.cc:206). A job gets this right."""
+    """The kernel does not wait for the last close, which is where the daemon frees a flock."""
     far, near = lab.client("far", rtt="600ms"), lab.client("near")
     near.plain(": >lock")
     for way in far.run, far.plain:
         way("flock lock true")
         assert near.plain("flock -n lock echo free || echo busy").output == "free\n", way.__name__
+
+
+@pytest.mark.parametrize("lock", ["fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)",
+                                  'fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_WRLCK, 0, 0, 0, 0))'])
+def test_a_lock_of_an_open_file_is_free_after_its_last_close_and_not_before(lab, lock):
+    far, near = lab.client("far", rtt="300ms"), lab.client("near")
+    take = f"""import fcntl, os, struct
+file = os.open("lock", os.O_RDWR | os.O_CREAT); {lock}"""
+    holder = far.start_plain(python(take + """
+for one in os.dup(file), file: os.close(one), print(), input()"""), stdin=subprocess.PIPE)
+    for status in 1, 0:
+        holder.read_line()
+        near.run(python(take), status=status)
+        holder.tell()
+    holder.finish()
 
 
 def test_a_waiting_run_answers_for_a_lost_store_to_a_mapping_and_for_nobody_elses(lab):

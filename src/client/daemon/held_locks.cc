@@ -152,6 +152,13 @@ std::vector<StreamId> HeldLocks::guards_of(pid_t thread, Ino but_for) const {
   return guards;
 }
 
+bool HeldLocks::is_open_in_family(pid_t thread, Ino file) const {
+  OpenFiles open;
+  for (pid_t at = thread; at > 0 && !open.contains({file, device_}); at = parent_of(at))
+    add_open_files(at, open);
+  return open.contains({file, device_});
+}
+
 std::vector<StreamId> HeldLocks::still_held(std::vector<StreamId> streams) const {
   const std::lock_guard lock(mutex_);
   std::erase_if(streams, [this](StreamId stream) {

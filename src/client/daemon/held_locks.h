@@ -39,6 +39,8 @@ class HeldLocks {
   // For Batch::guards: the streams that lock a file which this thread's process, or one of its
   // ancestors, has open. All of them if the process cannot be looked at.
   std::vector<StreamId> guards_of(pid_t thread, Ino but_for = Ino::none) const;
+  // Whether the thread's process, or one of its ancestors, can be seen to have it open.
+  bool is_open_in_family(pid_t thread, Ino file) const;
   std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
 
   // A lock is released only after the batches of the jobs that run under it. The first of these

@@ -308,6 +308,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   if (handle.writes && saved) show_to_other_users(request.mount, *handle.inode);
   if (!saved) request.mount.share.client().note_lost_writes(request.thread, saved.error().code);
   const Status unlocked = releasing ? release_locks(request.mount, handle, owner) : Status();
+  warn_of_last_close(request, handle);
   return saved ? unlocked : saved;
 }
 

@@ -60,6 +60,13 @@ bool Handles::may_have_stores(Ino ino) {
          });
 }
 
+bool Handles::is_only_handle(const Handle& handle) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::none_of(handles_, [&](const auto& open) {
+    return open.first != handle.id && open.second->inode == handle.inode;
+  });
+}
+
 bool Handles::has_node_open(uint64_t node) {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(handles_, [&](const auto& open) { return open.second->node == node; });

@@ -142,6 +142,7 @@ Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, s
     lock.flags = Mutation::kMapped;
     (*handle)->inode->locked_while_mapped = true;
   }
+  if (waits) lock.flags |= Mutation::kWaits;
   AHEAD_TRY(take(request, *file, lock, waits));
   if (lock.mode == F_UNLCK) return {};
   // A lock of an open file belongs to no process.
@@ -151,7 +152,7 @@ Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, s
 
 Status set_whole_lock(Request& request, fuse_ino_t node, fuse_file_info* file, int operation) {
   Mutation lock = lock_request(node, file->fh, {.l_type = F_UNLCK});
-  lock.flags = Mutation::kFlock;
+  lock.flags = Mutation::kFlock | (operation & LOCK_NB ? 0u : Mutation::kWaits);
   if (operation & LOCK_UN) return take(request, *file, lock, false);
   lock.mode = operation & LOCK_EX ? F_WRLCK : F_RDLCK;
   const Status taken = take(request, *file, lock, false);
@@ -191,6 +192,20 @@ Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner>
     if (Status outcome = inode.release_locks(turn, one); !outcome) released = outcome;
   }
   return released;
+}
+
+void warn_of_last_close(Request& request, Handle& handle) {
+  MountState& mount = request.mount;
+  OpenInode& inode = *handle.inode;
+  const auto ends_with_file = [&](LockOwner owner) { return HandleId{owner.id} == handle.id; };
+  if (std::ranges::none_of(inode.lock_owners(handle.id), ends_with_file)) return;
+  // Every program of `flock FILE make` closes it, and must not pay a round trip for that.
+  if (mount.handles.is_only_handle(handle) &&
+      mount.share.client().held_locks().is_open_in_family(request.thread, inode.ino()))
+    return;
+  if (mount.share.client().is_cut_off()) return;
+  save_guarded(mount, handle, false);  // or the release would come late
+  inode.warn_of_release(2 * mount.share.client().round_trip() + kSecond / 2);
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {

@@ -95,6 +95,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // `request` is a Verb::lock. EAGAIN if another holds it. Afterwards the cache is up to date.
   Status lock(const LockTurn&, const Mutation& request, HandleId through, const Guards& guards);
   Result<std::optional<HeldLock>> test_lock(const Mutation& request);
+  // Tells the servers that the locks may end that soon.
+  void warn_of_release(Time within);
   // Ends early if a lock is released on this client.
   void wait_for_unlock(std::chrono::nanoseconds at_most);
   Status release_locks(const LockTurn&, LockOwner owner);

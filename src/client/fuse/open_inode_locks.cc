@@ -104,6 +104,16 @@ Result<std::optional<HeldLock>> OpenInode::test_lock(const Mutation& request) {
   return share_.client().test_lock(stream, request);
 }
 
+void OpenInode::warn_of_release(Time within) {
+  StepWriter steps;
+  steps.add(Mutation{.verb = Verb::lock,
+                     .flags = Mutation::kFlock | Mutation::kOnlyTests | Mutation::kClosing,
+                     .ino = ino_,
+                     .mode = F_RDLCK,
+                     .length = uint64_t(within)});
+  std::ignore = exchange(std::move(steps));  // if the stream has ended, so have the locks
+}
+
 void OpenInode::note_process(uint64_t owner, pid_t process) {
   const Lock lock(mutex_);
   if (lock_owners_.contains({owner, false})) lock_processes_[owner] = process;

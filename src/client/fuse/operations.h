@@ -49,6 +49,9 @@ Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations);
 // Those of one owner, or else all that were taken through the handle. See announce_release().
 Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner> owner);
+// At each close. A lock of the open file ends with the last, for which nobody waits: see
+// server/sequencer/lock_turns.h.
+void warn_of_last_close(Request& request, Handle& handle);
 // Fails with EACCES only once that is confirmed. Success may rest on an open guess.
 Result<Inode> presume_access(Request& request, Ino ino, int wanted);
 

@@ -351,8 +351,8 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
   }
   BatchStamper stamper(timestamps_, caller, batch.stream);
   DateCheck date_check(backdating_, batch, attempt.admission.date);
-  Transaction transaction(state_, stamper, date_check, long_writes_, wall_turns_, caller, batch,
-                          disk_full_);
+  Transaction transaction(state_, stamper, date_check, long_writes_, lock_turns_, wall_turns_,
+                          caller, batch, disk_full_);
   if (!transaction.run(territory_, attempt.admission.checked.has_value()))
     return Error{EPROTO, "a batch is malformed"};
   const bool is_check = caller.check.asker != nullptr;
@@ -589,6 +589,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   snapshots_.tick();
   if (state_.newest_snapshot() > newest) backdating_.note_tree(root_of(options_.volume));
   long_writes_.tick(now_);
+  lock_turns_.tick(now_);
   wall_turns_.tick(now_);
   tick_spanning();
   read_leases_.expire();

@@ -249,6 +249,7 @@ class Sequencer {
                           [this](const void* obstacle) { woken_.push_back(obstacle); }};
   Timestamps timestamps_{state_, sessions_, read_leases_, options_.last > 0};
   LongWrites long_writes_{state_};
+  LockTurns lock_turns_;
   WallTurns wall_turns_;
   Backdating backdating_{timestamps_, options_.volume,
                          epoch_for_clients(options_.generation, options_.epoch)};

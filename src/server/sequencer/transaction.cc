@@ -28,12 +28,13 @@ void begin_grace(StateCache& state, InodeRow& row) {
 }
 
 Transaction::Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
-                         LongWrites& long_writes, WallTurns& wall_turns, const Caller& caller,
-                         const Batch& batch, bool disk_full)
+                         LongWrites& long_writes, LockTurns& lock_turns, WallTurns& wall_turns,
+                         const Caller& caller, const Batch& batch, bool disk_full)
     : state_(state),
       stamper_(stamper),
       date_check_(date_check),
       long_writes_(long_writes),
+      lock_turns_(lock_turns),
       wall_turns_(wall_turns),
       caller_(caller),
       user_(caller.user),
@@ -296,8 +297,13 @@ int Transaction::lock(const Mutation& mutation) {
     date_check_.check(last_mutation_, mutation, {}, state_);
   if (mutation.mode == F_UNLCK) {
     unlock(locks, wanted);
+    lock_turns_.note_unlock(mutation.ino, wanted);
+  } else if (mutation.has(Mutation::kClosing)) {
+    if (held_before) lock_turns_.note_closing(mutation.ino, batch_.stream, Time(mutation.length));
   } else if (const std::optional<Lock> held = find_conflict(locks, wanted)) {
     obstacle_ = {mutation.ino, held->stream};
+    return lock_turns_.refuse(mutation, wanted, *held);
+  } else if (lock_turns_.is_anothers_turn(mutation, wanted, locks)) {
     return EAGAIN;
   } else if (!mutation.has(Mutation::kOnlyTests)) {
     add_lock(locks, wanted);

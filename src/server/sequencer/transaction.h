@@ -7,6 +7,7 @@
 #include "server/sequencer/backdating.h"
 #include "server/sequencer/change.h"
 #include "server/sequencer/content_job.h"
+#include "server/sequencer/lock_turns.h"
 #include "server/sequencer/long_writes.h"
 #include "server/sequencer/quotas.h"
 #include "server/sequencer/sessions.h"
@@ -22,8 +23,8 @@ class Transaction final : private View {
  public:
   // With `disk_full`, mutations that need more room are refused.
   Transaction(StateCache& state, BatchStamper& stamper, DateCheck& date_check,
-              LongWrites& long_writes, WallTurns& wall_turns, const Caller& caller,
-              const Batch& batch, bool disk_full);
+              LongWrites& long_writes, LockTurns& lock_turns, WallTurns& wall_turns,
+              const Caller& caller, const Batch& batch, bool disk_full);
 
   // False if the batch is malformed. The caller then keeps or undoes the state cache's changes.
   // Guesses about other volumes are passed over if they have been checked there. If not, it stops
@@ -91,6 +92,7 @@ class Transaction final : private View {
   BatchStamper& stamper_;
   DateCheck& date_check_;
   LongWrites& long_writes_;
+  LockTurns& lock_turns_;
   WallTurns& wall_turns_;
   const Caller& caller_;
   const Identity& user_;

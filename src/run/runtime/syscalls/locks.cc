@@ -239,7 +239,8 @@ long lock_whole_file(int fd, int operation) {
   if (kind != LOCK_SH && kind != LOCK_EX && kind != LOCK_UN) return -EINVAL;
   const uint32_t mode = kind == LOCK_SH ? F_RDLCK : kind == LOCK_EX ? F_WRLCK : F_UNLCK;
   const auto set = [&](uint32_t to, bool waits) {
-    return take(fd, {.verb = Verb::lock, .flags = Mutation::kFlock, .mode = to}, false, waits);
+    const uint32_t flags = Mutation::kFlock | (operation & LOCK_NB ? 0u : Mutation::kWaits);
+    return take(fd, {.verb = Verb::lock, .flags = flags, .mode = to}, false, waits);
   };
   // As on a local disk, a conversion gives up the old lock: two that upgrade must not deadlock.
   if (kind == LOCK_EX && owns_locks(descriptor(fd))) {
@@ -284,16 +285,17 @@ long lock_range_of_file(int fd, int command, struct flock* range) {
   const bool on_share = file.kind == Descriptor::Kind::share;
   const bool mapped =
       on_share && is_mapped_for_writing(file.ino) && (start != 0 || range->l_len != 0);
+  const bool waits = command == F_SETLKW || command == F_OFD_SETLKW;
   const Mutation lock{
       .verb = Verb::lock,
-      .flags = mapped ? Mutation::kMapped : 0u,
+      .flags = (mapped ? Mutation::kMapped : 0u) | (waits ? Mutation::kWaits : 0u),
       .mode = static_cast<uint32_t>(type),
       .offset = static_cast<uint64_t>(start),
       .length = static_cast<uint64_t>(length - 1 == INT64_MAX - start ? 0 : length)};
   if (tests)
     return on_share ? test(file, lock, by_process, *range)
                     : test_local(fd, lock, by_process, *range);
-  return take(fd, lock, by_process, command == F_SETLKW || command == F_OFD_SETLKW);
+  return take(fd, lock, by_process, waits);
 }
 
 }  // namespace ahead::run

@@ -1,0 +1,97 @@
+#include "server/sequencer/lock_turns.h"
+
+#include "server/sequencer/long_writes.h"
+
+namespace ahead::server {
+namespace {
+
+// Turns cost round trips, and a job a rollback, so brief contention goes without.
+constexpr Time kWaitThatEarnsATurn = kSecond;
+// A job asks again after half a second and a round trip.
+constexpr Time kPatienceForWaiter = 2 * kSecond;
+constexpr Time kLongestClose = 3 * kSecond;
+
+bool is_same_owner(const Lock& a, const Lock& b) {
+  return a.stream == b.stream && a.owner == b.owner && a.flock == b.flock;
+}
+
+}  // namespace
+
+LockTurns::Turns* LockTurns::turns_for(Ino file) {
+  return files_.size() < kMaxFilesWithLockTurns || files_.contains(file) ? &files_[file] : nullptr;
+}
+
+void LockTurns::note_waiter(Ino file, const Lock& wanted) {
+  Turns* const turns = turns_for(file);
+  if (!turns) return;
+  for (Waiter& waiter : turns->waiters) {
+    if (!is_same_owner(waiter.wanted, wanted)) continue;
+    waiter.wanted = wanted;
+    waiter.last_asked = now_;
+    return;
+  }
+  if (turns->waiters.size() < kMaxLockTurnsOfFile) turns->waiters.push_back({wanted, now_, now_});
+}
+
+int LockTurns::refuse(const Mutation& request, const Lock& wanted, const Lock& held) {
+  if (request.has(Mutation::kWaits)) return note_waiter(request.ino, wanted), EAGAIN;
+  const auto found = files_.find(request.ino);
+  if (found == files_.end() || held.stream == wanted.stream) return EAGAIN;
+  auto& [waiters, closing_until, deferred_until] = found->second;
+  const auto closing = closing_until.find(held.stream);
+  if (closing == closing_until.end() || closing->second <= now_) return EAGAIN;
+  if (deferred_until.size() >= kMaxLockTurnsOfFile && !deferred_until.contains(wanted.stream))
+    return EAGAIN;
+  if (deferred_until.try_emplace(wanted.stream, closing->second).first->second > now_)
+    return LongWrites::kDeferred;
+  deferred_until.erase(wanted.stream);
+  return EAGAIN;
+}
+
+bool LockTurns::is_anothers_turn(const Mutation& request, const Lock& wanted,
+                                 const std::vector<Lock>& locks) {
+  const auto found = files_.find(request.ino);
+  if (found == files_.end()) return false;
+  found->second.deferred_until.erase(wanted.stream);
+  if (!request.has(Mutation::kWaits)) return false;
+  for (const Waiter& waiter : found->second.waiters) {
+    if (is_same_owner(waiter.wanted, wanted)) return false;
+    // One who could not have it yet may be waiting for the very owner that is asking.
+    if (waiter.last_asked - waiter.since < kWaitThatEarnsATurn ||
+        !find_conflict({waiter.wanted}, wanted) || find_conflict(locks, waiter.wanted))
+      continue;
+    note_waiter(request.ino, wanted);
+    return true;
+  }
+  return false;
+}
+
+void LockTurns::note_closing(Ino file, StreamId holder, Time within) {
+  Turns* const turns = turns_for(file);
+  if (turns && turns->closing_until.size() < kMaxLockTurnsOfFile)
+    turns->closing_until[holder] = now_ + std::clamp<Time>(within, 0, kLongestClose);
+}
+
+// A waiter keeps its place until then, since the batch that took the lock may not have passed.
+void LockTurns::note_unlock(Ino file, const Lock& range) {
+  const auto found = files_.find(file);
+  if (found == files_.end()) return;
+  std::erase_if(found->second.waiters,
+                [&](const Waiter& waiter) { return is_same_owner(waiter.wanted, range); });
+}
+
+void LockTurns::tick(Time now) {
+  now_ = now;
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kSecond / 10;
+  absl::erase_if(files_, [&](auto& file) {
+    auto& [waiters, closing_until, deferred_until] = file.second;
+    std::erase_if(waiters,
+                  [&](const Waiter& one) { return now - one.last_asked > kPatienceForWaiter; });
+    absl::erase_if(closing_until, [&](const auto& one) { return one.second <= now; });
+    if (closing_until.empty()) deferred_until.clear();
+    return waiters.empty() && closing_until.empty();
+  });
+}
+
+}  // namespace ahead::server

@@ -1,0 +1,49 @@
+// Who has been refused a lock lately, and whose lock may be about to end. Neither is stored, and
+// neither ever grants a lock: they only make somebody wait longer.
+//
+// A waiter asks again now and then. A holder that unlocks and locks again at once would keep it out
+// for ever. So once it has waited a while and could have the lock, later waiters are refused until
+// it has come back. One who does not wait is never refused for that, since the waiter may have
+// gone.
+//
+// A flock ends with its file's last close, of which the kernel tells the mount only after `close`
+// has returned. But it waits for the mount at every close, and the mount then says that the lock
+// may be ending. For a moment, one who would be refused it for good is deferred instead.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "server/sequencer/locks.h"
+
+namespace ahead::server {
+
+class LockTurns {
+ public:
+  // `held` is in the way of `wanted`. Returns EAGAIN or LongWrites::kDeferred.
+  int refuse(const Mutation& request, const Lock& wanted, const Lock& held);
+  // Nothing in `locks` is in the way. If this is true, the request is refused all the same.
+  bool is_anothers_turn(const Mutation& request, const Lock& wanted,
+                        const std::vector<Lock>& locks);
+  void note_closing(Ino file, StreamId holder, Time within);
+  void note_unlock(Ino file, const Lock& range);
+  void tick(Time now);
+
+ private:
+  struct Waiter {
+    Lock wanted;
+    Time since = 0, last_asked = 0;
+  };
+  struct Turns {
+    std::vector<Waiter> waiters;  // the first has waited longest
+    absl::flat_hash_map<StreamId, Time> closing_until;
+    absl::flat_hash_map<StreamId, Time> deferred_until;  // however many closes follow
+  };
+
+  Turns* turns_for(Ino file);
+  void note_waiter(Ino file, const Lock& wanted);
+
+  Time now_ = 0, next_sweep_ = 0;
+  absl::flat_hash_map<Ino, Turns> files_;
+};
+
+}  // namespace ahead::server
