@@ -3,7 +3,8 @@
 // and need know only that it is read-only. See docs/snapshots.md.
 //
 // A slot is used again once its snapshot has been deleted. To a cache that still holds the old one,
-// that looks like the same files at a later time, since their versions only rise.
+// that looks like the same files at a later time, since their versions only rise. A program must
+// not go on from the one to the other, so the high bits of those versions say which snapshot it is.
 #pragma once
 
 #include <string_view>
@@ -39,6 +40,14 @@ constexpr bool in_snapshot(Ino ino) { return slot_of(ino) != SnapshotSlot::none;
 // Whether it is one snapshot's view of a file.
 constexpr bool is_frozen(Ino ino) { return in_snapshot(ino) && slot_of(ino) <= SnapshotSlot::last; }
 constexpr bool is_snapshots_folder(Ino ino) { return slot_of(ino) == SnapshotSlot::folder; }
+
+// From format version 8 on, a frozen inode's `version` and `access_version` have its snapshot's id
+// added at this place.
+inline constexpr int kSnapshotIdShift = 32;
+// 0 unless it is frozen, and the servers say so. A later snapshot has a higher id.
+constexpr uint32_t snapshot_id_of(const Inode& inode) {
+  return is_frozen(inode.ino) ? inode.access_version >> kSnapshotIdShift : 0;
+}
 
 constexpr Ino in_slot(SnapshotSlot slot, Ino ino) {
   return Ino{(static_cast<uint64_t>(ino) & ~kSnapshotSlotBits) |

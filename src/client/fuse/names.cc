@@ -171,6 +171,19 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
   return {};
 }
 
+// What is found in a snapshot's folder belongs to that snapshot, whatever the cache has of it.
+Result<uint32_t> snapshot_id_for(Request& request, fuse_ino_t folder, const Inode& found) {
+  if (!is_frozen(found.ino)) return 0u;
+  if (const uint32_t id = snapshot_id_at(folder)) {
+    if (snapshot_id_of(found) > id) return Error{ESTALE};
+    return id;
+  }
+  if (request.is_self_access()) return snapshot_id_of(found);
+  const Result<Inode> confirmed = request.walk().confirmed(found.ino, Aspect::access);
+  AHEAD_TRY(confirmed);
+  return snapshot_id_of(*confirmed);
+}
+
 }  // namespace
 
 Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const char* name,
@@ -179,7 +192,9 @@ Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const cha
   AHEAD_TRY(status);
   const Result<Node> node = node_of(request, folder, name, inode);
   AHEAD_TRY(node);
-  const fuse_ino_t number = number_of(*node);
+  const Result<uint32_t> snapshot_id = snapshot_id_for(request, folder, inode);
+  AHEAD_TRY(snapshot_id);
+  const fuse_ino_t number = number_of(*node, *snapshot_id);
   withhold_growth(request.mount, number, *status);
   return fuse_entry_param{.ino = number, .attr = *status};
 }

@@ -25,7 +25,9 @@ struct Node {
 };
 
 // All are safe on any thread.
-fuse_ino_t number_of(const Node& node);
+fuse_ino_t number_of(const Node& node, uint32_t snapshot_id = 0);
+// A slot's next snapshot has the same inode numbers (fs/snapshot.h), but other nodes.
+uint32_t snapshot_id_at(fuse_ino_t number);
 Node node_at(fuse_ino_t number);
 inline Ino ino_of(fuse_ino_t node) { return node_at(node).ino; }
 inline Alias alias_of(fuse_ino_t node) { return node_at(node).alias; }

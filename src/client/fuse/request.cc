@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "client/fuse/shared_host.h"
+#include "fs/snapshot.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -114,6 +115,12 @@ void Request::note_unsaved(Ino file) {
   const std::lock_guard lock(mutex_);
   unsaved_ = file;
   jobs_waiting_.reset();
+}
+
+bool Request::is_in_deleted_snapshot() const {
+  const uint32_t id = snapshot_id_at(node);
+  Inode now;
+  return id != 0 && mount.share.cache().find_inode(ino_of(node), now) && snapshot_id_of(now) > id;
 }
 
 bool Request::try_to_abandon() {

@@ -86,6 +86,7 @@ class Request {
   const pid_t thread;
   const gid_t group;
   const Clock::time_point started = Clock::now();
+  fuse_ino_t node = 0;  // that it is about
 
   Walk& walk();
   bool is_self_access() const { return mount.self_access.is(thread); }
@@ -112,12 +113,16 @@ class Request {
     fuse_req_interrupt_func(request, nullptr, nullptr);
     // The thread's next request may come at once.
     if (walk_) mount.walks.keep(thread, std::move(walk_));
+    if (is_in_deleted_snapshot()) return fuse_reply_err(request, ESTALE), false;
     return function(request, arguments...) == 0;
   }
   // From any thread. Answers it, if its thread's signals allow that.
   bool try_to_abandon();
 
  private:
+  // The cache never goes back, so if it has answered from a later snapshot, it still shows that.
+  bool is_in_deleted_snapshot() const;
+
   std::atomic<fuse_req_t> unanswered_;
   std::mutex mutex_;  // for the next four
   Interruptible interruptible_;

@@ -40,8 +40,8 @@ SnapshotPlanRow& Snapshots::change_plan() {
   return plan ? *plan : plan.emplace();
 }
 
-// Slots are used in turn, so that one rests for as long as possible. A program that still has a
-// file of a deleted snapshot open then gets ESTALE, and not a later version of that file.
+// Slots are used in turn, so that one rests for as long as possible. A client of release 0.2
+// cannot tell a slot's snapshots apart: see fs/snapshot.h.
 std::optional<SnapshotSlot> Snapshots::free_slot() {
   if (all_.size() >= kMaxSnapshots) return std::nullopt;
   const SnapshotPlanRow* const plan = state_.find(snapshot_plan_key());

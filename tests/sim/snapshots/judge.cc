@@ -92,6 +92,8 @@ void SnapshotJudge::check(const Taken& snapshot) const {
     expect(row.has_value(), "a snapshot has lost a file");
     row->inode.ino = ino;
     row->inode.parent = inode.parent;
+    row->inode.version -= Version{snapshot.row.id} << kSnapshotIdShift;
+    row->inode.access_version -= Version{snapshot.row.id} << kSnapshotIdShift;
     expect(row->inode == inode, "a snapshot shows a file as it was at another time");
     const auto xattrs = store_.get(xattrs_key(in_slot(slot, ino)));
     expect(xattrs.has_value() == then.xattrs.contains(ino) &&

@@ -96,7 +96,10 @@ class User : public PlainClient {
                              .mode = S_IFREG | 0666},
                     [](const Verdict&) {});
     }
-    Guess guess{Aspect::attributes, in_slot(slot, inode.ino), {}, inode.version};
+    Guess guess{Aspect::attributes,
+                in_slot(slot, inode.ino),
+                {},
+                inode.version + (Version{snapshot.row.id} << kSnapshotIdShift)};
     if (inode.is_folder() && percent(70)) {
       guess = {Aspect::name, guess.ino, one_of(kNames), 0};
       const auto found = snapshot.picture.names.find({inode.ino, std::string(guess.name)});

@@ -67,9 +67,11 @@ struct SnapshotsTest : Rig {
         const Inode inode = row(name.ino).value().inode;
         const std::string below = path + "/" + name.name;
         EXPECT_FALSE(picture.contains(below));
-        picture[below] = concat(uint64_t(live_of(inode.ino)), " ", inode.mode, " ", inode.links,
-                                " ", inode.version, " ", fetch(root, FetchXattrs{name.ino}).xattrs,
-                                " ", inode.is_file() ? content(name.ino) : "");
+        picture[below] =
+            concat(uint64_t(live_of(inode.ino)), " ", inode.mode, " ", inode.links, " ",
+                   inode.version - (Version{snapshot_id_of(inode)} << kSnapshotIdShift), " ",
+                   fetch(root, FetchXattrs{name.ino}).xattrs, " ",
+                   inode.is_file() ? content(name.ino) : "");
         if (inode.is_folder()) draw(name.ino, below, picture);
       }
     }

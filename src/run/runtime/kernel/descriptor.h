@@ -68,7 +68,8 @@ struct Descriptor {
   FileId id;               // local or inherited
   Position logged_at = 0;  // the anchor of the last look at a local file: see run/state/looks.h
   Ino ino{};
-  Ino folder{};  // where it was found
+  Ino folder{};              // where it was found
+  uint32_t snapshot_id = 0;  // see vfs/snapshots.h
   ValidatedVersion validated;
   struct Times {
     Time modified = 0, changed = 0;

@@ -54,6 +54,7 @@ struct ExecPersistentState {
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
   ProcName cwd_in_proc;
   ShareMount::Id cwd_mount{};
+  uint32_t cwd_snapshot_id = 0;  // see vfs/snapshots.h
   mode_t umask = 0;
   bool took_local_locks = false;
   bool has_interval_timers = false;

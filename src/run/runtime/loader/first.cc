@@ -1,4 +1,5 @@
 #include "run/runtime/loader/first.h"
+#include "fs/snapshot.h"
 
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/inherited.h"
+#include "run/runtime/vfs/snapshots.h"
 #include "run/state/probes.h"
 
 namespace ahead::run {
@@ -56,6 +58,12 @@ void adopt_cwd() {
   program().cwd = Ino{status.stx_ino};
   std::string_view path = program().cwd_path.text();
   if (!strip_mount(path)) program().cwd_mount = mount_holding(path);
+  if (is_frozen(program().cwd)) {
+    // Only the mount knows which snapshot the kernel's folder is in.
+    const auto guess = [] { return guess_snapshot_id(program().cwd, program().cwd_snapshot_id); };
+    if (retry_on_restart(guess) < 0 || sys(SYS_access, ".", F_OK) == -ESTALE)
+      die("the current folder is in a snapshot that has been deleted");
+  }
   sys(SYS_chdir, "/");
 }
 

@@ -1,5 +1,6 @@
 #include "run/runtime/mm/mappings.h"
 
+#include "fs/snapshot.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/access.h"
@@ -81,7 +82,7 @@ long follow_file(Mapping& mapping, bool confirm) {
     if (const JobLock lock; !job().sinks.find(mapping.id)) return 0;
     return wait_until_files_committed("a mapped file");
   }
-  if (!mapping.only_seems_shared()) return 0;
+  if (!mapping.only_seems_shared() || is_frozen(mapping.ino)) return 0;
   Inode inode;
   const long known = confirm ? read_and_guess(mapping.ino, Aspect::content, inode)
                              : read_unguessed(mapping.ino, inode);

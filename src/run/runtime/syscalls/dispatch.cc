@@ -19,6 +19,7 @@
 #include "run/runtime/syscalls/zombies.h"
 #include "run/runtime/vfs/leased_reads.h"
 #include "run/runtime/vfs/lock_free_stat.h"
+#include "run/runtime/vfs/snapshots.h"
 
 extern "C" const char __executable_start[];
 
@@ -50,7 +51,11 @@ long apply_rule(const SyscallArgs& call) {
   if (!rule) program().note_untracked_state();
   if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");
   AHEAD_PASS(check_arguments(call));
-  if (rule->handle) return rule->handle(call);
+  if (reads_deleted_snapshot(call)) return -ESTALE;
+  if (rule->handle) {
+    const long result = rule->handle(call);
+    return result >= 0 && reads_deleted_snapshot(call) ? -ESTALE : result;
+  }
   if (rule->treatment == refused) return -ENOSYS;
   return rule->treatment == waits ? pass(call, rule->roles, rule->name)
                                   : pass_at_once(call, rule->roles);

@@ -12,6 +12,7 @@
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/proc_view.h"
 #include "run/runtime/vfs/protections.h"
+#include "run/runtime/vfs/snapshots.h"
 
 namespace ahead::run {
 namespace {
@@ -35,6 +36,8 @@ long make_placeholder(int flags) {
 long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int flags) {
   constexpr int kOnlyForOpen =
       O_CLOEXEC | O_CREAT | O_EXCL | O_TRUNC | O_NOCTTY | O_TMPFILE | O_NOFOLLOW | O_DIRECT;
+  uint32_t snapshot_id;
+  AHEAD_PASS(guess_snapshot_id(file.ino, snapshot_id));
   AHEAD_PASS(await_verdict());
   return install(placeholder, {.kind = Kind::share,
                                .cloexec = (flags & O_CLOEXEC) != 0,
@@ -44,7 +47,8 @@ long install_shared(OwnedFd& placeholder, SharedFile file, bool is_folder, int f
                                .earlier_losses = job().lost_stores.count,
                                .own = {.flags = flags & ~kOnlyForOpen},
                                .ino = file.ino,
-                               .folder = file.folder});
+                               .folder = file.folder,
+                               .snapshot_id = snapshot_id});
 }
 
 // As in /proc and /sys, whose file systems have no blocks.

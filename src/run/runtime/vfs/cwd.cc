@@ -6,6 +6,7 @@
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/proc_view.h"
+#include "run/runtime/vfs/snapshots.h"
 
 namespace ahead::run {
 namespace {
@@ -64,11 +65,14 @@ long enter_folder(Target& folder, const char* path) {
   }
 
   AHEAD_PASS(require(X_OK, folder));
+  uint32_t snapshot_id;
+  AHEAD_PASS(guess_snapshot_id(folder.inode.ino, snapshot_id));
   AHEAD_PASS(await_verdict());
   if (mine.cwd == Ino::none && path && *path != '/' && get_cwd(mine.cwd_path) == kRestart)
     return kRestart;
   if (path) follow_by_text(mine.cwd_path, path);
   mine.cwd = folder.inode.ino;
+  mine.cwd_snapshot_id = snapshot_id;
   mine.cwd_mount = folder.mount;
   mine.cwd_in_proc = {};
   if (mine.shows_cwd) show_cwd();

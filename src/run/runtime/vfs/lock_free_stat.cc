@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "fs/snapshot.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/memo.h"
@@ -62,7 +63,7 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const Position after = job().journal.published();
   const Ino start = start_of(base, path);
   const std::string_view name = plain_last_name(path);
-  if (start == Ino::none || name.empty()) return false;
+  if (start == Ino::none || is_frozen(start) || name.empty()) return false;
   const Ino folder = walk_folders(start, path.substr(0, path.size() - name.size()), after);
   const std::optional<Ino> found =
       folder == Ino::none ? std::nullopt : guess_name(folder, name, after);

@@ -6,6 +6,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/snapshots.h"
 #include "run/runtime/vfs/walk.h"
 #include "wire/protocol/by_inode.h"
 
@@ -84,7 +85,12 @@ long resolve(int base, const char* path, Follow follow, Target& target, int at_f
     if (base != AT_FDCWD) return find_descriptor(base, target);
     text = ".";
   }
-  return Walk(target, follow).run(base, text);
+  const long result = Walk(target, follow).run(base, text);
+  if (result == kRestart || text.starts_with('/')) return result;
+  // Afterwards, so that it is confirmed no earlier than the names on the way.
+  return (base == AT_FDCWD ? require_snapshot(program().cwd, program().cwd_snapshot_id)
+                           : require_snapshot(descriptor(base).ino, descriptor(base).snapshot_id))
+             ?: result;
 }
 
 long resolve_name(int base, const char* path, Target& target) {
@@ -113,6 +119,7 @@ long find_descriptor(int fd, Target& target) {
   if (target.in_share) {
     target.folder = found.folder;
     target.mount = found.mount;
+    AHEAD_PASS(require_snapshot(found.ino, found.snapshot_id));
     return read_unguessed(found.ino, target.inode);
   }
   if (is_hidden(fd)) return -EBADF;
