@@ -162,6 +162,24 @@ def test_a_user_who_is_listed_as_revoked_is_shut_out_after_a_new_founding(lab):
         assert not is_admitted()
 
 
+@pytest.mark.lab(servers=3, seconds=115)
+@pytest.mark.parametrize("survivor", ["up", pytest.param("down", marks=pytest.mark.known_bug("host9"))])
+def test_a_revoked_user_is_shut_out_from_the_start_of_a_new_founding(lab, survivor):
+    ahead(f"user add {lab.folder} eve --ids 5:5", lab.scratch)
+    lab.server(3, "stop"), lab.server(3, "start")  # its next flush is 10 s away
+    await_spare(lab.folder, 1)
+    if survivor == "down":
+        lab.server(3, "stop")
+    ahead(f"user revoke {lab.folder} eve")
+    if survivor == "up":
+        time.sleep(6)
+        lab.server(3, "kill")
+    lab.server("1,2", "wipe")
+    found_again_on_server_3(lab)
+    lab.client("ann").plain("ls")
+    assert "it is the sequencer" not in ahead("doctor --config eve/client.toml", lab.scratch, status=None).output
+
+
 def found_again(lab, servers=(1, 2, 3)):
     """ "Most disks are lost for good" in docs/cluster.md."""
     for number in servers:

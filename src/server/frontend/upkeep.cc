@@ -26,11 +26,15 @@ bool Upkeep::rest(std::chrono::nanoseconds time) {
 }
 
 void Upkeep::keep_flushing(Store& store, Log& log) {
-  uint64_t flushed_bytes = 0;
+  uint64_t flushed_bytes = 0, revocations = 0;
   for (Clock::time_point flushed = Clock::now(); rest(100ms);) {
     audit_log().report_omissions();
     const uint64_t waiting = store.bytes_applied() - flushed_bytes;
-    if (waiting == 0 || (waiting < kFlushAfterBytes && Clock::now() < flushed + 10s)) continue;
+    // A new founding goes on from a store without its log, and must not let that user in again.
+    const uint64_t revoked = store.revocations_applied();
+    const bool is_due =
+        waiting >= kFlushAfterBytes || (waiting > 0 && Clock::now() >= flushed + 10s);
+    if (std::exchange(revocations, revoked) == revoked && !is_due) continue;
     flushed_bytes += waiting;
     flushed = Clock::now();
     const auto durable = store.flush();

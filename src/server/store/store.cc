@@ -108,6 +108,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   std::vector<Row> rows;
   ChunkWriter chunks(*database_, unshared_, spared_ ? &*spared_ : nullptr);
   ProgressRow progress{.applied = applied_ + entries.size(), .continued = continued_};
+  uint64_t revocations = 0;
   LogPoint reached{point().term, progress.applied};
   for (const std::string& encoded : entries) {
     const auto entry = Entry::parse(encoded);
@@ -125,6 +126,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
       }
       if (table_of(row.key) == Table::lineage && row.value)
         reached.term = last_term_of(decode<LineageRow>(*row.value).value_or(LineageRow{}));
+      revocations += table_of(row.key) == Table::revoked;
       if (table_of(row.key) == Table::sharing) {
         unshared_.clear();
       } else if (!holds_content(table_of(row.key)) || !row.value) {
@@ -151,6 +153,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   continued_ = progress.continued;
   bytes_ += bytes;
   stored_ += batch.GetDataSize();
+  revocations_ += revocations;
   return {};
 }
 

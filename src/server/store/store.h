@@ -53,9 +53,10 @@ class Store {
 
   const std::string& folder() const;
   Space space() const;
-  uint64_t chunk_bytes() const;                      // on disk, garbage included
-  uint64_t bytes_applied() const { return bytes_; }  // since it was opened
-  uint64_t bytes_stored() const { return stored_; }  // for those
+  uint64_t chunk_bytes() const;                                  // on disk, garbage included
+  uint64_t bytes_applied() const { return bytes_; }              // since it was opened
+  uint64_t revocations_applied() const { return revocations_; }  // likewise
+  uint64_t bytes_stored() const { return stored_; }              // for those
 
   // For server/store/sweep.h. Until end_sweep(), erase_chunks() spares every chunk that has been
   // written since this snapshot. Null while there are chunks whose inode is yet to come.
@@ -79,7 +80,7 @@ class Store {
   std::unique_ptr<Database> database_;
   std::unique_ptr<State> latest_;
   std::atomic<Position> applied_ = 0;
-  std::atomic<uint64_t> bytes_ = 0, stored_ = 0;
+  std::atomic<uint64_t> bytes_ = 0, stored_ = 0, revocations_ = 0;
 
   mutable std::mutex point_mutex_;
   LogPoint point_;
