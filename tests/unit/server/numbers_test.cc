@@ -44,5 +44,16 @@ TEST_F(NumbersTest, TheNumberOfACollectedInodeIsRefusedForGoodAndItsNeighboursAr
   EXPECT_TRUE(passes(ann, {create(Ino::root, "g", before), create(Ino::root, "h", ann.new_ino())}));
 }
 
+using UpgradedNumbersTest = Rig;
+
+TEST_F(UpgradedNumbersTest, TheNumberOfAnInodeThatWasCollectedBeforeVersion8IsRefused) {
+  const Ino number = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "f", number), remove(Ino::root, "f")}));
+  for (int i = 0; i < 3; i++) pass_time(600 * kSecond);
+  ASSERT_FALSE(row(number));
+  sequencer->raise_version(kNewestVersion);
+  EXPECT_EQ(error_of(ann, create(Ino::root, "g", number)), EINVAL);
+}
+
 }  // namespace
 }  // namespace ahead::server
