@@ -47,6 +47,10 @@ def lab(request):
         pytest.fail(": ".join(defect), pytrace=False)
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "both_ways: given to every test whose lab takes read leases or not as AHEAD_LEASES says")
+
+
 def pytest_itemcollected(item):
     if "lab" in item.fixturenames and "leases" not in lab_options(item):
         item.add_marker(pytest.mark.both_ways)
