@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import BIN, eventually
 from test_mount_killed_callers import ends, python
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
@@ -44,6 +44,26 @@ def test_a_caller_can_be_killed_with_its_change_on_the_way_which_is_then_never_m
     assert has_ended
     far.plain("touch healed; flock locked sleep 1")
     assert near.plain("cat file locked; stat -c %a file").output == "old\nold\n644\n"
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["same-sequencer", "next-sequencer"])
+def test_a_killed_callers_change_is_never_made_though_the_servers_clock_is_set_back(lab, restarts):
+    skew = lab.scratch / "skew"
+    (lab.folder / "server-1/environment").write_text(f"LD_PRELOAD={BIN}/ahead-skewed-clock.so\nAHEAD_SKEW_LINK={skew}\n")
+    lab.server(1, "kill"), lab.server(1, "start")
+    near, far = lab.client("near"), lab.client("far")
+    caller = start_change(lab, far, CHANGES["truncate"])
+    far.link("--cut")
+    caller.tell()
+    time.sleep(0.5)
+    caller.process.kill()
+    caller.finish(-signal.SIGKILL, timeout=30)
+    os.symlink("-300", skew)
+    if restarts:
+        lab.server(1, "kill"), lab.server(1, "start")
+    far.link("--heal")
+    far.plain("touch healed; flock locked sleep 1")
+    assert near.plain("cat file").output == "old\n"
 
 
 def test_a_handled_signal_ends_the_wait_for_a_change_with_eio(lab):
@@ -187,7 +207,6 @@ def test_the_writes_of_a_process_killed_in_a_cut_do_not_land_over_a_later_jobs(l
     assert near.plain("stat -c %s file; head -c 4 file | od -An -c").output.split() == ["4", "n", "e", "w", "\\n"]
 
 
-@pytest.mark.known_bug("mountb4")
 def test_the_writes_of_a_process_killed_in_a_cut_do_not_land_over_a_colleagues(lab):
     """Nobody locks the file. The colleague saves it after the writer has ended, and before the link is back."""
     near, far = lab.client("near"), lab.client("far")
@@ -196,3 +215,47 @@ def test_the_writes_of_a_process_killed_in_a_cut_do_not_land_over_a_colleagues(l
     far.link("--heal")
     far.plain("sync file")
     assert near.plain("stat -c %s file").output == "4\n"
+
+
+def test_a_living_writer_loses_nothing_beside_one_that_is_killed(lab):
+    """Both have written in the cut, and a colleague then changes the file. Only the dead one's overwriting is dropped."""
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("printf 000000 >file")
+    program = """
+        file = os.open("file", os.O_WRONLY)
+        print(); input()
+        for offset in {}: os.pwrite(file, b"{}", offset)
+        print(); input()
+        os.close(file)"""
+    dead, living = (far.start_plain(python(lab, program.format(*case)), stdin=subprocess.PIPE) for case in [((0, 2), "d"), ((3, 5), "l")])
+    dead.read_line(), living.read_line()
+    far.link("--cut")
+    for writer in dead, living:
+        writer.tell(), writer.read_line()
+    dead.process.kill()
+    dead.finish(-signal.SIGKILL, timeout=30)
+    near.plain("printf ccc | dd of=file conv=notrunc,fsync status=none")
+    far.link("--heal")
+    living.tell(), living.finish()
+    assert near.plain("cat file").output == "cccl0l"
+
+
+def test_the_writes_of_a_process_killed_in_a_cut_are_saved_if_nobody_else_has_changed_the_file(lab):
+    """Even by another sequencer."""
+    near, far = lab.client("near"), lab.client("far")
+    kill_a_writer_in_a_cut(lab, far)
+    lab.server("all", "kill"), lab.server("all", "start")
+    far.link("--heal")
+    far.plain("sync file")
+    assert near.plain("stat -c %s file").output == f"{8 << 20}\n"
+
+
+def test_writers_of_one_file_lose_nothing_on_links_so_slow_that_their_writes_expire(lab):
+    clients = [lab.client(name, mbit=8) for name in ("left", "right")]
+    content = os.urandom(8 << 20)
+    (lab.scratch / "content").write_bytes(content)
+    clients[0].plain("touch file")
+    writers = [client.start_plain(f"dd if={lab.scratch}/content of=file bs=64k count=64 skip={first} seek={first} conv=notrunc status=none")
+               for client, first in zip(clients, (0, 64))]
+    [writer.finish(timeout=100) for writer in writers]
+    assert (lab.client("reader").mount / "file").read_bytes() == content

@@ -73,7 +73,7 @@ class Daemon final : public Client {
   Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   bool is_cut_off() const override { return is_cut_off_; }
-  bool batches_can_expire() const override { return engine_.batches_can_expire(); }
+  std::optional<Date> clock_of(Ino ino) const override { return engine_.clock_of(volume_of(ino)); }
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
   bool has_jobs() const override { return jobs_.running() > 0; }

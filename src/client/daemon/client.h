@@ -38,8 +38,10 @@ class Client {
   virtual const Identity& user() const = 0;  // whose groups may change at any time
   virtual Time now() const = 0;  // corrected for clock skew: the time to put in a Mutation
   virtual Time round_trip() const = 0;
-  virtual bool is_cut_off() const = 0;          // servers have not answered for some seconds
-  virtual bool batches_can_expire() const = 0;  // older servers ignore Batch::expires
+  virtual bool is_cut_off() const = 0;  // servers have not answered for some seconds
+  // For Batch::expires: the clock of this inode's sequencer shows at least that now. Empty if the
+  // servers are too old for batches to expire.
+  virtual std::optional<Date> clock_of(Ino ino) const = 0;
   // Committed state, perhaps stale. Any thread may read it, for as long as the client lives.
   virtual CacheView cache() const = 0;
   virtual std::string index_path() const = 0;

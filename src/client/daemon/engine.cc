@@ -143,9 +143,9 @@ Status Engine::on_welcome(const Welcome& welcome) {
     keep_open_every_ = often_enough;
   keep_open();
   observe_clock(welcome.clock);
+  const std::lock_guard lock(clocks_mutex_);
   ignoring_expiry_.erase(volume);
   if (welcome.version < kExpiryVersion) ignoring_expiry_.insert(volume);
-  batches_can_expire_ = ignoring_expiry_.empty();
   return {};
 }
 
@@ -195,7 +195,18 @@ void Engine::await_checked_cache(std::function<void()> done) {
 }
 
 void Engine::observe_clock(const std::optional<Date>& clock) {
-  if (clock) sequencer_clock_.observe(*clock, steady_time());
+  if (!clock) return;
+  sequencer_clock_.observe(*clock, steady_time());
+  const std::lock_guard lock(clocks_mutex_);
+  clocks_[clock->volume].observe(*clock, steady_time());
+}
+
+// Without a reading the batch has expired already, and its verdict brings one.
+std::optional<Date> Engine::clock_of(VolumeId volume) const {
+  const std::lock_guard lock(clocks_mutex_);
+  if (ignoring_expiry_.contains(volume)) return std::nullopt;
+  const auto clock = clocks_.find(volume);
+  return clock == clocks_.end() ? Date{} : clock->second.earliest(steady_time());
 }
 
 std::optional<Date> Engine::sequencer_clock() const {

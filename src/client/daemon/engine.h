@@ -2,6 +2,9 @@
 // the jobs' socket are its two callers.
 #pragma once
 
+#include <map>
+#include <mutex>
+
 #include "base/clock.h"
 #include "client/daemon/block_origins.h"
 #include "client/daemon/config.h"
@@ -44,7 +47,7 @@ class Engine {
   Error explain(int error) const;
   // The sequencer's clock shows at least this. Empty if it cannot backdate.
   std::optional<Date> sequencer_clock() const;
-  bool batches_can_expire() const { return batches_can_expire_; }  // for any thread
+  std::optional<Date> clock_of(VolumeId volume) const;  // for any thread: see Client
   const Identity& user() const { return user_; }
   uint64_t groups_generation() const { return groups_.generation(); }
   Router& router() { return router_; }
@@ -92,9 +95,10 @@ class Engine {
   VolumeId groups_from_{};  // whose Welcome gave `user_` its groups
   Identity told_;           // the same groups, without the gaps that Identity::regroup leaves
   RemoteClock sequencer_clock_;
+  mutable std::mutex clocks_mutex_;  // for the next two
+  std::map<VolumeId, RemoteClock> clocks_;
   std::set<VolumeId> ignoring_expiry_;  // whose servers are of an older release
-  std::atomic<bool> batches_can_expire_ = false;
-  std::string owner_;  // of the cache; empty until the first Welcome
+  std::string owner_;                   // of the cache; empty until the first Welcome
   BlockOrigins origins_{cache_};
   Packer packer_;
   Router router_;

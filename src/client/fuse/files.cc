@@ -178,7 +178,7 @@ Status save(Handle& handle) {
   lock.lock();
   std::erase_if(handle.unsaved_writers,
                 [&](const auto& writer) { return writer.second <= writes; });
-  return handle.inode->report_loss_since(handle.earlier_losses);
+  return handle.report_loss();
 }
 
 // Every program of `make > log` closes the log as it ends, and few have written to it. So a close
@@ -246,7 +246,7 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   AHEAD_TRY(found);
   Handle& handle = **found;
   if (file->flags & O_DSYNC) handle.writes_synchronously = true;
-  Status taken = handle.inode->report_loss_since(handle.earlier_losses);
+  Status taken = handle.report_loss();
   SyncBarriers& barriers = request.mount.all_users().front()->sync_barriers;
   uint64_t barrier_node = 0;
   if (taken) {
@@ -261,7 +261,8 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
                         .paged = !handle.direct,
                         .data = {bytes, size},
                         .thread = file->writepage ? 0 : request.thread,
-                        .barrier = barrier},
+                        .barrier = barrier,
+                        .handle = handle.id},
                        call, guards_of_write(request, handle, file->writepage));
   }
   // After EINTR the thread may be in its next call already. Only one that is killed gets that in
@@ -277,8 +278,7 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   // the kernel sends no FSYNC after a synchronous write that has passed by the page cache.
   if (taken && (file->writepage || (handle.direct && (file->flags & O_DSYNC))))
     taken = save(handle);
-  if (taken && barrier_node && !barriers.await(barrier_node))
-    taken = handle.inode->report_loss_since(handle.earlier_losses);
+  if (taken && barrier_node && !barriers.await(barrier_node)) taken = handle.report_loss();
   if (const std::lock_guard lock(handle.mutex); !taken && file->writepage)
     request.mount.share.client().note_lost_writes(handle.writer, taken.error().code);
   AHEAD_TRY(taken);
@@ -295,16 +295,14 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   // The kernel names an owner by an address, which the next process may get as soon as this ends.
   const LockOwner owner{file->lock_owner};
   const auto releasing = handle.inode->announce_release(owner);
-  if (handle.writes) request.note_unsaved(handle.inode->ino());
+  if (handle.writes) request.note_unsaved(*found);
   AHEAD_TRY(request.set_interruptible(Interruptible::when_cut_off));
   Status saved;
   if (handle.writes) {
     handle.inode->end_call(request.thread);
-    saved = may_have_unsaved_writes(handle, request.thread)
-                ? save(handle)
-                : handle.inode->report_loss_since(handle.earlier_losses);
+    saved = may_have_unsaved_writes(handle, request.thread) ? save(handle) : handle.report_loss();
   }
-  request.note_unsaved(Ino::none);
+  request.note_unsaved(nullptr);
   if (handle.writes && saved) show_to_other_users(request.mount, *handle.inode);
   if (!saved) request.mount.share.client().note_lost_writes(request.thread, saved.error().code);
   const Status unlocked = releasing ? release_locks(request.mount, handle, owner) : Status();

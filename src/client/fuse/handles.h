@@ -28,6 +28,8 @@ struct PageDrop {
 };
 
 struct Handle {
+  Status report_loss() const { return inode->report_loss_since(earlier_losses, id); }
+
   HandleId id{};
   uint64_t node = 0;  // the FUSE node that it was opened through
   std::shared_ptr<OpenInode> inode;

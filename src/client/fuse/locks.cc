@@ -82,8 +82,7 @@ void save_guarded(MountState& mount, Handle& handle, bool is_mapped) {
   }
   if (!is_mapped) return;
   mount.handles.drain_each();
-  if (!mount.self_access.drop_pages(inode.ino()) || !inode.report_loss_since(handle.earlier_losses))
-    inode.lose_locks();
+  if (!mount.self_access.drop_pages(inode.ino()) || !handle.report_loss()) inode.lose_locks();
 }
 
 Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {

@@ -18,6 +18,9 @@ bool may_be_only_a_part(const Write& write) {
   return write.paged ? end_of(write) % kPage == 0 : write.data.size() > kBatchTargetBytes - kPage;
 }
 
+bool overwrites(const Write& write) { return !write.append && !write.data.empty(); }
+bool is_droppable(const Write& write) { return write.is_abandoned && overwrites(write); }
+
 }  // namespace
 
 OpenInode::OpenInode(Share& share, WriteBudget& budget, Ino ino)
@@ -173,7 +176,8 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   const bool finishes_call = write.flags == Mutation::kContinues && write.append;
   if (write.barrier) unsent_.barriers.insert(std::exchange(write.barrier, nullptr));
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
-  const bool continues = last && last->append == write.append && end_of(*last) == write.offset;
+  const bool continues = last && last->append == write.append && end_of(*last) == write.offset &&
+                         (write.append || last->handle == write.handle);
   const size_t bytes = write.data.size() + (continues ? 0 : sizeof write);
   if (continues) {
     last->data += write.data;
@@ -302,9 +306,10 @@ bool OpenInode::has_unsaved() {
   return !sent_.empty() || !unsent_.writes.empty();
 }
 
-void OpenInode::send_now() {
+uint64_t OpenInode::send_now() {
   const Lock lock(mutex_);
   send_unsent();
+  return parcels_sent_;
 }
 
 Status OpenInode::change(Request& request, std::vector<Mutation> mutations, const Guards& guards) {
@@ -313,8 +318,8 @@ Status OpenInode::change(Request& request, std::vector<Mutation> mutations, cons
     mutation.time = share_.client().now();
     steps.add(mutation);
   }
-  const Result<Verdict> verdict =
-      request.deliver([&](Time expires) { return exchange(steps, guards, {}, expires); });
+  const Result<Verdict> verdict = request.deliver(
+      ino_, [&](const Expires& expires) { return exchange(steps, guards, {}, expires); });
   AHEAD_TRY(verdict);
   if (passed(*verdict)) return {};
   return Error{first_error(*verdict)};
@@ -335,8 +340,15 @@ Status OpenInode::need_stream(Lock& lock) {
 
 void OpenInode::send_unsent() {
   if (unsent_.writes.empty()) return;
+  if (sent_.empty()) life_ = share_.first_life();
+  sent_.push_back(std::exchange(unsent_, {}));
+  parcels_sent_++;
+  send(sent_.back(), sent_.size() > 1);
+}
+
+void OpenInode::send(Parcel& parcel, bool pipelined) {
   StepWriter steps;
-  for (const Write& write : unsent_.writes) {
+  for (const Write& write : parcel.writes) {
     steps.add(Mutation{.verb = Verb::write,
                        .flags = write.flags | (write.append ? Mutation::kAppend : 0u),
                        .time = write.time,
@@ -344,18 +356,62 @@ void OpenInode::send_unsent() {
                        .offset = write.append ? 0 : write.offset,
                        .data = write.data});
   }
-  Batch batch = stream_->next(std::move(steps), {unsent_.guards.begin(), unsent_.guards.end()},
-                              !sent_.empty());
+  Batch batch =
+      stream_->next(std::move(steps), {parcel.guards.begin(), parcel.guards.end()}, pipelined);
+  // A version that is too old only makes the batch expire when it need not.
+  if (Inode saved; !pipelined)
+    next_version_ = share_.cache().find_inode(ino_, saved) ? saved.content_version : 0;
+  parcel.expired_by = {};
+  if (const Deadline deadline = share_.deadline(ino_, life_);
+      deadline.expires && std::ranges::any_of(parcel.writes, overwrites)) {
+    batch.expires = {deadline.expires->date, ino_, next_version_};
+    parcel.expired_by = deadline.passed_by;
+  }
+  next_version_ += parcel.writes.size();
   budget_.count_batches(+1);
-  sent_.push_back(std::exchange(unsent_, {}));
-  parcels_sent_++;
-  share_.client().submit(std::move(batch), [self = shared_from_this()](Result<Verdict> verdict) {
-    self->on_verdict(verdict);
-  });
+  share_.client().submit(std::move(batch),
+                         [self = shared_from_this(), attempt = attempt_](Result<Verdict> verdict) {
+                           self->on_verdict(verdict, attempt);
+                         });
 }
 
-void OpenInode::on_verdict(const Result<Verdict>& verdict) {
+// The first has expired, so the others will be skipped.
+void OpenInode::send_again() {
+  const auto drop_abandoned = [&](Parcel& parcel) {
+    for (Write& write : parcel.writes) {
+      if (!is_droppable(write)) continue;
+      if (robbed_.insert(write.handle).second) {
+        log_warning("writes to inode ", static_cast<uint64_t>(ino_),
+                    " were not saved: their writer has gone, and somebody has changed the file");
+      }
+      for (const auto& barrier : parcel.barriers) barrier->error = EIO;
+    }
+    std::erase_if(parcel.writes, is_droppable);
+  };
+  attempt_++;
+  life_ *= 2;
+  for (Parcel& parcel : sent_) {
+    drop_abandoned(parcel);
+    send(parcel, &parcel != &sent_.front());
+  }
+}
+
+bool OpenInode::abandon(HandleId handle, uint64_t batches) {
   const Lock lock(mutex_);
+  const size_t later = std::min<size_t>(parcels_sent_ - batches, sent_.size());
+  const auto first = sent_.begin(), last = sent_.end() - static_cast<ptrdiff_t>(later);
+  if (std::any_of(first, last, [](const Parcel& one) { return Clock::now() < one.expired_by; }))
+    return false;
+  for (auto parcel = first; parcel != last; ++parcel) {
+    for (Write& write : parcel->writes) write.is_abandoned |= write.handle == handle;
+  }
+  return true;
+}
+
+void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
+  const Lock lock(mutex_);
+  if (attempt == attempt_ && stream_ && has_expired(verdict)) send_again();
+  if (attempt != attempt_) return budget_.count_batches(-1);
   const Parcel parcel = std::move(sent_.front());
   sent_.pop_front();
   budget_.refund(parcel.bytes);
@@ -412,15 +468,16 @@ uint64_t OpenInode::losses() {
   return losses_;
 }
 
-Status OpenInode::report_loss_since(uint64_t losses) {
+Status OpenInode::report_loss_since(uint64_t losses, HandleId handle) {
   const Lock lock(mutex_);
+  if (robbed_.contains(handle)) return Error{EIO};
   if (losses == losses_) return {};
   return Error{loss_error_};
 }
 
 // Sends a batch that may fail, with no write before or behind it.
 Result<Verdict> OpenInode::exchange(StepWriter steps, Guards guards,
-                                    const std::function<void()>& if_passed, Time expires) {
+                                    const std::function<void()>& if_passed, Expires expires) {
   const Lock turn(turn_);
   Lock lock(mutex_);
   drain(lock);

@@ -21,6 +21,9 @@ namespace ahead::client::mount {
 
 class Request;
 
+// One open file description.
+enum class HandleId : uint64_t {};
+
 struct Write {
   uint64_t offset = 0;
   bool append = false;
@@ -30,6 +33,8 @@ struct Write {
   Time time = 0;
   uint32_t flags = 0;                    // Mutation::kUnfinished and kContinues
   std::shared_ptr<SyncBarrier> barrier;  // which its batch takes over
+  HandleId handle{};
+  bool is_abandoned = false;  // see OpenInode::abandon
 };
 
 struct LockOwner {
@@ -38,9 +43,6 @@ struct LockOwner {
 
   auto operator<=>(const LockOwner&) const = default;
 };
-
-// One open file description.
-enum class HandleId : uint64_t {};
 
 class OpenInode : public std::enable_shared_from_this<OpenInode> {
  public:
@@ -65,14 +67,20 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // Saves them in this stream, and gives them their time.
   Status change(Request& request, std::vector<Mutation> mutations, const Guards& guards);
   bool has_unsaved();
-  void send_now();
+  // Returns how many batches have then been sent.
+  uint64_t send_now();
   // Waits until every earlier write has been saved or has failed.
   void drain();
   // The same, if any of them counts on that stream's locks.
   void drain_if_guarded_by(StreamId guard);
   // How often writes have been lost.
   uint64_t losses();
-  Status report_loss_since(uint64_t losses);
+  Status report_loss_since(uint64_t losses, HandleId handle);
+  // Whoever made the handle's writes in so many batches is leaving without them, in an outage. A
+  // colleague may then save the file afresh. So each batch of writes expires, unless nobody else
+  // has changed the file. One that has expired is sent again, but without what has been abandoned,
+  // which is lost. False while some of them may still land whatever has happened to the file.
+  bool abandon(HandleId handle, uint64_t batches);
 
   // While one of these lasts, nobody else on this client takes or releases a lock on the file.
   class LockTurn {
@@ -126,6 +134,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     size_t bytes = 0;
     std::set<StreamId> guards;
     std::set<std::shared_ptr<SyncBarrier>> barriers;
+    Clock::time_point expired_by;
     bool is_awaited = false;  // it is one write, whose caller waits for the verdict
   };
 
@@ -140,13 +149,15 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool may_exceed_quota(const Write& write);
   bool drain_if_near_quota(const Write& write);
   void send_unsent();
+  void send(Parcel& parcel, bool pipelined);
+  void send_again();
   void send_all_but_the_last_byte();
   void await_the_rest();
-  void on_verdict(const Result<Verdict>& verdict);
+  void on_verdict(const Result<Verdict>& verdict, uint64_t attempt);
   void lose_stream();
   void note_loss(const Parcel& parcel) const;
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
-                           const std::function<void()>& if_passed = {}, Time expires = 0);
+                           const std::function<void()>& if_passed = {}, Expires expires = {});
   Status unlock(const Mutation& request);
   Announcement announce_release_if(const std::function<bool(LockOwner, HandleId)>& is_released);
 
@@ -174,6 +185,10 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool unfinished_ = false;
   uint64_t writes_ = 0;
   uint64_t parcels_sent_ = 0;
+  uint64_t attempt_ = 0;             // rises when sent_ is sent again
+  std::chrono::nanoseconds life_{};  // of a batch of writes
+  Version next_version_ = 0;         // of the content after sent_, if nobody else changes it
+  std::set<HandleId> robbed_;        // whose abandoned writes have been dropped
   uint64_t losses_ = 0;
   int loss_error_ = EIO;
   bool was_over_quota_ = false;  // the awaited parcel

@@ -85,35 +85,32 @@ Status Request::await_servers(Ino ino) {
   return {};
 }
 
-Result<Verdict> Request::deliver(const SendChange& send) {
-  const Client& client = mount.share.client();
-  const std::chrono::nanoseconds round_trip(client.round_trip());
-  for (std::chrono::nanoseconds life = 2s + 4 * round_trip;;) {
+Result<Verdict> Request::deliver(Ino ino, const SendChange& send) {
+  for (std::chrono::nanoseconds life = mount.share.first_life();;) {
     AHEAD_TRY(set_interruptible(Interruptible::no));
-    if (!client.batches_can_expire()) return send(0);
-    const Time expires = client.now() + life.count();
+    const Deadline deadline = mount.share.deadline(ino, life);
     const Clock::time_point sent = Clock::now();
     std::unique_lock lock(mutex_);
-    // We know the share's time to within a round trip, and so does each volume's sequencer.
-    may_be_changing_until_ = sent + life + round_trip + 500ms;
+    may_be_changing_until_ = deadline.passed_by;
     interruptible_ = Interruptible::when_cut_off;
     lock.unlock();
-    Result<Verdict> verdict = send(expires);
-    if (!verdict || passed(*verdict) || first_error(*verdict) != Conflict::kExpired) return verdict;
-    // However slow the servers are, and whatever their clock says, it gets there in the end.
+    Result<Verdict> verdict = send(deadline.expires);
+    if (!has_expired(verdict)) return verdict;
+    // However slow the servers are, it gets there in the end.
     life = 2 * std::max<std::chrono::nanoseconds>(life, Clock::now() - sent);
   }
 }
 
 Status Request::change(std::vector<Mutation> mutations) {
   const Mutation& first = mutations.front();
-  AHEAD_TRY(await_servers(first.folder == Ino::none ? first.ino : first.folder));
-  return walk().change(std::move(mutations), std::bind_front(&Request::deliver, this));
+  const Ino changed = first.folder == Ino::none ? first.ino : first.folder;
+  AHEAD_TRY(await_servers(changed));
+  return walk().change(std::move(mutations), std::bind_front(&Request::deliver, this, changed));
 }
 
-void Request::note_unsaved(Ino file) {
+void Request::note_unsaved(std::shared_ptr<Handle> handle) {
   const std::lock_guard lock(mutex_);
-  unsaved_ = file;
+  unsaved_.swap(handle);
   jobs_waiting_.reset();
 }
 
@@ -136,8 +133,13 @@ bool Request::try_to_abandon() {
       now != Interruptible::if_killed &&
       Clock::now() - started > 2s + 4 * std::chrono::nanoseconds(client.round_trip());
   if (!(signals & (bit(SIGKILL) | (may_stop ? kStopping : 0)))) return false;
+  if (unsaved_) {
+    OpenInode& file = *unsaved_->inode;
+    if (!unsaved_batches_) unsaved_batches_ = file.send_now();
+    if (!file.abandon(unsaved_->id, *unsaved_batches_)) return false;
+    jobs_waiting_ = client.keep_jobs_from(file.ino());
+  }
   interruptible_ = Interruptible::too_late;
-  if (unsaved_ != Ino::none) jobs_waiting_ = client.keep_jobs_from(unsaved_);
   lock.unlock();
   if (const fuse_req_t request = unanswered_.exchange(nullptr)) {
     fuse_req_interrupt_func(request, nullptr, nullptr);

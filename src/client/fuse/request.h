@@ -99,12 +99,12 @@ class Request {
   Status await_servers(Ino ino);
   // A change cannot be recalled, so it expires after some seconds, and is then sent again. Its
   // caller can be let go only while the latest has expired, and gets EIO: it may have been made.
-  Result<Verdict> deliver(const SendChange& send);
+  Result<Verdict> deliver(Ino ino, const SendChange& send);
   // Those two, around Walk::change.
   Status change(std::vector<Mutation> mutations);
-  // If the caller is let go before the next call of this, jobs wait in its place for the writes to
-  // that file, which would otherwise land on top of theirs.
-  void note_unsaved(Ino file);
+  // If the caller is let go before the next call of this, it leaves that handle's writes behind.
+  // They must land on top of nobody's: see OpenInode::abandon. Jobs here wait for them instead.
+  void note_unsaved(std::shared_ptr<Handle> handle);
 
   // Calls one of the fuse_reply functions. False if the answer reached nobody.
   bool reply(auto function, auto... arguments) {
@@ -124,10 +124,11 @@ class Request {
   bool is_in_deleted_snapshot() const;
 
   std::atomic<fuse_req_t> unanswered_;
-  std::mutex mutex_;  // for the next four
+  std::mutex mutex_;  // for the next five
   Interruptible interruptible_;
   Clock::time_point may_be_changing_until_;
-  Ino unsaved_ = Ino::none;
+  std::shared_ptr<Handle> unsaved_;
+  std::optional<uint64_t> unsaved_batches_;
   std::shared_ptr<void> jobs_waiting_;
   std::atomic<bool> interrupted_ = false;
   std::unique_ptr<Walk> walk_;

@@ -59,7 +59,7 @@ Result<Space> Share::space(Ino ino, bool recent_will_do) {
   return *space;
 }
 
-std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Time expires) {
+std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Expires expires) {
   auto promise = std::make_shared<std::promise<Result<Verdict>>>();
   auto future = promise->get_future();
   auto stream = take_stream();
@@ -78,6 +78,18 @@ std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Time
     promise->set_value(std::move(verdict));
   });
   return future;
+}
+
+std::chrono::nanoseconds Share::first_life() const {
+  return std::chrono::seconds(2) + 4 * std::chrono::nanoseconds(client_.round_trip());
+}
+
+Deadline Share::deadline(Ino ino, std::chrono::nanoseconds life) const {
+  std::optional<Date> date = client_.clock_of(ino);
+  if (!date) return {};
+  date->time += life.count();
+  constexpr int kWorstDrift = 100;  // one part in so many
+  return {Expiry{*date}, Clock::now() + life + life / kWorstDrift};
 }
 
 Status Share::change_access(const Mutation& mutation, const std::function<Status()>& attempt) {

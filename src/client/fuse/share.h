@@ -38,8 +38,19 @@ inline int first_error(const Verdict& verdict) {
   return verdict.conflicts.empty() ? EIO : verdict.conflicts.front().error;
 }
 
+inline bool has_expired(const Result<Verdict>& verdict) {
+  return verdict && !passed(*verdict) && first_error(*verdict) == Conflict::kExpired;
+}
+
+using Expires = std::optional<Expiry>;
+// When a batch that is sent now is to expire.
+struct Deadline {
+  Expires expires;
+  Clock::time_point passed_by = Clock::time_point::max();  // by our own clock
+};
+
 // Sends a batch with that Batch::expires, and waits for its verdict.
-using SendChange = std::function<Result<Verdict>(Time expires)>;
+using SendChange = std::function<Result<Verdict>(const Expires& expires)>;
 // Calls it until the batch has arrived in time: see Request::deliver.
 using DeliverChange = std::function<Result<Verdict>(const SendChange&)>;
 
@@ -64,7 +75,11 @@ class Share {
   Result<Space> space(Ino ino, bool recent_will_do);
 
   // Sends one batch, in no order with any other.
-  std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {}, Time expires = 0);
+  std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {}, Expires expires = {});
+  // How long a change has to reach the sequencer at its first try.
+  std::chrono::nanoseconds first_life() const;
+  // For a change to this inode's volume.
+  Deadline deadline(Ino ino, std::chrono::nanoseconds life) const;
 
   Result<Stream> take_stream();
   // It must hold no lock, await no verdict and have met no error.

@@ -269,7 +269,8 @@ Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& delive
       steps.add(mutation);
     }
     const Guards guards = share_.client().held_locks().guards_of(thread_);
-    return deliver([&](Time expires) { return share_.submit(steps, guards, expires).get(); });
+    return deliver(
+        [&](const Expires& expires) { return share_.submit(steps, guards, expires).get(); });
   };
   Result<Verdict> verdict = submit();
   // The kernel walks again only once, so that is saved for a victim that has been moved.

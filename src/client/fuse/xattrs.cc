@@ -71,8 +71,8 @@ Status put(Request& request, Ino ino, const char* name, std::optional<std::strin
       steps.add(change);
       AHEAD_TRY(request.await_servers(ino));
       const Guards guards = share.client().held_locks().guards_of(request.thread);
-      const Result<Verdict> verdict =
-          request.deliver([&](Time expires) { return share.submit(steps, guards, expires).get(); });
+      const Result<Verdict> verdict = request.deliver(
+          ino, [&](const Expires& expires) { return share.submit(steps, guards, expires).get(); });
       if (!verdict) return Error{EIO};
       return passed(*verdict) ? Status() : Error{first_error(*verdict) ?: ERESTART};
     });

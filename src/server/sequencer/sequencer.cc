@@ -3,6 +3,7 @@
 #include "base/log.h"
 #include "server/sequencer/append_ends.h"
 #include "server/sequencer/corrections.h"
+#include "server/sequencer/expiry.h"
 #include "server/sequencer/locks.h"
 #include "server/sequencer/transaction.h"
 #include "server/sequencer/volume_orders.h"
@@ -284,32 +285,27 @@ ToClient Sequencer::judge(Caller& caller, const Batch& batch, Attempt& attempt) 
     if (stream && stream->uid == caller.user.uid)
       judgement.verdict.append_ends = find_append_ends(state_, *stream, batch);
     add_alone(counters_.batches_repeated, 1);
-  } else if ((stream && stream->fenced) || lost_a_guard(caller, batch)) {
+  } else if ((stream && stream->fenced) || lost_a_guard(state_, caller, batch)) {
     judgement.fenced = true;
     judgement.verdict.outcome = Outcome::failed;
     judgement.verdict.conflicts = {{0, ENOLCK}};
   } else if (batch.after != 0 && batch.after != std::max(applied, latest.passed)) {
     judgement.verdict.outcome = Outcome::skipped;
     add_alone(counters_.batches_skipped, 1);
-  } else if (batch.expires != 0 && time_of_day_ > batch.expires) {
+  } else if (has_expired(state_, caller, batch, backdating_.now())) {
     judgement.verdict.outcome = Outcome::failed;
     judgement.verdict.conflicts = {{0, Conflict::kExpired}};
   } else if (const Status tried = try_when_admitted(caller, batch, judgement, attempt); !tried) {
     return refuse(tried.error().message);
   } else if (attempt.progress.kind != Progress::Kind::done) {
     return {};
+  } else {
+    note_version_left(latest, batch, judgement.verdict);
   }
   (judgement.verdict.outcome == Outcome::passed ? latest.passed : latest.refused) = batch.id;
   if (judgement.verdict.outcome == Outcome::passed) latest.passed_attempt = batch.attempt();
   latest.judged = {batch.attempt(), batch.id};
   return judgement;
-}
-
-bool Sequencer::lost_a_guard(const Caller& caller, const Batch& batch) {
-  return std::ranges::any_of(batch.guards, [&](StreamId guard) {
-    const StreamRow* const row = state_.find(stream_key(guard));
-    return !row || row->fenced || row->uid != caller.user.uid;
-  });
 }
 
 Status Sequencer::try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,

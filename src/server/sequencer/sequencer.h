@@ -197,7 +197,6 @@ class Sequencer {
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
   ToClient judge(Caller& caller, const Batch& batch, Attempt& attempt);
   std::optional<Date> clock_for(const Caller& caller) const;
-  bool lost_a_guard(const Caller& caller, const Batch& batch);
   Status try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,
                            Attempt& attempt);
   Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt);

@@ -27,6 +27,7 @@ struct Caller {
     Position waits_for = 0;  // the entry that its latest verdict depends on
     uint32_t passed_attempt = 0;
     std::pair<uint32_t, uint64_t> judged;  // the attempt and id of the very last
+    std::pair<Ino, Version> left;  // a file's content, as its latest batch with an Expiry left it
   };
 
   Identity user;

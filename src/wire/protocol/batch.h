@@ -77,6 +77,18 @@ struct AssumedGroups {
   AHEAD_FIELDS(generation, named)
 };
 
+// So that a client which is cut off knows when a change that it has sent can do no more harm.
+struct Expiry {
+  // By the steady clock of the batch's sequencer. Any other sequencer takes it to have passed.
+  Date date;
+  // If there is such a file, the batch does not expire while its content has this version, or is as
+  // the stream's last batch left it. It then lands on top of nobody else's change.
+  Ino file{};
+  Version content_version = 0;
+
+  AHEAD_FIELDS(date, file, content_version)
+};
+
 struct Batch {
   static constexpr uint32_t kEveryGroup = UINT32_MAX;
 
@@ -101,9 +113,7 @@ struct Batch {
   std::vector<PastRead> leased_reads;
   // If it passes, please keep its guesses true for this long: see server/sequencer/holds.h.
   Time hold = 0;
-  // If not 0, it fails with Conflict::kExpired once the share's time of day is later than this. So
-  // a client that is cut off knows when a change that it has sent can no longer be made.
-  Time expires = 0;
+  std::optional<Expiry> expires;  // it then fails with Conflict::kExpired
   std::optional<AssumedGroups> assumed_groups;
   // The user has joined or left these since the steps were made; in rising order. A guess of the
   // access or attributes of an inode of such a group is wrong, whatever its version.

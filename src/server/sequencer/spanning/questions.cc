@@ -1,4 +1,5 @@
 // The Sequencer's answers to the sequencers of other volumes.
+#include "server/sequencer/expiry.h"
 #include "server/sequencer/sequencer.h"
 
 namespace ahead::server {
@@ -101,7 +102,7 @@ ToClient Sequencer::check_guesses(Caller& caller, const Batch& batch, Attempt& a
                            &VolumePoint::point)) {
     judgement.verdict.outcome = Verdict::Outcome::skipped;
     judgement.unreachable = options_.volume;
-  } else if (lost_a_guard(caller, batch)) {
+  } else if (lost_a_guard(state_, caller, batch)) {
     judgement.fenced = true;
     judgement.verdict.outcome = Verdict::Outcome::failed;
   } else if (count_guarded_files(batch) > kMaxReadLocksPerUser) {
