@@ -1,6 +1,7 @@
 # A caller whose change was on its way could not be killed
 
 Bug: mountb1
+Found by: a tester of the fixes to the mount
 
 **How it showed.** A `truncate` or `chmod` that was sent in the first seconds of an outage survived `kill -9` until the link was
 back, or for five minutes. That broke P46.

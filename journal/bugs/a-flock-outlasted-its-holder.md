@@ -1,6 +1,7 @@
 # A flock on the mount outlasted its holder
 
 Bug: k23
+Found by: the review that listed the bugs
 
 **How it showed.** `flock FILE true` had ended, and a colleague's `flock -n` was refused.
 

@@ -1,6 +1,7 @@
 # A job and a plain program both locked one folder
 
 Bug: k11
+Found by: the review that listed the bugs
 
 **How it showed.** `flock folder command` ran in a job and on the plain mount of the same machine at once.
 

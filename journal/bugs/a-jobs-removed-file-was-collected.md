@@ -1,6 +1,7 @@
 # A removed file that a job had open was collected
 
 Bug: k4
+Found by: the review that listed the bugs
 
 **How it showed.** A program in a job kept an unlinked scratch file for longer than `orphan_grace`. It then got `ESTALE`, and
 what it had synced was gone.

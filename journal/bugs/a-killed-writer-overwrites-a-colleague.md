@@ -1,6 +1,7 @@
 # A writer that was killed in an outage overwrote a colleague's later save
 
 Bug: mountb4
+Found by: a tester of the fixes to the mount
 
 **How it showed.** A copy on the mount was killed while the link was cut. A colleague then wrote the file afresh, without a lock,
 and synced it. When the link came back, the copy's writes landed on top.

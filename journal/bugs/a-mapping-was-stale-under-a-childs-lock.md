@@ -1,6 +1,7 @@
 # A job's mapping was stale under a child's lock, or a local one
 
 Bug: host8
+Found by: a review of the fixes for shared hosts, locks and revocation
 
 **How it showed.** A program had a file of the share mapped, and took a lock by running `flock 9`, or on a local file, or on another file of
 the share. It then read the old bytes through the mapping, though `read` gave the new ones.

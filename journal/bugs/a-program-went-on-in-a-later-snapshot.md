@@ -1,6 +1,7 @@
 # A program in a deleted snapshot went on in a later one
 
 Bug: u6
+Found by: the review that listed the bugs
 
 **How it showed.** A shell was in `.snapshot/monday` when that was deleted. Its `cat` then printed Friday's bytes.
 

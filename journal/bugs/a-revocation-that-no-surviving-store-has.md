@@ -1,6 +1,7 @@
 # A revocation that no surviving store has is lost in a new founding (partly fixed)
 
 Bug: host9
+Found by: a review of the fixes for shared hosts, locks and revocation
 
 **How it showed.** After most disks had been lost, a revoked user got in until the operator ran `ahead user list`. This is what was left of
 [a20](a-new-founding-undid-a-revocation.md).

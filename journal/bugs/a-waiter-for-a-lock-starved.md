@@ -1,6 +1,7 @@
 # The waiter for a lock starved
 
 Bug: o13
+Found by: the review that listed the bugs
 
 **How it showed.** A job gave up a `flock` and took it again 300 times, and a colleague who was waiting never got it.
 

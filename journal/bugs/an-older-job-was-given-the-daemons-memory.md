@@ -1,6 +1,7 @@
 # A job of an older release was given the daemon's memory
 
 Bug: host6
+Found by: a review of the fixes for shared hosts, locks and revocation
 
 **How it showed.** By reading. The daemon served an `ahead run` of release 0.2, though docs/formats.md says that the two must be of one release.
 

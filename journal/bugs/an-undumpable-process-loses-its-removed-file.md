@@ -1,6 +1,7 @@
 # A removed file that only an undumpable process of a job had open was collected
 
 Bug: host4
+Found by: the author of the fix for k4
 
 **How it showed.** A program called `prctl(PR_SET_DUMPABLE, 0)`, and kept an unlinked file on the share for longer than
 `orphan_grace`. It got `ESTALE`. This was what was left of [k4](a-jobs-removed-file-was-collected.md).

@@ -1,6 +1,7 @@
 # A number that was collected before version 8 can be used again (open)
 
 Bug: host10
+Found by: a review of the fixes for shared hosts, locks and revocation
 
 **How it showed.** A hostile client makes a file with the number of one of its user's that was collected before the upgrade. A colleague whose
 cache still has the old file from then can read its bytes under the new name. This is what is left of

@@ -1,6 +1,7 @@
 # One user's subordinate uids started clients without end
 
 Bug: host7
+Found by: a review of the fixes for shared hosts, locks and revocation
 
 **How it showed.** Each uid that touched a shared host's mount got a client, with threads, connections and a cache on disk. A user who
 runs containers has 65,536 uids, and could use up the daemon's descriptors and the host's memory.

@@ -1,6 +1,7 @@
 # Two users of a host lost updates to a mapping that a lock guarded
 
 Bug: hostb3
+Found by: a tester of the fixes for shared hosts
 
 **How it showed.** Alice and Bob took turns under `flock` at adding one to a counter in a shared mapping. They counted 1, 1, 2, 2.
 

@@ -1,6 +1,7 @@
 # Two users' mappings of one file are not the same memory (open)
 
 Bug: host5
+Found by: the author of the fix for hostb4
 
 **How it showed.** Alice stores to a shared mapping on a shared host, and Bob's mapping still shows the old byte. Unless he hands over by a
 lock on the mount or she calls `msync`, he works from that, and a store of that same old value is not saved. This is what is left of

@@ -1,6 +1,7 @@
 # Two users of a host overwrote each other's stores to one page
 
 Bug: hostb4
+Found by: a tester of the fixes for shared hosts
 
 **How it showed.** Alice and Bob mapped one file of the share, and each stored to a byte of their own in the same page. Only one store was kept.
 A store also undid the other user's `write` or truncation in that page.
