@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import BIN, eventually
 from harness.stale import await_rest
 from outsider_rig import python
 
@@ -39,6 +39,21 @@ with open(f"{{temp}}/data", "w") as file: file.write("result")
     client.link("--heal"), eventually((other.mount / "done").exists)
     assert os.listdir(data.parent) == [name] and data.read_text() == "result"
     job.tell(), job.finish()
+
+
+def test_a_scratch_file_is_there_between_a_flag_and_the_output_before_its_removal(lab):
+    client, other, log = lab.client("client"), lab.client("other"), lab.scratch / "log"
+    client.run(": >old; ls -l")
+    program = lab.scratch / "program.py"
+    program.write_text(f"""{LOOP}loop(100), os.write(2, temp.encode() + b"\\n"), input(), os.stat("old")
+open(f"{{temp}}/data", "w").close(), os.mkdir("flag"), os.write(1, b"removing"), os.unlink(f"{{temp}}/data"), input()""")
+    job = client.start_plain(f"exec {BIN}/ahead run -- /usr/bin/python3 {program} 2>&1 >{log}", stdin=subprocess.PIPE,
+                             env={"TMPDIR": str(lab.scratch)})
+    data = Path(job.read_line().strip()) / "data"
+    client.link("--cut-down"), job.tell(), time.sleep(0.5), await_rest(job)
+    assert "flag" not in os.listdir(other.mount) or data.exists() or log.read_text()
+    client.link("--heal"), job.tell(), job.finish()
+    assert log.read_text() == "removing"
 
 
 @pytest.mark.parametrize("chaos", ["0", "30"])

@@ -333,10 +333,11 @@ bool LocalView::track_fleeting_file(LocalChange& change, const File& subject) {
   }
   if (subject.sink->fleeting_since <= journal.last_boundary()) return false;
   if (verb != Verb::remove) return true;
-  subject.sink->fleeting_since = 0;
+  const Position made_at = std::exchange(subject.sink->fleeting_since, 0);
   if (--journal.fleeting_files_left == 0 && job().processes.boundary_waits)
     job().wakeups.supervisor = true;
-  return change.is_fleeting = true;
+  // Whoever has seen a change from its lifetime, but not yet this effect, knows that it is there.
+  return change.is_fleeting = actor().antecedents.effect < made_at;
 }
 
 // Whether outsiders who have seen a later change to the share cannot find this change of a private
