@@ -152,6 +152,17 @@ Reply obey(StateCache& state, const AdvanceWallChange& order) {
   return {};
 }
 
+Reply obey(StateCache& state, const SettleAgain& order) {
+  const WallChange present = wall_change_in(state);
+  if (present.number != order.number || present.stage != Stage::over) return {};
+  const InodeRow* const row = state.find(order.folder);
+  if (!row || row->is_ghost || row->newest_below == VolumeId::root) return {.error = EINVAL};
+  state.change(wall_change_key()) =
+      WallChange{std::max(present.number, order.ghosts_number) + 1, Stage::settling, order.folder};
+  state.keep();
+  return {};
+}
+
 Reply obey(StateCache& state, const UpdateGhost& order) {
   const Ino ino = order.folder.inode.ino;
   if (volume_of(ino) == state.find(share_key())->volume) return {.error = EINVAL};

@@ -57,6 +57,15 @@ Result<std::string> serve(Resident& volume, const cluster::ManageVolume& manage)
   if (reply->error) return Error{reply->error, std::strerror(reply->error)};
   return encode(cluster::Nothing{});
 }
+Result<std::string> serve(Resident& volume, const cluster::AskGhost& ask) {
+  return encoded(volume.with_server([&](Server& server, Store& store) -> Result<UpdateGhost> {
+    const auto state = store.snapshot();
+    if (server.office() == Epoch::none || !state->get(inode_key(root_of(volume.volume()))))
+      return Error{EAGAIN, "it does not serve that volume"};
+    const InodeRow ghost = state->get(inode_key(ask.folder)).value_or(InodeRow{});
+    return UpdateGhost{ghost.wall_change, {ghost.inode, ghost.named_at}, ghost.loosened};
+  }));
+}
 Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
   return encoded(
       volume.with_server([&](Server& server, Store&) { return server.entries_after(get.after); }));
@@ -122,11 +131,13 @@ Status Host::run(std::stop_token stop) {
     }
   });
   std::jthread walls(std::bind_front(&Host::keep_walls, this));
+  std::jthread ghosts(std::bind_front(&Host::keep_ghosts_true, this));
   const Status kept = keep_residents(stop);
 
   inquiry.request_stop();
   errands.request_stop();
   walls.request_stop();
+  ghosts.request_stop();
   Residents all = residents();
   all[""] = base;
   for (const auto& [name, resident] : all) resident->stop();
@@ -333,6 +344,16 @@ void Host::keep_walls(std::stop_token stop) {
       keeper.catch_up_with_revocations(*resident);
       is_busy |= keeper.turn(*resident);
     }
+  }
+}
+
+// It has a thread of its own, since it waits for groups that are down.
+void Host::keep_ghosts_true(std::stop_token stop) {
+  pthread_setname_np(pthread_self(), "ghosts");
+  WallKeeper keeper(premises_);
+  while (rest(stop, 1s)) {
+    keeper.compare_ghosts(*base_, stop);
+    for (const auto& [name, resident] : residents()) keeper.compare_ghosts(*resident, stop);
   }
 }
 

@@ -46,6 +46,7 @@ class Host final : private Directory {
   void remove_obsolete(const VolumeTable& table);
   void mend_true_table();
   void keep_walls(std::stop_token stop);
+  void keep_ghosts_true(std::stop_token stop);
   void keep_asking_for_table(std::stop_token stop);
   void ask_for_missed_revocations();
   void adopt(const VolumeTable& table);

@@ -1,5 +1,7 @@
 #include "server/volumes/wall_keeper.h"
 
+#include <set>
+
 namespace ahead::server::volumes {
 namespace {
 
@@ -9,6 +11,12 @@ using Stage = WallChange::Stage;
 // For the volumes below to answer, and then for the client to send its mutation again, which on the
 // slowest of links takes two round trips.
 constexpr auto kLoosenWithin = 5s, kMakeWithin = 25s;
+constexpr auto kAnswerWithin = 1100ms;
+
+auto what_a_ghost_shows(const Inode& folder, Version named_at) {
+  return std::tuple(folder.ino, folder.parent, folder.mode, folder.uid, folder.gid,
+                    folder.access_version, named_at);
+}
 
 }  // namespace
 
@@ -45,6 +53,53 @@ bool WallKeeper::turn(const Resident& volume) {
   return true;
 }
 
+void WallKeeper::compare_ghosts(const Resident& volume, std::stop_token stop) {
+  const auto table = premises_.directory.table();
+  std::set<GroupId> silent;
+  for (const VolumeEntry& below : table->volumes) {
+    if (!below.is_attached || silent.contains(below.group)) continue;
+    for (const Ino folder : below.above) {
+      if (volume_of(folder) != volume.volume() || stop.stop_requested()) continue;
+      const auto asked = Clock::now();
+      const auto servers =
+          control_addresses(table->servers_of(below.id), name_of(below.id, below.generation));
+      if (compare_ghost(volume, folder, servers)) continue;
+      if (Clock::now() - asked >= kAnswerWithin) silent.insert(below.group);
+      break;
+    }
+  }
+}
+
+bool WallKeeper::compare_ghost(const Resident& volume, Ino folder,
+                               const std::vector<std::string>& below) {
+  WallChange change;
+  std::optional<InodeRow> row;
+  std::ignore = volume.with_server([&](Server& server, Store& store) {
+    if (server.office() == Epoch::none) return Status();
+    const auto state = store.snapshot();
+    change = state->get(wall_change_key()).value_or(WallChange{});
+    if (state->get(share_key()).value_or(ShareRow{}).cluster_version() >= kGhostChecksVersion)
+      row = state->get(inode_key(folder));
+    return Status();
+  });
+  if (!row || row->newest_below == VolumeId::root || change.stage != Stage::over) return true;
+  if (!caller_) caller_.emplace(premises_.tls);
+  UpdateGhost ghost;
+  if (!caller_->ask_until(below, cluster::AskGhost{folder}, kAnswerWithin,
+                          [&](const UpdateGhost& answer) { return ghost = answer, true; }))
+    return false;
+  // One whose number is too high would ignore the next change.
+  if (!ghost.loosened && ghost.number <= change.number &&
+      what_a_ghost_shows(ghost.folder.inode, ghost.folder.named_at) ==
+          what_a_ghost_shows(row->inode, row->named_at))
+    return true;
+  // This does nothing if the difference came of a change that has begun meanwhile.
+  std::ignore = volume.with_server([&](Server& server, Store&) {
+    return server.manage(ManageVolumes{SettleAgain{change.number, folder, ghost.number}});
+  });
+  return true;
+}
+
 void WallKeeper::catch_up_with_revocations(const Resident& volume) {
   const auto table = premises_.directory.table();
   size_t& found = revocations_found_[volume.volume()];
@@ -69,7 +124,7 @@ bool WallKeeper::tell_volumes_below(const InodeRow& folder, const UpdateGhost& u
       continue;
     const auto servers =
         control_addresses(table->servers_of(below.id), name_of(below.id, below.generation));
-    have_all &= caller_->ask_until(servers, cluster::ManageVolume{{update}}, 1100ms,
+    have_all &= caller_->ask_until(servers, cluster::ManageVolume{{update}}, kAnswerWithin,
                                    [](cluster::Nothing) { return true; });
   }
   return have_all;

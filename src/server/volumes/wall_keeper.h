@@ -16,9 +16,15 @@ class WallKeeper {
   // Returns whether the volume has a change under way.
   bool turn(const Resident& volume);
 
+  // A volume that goes back in time, or is restored, can lose its side of a WallChange. So this
+  // asks for each ghost of the volume's folders, and has one that differs brought up to date.
+  void compare_ghosts(const Resident& volume, std::stop_token stop);
+
   void catch_up_with_revocations(const Resident& volume);
 
  private:
+  // Returns whether the volume below has answered, or did not have to.
+  bool compare_ghost(const Resident& volume, Ino folder, const std::vector<std::string>& below);
   // Returns whether every volume below the folder has taken it.
   bool tell_volumes_below(const InodeRow& folder, const UpdateGhost& update);
 

@@ -16,6 +16,7 @@ namespace ahead::inline wire {
 
 inline constexpr FormatVersion kVolumesVersion = 7;
 inline constexpr FormatVersion kServerNumbersVersion = 8;
+inline constexpr FormatVersion kGhostChecksVersion = 8;
 
 // Counts from 1, and is never used twice. The first group holds the root volume.
 using GroupId = uint32_t;
@@ -214,10 +215,20 @@ struct UpdateGhost {
   AHEAD_FIELDS(number, folder, loosened)
 };
 
+// From version 8. Begins a WallChange at step 4, for a folder whose ghosts have gone astray. Does
+// nothing unless the volume's last one has that number, and is over.
+struct SettleAgain {
+  uint64_t number = 0;
+  Ino folder{};
+  uint64_t ghosts_number = 0;  // the new one is higher
+
+  AHEAD_FIELDS(number, folder, ghosts_number)
+};
+
 // Only with a server's credentials, or else EACCES. Each is safe to repeat.
 struct ManageVolumes {
   std::variant<ReadVolumeTable, WriteVolumeTable, PinFolders, AnchorVolume, AdvanceWallChange,
-               UpdateGhost>
+               UpdateGhost, SettleAgain>
       order;
 
   AHEAD_FIELDS(order)

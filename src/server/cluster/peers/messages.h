@@ -246,9 +246,18 @@ struct GetEntries {
   AHEAD_FIELDS(after)
 };
 
+// From version 8. Only its sequencer answers, with its ghost of a folder above it, or with a blank
+// if it has none. EAGAIN while the volume has no root.
+struct AskGhost {
+  using Answer = UpdateGhost;  // the last that it has taken
+  Ino folder{};
+
+  AHEAD_FIELDS(folder)
+};
+
 using PeerRequest = std::variant<AskReport, PutBlob, GetBlob, GetChunk, LendSnapshot, ReadSnapshot,
                                  ReturnSnapshot, AddServer, RemoveServer, AskHead, ExchangeTables,
-                                 AskVolumes, FreezeVolume, GetEntries, ManageVolume>;
+                                 AskVolumes, FreezeVolume, GetEntries, ManageVolume, AskGhost>;
 
 struct PeerCall {
   FormatVersion version = kNewestVersion;  // the caller's
