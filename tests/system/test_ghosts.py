@@ -1,5 +1,6 @@
 """A volume's copies of the folders above it must agree with those, after a disaster too."""
 import shutil
+import subprocess
 
 import pytest
 from cluster_rig import await_spare, data
@@ -37,3 +38,46 @@ def test_a_volume_goes_by_the_true_mode_of_the_folder_above_after_a_new_founding
     ahead(f"fsck {lab.folder}")
     bob = lab.client("bob", user="1002:1002", settings=HASTY)
     assert bob.plain("stat -c %a teams; sleep 3; cat teams/chip/f").output == "755\na\n"
+
+
+def restore_projects_above_two_volumes(lab, is_lost, mode):
+    """The volume projects holds the folder live, which holds the volume chip, which holds the volume rtl."""
+    root = lab.client("root", user="0:0")
+    lab.volume("create", "projects", group=2)
+    root.plain(f"mkdir -m {mode} projects/live")
+    lab.volume("create", "projects/live/chip", group=1)
+    lab.volume("create", "projects/live/chip/rtl", group=1)
+    root.plain("echo secret | tee projects/live/chip/{,rtl/}f")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    root.daemon("stop")
+    if is_lost:
+        lab.server(2, "wipe")
+        (data(lab, 2) / "found").touch()
+        lab.server(2, "start")
+        ahead(f"restore {lab.folder} file --volume projects", lab.scratch)
+    root.daemon("start")
+    return root
+
+
+CASES = pytest.mark.parametrize("is_lost, volume", [(False, "chip/rtl"), (True, "chip"), (True, "chip/rtl")], ids=["not-lost", "child", "grandchild"])
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@CASES
+def test_closing_a_restored_folder_shuts_people_out_of_every_volume_below(lab, is_lost, volume):
+    root = restore_projects_above_two_volumes(lab, is_lost, 755)
+    eve = lab.client("eve", user="1005:1005", settings=HASTY)
+    shell = eve.start_plain("echo in; read; cat later; echo mine >planted", cwd=f"projects/live/{volume}", stdin=subprocess.PIPE)
+    shell.read_line()
+    root.plain(f"chmod 700 projects/live; echo later >projects/live/{volume}/later")
+    shell.tell()
+    assert shell.finish(None).output == ""
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@CASES
+@pytest.mark.parametrize("mode, change", [(700, "755 projects/live"), (755, "775 projects/live/chip")], ids=["opened", "changed"])
+def test_an_open_restored_folder_lets_people_into_every_volume_below(lab, is_lost, volume, mode, change):
+    restore_projects_above_two_volumes(lab, is_lost, mode).plain(f"chmod {change}")
+    bob = lab.client("bob", user="1002:1002", settings=HASTY)
+    assert bob.plain(f"cat projects/live/{volume}/f").output == "secret\n"

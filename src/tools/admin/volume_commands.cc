@@ -179,28 +179,60 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
   const auto site = look_at_site(**link, *names);
   AHEAD_TRY(site);
   const bool is_lost = !(*own)->welcome().root.is_folder();
-  if (!is_lost && site->occupant == root_of(volume.id)) return false;
+  const bool has_name = site->occupant == root_of(volume.id);
+  if (!is_lost && has_name && site->above == volume.above) return false;
   if (is_lost && !root) {
     return Error{
         EEXIST, "/" + volume.path + " is " + kVolumeIsLost + "; to give its files up, add --empty"};
   }
   if (!is_lost && (*own)->welcome().version < kLineageVersion)
     return Error{EPROTONOSUPPORT, "upgrade every server first"};
-  AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) {
-    table.volumes[static_cast<size_t>(volume.id)].above = site->above;
-    return Status();
-  }));
+  const auto note_above = [&](const std::vector<Ino>& above) {
+    return change_volume_table(arguments, **link, [&](VolumeTable& table) {
+      table.volumes[static_cast<size_t>(volume.id)].above = above;
+      return Status();
+    });
+  };
+  // The root is there twice until the ghosts are in place, so that another try sees work to do.
+  std::vector<Ino> unfinished = site->above;
+  unfinished.push_back(Ino::root);
+  AHEAD_TRY(note_above(unfinished));
   const auto inheritance = pin(arguments, *site, *names, volume.id);
   AHEAD_TRY(inheritance);
   if (!is_lost) root = (*own)->welcome().root;
   root->ino = root_of(volume.id);
   root->parent = site->above.front();
   AHEAD_TRY(anchor(arguments, **link, {*inheritance, *root, !is_lost}));
+  AHEAD_TRY(note_above(site->above));
   AHEAD_TRY(attach(**link, *site, names->back(), root->ino, ParentTime::kept));
   std::cout << "/" << volume.path
-            << (is_lost ? " was lost, and has a new root.\n"
-                        : " had lost its name, and has it again.\n");
+            << (is_lost    ? " was lost, and has a new root.\n"
+                : has_name ? " lay below lost folders, and now goes by the new ones.\n"
+                           : " had lost its name, and has it again.\n");
   return true;
+}
+
+// The volumes further down have kept their names, but have ghosts of the folders that were lost.
+Result<bool> mend_volumes_below(const Arguments& arguments, const VolumeEntry& top) {
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto table = read_volume_table(arguments, **link);
+  AHEAD_TRY(table);
+  bool has_mended = false;
+  for (const VolumeEntry& below : table->volumes) {
+    const auto its_top = std::ranges::find(below.above, root_of(top.id));
+    if (!below.is_attached || its_top == below.above.end() ||
+        std::ranges::equal(std::span(its_top + 1, below.above.end()), table->find(top.id)->above))
+      continue;
+    const auto mended = mend(arguments, below, std::nullopt);
+    if (mended) {
+      has_mended |= *mended;
+    } else {
+      std::cerr << "/" << below.path << " has not been mended (" << mended.error().message
+                << "): `ahead volume create` tries again.\n";
+    }
+  }
+  return has_mended;
 }
 
 Status create(const Arguments& arguments, ParentTime parent_time) {
@@ -218,7 +250,9 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
     const auto mended =
         mend(arguments, *present, arguments.has("--empty") ? std::optional(*root) : std::nullopt);
     AHEAD_TRY(mended);
-    return *mended ? Status() : Error{EEXIST, "/" + path + " is a volume already"};
+    const auto mended_below = mend_volumes_below(arguments, *present);
+    AHEAD_TRY(mended_below);
+    return *mended || *mended_below ? Status() : Error{EEXIST, "/" + path + " is a volume already"};
   }
   const auto site = look_at_site(**link, *names);
   AHEAD_TRY(site);
@@ -392,6 +426,7 @@ Status mend_volume(const Arguments& arguments, const VolumeEntry& volume) {
   AHEAD_TRY(
       mend(arguments, volume,
            Inode{.mode = S_IFDIR | 0700, .links = 2, .atime = now, .mtime = now, .ctime = now}));
+  if (volume.id != VolumeId::root) AHEAD_TRY(mend_volumes_below(arguments, volume));
   return {};
 }
 
