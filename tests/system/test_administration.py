@@ -3,7 +3,7 @@ import re
 import socket
 
 import pytest
-from harness import BIN, ROOT, Job, local
+from harness import BIN, ROOT, Job, ahead, local
 
 
 def doctor(config, status=0, prefix=""):
@@ -86,3 +86,15 @@ def test_the_programs_work_as_the_package_lays_them_out(tmp_path):
     session = """PATH=$PWD/root/usr/bin:$PATH; ahead-lab up lab --servers 1 --owner $$; ahead-lab client lab c --rtt 0ms
                  echo packaged >lab/c/mnt/file; cat lab/c/mnt/file; ahead-lab down lab"""
     assert local(session, tmp_path).output == "packaged\n"
+
+
+@pytest.mark.parametrize("name", ["4000000000", "5000000000"])
+def test_a_user_whose_name_is_a_number_is_revoked(lab, name):
+    ahead(f"user add {lab.folder} {name} --ids 1001:1001 --out user", lab.scratch)
+    client = lab.client("ann", settings=["patience = '3s'"])
+    client.plain("echo secret >f")
+    client.daemon("stop")
+    local(f"cp user/credentials/* {client.folder}/credentials", lab.scratch)
+    client.daemon("start")
+    ahead(f"user revoke {lab.folder} {name}")
+    assert local(f"cat {client.mount}/f", status=None).output == ""

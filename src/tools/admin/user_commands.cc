@@ -146,7 +146,6 @@ std::optional<uint64_t> as_user_serial(const std::string& word) {
 
 Result<Revoke> order_to_revoke(const std::string& word, const std::string& authority,
                                client::DirectLink& servers) {
-  if (const auto serial = as_user_serial(word)) return Revoke{.serial = *serial};
   const auto here = read_generation(authority, word);
   AHEAD_TRY(here);
   const auto revoked = Revocations::ask(servers);
@@ -167,28 +166,40 @@ Status revoke(const Arguments& arguments) {
                              "; if another copy of it did, add --unlisted"};
   }
   const auto servers = reach_as_administrator(arguments);
-  const auto order = servers ? order_to_revoke(word, authority, **servers) : servers.error();
-  if (!order) return Error{EIO, "nothing was revoked: " + order.error().message};
-  if (const auto reply = (*servers)->ask(*order); !reply) {
-    return Error{EIO, "it may not be revoked; try again: " + reply.error().message};
+  if (!servers) return Error{EIO, "nothing was revoked: " + servers.error().message};
+  // A name can be a number too. If the register does not say which it is, both are revoked.
+  const auto serial = as_user_serial(word);
+  const size_t named = std::ranges::count(*listed, word, &Issued::name);
+  std::vector<Revoke> orders;
+  if (!serial || named > 0 || listed->empty()) {
+    const auto order = order_to_revoke(word, authority, **servers);
+    if (!order) return Error{EIO, "nothing was revoked: " + order.error().message};
+    orders.push_back(*order);
+  }
+  if (serial && (named < listed->size() || listed->empty())) orders.push_back({.serial = *serial});
+  for (const Revoke& order : orders) {
+    if (const auto reply = (*servers)->ask(order); !reply)
+      return Error{EIO, "it may not be revoked; try again: " + reply.error().message};
   }
 
   // Only now, so that no certificate is ever of a later generation than the servers know.
-  if (!order->name.empty()) AHEAD_TRY(raise_generation(authority, word, order->generation));
+  if (!orders[0].name.empty()) AHEAD_TRY(raise_generation(authority, word, orders[0].generation));
   for (Issued& one : *listed) {
     one.revoked = true;
     AHEAD_TRY(write_to_register(authority, one));
   }
-  if (const Status told = revoke_in_other_volumes(arguments, **servers, {*order}); !told) {
+  if (const Status told = revoke_in_other_volumes(arguments, **servers, orders); !told) {
     return Error{EIO, "it is not yet revoked everywhere: " + told.error().message};
   }
   // A client that is cut off has not heard, and goes on using its read leases until their term
   // ends.
   std::this_thread::sleep_for(std::chrono::nanoseconds(kLeaseTermNanoseconds));
-  if (order->name.empty()) {
-    std::cout << "Revoked certificate " << word << ".\n";
-  } else {
-    std::cout << "Revoked every certificate of " << word << "'s, wherever it was issued.\n";
+  for (const Revoke& order : orders) {
+    if (order.name.empty()) {
+      std::cout << "Revoked certificate " << word << ".\n";
+    } else {
+      std::cout << "Revoked every certificate of " << word << "'s, wherever it was issued.\n";
+    }
   }
   return {};
 }
