@@ -3,7 +3,7 @@ import hashlib
 import shutil
 
 import pytest
-from harness import Lab, ahead, local
+from harness import BIN, Job, Lab, ahead, eventually, local
 
 
 @pytest.mark.parametrize("history", ["its parent is new", "it replaced a full folder"])
@@ -117,3 +117,20 @@ def test_a_backup_with_a_short_listing_does_not_verify_and_the_rest_is_restored(
     with Lab() as new:
         assert "lacks names of 1 folder" in ahead(f"restore {new.folder} short", lab.scratch, status=1).errors
         assert new.client("client").plain("cat folder/*").output == "b\n"
+
+
+def test_a_backup_holds_a_volume_that_is_made_before_its_snapshots(lab):
+    """The delay stands for the reading of a long chain, which comes between the list of volumes and the snapshots."""
+    client = lab.client("ann")
+    client.plain("mkdir old; echo kept >old/f")
+    ahead(f"backup {lab.folder} full", lab.scratch)
+    partial = lab.scratch / "next.partial"
+    backup = Job(f"strace -f -o /dev/null -P {partial} -e trace=write -e inject=write:delay_exit=5s:when=1 "
+                 f"{BIN}/ahead backup {lab.folder} next --since full", lab.scratch)
+    eventually(partial.exists)
+    lab.volume("create", "new")
+    client.plain("mv old/f new/")
+    backup.finish()
+    with Lab() as new:
+        ahead(f"restore {new.folder} next", lab.scratch)
+        assert new.client("ann").plain("find . -name f").output != ""

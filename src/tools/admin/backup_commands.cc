@@ -237,7 +237,20 @@ Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
   return {};
 }
 
-Status backup(const Arguments& arguments) {
+// Files that have been moved into a new volume would be in none of the snapshots.
+Result<bool> has_new_volume(const Arguments& arguments, const std::vector<VolumeEntry>& known) {
+  if (arguments.has("--volume")) return false;
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  const auto now = all_volumes(arguments, **link);
+  AHEAD_TRY(now);
+  return std::ranges::any_of(*now, [&](const VolumeEntry& volume) {
+    return std::ranges::count(known, volume.id, &VolumeEntry::id) == 0;
+  });
+}
+
+// False, with nothing written, if it must begin again.
+Result<bool> try_to_back_up(const Arguments& arguments) {
   const std::string path = arguments.text("FILE");
   BackupPiece head{.counts_left_out = true};
   const auto volumes = survey_share(arguments, head);
@@ -259,13 +272,26 @@ Status backup(const Arguments& arguments) {
   std::list<BackupSource> sources;
   for (const VolumeEntry& volume : *volumes)
     AHEAD_TRY(sources.emplace_back(arguments, volume).choose());
+  const auto is_incomplete = has_new_volume(arguments, *volumes);
+  AHEAD_TRY(is_incomplete);
+  if (*is_incomplete) return false;
   head.moment = std::ranges::min_element(sources, {}, &BackupSource::moment)->moment();
   AHEAD_TRY(writer->add(head));
   for (; !sources.empty(); sources.pop_front()) AHEAD_TRY(sources.front().add_to(*maker));
   maker.reset();
   AHEAD_TRY(add_last_piece(arguments, *writer));
   AHEAD_TRY(check_what_was_written(*writer));
-  return put_in_place(*writer, path, head.moment, *old);
+  AHEAD_TRY(put_in_place(*writer, path, head.moment, *old));
+  return true;
+}
+
+Status backup(const Arguments& arguments) {
+  for (;;) {
+    const auto is_done = try_to_back_up(arguments);
+    AHEAD_TRY(is_done);
+    if (*is_done) return {};
+    std::cerr << "A volume has just been made, so the backup begins again." << std::endl;
+  }
 }
 
 // The backup has what was revoked before it was made. The folder may know of later revocations.
