@@ -142,3 +142,13 @@ def test_a_single_server_becomes_a_cluster_whose_servers_have_numbers_that_it_ha
             assert all(admits((spare_host(lab, number), 7440), site / "server-2/credentials") for number in (1, 2, 3, 4))
             ahead(f"cluster remove {site} 2")
             eventually(lambda: not any(admits((spare_host(lab, number), 7440), site / "server-2/credentials") for number in (1, 3, 4)))
+
+
+@pytest.mark.lab(servers=6, groups=2)
+@pytest.mark.parametrize("at_once", [False, True], ids=["in-turn", "at-once"])
+def test_servers_that_are_added_to_two_groups_at_once_get_two_numbers(lab, at_once):
+    """Or no server of the one group can be revoked from then on."""
+    commands = [f"{BIN}/ahead cluster add {lab.folder} {spare_host(lab, group)} --group {group}" for group in (1, 2)]
+    local(f"{commands[0]} {'&' if at_once else ';'} {commands[1]} || :; wait")
+    for server in 1, 4:
+        ahead(f"cluster remove {lab.folder} {server}")

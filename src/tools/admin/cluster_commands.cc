@@ -242,6 +242,25 @@ Result<Survey> find_group(const Arguments& arguments, const Roster& roster, Grou
   return Error{ENOENT, concat("there is no group ", group, ": see `ahead group list`")};
 }
 
+// Another group may be getting a server at this moment. A number that is not used stays reserved.
+Result<ServerId> reserve_number(const Arguments& arguments, client::DirectLink& root,
+                                const Roster& roster, GroupId group) {
+  auto id = roster.first_unused();
+  if (!id || roster.table().version == 0 || root.welcome().version < kServerNumbersVersion)
+    return id;
+  AHEAD_TRY(change_volume_table(arguments, root, [&](VolumeTable& table) {
+    roster.write_into(table);
+    for (const GroupEntry& entry : table.groups) {
+      for (const ServerId taken : entry.numbers) *id = std::max(*id, taken + 1);
+    }
+    for (GroupEntry& entry : table.groups) {
+      if (entry.id == group) entry.numbers.push_back(*id);
+    }
+    return Status();
+  }));
+  return id;
+}
+
 Status add(const Arguments& arguments) {
   const std::string folder = arguments.text("DIR");
   const auto address = peer_address_for(arguments.text("HOST"));
@@ -256,7 +275,10 @@ Status add(const Arguments& arguments) {
   AHEAD_TRY(roster);
   auto survey = find_group(arguments, *roster, *group);
   AHEAD_TRY(survey);
-  const auto least_id = roster->first_unused();
+  const bool is_member =
+      std::ranges::count(survey->membership().members, *address, &Member::address) > 0;
+  const auto least_id =
+      is_member ? roster->first_unused() : reserve_number(arguments, **link, *roster, *group);
   AHEAD_TRY(least_id);
   const auto membership = survey->add(*address, *least_id);
   AHEAD_TRY(membership);
