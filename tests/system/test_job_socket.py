@@ -72,3 +72,13 @@ def test_a_users_subordinate_uids_cannot_start_clients_without_end(host):
                              shell=True, capture_output=True, text=True)
     assert len(os.listdir(host.folder / "state/users")) == 1 + 64, answers.stderr
     Login(host, ALICE).plain("ls"), Login(host, 65534).plain("ls")
+
+
+@pytest.mark.lab(leases=True, seconds=900)
+def test_a_long_job_shares_its_number_as_a_reader_with_no_later_one(lab):
+    """A job's changes are ordered behind every read under a lease but its own, which it knows by a number of 16 bits."""
+    client = lab.client("client")
+    script = f"{PYTHON} {ROOT}/tests/system/programs/random_job.py {client.folder}/state {local_protocol_version()} readers"
+    first, second, again = map(int, client.plain(script, timeout=800).output.split())
+    assert second == first + 1
+    assert again == second

@@ -202,8 +202,14 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   job->guards = engine_.held_locks().guards_of(job->status.pid);
   // A read under a lease would not tell it that one of those locks has been lost.
   if (may_map && job->guards.empty() && leases.uses_fd() >= 0 &&
-      job->socket->send_descriptor(leases.uses_fd()))
-    job->lease_reader = leases.new_reader();
+      job->socket->send_descriptor(leases.uses_fd())) {
+    // A job that had another's number would take that one's reads for its own, and ignore them.
+    static_assert(kMaxJobsOfUser < UINT16_MAX / 2);
+    LeaseReader reader = leases.new_reader();
+    while (std::ranges::find(jobs_, reader, &Job::lease_reader) != jobs_.end())
+      reader = leases.new_reader();
+    job->lease_reader = reader;
+  }
   leases.note_activity();
   job->hello = std::move(hello);
   Link& link = engine_.link();

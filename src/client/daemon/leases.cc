@@ -96,7 +96,7 @@ bool Leases::use(std::span<const Guess> guesses) {
   });
 }
 
-// The numbers come round again, but not within the life of any but the longest jobs.
+// The numbers come round again, so the caller must pass over those of jobs that still run.
 LeaseReader Leases::new_reader() {
   constexpr auto kFirst = static_cast<uint16_t>(LeaseReader::mount) + 1;
   return LeaseReader{last_reader_ = last_reader_ == UINT16_MAX ? kFirst : last_reader_ + 1};

@@ -1,7 +1,8 @@
-"""Speaks to a client daemon's socket as no job would: random_job.py FOLDER VERSION (SEED INODES... | FLOOD)"""
+"""Speaks to a client daemon's socket as no job would: random_job.py FOLDER VERSION (SEED INODES... | FLOOD | readers)"""
 import contextlib
 import os
 import random
+import re
 import socket
 import struct
 import sys
@@ -10,6 +11,7 @@ import time
 HELLO, BATCH, WANT, MORE_INOS, ASK_LINK, REPORT, ASK_STATUS, WARM, ASK_LOCK, ASK_SERVERS, OPEN_FILES = range(11)
 CREATE, LINK, REMOVE, RENAME, SET_ATTRIBUTES, RESIZE, WRITE, ZERO, SET_XATTRS, LOCK = range(10)
 FIRST_VERB, FETCH_TREE, LIST_QUOTAS, WORD = 8, 3, 16, 2**64
+LEASE_READER = -2  # its place in a welcome that has no added fields
 address, version = f"/proc/self/fd/{os.open(sys.argv[1], os.O_PATH)}/socket", int(sys.argv[2])
 
 
@@ -31,15 +33,19 @@ def connect():
     return daemon
 
 
-def greet(daemon, command=b"x"):
-    """Returns the job's stream."""
+def welcome(daemon, command=b"x"):
+    """Returns it as if it held nothing but numbers, which is so at both its ends."""
     daemon.sendall(frame(encode(HELLO, version, b"", command)))
     while not (length := struct.unpack("<I", daemon.recv(4, socket.MSG_WAITALL))[0]):
         continue
     kind, *body = daemon.recv(length, socket.MSG_WAITALL)
     assert kind == 0, "not welcomed"
-    end = next(at for at, byte in enumerate(body) if byte < 128)
-    return sum((byte & 127) << 7 * at for at, byte in enumerate(body[:end + 1]))
+    return [sum((byte & 127) << 7 * at for at, byte in enumerate(one)) for one in re.findall(rb"[\x80-\xff]*[\0-\x7f]", bytes(body))]
+
+
+def greet(daemon, command=b"x"):
+    """Returns the job's stream."""
+    return welcome(daemon, command)[0]
 
 
 class Inventor:
@@ -145,7 +151,19 @@ def flood(how):
     print("sent", flush=True), sys.stdin.read()
 
 
-if sys.argv[3].isdigit():
+def outlive_readers():
+    """Prints the lease readers of a job that stays, of the next, and of the first that is given a low number again."""
+    def next_reader():
+        with connect() as daemon:
+            return welcome(daemon)[LEASE_READER]
+    with connect() as staying:
+        first, second = welcome(staying)[LEASE_READER], next_reader()
+        print(first, second, next(reader for reader in iter(next_reader, None) if first <= reader <= second))
+
+
+if sys.argv[3] == "readers":
+    outlive_readers()
+elif sys.argv[3].isdigit():
     talk_at_random(int(sys.argv[3]), [*map(int, sys.argv[4:])])
 else:
     flood(sys.argv[3])
