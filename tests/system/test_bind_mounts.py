@@ -62,6 +62,11 @@ def test_a_job_changes_nothing_through_a_mount_that_has_been_made_read_only(lab,
     assert output.count("Read-only") == 9 and output.endswith("old\n")
 
 
+def test_a_process_with_no_descriptor_left_sees_a_new_mount(lab):
+    assert compare_across(lab, "mkdir build; touch build/hidden", "ls build", "mount -t tmpfs build build",
+                          "ulimit -n 3; [ -e build/hidden ] || echo gone") == "hidden\ngone\n"
+
+
 def test_a_job_can_write_through_a_mount_that_has_been_made_writable(lab):
     assert compare_across(lab, "mkdir -p $L/alias; mount --bind -o ro . $L/alias", "cd $L/alias; touch file",
                           "mount -o remount,bind,rw $L/alias", "echo new >file; cat file").endswith("new\n")

@@ -1,4 +1,5 @@
 """Jobs, and their daemon, at the limits on processes, signals, descriptors and memory."""
+import itertools
 import os
 import re
 import subprocess
@@ -325,3 +326,85 @@ while True:
     job = Stale(lab, f"exec {program}", "--max-undo", "32MiB").job
     tables = sum(int(size) for pid in processes(job) for size in re.findall(r"VmPTE:\s+(\d+)", proc_file(pid, "status"))) << 10
     assert tables < (32 + 32 + 2 * 32) << 20  # its own, a child's, and twice the cap
+
+
+WITH_FEW_DESCRIPTORS = """
+import errno, fcntl, mmap, os, resource, select, socket, sys
+def program(*words):
+    os.execv(words[0], words)
+def spawned(*words):
+    return os.waitpid(os.posix_spawn(words[0], words, os.environ), 0)[1]
+CALLS = '''
+os.open("file", os.O_RDONLY)
+os.open("new", os.O_RDWR | os.O_CREAT)
+os.open("sticky/file", os.O_RDWR | os.O_CREAT)
+os.open(".", os.O_RDWR | os.O_TMPFILE)
+os.stat("sticky/link").st_size
+sorted(os.listdir("sticky"))
+os.mkdir("new"), os.rename("new", "newer"), os.rmdir("newer")
+os.link("file", "new"), os.symlink("new", "newer"), os.readlink("newer"), os.chmod("newer", 0o600)
+os.truncate("file", 2), os.stat("file").st_size
+os.mkfifo("new"), os.open("new", os.O_RDWR)
+os.write(file, b"more"), os.fsync(file), os.pread(file, 9, 0)
+os.setxattr("file", "user.a", b"b"), os.listxattr(file)
+fcntl.flock(file, fcntl.LOCK_EX), fcntl.lockf(file, fcntl.LOCK_EX)
+os.sendfile(writer, file, 0, 4), os.read(reader, 9)
+os.copy_file_range(file, file, 2, 0, 9), os.pread(file, 99, 0)
+mmap.mmap(file, 0)[:]
+mmap.mmap(file, 0, mmap.MAP_PRIVATE)[:]
+mmap.mmap(-1, 4096)[:2]
+os.pipe()
+os.openpty()
+os.eventfd(0)
+os.pidfd_open(os.getpid())
+[end.detach() for end in socket.socketpair()]
+select.epoll().register(reader)
+(one := socket.socket(socket.AF_UNIX)).bind("new"), one.listen()
+os.open(f"/proc/self/fd/{file}", os.O_RDONLY)
+os.read(os.open("/proc/self/status", os.O_RDONLY), 5)
+os.readlink(f"/proc/self/fd/{file}")[-5:], os.getcwd()[-1], os.statvfs(".").f_bsize > 0
+''' if sys.argv[3] == "files" else '''
+program("/bin/echo", "started")
+program("./script")
+spawned("/bin/echo", "spawned")
+program(os.environ["PLAIN"], "plain")
+'''
+for place in ".", os.environ["TMPDIR"], os.environ["LOCAL"]:
+    for number, call in enumerate(CALLS.strip().splitlines()):
+        if os.fork():
+            os.wait()
+            continue
+        os.utime("."), os.makedirs(f"{place}/{number}/sticky"), os.chdir(f"{place}/{number}"), os.chmod("sticky", 0o1777)
+        for name in "file", "sticky/file", "script":
+            os.write(made := os.open(name, os.O_WRONLY | os.O_CREAT), b"#!/bin/echo\\n"), os.close(made)
+        os.symlink("file", "sticky/link"), os.lchown("sticky/link", 4242, -1), os.chown("sticky/file", 4242, -1)
+        file, (reader, writer), taken = os.open("file", os.O_RDWR), os.pipe(), []
+        resource.setrlimit(resource.RLIMIT_NOFILE, (int(sys.argv[1]),) * 2)
+        try:
+            while True:
+                taken.append(os.dup(2))
+        except OSError:
+            for fd in taken[:int(sys.argv[2])]:
+                os.close(fd)
+        try:
+            os.write(1, f"{call} ".encode()), os.write(1, f"{eval(call)}\\n".encode())
+        except OSError as error:
+            os.write(1, f"{errno.errorcode[error.errno]}\\n".encode())
+        os._exit(0)
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="another user's files need root")
+@pytest.mark.parametrize("limit, free, calls", [
+    pytest.param(*case, marks=[pytest.mark.known_bug("limits3")] * (case == (1100, 0, "programs")))
+    for case in itertools.product([64, 1100], [0, 1, 2], ["files", "programs"])])
+def test_calls_need_no_more_free_descriptors_than_on_linux(lab, limit, free, calls):
+    """The limits lie below and above the numbers that the runtime hides."""
+    client, program = lab.client("client", "2ms"), python(lab, WITH_FEW_DESCRIPTORS)
+    local("cp /bin/echo plain; chmod u+s plain", lab.scratch)
+
+    def outcome(name, run):
+        local(f"mkdir -p {name}/tmp {name}/local", lab.scratch)
+        env = {"TMPDIR": f"{lab.scratch}/{name}/tmp", "LOCAL": f"{lab.scratch}/{name}/local", "PLAIN": f"{lab.scratch}/plain"}
+        return run(f"mkdir {name}; cd {name}; {program} {limit} {free} {calls} 2>&1", env=env).output.splitlines()
+    assert outcome("job", client.run) == outcome("mount", client.plain)

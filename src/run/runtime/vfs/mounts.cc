@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/local.h"
 
 namespace ahead::run {
@@ -50,7 +51,7 @@ class MountTable {
 
   long read() {
     for (size_t capacity = 256 * kKiB;; capacity *= 4) {
-      const OwnedFd file(sys(SYS_open, "/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+      const OwnedFd file(open_own("/proc/self/mountinfo", O_RDONLY));
       AHEAD_PASS(file.get());
       release();
       const long memory =

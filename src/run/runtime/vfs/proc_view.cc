@@ -412,10 +412,10 @@ long generate_proc_text(int fd, uint64_t offset) {
   Text text;
   AHEAD_PASS(generate(file.proc, text));
   AHEAD_PASS(await_verdict());
-  const OwnedFd holder(sys(SYS_memfd_create, "proc", MFD_CLOEXEC));
+  const OwnedFd holder(open_own([] { return sys(SYS_memfd_create, "proc", MFD_CLOEXEC); }));
   AHEAD_PASS(holder.get());
   AHEAD_PASS(sys(SYS_write, holder.get(), text.view().data(), text.view().size()));
-  AHEAD_PASS(sys(SYS_dup3, holder.get(), fd, file.cloexec ? O_CLOEXEC : 0));
+  AHEAD_PASS(replace_descriptor(fd, holder.get(), file.cloexec));
   file.proc.is_generated = true;
   return 0;
 }

@@ -53,8 +53,10 @@ long reach_on_mount(const Target& target, Path& path) {
   AHEAD_PASS(reach_on_mount(link, path));
   const size_t name_at = path.length - link.name.size();
   path.bytes[name_at - 1] = '\0';
-  const OwnedFd folder(
+  OwnedFd folder(
       call_outside(syscall_args(SYS_openat, AT_FDCWD, path.c_str(), O_PATH | O_CLOEXEC)));
+  // Other threads must not run while the spare numbers are free.
+  if (folder.get() == -EMFILE) folder.reset(open_own(path.c_str(), O_PATH));
   AHEAD_PASS(folder.get());
   return ask_without_following(static_cast<int>(folder.get()), path.bytes + name_at);
 }

@@ -1,0 +1,21 @@
+# More calls needed a free descriptor
+
+Bug: limits2, limits3
+Found by: a review of the fix for e7, and a comparison of 32 calls with the plain mount
+
+**How it showed.** A process at its limit on open files still saw the files below a new mount inside the share. It got
+`EMFILE` from a `read` of `/proc/self/status`, and from a `stat` through another user's link in a sticky folder (limits2).
+
+**Cause.** The runtime opens a descriptor of its own for each, and these three did not go through `open_own()`. When it
+could not read the table of mounts, it went on with the old one.
+
+**Fix.** They borrow a hidden number, as the others do.
+
+**Still open (limits3).** `execve` gives `EMFILE` if every number is in use up to a hard limit of over 1,024. The loader
+needs the program as one of the process's ordinary descriptors, which a hidden number cannot be, and those that close at
+`execve` must stay until it cannot fail. Under a lower limit, or a higher hard one, the runtime raises the soft limit.
+
+**Cost.** None.
+
+**Test.** `test_a_process_with_no_descriptor_left_sees_a_new_mount`,
+`test_calls_need_no_more_free_descriptors_than_on_linux`.
