@@ -36,11 +36,11 @@ BUGS = {
         ("leak", "output", "order")),
     "pipe-dependency-dropped": Bug([
         ("run/state/pipe.cc", "return !pending || pending->stamp.observe(observer);", "return true;"),
-        ("run/state/pipe.cc", "  unread_ -= piece.size;\n",  # or the bug is a plain crash
-         "  unread_ -= std::min<uint64_t>(unread_, piece.size);\n  if (cursor_.piece == &piece) cursor_.offset = 0;\n")],
+        ("run/state/pipe.cc", "AHEAD_CHECK(piece.size <= unread_);", "if (piece.size > unread_) return;")],  # or it is a plain crash
         ("leak", "order")),
     "exit-status-dependency-dropped": Bug([
-        ("run/runtime/syscalls/wait.cc", "if (!child->life.observe(actor())) return need_checkpoint();", "")],
+        ("run/runtime/syscalls/wait.cc", "if (!child->life.observe(actor())) return need_checkpoint();", ""),
+        ("run/state/family.cc", "AHEAD_CHECK(child.state == State::reaped);", "if (child.state != State::reaped) return;")],
         ("leak", "order")),
     "local-file-dependency-dropped": Bug([
         ("run/runtime/vfs/local_content.cc", 'two ways") : observe(node);', 'two ways") : 0;')],
@@ -68,16 +68,15 @@ BUGS = {
         ("order",), "--only depose_unawares --gap 1"),
     "follower-answers-while-behind": Bug([
         ("server/cluster/cluster_log.cc", "readers_.enlist(std::move(done));", "done(true);")],
-        ("order",), "--crowded --only partition_deaf"),
+        ("order", "stale"), "--crowded --only partition_deaf"),
     "sequencer-reads-before-it-has-applied": Bug([
         ("server/cluster/cluster_log.cc", "readers_.await(context_.peers.head(), std::move(done));", "done(true);"),
         ("server/frontend/server.cc", "    std::vector<std::string> changes;\n",  # on a slow disk
          "    std::vector<std::string> changes;\n    std::this_thread::sleep_for(std::chrono::milliseconds(50));\n")],
         ("order", "stale"), "--only"),
     "semaphore-posted-under-a-guess": Bug([
-        ("run/runtime/mm/access.cc", "    granted = Access::own;\n", "    granted = Access::write;\n"),  # the job's own memory
-        ("run/runtime/mm/access.cc", "  AHEAD_PASS(wait_until_committed(kReason, last));\n", ""),  # really shared memory
-        ("run/runtime/mm/access.cc", "if (!is_committed() || memory.stores.at() != last ||", "if (memory.stores.at() != last ||")],
+        # Granting the store outright would be harmless: the runtime takes that back after the fault, until all is committed.
+        ("run/state/regions.cc", "AHEAD_CHECK(sys(SYS_pwrite64, fd, old_bytes, length, offset) == length);", "AHEAD_CHECK(fd >= 0);")],
         ("differs",), "differential --gap 99 --only board pool nap"),
     "stores-to-a-mapping-kept-back": Bug([
         ("run/runtime/mm/mappings.cc", "!only_looks(call)) write_stores();", "!only_looks(call)) {}")],
@@ -87,7 +86,7 @@ BUGS = {
          "start + done;\n      write.data = {bytes.data() + done % (8 * kMaxRecordData),")],
         ("lost", "differs"), "--servers 1 --cases 0 --workloads 6 --only"),
     "read-lease-not-kept": Bug([
-        ("server/sequencer/read_leases.cc", "  if (recalled.empty()) return nullptr;\n", "  return nullptr;\n")],
+        ("server/sequencer/read_leases.cc", "  if (recalled.empty()) return {", "  return {")],
         ("stale",), "--servers 1 --cases 0 --only"),
     "restart-takes-other-limits": Bug([
         ("run/runtime/checkpoint/kernel_state.cc", "  add_bytes(kept);\n", "")],

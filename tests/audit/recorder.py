@@ -104,7 +104,10 @@ class Recorder:
         outside.mkdir()
         (outside / plan.SLATE).write_text(plan.FIRST_VALUE)
         jobs = plan.plan_case(random, clients)
-        spans = self._furnish(number, random)
+        try:
+            spans = self._furnish(number, random)
+        except AssertionError as error:  # a finding, but the next case may say which promise was broken
+            return self.record.add("troubles", f"case {number} could not be set up: {error}"), time.sleep(1)
         if random.random() < 0.3:
             time.sleep(SETTLED)
         together = threading.Barrier(len(jobs))

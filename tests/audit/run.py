@@ -20,20 +20,23 @@ def audit(site, seconds, cases=3, workloads=0, gap=2.0, only=None, seed=0):
     """Works in that many cases and large-file workloads at once. Each kind of target gets `gap` seconds between its faults."""
     calm, over, quiet = (threading.Event() for _ in range(3))
 
-    def begin(call, *arguments):
+    def begin(call, *arguments, is_vital=True):
         def guarded():
             try:
                 call(*arguments)
             except Exception:
                 site.record.add("troubles", traceback.format_exc())
-                calm.set()
+                if is_vital:
+                    calm.set()
         thread = threading.Thread(target=guarded, daemon=True)
         thread.start()
         return thread
 
     try:
         recorder = Recorder(site, site.record, seed)
-        load = [begin(recorder.work, over) for _ in range(cases)] + [begin(task, over) for task in site.side_loads()]
+        load = [begin(recorder.work, over) for _ in range(cases)]
+        # A probe that fails is a finding, but the cases go on, since they can say which promise was broken.
+        load += [begin(task, over, is_vital=False) for task in site.side_loads()]
         if workloads:
             holder = LargeFileWorkloads(site, recorder)
             load += [begin(holder.ring, over)] + [begin(holder.work, over) for _ in range(workloads)]

@@ -21,8 +21,11 @@ class SnapshotProbe:
         self.folder.mkdir()
         self._write_round()
         # The first gives the root a new name, which is a true change that a bystander may have guessed about.
-        self._snapshot("create", self.name)
-        self._snapshot("delete", self.name)
+        try:
+            self._snapshot("create", self.name)
+            self._snapshot("delete", self.name)
+        except subprocess.CalledProcessError as error:
+            self._expect(False, error)
 
     def _snapshot(self, verb, name):
         subprocess.run([BIN / "ahead", "snapshot", verb, self.site.cluster, self.volume or "/", name, "--patience", "10m"],

@@ -1,4 +1,5 @@
 """A busy mount beside the servers may answer from its cache. It must still show a change the moment that is saved."""
+import errno
 import itertools
 import os
 import subprocess
@@ -13,12 +14,17 @@ FOLDERS, AHEAD = 300, 20  # enough that each is left alone for over a second, an
 
 
 def _look(folder, by_opening):
-    if by_opening:
-        named = "name" in os.listdir(folder)
-        with open(folder / "file", "rb") as file:
-            return os.fstat(file.fileno()).st_mode & 1, len(file.read()), named
-    status = os.stat(folder / "file")
-    return status.st_mode & 1, status.st_size, os.path.exists(folder / "name")
+    try:
+        if by_opening:
+            named = "name" in os.listdir(folder)
+            with open(folder / "file", "rb") as file:
+                return os.fstat(file.fileno()).st_mode & 1, len(file.read()), named
+        status = os.stat(folder / "file")
+        return status.st_mode & 1, status.st_size, os.path.exists(folder / "name")
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, errno.ESTALE):
+            raise
+        return error.strerror  # the answer of a server that has yet to hear of the folder
 
 
 def _change(folder, state, turn):
@@ -52,7 +58,8 @@ class StalenessProbe:
                 continue
             if turn == FOLDERS:  # the share's root is too busy to be leased, so the looks start below it
                 self.read = Path(f"/proc/self/fd/{os.open(self.read, os.O_PATH)}")
-            _look(self.read / str((number + AHEAD) % FOLDERS), (number + AHEAD) % 2)
+            if isinstance(seen := _look(self.read / str(later := (number + AHEAD) % FOLDERS), later % 2), str):
+                self.record.add("stale", f"folder {later} showed {seen} after it was saved, at {time.time()}")
             states[number] = _change(folder, states[number], lap + number)
             looks += 1
             if (seen := _look(self.read / str(number), number % 2)) != states[number]:
