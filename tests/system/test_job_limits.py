@@ -266,9 +266,12 @@ print(len(far.recv(60000, socket.MSG_WAITALL)))
         assert run(program, timeout=50).output == "60000\n"
 
 
-def test_locking_temporary_files_one_at_a_time_does_not_use_up_the_supervisors_descriptors(lab):
+@pytest.mark.parametrize("guess, slow", [("None", "1s"), ('os.stat(".")', "200ms")])
+def test_locking_temporary_files_one_at_a_time_does_not_use_up_the_supervisors_descriptors(lab, guess, slow):
     """With the hard limit of 1,024 open files that the documents ask for, a program creates, locks and removes temporary files, one
-    at a time, over a slow link. The supervisor keeps a descriptor for each until its close is released."""
+    at a time, over a slow link. The supervisor keeps a descriptor for each until its close is released.
+
+    Each guess between those effects takes a round trip if the link is slower than the servers' longest hold."""
     client = lab.client("client")
     program = python(lab, """
 import fcntl, os
@@ -276,9 +279,9 @@ os.utime(".")
 for n in range(3000):
     path = f"{os.environ['TMPDIR']}/{n}"
     file = os.open(path, os.O_RDWR | os.O_CREAT)
-    os.stat("."), fcntl.flock(file, fcntl.LOCK_EX), fcntl.lockf(file, fcntl.LOCK_EX), os.unlink(path), os.close(file)
-""")
-    for launcher, rtt in ("", "0ms"), (RUN, "1s"):
+    %s, fcntl.flock(file, fcntl.LOCK_EX), fcntl.lockf(file, fcntl.LOCK_EX), os.unlink(path), os.close(file)
+""" % guess)
+    for launcher, rtt in ("", "0ms"), (RUN, slow):
         client.link("--rtt", rtt)
         client.plain(f"ulimit -n 1024; {launcher} {program}", env={"TMPDIR": str(lab.scratch)})
 
