@@ -3,7 +3,7 @@ import itertools
 import re
 
 import pytest
-from harness import BIN, Lab, ahead, local
+from harness import BIN, Job, Lab, ahead, eventually, local
 from operator_rig import ACROSS_VOLUMES, ends_within
 
 
@@ -118,3 +118,22 @@ def test_a_users_snapshot_folder_gets_a_free_name_where_snapshots_have_taken_its
         ahead(f"snapshot create {new.folder} / empty")
         ahead(f"restore {new.folder} file", lab.scratch)
         assert new.client("ann").plain("cat .snapshot.old-2 .snapshot.old").output == "a\nb\n"
+
+
+@pytest.mark.parametrize("brings_one_forward", [False, True], ids=["resumed-at-once", "urgent-volume-first"])
+def test_an_interrupted_restore_ends_though_a_volume_was_asked_for_meanwhile(lab, brings_one_forward):
+    """The volume would pin the share's root, whose mode the restore's last batch then could not change."""
+    lab.volume("create", "chip")
+    lab.client("ann", user="0:0").plain("echo a >chip/a; head -c 200M /dev/urandom >big")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab() as new:
+        root = new.client("root", user="0:0")
+        restore = Job(f"exec {BIN}/ahead restore {new.folder} file", lab.scratch)
+        eventually((root.mount / ".ahead-restore").exists)
+        restore.kill()
+        assert restore.finish(None).status != 0
+        if brings_one_forward:
+            assert "half restored" in ahead(f"restore {new.folder} file --volume chip", lab.scratch, status=1).errors
+            assert "half restored" in ahead(f"volume create {new.folder} other", status=1).errors
+        ahead(f"restore {new.folder} file", lab.scratch)
+        assert new.client("bob", user="1002:1002").plain("cat chip/a; ls -A").output == "a\nbig\nchip\n"

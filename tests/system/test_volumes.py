@@ -166,3 +166,11 @@ def test_a_group_that_is_down_stops_only_its_own_volumes(lab):
         writer.check(bob)
     groups = json.loads(ahead(f"group list {lab.folder} --json").output)
     assert [group["volumes"] for group in groups] == [["/", "/one"], ["/two", "/three", "/four"]]
+
+
+@pytest.mark.parametrize("path", [".snapshot/monday/d/new", ".snapshot/monday/d", ".snapshot/new"])
+def test_a_volume_among_the_snapshots_is_refused_and_stops_no_server(lab, path):
+    lab.client("ann").plain("mkdir d")
+    ahead(f"snapshot create {lab.folder} / monday")
+    assert "among the snapshots" in ahead(f"volume create {lab.folder} {path}", status=1).errors
+    assert "is volume 1," in ahead(f"volume create {lab.folder} d/new").output

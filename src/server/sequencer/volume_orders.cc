@@ -80,6 +80,7 @@ Reply obey(StateCache& state, const WriteVolumeTable& order) {
 Reply obey(StateCache& state, const PinFolders& order) {
   const ShareRow share = *state.find(share_key());
   if (share.cluster_version() < kVolumesVersion) return {.error = EPROTONOSUPPORT};
+  if (in_snapshot(order.folder)) return {.error = EROFS};
   Inheritance inheritance{static_cast<uint64_t>(share.cluster), share.secret, share.key_generation};
   for (Ino at = order.folder;; at = inheritance.above.back().inode.parent) {
     const InodeRow* const row = state.find(at);

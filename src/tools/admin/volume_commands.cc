@@ -7,7 +7,9 @@
 #include <thread>
 
 #include "base/log.h"
+#include "fs/snapshot.h"
 #include "tools/admin/commands.h"
+#include "tools/admin/restore.h"
 #include "tools/admin/volumes.h"
 #include "wire/trust/identity.h"
 
@@ -80,6 +82,8 @@ Result<Site> look_at_site(DirectLink& link, const std::vector<std::string>& name
   if (!walked && (walked.error().code != ESTALE || found.size() != names.size() ||
                   !is_volume_root(found.back().ino)))
     return walked.error();
+  if (std::ranges::any_of(found, in_snapshot, &Name::ino))
+    return Error{EROFS, "/" + joined(names) + " is among the snapshots, which cannot be changed"};
   Site site{{Ino::root}};
   for (size_t i = 0; i + 1 < names.size(); i++) {
     if (i >= found.size() || found[i].type != DT_DIR) {
@@ -93,6 +97,20 @@ Result<Site> look_at_site(DirectLink& link, const std::vector<std::string>& name
   if (site.occupant == Ino::none || is_volume_root(site.occupant)) return site;
   if (inodes[site.occupant].is_folder() && inodes[site.occupant].size == 0) return site;
   return Error{EEXIST, "/" + joined(names) + " exists, and is not an empty folder"};
+}
+
+// A restore ends by giving folders their owners and modes, which it could not once they are pinned.
+Status check_whole(const Arguments& arguments, const Site& site) {
+  for (const Ino folder : site.above) {
+    if (!is_volume_root(folder)) continue;
+    const auto link = reach_as_administrator(arguments, volume_of(folder));
+    AHEAD_TRY(link);
+    const auto is_half_restored = has_unfinished_restore(**link);
+    AHEAD_TRY(is_half_restored);
+    if (*is_half_restored)
+      return Error{EBUSY, "a volume above it is half restored: finish that restore first"};
+  }
+  return {};
 }
 
 // From here on those folders change only together with the copies that the new volume gets.
@@ -187,6 +205,7 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
   }
   if (!is_lost && (*own)->welcome().version < kLineageVersion)
     return Error{EPROTONOSUPPORT, "upgrade every server first"};
+  AHEAD_TRY(check_whole(arguments, *site));
   const auto note_above = [&](const std::vector<Ino>& above) {
     return change_volume_table(arguments, **link, [&](VolumeTable& table) {
       table.volumes[static_cast<size_t>(volume.id)].above = above;
@@ -256,6 +275,7 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
   }
   const auto site = look_at_site(**link, *names);
   AHEAD_TRY(site);
+  AHEAD_TRY(check_whole(arguments, *site));
 
   VolumeEntry made;
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
