@@ -108,3 +108,30 @@ def test_root_exports_folders_that_do_not_get_the_mode_that_they_are_made_with(l
     """As on a removable disk or an SMB share, for which the umask stands in."""
     lab.client("client").plain(f"mkdir -p a/b/c; echo x >a/b/c/f; umask 277; {BIN}/ahead export a {lab.scratch}/out")
     assert (lab.scratch / "out/b/c/f").read_text() == "x\n"
+
+
+@pytest.mark.parametrize("command", ["import", "export"])
+@pytest.mark.parametrize("name", ["d", "d/f"])
+def test_the_destinations_extended_attributes_are_not_lost_unasked(lab, command, name):
+    source, copy = lab.scratch / "tree", lab.client("ann").mount / "tree"
+    if command == "export":
+        source, copy = copy, source
+    local(f"mkdir -p {source}/d; echo a >{source}/d/f")
+    ahead(f"{command} {source} {copy}")
+    os.setxattr(copy / name, "user.signed-off", b"bob"), os.setxattr(source / name, "user.note", b"first")
+    ahead(f"{command} {source} {copy}")
+    os.setxattr(source / name, "user.note", b"second")
+    assert "--overwrite would" in ahead(f"{command} {source} {copy}", status=1).errors
+    assert os.getxattr(copy / name, "user.note") == b"first"
+    ahead(f"{command} {source} {copy} --overwrite")
+    assert [os.getxattr(copy / name, key) for key in ("user.note", "user.signed-off")] == [b"second", b"bob"]
+
+
+def test_an_import_does_not_verify_one_file_as_the_copy_of_two(lab):
+    client = lab.client("ann")
+    local("mkdir tree; echo a >tree/f; ln tree/f tree/g", lab.scratch)
+    ahead(f"import tree {client.mount}/tree", lab.scratch)
+    local("cp -p g h; mv h g", lab.scratch / "tree")
+    ahead(f"import tree {client.mount}/tree --verify-only", lab.scratch, status=1)
+    ahead(f"import tree {client.mount}/tree --overwrite", lab.scratch)
+    assert client.plain("echo b >tree/g; cat tree/f").output == "a\n"

@@ -316,10 +316,6 @@ Status LocalTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
   const Result<Fd> opened = open(entry, O_PATH);
   AHEAD_TRY(opened);
   const std::string route = route_to(*opened);
-  const Result<Xattrs> old = read_xattrs(entry, route);
-  AHEAD_TRY(old);
-  for (const Xattr& xattr : *old)
-    AHEAD_TRY(checked(removexattr(route.c_str(), xattr.name.c_str()), entry.path));
   for (const auto& [name, value] : xattrs) {
     AHEAD_TRY(
         checked(setxattr(route.c_str(), name.c_str(), value.data(), value.size(), 0), entry.path));

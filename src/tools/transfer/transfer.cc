@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/log.h"
 #include "base/units.h"
@@ -19,6 +20,20 @@ std::vector<T> take_group(std::deque<T>& queue) {
   std::vector<T> group(queue.begin(), end);
   queue.erase(queue.begin(), end);
   return group;
+}
+
+// What only `old` has is kept. Also says whether one of its values has been replaced.
+std::pair<Xattrs, bool> lay_over(const Xattrs& wanted, Xattrs old) {
+  bool replaces = false;
+  for (const Xattr& one : wanted) {
+    const auto found = std::ranges::find(old, one.name, &Xattr::name);
+    if (found == old.end()) {
+      old.push_back(one);
+    } else {
+      replaces |= std::exchange(found->value, one.value) != one.value;
+    }
+  }
+  return {std::move(old), replaces};
 }
 
 // Leaves errors to the pass that follows.
@@ -104,8 +119,10 @@ class Pass {
     const auto linked = first_links_.find({source.device, source.inode.ino});
     const TreeEntry* first_link = linked == first_links_.end() ? nullptr : &linked->second;
     if (present) {
-      const Result<bool> fits =
-          first_link ? present->inode.ino == first_link->inode.ino : is_start_of(*present, source);
+      const bool is_anothers = linked_copies_.contains({present->device, present->inode.ino});
+      const Result<bool> fits = first_link    ? present->inode.ino == first_link->inode.ino
+                                : is_anothers ? false
+                                              : is_start_of(*present, source);
       AHEAD_TRY(fits);
       if (!*fits) AHEAD_TRY(make_way(folder, *std::exchange(present, nullptr)));
     } else if (options_.verify_only) {
@@ -122,6 +139,8 @@ class Pass {
     if (source.inode.links > 1 && !source.inode.is_folder()) {
       first_links_[{source.device, source.inode.ino}] = *copy;
     }
+    if (copy->inode.links > 1 && !copy->inode.is_folder())
+      linked_copies_.emplace(copy->device, copy->inode.ino);
     if (bytes_in(copy->inode) < bytes_in(source.inode)) {
       from_.expect(source, copy->inode.size);
       unfilled_.push_back(pair);
@@ -221,7 +240,8 @@ class Pass {
     const Result<Xattrs> xattrs = xattrs_of(from_, pair.source), old = xattrs_of(to_, pair.copy);
     AHEAD_TRY(xattrs);
     AHEAD_TRY(old);
-    const bool same_xattrs = encode(*xattrs) == encode(*old);
+    const auto [merged, replaces_a_value] = lay_over(*xattrs, *old);
+    const bool same_xattrs = encode(merged) == encode(*old);
     const bool same = same_xattrs && has.mode == wanted.mode && has.uid == wanted.uid &&
                       has.gid == wanted.gid && has.mtime == wanted.mtime;
     if (options_.verify_only) {
@@ -234,7 +254,11 @@ class Pass {
                                ": it exists, and the source's owner or mode would let "
                                "more people in; --overwrite would change them"};
     }
-    if (!same_xattrs) AHEAD_TRY(to_.set_xattrs(pair.copy, *xattrs));
+    if (!options_.overwrite && replaces_a_value && !is_unfinished(has)) {
+      return Error{
+          EEXIST, pair.copy.path + ": an extended attribute differs; --overwrite would replace it"};
+    }
+    if (!same_xattrs) AHEAD_TRY(to_.set_xattrs(pair.copy, merged));
     return to_.set_attributes(pair.copy, wanted);
   }
 
@@ -248,6 +272,7 @@ class Pass {
   std::vector<Pair> unfinished_folders_;
   std::vector<Pair> unfilled_;
   std::map<std::pair<dev_t, Ino>, TreeEntry> first_links_;
+  std::set<std::pair<dev_t, Ino>> linked_copies_;  // each stands for one source only
 };
 
 }  // namespace

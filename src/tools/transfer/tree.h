@@ -67,6 +67,7 @@ class Tree {
   virtual Status remove(const TreeEntry& folder, const TreeEntry& file) = 0;
   virtual Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) = 0;
   virtual Status resize(const TreeEntry& file, uint64_t size) = 0;
+  // `xattrs` has every name that xattrs_of() gave.
   virtual Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) = 0;
   // Owner, mode and times.
   virtual Status set_attributes(const TreeEntry& entry, const Inode& like) = 0;
