@@ -13,10 +13,14 @@ heard of it before another volume's server did, and that server set the time of 
 is from that server's clock, and a server that has never been told the time uses that for this client's messages alone. And a batch with
 a time in the future waits until the root volume has answered a question that was asked after it arrived, or has been silent for two seconds.
 
+The client itself could also lag. An object was restamped by the new clock before the next ping had told of it, and a job asked its daemon
+only now and then. So the root volume's verdicts now carry the time, and jobs read the offset in the daemon's shared memory. An edit by a
+machine that has not heard of the step is restamped if its volume's server has, which takes 0.1 s.
+
 Waiting for the root volume at the start would keep every group from starting while the first is down. Keeping the
 offset on disk is wrong when a reboot has changed the clock, which is when it matters.
 
-**Cost.** An added field in `Hello`. A server reads each batch for a volume other than the root once more. A client whose clock is ahead
+**Cost.** Added fields in `Hello` and `Judgement`. A server reads each batch for a volume other than the root once more. A client whose clock is ahead
 of the share's gets ten batches a second there.
 
 **Test.** `test_a_server_that_starts_while_the_root_volume_is_down_hides_no_edit` and `test_a_step_of_the_root_volumes_clock_hides_no_edit`

@@ -178,7 +178,6 @@ def test_a_server_that_starts_while_the_root_volume_is_down_hides_no_edit(lab):
 
 
 @TWO_SINGLE_SERVERS
-@pytest.mark.known_bug("serverb4", race=True)
 def test_a_step_of_the_root_volumes_clock_hides_no_edit(lab):
     """The client hears of the step before the source's server does. A pause stands in for the 0.1 s that this can take."""
     lab.volume("create", "src", group=2), skew_clock(lab, 1, 0)

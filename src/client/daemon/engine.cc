@@ -1,5 +1,8 @@
 #include "client/daemon/engine.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <system_error>
 
@@ -45,6 +48,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                          read_leases_.receive(volume, news);
                        },
                    .on_trouble = on_news_,
+                   .on_timing = [this] { read_leases_.note_clock_offset(clock_offset_for_jobs()); },
                    .discover_servers = config.discover_servers,
 
                    .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
@@ -147,6 +151,15 @@ Status Engine::on_welcome(const Welcome& welcome) {
   ignoring_expiry_.erase(volume);
   if (welcome.version < kExpiryVersion) ignoring_expiry_.insert(volume);
   return {};
+}
+
+// A job's runtime reads the kernel's clock. The daemon's may be another, if a preloaded library has
+// shifted it, as libfaketime and `ahead-lab client --skew` do.
+Time Engine::clock_offset_for_jobs() const {
+  timespec kernel{};
+  ::syscall(SYS_clock_gettime, CLOCK_REALTIME, &kernel);
+  const Time shift = wall_time().count() - (kernel.tv_sec * kSecond + kernel.tv_nsec);
+  return link_.timing().clock_offset() + (std::abs(shift) > kSecond / 2 ? shift : 0);
 }
 
 void Engine::take_groups_from(VolumeId volume) {

@@ -54,6 +54,7 @@ class Engine {
   // The root volume's, which also keeps the time.
   Link& link() { return link_; }
   const Link& link() const { return link_; }
+  Time clock_offset_for_jobs() const;
   Cache& cache() { return cache_; }
   Leases& leases() { return read_leases_; }
   HeldLocks& held_locks() { return held_locks_; }

@@ -26,15 +26,6 @@ std::optional<ucred> peer_of(int socket) {
   return peer;
 }
 
-// A job's runtime reads the kernel's clock. The daemon's may be another, if a preloaded library has
-// shifted it, as libfaketime and `ahead-lab client --skew` do.
-Time clock_offset_for_jobs(const Link& link) {
-  timespec kernel{};
-  ::syscall(SYS_clock_gettime, CLOCK_REALTIME, &kernel);
-  const Time shift = wall_time().count() - (kernel.tv_sec * kSecond + kernel.tv_nsec);
-  return link.timing().clock_offset() + (std::abs(shift) > kSecond / 2 ? shift : 0);
-}
-
 }  // namespace
 
 std::vector<Ancestor> lineage_of(pid_t thread) {
@@ -222,7 +213,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     send(*job, JobWelcome{.stream = *job->stream,
                           .user = engine_.user(),
                           .segments_folder = engine_.cache().folder_for_jobs(),
-                          .clock_offset = clock_offset_for_jobs(link),
+                          .clock_offset = engine_.clock_offset_for_jobs(),
                           .round_trip = link.timing().round_trip(),
                           .space = space_,
                           .private_folders = private_folders_,
@@ -351,7 +342,7 @@ void JobServer::handle(const JobPtr& job, AskLink ask) {
                         .bytes_received = engine_.router().bytes_received() - job->received_before,
                         .trouble = engine_.router().trouble(),
                         .space = std::exchange(job->space, {}),
-                        .clock_offset = clock_offset_for_jobs(link),
+                        .clock_offset = engine_.clock_offset_for_jobs(),
                         .user = engine_.user(),
                         .groups_generation = engine_.groups_generation(),
                         .is_final = ask.is_final,

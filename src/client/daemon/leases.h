@@ -40,6 +40,7 @@ class Leases {
   void receive(VolumeId volume, const LeaseNews& news);
   // A program is about to use the share, or is using it.
   void note_groups(uint64_t generation) { table_.groups_generation = generation; }
+  void note_clock_offset(Time offset) { table_.clock_offset = offset; }
   void note_activity();
   // A program has had to ask the servers about the inode, or about a name in it.
   void note_miss(const Inode& inode, bool is_waiting);

@@ -198,7 +198,11 @@ void Link::receive(Line& line, const std::string& bytes) {
   if (reply) {
     take(*reply);
   } else {
-    take(std::get<Judgement>(*message));
+    auto& judgement = std::get<Judgement>(*message);
+    const bool has_stepped = judgement.time_of_day != 0 &&
+                             timing_.note_past_reading(wall_time().count(), judgement.time_of_day);
+    if (has_stepped && options_.on_timing) options_.on_timing();
+    take(judgement);
   }
 }
 
@@ -225,6 +229,7 @@ void Link::on_pong(Line& line, const Pong& pong) {
   const Time our_now = wall_time().count();  // first, so that it lies within the round trip
   const Time steady_now = nanoseconds(Clock::now());
   timing_.add_sample(steady_now - pong.sent, our_now, pong.now);
+  if (options_.on_timing) options_.on_timing();
   setback_.note(our_now + timing_.clock_offset() - steady_now, steady_now);
   if (greets) {
     line.said_hello = true;

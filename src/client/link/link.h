@@ -35,6 +35,7 @@ class Link {
     std::function<void(VolumeId, const LeaseNews&)>
         on_leases;                     // needed by those who send KeepLeases
     std::function<void()> on_trouble;  // trouble() has changed, or whether it holds up work
+    std::function<void()> on_timing;   // timing() has taken a sample
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
     HandlesFor handles_for;
     Session::DoubtsAbout doubts_about;

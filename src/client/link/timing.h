@@ -23,6 +23,13 @@ class Timing {
     clock_offset_ = std::abs(smallest) < kSmallSkew ? smallest : least + round_trip / 2;
   }
 
+  // It read that at some time before `our_now`. Returns whether that shows a step forward.
+  bool note_past_reading(Time our_now, Time server_now) {
+    if (server_now - our_now <= clock_offset_ + kSmallSkew) return false;
+    clock_offset_ = server_now - our_now;
+    return true;
+  }
+
   Time round_trip() const { return round_trip_; }
   Time clock_offset() const { return clock_offset_; }
   // How far this server's clock is ahead of the other's, or 0 if the difference may be mere error.

@@ -24,7 +24,7 @@
 #include "run/state/streams.h"
 #include "run/state/supervisor_files.h"
 #include "run/state/unlisted_names.h"
-#include "wire/local/lease_table.h"
+#include "wire/local/cache_layout.h"
 
 namespace ahead::run {
 
@@ -97,7 +97,6 @@ struct Settings {
   pid_t supervisor;
   Identity user;
   std::atomic<uint64_t> groups_generation, named_groups;  // see AssumedGroups
-  std::atomic<Time> clock_offset;                         // and this follows the daemon's estimate
   uint64_t max_undo;  // but this follows the client's other jobs
   Policies policies;
   bool patches_code;
@@ -263,6 +262,10 @@ struct Job {
 };
 
 inline Job& job() { return *reinterpret_cast<Job*>(kJobAddress); }
+inline const LeaseTable& lease_table() {
+  return *reinterpret_cast<const LeaseTable*>(kIndexAddress + kLeaseTableOffset);
+}
+inline Time share_time() { return read_clock(CLOCK_REALTIME) + lease_table().clock_offset; }
 inline bool has_policy(Policy policy) { return job().settings.policies.has(policy); }
 
 // Fails if nobody holds the job's lock. That somebody else does is possible, but too rare to hide a

@@ -43,7 +43,7 @@ void write_to_file(Region& lease, Process& owner, uint64_t offset,
   LeasedFile file(lease);
   if (bytes.empty() || offset >= file.inode.size) return;
   const Mutation write{.verb = Verb::write,
-                       .time = read_clock(CLOCK_REALTIME) + job().settings.clock_offset,
+                       .time = share_time(),
                        .ino = file.inode.ino,
                        .offset = offset,
                        .data = bytes.substr(0, file.inode.size - offset)};

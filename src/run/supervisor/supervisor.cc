@@ -230,7 +230,6 @@ void Supervisor::hear_daemon() {
     asked_for_inos_ = false;
   } else if (const auto* link = std::get_if<LinkReport>(&*message)) {
     job().round_trip = round_trip_ = link->round_trip;
-    job().settings.clock_offset = link->clock_offset;
     if (link->user != job().settings.user) job().settings.user.regroup(link->user);
     pipeline_.note_groups(link->groups_generation);
     told_of_trouble_ &= link->trouble == trouble_;

@@ -52,6 +52,9 @@ struct LeaseTable {
   std::atomic<uint64_t> withdrawals;  // rises after each
   // A job that has not yet heard of this generation of the user's groups must use no lease.
   std::atomic<uint64_t> groups_generation;
+  // Add it to the kernel's time of day for the share's. It is here so that jobs and the mount
+  // follow a step of the share's clock at the same moment.
+  std::atomic<Time> clock_offset;
   alignas(64) Entry entries[kLeaseSlots];
 };
 

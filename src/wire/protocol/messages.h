@@ -121,11 +121,15 @@ struct Judgement {
   // How many of this connection's EndStreams have taken effect for good. An older server does not
   // say.
   std::optional<uint64_t> endings;
+  // By the root volume's sequencer, or 0. After a step of that clock, a client must not go on by
+  // the old one once a change of its own has been given a time by the new.
+  Time time_of_day = 0;
   // Set by the client's Session: the sequencer may have judged this batch before.
   bool was_sent_again = false;
 
   AHEAD_FIELDS(verdict, facts, fenced, busy)
-  AHEAD_ADDED_FIELDS(deferred, attempt, unreachable, floor, point, foreign_points, endings)
+  AHEAD_ADDED_FIELDS(deferred, attempt, unreachable, floor, point, foreign_points, endings,
+                     time_of_day)
 };
 
 // A block of a file that the user may read.

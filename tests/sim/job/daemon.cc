@@ -4,6 +4,9 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <filesystem>
+
+#include "wire/local/cache_layout.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::sim {
@@ -37,6 +40,7 @@ Daemon::Daemon(Share& share, Files& files)
     : share_(share), files_(files), listener_(::socket(AF_UNIX, SOCK_STREAM, 0)) {
   instance_ = this;
   put_file(kIndexFile, std::string(kPage, '\0'));
+  std::filesystem::resize_file(host_path(kIndexFile), kIndexBytes);
   put_file(kSegmentFile, "");
   const Result<Fd> folder = open_file(host_path(kClientFolder), O_PATH);
   sockaddr_un address{.sun_family = AF_UNIX};

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
-#include "wire/local/cache_layout.h"
-
 namespace ahead::run {
 namespace {
 
@@ -57,10 +55,6 @@ bool only_reads(const SyscallArgs& call) {
   }
 }
 
-const LeaseTable& table() {
-  return *reinterpret_cast<const LeaseTable*>(kIndexAddress + kLeaseTableOffset);
-}
-
 // Most processes of a build never need it.
 LeaseUses* uses() {
   const uintptr_t address = kIndexAddress + job().settings.index_bytes;
@@ -96,7 +90,7 @@ bool may_use_leases() {
          !has_unconfirmed_effects() &&
          actor().antecedents.doubtful_name <= job().journal.confirmed &&
          lease_clock() >= job().leases_paused_until &&
-         table().groups_generation == job().settings.groups_generation;
+         lease_table().groups_generation == job().settings.groups_generation;
 }
 
 }  // namespace
@@ -110,7 +104,7 @@ LeasedReads::LeasedReads(const SyscallArgs& call) {
 
 bool read_under_lease(const Guess& guess) {
   LeaseUses* const stamps = may_use_leases() ? uses() : nullptr;
-  return stamps && LeaseView(table(), program().cache)
+  return stamps && LeaseView(lease_table(), program().cache)
                        .use(guess, lease_clock(), *stamps, job().settings.lease_reader);
 }
 
@@ -120,14 +114,14 @@ bool casts_doubt(const Guess& guess) {
   if (me.guessing && me.antecedents.doubtful_name >= me.guessing_since) return false;
   // A build always has changes on their way, and should not pay for looking.
   return has_unconfirmed_effects() ||
-         !LeaseView(table(), program().cache).covers(guess, lease_clock());
+         !LeaseView(lease_table(), program().cache).covers(guess, lease_clock());
 }
 
 uint64_t lease_generation() {
   if (!may_use_leases()) return 0;
   // The sum only rises: a rollback lowers the horizon by less than it adds.
-  return uint64_t{1} << 63 | ((lease_clock() >> kTickBits) + table().withdrawals + actor().horizon +
-                              job().journal.last_rollback);
+  return uint64_t{1} << 63 | ((lease_clock() >> kTickBits) + lease_table().withdrawals +
+                              actor().horizon + job().journal.last_rollback);
 }
 
 }  // namespace ahead::run

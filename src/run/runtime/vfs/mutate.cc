@@ -146,8 +146,6 @@ long await_long_write(Ino file) REQUIRES_JOB_LOCK {
 
 }  // namespace
 
-Time share_time() { return read_clock(CLOCK_REALTIME) + job().settings.clock_offset; }
-
 long mutate(Mutation& mutation, bool insist, std::optional<Version> access_version) {
   // Writes that are still on their way through the mount would undo a time that is set here.
   if (!insist && mutation.has(Mutation::kSetMtime) && job().overlay.is_mapped(mutation.ino))

@@ -6,8 +6,6 @@
 
 namespace ahead::run {
 
-Time share_time();
-
 // Fills in the time, and a creation's inode number. kUseMount if it relies on a fact that keeps
 // changing, unless it must `insist`. One that was worked out from its inode's `access_version`
 // starts over if that has moved on.

@@ -111,7 +111,6 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.supervisor = ::getpid();
   settings.user = client.welcome.user;
   settings.groups_generation = client.welcome.groups_generation;
-  settings.clock_offset = client.welcome.clock_offset;
   if (client.welcome.lease_reader) {
     const Time since_welcome = read_clock(CLOCK_BOOTTIME) - client.welcome.boot_time;
     if (since_welcome >= 0 && since_welcome < 5 * kSecond)
