@@ -64,9 +64,8 @@ def test_a_failover_does_not_roll_back_a_reader_of_a_removed_local_file(lab, fau
     assert (job.finish().output, job.stats["processes_rolled_back"]) == ("text\n", 0)
 
 
-@pytest.mark.known_bug("o12", race=True)
 def test_a_failover_does_not_roll_back_a_job_that_has_looked_at_a_removed_local_folder(lab):
-    """A look at a folder that cannot be repeated is not waited for, and counts as changed."""
+    """A look at it cannot be repeated, so it must be waited for."""
     office, folder = lab.client("office"), lab.scratch / "folder"
     folder.mkdir()
     job = paused_job(office, "read x <calm; [ -d /dev/fd/3 ]; echo /dev/fd/3/*", before=f"echo calm >calm; exec 3<{folder}; rmdir {folder}; sleep 0.2")

@@ -79,8 +79,10 @@ long wait_instead() {
 // A look that cannot be repeated would be rolled back whenever its batch needs a new date, as after
 // any failover. But a call whose own path leads through the share guesses again as it starts over,
 // so it waits only once.
-bool had_better_wait(const Look& look, const Target& target, Position undated) {
-  if (!(look.parts & Look::kUnrepeatable) || target.is_folder()) return false;
+bool had_better_wait(const Look& look, std::string_view path, const Target& target,
+                     Position undated) {
+  // Some folders, such as /tmp on a busy machine, have always just changed.
+  if (!(look.parts & Look::kUnrepeatable) || (target.is_folder() && !path.empty())) return false;
   return undated || (actor().anchor.at > job().journal.confirmed &&
                      !std::exchange(thread().has_waited_to_look, true));
 }
@@ -92,7 +94,7 @@ long log(Look look, std::string_view path, Target& target) {
     Process& me = actor();
     const Position output = me.last_untold();
     Position undated = me.last_undated(!is_by_descriptor);
-    if (had_better_wait(look, target, std::max(undated, output))) return wait_instead();
+    if (had_better_wait(look, path, target, std::max(undated, output))) return wait_instead();
     const long ordered = !output ? 0 : undated ? kMustWait : order_looks_after(output);
     if (ordered < 0 && ordered != kMustWait) return ordered;
     if (ordered == kMustWait) undated = std::max(undated, output);
