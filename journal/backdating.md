@@ -30,7 +30,7 @@ checkpoint. That would have been one or two more forks for each compile. A look 
 guess in its causal past, which has a checkpoint anyway. The log is a block for each process, filled without a lock.
 
 A colleague who polls without a pause makes every try late. If no look has followed the late steps, as with a `touch done`
-at the end, they need no date. Otherwise the third try rolls them back, and for some seconds the job checks its looks
+at the end, they need no date. Otherwise a process's third late try rolls them back, and for some seconds the job checks its looks
 behind barriers. That is the old mechanism, which held effects on local disk need in any case, since nobody knows who has
 read there. One check now covers all the looks that a process makes until its next effect.
 

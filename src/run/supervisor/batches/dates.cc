@@ -1,5 +1,7 @@
 #include "run/supervisor/batches/dates.h"
 
+#include <unordered_set>
+
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -124,9 +126,21 @@ bool Dates::may_go_without(Position first_late, Remedy& remedy) {
   return true;
 }
 
-bool Dates::is_hopeless(const Verdict& verdict, Time now) {
-  if (std::ranges::count(verdict.conflicts, Conflict::kLate, &Conflict::error) > 0)
-    return ++late_in_a_row_ >= kTriesWhileLate || now < paused_until_;
+// The steps that no further date is likely to get through.
+std::vector<JournalStep> Dates::find_hopeless(const Verdict& verdict,
+                                              const std::vector<JournalStep>& steps, Time now) {
+  std::unordered_set<const Process*> late;
+  std::vector<JournalStep> hopeless;
+  for (const Conflict& conflict : verdict.conflicts) {
+    if (conflict.error != Conflict::kLate) continue;
+    const JournalStep& step = steps[conflict.step];
+    if ((times_late_[step.process] += late.insert(step.process).second) >= kTriesWhileLate)
+      hopeless.push_back(step);
+  }
+  return late.empty() && has_been_too_early_for_long(verdict, now) ? steps : hopeless;
+}
+
+bool Dates::has_been_too_early_for_long(const Verdict& verdict, Time now) {
   const Date clock = verdict.clock.value_or(Date{});
   auto& [known, last, total] = too_early_;
   const bool is_same = last != 0 && clock.volume == known.volume && clock.epoch == known.epoch;
@@ -163,15 +177,13 @@ Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<Journ
   if (may_go_without(steps[verdict.conflicts.front().step].at, remedy)) return remedy;
 
   const Time now = read_clock();
-  if (is_hopeless(verdict, now)) {
+  if (const auto hopeless = find_hopeless(verdict, steps, now); !hopeless.empty()) {
     stop_dating(now, round_trip);
-    const auto blame = [&](const JournalStep& step) {
+    for (const JournalStep& step : hopeless) {
       if (!step.change || !step.change->is_undated) remedy.blame.wrong.push_back(step);
-    };
-    if (verdict.conflicts.front().error == Conflict::kTooEarly) std::ranges::for_each(steps, blame);
-    for (const Conflict& conflict : verdict.conflicts) blame(steps[conflict.step]);
-    remedy.blame.causes.push_back({name_of(steps[verdict.conflicts.front().step], steps),
-                                   "is being watched without a pause"});
+    }
+    remedy.blame.causes.push_back(
+        {name_of(hopeless.front(), steps), "is being watched without a pause"});
   }
 
   LookRepeater repeater;

@@ -64,16 +64,20 @@ class Dates {
   // `steps` are those of the oldest batch, as they were sent.
   Remedy find_remedy(const Verdict& verdict, const std::vector<JournalStep>& steps,
                      Time round_trip);
-  void note_pass() { late_in_a_row_ = 0, too_early_ = {}; }
+  void note_pass() { times_late_.clear(), too_early_ = {}; }
   // Goes back to dating batches, if it is time to try again.
   void cool(Time now);
 
  private:
   static bool may_go_without(Position first_late, Remedy& remedy);
-  bool is_hopeless(const Verdict& verdict, Time now);
+  std::vector<JournalStep> find_hopeless(const Verdict& verdict,
+                                         const std::vector<JournalStep>& steps, Time now);
+  bool has_been_too_early_for_long(const Verdict& verdict, Time now);
   void stop_dating(Time now, Time round_trip);
 
-  int late_in_a_row_ = 0;
+  // Since the last pass. Each process has its own tries, or one that is watched would use up those
+  // of its siblings.
+  std::unordered_map<const Process*, int> times_late_;
   // For how long one sequencer has kept saying that our dates are too early.
   struct {
     Date clock;
