@@ -208,14 +208,33 @@ def test_a_core_file_leaves_out_the_table_of_leases(lab):
     assert 0 < int(job.output) < 32 << 20
 
 
-@pytest.mark.known_bug("check2c")
-def test_a_colleagues_leased_read_of_another_file_rolls_nobody_back(lab):
-    """A job has looked at the time of its own unsaved edit. A holder counts as reading the whole folder, so the edit gets a later time."""
+def edit_behind_a_cut(lab, edit, name, read, is_heard=True):
+    """Returns how many processes of a job that has seen the time of its edit are rolled back for a colleague's leased read."""
     office, centre = lab.client("office"), lab.client("centre")
-    office.run("echo old >source; echo calm >other; cat source; ls")
-    job = office.start("echo ready; read; echo new >source; stat -c %y source", stdin=subprocess.PIPE)
+    office.run("echo old >source; echo calm >other; mkdir many; touch $(seq -f many/%g 1500); cat source many/1; ls")
+    job = office.start(f"echo ready; read; {edit}; stat -c %y {name}", stdin=subprocess.PIPE)
     job.read_line(), office.link("--cut"), job.tell(), await_rest(job)
-    await_leases(centre, "cat other")
-    office.link("--heal")
-    assert job.finish().output == centre.plain("stat -c %y source").output
-    assert job.stats["processes_rolled_back"] == 0
+    await_leases(centre, read)
+    is_heard or centre.link("--cut")
+    office.link("--heal"), job.finish(), centre.link("--heal")
+    assert job.output == centre.plain(f"stat -c %y {name}").output
+    return job.stats["processes_rolled_back"]
+
+
+@pytest.mark.parametrize("name", ["source", "new"])
+def test_a_colleagues_leased_read_of_another_file_rolls_nobody_back(lab, name):
+    assert edit_behind_a_cut(lab, f"echo new >{name}", name, "cat other") == 0
+
+
+@pytest.mark.known_bug("B13", race=True)
+@pytest.mark.parametrize("edit, is_heard", [("echo new >source", False), ("echo new >saved; mv saved source", True)], ids=["silent", "rename"])
+def test_nor_does_a_holder_that_cannot_say_what_it_has_read(lab, edit, is_heard):
+    """One that is cut off may have read anything. And none keeps count of which names it has found, which a rename may replace."""
+    assert edit_behind_a_cut(lab, edit, "source", "cat other", is_heard) == 0
+
+
+@pytest.mark.parametrize("name, read", [("source", "cat source other"), ("new", "[ ! -e new ]; cat other"), ("new", "ls; cat other"),
+                                        ("many/1", "cat many/1 many/???*")],
+                         ids=["file", "absent name", "listing", "more files than are named"])
+def test_a_colleagues_leased_read_of_the_same_fact_gives_an_edit_a_later_time(lab, name, read):
+    assert edit_behind_a_cut(lab, f"echo new >{name}", name, read) > 0

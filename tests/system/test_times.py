@@ -76,7 +76,6 @@ def test_a_late_build_that_nobody_has_overtaken_is_not_rolled_back(lab):
     assert job.stats["wrong_guesses"] == 0
 
 
-@pytest.mark.lab(leases=False)  # with leases it meets check2c
 def test_a_process_that_has_not_heard_of_a_late_edit_keeps_its_times(lab):
     office, centre = lab.client("office"), lab.client("centre")
     office.run(PROJECT)

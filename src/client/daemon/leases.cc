@@ -55,6 +55,9 @@ class Leases::Volume final : LeaseHolder::Driver {
   void withdraw(Ino ino) override { all_.withdraw(ino); }
   void extend(Time until) override { all_.table_.until[static_cast<uint32_t>(id_)] = until; }
   Time last_use(Ino ino) const override { return all_.last_use(ino); }
+  Time last_listing(Ino ino) const override {
+    return all_.uses_->uses[all_.table_.slot_of(ino)].read.last({});
+  }
   void leased(const FolderVersions& versions) override { all_.fill_cache(versions); }
 
   Leases& all_;

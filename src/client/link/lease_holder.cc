@@ -7,6 +7,18 @@
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
+namespace {
+
+constexpr size_t kMostFilesNamed = 1024, kMostFoldersInDetail = 16;
+
+}  // namespace
+
+void LeaseHolder::Folder::keep_only_latest_uses(size_t count) {
+  if (used_files.size() <= count) return;
+  std::ranges::nth_element(used_files, used_files.begin() + count, std::greater());
+  last_use_of_other_files = std::max(last_use_of_other_files, used_files[count].first);
+  used_files.resize(count);
+}
 
 void LeaseHolder::welcomed(SessionId session, const Welcome& welcome) {
   forget_all();
@@ -30,9 +42,8 @@ void LeaseHolder::forget_all() {
 }
 
 void LeaseHolder::receive(const LeaseNews& news) {
-  KeepLeases answer{.given_back = news.recalled};
-  for (const auto& [folder, keeps] : news.recalled)
-    answer.unused_for.push_back(lower(folder, keeps));
+  KeepLeases answer;
+  for (const auto& [folder, keeps] : news.recalled) lower(folder, keeps, answer);
   if (news.awaits_answer) driver_.send(std::move(answer));
   if (news.renewed > welcomed_at_) {
     last_renewed_ = std::max(last_renewed_, news.renewed);
@@ -71,8 +82,9 @@ void LeaseHolder::renew() {
 
 void LeaseHolder::give_back(Ino folder) {
   if (!folders_.contains(folder)) return;
-  driver_.send(
-      {.given_back = {{folder, Cover::nothing}}, .unused_for = {lower(folder, Cover::nothing)}});
+  KeepLeases message;
+  lower(folder, Cover::nothing, message);
+  driver_.send(std::move(message));
 }
 
 void LeaseHolder::give_back_all() {
@@ -131,18 +143,31 @@ void LeaseHolder::install(const FolderVersions& versions, Time asked_at, uint64_
   driver_.leased(versions);
 }
 
-Time LeaseHolder::lower(Ino ino, Cover keeps) {
+void LeaseHolder::lower(Ino ino, Cover keeps, KeepLeases& message) {
+  message.given_back.push_back({ino, keeps});
+  message.unused_for.emplace_back();
+  const bool has_room = message.uses.size() < kMostFoldersInDetail;
+  if (has_room) message.uses.emplace_back();
   const auto found = folders_.find(ino);
-  if (found == folders_.end() || keeps >= Cover::files) return 0;
+  if (found == folders_.end() || keeps >= Cover::files) return;
   Folder& folder = found->second;
   for (const Ino file : std::exchange(folder.files, {})) drop(file);
   folder.cover = std::min(folder.cover, keeps);
   folder.coming = std::min(folder.coming, keeps);
   if (keeps == Cover::nothing) drop(ino);
   // Our clock may run fast, too.
-  const Time unused_for = std::max<Time>(driver_.now() - folder.last_use, 0) / 10 * 9;
+  const auto since = [now = driver_.now()](Time use) {
+    return std::max<Time>(now - use, 0) / 10 * 9;
+  };
+  message.unused_for.back() = since(folder.last_use);
+  folder.keep_only_latest_uses(has_room ? kMostFilesNamed : 0);
+  if (has_room) {
+    FolderUse& use = message.uses.back();
+    use = {since(folder.last_listing), {}, since(folder.last_use_of_other_files)};
+    for (const auto& [time, file] : std::exchange(folder.used_files, {}))
+      use.files.push_back({file, since(time)});
+  }
   if (keeps == Cover::nothing) folders_.erase(found);
-  return unused_for;
 }
 
 void LeaseHolder::hold(const InodeVersions& versions, Ino home) {
@@ -161,7 +186,15 @@ void LeaseHolder::drop(Ino ino) {
   driver_.withdraw(ino);
   Folder& folder = folders_.at(held.mapped().home == Ino::none ? ino : held.mapped().home);
   folder.files.erase(ino);
-  folder.last_use = std::max(folder.last_use, driver_.last_use(ino));
+  const Time use = driver_.last_use(ino);
+  folder.last_use = std::max(folder.last_use, use);
+  if (held.mapped().home == Ino::none) {
+    folder.last_listing = std::max(folder.last_listing, driver_.last_listing(ino));
+  } else if (use > folder.last_use_of_other_files) {
+    folder.used_files.emplace_back(use, ino);
+    if (folder.used_files.size() > 2 * kMostFilesNamed)
+      folder.keep_only_latest_uses(kMostFilesNamed);
+  }
 }
 
 void LeaseHolder::refresh(Ino ino) {

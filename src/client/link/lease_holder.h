@@ -30,6 +30,8 @@ class LeaseHolder {
     virtual void extend(Time until) = 0;
     // No earlier than the last read of an inode that has just been withdrawn.
     virtual Time last_use(Ino) const { return now(); }
+    // Likewise of a folder's listing, or of a name that it lacks.
+    virtual Time last_listing(Ino) const { return now(); }
     virtual void leased(const FolderVersions&) {}
 
    protected:
@@ -75,8 +77,13 @@ class LeaseHolder {
     Cover cover{};   // that counts
     Cover coming{};  // the most that the request which is under way may still bring
     Time asked_at = 0;
-    Time last_use = 0;  // of the inodes that it has ceased to cover
     absl::flat_hash_set<Ino> files;
+    // These are about the inodes that it has ceased to cover.
+    Time last_use = 0, last_listing = 0;
+    std::vector<std::pair<Time, Ino>> used_files;  // that the sequencer has not been told of
+    Time last_use_of_other_files = 0;
+
+    void keep_only_latest_uses(size_t count);
   };
   struct Held {
     InodeVersions versions;
@@ -86,8 +93,8 @@ class LeaseHolder {
   Time next_asking_time();
   void fetch_versions(const LeaseNews& news);
   void install(const FolderVersions& versions, Time asked_at, uint64_t fetched_after);
-  // Returns KeepLeases::unused_for.
-  Time lower(Ino folder, Cover keeps);
+  // Adds it to `message`.
+  void lower(Ino folder, Cover keeps, KeepLeases& message);
   void forget_all();
   void hold(const InodeVersions& versions, Ino home);
   void drop(Ino ino);

@@ -21,6 +21,7 @@ constexpr auto kIdleHolderLifetime = 30min;
 constexpr auto kUseLifetime = 15min;
 constexpr auto kExpireEvery = 5s;
 constexpr size_t kMostDepth = 256;
+constexpr size_t kMostUsedFiles = 1 << 17;
 
 }  // namespace
 
@@ -93,7 +94,9 @@ void ReadLeases::expire() {
         !names.holders.empty() || !folder.passers.empty() || busy > now_ ||
         (folder.barred_until != Moment{} && folder.barred_until + 3 * pause_of(folder) > now_) ||
         (used != Moment{} && used + lifetime > now_);
+    forget_old_uses(folder);
     if (!matters) forgotten_use_ = std::max(forgotten_use_, used);
+    if (!matters) used_files_ -= folder.used_files.size();
     return !matters;
   });
 
@@ -112,9 +115,9 @@ void ReadLeases::handle(const std::shared_ptr<Caller>& caller, const KeepLeases&
   holder.caller = caller;
   holder.party = party_of(*caller);
   for (size_t i = 0; const auto& [ino, keeps] : request.given_back) {
-    const std::chrono::nanoseconds unused(i < request.unused_for.size() ? request.unused_for[i++]
-                                                                        : 0);
-    give_back(holder, ino, keeps, std::clamp<Clock::duration>(unused, 0s, kUseLifetime));
+    give_back(holder, ino, keeps, i < request.unused_for.size() ? request.unused_for[i] : 0,
+              i < request.uses.size() ? &request.uses[i] : nullptr);
+    i++;
   }
   if (request.gives_back_all) give_back_all(holder);
   if (request.asked_at == 0) return;
@@ -214,7 +217,8 @@ bool ReadLeases::add_way_to(Holder& holder, Ino ino) {
   return true;
 }
 
-void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover, Clock::duration unused_for) {
+void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover, Time unused_for,
+                           const FolderUse* use) {
   Lease& lease = holder.leases.at(ino);
   Folder& folder = folders_[ino];
   const bool was_recalled = lease.keeps < lease.cover;
@@ -222,7 +226,7 @@ void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover, Clock::duration
     if (part <= cover) {
       folder.part(part).holders.insert(&holder);
     } else if (folder.part(part).holders.erase(&holder)) {
-      folder.part(part).used_until.note(holder.party, std::min(now_ - unused_for, holder.until));
+      note_use(holder, folder, part, unused_for, use);
     }
   }
   lease.keeps = was_recalled ? std::min(lease.keeps, cover) : cover;
@@ -230,11 +234,40 @@ void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover, Clock::duration
   if (was_recalled && lease.keeps == cover) note_answered(folder);
 }
 
-void ReadLeases::give_back(Holder& holder, Ino ino, Cover keeps, Clock::duration unused_for) {
+void ReadLeases::note_use(const Holder& holder, Folder& folder, Cover part, Time unused_for,
+                          const FolderUse* use) {
+  const auto note = [&](LatestByParty& latest, Time ago) {
+    const auto span = std::clamp<Clock::duration>(std::chrono::nanoseconds(ago), 0s, kUseLifetime);
+    latest.note(holder.party, std::min(now_ - span, holder.until));
+  };
+  note(folder.part(part).used_until, unused_for);
+  LatestByParty& widely = folder.part(part).widely_used_until;
+  if (!use) return note(widely, unused_for);
+  if (part == Cover::names) return note(widely, use->listing);
+  if (used_files_ + use->files.size() > kMostUsedFiles) return note(widely, unused_for);
+  note(widely, use->other_files);
+  for (const FileUse& one : use->files) {
+    const auto [entry, is_new] = folder.used_files.try_emplace(one.file);
+    used_files_ += is_new;
+    note(entry->second, one.unused_for);
+  }
+}
+
+void ReadLeases::forget_old_uses(Folder& folder) {
+  used_files_ -= absl::erase_if(folder.used_files, [&](const auto& item) {
+    const bool is_old = item.second.latest() + kUseLifetime <= now_;
+    if (is_old) folder.part(Cover::files).widely_used_until.note({}, item.second.latest());
+    return is_old;
+  });
+  if (folder.used_files.empty()) folder.used_files.rehash(0);
+}
+
+void ReadLeases::give_back(Holder& holder, Ino ino, Cover keeps, Time unused_for,
+                           const FolderUse* use) {
   const auto lease = holder.leases.find(ino);
   if (lease == holder.leases.end() || lease->second.cover <= keeps) return;
   given_back_++;
-  set_cover(holder, ino, keeps, unused_for);
+  set_cover(holder, ino, keeps, unused_for, use);
   prune(holder, ino);
 }
 
@@ -396,7 +429,8 @@ void ReadLeases::note_answered(Folder& folder) {
   }
 }
 
-Clock::time_point ReadLeases::last_use(Ino ino, const Caller* except, StreamId stream) const {
+Clock::time_point ReadLeases::last_use(Ino ino, const Caller* except, StreamId stream,
+                                       bool with_passes) const {
   if (folders_.empty() && forgotten_use_ == Moment{}) return {};
   const InodeRow* const row = state_.find(ino);
   if (!row || is_private_to(state_, *row, stream)) return {};
@@ -404,8 +438,14 @@ Clock::time_point ReadLeases::last_use(Ino ino, const Caller* except, StreamId s
   if (!is_folder && row->homes.empty()) return {};
   const auto found = folders_.find(is_folder ? ino : row->homes.front().folder);
   if (found == folders_.end()) return forgotten_use_;
-  const LatestByParty& used = found->second.parts[!is_folder].used_until;
-  return std::max(forgotten_use_, except ? used.except(party_of(*except)) : used.latest());
+  const auto until = [&](const LatestByParty& used) {
+    return std::max(forgotten_use_, except ? used.except(party_of(*except)) : used.latest());
+  };
+  const auto& [names, files] = found->second.parts;
+  if (is_folder) return until(with_passes ? names.used_until : names.widely_used_until);
+  const auto used = found->second.used_files.find(ino);
+  return std::max(until(files.widely_used_until),
+                  used == found->second.used_files.end() ? Moment{} : until(used->second));
 }
 
 }  // namespace ahead::server

@@ -96,7 +96,9 @@ class ReadLeases {
   void hold_log_for_wall(Ino folder);
 
   // Until when anybody but that caller's session may have used a lease, now ended, on the inode.
-  Clock::time_point last_use(Ino ino, const Caller* except, StreamId stream) const;
+  // Of a folder, its attributes and the names that it has count only `with_passes`.
+  Clock::time_point last_use(Ino ino, const Caller* except, StreamId stream,
+                             bool with_passes) const;
 
  private:
   using Moment = Clock::time_point;
@@ -136,11 +138,14 @@ class ReadLeases {
   struct Part {
     absl::flat_hash_set<Holder*> holders;
     LatestByParty busy_until, used_until;
+    // Of the names, the listing; of the files, all but those in `used_files`.
+    LatestByParty widely_used_until;
   };
   struct Folder {
     Part& part(Cover cover) { return parts[cover == Cover::files]; }
 
     Part parts[2];
+    absl::flat_hash_map<Ino, LatestByParty> used_files;
     absl::flat_hash_set<Holder*> passers;  // those with leases further down
     size_t unanswered = 0;                 // recalls
     Moment deadline;                       // for all of those
@@ -156,8 +161,14 @@ class ReadLeases {
   bool is_below_a_bar(const Holder& holder, Ino ino) const;
   void bar(Ino wall);
   bool add_way_to(Holder& holder, Ino ino);
-  void set_cover(Holder& holder, Ino ino, Cover cover, Clock::duration unused_for = {});
-  void give_back(Holder& holder, Ino ino, Cover keeps, Clock::duration unused_for = {});
+  // `unused_for` and `use` are as in KeepLeases.
+  void set_cover(Holder& holder, Ino ino, Cover cover, Time unused_for = 0,
+                 const FolderUse* use = nullptr);
+  void note_use(const Holder& holder, Folder& folder, Cover part, Time unused_for,
+                const FolderUse* use);
+  void forget_old_uses(Folder& folder);
+  void give_back(Holder& holder, Ino ino, Cover keeps, Time unused_for = 0,
+                 const FolderUse* use = nullptr);
   void give_back_all(Holder& holder);
   void prune(Holder& holder, Ino ino);
 
@@ -183,6 +194,7 @@ class ReadLeases {
   Position marked_at_ = 0;   // the entry that says that leases are in use
   uint64_t given_back_ = 0;  // a running count
   size_t records_ = 0;       // of all holders
+  size_t used_files_ = 0;    // of all folders
 
   absl::node_hash_map<const Caller*, Holder> holders_;
   absl::node_hash_map<Ino, Folder> folders_;

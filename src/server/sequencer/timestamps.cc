@@ -52,12 +52,13 @@ void Timestamps::note_reported_read(const InodeRow& row, std::string_view name, 
   if (row.private_to != reader && is_private(row)) state_.change(inode_key(ino))->private_to = {};
 }
 
-Time Timestamps::last_read(Ino ino, std::string_view name, StreamId except) const {
+Time Timestamps::last_read(Ino ino, std::string_view name, StreamId except,
+                           bool with_passes) const {
   if (!reads_) return 0;
   Time read = reads_->last_read(ReadTimes::fact_of(ino, name.empty() ? name : kAnyName), except);
   if (!name.empty() && name != kAnyName)
     read = std::min(read, names_read_->last_read(ReadTimes::fact_of(ino, name), except));
-  return std::max(read, to_time(leases_.last_use(ino, writer_, except)));
+  return std::max(read, to_time(leases_.last_use(ino, writer_, except, with_passes)));
 }
 
 std::optional<Timestamps::Floor> Timestamps::find_floor(uint32_t uid, StreamId stream) const {
@@ -172,10 +173,11 @@ bool BatchStamper::publish_reads() {
   return !private_reads_.empty();
 }
 
-bool BatchStamper::was_read_since(Time time, Ino ino, std::string_view name) const {
+bool BatchStamper::was_read_since(Time time, Ino ino, std::string_view name,
+                                  bool with_passes) const {
   if (time > all_.now_ + kFutureTolerance) time -= setback_;
   time = std::clamp<Time>(time, 0, all_.now_);
-  if (all_.last_read(ino, name, stream_) <= all_.to_steady(time))
+  if (all_.last_read(ino, name, stream_, with_passes) <= all_.to_steady(time))
     return was_read_by_predecessor_since(time, ino);
   // The tables forget, and then err towards later times. The mark is exact.
   const InodeRow* const row = all_.state_.find(ino);
@@ -234,10 +236,14 @@ void BatchStamper::look_ahead(const Mutation& mutation, const StepReader& rest) 
 bool BatchStamper::is_late(const Mutation& mutation, const Plan& plan) const {
   const Time time = mutation.time;
   if (time < all_.now_ && published_late_.contains(mutation.ino)) return true;
-  if (plan.sets_name && was_read_since(time, mutation.folder, mutation.name)) return true;
+  // Whoever has only passed through a folder has not relied on a name's being absent from it.
+  const bool is_new_name = mutation.verb == Verb::create;
+  if (plan.sets_name && was_read_since(time, mutation.folder, mutation.name, !is_new_name))
+    return true;
   if (plan.sets_to_name && was_read_since(time, mutation.to_folder, mutation.to_name)) return true;
   return std::ranges::any_of(std::span(plan.touches, plan.touch_count), [&](const Touch& touch) {
-    return touch.role != Touch::Role::created && was_read_since(time, touch.ino);
+    return touch.role != Touch::Role::created &&
+           was_read_since(time, touch.ino, {}, touch.role != Touch::Role::folder);
   });
 }
 

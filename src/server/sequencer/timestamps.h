@@ -63,7 +63,8 @@ class Timestamps {
   // When, by the steady clock, a stream other than `except` may last have read the fact in this
   // term. It errs only towards later times. A read lease counts once it has ended, as it must
   // before its facts can change, and not against its own session, which tells of its own reads.
-  Time last_read(Ino ino, std::string_view name, StreamId except) const;
+  // `with_passes` is as in ReadLeases::last_use().
+  Time last_read(Ino ino, std::string_view name, StreamId except, bool with_passes = true) const;
   // Whether the inode is marked as a job's own, and that job may still change it.
   bool is_private(const InodeRow& row) const {
     return row.private_to != StreamId{} && sessions_.is_live(row.private_to);
@@ -142,7 +143,8 @@ class BatchStamper {
  private:
   // Whether another stream may have read the fact since then. A time that fits the present clock is
   // taken to be by that clock.
-  bool was_read_since(Time time, Ino ino, std::string_view name = {}) const;
+  bool was_read_since(Time time, Ino ino, std::string_view name = {},
+                      bool with_passes = true) const;
   bool was_read_by_predecessor_since(Time time, Ino ino) const;
   bool stays_private(const InodeRow& row, const Touch& touch, const Mutation& mutation) const;
   bool publishes_late(const Mutation& mutation) const;

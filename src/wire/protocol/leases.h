@@ -26,6 +26,23 @@ struct FolderLease {
   AHEAD_FIELDS(folder, cover)
 };
 
+struct FileUse {
+  Ino file{};
+  Time unused_for = 0;
+
+  AHEAD_FIELDS(file, unused_for)
+};
+
+// What has been read under one lease, so that a change to anything else there keeps its time. Each
+// Time says for at least how long that has not been read.
+struct FolderUse {
+  Time listing = 0;  // or that some name is absent
+  std::vector<FileUse> files;
+  Time other_files = 0;
+
+  AHEAD_FIELDS(listing, files, other_files)
+};
+
 // Only for the sequencer. It takes the parts in this order, and answers the last two with
 // LeaseNews.
 struct KeepLeases {
@@ -39,9 +56,10 @@ struct KeepLeases {
   // colleague who had once listed a build's output would seem to be reading it all the time, and
   // the build's next change in each folder would get a new time and be rolled back.
   std::vector<Time> unused_for;
+  std::vector<FolderUse> uses;  // the same in detail, for as many of them as it has room for
 
   AHEAD_FIELDS(given_back, gives_back_all, asked_at, wanted)
-  AHEAD_ADDED_FIELDS(unused_for)
+  AHEAD_ADDED_FIELDS(unused_for, uses)
 };
 
 // A recall always arrives before any renewal that was granted after it.
