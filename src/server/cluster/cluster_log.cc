@@ -276,7 +276,9 @@ std::optional<Control> ClusterLog::try_claim() {
 
 Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   vacant_since_.reset();
-  Leader leader(context_, control.epoch, control.head,
+  const bool was_in_vain = Clock::now() < handover_fails_before_;
+  handovers_in_vain_ = was_in_vain ? handovers_in_vain_ + 1 : 0;
+  Leader leader(context_, control.epoch, control.head, handovers_in_vain_,
                 {.on_saved = [this](Position end) { listener_->saved(end); },
                  .on_hung =
                      [this](const char* why) {
@@ -305,6 +307,7 @@ Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   auto entries = leader.next_committed();
   for (; entries; entries = leader.next_committed()) deliver(std::move(*entries));
   set_leader(nullptr);
+  if (leader.has_handed_over()) handover_fails_before_ = Clock::now() + std::chrono::seconds(30);
 
   log_warning("no longer leading: ", entries.error().message);
   guide();

@@ -78,6 +78,8 @@ class ClusterLog final : public Log {
   std::atomic<uint64_t> probes_at_hang_ = UINT64_MAX;  // when it last resigned for its disk
   int read_timeouts_ = 0;                              // in a row
   Clock::time_point no_claim_before_;
+  Clock::time_point handover_fails_before_;  // if this server leads again by then
+  int handovers_in_vain_ = 0;
 
   Readers readers_;
   std::mutex mutex_;

@@ -18,6 +18,7 @@ constexpr size_t kEarlyBlobBytes = 32 * kKiB;
 constexpr size_t kCrowd = 6;
 constexpr auto kLeastCrowdedRound = 2ms;
 constexpr auto kStandInFor = 30s;  // beside a server that has been well for that long
+constexpr int kMostDoublings = 7;
 constexpr const char* kAlone = "too many servers are silent, or stay out";
 
 // An idle sequencer confirms nothing to anybody, so it troubles etcd only when it may have to
@@ -46,9 +47,10 @@ void Leader::Shared::stir() {
   to_commit.notify_one();
 }
 
-Leader::Leader(const Context& context, Epoch epoch, Head head, Hooks hooks)
+Leader::Leader(const Context& context, Epoch epoch, Head head, int handovers_in_vain, Hooks hooks)
     : context_(context),
       epoch_(epoch),
+      handovers_in_vain_(handovers_in_vain),
       hooks_(std::move(hooks)),
       applier_clock_(this_threads_clock()),
       head_(head),
@@ -268,12 +270,19 @@ const char* Leader::reason_to_resign(std::chrono::milliseconds elapsed) {
   // Or after an upgrade of one server at a time, a few would be the sequencers of every volume.
   const auto& guest = context_.config.guest;
   const Report* const holder = guest ? view.holder_of(guest->seat) : nullptr;
+  // One whose disk has hung goes on voting, and applying entries in memory.
+  const uint64_t probes = holder ? holder->disk_probes : 0;
+  const bool has_probed = std::exchange(holders_probes_, probes) != probes;
+  holders_disk_idle_for_ = has_probed ? 0ms : holders_disk_idle_for_ + elapsed;
   const bool is_back = holder && holder != &view.self && holder->votes && !holder->full &&
+                       holders_disk_idle_for_ < kStandInFor / 3 &&
                        holder->holds(head_at_last_review_);
   head_at_last_review_ = view.self.head;
   standing_in_for_ = is_back ? standing_in_for_ + elapsed : 0ms;
-  if (standing_in_for_ > kStandInFor) return "the volume's usual sequencer is back";
-  return nullptr;
+  // It may have another reason to stay out. Every failover begins the leases of locks afresh.
+  has_handed_over_ =
+      standing_in_for_ > kStandInFor * (1 << std::min(handovers_in_vain_, kMostDoublings));
+  return has_handed_over_ ? "the volume's usual sequencer is back" : nullptr;
 }
 
 // It has a thread of its own, since the others wait for etcd when this server's member hangs too.

@@ -24,11 +24,13 @@ class Leader {
     std::function<bool()> has_stuck_read;
   };
 
-  // Make it on the thread that will call next_committed().
-  Leader(const Context& context, Epoch epoch, Head head, Hooks hooks);
+  // Make it on the thread that will call next_committed(). `handovers_in_vain` is how often in a
+  // row this server has made way for the volume's usual sequencer, and has been chosen again.
+  Leader(const Context& context, Epoch epoch, Head head, int handovers_in_vain, Hooks hooks);
   ~Leader() { end({ECANCELED, "the server is stopping"}); }
 
   Epoch epoch() const { return epoch_; }
+  bool has_handed_over() const { return has_handed_over_; }
   void append(std::string entry);
   void confirm(std::function<void()> done);
 
@@ -71,12 +73,14 @@ class Leader {
 
   const Context context_;
   const Epoch epoch_;
+  const int handovers_in_vain_;
   const Hooks hooks_;
   const clockid_t applier_clock_;  // the processor time of the thread that takes committed entries
-  std::atomic<bool> waits_for_own_disk_ = false;
+  std::atomic<bool> waits_for_own_disk_ = false, has_handed_over_ = false;
   Head head_;                              // the committing thread's
   std::chrono::milliseconds alone_for_{};  // the confirming thread's
-  std::chrono::milliseconds standing_in_for_{};
+  std::chrono::milliseconds standing_in_for_{}, holders_disk_idle_for_{};
+  uint64_t holders_probes_ = 0;
   Position head_at_last_review_ = 0;
 
   std::mutex packing_;  // taken before the shared one

@@ -320,6 +320,9 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
 }
 
 bool Node::has_caught_up() const { return parts_->has_caught_up; }
+
+Report Node::report() const { return parts_->peers.view().self; }
+
 bool Node::votes() const { return parts_->peers.view().self.votes; }
 
 Result<Position> Node::founded_on() {

@@ -18,6 +18,7 @@
 #include <stop_token>
 
 #include "server/cluster/peers/config.h"
+#include "server/cluster/peers/messages.h"
 #include "server/log/log.h"
 #include "server/store/store.h"
 #include "wire/net/tls.h"
@@ -52,6 +53,7 @@ class Node {
   // Whether its store has, since it was opened, got as far as the log then reached.
   bool has_caught_up() const;
   bool votes() const;
+  Report report() const;
 
   // How many entries the store had that this server has helped to found its group on. 0 if it has
   // not, and an error while it is still at it. A restart changes nothing until finish_founding().

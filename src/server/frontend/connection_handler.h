@@ -34,6 +34,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
     Ticket ticket;
     Answer answer;
     bool ready = false;  // the store is new enough, and no reader has it
+    std::optional<Clock::time_point> with_readers_since;
   };
   struct Jobs {
     std::list<Job> all;  // oldest first
@@ -70,6 +71,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void queue_fetch(Request request, Ticket ticket);
   void queue_live_backup(Request request, Ticket ticket);
   void run_fetches();
+  void watch_fetches();
   void read_reply(JobRef job);
   void subscribe(const Subscribe& wish, Ticket ticket);
   void begin_stream(SessionId session);
@@ -107,7 +109,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   std::atomic<bool> paused_ = false;
   std::atomic<bool> awaits_reader_ = false;      // must_read_first() has said so
   std::optional<MemoryBudget::Account> memory_;  // from handlers() on
-  bool watching_overdraft_ = false;
+  bool watching_overdraft_ = false, watching_fetches_ = false;
   bool holding_a_message_ = false;  // until its user has rested
   bool awaits_clock_ = false;       // with a batch, which nothing may overtake
 };

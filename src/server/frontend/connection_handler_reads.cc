@@ -1,8 +1,15 @@
 // What any server does for a client, the sequencer or not: fetches, and the change stream.
+#include <asio/steady_timer.hpp>
+
 #include "server/frontend/auditing.h"
 #include "server/frontend/connection_handler.h"
 
 namespace ahead::server {
+namespace {
+
+constexpr std::chrono::milliseconds kStuckRead(1000);
+
+}  // namespace
 
 void ConnectionHandler::once_current(std::function<void(ConnectionHandler&)> call) {
   services_.log.catch_up([self = weak_from_this(), call = std::move(call)](bool current) mutable {
@@ -50,10 +57,31 @@ void ConnectionHandler::run_fetches() {
       if (jobs.running >= (is_over_answer_budget() ? 1 : kMaxFetchesAtOnce)) break;
       if (!std::exchange(job->ready, false)) continue;
       jobs.running++;
+      job->with_readers_since = Clock::now();
+      watch_fetches();
       services_.readers.run(caller_->user.uid,
                             [self = shared_from_this(), job] { self->read_reply(job); });
     }
   }
+}
+
+// A client leaves a second connection that is silent. But changes, and answers that need no disk,
+// would hide from it that this server's disk has hung. The sequencer resigns instead.
+void ConnectionHandler::watch_fetches() {
+  if (sequencer_ || std::exchange(watching_fetches_, true)) return;
+  const auto timer = std::make_shared<asio::steady_timer>(connection_->io(), kStuckRead / 4);
+  timer->async_wait([timer, weak = weak_from_this()](std::error_code) {
+    const auto self = weak.lock();
+    if (!self || self->closed_ || self->sequencer_) return;
+    const auto is_stuck = [then = Clock::now() - kStuckRead](const Job& job) {
+      return job.with_readers_since && *job.with_readers_since < then;
+    };
+    for (const Jobs& jobs : self->jobs_) {
+      if (std::ranges::any_of(jobs.all, is_stuck)) return self->refuse("this server is behind");
+    }
+    self->watching_fetches_ = false;
+    if (self->jobs_[0].running + self->jobs_[1].running > 0) self->watch_fetches();
+  });
 }
 
 // On a reader's thread.
@@ -63,6 +91,7 @@ void ConnectionHandler::read_reply(JobRef job) {
   if (must_read_first()) {
     return later(weak_from_this(), [job](ConnectionHandler& self) {
       self.jobs_[job->request.bulk].running--;
+      job->with_readers_since.reset();
       job->ready = true;
       self.run_fetches();
     });
@@ -86,6 +115,7 @@ void ConnectionHandler::read_reply(JobRef job) {
   later(weak_from_this(), [=, folders = std::move(folders)](ConnectionHandler& self) {
     self.watch(folders);
     self.jobs_[bulk].running--;
+    job->with_readers_since.reset();
     if (more) {
       job->ready = true;
     } else {

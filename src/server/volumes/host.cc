@@ -457,6 +457,8 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerRe
     return encode(own->version > exchange->known ? *own : VolumeTable{.version = own->version});
   }
   if (std::holds_alternative<cluster::AskVolumes>(request)) return encode(hosted());
+  if (std::holds_alternative<cluster::AskReport>(request) && premises_.node)
+    return encode(premises_.node->report());
   const Residents present = residents();
   const auto found = present.find(name);
   if (found == present.end()) return Error{EAGAIN, "it does not hold " + name};

@@ -12,6 +12,7 @@ constexpr auto kAnswerWithin = 300ms;
 // disks still ends.
 constexpr auto kFrozenFor = 700ms;
 constexpr int kMostFrozenTimes = 10;  // as long
+constexpr auto kHungDisk = 10s;
 
 size_t majority_of(const GroupEntry& group) { return group.servers.size() / 2 + 1; }
 
@@ -73,13 +74,23 @@ void Mover::advance(const VolumeTable& table, const VolumeEntry& entry) {
 
 std::vector<VolumeStatus> Mover::arrivals(const GroupEntry& group, const VolumeEntry& entry) {
   std::vector<VolumeStatus> copies;
-  for (const auto& all :
-       caller_.ask_all(control_addresses(group.servers), cluster::AskVolumes{}, kAnswerWithin)) {
-    if (!all) continue;
-    const VolumeStatus* const copy = arrival_in(*all, entry);
+  const std::vector<std::string> servers = control_addresses(group.servers);
+  const auto answers = caller_.ask_all(servers, cluster::AskVolumes{}, kAnswerWithin);
+  for (size_t i = 0; i < servers.size(); i++) {
+    if (!answers[i]) continue;
+    const VolumeStatus* const copy = arrival_in(*answers[i], entry);
+    if (!(copy && copy->trouble.empty()) && has_hung_disk(servers[i])) continue;
     copies.push_back(copy ? *copy : VolumeStatus{.trouble = "it has not heard of the move"});
   }
   return copies;
+}
+
+bool Mover::has_hung_disk(const std::string& address) {
+  const auto report = caller_.ask_all({address}, cluster::AskReport{}, kAnswerWithin).front();
+  if (!report) return false;
+  auto& [count, since] = probes_.try_emplace(address, 0, Clock::now()).first->second;
+  if (std::exchange(count, report->disk_probes) != report->disk_probes) since = Clock::now();
+  return Clock::now() - since > kHungDisk;
 }
 
 Result<Position> Mover::freeze(const VolumeTable& table, const VolumeEntry& entry) {

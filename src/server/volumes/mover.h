@@ -37,8 +37,10 @@ class Mover {
 
  private:
   void advance(const VolumeTable& table, const VolumeEntry& entry);
-  // How the volume's next generation is doing, on each server of the new group that answers.
+  // How the volume's next generation is doing, on each server of the new group that answers
+  // and whose disk has not hung.
   std::vector<VolumeStatus> arrivals(const GroupEntry& group, const VolumeEntry& entry);
+  bool has_hung_disk(const std::string& address);
   Result<Position> freeze(const VolumeTable& table, const VolumeEntry& entry);
   bool await_copies(const GroupEntry& group, const VolumeEntry& entry, Position last);
   // Does nothing if the table's entry is no longer `before`.
@@ -56,6 +58,8 @@ class Mover {
   };
   Epoch office_{};
   std::map<VolumeId, Progress> progress_;  // in this term of office
+  // By server: how many probes of its disk it had finished, and when that was first seen.
+  std::map<std::string, std::pair<uint64_t, Clock::time_point>> probes_;
 };
 
 }  // namespace ahead::server::volumes
