@@ -413,3 +413,13 @@ def test_an_old_copy_of_a_volume_is_deleted_only_if_the_move_took_all_that_it_ha
     eventually(lambda: list(data(lab, 1).glob("volumes/set-aside-volume-1-0-*/store/CURRENT")))
     lab.volume("move", "chip", group=1)
     eventually(lambda: not list(data(lab, 2).glob("volumes/*volume-1-*")))
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_single_server_serves_its_volumes_on_the_operators_word_while_another_group_is_down(lab):
+    lab.volume("create", "chip", group=1)
+    lab.server("all", "kill"), lab.server(1, "start")
+    eventually(lambda: "data/vouch" in lab.logs()["server-1"])
+    (data(lab, 1) / "vouch").touch()
+    fresh_client(lab).plain("echo served >chip/f")
+    assert not (data(lab, 1) / "vouch").exists()

@@ -1,5 +1,7 @@
 #include "server/volumes/inquiry.h"
 
+#include <unistd.h>
+
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
@@ -36,7 +38,7 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     if (!rest(stop, may_serve_ ? 100ms : 10ms)) return;
   }
   if (!is_first && !must_hear_all) may_serve_ = true;
-  if (!is_first && may_serve_ && !is_in_doubt) return;
+  if (!is_first && may_serve_ && !is_in_doubt) return void(take_operators_word());
 
   cluster::Caller caller(premises_.tls);
   GroupId said = 0;
@@ -45,11 +47,12 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     const auto table = premises_.directory.table();
     const GroupId silent = silent_group(*table);
     if (silent == 0 || !must_hear_all) may_serve_ = true;
-    if (silent == 0) may_serve_stored_volumes_ = true;
+    if (take_operators_word() || silent == 0) may_serve_stored_volumes_ = true;
     if (!(may_serve_ && may_serve_stored_volumes_) && std::exchange(said, silent) != silent) {
       log_warning(may_serve_ ? "it holds its volumes back" : "it serves nothing",
                   " until it has heard from group ", silent,
-                  ", which may know of moves that this group has lost");
+                  ", which may know of moves that this group has lost",
+                  may_serve_ ? ". If this disk is its latest, say so: touch " + vouch_file_ : "");
     }
     const auto has_answered = [&](const VolumeEntry& volume) {
       return volume.id == VolumeId::root || !volume.is_attached ||
@@ -58,6 +61,13 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     if (silent == 0 && (!is_first || std::ranges::all_of(table->volumes, has_answered))) return;
     if (!rest(stop, pause)) return;
   }
+}
+
+// A word that is not needed is taken too, so that it holds for no later start.
+bool Inquiry::take_operators_word() const {
+  if (premises_.node || ::unlink(vouch_file_.c_str()) != 0) return false;
+  log_warning("taking the operator's word that this disk is the latest");
+  return true;
 }
 
 bool Inquiry::doubts_its_disk() const {

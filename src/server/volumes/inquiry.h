@@ -36,6 +36,7 @@ class Inquiry {
 
  private:
   void ask(cluster::Caller& caller, const VolumeTable& table);
+  bool take_operators_word() const;
   bool doubts_its_disk() const;
   // The first group that should have answered and has not, or 0.
   GroupId silent_group(const VolumeTable& table) const;
@@ -43,6 +44,7 @@ class Inquiry {
   const Premises& premises_;
   const std::function<void(const VolumeTable&)> adopt_;
   const std::string folder_ = premises_.config.data + "/volumes", birth_file_ = folder_ + "/birth";
+  const std::string vouch_file_ = premises_.config.data + "/" + cluster::kVouchFile;
   std::set<GroupId> groups_heard_;
   std::set<VolumeId> volumes_heard_;  // from their sequencers
   std::atomic<bool> may_serve_ = false, may_serve_stored_volumes_ = false;
