@@ -7,6 +7,7 @@ import time
 import pytest
 from cluster_rig import await_spare, data, fresh_client, log, make_leader, server, state
 from harness import PYTHON, ahead, eventually, local
+from harness.faulty_disks import FaultyDisks
 from operator_rig import HASTY
 
 
@@ -423,3 +424,25 @@ def test_a_single_server_serves_its_volumes_on_the_operators_word_while_another_
     (data(lab, 1) / "vouch").touch()
     fresh_client(lab).plain("echo served >chip/f")
     assert not (data(lab, 1) / "vouch").exists()
+
+
+@pytest.mark.lab(servers=3, seconds=170)
+def test_a_disk_from_before_a_new_founding_stalls_no_read_when_it_returns(lab):
+    """Until its store has been set aside, its server reports how far that store has got, and the sequencer must not take that for the log's end."""
+    disks = FaultyDisks(lab)
+    lab.volume("create", "chip")
+    old, _ = go_back_in_time(lab, lambda: fresh_client(lab).plain("for i in $(seq 300); do echo lost >>chip/f; done"))
+    found_again(lab)
+    ann = fresh_client(lab)
+    ann.plain("for i in $(seq 10); do echo saved >chip/f; done")
+    await_spare(lab.folder, 1)
+    lab.server(1, "stop")
+    shutil.rmtree(data(lab, 1))
+    old.rename(data(lab, 1))
+    ann.start_plain("while cat chip/f >/dev/null; do :; done")
+    disks.slow(1, 400, only="volume-1-0")
+    lab.server(1, "start")
+    eventually(lambda: list(data(lab, 1).glob("volumes/*/store.set-aside-*")))
+    disks.heal(1)
+    time.sleep(3)
+    assert fresh_client(lab).plain("cat chip/f").output == "saved\n"

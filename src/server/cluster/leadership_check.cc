@@ -34,7 +34,9 @@ bool LeadershipCheck::finds_no_successor(Epoch epoch) {
     const auto peer = pending.wait(kPatience);
     if (!peer || peer->id != id || !denies_succession(*peer, epoch, view.membership()))
       return false;
-    peers_.learn_head(std::max(peer->head, peer->applied));
+    // A store that is beyond what its own server knows of the log may be of an earlier founding.
+    if (peer->applied > peer->head) return false;
+    peers_.learn_head(peer->head);
   }
   average_ += (Clock::now() - began - average_) / 8;
   if (average_ < kSlowOnAverage) not_before_ = {};
