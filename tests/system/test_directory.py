@@ -99,3 +99,18 @@ def test_while_the_directory_is_down_work_waits_and_nobody_gains_access(lab, dir
 def test_a_certificate_that_the_directory_does_not_bear_out_is_refused(lab, directory, name, uid, why):
     with pytest.raises(AssertionError, match=why):
         lab.client(name, user=f"{uid}:{uid}+directory")
+
+
+@pytest.mark.lab(servers=2, groups=2, settings=['directory_refresh = "400ms"'])
+def test_a_volume_that_is_first_used_while_the_directory_is_down_is_waited_for(lab):
+    lab.volume("create", "tools", group=2)
+    lab.client("root", user="0:0").plain("echo compiler >tools/cc")
+    directory = Directory(lab)
+    lab.server(2, "pause")
+    alice = lab.client("alice", user=f"{ALICE}:{ALICE}+directory")
+    reader = alice.start_plain("cat tools/cc")
+    os.kill(directory.slapd.process.pid, signal.SIGSTOP)
+    lab.server(2, "resume")
+    eventually(lambda: "was cut off" in lab.logs()["server-2"])
+    os.kill(directory.slapd.process.pid, signal.SIGCONT)
+    assert reader.finish().output == "compiler\n"

@@ -44,6 +44,7 @@ class Link {
     Packer* packer = nullptr;  // without one, the link's thread makes large messages too
     bool spreads = true;       // leave a crowded sequencer's fetches and changes to another server
     bool wants_office_keys = false;
+    bool is_first = true;  // of its client's links
     VolumeId volume{};
     SessionId session{};  // 0 for a new one
     // What an earlier run had seen of each volume. If the volume has gone back in time since then,

@@ -65,6 +65,7 @@ Link& Router::link(VolumeId volume) {
   if (const auto found = links_.find(volume); found != links_.end()) return found->second;
   Link::Options options = options_;
   options.volume = volume;
+  options.is_first = links_.empty();
   options.handles_for = std::bind_front(&Router::handles_for, this);
   if (const auto root = links_.find(VolumeId::root); root != links_.end())
     options.share_timing = &root->second.timing();
