@@ -1,13 +1,14 @@
-# A core file holds the client's table of leases
+# A core file held the client's table of leases
 
-Bug: check2b (open)
+Bug: check2b
+Found by: the promise check
 
 **How it showed.** With leases on, the test of core files found one of 42 MB, where it is 17 MB without. At 6784f15 it was 32 MB, just within that test's limit.
 
-**Cause.** `allow_core_file()` excludes the job's shared memory and the cache's index. `LeaseUses` is mapped just after them, and is left in.
+**Cause.** `allow_core_file()` excluded the job's shared memory and the cache's index. `LeaseUses` is mapped just after them, and was left in.
 
-**Fix.** None yet. Adding `sizeof(LeaseUses)` to that range is untried, and the table may be mapped only later.
+**Fix.** The range takes it in, whether or not it has been mapped.
 
 **Cost.** None.
 
-**Test.** `test_a_core_file_leaves_out_the_table_of_leases` in `tests/system/test_leases.py`, an expected failure.
+**Test.** `test_a_core_file_leaves_out_the_table_of_leases` in `tests/system/test_leases.py`.

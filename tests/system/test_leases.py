@@ -201,9 +201,8 @@ def test_an_edit_is_newer_than_what_its_own_machine_built_under_a_lease_meanwhil
     assert (centre.mount / "top/below/file").stat().st_mtime_ns > built.stat().st_mtime_ns
 
 
-@pytest.mark.known_bug("check2b")
 def test_a_core_file_leaves_out_the_table_of_leases(lab):
-    """A process that has looked for a lease maps LeaseUses, of 24 MiB. `allow_core_file` excludes only what lies before that."""
+    """A process that has looked for a lease maps LeaseUses, of 24 MiB."""
     job = lab.client("client").run("ulimit -c unlimited; sh -c 'kill -ABRT $$' || stat -c %s core*")
     assert 0 < int(job.output) < 32 << 20
 

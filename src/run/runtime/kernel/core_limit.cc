@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
+#include "wire/local/lease_table.h"
 
 namespace ahead::run {
 namespace {
@@ -32,8 +33,10 @@ long change_core_limit(const rlimit* wanted, rlimit* before) {
 }
 
 void allow_core_file() {
-  // The job's shared memory and the cache's index, which follows it, would add 4 GiB.
-  sys(SYS_madvise, kJobAddress, kJobBytes + job().settings.index_bytes, MADV_DONTDUMP);
+  // The job's shared memory, the cache's index and the uses of leases, which lie in a row, would
+  // add 4 GiB. If the last are not mapped, the call fails, but has marked the others.
+  sys(SYS_madvise, kJobAddress, kJobBytes + job().settings.index_bytes + sizeof(LeaseUses),
+      MADV_DONTDUMP);
   sys(SYS_setrlimit, RLIMIT_CORE, &program().core_limit);
 }
 
