@@ -13,9 +13,8 @@ streams that have range locks on that file. They open the database again, and re
 lock, so it cannot remove the log as it closes. If the pages cannot be saved at an unlock, the mount gives the lock up
 as lost, to the same effect.
 
-One case remains, which we have not reproduced: a connection that finds the index locked with `F_GETLK` just before the loss,
-and takes its shared lock just after it, is not fenced.
+SQLite has since been [kept from waiting with a lock](waiters-for-a-database-fail-with-its-writer.md).
 
-**Cost.** The waiting connection gets an I/O error, and a waiting job ends with a message.
+**Cost.** Another program that waits so gets an I/O error, and a job ends with a message.
 
 **Test.** `test_a_commit_of_sqlite_in_wal_mode_outlasts_the_loss_of_its_lock` in `tests/system/test_mount_saving.py`.

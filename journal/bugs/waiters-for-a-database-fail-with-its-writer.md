@@ -1,6 +1,7 @@
-# Those who wait for a database in WAL mode fail when another machine's writer is lost
+# Those who wait for a database in WAL mode failed when another machine's writer was lost
 
-Bug: check2a (open)
+Bug: check2a
+Found by: the promise check
 
 **How it showed.** Twice in 24 trials *wal* of `./dev history --harsh --seed 31`. One machine's daemon was paused for 32 s, and a job on
 another, which waited for the database, ended with "its locks were lost while the servers could not be reached", though it could reach them.
@@ -10,10 +11,14 @@ In the other trial a daemon was killed, and a plain program on another machine d
 the index. SQLite takes the `EIO` from a lock for "busy", and tries for ten seconds more before it says "locking protocol". The `SIGBUS` has not been
 reproduced. It is very likely a load from the mapped index of the fenced file, whose page had been dropped.
 
-**Fix.** None yet. Undoing the fix for m24 would lose commits. The waiter must not hold its shared lock on the index while another
-machine has that mapped, so that it finds the index unlocked and rebuilds it.
+**Fix.** The waiter no longer holds a lock on the index. SQLite asks `F_GETLK` about byte 128 before it takes its shared lock there, and
+tries again later if the answer is "exclusive". That is now the answer on every other machine. So no two machines hold that lock, and
+whoever comes next finds the index unlocked and rebuilds it from the log. That also closes the case which the fix for m24 had left. Other programs'
+waiters are still fenced.
 
-**Cost.** None.
+Refusing the shared lock instead would have been wrong: SQLite would ask twice in each try, and a loss between the two would go unnoticed.
 
-**Test.** `test_a_waiter_outlasts_the_death_of_another_machines_writer` in `tests/system/test_mapped_databases.py`, an expected failure.
-It passes on 6784f15.
+**Cost.** On another machine, `F_GETLK` calls a shared lock exclusive if it is on part of a mapped file, or on byte 128 alone. The index is rebuilt each
+time that a database passes to another machine. SQLite itself waits for about ten seconds, as before, which is less than the default `lock_lease`.
+
+**Test.** `tests/system/test_mapped_databases.py`.

@@ -63,6 +63,14 @@ std::optional<Lock> find_lowest_conflict(const std::vector<Lock>& locks, const L
   return lowest;
 }
 
+// SQLite takes a shared lock on this byte of its index before it maps that, unless F_GETLK shows an
+// exclusive one. If it finds none, it rebuilds the index. So one that is told of an exclusive lock
+// waits with nothing held, and needs no fencing if the index's last stores are lost.
+bool keeps_file_to_its_machine(const Lock& lock) {
+  constexpr uint64_t kIndexInUseByte = 128;
+  return lock.mapped_on != SessionId{} || (lock.offset == kIndexInUseByte && lock.length == 1);
+}
+
 // From the end, since a stream that is taking many locks has just added one there.
 bool holds_any(const std::vector<Lock>& locks, StreamId stream) {
   return std::any_of(locks.rbegin(), locks.rend(),

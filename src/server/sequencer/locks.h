@@ -15,6 +15,8 @@ std::optional<Lock> find_conflict(const std::vector<Lock>& locks, const Lock& wa
 // For F_GETLK. Of one owner's locks that are in the way, Linux reports the lowest.
 std::optional<Lock> find_lowest_conflict(const std::vector<Lock>& locks, const Lock& wanted);
 
+// Then F_GETLK on another machine calls it exclusive, even if it is shared.
+bool keeps_file_to_its_machine(const Lock& lock);
 bool holds_any(const std::vector<Lock>& locks, StreamId stream);
 
 // Takes `range` out of its owner's locks, which may split one.

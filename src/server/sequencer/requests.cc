@@ -130,8 +130,13 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
   }
   backdating_.note_lock(test.ino);
   const LocksRow* const held = state_.find(locks_key(test.ino));
-  return {.id = id,
-          .conflict = held ? find_lowest_conflict(held->locks, test.wanted) : std::nullopt};
+  std::optional<Lock> conflict =
+      held ? find_lowest_conflict(held->locks, test.wanted) : std::nullopt;
+  if (conflict && keeps_file_to_its_machine(*conflict)) {
+    const StreamRow* const holder = state_.find(stream_key(conflict->stream));
+    conflict->exclusive |= holder && holder->session != caller.session;
+  }
+  return {.id = id, .conflict = conflict};
 }
 
 Reply Sequencer::revoke(const Caller& caller, uint64_t id, const Revoke& order) {

@@ -132,8 +132,8 @@ void Sessions::find_silent(Time now) {
 
 // A stream that loses an exclusive lock on part of a mapped file loses its stores to the mapping
 // too, though not what it has synced to other files. SQLite rebuilds its index from its log only if
-// nobody has the index locked. So a connection on another machine, which has been waiting with a
-// shared lock, must lose that and start again.
+// nobody has the index locked. So whoever on another machine has been waiting with a shared lock
+// must lose that and start again. SQLite itself is kept from that: see keeps_file_to_its_machine().
 bool Sessions::fence_waiters_for_mapping(LocksRow& row, StreamId loser, size_t& budget) {
   const auto lost = std::ranges::find_if(row.locks, [&](const Lock& lock) {
     return lock.stream == loser && lock.exclusive && lock.mapped_on != SessionId{};
