@@ -52,7 +52,6 @@ def test_an_unseen_append_from_memory_that_is_not_paged_in_stays_whole(unprivile
     assert [len(part) for part in log.split(b">")] == [(1 << 20) - 101] * 12 + [0]
 
 
-@pytest.mark.known_bug("m6")
 @pytest.mark.lab(settings=['lock_lease = "3s"'])
 def test_an_unseen_holder_whose_daemon_was_restarted_is_fenced(unprivileged):
     near, far = unprivileged.client("near"), unprivileged.client("far")
@@ -66,6 +65,28 @@ def test_an_unseen_holder_whose_daemon_was_restarted_is_fenced(unprivileged):
     near.plain("flock lock sh -c 'echo next >data'")
     holder.tell(), holder.finish(None)
     assert near.plain("cat data").output == "next\n"
+
+
+def test_an_unseen_holders_children_are_fenced_and_other_unseen_programs_are_not(unprivileged):
+    client = unprivileged.client("client")
+
+    def start(name, before=""):
+        program = client.start_plain(python(unprivileged, f"""
+            {UNDUMPABLE}
+            {before}
+            os.chdir("/"), print(); input()
+            os.system("mkdir {client.mount}/{name}-child")
+            os.mkdir("{client.mount}/{name}")"""), stdin=subprocess.PIPE)
+        program.read_line()
+        return program
+
+    older = start("older")
+    holder = start("holder", 'fcntl.flock(os.open("lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)')
+    for _ in range(2):
+        client.daemon("kill"), client.daemon("start")
+    for program in older, start("newer"), holder:
+        program.tell(), program.finish(None)
+    assert client.plain("ls").output.split() == ["lock", "newer", "newer-child", "older", "older-child"]
 
 
 @pytest.mark.known_bug("m25", race=True)

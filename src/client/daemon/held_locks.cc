@@ -29,7 +29,12 @@ bool add_open_files(pid_t process, OpenFiles& files) {
   const auto names = list_folder(folder);
   if (!names) return false;
   for (const std::string& name : *names) {
-    if (const auto file = file_at(folder + name)) files.emplace(*file, folder + name);
+    if (const auto file = file_at(folder + name)) {
+      files.emplace(*file, folder + name);
+    } else if (char link; errno == EACCES && ::readlink((folder + name).c_str(), &link, 1) < 0 &&
+                          errno == EACCES) {
+      return false;  // root without CAP_SYS_PTRACE may list them, and no more
+    }
   }
   return true;
 }
@@ -40,22 +45,59 @@ bool has_inode(const OpenFiles& files, Ino ino) {
   return found != files.end() && found->first.first == ino;
 }
 
-OpenFiles everybodys_open_files() {
-  OpenFiles files;
+std::vector<pid_t> all_processes() {
+  std::vector<pid_t> processes;
   if (const auto names = list_folder("/proc")) {
     for (const std::string& name : *names) {
-      if (isdigit(name[0])) add_open_files(std::stoi(name), files);
+      if (isdigit(name[0])) processes.push_back(std::stoi(name));
     }
   }
+  return processes;
+}
+
+OpenFiles everybodys_open_files() {
+  OpenFiles files;
+  for (const pid_t process : all_processes()) add_open_files(process, files);
   return files;
 }
 
-pid_t parent_of(pid_t process) {
-  const Result<std::string> line = read_file(concat("/proc/", process, "/stat"));
+// What /proc shows of any thread.
+struct Origin {
+  char state = 'X';
+  pid_t parent = 0, session = 0;
+  uint64_t started = 0;  // in clock ticks
+};
+
+Origin origin_of(pid_t thread) {
+  const Result<std::string> line = read_file(concat("/proc/", thread, "/stat"));
   const size_t name_end = line ? line->rfind(')') : std::string::npos;
-  pid_t parent = 0;
-  if (name_end != std::string::npos) std::sscanf(&(*line)[name_end], ") %*c %d", &parent);
-  return parent;
+  Origin origin;
+  if (name_end != std::string::npos) {
+    std::sscanf(
+        &(*line)[name_end],
+        ") %c %d %*d %d %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %" SCNu64,
+        &origin.state, &origin.parent, &origin.session, &origin.started);
+  }
+  return origin;
+}
+
+pid_t parent_of(pid_t process) { return origin_of(process).parent; }
+
+// The first number after that label in /proc/PID/status.
+std::optional<uint32_t> status_number(pid_t thread, std::string_view label) {
+  const Result<std::string> status = read_file(concat("/proc/", thread, "/status"));
+  const size_t at = status ? status->find(label) : std::string::npos;
+  if (at == std::string::npos) return std::nullopt;
+  return std::strtoul(&(*status)[at + label.size()], nullptr, 10);
+}
+
+pid_t process_of(pid_t thread) { return pid_t(status_number(thread, "\nTgid:").value_or(thread)); }
+
+// The kernel lists a FUSE mount here for as long as anything is open on it, even once unmounted.
+bool may_be_in_use(dev_t device) {
+  const std::string list = "/sys/class/bdi/";
+  return ::access(concat(list, major(device), ":", minor(device)).c_str(), F_OK) == 0 ||
+         ::access(list.c_str(), F_OK) != 0;
 }
 
 }  // namespace
@@ -66,6 +108,8 @@ std::string HeldLocks::note_of(LostFile file) const {
 
 void HeldLocks::begin(dev_t device) {
   device_ = device;
+  started_ = origin_of(::getpid()).started;
+  if (const auto id = read_file("/proc/sys/kernel/random/boot_id")) boot_id_ = *id;
   const auto names = list_folder(notes_folder_);
   if (!names) {
     if (names.error().code != ENOENT)
@@ -80,35 +124,64 @@ void HeldLocks::begin(dev_t device) {
     if (old_device == device) {
       ::unlink(note_of({Ino{ino}, device}).c_str());
     } else {
-      lost_[{Ino{ino}, old_device}];
+      Lost& lost = lost_[{Ino{ino}, old_device}];
+      const Result<std::string> note = read_file(note_of({Ino{ino}, old_device}));
+      if (note && note->size() > boot_id_.size() && note->starts_with(boot_id_))
+        lost.oldest_taker = std::strtoull(&(*note)[boot_id_.size()], nullptr, 10);
     }
   }
 }
 
-std::vector<HeldLocks::LostFile> HeldLocks::lost_files() const {
+bool HeldLocks::may_hide(pid_t process, LostFile file, const Lost& lost) const {
+  if (lost.oldest_taker == UINT64_MAX || !may_be_in_use(file.second)) return false;
+  const Origin origin = origin_of(process);
+  OpenFiles open;
+  return origin.state != 'X' && origin.state != 'Z' && origin.started >= lost.oldest_taker &&
+         origin.started <= started_ && status_number(process, "\nUid:") == ::getuid() &&
+         !add_open_files(process, open);
+}
+
+// It goes no further than the session, or sshd would fence every login since the lock was taken.
+bool HeldLocks::family_may_hide(pid_t thread, LostFile file, const Lost& lost) const {
+  const pid_t session = origin_of(thread).session;
+  for (pid_t at = process_of(thread); at > 0 && origin_of(at).session == session;
+       at = parent_of(at)) {
+    if (may_hide(at, file, lost)) return true;
+  }
+  return false;
+}
+
+std::map<HeldLocks::LostFile, HeldLocks::Lost> HeldLocks::lost_files() const {
   const std::lock_guard lock(lost_mutex_);
   std::optional<OpenFiles> all;
-  std::vector<LostFile> files;
   for (auto at = lost_.begin(); at != lost_.end();) {
-    auto& [file, descriptor] = *at;
-    if (file_at(descriptor) != file) {
+    const LostFile file = at->first;
+    Lost& lost = at->second;
+    const auto is_suspect = [&](pid_t process) { return may_hide(process, file, lost); };
+    bool is_open = file_at(lost.descriptor) == file || is_suspect(lost.suspect);
+    if (!is_open) {
       if (!all) all = everybodys_open_files();
-      descriptor = all->contains(file) ? all->at(file) : "";
+      is_open = all->contains(file);
+      if (is_open) lost.descriptor = all->at(file);
     }
-    if (descriptor.empty()) {
-      ::unlink(note_of(file).c_str());
-      at = lost_.erase(at);
-    } else {
-      files.push_back(at++->first);
+    if (!is_open) {
+      const std::vector<pid_t> processes = all_processes();
+      const auto suspect = std::ranges::find_if(processes, is_suspect);
+      is_open = suspect != processes.end();
+      if (is_open) lost.suspect = *suspect;
     }
+    if (!is_open) ::unlink(note_of(file).c_str());
+    at = is_open ? std::next(at) : lost_.erase(at);
   }
-  return files;
+  return lost_;
 }
 
 // A note need not be synced, since no process outlasts the machine.
-Status HeldLocks::write_note(Ino file) {
+Status HeldLocks::write_note(Ino file, pid_t taker) {
+  const uint64_t started = origin_of(process_of(taker)).started;
   const std::lock_guard lock(mutex_);
-  if (noted_.contains(file)) return {};
+  if (const auto noted = noted_.find(file); noted != noted_.end() && noted->second <= started)
+    return {};
   const auto create = [&] { return open_file(note_of({file, device_}), O_WRONLY | O_CREAT); };
   Result<Fd> note = create();
   if (!note && make_folder(notes_folder_)) note = create();
@@ -116,7 +189,14 @@ Status HeldLocks::write_note(Ino file) {
     log_warning("cannot take a lock: ", note.error().message);
     return Error{ENOLCK};
   }
-  noted_.insert(file);
+  // A full disk has no room for this, and must keep from their locks only those who need it.
+  const Status written = write_all(note->get(), concat(boot_id_, started, "\n"));
+  if (OpenFiles open; !written && !add_open_files(taker, open)) {
+    log_warning("cannot take a lock: ", written.error().message);
+    noted_.try_emplace(file, UINT64_MAX);
+    return Error{ENOLCK};
+  }
+  noted_[file] = written ? started : UINT64_MAX;
   return {};
 }
 
@@ -137,7 +217,7 @@ std::vector<StreamId> HeldLocks::guards_of(pid_t thread, Ino but_for) const {
   std::map<Ino, StreamId> held = streams_;
   lock.unlock();
   held.erase(but_for);
-  const std::vector<LostFile> lost = lost_files();
+  const std::map<LostFile, Lost> lost = lost_files();
   if (held.empty() && lost.empty()) return {};
 
   OpenFiles open;
@@ -147,7 +227,9 @@ std::vector<StreamId> HeldLocks::guards_of(pid_t thread, Ino but_for) const {
   for (const auto& [file, stream] : held) {
     if (!known || has_inode(open, file)) guards.push_back(stream);
   }
-  if (std::ranges::any_of(lost, [&](const LostFile& file) { return open.contains(file); }))
+  if (std::ranges::any_of(lost, [&](const auto& one) {
+        return open.contains(one.first) || family_may_hide(thread, one.first, one.second);
+      }))
     guards.push_back(kLost);
   return guards;
 }

@@ -1,6 +1,9 @@
 // The locks that the mount holds, and which processes count on them. A lock often stands for other
 // files than its own, so whatever such a process changes must be refused once the lock is lost.
 // That includes a lock which an earlier daemon held, so each locked file has a note on local disk.
+//
+// An undumpable process hides what it has open. So the note also says when the oldest taker of the
+// lock started. A hidden process that started between then and this daemon may be it, or its child.
 #pragma once
 
 #include <sys/types.h>
@@ -31,7 +34,7 @@ class HeldLocks {
 
   void add(Ino file, StreamId stream);
   // After add(), and before the lock's taker is told that it has it.
-  Status write_note(Ino file);
+  Status write_note(Ino file, pid_t taker);
   void remove(Ino file);
   // Changes whenever a lock is taken or given up.
   uint64_t generation() const { return generation_; }
@@ -53,17 +56,26 @@ class HeldLocks {
   // A file on a dead mount, by its inode and device.
   using LostFile = std::pair<Ino, dev_t>;
 
+  struct Lost {
+    std::string descriptor;              // the path in /proc of one that has it open
+    uint64_t oldest_taker = UINT64_MAX;  // its start, in clock ticks
+    pid_t suspect = 0;                   // a hidden process that may have it open
+  };
+
   std::string note_of(LostFile file) const;
-  std::vector<LostFile> lost_files() const;
+  bool may_hide(pid_t process, LostFile file, const Lost& lost) const;
+  std::map<LostFile, Lost> lost_files() const;
+  bool family_may_hide(pid_t thread, LostFile file, const Lost& lost) const;
 
   const std::string notes_folder_;
   dev_t device_ = 0;
+  std::string boot_id_;
+  uint64_t started_ = 0;  // this daemon, in clock ticks
   mutable std::mutex lost_mutex_;
-  // For as long as anybody has them open, with such a descriptor's path in /proc.
-  mutable std::map<LostFile, std::string> lost_;
+  mutable std::map<LostFile, Lost> lost_;  // for as long as anybody may have them open
   mutable std::mutex mutex_;
   std::map<Ino, StreamId> streams_;
-  std::set<Ino> noted_;
+  std::map<Ino, uint64_t> noted_;  // with the start of the oldest taker
   std::atomic<uint64_t> generation_ = 0;
   std::map<uint64_t, std::vector<StreamId>> jobs_batches_;  // the guards of those not yet judged
   uint64_t last_batch_ = 0;

@@ -103,7 +103,8 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   if (!is_first && lock.mode != F_WRLCK) save_guarded(mount, handle, is_mapped && !takes);
   Status taken = inode.lock(turn, lock, handle.id, guards);
   if (takes && is_mapped) inode.mapping_may_be_stale = !taken;
-  if (taken && takes) taken = mount.share.client().held_locks().write_note(lock.ino);
+  if (taken && takes)
+    taken = mount.share.client().held_locks().write_note(lock.ino, request.thread);
   if (taken && takes) taken = show_other_users_stores(mount);
   if (taken && takes) taken = show_latest(mount, lock.ino);
   if (taken && takes) taken = show_others_latest(mount, is_mapped);
