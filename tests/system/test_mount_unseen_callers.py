@@ -89,9 +89,9 @@ def test_an_unseen_holders_children_are_fenced_and_other_unseen_programs_are_not
     assert client.plain("ls").output.split() == ["lock", "newer", "newer-child", "older", "older-child"]
 
 
-@pytest.mark.known_bug("m25", race=True)
-def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_privileges(lab):
-    local(f"cc -shared -fPIC -o no_fsopen.so {Path(__file__).parent}/programs/no_fsopen.c", lab.scratch)
+@pytest.mark.parametrize("denied", ["", pytest.param("-DNO_NAMESPACES", marks=pytest.mark.known_bug("m25", race=True))])
+def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_privileges(lab, denied):
+    local(f"cc -shared -fPIC {denied} -o no_fsopen.so {Path(__file__).parent}/programs/no_fsopen.c", lab.scratch)
     lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/no_fsopen.so"]
     client = lab.client("client")
     client.plain("touch marker")
@@ -106,3 +106,6 @@ def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_priv
         client.daemon("kill"), client.daemon("start")
     (lab.scratch / "stop").touch()
     assert watcher.finish().output == ""
+    client.daemon("stop")
+    assert os.listdir(client.mount) == []
+    assert not list(client.mount.parent.glob(".mnt*"))

@@ -1,9 +1,12 @@
 #include "client/fuse/mount_point.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
+#include <sys/wait.h>
 
 #include <filesystem>
 
@@ -51,6 +54,27 @@ Fd mount_beneath(const std::string& path, const std::string& source, bool is_sha
   return device;
 }
 
+// Swaps two names in a folder, with whatever is mounted on them. The kernel refuses that only if
+// they are mount points in the caller's own namespace, so a child does it in one that is empty.
+bool swap_mount_points(const std::string& folder, const std::string& one,
+                       const std::string& other) {
+  const Fd parent(open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!parent) return false;
+  const pid_t child = _Fork();
+  if (child == 0) {
+    const bool is_swapped =
+        (unshare(CLONE_NEWNS) == 0 || unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0) &&
+        ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+        ::mount("empty", "/proc", "tmpfs", 0, nullptr) == 0 && chdir("/proc") == 0 &&
+        syscall(SYS_pivot_root, ".", ".") == 0 && umount2(".", MNT_DETACH) == 0 &&
+        renameat2(parent.get(), one.c_str(), parent.get(), other.c_str(), RENAME_EXCHANGE) == 0;
+    _exit(is_swapped ? 0 : 1);
+  }
+  int status = -1;
+  while (child > 0 && waitpid(child, &status, 0) < 0 && errno == EINTR) continue;
+  return status == 0;
+}
+
 // fusermount3 wants the folder bare and writable. It is left unwritable, so that between two mounts
 // it takes a user's writes only while fusermount3 runs.
 Status mount_on_bare_folder(fuse_session* session, const std::string& path) {
@@ -72,6 +96,38 @@ Status mount_on_bare_folder(fuse_session* session, const std::string& path) {
   return {};
 }
 
+// Mounts on a new folder beside the dead mount, and swaps the two. That takes root or a user
+// namespace, and the right to write to the folder above. False if it has changed nothing.
+Result<bool> mount_beside(fuse_session* session, const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path whole = std::filesystem::absolute(path, error);
+  const std::string folder = whole.parent_path(), name = whole.filename();
+  const std::string spare_name = concat(".", name, ".next"), spare = folder + "/" + spare_name;
+  const auto clear_spare = [&] {
+    while (is_dead_mount(spare) && detach_mount(spare)) continue;
+    if (rmdir(spare.c_str()) != 0 && errno == ENOTEMPTY)
+      log_warning("the local files that the mount hid are in ", spare);
+  };
+  clear_spare();
+  // A trial on two plain folders, since a session cannot be mounted a second time.
+  const std::string trial_name = spare_name + "-trial", trial = folder + "/" + trial_name;
+  if (std::filesystem::is_symlink(whole, error) || name.empty() || mkdir(spare.c_str(), 0755) != 0)
+    return false;
+  mkdir(trial.c_str(), 0755);
+  const bool can_swap = swap_mount_points(folder, spare_name, trial_name);
+  rmdir(trial.c_str());
+  if (!can_swap) return clear_spare(), false;
+  Status mounted = mount_on_bare_folder(session, spare);
+  if (mounted && !swap_mount_points(folder, name, spare_name)) {
+    fuse_session_unmount(session);
+    mounted =
+        Error{EBUSY, "cannot replace the dead mount at " + path + ": try `fusermount3 -uz` on it"};
+  }
+  clear_spare();
+  AHEAD_TRY(mounted);
+  return true;
+}
+
 }  // namespace
 
 Status prepare_mount_point(const std::string& path) {
@@ -87,7 +143,11 @@ Status mount_session(fuse_session* session, const std::string& path, const std::
   if (!is_dead_mount(path)) return mount_on_bare_folder(session, path);
   log_info("clearing the dead mount at ", path);
   Fd device = mount_beneath(path, source, is_shared);
-  if (!device) return mount_on_bare_folder(session, path);
+  if (!device) {
+    const Result<bool> is_mounted = mount_beside(session, path);
+    AHEAD_TRY(is_mounted);
+    return *is_mounted ? Status() : mount_on_bare_folder(session, path);
+  }
   if (umount2(path.c_str(), MNT_DETACH) != 0) return system_error("cannot unmount " + path);
   if (fuse_session_mount(session, concat("/dev/fd/", device.get()).c_str()) != 0)
     return Error{EIO, "cannot mount on " + path};
@@ -97,10 +157,12 @@ Status mount_session(fuse_session* session, const std::string& path, const std::
 
 void unmount_session(fuse_session* session, const std::string& path, dev_t device) {
   fuse_session_unmount(session);
-  // libfuse unmounts only what it has mounted itself.
+  // libfuse unmounts only what it has mounted itself, and only if that has not moved.
   const std::optional<KernelInode> root = kernel_inode(path);
-  if (root && root->device == device && umount2(path.c_str(), MNT_DETACH) != 0)
-    log_warning(system_error("cannot unmount " + path).message);
+  if (root && root->device == device && umount2(path.c_str(), MNT_DETACH) != 0) {
+    if (const Status detached = detach_mount(path); !detached)
+      log_warning(detached.error().message);
+  }
 }
 
 }  // namespace ahead::client::mount

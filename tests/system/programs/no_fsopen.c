@@ -5,3 +5,10 @@ int fsopen(const char* name, unsigned flags) {
   errno = EPERM;
   return -1;
 }
+
+#ifdef NO_NAMESPACES
+int unshare(int flags) {
+  errno = EPERM;
+  return -1;
+}
+#endif
