@@ -4,7 +4,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import Job, local
+from harness import Job, eventually, local
 from test_mount_killed_callers import python
 
 UNDUMPABLE = "ctypes.CDLL(None).prctl(4, 0)"  # PR_SET_DUMPABLE
@@ -34,7 +34,6 @@ def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileg
     assert clients[0].plain("cat log").output == "nearfar!"
 
 
-@pytest.mark.known_bug("m8", race=True)
 def test_an_unseen_append_from_memory_that_is_not_paged_in_stays_whole(unprivileged):
     clients = unprivileged.client("a", "4ms"), unprivileged.client("b", "4ms")
     writers = [client.start_plain(python(unprivileged, f"""
@@ -50,6 +49,23 @@ def test_an_unseen_append_from_memory_that_is_not_paged_in_stays_whole(unprivile
     [writer.finish() for writer in writers]
     log = (clients[0].mount / "log").read_bytes()
     assert [len(part) for part in log.split(b">")] == [(1 << 20) - 101] * 12 + [0]
+
+
+def test_unseen_appends_of_many_pieces_stay_whole_beside_a_reader_and_are_saved_without_a_close(unprivileged):
+    clients = unprivileged.client("a", "4ms"), unprivileged.client("b", "4ms")
+    clients[0].plain("touch log")
+    clients[0].start_plain("while tail -c 1 log >/dev/null; do :; done")
+    writers = [client.start_plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        log = os.open("log", os.O_WRONLY | os.O_APPEND)
+        print(); input()
+        for _ in range(40):
+            assert os.writev(log, [b"<"] + [b"..."] * 1000 + [b">"]) == 3002
+        print(); input()"""), stdin=subprocess.PIPE) for client in clients]
+    [writer.read_line() for writer in writers], [writer.tell() for writer in writers], [writer.read_line() for writer in writers]
+    log = unprivileged.client("reader").mount / "log"
+    eventually(lambda: log.stat().st_size == 80 * 3002)
+    assert [len(part) for part in log.read_bytes().split(b">")] == [3001] * 80 + [0]
 
 
 @pytest.mark.lab(settings=['lock_lease = "3s"'])

@@ -240,11 +240,8 @@ Status take_write(Request& request, Handle& handle, Write write,
   return {};
 }
 
-Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
-                   fuse_file_info* file) {
-  const auto found = request.mount.handles.find(file->fh);
-  AHEAD_TRY(found);
-  Handle& handle = **found;
+Status write_part(Request& request, Handle& handle, const char* bytes, size_t size, off_t offset,
+                  fuse_file_info* file) {
   if (file->flags & O_DSYNC) handle.writes_synchronously = true;
   Status taken = handle.report_loss();
   SyncBarriers& barriers = request.mount.all_users().front()->sync_barriers;
@@ -281,8 +278,22 @@ Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size,
   if (taken && barrier_node && !barriers.await(barrier_node)) taken = handle.report_loss();
   if (const std::lock_guard lock(handle.mutex); !taken && file->writepage)
     request.mount.share.client().note_lost_writes(handle.writer, taken.error().code);
-  AHEAD_TRY(taken);
-  request.reply(fuse_reply_write, size);
+  return taken;
+}
+
+Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
+                   fuse_file_info* file) {
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  const Status taken = write_part(request, **handle, bytes, size, offset, file);
+  taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
+  OpenInode& inode = *(*handle)->inode;
+  inode.end_unseen_calls([&] {
+    if (request.mount.self_access.ask_between_writes(inode.ino())) return;
+    // The mount point has been moved or covered, so time must tell.
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    inode.end_call();
+  });
   return {};
 }
 

@@ -33,6 +33,10 @@ class KernelSize {
     if (!is_read_) raise(allowed_, size);
     return std::min(size, allowed_);
   }
+  uint64_t allowed() {
+    const std::lock_guard lock(mutex_);
+    return allowed_;
+  }
   // The kernel may hear of this size.
   void allow(uint64_t size) {
     const std::lock_guard lock(mutex_);

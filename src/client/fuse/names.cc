@@ -77,7 +77,23 @@ bool is_removed_and_closed(MountState& mount, const Inode& inode) {
          !mount.handles.open_inode(inode.ino) && !mount.share.client().has_jobs();
 }
 
+// The size leaves out nothing that the kernel has heard of.
+Status look_up_between_writes(Request& request, Ino ino) {
+  MountState& mount = request.mount;
+  const auto open = mount.handles.open_inode(ino);
+  Inode inode;
+  if (!open || !mount.share.cache().find_inode(ino, inode)) return Error{ENOENT};
+  inode.size = open->kernel_size.allowed();
+  mount.handles.note_size_given(ino, inode.size);
+  const fuse_entry_param entry{.ino = number_of(own_node(mount, ino)), .attr = to_stat(inode, 0)};
+  request.reply(fuse_reply_entry, &entry);
+  return {};
+}
+
 Status look_up_by_number(Request& request, const char* name) {
+  if (request.is_self_access() && std::string_view(name).starts_with(SelfAccess::kBetweenWrites))
+    return look_up_between_writes(
+        request, Ino{strtoull(name + SelfAccess::kBetweenWrites.size(), nullptr, 10)});
   uint64_t number = 0;
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(Ino{number})

@@ -12,12 +12,6 @@ constexpr std::chrono::milliseconds kPatienceForTheRest(200);
 
 uint64_t end_of(const Write& write) { return write.offset + write.data.size(); }
 
-// For an append whose caller cannot be seen. As a rule, the kernel splits a call only where a
-// request is full, or in the page cache at the end of a page.
-bool may_be_only_a_part(const Write& write) {
-  return write.paged ? end_of(write) % kPage == 0 : write.data.size() > kBatchTargetBytes - kPage;
-}
-
 bool overwrites(const Write& write) { return !write.append && !write.data.empty(); }
 bool is_droppable(const Write& write) { return write.is_abandoned && overwrites(write); }
 
@@ -169,7 +163,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   writes_++;
   // The kernel takes that size by itself, and sees to the pages that the write goes through.
   write.paged ? kernel_size.note_known(end_of(write)) : kernel_size.allow(end_of(write));
-  if (unfinished_ || call_.left > 0) await_the_rest();
+  if (call_.left > 0) await_the_rest();
   write.time = share_.client().now();
   const bool is_a_part = write.thread != 0 && write.flags != 0;
   // Other clients may be waiting for this.
@@ -192,9 +186,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   // As in Nagle's algorithm, writes gather only while an earlier batch is on its way.
   const bool is_full =
       unsent_.bytes >= kBatchTargetBytes || unsent_.writes.size() >= kBatchTargetScatteredWrites;
-  if (unfinished_) {
-    if (is_full) send_all_but_the_last_byte();
-  } else if (waits) {
+  if (waits) {
     unsent_.is_awaited = true;
     const uint64_t losses = losses_;
     drain(lock);
@@ -211,6 +203,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
 }
 
 bool OpenInode::continues_call(const Write& write, const std::optional<WriteCall>& call) const {
+  if (call_.is_unseen && !write.append) return false;
   // If we have merely failed to look, the call is taken to be the same.
   return call_.left >= write.data.size() && call_.thread == write.thread &&
          (!call || call == call_.seen) && (write.append || call_.offset == write.offset);
@@ -223,18 +216,20 @@ void OpenInode::place_in_its_call(Write& write, const std::optional<WriteCall>& 
   // The pages of a mapping may come in the middle of a call, which keeps the file.
   if (write.thread == 0) {
     write.flags = call_.left > 0 ? Mutation::kContinues | Mutation::kUnfinished : 0u;
-    unfinished_ = false;
     return;
   }
   const bool continues = continues_call(write, call);
   const bool is_known = continues || (call && call->bytes >= write.data.size());
   if (!continues)
     call_ = {.thread = write.thread, .seen = call, .left = is_known ? call->bytes : 0};
+  if (!is_known && write.append) {
+    call_.is_unseen = true;
+    call_.left = UINT64_MAX;
+  }
   call_.offset = end_of(write);
   if (is_known) call_.left -= write.data.size();
   write.flags =
       (continues ? Mutation::kContinues : 0u) | (call_.left > 0 ? Mutation::kUnfinished : 0u);
-  unfinished_ = !is_known && write.append && may_be_only_a_part(write);
 }
 
 void OpenInode::end_call(std::optional<pid_t> thread) {
@@ -245,28 +240,27 @@ void OpenInode::end_call(std::optional<pid_t> thread) {
   if (is_open()) cut_call_short();
 }
 
+void OpenInode::end_unseen_calls(const std::function<void()>& end_it) {
+  Lock lock(mutex_);
+  if (is_ending_unseen_calls_) return;
+  while ((is_ending_unseen_calls_ = call_.is_unseen)) {
+    lock.unlock();
+    end_it();
+    lock.lock();
+  }
+}
+
 // The server keeps the file for us until the call's last part, which will now never come.
 void OpenInode::cut_call_short() {
   call_ = {};
   if (!stream_) return;
-  unsent_.writes.push_back({.time = share_.client().now()});
+  if (unsent_.writes.empty()) {
+    unsent_.writes.push_back({.time = share_.client().now()});
+  } else {
+    unsent_.writes.back().flags &= ~Mutation::kUnfinished;
+    if (!sent_.empty() && !(unsent_.writes.front().flags & Mutation::kContinues)) return;
+  }
   send_unsent();
-}
-
-// Whether or not the call goes on, a later batch then has a byte with which to finish it.
-void OpenInode::send_all_but_the_last_byte() {
-  Write& last = unsent_.writes.back();
-  Write rest{.offset = end_of(last) - 1,
-             .append = last.append,
-             .data = {last.data.back()},
-             .time = last.time};
-  const std::set<StreamId> guards = unsent_.guards;
-  const auto barriers = unsent_.barriers;
-  last.data.pop_back();
-  last.flags |= Mutation::kUnfinished;
-  unsent_.bytes--;
-  send_unsent();
-  unsent_ = {{std::move(rest)}, 1, guards, barriers};
 }
 
 bool OpenInode::may_exceed_quota(const Write& write) {
@@ -286,7 +280,6 @@ bool OpenInode::may_exceed_quota(const Write& write) {
 bool OpenInode::drain_if_near_quota(const Write& write) {
   if (!may_exceed_quota(write)) return false;
   Lock lock(mutex_);
-  if (unfinished_) return false;
   drain(lock);
   lock.unlock();
   return may_exceed_quota(write);
@@ -429,7 +422,7 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
     log_warning("writes to inode ", static_cast<uint64_t>(ino_),
                 " were not saved: ", verdict ? strerror(loss_error_) : verdict.error().message);
   }
-  if (sent_.empty() && !unfinished_ && call_.left == 0) send_unsent();
+  if (sent_.empty() && call_.left == 0) send_unsent();
   budget_.count_batches(-1);
   changed_.notify_all();
 }

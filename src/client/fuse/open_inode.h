@@ -64,6 +64,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // A write() can end short, as at a bad address. This says that the thread is in none now, or
   // without a thread that nobody is, so that other clients need not wait for the rest.
   void end_call(std::optional<pid_t> thread = {});
+  // An append whose caller cannot be seen is taken to go on until end_call(). While there is one,
+  // this keeps calling `end_it`, unless another thread is doing so.
+  void end_unseen_calls(const std::function<void()>& end_it);
   // Saves them in this stream, and gives them their time.
   Status change(Request& request, std::vector<Mutation> mutations, const Guards& guards);
   bool has_unsaved();
@@ -151,7 +154,6 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void send_unsent();
   void send(Parcel& parcel, bool pipelined);
   void send_again();
-  void send_all_but_the_last_byte();
   void await_the_rest();
   void on_verdict(const Result<Verdict>& verdict, uint64_t attempt);
   void lose_stream();
@@ -180,9 +182,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     std::optional<WriteCall> seen;
     uint64_t offset = 0;  // of its next request
     uint64_t left = 0;
+    bool is_unseen = false;  // so that `left` is only the most that it could be
   } call_;
-  // If its caller cannot be seen: unsent_ ends with what may be only a part of one append.
-  bool unfinished_ = false;
+  bool is_ending_unseen_calls_ = false;
   uint64_t writes_ = 0;
   uint64_t parcels_sent_ = 0;
   uint64_t attempt_ = 0;             // rises when sent_ is sent again

@@ -1,6 +1,7 @@
 #include "client/fuse/self_access.h"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 
 #include <asio/post.hpp>
 #include <filesystem>
@@ -55,6 +56,12 @@ std::string SelfAccess::path_of(Ino file) const {
 Status SelfAccess::drop_pages(Ino file) {
   const std::string path = path_of(file);
   return run([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
+}
+
+bool SelfAccess::ask_between_writes(Ino file) {
+  const std::string path =
+      concat(mount_path_, "/", kByInodeFolder, "/", kBetweenWrites, uint64_t(file));
+  return bool(run([&] { return removexattr(path.c_str(), "user.none") == 0 || errno == ENODATA; }));
 }
 
 Status SelfAccess::run(const std::function<bool()>& call) {

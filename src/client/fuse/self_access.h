@@ -1,5 +1,5 @@
 // The daemon as a user of its own mount, which is how it makes the kernel move a folder, learn a
-// file's size or drop its pages.
+// file's size or drop its pages, and how it learns that a write() is over.
 //
 // Such a call can wait, unkillably, for a request that only the daemon can answer. If the waiting
 // thread kept /dev/fuse open, a killed daemon would never end, and neither would its callers. So
@@ -39,6 +39,11 @@ class SelfAccess {
   Result<uint64_t> look_up(Ino file);
   // Mapped ones too.
   Status drop_pages(Ino file);
+  // Has the kernel send a REMOVEXATTR. It holds the file's lock meanwhile, as it does throughout a
+  // write(), so that request never comes between the parts of one. False if it was not sent.
+  bool ask_between_writes(Ino file);
+  // That looks the file up by this and its number, and must not wait for unsaved writes.
+  static constexpr std::string_view kBetweenWrites = "between-writes-";
 
  private:
   std::string path_of(Ino file) const;
