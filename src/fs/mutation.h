@@ -50,6 +50,9 @@ struct Mutation {
     // Hints, which an older server ignores: see server/sequencer/lock_turns.h.
     kWaits = 1 << 26,    // a lock that is asked for again until it is had
     kClosing = 1 << 27,  // with kOnlyTests: the stream's locks may end within `length` nanoseconds
+    // A write that fails with EEXIST if the file goes on past its offset. An older server ignores
+    // it.
+    kAtEnd = 1 << 28,
   };
 
   Verb verb{};

@@ -17,7 +17,6 @@ def unprivileged(lab):
     return lab
 
 
-@pytest.mark.known_bug("m15")
 def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileged):
     clients = unprivileged.client("near"), unprivileged.client("far")
     writers = []
@@ -29,9 +28,28 @@ def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileg
             os.pwritev(log, [input().encode()], -1, os.RWF_APPEND)
             os.close(log)"""), stdin=subprocess.PIPE))
         writers[-1].read_line()
-    for writer, record in zip(writers, ["near\n", "far!\n"]):
-        writer.tell(record), writer.finish()
-    assert clients[0].plain("cat log").output == "nearfar!"
+    writers[0].tell("near\n"), writers[0].finish()
+    writers[1].tell("far!\n")
+    # The request is that of a pwrite, so it can only be refused, unless the kernel has heard of the first record.
+    errors = writers[1].finish(None).errors
+    assert clients[0].plain("cat log").output == ("near" if "Stale file handle" in errors else "nearfar!")
+
+
+def test_unseen_writers_fill_their_own_parts_of_a_file_and_overwrite_what_they_have_seen(unprivileged):
+    clients = unprivileged.client("near"), unprivileged.client("far")
+    writers = [client.start_plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        file = os.open("file", os.O_WRONLY | os.O_CREAT)
+        while print() or (line := input()):
+            exec(line), os.fsync(file)"""), stdin=subprocess.PIPE) for client in clients]
+    [writer.read_line() for writer in writers]
+    for who, step in [(1, "[os.pwrite(file, b'b' * 1000, at) for at in range(3000000, 6000000, 1000)]"),
+                      (0, "[os.write(file, b'a' * 1000) for _ in range(3000)]"),
+                      (0, "os.pwrite(os.open('new', os.O_WRONLY | os.O_CREAT), b'1', 0), os.pwrite(new := os.open('new', os.O_RDWR), b'2', 0), os.fsync(new)"),
+                      (0, "fcntl.flock(file, fcntl.LOCK_EX), os.write(file, b'c'), os.pwrite(file, b'd', 0)")]:
+        writers[who].tell(step + "\n")
+        assert writers[who].read_line() == "\n"
+    assert (clients[1].mount / "file").read_bytes() == b"d" + b"a" * 2999999 + b"c" + b"b" * 2999999
 
 
 def test_an_unseen_append_from_memory_that_is_not_paged_in_stays_whole(unprivileged):

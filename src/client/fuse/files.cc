@@ -65,6 +65,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
   handle->advisory_lock = std::move(*locked);
   handle->writer = request.thread;
+  handle->inode->possible_sizes.note_given(inode.size, handle->inode->has_unsaved());
   file.fh = static_cast<uint64_t>(handle->id);
   // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
   file.direct_io = handle->direct = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
@@ -252,9 +253,12 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
     if (barrier) barrier_node = barrier->node;
     const auto call = file->writepage ? std::nullopt : call_of_write(request, handle);
     const bool opened_to_append = (file->flags & O_APPEND) && !file->writepage;
+    const bool may_be_append = !call && !file->writepage && !opened_to_append &&
+                               handle.inode->possible_sizes.contains(offset);
     taken = take_write(request, handle,
                        {.offset = static_cast<uint64_t>(offset),
                         .append = call && call->appends ? *call->appends : opened_to_append,
+                        .may_be_append = may_be_append,
                         .paged = !handle.direct,
                         .data = {bytes, size},
                         .thread = file->writepage ? 0 : request.thread,
@@ -420,6 +424,9 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
     open->drain();
   }
   const ByteRange zeroed = zeroed_by(mutations.front());
+  const Mutation& last = mutations.back();
+  const auto new_size = last.verb == Verb::resize ? std::optional(last.offset) : std::nullopt;
+  const uint64_t least_size = last.verb == Verb::write ? last.offset : 0;
   const PageChange change(request.mount, open.get(), ino, zeroed, false);
   if (open && open->has_locks()) {
     AHEAD_TRY(request.walk().settle());
@@ -433,6 +440,8 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   if (!open) return {};
   // The kernel sees to the pages itself.
   open->pages.has_zeros(zeroed);
+  if (new_size) open->possible_sizes.note_taken(*new_size, false);
+  open->possible_sizes.note_write(least_size);
   const uint64_t rises = open->kernel_size.rises();
   const Result<Inode> changed = open->attributes();
   AHEAD_TRY(changed);

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <mutex>
+#include <set>
 #include <utility>
 
 namespace ahead::client::mount {
@@ -70,6 +71,40 @@ class KernelSize {
   bool is_read_ = false;
   uint64_t allowed_ = 0, known_ = 0;
   uint64_t rises_ = 0;  // counts the calls that may have raised one
+};
+
+// The sizes that the kernel may have for an open file. It ignores some replies, and does not say
+// which. For any thread.
+class PossibleSizes {
+ public:
+  // With `is_writing`, a size may be from before a write, and the kernel would ignore it.
+  void note_given(uint64_t size, bool is_writing) {
+    constexpr size_t kMost = 64;
+    const std::lock_guard lock(mutex_);
+    if (is_writing && is_below_all(size)) return;
+    sizes_.insert(size);
+    if (sizes_.size() > kMost) sizes_.erase(std::next(sizes_.begin()));
+  }
+  void note_taken(uint64_t size, bool is_writing) {
+    const std::lock_guard lock(mutex_);
+    if (!is_writing || !is_below_all(size)) sizes_ = {size};
+  }
+  void note_write(uint64_t end) {
+    const std::lock_guard lock(mutex_);
+    if (sizes_.empty() || *sizes_.begin() >= end) return;
+    sizes_.erase(sizes_.begin(), sizes_.lower_bound(end));
+    sizes_.insert(end);
+  }
+  bool contains(uint64_t size) {
+    const std::lock_guard lock(mutex_);
+    return sizes_.contains(size);
+  }
+
+ private:
+  bool is_below_all(uint64_t size) const { return !sizes_.empty() && size < *sizes_.begin(); }
+
+  std::mutex mutex_;
+  std::set<uint64_t> sizes_;
 };
 
 }  // namespace ahead::client::mount

@@ -1,6 +1,7 @@
 #include "client/fuse/open_inode.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "base/log.h"
 #include "client/fuse/request.h"
@@ -163,6 +164,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   writes_++;
   // The kernel takes that size by itself, and sees to the pages that the write goes through.
   write.paged ? kernel_size.note_known(end_of(write)) : kernel_size.allow(end_of(write));
+  possible_sizes.note_write(end_of(write));
   if (call_.left > 0) await_the_rest();
   write.time = share_.client().now();
   const bool is_a_part = write.thread != 0 && write.flags != 0;
@@ -171,6 +173,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   if (write.barrier) unsent_.barriers.insert(std::exchange(write.barrier, nullptr));
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
   const bool continues = last && last->append == write.append && end_of(*last) == write.offset &&
+                         last->may_be_append == write.may_be_append &&
                          (write.append || last->handle == write.handle);
   const size_t bytes = write.data.size() + (continues ? 0 : sizeof write);
   if (continues) {
@@ -336,14 +339,15 @@ void OpenInode::send_unsent() {
   if (sent_.empty()) life_ = share_.first_life();
   sent_.push_back(std::exchange(unsent_, {}));
   parcels_sent_++;
-  send(sent_.back(), sent_.size() > 1);
+  if (!is_looking_for_holes_) send(sent_.back(), sent_.size() > 1);
 }
 
 void OpenInode::send(Parcel& parcel, bool pipelined) {
   StepWriter steps;
   for (const Write& write : parcel.writes) {
     steps.add(Mutation{.verb = Verb::write,
-                       .flags = write.flags | (write.append ? Mutation::kAppend : 0u),
+                       .flags = write.flags | (write.append ? Mutation::kAppend : 0u) |
+                                (write.may_be_append ? Mutation::kAtEnd : 0u),
                        .time = write.time,
                        .ino = ino_,
                        .offset = write.append ? 0 : write.offset,
@@ -368,7 +372,7 @@ void OpenInode::send(Parcel& parcel, bool pipelined) {
                          });
 }
 
-// The first has expired, so the others will be skipped.
+// The first has been refused, so the others will be skipped.
 void OpenInode::send_again() {
   const auto drop_abandoned = [&](Parcel& parcel) {
     for (Write& write : parcel.writes) {
@@ -382,11 +386,45 @@ void OpenInode::send_again() {
     std::erase_if(parcel.writes, is_droppable);
   };
   attempt_++;
-  life_ *= 2;
   for (Parcel& parcel : sent_) {
     drop_abandoned(parcel);
     send(parcel, &parcel != &sent_.front());
   }
+}
+
+bool OpenInode::begin_looking_for_holes() {
+  if (std::exchange(sent_.front().has_looked_for_holes, true)) return false;
+  try {
+    std::thread(&OpenInode::look_for_holes, shared_from_this()).detach();
+  } catch (const std::system_error&) {
+    return false;
+  }
+  budget_.count_batches(+1);  // so that the daemon waits for it as it stops
+  return is_looking_for_holes_ = true;
+}
+
+// Machines that fill their own parts of one file find it longer than they knew, and must go on.
+void OpenInode::look_for_holes() {
+  const Result<Inode> saved = share_.inode(ino_, true);
+  Lock lock(mutex_);
+  std::vector<Write*> unsure;  // they stay where they are until sent_ is sent again
+  for (Parcel& parcel : sent_) {
+    for (Write& write : parcel.writes) {
+      if (write.may_be_append && saved && end_of(write) <= saved->size) unsure.push_back(&write);
+    }
+  }
+  for (Write* write : unsure) {
+    lock.unlock();
+    std::string there(write->data.size(), '\0');
+    const bool is_hole = share_.client().read(*saved, write->offset, there) &&
+                         there.find_first_not_of('\0') == there.npos;
+    lock.lock();
+    write->may_be_append = !is_hole;
+    if (is_hole) sent_.front().has_looked_for_holes = false;
+  }
+  is_looking_for_holes_ = false;
+  send_again();
+  budget_.count_batches(-1);
 }
 
 bool OpenInode::abandon(HandleId handle, uint64_t batches) {
@@ -403,7 +441,12 @@ bool OpenInode::abandon(HandleId handle, uint64_t batches) {
 
 void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
   const Lock lock(mutex_);
-  if (attempt == attempt_ && stream_ && has_expired(verdict)) send_again();
+  const bool would_overwrite = verdict && !passed(*verdict) && first_error(*verdict) == EEXIST;
+  if (attempt == attempt_ && stream_ && has_expired(verdict)) {
+    life_ *= 2;
+    send_again();
+  }
+  if (attempt == attempt_ && stream_ && would_overwrite && begin_looking_for_holes()) attempt_++;
   if (attempt != attempt_) return budget_.count_batches(-1);
   const Parcel parcel = std::move(sent_.front());
   sent_.pop_front();
@@ -416,11 +459,13 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
       loss_error_ = EIO;
       lose_stream();
     } else if (!verdict->conflicts.empty()) {  // one that was skipped keeps the first error
-      loss_error_ = first_error(*verdict) ?: EIO;
+      loss_error_ = would_overwrite ? ESTALE : first_error(*verdict) ?: EIO;
     }
     note_loss(parcel);
-    log_warning("writes to inode ", static_cast<uint64_t>(ino_),
-                " were not saved: ", verdict ? strerror(loss_error_) : verdict.error().message);
+    log_warning("writes to inode ", static_cast<uint64_t>(ino_), " were not saved: ",
+                would_overwrite ? "they may be appends, and somebody else has added to the file"
+                : verdict       ? strerror(loss_error_)
+                                : verdict.error().message);
   }
   if (sent_.empty() && call_.left == 0) send_unsent();
   budget_.count_batches(-1);

@@ -27,6 +27,9 @@ enum class HandleId : uint64_t {};
 struct Write {
   uint64_t offset = 0;
   bool append = false;
+  // Its caller cannot be seen, and it is at the end of the file as the kernel knows it. RWF_APPEND
+  // looks just so. It is refused rather than overwrite what somebody else has added meanwhile.
+  bool may_be_append = false;
   bool paged = false;  // the kernel may have split it at the end of a page
   std::string data;
   pid_t thread = 0;  // whose call this is, or a part of; 0 for the pages of a mapping
@@ -123,6 +126,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   pid_t process_of(uint64_t owner);
 
   KernelSize kernel_size;
+  PossibleSizes possible_sizes;
   UserPages pages;
   std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
   // The latest such lock was refused, so another machine may be storing to the file.
@@ -139,6 +143,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     std::set<std::shared_ptr<SyncBarrier>> barriers;
     Clock::time_point expired_by;
     bool is_awaited = false;  // it is one write, whose caller waits for the verdict
+    bool has_looked_for_holes = false;
   };
 
   void for_each_unsaved(const std::function<void(const Write&)>& visit) const;
@@ -154,6 +159,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void send_unsent();
   void send(Parcel& parcel, bool pipelined);
   void send_again();
+  bool begin_looking_for_holes();
+  void look_for_holes();
   void await_the_rest();
   void on_verdict(const Result<Verdict>& verdict, uint64_t attempt);
   void lose_stream();
@@ -185,6 +192,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     bool is_unseen = false;  // so that `left` is only the most that it could be
   } call_;
   bool is_ending_unseen_calls_ = false;
+  bool is_looking_for_holes_ = false;  // and sent_ will then be sent again
   uint64_t writes_ = 0;
   uint64_t parcels_sent_ = 0;
   uint64_t attempt_ = 0;             // rises when sent_ is sent again

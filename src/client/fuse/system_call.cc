@@ -216,6 +216,7 @@ std::optional<WriteCall> Caller::write_call() {
     call.bytes = std::min(count, kLargestTransfer);
     return call;
   }
+  if (number == SYS_splice || number == SYS_sendfile || number == SYS_copy_file_range) return call;
   const bool gathers = number == SYS_writev || number == SYS_pwritev || number == SYS_pwritev2;
   if (!gathers || count > IOV_MAX) return std::nullopt;
   // The kernel has just read this list, so none of it has to come from this very mount.

@@ -57,7 +57,7 @@ struct SystemCall {
   bool operator==(const SystemCall&) const = default;
 };
 
-// A write, pwrite, writev, pwritev or pwritev2.
+// A write, pwrite, writev, pwritev or pwritev2; or, with no bytes, a call such as splice.
 struct WriteCall {
   std::string registers;  // as /proc shows them
   uint64_t bytes = 0;     // in all
@@ -76,7 +76,7 @@ class Caller {
 
   // Empty if the system does not let us look, as under Yama or for a setuid program.
   std::optional<SystemCall> system_call();
-  // Likewise empty, and also for a call such as splice. It may wait for the lock on the thread's
+  // Likewise empty, and also for io_uring and AIO. It may wait for the lock on the thread's
   // address space, which munmap holds while it has pages written. So hold nothing that writes need.
   std::optional<WriteCall> write_call();
 

@@ -194,6 +194,8 @@ int Transaction::make(const Mutation& proposed) {
     const bool is_first = !touched_.contains(proposed.ino);
     if (const int error = long_writes_.admit(caller_, batch_.stream, proposed, is_first))
       return error;
+    if (proposed.has(Mutation::kAtEnd) && state_.find(proposed.ino)->inode.size > proposed.offset)
+      return EEXIST;
   }
 
   if (const auto outcome = guard_pinned_folders(state_, wall_turns_, user_.uid, planned, proposed))
