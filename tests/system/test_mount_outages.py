@@ -141,8 +141,7 @@ def test_a_process_that_a_signal_ends_does_not_wait_for_its_writes(lab, ending):
     assert client.plain("sync file; head -c 7 file").output == "unsaved"
 
 
-@pytest.mark.known_bug("mountb6")
-@pytest.mark.parametrize("state", ["mapped", "exiting"])
+@pytest.mark.parametrize("state", ["mapped", pytest.param("exiting", marks=pytest.mark.known_bug("mountb6"))])
 def test_a_process_can_be_killed_with_stores_to_a_mapping_or_as_it_exits(lab, state):
     client = lab.client("client")
     writer = start_writer_in_a_cut(lab, client, "pages[0] = 1" if state == "mapped" else "os.write(file, b'unsaved')")
@@ -150,9 +149,21 @@ def test_a_process_can_be_killed_with_stores_to_a_mapping_or_as_it_exits(lab, st
         writer.tell()
         eventually(lambda: "VmSize" not in Path(f"/proc/{writer.process.pid}/status").read_text())
     writer.process.kill()
-    has_ended = ends(writer, 8)
+    has_ended = ends(writer, 25 if state == "mapped" else 8)
     client.link("--heal")
     assert has_ended
+    assert client.run("head -c 1 file").output == ("\1" if state == "mapped" else "u")
+
+
+def test_the_stores_of_a_process_killed_in_a_cut_do_not_land_over_a_colleagues_save(lab):
+    near, far = lab.client("near"), lab.client("far")
+    writer = start_writer_in_a_cut(lab, far, "pages[0] = 1")
+    writer.process.kill()
+    has_ended = ends(writer, 25)
+    near.plain("echo new >file")
+    far.link("--heal")
+    assert has_ended
+    assert far.plain("sync file; cat file").output == "new\n"
 
 
 @pytest.mark.parametrize("flags", ["os.O_RDWR | os.O_SYNC, 0", "os.O_WRONLY | os.O_SYNC, 0", "os.O_RDWR, os.RWF_DSYNC"],

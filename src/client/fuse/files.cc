@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <signal.h>
 
 #include <thread>
 #include "base/log.h"
@@ -171,15 +172,36 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   return {};
 }
 
-Status save(Handle& handle) {
+Status save(Handle& handle, const std::function<void()>& drain = {}) {
   std::unique_lock lock(handle.mutex);
   const uint64_t writes = handle.write_count;
   lock.unlock();
-  handle.inode->drain();
+  drain ? drain() : handle.inode->drain();
   lock.lock();
   std::erase_if(handle.unsaved_writers,
                 [&](const auto& writer) { return writer.second <= writes; });
   return handle.report_loss();
+}
+
+// A process waits for its mappings' pages as it ends, and the kernel says neither who waits nor
+// that it has been killed. If the file's only opener has been, it is let go in an outage, as at a
+// close.
+void drain_pages(Request& request, Handle& handle, size_t size) {
+  Client& client = request.mount.share.client();
+  OpenInode& file = *handle.inode;
+  const auto is_killed = [&] {
+    const std::lock_guard lock(handle.mutex);
+    return pending_signals(handle.writer) & uint64_t{1} << (SIGKILL - 1);
+  };
+  std::shared_ptr<void> jobs_waiting;
+  for (const uint64_t batches = file.send_now();
+       !file.drain(batches, std::chrono::milliseconds(100));) {
+    if (jobs_waiting || !client.is_cut_off() || !is_killed() ||
+        !request.mount.handles.is_only_handle(handle) || !file.abandon(handle.id, batches))
+      continue;
+    jobs_waiting = client.keep_jobs_from(file.ino());
+    request.reply(fuse_reply_write, size);
+  }
 }
 
 // Every program of `make > log` closes the log as it ends, and few have written to it. So a close
@@ -277,8 +299,11 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
     user->handles.forget_pages(handle.inode->ino());
   // A mapping can outlast its descriptor, so no close need follow the writing of its pages. And
   // the kernel sends no FSYNC after a synchronous write that has passed by the page cache.
-  if (taken && (file->writepage || (handle.direct && (file->flags & O_DSYNC))))
+  if (taken && file->writepage) {
+    taken = save(handle, [&] { drain_pages(request, handle, size); });
+  } else if (taken && handle.direct && (file->flags & O_DSYNC)) {
     taken = save(handle);
+  }
   if (taken && barrier_node && !barriers.await(barrier_node)) taken = handle.report_loss();
   if (const std::lock_guard lock(handle.mutex); !taken && file->writepage)
     request.mount.share.client().note_lost_writes(handle.writer, taken.error().code);

@@ -495,6 +495,11 @@ void OpenInode::drain(Lock& lock) {
   changed_.wait(lock, [this, all = parcels_sent_] { return parcels_sent_ - sent_.size() >= all; });
 }
 
+bool OpenInode::drain(uint64_t batches, std::chrono::nanoseconds at_most) {
+  Lock lock(mutex_);
+  return changed_.wait_for(lock, at_most, [&] { return parcels_sent_ - sent_.size() >= batches; });
+}
+
 void OpenInode::drain_if_guarded_by(StreamId guard) {
   Lock lock(mutex_);
   const auto is_guarded = [&](const Parcel& parcel) { return parcel.guards.contains(guard); };

@@ -77,7 +77,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   uint64_t send_now();
   // Waits until every earlier write has been saved or has failed.
   void drain();
-  // The same, if any of them counts on that stream's locks.
+  // The same for so many batches, and for at most that long. False if they are not yet judged.
+  bool drain(uint64_t batches, std::chrono::nanoseconds at_most);
+  // The same as the first, if any of them counts on that stream's locks.
   void drain_if_guarded_by(StreamId guard);
   // How often writes have been lost.
   uint64_t losses();
