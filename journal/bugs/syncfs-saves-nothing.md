@@ -1,6 +1,7 @@
 # `syncfs` on the mount returned before the writes were saved
 
-Bug: m16. Fixed from Linux 6.16 on.
+Bug: m16
+Found by: the review that listed the bugs
 
 **How it showed.** `syncfs` returned 0 while the only server was paused and a file that was still open had unsaved writes.
 
@@ -14,11 +15,12 @@ returns only once such a [barrier](../../src/client/fuse/sync_barriers.h) stands
 
 The other exact way is to make every `write` wait for its verdict, which allows 16 writes a second at 60 ms.
 
-**Still open before Linux 6.16**, where the kernel writes back a copy of the page and holds nothing meanwhile. We had no such kernel to try
-anything on. Making each write wait there is a matter of one line in `write_bytes`, but an append whose caller cannot be seen could then not be
-kept in one piece. See also [`sync` and mappings](sync-and-mappings-are-not-waited-for.md).
+**Before Linux 6.16** the kernel writes back a copy of the page and holds nothing meanwhile, so there each write does wait. That is so costly that
+`syncfs_may_miss_writes` turns it off, for those who know that nothing of theirs relies on `syncfs`. We had no such kernel, and test it by showing the daemon
+an older protocol. See also [`sync` and mappings](sync-and-mappings-are-not-waited-for.md).
 
-**Cost.** One more process for each mount. The first write to an idle mount, and one in each 100 ms after it, waits for a barrier: under a
+**Cost.** Before Linux 6.16, which includes Debian 12's own kernel, a round trip for each write on the plain mount: at 60 ms, 2 MB/s for `cp`. Jobs do not pay it.
+Otherwise, one more process for each mount. The first write to an idle mount, and one in each 100 ms after it, waits for a barrier: under a
 millisecond on an idle machine, and about 5 ms on one with three times as many busy threads as cores. No round trip is added. While a barrier stands, the
 kernel's background writing of mapped pages can be held up too.
 

@@ -7,13 +7,13 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import eventually, local
 from test_mount_killed_callers import ends, python
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
 KERNEL = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
-needs_sync_barriers = pytest.mark.known_bug("m16", race=True) if KERNEL < (6, 16) else lambda test: test
+needs_sync_barriers = pytest.mark.skipif(KERNEL < (6, 16), reason="writes wait instead, which has its own test")
 
 
 def start_writer_in_a_cut(lab, client, write="os.write(file, b'record')"):
@@ -132,6 +132,25 @@ def test_syncfs_misses_no_write_if_the_helper_is_killed_or_stopped(lab, ending):
         os.close(file)
         if ending == signal.SIGSTOP:
             os.kill(helper, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND])
+def test_syncfs_misses_no_write_on_an_older_kernel(lab, flags):
+    local(f"cc -shared -fPIC -o old_fuse.so {Path(__file__).parent}/programs/old_fuse.c", lab.scratch)
+    near = lab.client("near")
+    lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/old_fuse.so"]
+    far = lab.client("far", rtt="100ms")
+    config = far.folder / "client.toml"
+    config.write_text(re.sub(r"syncfs_may_miss_writes.*\n", "", config.read_text()))  # as by default
+    far.daemon("stop"), far.daemon("start")
+    file = os.open(far.mount / "file", os.O_WRONLY | os.O_CREAT | flags)
+    try:
+        for size in range(1, 4):
+            os.write(file, b"x")
+            assert ctypes.CDLL(None).syncfs(file) == 0
+            assert os.path.getsize(near.mount / "file") == size
+    finally:
+        os.close(file)
 
 
 @pytest.mark.known_bug("mount3")

@@ -301,7 +301,7 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
   // the kernel sends no FSYNC after a synchronous write that has passed by the page cache.
   if (taken && file->writepage) {
     taken = save(handle, [&] { drain_pages(request, handle, size); });
-  } else if (taken && handle.direct && (file->flags & O_DSYNC)) {
+  } else if (taken && ((handle.direct && (file->flags & O_DSYNC)) || barriers.must_writes_wait())) {
     taken = save(handle);
   }
   if (taken && barrier_node && !barriers.await(barrier_node)) taken = handle.report_loss();

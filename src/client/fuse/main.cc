@@ -39,8 +39,7 @@ Status run(const Arguments& arguments) {
 
   pthread_sigmask(SIG_BLOCK, &ending, nullptr);
   const auto mount = Mount::start(
-      host ? host->roots_client() : *client, config->mount, config->folder,
-      [] { kill(getpid(), SIGTERM); }, host.get());
+      host ? host->roots_client() : *client, *config, [] { kill(getpid(), SIGTERM); }, host.get());
   AHEAD_TRY(mount);
   log_info("mounted at ", config->mount);
   announce_ready();

@@ -90,15 +90,16 @@ void serve_requests(fuse_session* session) {
 
 }  // namespace
 
-Result<std::unique_ptr<Mount>> Mount::start(Client& client, const std::string& path,
-                                            const std::string& source,
+Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& config,
                                             std::function<void()> on_unmount, SharedHost* host) {
+  const std::string& path = config.mount;
+  const std::string& source = config.folder;  // by which jobs find the daemon in mountinfo
   std::unique_ptr<Mount> mount(new Mount(client, path));
   fuse_session* session = mount->state_.session = new_session(mount->state_, source, host);
   if (!session) return Error{EIO, "cannot mount on " + path};
   AHEAD_TRY(mount_session(session, path, source, host));
   AHEAD_TRY(mount->state_.self_access.begin(path));
-  mount->state_.sync_barriers.begin(fuse_session_fd(session), path);
+  mount->state_.sync_barriers.begin(fuse_session_fd(session), path, config.syncfs_may_miss_writes);
   client.held_locks().begin(mount->state_.self_access.device());
   if (host) AHEAD_TRY(host->serve(mount->state_, path));
   const struct sigaction wake = {{[](int) {}}};

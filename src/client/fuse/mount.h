@@ -11,10 +11,9 @@ namespace ahead::client::mount {
 
 class Mount {
  public:
-  // `source` is shown in mountinfo. `on_unmount` is called, on another thread, if someone else
-  // unmounts it. With a `host` it is open to every user, and `client` is root's.
-  static Result<std::unique_ptr<Mount>> start(Client& client, const std::string& path,
-                                              const std::string& source,
+  // `on_unmount` is called, on another thread, if someone else unmounts it. With a `host` it is
+  // open to every user, and `client` is root's.
+  static Result<std::unique_ptr<Mount>> start(Client& client, const ClientConfig& config,
                                               std::function<void()> on_unmount,
                                               SharedHost* host = nullptr);
   // Gives unsaved writes a few seconds, then stops the client and unmounts.

@@ -35,7 +35,17 @@ fuse_attr attributes_of(uint64_t node) {
 
 }  // namespace
 
-void SyncBarriers::begin(int device, const std::string& mount_path) {
+void SyncBarriers::note_protocol(uint32_t minor) {
+  can_stand_ = minor >= 44;
+  if (must_writes_wait()) {
+    log_warning(
+        "before Linux 6.16, each write on the plain mount waits for the servers, unless "
+        "`syncfs_may_miss_writes = true`");
+  }
+}
+
+void SyncBarriers::begin(int device, const std::string& mount_path, bool may_miss_writes) {
+  may_miss_writes_ = may_miss_writes;
   std::random_device random;
   prefix_ = concat("sync-", random(), "-", random(), "-", random(), "-");
   folder_ = std::filesystem::absolute(mount_path) / kByInodeFolder / "";

@@ -38,9 +38,11 @@ class SyncBarriers {
   static bool is_barrier(uint64_t node) { return (node & kFirstNode) == kFirstNode; }
 
   // Before any request is served. `device` is the mount's /dev/fuse.
-  void begin(int device, const std::string& mount_path);
+  void begin(int device, const std::string& mount_path, bool may_miss_writes);
   // Before Linux 6.16 the kernel writes back a copy of a page, and so holds nothing meanwhile.
-  void note_protocol(uint32_t minor) { can_stand_ = minor >= 44; }
+  void note_protocol(uint32_t minor);
+  // Then a write must not return before it is saved.
+  bool must_writes_wait() const { return !can_stand_ && !may_miss_writes_; }
   // Lowers all that are left, with an error.
   void end();
 
@@ -69,6 +71,7 @@ class SyncBarriers {
   void reply_to_write(uint64_t request, int error) const;
 
   std::atomic<bool> can_stand_ = false;
+  bool may_miss_writes_ = false;  // see ClientConfig
   // Of each barrier's name, which ends with its node. It is random, so that only the helper knows
   // it.
   std::string prefix_;
