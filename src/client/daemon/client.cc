@@ -131,7 +131,12 @@ class Daemon final : public Client {
 
   void submit(Batch batch, std::function<void(Result<Verdict>)> done) override {
     asio::post(io_, [this, batch = std::move(batch), done = std::move(done)]() mutable {
-      engine_.submit(std::move(batch), nullptr, std::move(done));
+      auto holding = engine_.held_locks().hold_up_jobs(batch.guards);
+      engine_.submit(std::move(batch), nullptr,
+                     [holding, done = std::move(done)](Result<Verdict> verdict) mutable {
+                       holding.reset();
+                       done(std::move(verdict));
+                     });
     });
   }
 

@@ -37,6 +37,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                Cache& cache, std::function<void()> on_news)
     : cache_(cache),
       on_news_(std::move(on_news)),
+      held_locks_(config.folder + "/locks"),
       router_(io, {.tls = std::move(tls),
                    .servers = config.servers,
                    .patience = config.patience,
@@ -68,7 +69,6 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       demand_fetcher_(fetcher_, prefetcher_, user_),
       read_leases_(io, config.read_leases && config.clock_keeps_running, fetcher_,
                    std::bind_front(&Router::link, &router_)),
-      held_locks_(config.folder + "/locks"),
       check_timer_(io),
       keep_open_timer_(io),
       save_timer_(io) {}

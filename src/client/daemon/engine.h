@@ -100,6 +100,7 @@ class Engine {
   std::map<VolumeId, RemoteClock> clocks_;
   std::set<VolumeId> ignoring_expiry_;  // whose servers are of an older release
   std::string owner_;                   // of the cache; empty until the first Welcome
+  HeldLocks held_locks_;                // outlives the router, whose batches may hold up jobs
   BlockOrigins origins_{cache_};
   Packer packer_;
   Router router_;
@@ -111,7 +112,6 @@ class Engine {
   Prefetcher prefetcher_;
   DemandFetcher demand_fetcher_;
   Leases read_leases_;
-  HeldLocks held_locks_;
   QuotaRooms rooms_;
   std::function<void(const Names&)> hear_;
   std::function<void()> hear_of_gap_;

@@ -215,15 +215,21 @@ void HeldLocks::remove(Ino file) {
 std::vector<StreamId> HeldLocks::guards_of(pid_t thread, Ino but_for) const {
   std::unique_lock lock(mutex_);
   std::map<Ino, StreamId> held = streams_;
+  const std::map<StreamId, pid_t> jobs = jobs_;
   lock.unlock();
   held.erase(but_for);
   const std::map<LostFile, Lost> lost = lost_files();
-  if (held.empty() && lost.empty()) return {};
+  std::vector<StreamId> guards;
+  for (pid_t at = jobs.empty() ? 0 : process_of(thread); at > 0; at = parent_of(at)) {
+    for (const auto& [stream, supervisor] : jobs) {
+      if (supervisor == at) guards.push_back(stream);
+    }
+  }
+  if (held.empty() && lost.empty()) return guards;
 
   OpenFiles open;
   const bool known = add_open_files(thread, open);
   for (pid_t at = parent_of(thread); at > 0; at = parent_of(at)) add_open_files(at, open);
-  std::vector<StreamId> guards;
   for (const auto& [file, stream] : held) {
     if (!known || has_inode(open, file)) guards.push_back(stream);
   }
@@ -244,7 +250,7 @@ bool HeldLocks::is_open_in_family(pid_t thread, Ino file) const {
 std::vector<StreamId> HeldLocks::still_held(std::vector<StreamId> streams) const {
   const std::lock_guard lock(mutex_);
   std::erase_if(streams, [this](StreamId stream) {
-    return stream != kLost &&
+    return stream != kLost && !jobs_.contains(stream) &&
            std::ranges::none_of(streams_, [&](const auto& held) { return held.second == stream; });
   });
   return streams;
@@ -259,18 +265,66 @@ uint64_t HeldLocks::note_jobs_batch(std::vector<StreamId> guards) {
 
 void HeldLocks::note_verdict(uint64_t batch) {
   if (batch == 0) return;
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   jobs_batches_.erase(batch);
   judged_.notify_all();
+  const std::function<void()> wake = std::exchange(wake_, nullptr);
+  lock.unlock();
+  if (wake) wake();
+}
+
+bool HeldLocks::has_unjudged(StreamId guard, uint64_t last_batch) const {
+  return std::any_of(
+      jobs_batches_.begin(), jobs_batches_.upper_bound(last_batch),
+      [&](const auto& batch) { return std::ranges::count(batch.second, guard) > 0; });
 }
 
 void HeldLocks::await_jobs_batches(StreamId guard) {
   std::unique_lock lock(mutex_);
-  judged_.wait(lock, [&, last = last_batch_] {
-    return std::none_of(
-        jobs_batches_.begin(), jobs_batches_.upper_bound(last),
-        [&](const auto& batch) { return std::ranges::count(batch.second, guard) > 0; });
+  judged_.wait(lock, [&, last = last_batch_] { return !has_unjudged(guard, last); });
+}
+
+void HeldLocks::add_job(pid_t supervisor, StreamId stream) {
+  const std::lock_guard lock(mutex_);
+  generation_ += jobs_.emplace(stream, supervisor).second;
+}
+
+std::shared_ptr<void> HeldLocks::hold_up_jobs(std::vector<StreamId>& guards) {
+  if (guards.empty()) return nullptr;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(guards, [&](StreamId guard) {
+    return !jobs_.contains(guard) && std::ranges::count(ended_jobs_, guard) > 0;
   });
+  std::vector<StreamId> jobs = guards;
+  std::erase_if(jobs, [&](StreamId guard) { return !jobs_.contains(guard); });
+  if (jobs.empty()) return nullptr;
+  jobs_batches_[++last_batch_] = std::move(jobs);
+  return {this, [batch = last_batch_](HeldLocks* self) { self->note_verdict(batch); }};
+}
+
+uint64_t HeldLocks::last_batch() const {
+  const std::lock_guard lock(mutex_);
+  return last_batch_;
+}
+
+bool HeldLocks::may_job_release(StreamId stream, uint64_t last_batch, std::function<void()> wake) {
+  const std::lock_guard lock(mutex_);
+  if (!has_unjudged(stream, last_batch)) return true;
+  wake_ = std::move(wake);
+  return false;
+}
+
+bool HeldLocks::end_job(StreamId stream, std::function<void()> wake) {
+  constexpr size_t kMostEndedJobs = 256;  // for requests that had just found their guards
+  const std::lock_guard lock(mutex_);
+  const auto job = jobs_.find(stream);
+  if (job == jobs_.end()) return true;
+  if (std::exchange(job->second, 0) != 0) generation_++;
+  if (has_unjudged(stream, last_batch_)) return wake_ = std::move(wake), false;
+  jobs_.erase(job);
+  ended_jobs_.push_back(stream);
+  if (ended_jobs_.size() > kMostEndedJobs) ended_jobs_.pop_front();
+  return true;
 }
 
 }  // namespace ahead::client

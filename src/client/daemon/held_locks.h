@@ -1,6 +1,7 @@
 // The locks that the mount holds, and which processes count on them. A lock often stands for other
 // files than its own, so whatever such a process changes must be refused once the lock is lost.
 // That includes a lock which an earlier daemon held, so each locked file has a note on local disk.
+// A job's locks count too, for what its processes do through the mount.
 //
 // An undumpable process hides what it has open. So the note also says when the oldest taker of the
 // lock started. A hidden process that started between then and this daemon may be it, or its child.
@@ -10,7 +11,10 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
+#include <functional>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <set>
 #include <string>
@@ -40,7 +44,8 @@ class HeldLocks {
   uint64_t generation() const { return generation_; }
 
   // For Batch::guards: the streams that lock a file which this thread's process, or one of its
-  // ancestors, has open. All of them if the process cannot be looked at.
+  // ancestors, has open. All of them if the process cannot be looked at. And those of the jobs
+  // that it belongs to, if they have taken locks.
   std::vector<StreamId> guards_of(pid_t thread, Ino but_for = Ino::none) const;
   // Whether the thread's process, or one of its ancestors, can be seen to have it open.
   bool is_open_in_family(pid_t thread, Ino file) const;
@@ -51,6 +56,17 @@ class HeldLocks {
   uint64_t note_jobs_batch(std::vector<StreamId> guards);
   void note_verdict(uint64_t batch);
   void await_jobs_batches(StreamId guard);
+
+  // From the job's first lock on, its stream guards the supervisor and all that descends from it.
+  void add_job(pid_t supervisor, StreamId stream);
+  // While the result lasts, the jobs among these guards neither release a lock nor end their
+  // streams. Those that have ended already are taken out, since the servers would call them lost.
+  std::shared_ptr<void> hold_up_jobs(std::vector<StreamId>& guards);
+  uint64_t last_batch() const;
+  // These two return false while a batch with that guard, up to that one, has not been judged. The
+  // latest `wake` is then called once, on any thread, when it is worth asking again.
+  bool may_job_release(StreamId stream, uint64_t last_batch, std::function<void()> wake);
+  bool end_job(StreamId stream, std::function<void()> wake);
 
  private:
   // A file on a dead mount, by its inode and device.
@@ -63,6 +79,7 @@ class HeldLocks {
   };
 
   std::string note_of(LostFile file) const;
+  bool has_unjudged(StreamId guard, uint64_t last_batch) const;
   bool may_hide(pid_t process, LostFile file, const Lost& lost) const;
   std::map<LostFile, Lost> lost_files() const;
   bool family_may_hide(pid_t thread, LostFile file, const Lost& lost) const;
@@ -80,6 +97,9 @@ class HeldLocks {
   std::map<uint64_t, std::vector<StreamId>> jobs_batches_;  // the guards of those not yet judged
   uint64_t last_batch_ = 0;
   std::condition_variable judged_;
+  std::function<void()> wake_;
+  std::map<StreamId, pid_t> jobs_;   // with their supervisors, or 0 once those have gone
+  std::deque<StreamId> ended_jobs_;  // the latest
 };
 
 }  // namespace ahead::client

@@ -82,6 +82,7 @@ void JobServer::serve(asio::local::stream_protocol::socket socket, pid_t pid) {
   const auto place = jobs_.insert(jobs_.end(), job);
   const auto on_close = [this, place] {
     finish(**place);
+    if ((*place)->stream) send_unsent(*place);
     jobs_.erase(place);
     share_undo();
   };
@@ -162,7 +163,6 @@ void JobServer::finish(Job& job) {
   keep_open(job, {});
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
-  if (job.unsent.empty()) engine_.router().end_stream(*job.stream);
   if (job.status.misses > 0 || !history_.knows(job.hello)) {
     history_.learn(job.hello, std::move(job.usage), engine_.cache().index());
   }
@@ -251,17 +251,29 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   HeldLocks& locks = engine_.held_locks();
   if (const uint64_t now = locks.generation(); std::exchange(job->guards_generation, now) != now) {
     for (const StreamId guard : locks.guards_of(job->status.pid)) {
-      if (std::ranges::count(job->guards, guard) == 0) job->guards.push_back(guard);
+      if (guard != job->stream && std::ranges::count(job->guards, guard) == 0)
+        job->guards.push_back(guard);
     }
   }
   batch.guards = job->guards = locks.still_held(std::move(job->guards));
   Charge charged = charge(job, kQuestionBytes + batch.steps.size());
-  job->unsent.push_back({std::move(batch), std::move(charged), locks.note_jobs_batch(job->guards)});
+  UnsentBatch unsent{std::move(batch), std::move(charged), locks.note_jobs_batch(job->guards)};
+  for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
+    const auto* lock = std::get_if<Mutation>(step);
+    if (!lock || lock->verb != Verb::lock || lock->has(Mutation::kOnlyTests)) continue;
+    unsent.takes_lock |= lock->mode != F_UNLCK;
+    if (lock->mode != F_WRLCK) unsent.follows = locks.last_batch();
+  }
+  job->unsent.push_back(std::move(unsent));
   send_unsent(job);
 }
 
 void JobServer::allow(Ino file) {
   barred_files_.erase(barred_files_.find(file));
+  send_barred();
+}
+
+void JobServer::send_barred() {
   for (const JobPtr& job : std::exchange(barred_jobs_, {})) send_unsent(job);
 }
 
@@ -280,10 +292,21 @@ bool JobServer::is_barred(const Batch& batch) const {
 }
 
 void JobServer::send_unsent(const JobPtr& job) {
+  HeldLocks& locks = engine_.held_locks();
+  const auto wake = [weak = std::weak_ptr(self_), executor = retry_.get_executor()] {
+    if (weak.expired()) return;
+    asio::post(executor, [weak] {
+      if (const auto self = weak.lock()) (*self)->send_barred();
+    });
+  };
+  barred_jobs_.insert(job);
   for (; !job->unsent.empty(); job->unsent.pop_front()) {
-    if (is_barred(job->unsent.front().batch)) return void(barred_jobs_.insert(job));
-    submit(job, std::move(job->unsent.front()));
+    UnsentBatch& next = job->unsent.front();
+    if (is_barred(next.batch) || !locks.may_job_release(*job->stream, next.follows, wake)) return;
+    submit(job, std::move(next));
   }
+  if (!job->socket && !locks.end_job(*job->stream, wake)) return;
+  barred_jobs_.erase(job);
   if (!job->socket) engine_.router().end_stream(*job->stream);
 }
 
@@ -292,8 +315,11 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   const size_t uses_before = job->usage.size();
   engine_.submit(
       std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
-      [this, job, charged = unsent.charge, number = unsent.number](Result<Verdict> verdict) {
+      [this, job, charged = unsent.charge, number = unsent.number,
+       takes_lock = unsent.takes_lock](Result<Verdict> verdict) {
         engine_.held_locks().note_verdict(number);
+        if (takes_lock && job->socket && verdict && verdict->outcome == Verdict::Outcome::passed)
+          engine_.held_locks().add_job(job->status.pid, *job->stream);
         job->status.open_batches--;
         if (!verdict) return send(*job, JobRefused{verdict.error().message});
         send(*job, std::move(*verdict));

@@ -53,6 +53,9 @@ class JobServer {
     Batch batch;
     Charge charge;
     uint64_t number = 0;  // see HeldLocks::note_jobs_batch
+    bool takes_lock = false;
+    // If it may release or weaken a lock, it waits for the guarded batches up to this one.
+    uint64_t follows = 0;
   };
 
   struct Job {
@@ -91,6 +94,7 @@ class JobServer {
   void finish(Job& job);
   bool is_barred(const Batch& batch) const;
   void send_unsent(const JobPtr& job);
+  void send_barred();
   void submit(const JobPtr& job, UnsentBatch unsent);
   void keep_open(Job& job, std::vector<Ino> inos);
   void share_undo();
@@ -116,7 +120,7 @@ class JobServer {
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;
   std::multiset<Ino> barred_files_;
-  std::set<JobPtr> barred_jobs_;  // those with unsent batches, which may have ended
+  std::set<JobPtr> barred_jobs_;  // with unsent batches, or ended with their streams still open
   // Outlived by charges that the engine's callbacks hold.
   const std::shared_ptr<JobServer*> self_ = std::make_shared<JobServer*>(this);
   size_t charged_bytes_ = 0, unread_bytes_ = 0;

@@ -184,7 +184,12 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     unsent_.writes.push_back(std::move(write));
   }
   unsent_.bytes += bytes;
-  unsent_.guards.insert(guards.begin(), guards.end());
+  if (!std::ranges::all_of(guards,
+                           [&](StreamId guard) { return unsent_.guards.contains(guard); })) {
+    Guards held = guards;
+    unsent_.jobs_held_up.push_back(share_.client().held_locks().hold_up_jobs(held));
+    unsent_.guards.insert(held.begin(), held.end());
+  }
   budget_.spend(bytes);
   // As in Nagle's algorithm, writes gather only while an earlier batch is on its way.
   const bool is_full =

@@ -1,0 +1,54 @@
+"""A job that has lost its lock changes nothing more, not even by way of the mount."""
+import subprocess
+
+import pytest
+from harness import BIN
+from outsider_rig import python
+
+PAUSE = "echo ready; read -r _"
+WRITERS = {
+    "by_the_job": f"{PAUSE}; echo STALE >data",
+    "waiting_run": f"{PAUSE}; {BIN}/ahead run --wait -- sh -c 'echo STALE >data'",
+    "plain_program": f"setpriv sh -c '{PAUSE}; echo STALE >data'",
+    "file_that_a_plain_program_had": f"exec 3<>data; setpriv true; {PAUSE}; echo STALE >&3",
+    "inherited_file": f"{PAUSE}; echo STALE >&7",
+    "large_mapping": "truncate -s 40M data; " + python("""import mmap, os, sys
+pages = mmap.mmap(os.open("data", os.O_RDWR), 0)
+print("ready"), sys.stdin.readline()
+pages[:5] = b"STALE"; pages.flush()"""),
+}
+
+
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+@pytest.mark.parametrize("writer", WRITERS)
+def test_a_job_that_lost_its_lock_writes_nothing_through_the_mount(lab, writer):
+    office, centre = lab.client("office"), lab.client("centre")
+    office.plain("echo first >data; : >lock")
+    inherit = "7<>data" if writer == "inherited_file" else ""
+    job = office.start_plain(f'{BIN}/ahead run -- flock lock bash -ec "$WRITER" {inherit}', env={"WRITER": WRITERS[writer]},
+                             stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    office.link("--cut")
+    centre.plain("flock lock sh -c 'echo fresh 1<>data'")
+    office.link("--heal")
+    job.tell()
+    job.finish(None, timeout=60)
+    assert centre.plain("head -c5 data").output == "fresh", job.errors
+
+
+def test_a_jobs_lock_is_released_only_after_its_writes_through_the_mount(lab):
+    office, centre = lab.client("office", mbit=80), lab.client("centre")
+    office.plain(": >lock")
+    job = office.start_plain(f"""{BIN}/ahead run -- bash -ec 'exec 8<lock; flock 8; {PAUSE}
+        printf %s "$(head -c 8M /dev/urandom | base64 -w0)" >&7; flock -u 8; read -r _' 7>data""", stdin=subprocess.PIPE)
+    job.read_line()
+    next_holder = centre.start_plain("flock lock stat -c %s data")
+    job.tell()
+    assert next_holder.finish().output == "11184812\n"
+    job.tell(), job.finish()
+
+
+def test_what_a_job_that_took_a_lock_writes_through_the_mount_as_it_ends_is_saved(lab):
+    client = lab.client("client", "40ms")
+    client.plain(f"for n in $(seq 10); do {BIN}/ahead run -- sh -c 'flock lock seq 1000; seq 1000'; done >log")
+    assert client.plain("wc -l <log").output == "20000\n"
