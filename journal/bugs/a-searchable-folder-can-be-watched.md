@@ -1,6 +1,7 @@
 # On a shared host, a folder of mode 0711 can be watched from inside (open)
 
 Bug: host1
+Found by: the author of the fix for s12
 
 **How it showed.** Eve changes into Alice's folder of mode 0711, watches `.`, and hears the names that users of the host use
 in it. It was found while fixing s12.
@@ -10,8 +11,10 @@ folder must be given its node.
 
 **Fix.** None was found. A node for each user makes `getcwd` fail for all but the last user to pass, and unmounts whatever is
 mounted below. `default_permissions` closes the hole, but judges every call by the groups of the login rather than the
-directory's. What is left to try is that option with access lists that the daemon makes up, one entry for each user of the
-host.
+directory's. Access lists that the daemon makes up, with an entry for each user of the host, would mend that for opens only. We have
+not built it, since the kernel would still refuse `chgrp` to a group joined since the login, give an owner's rights by the local uid, and ask for the attributes
+of every folder in every path. Refusing `chdir` into such a folder is not enough, since `..` leads to it from any folder below, and refusing those too would close
+every home folder of mode 0711. What would work is a mount for each user.
 
 **Cost.** None.
 
