@@ -52,3 +52,19 @@ def test_what_a_job_that_took_a_lock_writes_through_the_mount_as_it_ends_is_save
     client = lab.client("client", "40ms")
     client.plain(f"for n in $(seq 10); do {BIN}/ahead run -- sh -c 'flock lock seq 1000; seq 1000'; done >log")
     assert client.plain("wc -l <log").output == "20000\n"
+
+
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+@pytest.mark.parametrize("taking", ["flock 9", "setpriv true; flock 9", "setpriv flock 9"],
+                         ids=["own", "after_a_plain_program", "by_a_plain_program"])
+def test_a_job_is_fenced_when_it_loses_a_lock_on_a_file_that_a_plain_program_had(lab, taking):
+    office, centre = lab.client("office"), lab.client("centre")
+    office.plain("echo first >data; : >lock")
+    job = office.start(f"exec 9<lock; {taking}; echo ready; read -r _; echo STALE >data", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    office.link("--cut")
+    centre.plain("flock lock sh -c 'echo fresh >data'")
+    office.link("--heal")
+    job.tell()
+    job.finish(None, timeout=60)
+    assert centre.plain("cat data").output == "fresh\n", f"the job ended with {job.status}"

@@ -1,6 +1,7 @@
 #include "client/daemon/held_locks.h"
 
 #include <fcntl.h>
+#include <signal.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -209,6 +210,7 @@ void HeldLocks::add(Ino file, StreamId stream) {
 void HeldLocks::remove(Ino file) {
   const std::lock_guard lock(mutex_);
   generation_ += streams_.erase(file);
+  takers_ancestors_.erase(file);
   if (noted_.erase(file)) ::unlink(note_of({file, device_}).c_str());
 }
 
@@ -238,6 +240,28 @@ std::vector<StreamId> HeldLocks::guards_of(pid_t thread, Ino but_for) const {
       }))
     guards.push_back(kLost);
   return guards;
+}
+
+std::vector<StreamId> HeldLocks::guards_of_job(pid_t supervisor) const {
+  std::vector<StreamId> guards = guards_of(supervisor);
+  const std::lock_guard lock(mutex_);
+  for (const auto& [file, ancestors] : takers_ancestors_) {
+    if (ancestors.contains(supervisor)) guards.push_back(streams_.at(file));
+  }
+  return guards;
+}
+
+void HeldLocks::note_ancestors(Ino file, pid_t taker) {
+  constexpr size_t kManyAncestors = 256;
+  std::set<pid_t> ancestors;
+  for (pid_t at = parent_of(taker); at > 0; at = parent_of(at)) ancestors.insert(at);
+  const std::lock_guard lock(mutex_);
+  if (!streams_.contains(file)) return;
+  std::set<pid_t>& noted = takers_ancestors_[file];
+  noted.merge(ancestors);
+  if (noted.size() > kManyAncestors)
+    std::erase_if(noted, [](pid_t one) { return ::kill(one, 0) != 0 && errno == ESRCH; });
+  generation_++;
 }
 
 bool HeldLocks::is_open_in_family(pid_t thread, Ino file) const {

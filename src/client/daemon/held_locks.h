@@ -47,6 +47,10 @@ class HeldLocks {
   // ancestors, has open. All of them if the process cannot be looked at. And those of the jobs
   // that it belongs to, if they have taken locks.
   std::vector<StreamId> guards_of(pid_t thread, Ino but_for = Ino::none) const;
+  // The same for a job, with the locks that its own processes have taken on the mount.
+  std::vector<StreamId> guards_of_job(pid_t supervisor) const;
+  // After add(), while jobs are running.
+  void note_ancestors(Ino file, pid_t taker);
   // Whether the thread's process, or one of its ancestors, can be seen to have it open.
   bool is_open_in_family(pid_t thread, Ino file) const;
   std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
@@ -92,6 +96,7 @@ class HeldLocks {
   mutable std::map<LostFile, Lost> lost_;  // for as long as anybody may have them open
   mutable std::mutex mutex_;
   std::map<Ino, StreamId> streams_;
+  std::map<Ino, std::set<pid_t>> takers_ancestors_;
   std::map<Ino, uint64_t> noted_;  // with the start of the oldest taker
   std::atomic<uint64_t> generation_ = 0;
   std::map<uint64_t, std::vector<StreamId>> jobs_batches_;  // the guards of those not yet judged

@@ -250,7 +250,7 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   // The job may have taken a lock since it began, through a descriptor that it has inherited.
   HeldLocks& locks = engine_.held_locks();
   if (const uint64_t now = locks.generation(); std::exchange(job->guards_generation, now) != now) {
-    for (const StreamId guard : locks.guards_of(job->status.pid)) {
+    for (const StreamId guard : locks.guards_of_job(job->status.pid)) {
       if (guard != job->stream && std::ranges::count(job->guards, guard) == 0)
         job->guards.push_back(guard);
     }

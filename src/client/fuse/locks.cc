@@ -105,6 +105,8 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   if (takes && is_mapped) inode.mapping_may_be_stale = !taken;
   if (taken && takes)
     taken = mount.share.client().held_locks().write_note(lock.ino, request.thread);
+  if (taken && takes && mount.share.client().has_jobs())
+    mount.share.client().held_locks().note_ancestors(lock.ino, request.thread);
   if (taken && takes) taken = show_other_users_stores(mount);
   if (taken && takes) taken = show_latest(mount, lock.ino);
   if (taken && takes) taken = show_others_latest(mount, is_mapped);
