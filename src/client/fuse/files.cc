@@ -155,6 +155,9 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   UserPages& pages = (*handle)->inode->pages;
   // A read that passes by the page cache names its caller's locks.
   const bool fills_pages = node.user == request.mount.number && file->lock_owner == 0;
+  std::optional<StalePages::Fill> fill;
+  if (file->lock_owner == 0)
+    fill.emplace((*handle)->inode->stale_pages, ByteRange{uint64_t(offset), offset + size});
   if (fills_pages) pages.will_have({uint64_t(offset), offset + size});
   const bool may_miss_change =
       fills_pages && is_changed_by_others(request.mount, *(*handle)->inode);
@@ -310,13 +313,28 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
   return taken;
 }
 
-Status write_bytes(Request& request, fuse_ino_t, const char* bytes, size_t size, off_t offset,
+Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t size, off_t offset,
                    fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
-  const Status taken = write_part(request, **handle, bytes, size, offset, file);
-  taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
+  MountState& mount = request.mount;
   OpenInode& inode = *(*handle)->inode;
+  std::optional<StalePages::Guard> guard;
+  if (!file->writepage && node_at(node) == own_node(mount, inode.ino()))
+    guard.emplace(inode.stale_pages, offset, std::string_view(bytes, size));
+  const Status taken = write_part(request, **handle, bytes, size, offset, file);
+  MountState& first = *mount.all_users().front();
+  const auto stale = taken && guard ? guard->last_stale_page(first.session, node) : std::nullopt;
+  // Until it has its answer, the kernel may keep a page locked in which the write ends.
+  const uint64_t end = offset + size;
+  const bool can_drop =
+      first.can_skip_flush && ((*handle)->direct || end % kPage == 0 || stale == end / kPage);
+  // These fail only once the mount has gone.
+  if (stale && can_drop) std::ignore = mount.self_access.drop_pages(inode.ino());
+  if (!stale || can_drop) guard.reset();
+  taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
+  if (guard) std::ignore = mount.self_access.drop_pages(inode.ino());
+  guard.reset();
   inode.end_unseen_calls([&] {
     if (request.mount.self_access.ask_between_writes(inode.ino())) return;
     // The mount point has been moved or covered, so time must tell.

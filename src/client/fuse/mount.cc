@@ -35,6 +35,7 @@ fuse_lowlevel_ops all_operations() {
   add_folder_operations(operations);
   add_lock_operations(operations);
   add_xattr_operations(operations);
+  add_page_operations(operations);
   return operations;
 }
 

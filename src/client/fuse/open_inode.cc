@@ -160,6 +160,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   // From here on it is made. A caller that dies leaves it behind like any other unsaved write.
   AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));
   place_in_its_call(write, call);
+  if (write.thread == 0) stale_pages.mend(write.offset, write.data);
 
   writes_++;
   // The kernel takes that size by itself, and sees to the pages that the write goes through.

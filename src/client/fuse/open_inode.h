@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "client/fuse/kernel_size.h"
 #include "client/fuse/share.h"
+#include "client/fuse/stale_pages.h"
 #include "client/fuse/sync_barriers.h"
 #include "client/fuse/system_call.h"
 #include "client/fuse/user_pages.h"
@@ -130,6 +131,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   KernelSize kernel_size;
   PossibleSizes possible_sizes;
   UserPages pages;
+  StalePages stale_pages;
   std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
   // The latest such lock was refused, so another machine may be storing to the file.
   std::atomic<bool> mapping_may_be_stale = false;

@@ -1,0 +1,116 @@
+#include "client/fuse/stale_pages.h"
+
+#include <algorithm>
+#include <future>
+#include <utility>
+
+namespace ahead::client::mount {
+namespace {
+
+using Retrieval = std::promise<std::string>;
+
+bool overlap(ByteRange a, ByteRange b) { return a.from < b.to && b.from < a.to; }
+
+// Copies what the two have in common.
+void overlay(uint64_t offset, std::string_view bytes, uint64_t target_offset, std::string& target) {
+  const uint64_t from = std::max(offset, target_offset);
+  const uint64_t to = std::min(offset + bytes.size(), target_offset + target.size());
+  if (from < to) bytes.copy(&target[from - target_offset], to - from, from - offset);
+}
+
+// What the kernel has cached from there on, up to the first page that it lacks. That takes no lock
+// on a page. Empty if it cannot be asked.
+std::optional<std::string> cached_bytes(fuse_session* session, fuse_ino_t node, uint64_t offset,
+                                        size_t size) {
+  auto retrieval = std::make_unique<Retrieval>();
+  std::future<std::string> bytes = retrieval->get_future();
+  Retrieval* const cookie = retrieval.release();
+  if (fuse_lowlevel_notify_retrieve(session, node, size, off_t(offset), cookie) != 0) {
+    delete cookie;
+    return std::nullopt;
+  }
+  while (bytes.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
+    if (fuse_session_exited(session)) return std::nullopt;
+  }
+  return bytes.get();
+}
+
+void take_cached_bytes(fuse_req_t request, void* cookie, fuse_ino_t, off_t, fuse_bufvec* bytes) {
+  const std::unique_ptr<Retrieval> retrieval(static_cast<Retrieval*>(cookie));
+  retrieval->set_value({static_cast<const char*>(bytes->buf[0].mem), bytes->buf[0].size});
+  fuse_reply_none(request);
+}
+
+}  // namespace
+
+StalePages::Fill::Fill(StalePages& file, ByteRange range) : file_(file), range_(range) {
+  const std::lock_guard lock(file_.mutex_);
+  serial_ = ++file_.last_fill_;
+  file_.fills_.push_back(this);
+}
+
+StalePages::Fill::~Fill() {
+  const std::lock_guard lock(file_.mutex_);
+  file_.fills_.remove(this);
+  ByteRange& filled = file_.filled_;
+  filled = filled.to == 0
+               ? range_
+               : ByteRange{std::min(filled.from, range_.from), std::max(filled.to, range_.to)};
+  file_.answered_.notify_all();
+}
+
+StalePages::Guard::Guard(StalePages& file, uint64_t offset, std::string_view bytes)
+    : file_(file), offset_(offset), bytes_(bytes) {
+  const std::lock_guard lock(file_.mutex_);
+  for (Guard* earlier : file_.guards_) {
+    if (earlier->overwritten_.empty()) earlier->overwritten_ = earlier->bytes_;
+    overlay(offset_, bytes_, earlier->offset_, earlier->overwritten_);
+  }
+  file_.guards_.push_back(this);
+}
+
+StalePages::Guard::~Guard() {
+  const std::lock_guard lock(file_.mutex_);
+  file_.guards_.remove(this);
+}
+
+std::optional<uint64_t> StalePages::Guard::last_stale_page(fuse_session* session, fuse_ino_t node) {
+  const uint64_t end = offset_ + bytes_.size();
+  std::optional<uint64_t> stale;
+  if (!file_.was_filled({offset_, end})) return stale;
+  for (uint64_t at = offset_; at < end;) {
+    const std::optional<std::string> cached = cached_bytes(session, node, at, end - at);
+    if (!cached) break;
+    for (size_t i = cached->size(); i-- > 0;) {
+      if ((*cached)[i] == bytes_[at - offset_ + i]) continue;
+      stale = (at + i) / kPage;
+      break;
+    }
+    at = cached->empty() ? at - at % kPage + kPage : at + cached->size();
+  }
+  return stale;
+}
+
+// A fill that begins from now on has the write.
+bool StalePages::was_filled(ByteRange range) {
+  std::unique_lock lock(mutex_);
+  answered_.wait(lock, [&, last = last_fill_] {
+    return std::ranges::none_of(fills_, [&](const Fill* fill) {
+      return fill->serial_ <= last && overlap(fill->range_, range);
+    });
+  });
+  return overlap(std::exchange(filled_, {}), range);
+}
+
+void StalePages::mend(uint64_t offset, std::string& pages) {
+  const std::lock_guard lock(mutex_);
+  for (const Guard* write : guards_)
+    overlay(write->offset_, write->overwritten_.empty() ? write->bytes_ : write->overwritten_,
+            offset, pages);
+}
+
+void add_page_operations(fuse_lowlevel_ops& operations) {
+  operations.retrieve_reply = take_cached_bytes;
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,44 @@
+"""Programs on one mount share the kernel's pages of a file, as on a local disk."""
+import pytest
+from outsider_rig import python
+
+SLOTS = 1000
+WRITER = f"""import os, random, time
+fd = os.open("file", os.O_RDWR)
+for slot in range({SLOTS}):
+    os.pwrite(fd, b"x", slot), time.sleep(random.random() / 100)
+os.fsync(fd), open("done", "w")"""
+MAPPER = """import mmap, os, random, time
+pages, n = mmap.mmap(os.open("file", os.O_RDWR), 0), 0
+while not os.path.exists("done"):
+    pages[4000] = (n := n + 1) % 256
+    pages.flush()"""
+READER = """import os
+while not os.path.exists("done"):
+    with open("file", "rb", 0) as file: file.read(8)"""
+
+
+@pytest.mark.parametrize("others", [[READER] * 2, [MAPPER, READER] * 2], ids=["readers", "mappers_and_readers"])
+def test_a_write_outlasts_stores_to_other_bytes_of_its_page(lab, others):
+    """Each byte is written once, by pwrite. The others, on the same mount, store to another byte or only read."""
+    client = lab.client("client", "4ms")
+    client.plain("truncate -s 4096 file")
+    for program in [client.start_plain(python(text)) for text in (*others, WRITER)]:
+        program.finish()
+    lost = (lab.client("colleague").mount / "file").read_bytes()[:SLOTS].count(0)
+    assert lost == 0
+
+
+@pytest.mark.parametrize("size", [1, 4096, 10000])
+def test_a_writer_reads_its_own_bytes_while_others_have_the_pages_dropped(lab, size):
+    client = lab.client("client", "4ms")
+    client.plain("truncate -s 16384 file")
+    writer = f"""import os
+fd = os.open("file", os.O_RDWR)
+try:
+    for n in range(300):
+        os.pwrite(fd, bytes([n % 256]) * {size}, 0)
+        assert os.pread(fd, {size}, 0) == bytes([n % 256]) * {size}, n
+finally: open("done", "w")"""
+    for program in [client.start_plain(python(text)) for text in (MAPPER.replace("4000", "4000 if %d == 1 else 12000" % size), READER, READER, writer)]:
+        program.finish()
