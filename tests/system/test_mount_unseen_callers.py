@@ -123,9 +123,11 @@ def test_an_unseen_holders_children_are_fenced_and_other_unseen_programs_are_not
     assert client.plain("ls").output.split() == ["lock", "newer", "newer-child", "older", "older-child"]
 
 
-@pytest.mark.parametrize("denied", ["", pytest.param("-DNO_NAMESPACES", marks=pytest.mark.known_bug("m25", race=True))])
-def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_privileges(lab, denied):
-    local(f"cc -shared -fPIC {denied} -o no_fsopen.so {Path(__file__).parent}/programs/no_fsopen.c", lab.scratch)
+@pytest.mark.parametrize("namespaces", [1, pytest.param(0, marks=pytest.mark.known_bug("m25", race=True))])
+def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_privileges(lab, namespaces):
+    if namespaces and local("unshare --user --mount true", status=None).status != 0:
+        pytest.skip("this machine allows no user namespaces")
+    local(f"cc -shared -fPIC -DHAS_USER_NAMESPACES={namespaces} -o no_fsopen.so {Path(__file__).parent}/programs/no_fsopen.c", lab.scratch)
     lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/no_fsopen.so"]
     client = lab.client("client")
     client.plain("touch marker")
