@@ -13,9 +13,10 @@ Time to_time(const timespec& time) {
   return std::clamp<Time>(time.tv_sec, -kLastSecond, kLastSecond) * kSecond + time.tv_nsec;
 }
 
+constexpr int kTries = 20;
+
 // The kernel ignores a reply if it has taken another meanwhile, even an older one.
 void tell_size_of_at_least(MountState& mount, Ino file, uint64_t least) {
-  constexpr int kTries = 20;
   for (int tries = 0; tries < kTries; tries++) {
     const Result<uint64_t> size = mount.self_access.look_up(file);
     const Result<Inode> saved = mount.share.inode(file);
@@ -32,8 +33,15 @@ bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
   if (mount.all_users().front()->can_skip_flush)
     std::ignore = mount.self_access.drop_pages(open.ino());
   open.kernel_size.allow(size);
-  tell_size_of_at_least(mount, open.ino(), size);
-  open.kernel_size.note_known(size);
+  // Each write that ends meanwhile makes the kernel ignore the reply, so that must come quickly.
+  for (int tries = 0; tries < kTries; tries++) {
+    const Result<uint64_t> taken = mount.self_access.look_up_at_once(open.ino());
+    if (!taken) break;
+    if (*taken < std::min(size, open.kernel_size.allowed())) continue;
+    mount.handles.note_size_taken(open.ino(), *taken);
+    open.kernel_size.note_known(size);
+    break;
+  }
   return true;
 }
 

@@ -78,7 +78,7 @@ bool is_removed_and_closed(MountState& mount, const Inode& inode) {
 }
 
 // The size leaves out nothing that the kernel has heard of.
-Status look_up_between_writes(Request& request, Ino ino) {
+Status look_up_at_once(Request& request, Ino ino) {
   MountState& mount = request.mount;
   const auto open = mount.handles.open_inode(ino);
   Inode inode;
@@ -91,9 +91,8 @@ Status look_up_between_writes(Request& request, Ino ino) {
 }
 
 Status look_up_by_number(Request& request, const char* name) {
-  if (request.is_self_access() && std::string_view(name).starts_with(SelfAccess::kBetweenWrites))
-    return look_up_between_writes(
-        request, Ino{strtoull(name + SelfAccess::kBetweenWrites.size(), nullptr, 10)});
+  if (request.is_self_access() && std::string_view(name).starts_with(SelfAccess::kAtOnce))
+    return look_up_at_once(request, Ino{strtoull(name + SelfAccess::kAtOnce.size(), nullptr, 10)});
   uint64_t number = 0;
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(Ino{number})

@@ -48,8 +48,14 @@ Result<uint64_t> SelfAccess::look_up(Ino file) {
   return found->size;
 }
 
-std::string SelfAccess::path_of(Ino file) const {
-  return concat(mount_path_, "/", kByInodeFolder, "/", uint64_t(file));
+Result<uint64_t> SelfAccess::look_up_at_once(Ino file) {
+  std::optional<KernelInode> found;
+  AHEAD_TRY(run([&] { return (found = kernel_inode(path_of(file, kAtOnce))).has_value(); }));
+  return found->size;
+}
+
+std::string SelfAccess::path_of(Ino file, std::string_view prefix) const {
+  return concat(mount_path_, "/", kByInodeFolder, "/", prefix, uint64_t(file));
 }
 
 // The mount tells the kernel to keep no pages when the daemon itself opens a file.
@@ -59,8 +65,7 @@ Status SelfAccess::drop_pages(Ino file) {
 }
 
 bool SelfAccess::ask_between_writes(Ino file) {
-  const std::string path =
-      concat(mount_path_, "/", kByInodeFolder, "/", kBetweenWrites, uint64_t(file));
+  const std::string path = path_of(file, kAtOnce);
   return bool(run([&] { return removexattr(path.c_str(), "user.none") == 0 || errno == ENODATA; }));
 }
 

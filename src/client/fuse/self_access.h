@@ -42,11 +42,13 @@ class SelfAccess {
   // Has the kernel send a REMOVEXATTR. It holds the file's lock meanwhile, as it does throughout a
   // write(), so that request never comes between the parts of one. False if it was not sent.
   bool ask_between_writes(Ino file);
-  // That looks the file up by this and its number, and must not wait for unsaved writes.
-  static constexpr std::string_view kBetweenWrites = "between-writes-";
+  // As look_up(), for an open file. It waits for no unsaved write, and gives KernelSize::allowed().
+  Result<uint64_t> look_up_at_once(Ino file);
+  // Those two look the file up by this and its number.
+  static constexpr std::string_view kAtOnce = "at-once-";
 
  private:
-  std::string path_of(Ino file) const;
+  std::string path_of(Ino file, std::string_view prefix = {}) const;
   // `call` gives false and sets errno if it fails. It may use no descriptor of the daemon's.
   Status run(const std::function<bool()>& call);
 
