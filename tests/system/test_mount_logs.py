@@ -1,6 +1,33 @@
 """What programs on one mount see of a log that only grows."""
 import pytest
 from outsider_rig import python
+from test_mount_syncfs import KERNEL
+
+still_paged = pytest.mark.known_bug("tclient6", race=True)
+
+
+def appender(name, mode):
+    return python(f"""import fcntl, os, random, time
+log, end, n = open("log", "{mode}", 0), time.time() + 8, 0
+fcntl.fcntl(log, fcntl.F_SETFL, os.O_APPEND)
+while time.time() < end:
+    log.write(b"{name} %d %s\\n" % (n := n + 1, b"." * random.choice([5, 50, 5000])))
+    if random.random() < 0.3: os.fstat(log.fileno())  # as a logger does that rotates by size
+    time.sleep(random.random() / 100)""")
+
+
+@pytest.mark.parametrize("mode", ["ab", pytest.param("a+b", marks=[still_paged] * (KERNEL < (6, 6))), pytest.param("r+b", marks=still_paged)])
+def test_a_follower_reads_what_the_log_holds_while_two_clients_append(lab, mode):
+    here, there = lab.client("here", "4ms"), lab.client("there", "2ms")
+    here.plain(": >log")
+    writers = [client.start_plain(appender(name, mode)) for client, name in [(here, "one"), (here, "two"), (there, "three")]]
+    followed = here.plain(python("""import os, time
+log, end = os.open("log", os.O_RDONLY), time.time() + 8
+while time.time() < end: os.write(1, os.read(log, 65536)), time.sleep(0.001)""")).output.splitlines()[:-1]
+    for program in writers:
+        program.finish()
+    saved = lab.client("colleague").plain("cat log").output.splitlines()
+    assert [(read.replace(".", "")[:40], true.strip(".")) for read, true in zip(followed, saved) if read != true][:2] == []
 
 
 @pytest.mark.parametrize("writers", ["here", "there", "here there"])
@@ -16,3 +43,16 @@ while time.time() < end:
     with open("log") as log, mmap.mmap(log.fileno(), 0, prot=mmap.PROT_READ) as pages: assert pages[-1], "a zero" """)) for _ in range(2)]
     for program in programs:
         program.finish()
+
+
+def test_a_file_that_is_open_for_appending_can_be_mapped_and_stored_to(lab):
+    here, there = lab.client("here"), lab.client("there")
+    assert here.plain(python("""import mmap, os
+log = open("log", "a+b", 0)
+log.write(b"one")
+pages = mmap.mmap(log.fileno(), 0)
+pages[:1] = b"O"
+log.write(b"two")
+pages[1:2] = b"N"
+print(os.pread(log.fileno(), 9, 0)), pages.flush()""")).output == "b'ONetwo'\n"
+    assert there.plain("cat log").output == "ONetwo"

@@ -68,8 +68,10 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   handle->writer = request.thread;
   handle->inode->possible_sizes.note_given(inode.size, handle->inode->has_unsaved());
   file.fh = static_cast<uint64_t>(handle->id);
-  // Through the page cache, the kernel would split an append. Such a file cannot be mapped anyway.
-  file.direct_io = handle->direct = (file.flags & O_ACCMODE) == O_WRONLY && (file.flags & O_APPEND);
+  // The page cache would keep an append where the kernel takes the end to be, though a colleague's
+  // may be there. A file that is open only for writing cannot be mapped anyway.
+  file.direct_io = handle->direct = handle->writes && (file.flags & O_APPEND) &&
+                                    (!handle->reads || request.mount.can_map_direct_files);
   // Another user's node is reached through a descriptor of theirs, as by opening /dev/stdin under
   // sudo. Its pages are not ours to fill or to write, and nor are a program's to write.
   if (const Node through = node_at(node); through != own_node(request.mount, inode.ino)) {
@@ -284,7 +286,7 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
                        {.offset = static_cast<uint64_t>(offset),
                         .append = call && call->appends ? *call->appends : opened_to_append,
                         .may_be_append = may_be_append,
-                        .paged = !handle.direct,
+                        .paged = !handle.direct || file->writepage,
                         .data = {bytes, size},
                         .thread = file->writepage ? 0 : request.thread,
                         .barrier = barrier,

@@ -17,8 +17,10 @@ using namespace std::chrono_literals;
 constexpr int kWakeSignal = SIGUSR2;
 
 void negotiate(void* state, fuse_conn_info* connection) {
-  static_cast<MountState*>(state)->can_skip_flush = connection->proto_minor >= 35;
-  static_cast<MountState*>(state)->sync_barriers.note_protocol(connection->proto_minor);
+  MountState& mount = *static_cast<MountState*>(state);
+  mount.can_skip_flush = connection->proto_minor >= 35;
+  mount.can_map_direct_files = connection->proto_minor >= 39 && !mount.host;
+  mount.sync_barriers.note_protocol(connection->proto_minor);
   // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages.
   connection->want =
       connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
@@ -58,9 +60,15 @@ fuse_session* new_session(MountState& state, const std::string& source, bool is_
 // Without the first, look-ups in one folder wait for each other. The server drops setuid bits
 // itself.
 ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
-  if (!static_cast<MountState*>(state)->negotiated.test_and_set() && count > 1) {
-    static_cast<fuse_init_out*>(pieces[1].iov_base)->flags |=
-        FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
+  constexpr uint32_t kDirectIoAllowMmap = 1 << 4;  // in flags2
+  MountState& mount = *static_cast<MountState*>(state);
+  if (!mount.negotiated.test_and_set() && count > 1) {
+    fuse_init_out& reply = *static_cast<fuse_init_out*>(pieces[1].iov_base);
+    reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
+    if (mount.can_map_direct_files) {
+      reply.flags |= FUSE_INIT_EXT;
+      reply.flags2 |= kDirectIoAllowMmap;
+    }
   }
   return writev(device, pieces, count);
 }

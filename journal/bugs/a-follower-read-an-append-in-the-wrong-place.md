@@ -1,0 +1,18 @@
+# A follower of a log read a local append in the place of a colleague's
+
+Bug: tclient6. **Fixed only for a file that is opened with `O_APPEND` on a workstation, from Linux 6.6 on.**
+Found by: a tester of clients under faults
+
+**How it showed.** Two clients appended to a log, one of them through `O_RDWR | O_APPEND`. A reader on that one's mount got lines doubled and torn. The saved file was right.
+
+**Cause.** The kernel copies an append into its pages at the end that it knows of, and the servers put it at the true end. The next read has the pages dropped, but one
+that is under way does not.
+
+**Fix.** Such a descriptor now passes by the page cache, as one with `O_WRONLY` did. It can still be mapped, with `FUSE_DIRECT_IO_ALLOW_MMAP`.
+
+That leaves older kernels; shared hosts, where that flag would let one user map another's pages; and `O_APPEND` that is set later by `fcntl`. Dropping the pages before the write is
+answered would wait for ever for the last of them, which the kernel may keep locked until then.
+
+**Cost.** Each read through such a descriptor goes to the daemon.
+
+**Test.** `test_a_follower_reads_what_the_log_holds_while_two_clients_append` in `tests/system/test_mount_logs.py`, whose case *r+b* is an expected failure.
