@@ -81,11 +81,11 @@ bool is_removed_and_closed(MountState& mount, const Inode& inode) {
 Status look_up_at_once(Request& request, Ino ino) {
   MountState& mount = request.mount;
   const auto open = mount.handles.open_inode(ino);
-  Inode inode;
-  if (!open || !mount.share.cache().find_inode(ino, inode)) return Error{ENOENT};
-  inode.size = open->kernel_size.allowed();
-  mount.handles.note_size_given(ino, inode.size);
-  const fuse_entry_param entry{.ino = number_of(own_node(mount, ino)), .attr = to_stat(inode, 0)};
+  std::optional<Inode> inode = open ? open->rough_attributes() : std::nullopt;
+  if (!inode) return Error{ENOENT};
+  inode->size = std::min(inode->size, open->kernel_size.allowed());
+  mount.handles.note_size_given(ino, inode->size);
+  const fuse_entry_param entry{.ino = number_of(own_node(mount, ino)), .attr = to_stat(*inode, 0)};
   request.reply(fuse_reply_entry, &entry);
   return {};
 }

@@ -79,6 +79,20 @@ Result<Inode> OpenInode::attributes() {
   return inode;
 }
 
+std::optional<Inode> OpenInode::rough_attributes() {
+  Lock lock(mutex_);
+  uint64_t end = 0, appended = 0;
+  for_each_unsaved([&](const Write& write) {
+    if (write.append) appended += write.data.size();
+    if (!write.append) end = std::max(end, end_of(write));
+  });
+  lock.unlock();
+  Inode inode;
+  if (!share_.cache().find_inode(ino_, inode)) return std::nullopt;
+  inode.size = std::max(inode.size, end) + appended;
+  return inode;
+}
+
 Result<size_t> OpenInode::read(uint64_t offset, std::span<char> buffer) {
   Lock lock(mutex_);
   drain_appends(lock);

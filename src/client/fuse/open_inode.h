@@ -57,6 +57,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
 
   // The cached inode, with the unsaved writes.
   Result<Inode> attributes();
+  // The same without waiting for appends, so its size may count some twice.
+  std::optional<Inode> rough_attributes();
   Result<size_t> read(uint64_t offset, std::span<char> buffer);
   // Sees to it that the cache is not left stale for long, and that a lost lock is noticed.
   Status keep_fresh();

@@ -42,7 +42,7 @@ class SelfAccess {
   // Has the kernel send a REMOVEXATTR. It holds the file's lock meanwhile, as it does throughout a
   // write(), so that request never comes between the parts of one. False if it was not sent.
   bool ask_between_writes(Ino file);
-  // As look_up(), for an open file. It waits for no unsaved write, and gives KernelSize::allowed().
+  // As look_up(), for an open file. It waits for no unsaved write.
   Result<uint64_t> look_up_at_once(Ino file);
   // Those two look the file up by this and its number.
   static constexpr std::string_view kAtOnce = "at-once-";
