@@ -42,3 +42,11 @@ try:
 finally: open("done", "w")"""
     for program in [client.start_plain(python(text)) for text in (MAPPER.replace("4000", "4000 if %d == 1 else 12000" % size), READER, READER, writer)]:
         program.finish()
+
+
+def test_a_write_to_the_end_of_a_page_that_was_read_and_then_dropped_returns(lab):
+    """The kernel keeps that page locked until the write is answered, so the daemon must not wait to drop it."""
+    lab.client("client").plain("truncate -s 8192 file; " + python("""import os
+fd = os.open("file", os.O_RDWR)
+os.pread(fd, 1, 0), os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
+os.pwrite(fd, b"x", 4095)"""))

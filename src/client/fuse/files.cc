@@ -326,16 +326,17 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
     guard.emplace(inode.stale_pages, offset, std::string_view(bytes, size));
   const Status taken = write_part(request, **handle, bytes, size, offset, file);
   MountState& first = *mount.all_users().front();
-  const auto stale = taken && guard ? guard->last_stale_page(first.session, node) : std::nullopt;
-  // Until it has its answer, the kernel may keep a page locked in which the write ends.
-  const uint64_t end = offset + size;
-  const bool can_drop =
-      first.can_skip_flush && ((*handle)->direct || end % kPage == 0 || stale == end / kPage);
-  // These fail only once the mount has gone.
-  if (stale && can_drop) std::ignore = mount.self_access.drop_pages(inode.ino());
-  if (!stale || can_drop) guard.reset();
+  const auto found =
+      taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
+  const bool can_drop = first.can_skip_flush && ((*handle)->direct || found.last_page_is_free);
+  // This fails only once the mount has gone.
+  const auto drop = [&] {
+    std::ignore = mount.self_access.drop_pages(inode.ino(), SelfAccess::kAtOnce);
+  };
+  if (found.may_be_stale && can_drop) drop();
+  if (!found.may_be_stale || can_drop) guard.reset();
   taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
-  if (guard) std::ignore = mount.self_access.drop_pages(inode.ino());
+  if (guard) drop();
   guard.reset();
   inode.end_unseen_calls([&] {
     if (request.mount.self_access.ask_between_writes(inode.ino())) return;

@@ -59,8 +59,8 @@ std::string SelfAccess::path_of(Ino file, std::string_view prefix) const {
 }
 
 // The mount tells the kernel to keep no pages when the daemon itself opens a file.
-Status SelfAccess::drop_pages(Ino file) {
-  const std::string path = path_of(file);
+Status SelfAccess::drop_pages(Ino file, std::string_view prefix) {
+  const std::string path = path_of(file, prefix);
   return run([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
 }
 

@@ -37,8 +37,8 @@ class SelfAccess {
   Result<Ino> look_up(const std::string& path);
   // Returns the size that the kernel then has.
   Result<uint64_t> look_up(Ino file);
-  // Mapped ones too.
-  Status drop_pages(Ino file);
+  // Mapped ones too. `prefix` may be kAtOnce.
+  Status drop_pages(Ino file, std::string_view prefix = {});
   // Has the kernel send a REMOVEXATTR. It holds the file's lock meanwhile, as it does throughout a
   // write(), so that request never comes between the parts of one. False if it was not sent.
   bool ask_between_writes(Ino file);

@@ -1,6 +1,7 @@
 #include "client/fuse/stale_pages.h"
 
 #include <algorithm>
+#include <functional>
 #include <future>
 #include <utility>
 
@@ -52,10 +53,14 @@ StalePages::Fill::Fill(StalePages& file, ByteRange range) : file_(file), range_(
 StalePages::Fill::~Fill() {
   const std::lock_guard lock(file_.mutex_);
   file_.fills_.remove(this);
-  ByteRange& filled = file_.filled_;
-  filled = filled.to == 0
-               ? range_
-               : ByteRange{std::min(filled.from, range_.from), std::max(filled.to, range_.to)};
+  constexpr size_t kMostRanges = 64;
+  std::vector<ByteRange>& filled = file_.filled_;
+  if (filled.size() < kMostRanges) {
+    filled.push_back(range_);
+  } else {
+    filled.back() = {std::min(filled.back().from, range_.from),
+                     std::max(filled.back().to, range_.to)};
+  }
   file_.answered_.notify_all();
 }
 
@@ -74,32 +79,40 @@ StalePages::Guard::~Guard() {
   file_.guards_.remove(this);
 }
 
-std::optional<uint64_t> StalePages::Guard::last_stale_page(fuse_session* session, fuse_ino_t node) {
+StalePages::Guard::Finding StalePages::Guard::look(fuse_session* session, fuse_ino_t node) {
   const uint64_t end = offset_ + bytes_.size();
-  std::optional<uint64_t> stale;
-  if (!file_.was_filled({offset_, end})) return stale;
-  for (uint64_t at = offset_; at < end;) {
+  const std::vector<ByteRange> fills = file_.take_fills({offset_, end});
+  Finding finding{.last_page_is_free = end % kPage == 0 && bytes_.size() >= kPage};
+  for (uint64_t at = offset_; at < end && !fills.empty();) {
     const std::optional<std::string> cached = cached_bytes(session, node, at, end - at);
     if (!cached) break;
-    for (size_t i = cached->size(); i-- > 0;) {
-      if ((*cached)[i] == bytes_[at - offset_ + i]) continue;
-      stale = (at + i) / kPage;
-      break;
+    if (cached->empty()) {
+      // A reader that has its answer may not have run yet, and until then its page is not shown.
+      const ByteRange page{at, at - at % kPage + kPage};
+      finding.may_be_stale |= std::ranges::any_of(fills, std::bind_front(overlap, page));
+      at = page.to;
     }
-    at = cached->empty() ? at - at % kPage + kPage : at + cached->size();
+    for (const char byte : *cached) {
+      if (byte != bytes_[at - offset_]) {
+        finding.may_be_stale = true;
+        finding.last_page_is_free |= at / kPage == end / kPage;
+      }
+      at++;
+    }
   }
-  return stale;
+  return finding;
 }
 
 // A fill that begins from now on has the write.
-bool StalePages::was_filled(ByteRange range) {
+std::vector<ByteRange> StalePages::take_fills(ByteRange range) {
   std::unique_lock lock(mutex_);
   answered_.wait(lock, [&, last = last_fill_] {
     return std::ranges::none_of(fills_, [&](const Fill* fill) {
       return fill->serial_ <= last && overlap(fill->range_, range);
     });
   });
-  return overlap(std::exchange(filled_, {}), range);
+  std::erase_if(filled_, [&](ByteRange filled) { return !overlap(filled, range); });
+  return std::exchange(filled_, {});
 }
 
 void StalePages::mend(uint64_t offset, std::string& pages) {

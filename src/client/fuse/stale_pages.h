@@ -5,8 +5,8 @@
 // those, and a store to the page would save them over the write.
 //
 // So if a write's pages have been read since the write before it, the daemon asks the kernel what
-// they hold, and has them dropped if they differ. Until then, it puts the write's bytes into every
-// page that is written back.
+// they hold, and has them dropped if they differ or it will not say. Until then, it puts the
+// write's bytes into every page that is written back.
 #pragma once
 
 #include <fuse_lowlevel.h>
@@ -45,8 +45,13 @@ class StalePages {
     Guard(const Guard&) = delete;
     ~Guard();
 
-    // Once the write has been taken, and before it is answered: the last page that lacks it.
-    std::optional<uint64_t> last_stale_page(fuse_session* session, fuse_ino_t node);
+    struct Finding {
+      bool may_be_stale = false;
+      // Otherwise the kernel may keep the write's last page locked until it has its answer.
+      bool last_page_is_free = false;
+    };
+    // Once the write has been taken, and before it is answered.
+    Finding look(fuse_session* session, fuse_ino_t node);
 
    private:
     friend class StalePages;
@@ -60,13 +65,13 @@ class StalePages {
   void mend(uint64_t offset, std::string& pages);
 
  private:
-  bool was_filled(ByteRange range);
+  std::vector<ByteRange> take_fills(ByteRange range);
 
   std::mutex mutex_;
   std::condition_variable answered_;
   std::list<const Fill*> fills_;
   uint64_t last_fill_ = 0;
-  ByteRange filled_;  // covers the fills that have ended since the last write
+  std::vector<ByteRange> filled_;  // covers the fills that have ended since the last write
   std::list<Guard*> guards_;
 };
 
