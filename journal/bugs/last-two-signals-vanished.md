@@ -1,6 +1,6 @@
 # Signals 63 and 64 vanished
 
-Bug: k18, signals5
+Bug: k18
 
 **How it showed.** A program set a handler for `SIGRTMAX` or `SIGRTMAX-1`, and was told that this had worked. An outsider's
 signal, or its own timer's, then did nothing.
@@ -9,8 +9,8 @@ signal, or its own timer's, then did nothing.
 signal, and stops if 63 is refused.
 
 **Fix.** The runtime marks those that it sends, and passes any other on to the program's handler or default action. It keeps a
-thread's mask for the two itself, and holds blocked ones for `sigprocmask`, `sigsuspend` and `sigwait`. Still open, as signals5:
-the kernel never has them pending, so a signalfd does not see them. That would take a signalfd of our own making.
+thread's mask for the two itself, and holds blocked ones for `sigprocmask`, `sigsuspend` and `sigwait`. For a signalfd, see
+[signals5](signalfd-missed-the-last-two-signals.md).
 
 **Cost.** None.
 

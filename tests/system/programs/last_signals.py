@@ -70,3 +70,23 @@ match WAY:
         signals = libc.signalfd(-1, struct.pack("Q120x", 1 << NUMBER - 1), 0)
         os.waitpid(send_from_child(), 0)
         say(len(select.select([signals], [], [], 2)[0]))
+    case "signalfd_reads":
+        block()
+        signals = libc.signalfd(-1, bytes(128), 0)
+        libc.signalfd(os.dup(signals), struct.pack("Q120x", 1 << NUMBER - 1), 0)
+        child = send_from_child(0.3)
+        say(struct.unpack_from("I8xI", os.read(signals, 128)) == (NUMBER, child))
+        child, parts = send_from_child(), [bytearray(4), bytearray(124)]
+        say(os.readv(signals, parts), struct.unpack_from("I8xI", b"".join(parts)) == (NUMBER, child))
+        say(select.select([signals], [], [], 0.2)[0])
+    case "signalfd_epoll" | "signalfd_thread":
+        block()
+        signals, unrelated = (libc.signalfd(-1, struct.pack("Q120x", mask), 0) for mask in (1 << NUMBER - 1, 1 << 40))
+        events = select.epoll()
+        events.register(signals, select.EPOLLIN | select.EPOLLET), events.register(unrelated, select.EPOLLIN)
+
+        def serve():
+            for _ in range(2):
+                send_from_child(0.3)
+                say(events.poll(20) == [(signals, select.EPOLLIN)], len(os.read(signals, 1024)), events.poll(0.1))
+        threading.Thread(target=serve).start() if WAY == "signalfd_thread" else serve()

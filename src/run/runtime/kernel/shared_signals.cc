@@ -43,16 +43,22 @@ void queue_put_off_signals() {
 }
 
 bool hold_if_blocked(const siginfo_t& info, const Frame& frame) {
-  const Thread& me = thread();
+  Thread& me = thread();
+  const uint64_t awaited = std::exchange(me.shared_signals.was_awaited, 0);
   const uint64_t blocked =
       me.mask_after_handler ? me.shared_signals.blocked_in_sleep : me.shared_signals.blocked;
   if (!(blocked & bit_of(info.si_signo))) return false;
   // That call starts over, and finds it if it wants it.
-  const bool was_waiting = frame.interrupted_call() == SYS_rt_sigtimedwait;
+  const bool was_waiting =
+      frame.interrupted_call() == SYS_rt_sigtimedwait || awaited & bit_of(info.si_signo);
   if (!was_waiting && pass_to_other_thread(info)) return true;
   Program& mine = program();
   if (mine.held_signal_count < std::size(mine.held_signals))
     mine.held_signals[mine.held_signal_count++] = info;
+  for (const Thread& other : mine.threads) {
+    if (other.shared_signals.is_polling)
+      sys(SYS_tgkill, mine.real_pid, other.real_tid, kWakeSignal);
+  }
   return true;
 }
 

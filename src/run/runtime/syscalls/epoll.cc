@@ -1,9 +1,11 @@
 #include "run/runtime/syscalls/epoll.h"
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/poll.h"
+#include "run/runtime/syscalls/signals.h"
 #include "run/runtime/syscalls/transfers.h"
 
 namespace ahead::run {
@@ -119,12 +121,18 @@ long sleep_in_kernel(int epoll, std::span<epoll_event> events, timespec* timeout
   return got;
 }
 
+long take_events(int epoll, std::span<epoll_event> events) {
+  const ShownSignals shown;
+  return sys(SYS_epoll_wait, epoll, events.data(), events.size(), 0);
+}
+
 // Returns how many events there are; perhaps 0 before the time is up.
 long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, const uint64_t* mask) {
   AHEAD_PASS(claim(epoll));
   AHEAD_PASS(tidy(epoll, kNone));
   const uint32_t set = descriptor(epoll).epoll_set;
-  if (!set && program().has_exclusive_epoll) return sleep_in_kernel(epoll, events, timeout, mask);
+  if (!set && program().has_exclusive_epoll && !held_signals())
+    return sleep_in_kernel(epoll, events, timeout, mask);
   pollfd fds[1 + kMaxInterests];
   PipeEdge edges[1 + kMaxInterests];
   fds[0] = {.fd = epoll, .events = POLLIN};
@@ -139,8 +147,7 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
   thread().awaits_events = false;
   if (ready <= 0) return ready;
   AHEAD_PASS(fds[0].revents ? wait_until_committed("epoll") : await_verdict());
-  const long theirs =
-      fds[0].revents ? sys(SYS_epoll_wait, epoll, events.data(), events.size(), 0) : 0;
+  const long theirs = fds[0].revents ? take_events(epoll, events) : 0;
   AHEAD_PASS(theirs);
   size_t filled = theirs;
   for (size_t i = 1; i < count && filled < events.size(); i++) {

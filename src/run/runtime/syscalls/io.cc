@@ -259,9 +259,16 @@ void scatter(std::span<const char> bytes, std::span<const iovec> parts) {
 }
 
 long FileOps::read(const SyscallArgs& call) const {
-  const bool takes_signals =
-      descriptor(static_cast<int>(call.arguments[0])).reads_signals && call.number == SYS_read;
-  return takes_signals ? read_signals(call) : take_input(call, "reading from outside");
+  const int fd = static_cast<int>(call.arguments[0]);
+  if (!descriptor(fd).reads_signals) return take_input(call, "reading from outside");
+  Transfer transfer;
+  AHEAD_PASS(transfer.decode(call));
+  if (transfer.offset) return call_now(call);
+  std::span<char> bytes;
+  AHEAD_PASS(join(transfer.parts, false, bytes));
+  const long got = read_signals(fd, bytes);
+  if (got > 0) scatter(bytes.first(got), transfer.parts);
+  return got;
 }
 
 long FileOps::write(const SyscallArgs& call) const {

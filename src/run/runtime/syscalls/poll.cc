@@ -2,10 +2,12 @@
 
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/syscalls/signals.h"
 #include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
@@ -89,11 +91,18 @@ long sleep_on(std::span<pollfd> fds, timespec* timeout, Time longest, const uint
   const bool sliced =
       longest && (!timeout || timeout->tv_sec > slice.tv_sec || to_time(*timeout) > longest);
   uint64_t real_mask;
+  thread().shared_signals.is_polling = true;
   const long result = sleep_with_mask(
       syscall_args(SYS_ppoll, fds.data(), fds.size(), sliced ? &slice : timeout, &real_mask, 8),
       real_mask, mask);
+  thread().shared_signals.is_polling = false;
   if (sliced && timeout) *timeout = shortened(*timeout, longest - to_time(slice));
   return result;
+}
+
+long poll_now(std::span<pollfd> fds) {
+  const ShownSignals shown;
+  return sys(SYS_poll, fds.data(), fds.size(), 0);
 }
 
 // The signalfd may also be a member of an epoll set.
@@ -133,6 +142,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
       AHEAD_PASS(await_true_room(fds[i].fd, descriptor(fds[i].fd)));
   }
   if (any_stream) AHEAD_PASS(await_held_streams());
+  if (any_stream && held_signals()) ready += poll_now(theirs) > 0;
   const bool may_sleep = ready == 0 && !has_passed(timeout);
   Time kept = 0;
   const long pipes = any_pipe ? check_pipes(fds, edges, may_sleep, kept) : 0;
@@ -149,11 +159,11 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     // The call will return, and so say that the pipes are not ready.
     if (any_pipe && result > 0) AHEAD_PASS(check_pipes(fds, edges, false, kept = 0));
   } else if (any_theirs) {
-    result = sys(SYS_poll, theirs.data(), theirs.size(), 0);
+    result = poll_now(theirs);
   }
   AHEAD_PASS(result);
   if (result > 0 && may_have_polled_child_signal() && drop_empty_child_signal())
-    result = sys(SYS_poll, theirs.data(), theirs.size(), 0);
+    result = poll_now(theirs);
   for (size_t i = 0; i < fds.size() && result > 0; i++) fds[i].revents |= theirs[i].revents;
   return std::ranges::count_if(fds, [](const pollfd& one) { return one.revents != 0; });
 }

@@ -1,5 +1,6 @@
 #include "run/runtime/syscalls/signals.h"
 
+#include <linux/kcmp.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 #include "run/runtime/kernel/handler_frame.h"
@@ -83,6 +84,24 @@ uint64_t kernel_mask_of(int signalfd) {
   for (const char digit : text.substr(at + kLabel.size(), 16))
     mask = mask << 4 | (digit <= '9' ? digit - '0' : digit - 'a' + 10);
   return mask;
+}
+
+// The kernel is not told of the shared signals, or the runtime's own would make it readable.
+uint64_t mask_of(int signalfd) {
+  const uint64_t given = descriptor(signalfd).own.offset;
+  if (!job().has_changed_signalfd) return given;
+  return (kernel_mask_of(signalfd) & ~kSharedSignals) | (given & kSharedSignals);
+}
+
+// Adds `more` to the kernel's mask of each signalfd that wants one of `held`. False if none does.
+bool set_kernel_masks(uint64_t held, uint64_t more) {
+  bool found = false;
+  for (int fd = 0; held && fd < program().descriptor_end; fd++) {
+    if (!descriptor(fd).reads_signals || !(descriptor(fd).own.offset & held)) continue;
+    const uint64_t mask = (mask_of(fd) & ~kSharedSignals) | more;
+    found |= sys(SYS_signalfd4, fd, &mask, sizeof mask, 0) >= 0;
+  }
+  return found;
 }
 
 signalfd_siginfo to_record(const siginfo_t& info) {
@@ -270,6 +289,7 @@ long take_signal(const uint64_t* set, siginfo_t* info, const timespec* timeout, 
     thread().about_to_take = *set;
     signal = sleep_in(syscall_args(SYS_rt_sigtimedwait, &wanted, &got, limit, 8), &got, limit);
     thread().about_to_take = 0;
+    if (thread().interrupted) thread().shared_signals.was_awaited = *set;
   }
   AHEAD_PASS(signal);
 
@@ -335,28 +355,51 @@ long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* t
 
 long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags) {
   if (!readable(set)) return -EFAULT;
-  const uint64_t wanted = *set & ~kReservedSignals;
+  const uint64_t given = *set, wanted = given & ~kReservedSignals;
   const SyscallArgs call = syscall_args(SYS_signalfd4, fd, &wanted, size, flags);
   if (fd != -1) {
     AHEAD_PASS(pass(call, "", "signalfd"));
     // Others may have the description too, so from now on the kernel is asked.
     job().has_changed_signalfd = true;
+    const pid_t me = thread().real_tid;
+    for (int same = 0; same < program().descriptor_end; same++) {
+      if (descriptor(same).reads_signals &&
+          (same == fd || sys(SYS_kcmp, me, me, KCMP_FILE, fd, same) == 0))
+        descriptor(same).own.offset = given;
+    }
     return fd;
   }
   OwnedFd made(call_now(call));
   return install(
       made,
-      {.cloexec = (flags & SFD_CLOEXEC) != 0, .reads_signals = true, .own = {.offset = wanted}});
+      {.cloexec = (flags & SFD_CLOEXEC) != 0, .reads_signals = true, .own = {.offset = given}});
+}
+
+ShownSignals::ShownSignals() {
+  if (!held_signals()) return;
+  block_signals();
+  if (!set_kernel_masks(held_signals(), bit_of(kWakeSignal))) return;
+  shown_ = held_signals();
+  sys(SYS_tgkill, program().real_pid, thread().real_tid, kWakeSignal);
+}
+
+ShownSignals::~ShownSignals() {
+  if (!shown_) return;
+  set_kernel_masks(shown_, 0);
+  constexpr uint64_t kToken = bit_of(kWakeSignal);
+  const timespec at_once{};
+  siginfo_t info;
+  if (sys(SYS_rt_sigtimedwait, &kToken, &info, &at_once, sizeof kToken) > 0 &&
+      info.si_code != SI_TKILL)
+    queue_signal(info, true);
 }
 
 // It takes them as sigtimedwait does, which a rollback can make good, and so does not wait.
-long read_signals(const SyscallArgs& call) {
-  const int fd = static_cast<int>(call.arguments[0]);
-  const std::span records(reinterpret_cast<signalfd_siginfo*>(call.arguments[1]),
-                          static_cast<size_t>(call.arguments[2]) / sizeof(signalfd_siginfo));
+long read_signals(int fd, std::span<char> room) {
+  const std::span records(reinterpret_cast<signalfd_siginfo*>(room.data()),
+                          room.size() / sizeof(signalfd_siginfo));
   if (records.empty()) return -EINVAL;
-  const uint64_t wanted =
-      job().has_changed_signalfd ? kernel_mask_of(fd) : descriptor(fd).own.offset;
+  const uint64_t wanted = mask_of(fd);
   const bool blocks = !(sys(SYS_fcntl, fd, F_GETFL) & O_NONBLOCK);
   size_t count = 0;
   while (count < records.size() && writable(&records[count])) {
