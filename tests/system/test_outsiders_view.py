@@ -10,8 +10,9 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, Job, local
-from harness.stale import NEW, OLD, PAUSE, Stale
-from outsider_rig import Scene
+from harness.stale import NEW, OLD, PAUSE, Stale, proc_file, processes
+from outsider_rig import Scene, python
+from process_rig import check_against_local_disk
 
 
 class Watch:
@@ -155,3 +156,45 @@ def test_a_watcher_hears_that_a_folder_was_created(lab):
     watch = Watch(lab.scratch / "local", Watch.CREATE)
     Scene(lab, f"{PAUSE}; read -r _ <old || :; mkdir $L/folder; mkfifo $L/fifo; : >$L/file").heal()
     assert watch.names() == ["folder", "fifo", "file"]
+
+
+def test_a_job_that_watches_its_own_folder_hears_what_linux_would_tell(lab):
+    check_against_local_disk(lab, python("""import ctypes, os, struct, tempfile
+libc, folder = ctypes.CDLL(None), tempfile.mkdtemp()
+events = libc.inotify_init()
+libc.inotify_add_watch(events, folder.encode(), 0x188), os.path.exists("absent")
+os.mkdir(folder + "/folder"), os.close(os.open(folder + "/file", os.O_WRONLY | os.O_CREAT)), os.mkdir(folder + "/last")
+heard = b""
+while b"last" not in heard: heard += os.read(events, 4096)
+print([(hex(kind), name.strip(bytes(1))) for _, kind, _, _, name in struct.iter_unpack("4I16s", heard)])"""))
+
+
+@pytest.mark.parametrize("ask", ["os.fstat(1).st_size", "os.lseek(1, 0, os.SEEK_CUR)"], ids=["size", "offset"])
+def test_the_end_of_an_inherited_log_includes_what_an_outsider_has_appended(lab, ask):
+    """The outsider's line comes while the job's is held."""
+    log, client = lab.scratch / "log", lab.client("client")
+    client.run(": >old; ls -l")
+    asker = python(f"import os, sys; print({ask}, file=sys.stderr)")
+    script = f"""echo ready >&2; read -r _; read -r _ <old || :; echo ours; until [ -e $TMPDIR/flag ]; do sleep 0.01; done; {asker}"""
+    job = client.start_plain(f'{BIN}/ahead run -- bash -c "$SCRIPT" 2>&1 >>{log}', stdin=subprocess.PIPE,
+                             env={"SCRIPT": script, "TMPDIR": str(lab.scratch)})
+    assert job.read_line() == "ready\n"
+    client.link("--cut"), job.tell(), time.sleep(0.5)
+    local(f"echo theirs >>{log}; for own in {lab.scratch}/ahead-??????; do : >$own/flag; done; sleep 1")
+    client.link("--heal")
+    assert job.finish().output == "12\n"
+
+
+def test_statx_tells_all_of_a_file_with_held_changes(lab):
+    """The time of birth of a new file, and the numbers of a terminal that has held output."""
+    check_against_local_disk(lab, """[ -e absent ] || echo x >$TMPDIR/file; [ $(stat -c %W $TMPDIR/file) = 0 ] || echo born
+        script -qec '[ -e other ] || echo x; stat -Lc %t $(tty)' /dev/null""")
+
+
+@pytest.mark.known_bug("local2")
+def test_proc_shows_nothing_that_came_of_a_wrong_guess(lab):
+    """See journal/bugs/proc-shows-a-wrong-guess.md."""
+    stale = Stale(lab, f"{PAUSE}; exec -a $(cat header) head -n1")
+    shown = [proc_file(pid, "cmdline") for pid in processes(stale.job)]
+    stale.job.tell(), stale.heal()
+    assert not any(line.startswith(OLD) for line in shown)

@@ -158,3 +158,11 @@ def test_a_refused_name_in_a_folder_that_the_job_has_just_made(lab):
     ahead(f"quota set {lab.folder} / 4KiB")
     job = client.run("""perl -e 'mkdir "d"; for (1 .. 12) { mkdir "d/$_" or print "$_ $!\\n" and last }'; ls d | wc -l""", timeout=60)
     assert job.output == "8 Disk quota exceeded\n7\n"
+
+
+def test_a_descriptor_tells_the_size_of_its_own_volume(lab):
+    lab.volume("create", "small")
+    ahead(f"quota set {lab.folder} small 4MiB")
+    client = lab.client("client")
+    script = """python3 -c 'import os; os.statvfs("."); space = os.fstatvfs(os.open("small", 0)); print(space.f_blocks * space.f_frsize)'"""
+    assert client.run(script).output == client.plain(script).output == f"{4 * MIB}\n"

@@ -212,6 +212,8 @@ struct LocalDisk {
   std::atomic<uint64_t> known_devices[61];
   LocalInos inos;
   DeclaredClaim declared;
+  // The job watches one of its own folders, and must hear of each file there by its name.
+  std::atomic<bool> is_watched;
   // Rises whenever the job adds, moves or removes a local folder or symbolic link.
   alignas(64) std::atomic<uint64_t> folders_changed;
   alignas(64) std::atomic<uint64_t> last_staged;  // names what is put in a staging folder

@@ -7,6 +7,11 @@
 
 namespace ahead::run {
 
+bool Sink::has_other_writer(uint64_t end) const {
+  const bool may_be_leaving = job().journal.passed > job().journal.released;
+  return end < saved_size || end > saved_size + (may_be_leaving ? held_bytes : 0);
+}
+
 Sink* Sinks::find(FileId id) const {
   return sinks_.find(id.key(), [&](const Sink& sink) { return sink.id == id; });
 }

@@ -70,8 +70,30 @@ struct statx to_statx(const struct stat& status) {
           .stx_atime = stamp(status.st_atim),
           .stx_ctime = stamp(status.st_ctim),
           .stx_mtime = stamp(status.st_mtim),
+          .stx_rdev_major = major(status.st_rdev),
+          .stx_rdev_minor = minor(status.st_rdev),
           .stx_dev_major = major(status.st_dev),
           .stx_dev_minor = minor(status.st_dev)};
+}
+
+// Adds what stat has no room for, and no held change alters, such as the time of birth.
+long add_kernels_extras(const Target& target, unsigned mask, struct statx& status) {
+  const FileId id = FileId::of(target.status);
+  const OwnedFd held(target.held ? open_held(id, O_PATH | O_CLOEXEC) : -1);
+  if (target.held) AHEAD_PASS(held.get());
+  struct statx real;
+  const long asked = target.held
+                         ? sys(SYS_statx, held.get(), "", AT_EMPTY_PATH, mask, &real)
+                         : sys(SYS_statx, target.base, target.path, target.at_flags(), mask, &real);
+  if (asked < 0 || real.stx_ino != id.inode) return 0;
+  status.stx_mask |= real.stx_mask;
+  status.stx_attributes = real.stx_attributes;
+  status.stx_attributes_mask = real.stx_attributes_mask;
+  status.stx_btime = real.stx_btime;
+  constexpr size_t kRest = offsetof(struct statx, stx_mnt_id);
+  memcpy(reinterpret_cast<char*>(&status) + kRest, reinterpret_cast<char*>(&real) + kRest,
+         sizeof real - kRest);
+  return 0;
 }
 
 long canonical_local_path(const char* path, Path& canonical) {
@@ -203,7 +225,10 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
                (flags & AT_STATX_SYNC_TYPE) | target.at_flags(), mask, status);
   }
   AHEAD_PASS(get_status(target, mask));
-  return give(status, to_statx(target.status));
+  struct statx answer = to_statx(target.status);
+  if (!target.in_share && target.status.st_dev != job().settings.device)
+    AHEAD_PASS(add_kernels_extras(target, mask, answer));
+  return give(status, answer);
 }
 
 long sys_faccessat2(int base, const char* path, int rights, int flags) {
@@ -306,6 +331,7 @@ long sys_watch(const SyscallArgs& call) {
            (follows ? 0 : AT_SYMLINK_NOFOLLOW) | (is_inotify ? 0 : AT_EMPTY_PATH), target);
   if (found == kRestart) return found;
   if (found < 0 || !target.in_share) {
+    if (found == 0 && is_own_or_declared(target.zone)) job().local.is_watched = true;
     job().has_watches = true;
     const char* const roles[2][2] = {{"---dl", "---dp"}, {"-l", "-p"}};
     return pass(call, roles[is_inotify][follows],
@@ -339,7 +365,8 @@ long sys_statfs(const SyscallArgs& call) {
     *answer = job().asked_space.answer;
     return 0;
   }
-  if (const JobLock lock; is_fresh(job().space) && call.number == SYS_fstatfs) {
+  if (const JobLock lock;
+      is_fresh(job().space) && call.number == SYS_fstatfs && volume == VolumeId::root) {
     *answer = job().space.answer;
     return 0;
   }

@@ -100,6 +100,7 @@ long add_own_output(Target& target, Position& until) REQUIRES_JOB_LOCK {
   // Programs ask for the status of their standard output to choose a buffer, and should not wait.
   if (descriptor(target.fd).kind != Descriptor::Kind::inherited) return until = sink->last_use, 0;
   if (descriptor(target.fd).description != sink->description) return until = sink->last_use, 0;
+  if (sink->has_other_writer(status.st_size)) return until = sink->last_use, 0;
   if (!sink->stamp.observe(actor())) return need_checkpoint();
   status.st_size = std::max<off_t>(status.st_size, sink->saved_size + sink->held_bytes);
   return 0;

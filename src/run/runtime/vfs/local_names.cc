@@ -323,9 +323,10 @@ long open_now(Target& target, int flags, mode_t mode, const char* reason) {
     AHEAD_PASS(truncation.begin(FileId::of(target.status)));
   const int no_links = target.kernel_follows ? 0 : O_NOFOLLOW;
   Target* const named = &target;
+  // A name that was there when we looked may have gone since, and then the kernel makes it anew.
   const auto open_with = [&](int real_flags) {
     return call_with_names(
-        {&named, !target.present},
+        {&named, !target.present || flags & O_CREAT},
         syscall_args(SYS_openat, target.base, target.path, real_flags | no_links, mode));
   };
   OwnedFd opened(open_with(flags & ~kOurFlags));

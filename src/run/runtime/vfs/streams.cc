@@ -188,13 +188,24 @@ long stream_offset(int fd, const Descriptor& stream) {
   // It asks where its own output ended, and an outsider may yet write before that.
   if (program().has_held_output)
     return wait_until_committed("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  const bool appends = sys(SYS_fcntl, fd, F_GETFL) & O_APPEND;
+  Position until = 0;
+  const long known = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Sink* sink = job().sinks.find(stream.id);
+    const long now = sys(SYS_lseek, fd, 0, SEEK_CUR);
     if (!sink || sink->kind != Sink::Kind::stream || sink->description != stream.description)
-      return sys(SYS_lseek, fd, 0, SEEK_CUR);
+      return now;
+    struct stat status {
+      .st_size = now
+    };
+    if (appends) stat_without_asking(fd, status);
+    if (sink->held_bytes > 0 && sink->has_other_writer(status.st_size))
+      return until = sink->last_use, 0;
     return sink->stamp.observe(actor()) ? static_cast<long>(sink->saved_size + sink->held_bytes)
                                         : need_checkpoint();
   });
+  if (known < 0 || until == 0) return known;
+  return wait_until_committed("where an append ended", until) ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
 }
 
 long hold_append_mode(int fd, Descriptor& stream) {
