@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/open.h"
+#include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/local.h"
 #include "run/state/handoff.h"
 
@@ -143,6 +144,7 @@ long sys_execveat(int base, const char* path, const char* const* given,
                   const char* const* environment, int flags) {
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
+  AHEAD_PASS(await_saving_before_exit());  // since it closes descriptors too
   AHEAD_PASS(settle_ignored_signals_for_exec());
   Launch launch;
   if (!path) return -EFAULT;

@@ -88,6 +88,7 @@ bool only_asks(unsigned request) {
 
 long sys_close(int fd) {
   if (is_hidden(fd)) return -EBADF;
+  AHEAD_PASS(await_saving_before_close(fd));
   AHEAD_PASS(keep_in_epoll(fd));
   keep_for_other_threads(fd, fd);
   // A checkpoint that has died may have been told of a failed write in our stead. fsync tells
@@ -104,6 +105,7 @@ long sys_close(int fd) {
 long sys_close_range(unsigned first, unsigned last, unsigned flags) {
   if (first > last || flags & ~(CLOSE_RANGE_CLOEXEC | CLOSE_RANGE_UNSHARE)) return -EINVAL;
   flags &= CLOSE_RANGE_CLOEXEC;
+  if (!flags) AHEAD_PASS(await_saving_before_exit());
   for (unsigned fd = first;
        !flags && fd <= last && fd < static_cast<unsigned>(program().descriptor_end); fd++)
     AHEAD_PASS(keep_in_epoll(static_cast<int>(fd)));
@@ -124,6 +126,7 @@ long sys_dup(int fd) { return sys_fcntl(fd, F_DUPFD, 0); }
 
 long sys_dup3(int fd, int as, int flags) {
   if (is_hidden(as)) return -EBADF;
+  AHEAD_PASS(await_saving_before_close(as));
   AHEAD_PASS(keep_in_epoll(as));
   keep_for_other_threads(as, as);
   return duplicate(fd, flags & O_CLOEXEC, [&] { return sys(SYS_dup3, fd, as, flags); });

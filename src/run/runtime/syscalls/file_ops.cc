@@ -153,6 +153,8 @@ class ShareOps final : public SeekableOps {
   long sync(int fd) const override {
     const Descriptor& file = descriptor(fd);
     if (job().overlay.is_mapped(file.ino)) AHEAD_PASS(FileOps::sync(fd));
+    // If it were killed, the kernel would free its locks at once.
+    if (program().took_local_locks) AHEAD_PASS(await_saving_before_exit());
     return file.flags() & O_PATH ? -EBADF : lost_stores_of(file);
   }
 

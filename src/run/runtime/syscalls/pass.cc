@@ -226,6 +226,32 @@ long pass_at_once(const SyscallArgs& call, std::string_view roles) {
   return translation.run(call_now);
 }
 
+long await_saving_before_exit() {
+  if (!touches_outside() || program().borrows_memory) return 0;
+  const Position unguarded = actor().antecedents.undated_write;
+  const bool must_wait =
+      unguarded > job().journal.released || (program().took_local_locks && !is_committed());
+  return must_wait ? wait_until_committed("a close that outsiders can see", unguarded) : 0;
+}
+
+long await_saving_before_close(int fd) {
+  if (!touches_outside()) return 0;
+  const Descriptor& file = descriptor(fd);
+  const auto is_locked_by_kernel = [&](const Descriptor& other) {
+    return other.locked_below > 0 && other.id == file.id;
+  };
+  const bool is_seen =
+      file.kind == Kind::outside || file.kind == Kind::inherited ||
+      (file.kind == Kind::pipe && own_pipe(fd)->nature != Pipe::Nature::ours) ||
+      (file.kind == Kind::local &&
+       ((file.may_write() && !file.is_stand_in && !is_private(file)) ||
+        (file.shared && file.shared->has_kernel_lock) ||
+        (program().took_local_locks &&
+         std::ranges::any_of(std::span(program().descriptors, program().descriptor_end),
+                             is_locked_by_kernel))));
+  return is_seen ? await_saving_before_exit() : 0;
+}
+
 long take_input(const SyscallArgs& call, const char* reason, bool nonblocking) {
   AHEAD_PASS(redeliver_all_signals());
   if ((!is_committed() || program().is_threaded()) && !is_too_short(call)) {

@@ -20,6 +20,12 @@ long pass(const SyscallArgs& call, std::string_view roles, const char* reason);
 // For a call that changes nothing outside the process, and so does not wait.
 long pass_at_once(const SyscallArgs& call, std::string_view roles);
 
+// Before the kernel closes a descriptor, or all of them. Outsiders may notice: a lock ends, or a
+// peer sees the end of its stream. A checkpoint puts that off by keeping the description open, but
+// there is none for a write that took no checkpoint, and none keeps an fcntl lock.
+long await_saving_before_close(int fd);
+long await_saving_before_exit();
+
 // A call that consumes input from its first argument, which a rollback could not give back.
 long take_input(const SyscallArgs& call, const char* reason, bool nonblocking = false);
 

@@ -332,6 +332,7 @@ void end_process(int status) {
 }
 
 long sys_exit_group(int status) {
+  AHEAD_PASS(await_saving_before_exit());
   AHEAD_PASS(redeliver_all_signals());
   end_process(W_EXITCODE(status & 0xff, 0));
   return 0;
