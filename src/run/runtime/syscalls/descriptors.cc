@@ -186,7 +186,7 @@ long sys_fcntl(int fd, int command, long argument) {
 }
 
 long FileOps::get_flags(int fd) const {
-  return sys(SYS_fcntl, fd, F_GETFL) | (descriptor(fd).own.flags & O_APPEND);
+  return descriptor(fd).holds_output ? stream_flags(fd) : sys(SYS_fcntl, fd, F_GETFL);
 }
 
 long OwnOps::get_flags(int fd) const {
@@ -207,7 +207,7 @@ long SeekableOps::get_flags(int fd) const {
 long FileOps::set_flags(int fd, int flags) const {
   Descriptor& file = descriptor(fd);
   if (file.flags() & O_PATH) return -EBADF;
-  const long now = sys(SYS_fcntl, fd, F_GETFL);
+  const long now = get_flags(fd);
   if (now < 0 || !((now ^ flags) & (kChangeableFlags | O_ASYNC | O_DIRECT)))
     return std::min(now, 0L);
   if (file.holds_output && flags == (now | O_APPEND) && !is_committed()) {

@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
 
@@ -357,6 +358,12 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   if (file.is_ours() &&
       (!file.may_read() || (is_shared && protection & PROT_WRITE && !file.may_write())))
     return -EACCES;
+  if (file.kind == Kind::inherited && S_ISREG(file.stream_type)) {
+    if (job().sinks.might_have(file.id))
+      AHEAD_PASS(wait_until_files_committed("mapping an inherited file"));
+    if (struct stat status; is_inherited_from_share(file))
+      AHEAD_PASS(catch_up_inherited(fd, status));
+  }
   if (file.kind == Kind::share) {
     if (file.is_folder) return -ENODEV;
     mapping.ino = file.ino;

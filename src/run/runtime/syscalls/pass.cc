@@ -17,6 +17,7 @@
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/vfs/held.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/streams.h"
@@ -47,6 +48,9 @@ class StandIn {
   }
 
   long open(long& argument) {
+    // So that the kernel knows the size that the job has given it.
+    if (struct stat status; is_inherited_from_share(descriptor(static_cast<int>(argument))))
+      sys(SYS_fstat, argument, &status);
     if (ours_ < 0) return 0;
     const Descriptor& file = descriptor(ours_);
     if (file.kind == Kind::share) {

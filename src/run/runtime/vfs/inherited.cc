@@ -9,6 +9,7 @@
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {
@@ -60,7 +61,8 @@ void adopt_inherited(int fd, bool is_standard) {
 
 long append_to_log(int fd, std::span<const char> bytes) {
   const Descriptor& log = descriptor(fd);
-  const long flags = log.flags() | sys(SYS_fcntl, fd, F_GETFL);
+  const long flags = stream_flags(fd);
+  AHEAD_PASS(flags);
   if (!(flags & O_APPEND) || flags & O_DSYNC || !log.may_write() || bytes.empty() ||
       !readable(bytes.data(), bytes.size()))
     return kMustWait;
@@ -92,8 +94,16 @@ long append_to_log(int fd, std::span<const char> bytes) {
 long stat_inherited_from_share(int fd, struct stat& status) {
   if (descriptor(fd).may_write() && !job().has_output_on_share)
     return stat_without_asking(fd, status);
-  if (descriptor(fd).may_write())
-    AHEAD_PASS(wait_until_committed("the status of the job's output"));
+  return catch_up_inherited(fd, status);
+}
+
+long catch_up_inherited(int fd, struct stat& status) {
+  constexpr const char* kReason = "the status of an inherited file";
+  if (descriptor(fd).may_write()) {
+    AHEAD_PASS(wait_until_committed(kReason));
+  } else if (job().overlay.might_have(Ino{descriptor(fd).id.inode})) {
+    AHEAD_PASS(wait_until_files_committed(kReason));
+  }
   return sys(SYS_fstat, fd, &status);
 }
 

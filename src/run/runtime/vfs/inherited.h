@@ -33,5 +33,7 @@ long append_to_log(int fd, std::span<const char> bytes);
 
 // fstat for such a file.
 long stat_inherited_from_share(int fd, struct stat& status);
+// The same, but never from memory. It also tells the kernel the size, by which mmap and splice go.
+long catch_up_inherited(int fd, struct stat& status);
 
 }  // namespace ahead::run

@@ -188,6 +188,10 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     mutation.time = share_time();
     Change& change = record_change(actor(), mutation, planned);
     change.is_guess = true;
+    // It may be an inherited file, whose links or mode the kernel no longer remembers rightly.
+    for (const Touch& touch : std::span(planned.touches, planned.touch_count)) {
+      if (job().overlay.is_mapped(touch.ino)) job().has_output_on_share = true;
+    }
     if (group && job().settings.user.may_choose_group(*group)) give_to_group(mutation, *group);
     if (mutation.verb == Verb::create && S_ISFIFO(mutation.mode))
       job().fifos.note_creation({job().settings.device, static_cast<uint64_t>(mutation.ino)},

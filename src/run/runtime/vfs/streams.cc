@@ -1,5 +1,6 @@
 #include "run/runtime/vfs/streams.h"
 
+#include <linux/kcmp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -186,7 +187,8 @@ long stream_offset(int fd, const Descriptor& stream) {
   const long offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
   if (offset < 0 || !job().sinks.might_have(stream.id)) return offset;
   // It asks where its own output ended, and an outsider may yet write before that.
-  if (program().has_held_output)
+  // Or the file is of the share, and the kernel may not know where an append begins.
+  if (program().has_held_output || (stream.id.device == job().settings.device && stream.may_read()))
     return wait_until_committed("where an append ended") ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
   const bool appends = sys(SYS_fcntl, fd, F_GETFL) & O_APPEND;
   Position until = 0;
@@ -208,14 +210,37 @@ long stream_offset(int fd, const Descriptor& stream) {
   return wait_until_committed("where an append ended", until) ?: sys(SYS_lseek, fd, 0, SEEK_CUR);
 }
 
+// Other processes share the description, so a Descriptor's own word counts only while it is held.
+long stream_flags(int fd) {
+  Descriptor& stream = descriptor(fd);
+  Position held_at = 0;
+  if (job().sinks.might_have(stream.id)) {
+    const JobLock lock;
+    if (const Sink* sink = job().sinks.find(stream.id)) held_at = sink->append_mode_at;
+  }
+  if (held_at > job().journal.released) {
+    if (stream.own.flags & O_APPEND) return sys(SYS_fcntl, fd, F_GETFL) | O_APPEND;
+    AHEAD_PASS(wait_until_committed("the flags of an inherited stream", held_at));
+  }
+  const long flags = sys(SYS_fcntl, fd, F_GETFL);
+  if (flags >= 0) stream.own.flags = (stream.own.flags & ~O_APPEND) | (flags & O_APPEND);
+  return flags;
+}
+
 long hold_append_mode(int fd, Descriptor& stream) {
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Sink* sink;
     AHEAD_PASS(find_sink(fd, stream.id, sink));
-    hold(Output::Action::append_from_now, sink);
+    sink->append_mode_at = hold(Output::Action::append_from_now, sink).at;
     return 0;
   }));
-  stream.own.flags |= O_APPEND;
+  const pid_t me = thread().real_tid;
+  for (int other = 0; other < program().descriptor_end; other++) {
+    Descriptor& same = descriptor(other);
+    if (same.holds_output && same.id == stream.id &&
+        (other == fd || sys(SYS_kcmp, me, me, KCMP_FILE, fd, other) == 0))
+      same.own.flags |= O_APPEND;
+  }
   return 0;
 }
 

@@ -33,8 +33,9 @@ long await_held_streams();
 // program that is told that there is room counts on its next write not blocking.
 long await_true_room(int fd, const Descriptor& stream);
 
-// Programs do these two to their standard output as they start, and must not wait for them.
+// Programs do these to their standard output as they start, and must not wait for them.
 long stream_offset(int fd, const Descriptor& stream);
+long stream_flags(int fd);
 long hold_append_mode(int fd, Descriptor& stream);
 
 }  // namespace ahead::run

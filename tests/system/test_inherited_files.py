@@ -1,0 +1,26 @@
+"""A descriptor that a job has inherited shows what the job itself has done to the file."""
+import pytest
+from harness import BIN
+from outsider_rig import python
+
+CASES = {
+    "read": ("<file", "echo more >>file; cat", "first\nmore\n"),
+    "size": ("<file", "echo more >>file; wc -c", "11\n"),
+    "links": ("<file", "rm file; stat -c %h -", "0\n"),
+    "sendfile": ("<file", "echo more >>file; " + python("import os; os.sendfile(1, 0, None, 99)"), "first\nmore\n"),
+    "mapping": ("<file", "echo more >>file; " + python("import mmap, os; os.write(1, mmap.mmap(0, 0, prot=1))"), "first\nmore\n"),
+    "links, writable": ("<>file", "rm file; stat -c %h -", "0\n"),
+    "mode, writable": ("<>file", "chmod 604 file; sleep 0.5; stat -c %a -", "604\n"),
+    "mapping, appended": ("0>>file 3<file", "head -c 8K /dev/zero >&0; " + python("import mmap; print(mmap.mmap(3, 8192, prot=1)[-1])"), "0\n"),
+    "flags": ("0>>file", python("import fcntl; fcntl.fcntl(0, fcntl.F_SETFL, 0)") + "; printf F >&0; cat file", "First\n"),
+    "copy": ("<file", "echo more >>file; cat >copy; cat copy", "first\nmore\n"),
+    "seek": ("<file", "echo more >>file; " + python("import os; print(os.lseek(0, 0, 2))"), "11\n"),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_an_inherited_descriptor_shows_the_jobs_own_changes(lab, case):
+    client = lab.client("client", "200ms")
+    redirection, script, expected = CASES[case]
+    for run in f"{BIN}/ahead run --wait --", f"{BIN}/ahead run --":
+        assert client.plain(f'echo first >file; {run} bash -c "$SCRIPT" {redirection}', env={"SCRIPT": script}).output == expected, run
