@@ -124,6 +124,7 @@ class Journal {
   Position last_change = 0;    // of the share
   VolumeId last_changed_volume{};
   Position last_local = 0;  // of a local file
+  Position last_close = 0;  // that can be seen: see record_visible_close()
   Position last_sent = 0;   // of a stream that the job opened itself
   Position last_rollback = 0;
   std::atomic<Position> last_in_flight;  // on standard output or error

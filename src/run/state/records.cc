@@ -153,6 +153,7 @@ void record_visible_close(Process& actor) {
   Remark& remark = job().journal.append<Remark>(&actor);
   remark.awaits_clones = true;
   actor.horizon = actor.antecedents.effect = job().journal.last_sent = remark.at;
+  job().journal.last_close = remark.at;
 }
 
 }  // namespace ahead::run

@@ -227,7 +227,9 @@ long keep_in_epoll(int fd) {
   if (!descriptor(fd).in_epoll || !descriptor(fd).shared) return 0;
   const Description* end = descriptor(fd).shared;
   const std::span all(program().descriptors, program().descriptor_end);
-  if (end->holders < 2 && std::ranges::count(all, end, &Descriptor::shared) < 2) return 0;
+  // Of one that has turned real, a duplicate may have been sent anywhere.
+  if (own_pipe(fd) && end->holders < 2 && std::ranges::count(all, end, &Descriptor::shared) < 2)
+    return 0;
   for (const Descriptor& set : all) {
     // A child that tidies its descriptors before execve leaves its parent's interests as they are.
     if (set.epoll_set > program().inherited_epoll_sets && find_interest(set.epoll_set, fd))

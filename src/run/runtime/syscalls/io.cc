@@ -315,10 +315,14 @@ long OwnOps::write(const SyscallArgs& call) const {
   const int fd = call.arguments[0];
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
+  const bool is_counter = own_pipe(fd) && own_pipe(fd)->kind == Pipe::Kind::counter;
+  // An eventfd takes each part as a write of its own.
+  if (is_counter && transfer.parts.size() > 1) return make_pipe_real(fd) ?: kRestart;
   if (is_too_long_to_join(transfer.parts)) return write_ours(fd, transfer.parts, transfer);
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, true, bytes));
-  if (bytes.empty() && call.number == SYS_write && own_socket(fd)) return write_pipe(fd, bytes);
+  if (bytes.empty() && call.number == SYS_write && (own_socket(fd) || is_counter))
+    return write_pipe(fd, bytes);
   const iovec whole{bytes.data(), bytes.size()};
   return write_ours(fd, {&whole, 1}, transfer);
 }

@@ -208,6 +208,8 @@ bool can_receive(int fd, int flags) {
 
 // Returns the size of a message, even if that is more than fitted.
 long receive(int fd, std::span<char> bytes, int flags) {
+  // Unlike read, this waits for bytes even if it has no room for them.
+  if (bytes.empty() && is_own(fd, Kind::stream)) return make_pipe_real(fd) ?: kRestart;
   const long first = read_pipe(fd, bytes, flags);
   if (first <= 0 || !(flags & MSG_WAITALL) || !is_own(fd, Kind::stream)) return first;
   AHEAD_PASS(await_verdict());

@@ -142,19 +142,37 @@ bool times_out(int fd) {
   return timeout.tv_sec || timeout.tv_usec || (raw && terminal.c_cc[VMIN] == 0);
 }
 
-// An eventfd and its like refuse such a read before they look for input.
-bool is_too_short(const SyscallArgs& call) {
-  if (call.number != SYS_read || static_cast<size_t>(call.arguments[2]) >= sizeof(uint64_t))
-    return false;
-  struct statfs kind;
-  return sys(SYS_fstatfs, call.arguments[0], &kind) == 0 && kind.f_type == ANON_INODE_FS_MAGIC;
+// tee takes no bytes.
+bool has_no_writer(int fifo) {
+  int spare[2];
+  if (sys(SYS_pipe2, spare, O_CLOEXEC) < 0) return true;
+  const OwnedFd reader(spare[0]), writer(spare[1]);
+  return sys(SYS_tee, fifo, spare[1], 1, SPLICE_F_NONBLOCK) == 0;
+}
+
+// Whether the call may return at once although a poll finds no input.
+bool may_not_need_input(const SyscallArgs& call) {
+  const long fd = call.arguments[0], size = call.arguments[2];
+  struct statfs system;
+  if (sys(SYS_fstatfs, fd, &system) < 0) return true;
+  const bool is_socket = system.f_type == SOCKFS_MAGIC;
+  if (call.number != SYS_read && call.number != SYS_readv) return !is_socket;
+  if (size == 0) return true;
+  // An eventfd and its like refuse a short read before they look for input.
+  if (system.f_type == ANON_INODE_FS_MAGIC)
+    return call.number != SYS_read || size < static_cast<long>(sizeof(uint64_t));
+  // A FIFO that has never had a writer is at its end, but has not been hung up.
+  struct stat status;
+  return !is_socket && system.f_type != PIPEFS_MAGIC && stat_without_asking(fd, status) == 0 &&
+         S_ISFIFO(status.st_mode) && has_no_writer(static_cast<int>(fd));
 }
 
 // 0 once there is something to read.
-long await_input(int fd, bool nonblocking) {
+long await_input(const SyscallArgs& call, bool nonblocking) {
+  const int fd = static_cast<int>(call.arguments[0]);
   AHEAD_PASS(await_held_streams());
   pollfd input{.fd = fd, .events = POLLIN};
-  if (sys(SYS_poll, &input, 1, 0) != 0) return 0;
+  if (sys(SYS_poll, &input, 1, 0) != 0 || may_not_need_input(call)) return 0;
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
   if (flags < 0 || (flags & O_ACCMODE) == O_WRONLY) return 0;
   if (nonblocking || flags & O_NONBLOCK) return -EAGAIN;
@@ -258,9 +276,7 @@ long await_saving_before_close(int fd) {
 
 long take_input(const SyscallArgs& call, const char* reason, bool nonblocking) {
   AHEAD_PASS(redeliver_all_signals());
-  if ((!is_committed() || program().is_threaded()) && !is_too_short(call)) {
-    AHEAD_PASS(await_input(static_cast<int>(call.arguments[0]), nonblocking));
-  }
+  if (!is_committed() || program().is_threaded()) AHEAD_PASS(await_input(call, nonblocking));
   const long result = pass(call, "", reason);
   if (result >= 0 && process().has_relay) await_relayed_signals();
   return result;

@@ -213,8 +213,9 @@ long sys_sendto(const SyscallArgs& call) {
   AHEAD_PASS(require_socket(fd));
   AHEAD_PASS(prepare_address(a[4], static_cast<socklen_t>(a[5])));
   // One of this size is held whole or not at all.
-  if (as_write && bytes.size() <= kAtomicWrite && !is_committed() &&
-      descriptor(fd).kind == Descriptor::Kind::outside) {
+  if (struct stat status; as_write && bytes.size() <= kAtomicWrite && !is_committed() &&
+                          descriptor(fd).kind == Descriptor::Kind::outside &&
+                          sys(SYS_fstat, fd, &status) == 0 && S_ISSOCK(status.st_mode)) {
     const long held = hold_stream_write(fd, descriptor(fd), bytes);
     if (held != kMustWait) return held;
   }

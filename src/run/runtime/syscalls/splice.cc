@@ -38,6 +38,15 @@ long await_room(int fd, int flags) {
   });
 }
 
+// The source is at its end. Between two pipes, Linux still minds a target that has no reader.
+long end_of_source(int from, int to) {
+  if (!is_own_pipe(from) || !is_own_pipe(to)) return 0;
+  const long is_broken = with_pipe(to, [](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
+    return pipe.observe_readers(actor()) ? pipe.is_broken() : need_checkpoint();
+  });
+  return is_broken > 0 ? write_pipe(to, {}) : is_broken;
+}
+
 // Ends the claim that read_pipe() has made. A rollback may have ended it already.
 void finish_splice(int from, Description& end, long written) {
   const JobLock lock;
@@ -54,7 +63,7 @@ long splice_from_pipe(int from, int to, int64_t* to_offset, size_t count, int fl
   if (is_own_pipe(to)) AHEAD_PASS(await_room(to, flags));
   const std::span<char> buffer = scratch<char>(std::min(count, kMiB));
   const long got = read_pipe(from, buffer, MSG_PEEK | kClaim | (is_own_pipe(from) ? flags : 0));
-  if (got <= 0) return got;
+  if (got <= 0) return got ?: end_of_source(from, to);
   Description& end = *descriptor(from).shared;
   long written = await_verdict();
   if (written == 0 && is_own_pipe(to)) {
@@ -109,7 +118,8 @@ long sys_tee(int from, int to, size_t count, unsigned flags) {
   const int pipe_flags = flags_for_pipes(from, to, flags);
   const std::span<char> buffer = scratch<char>(std::min(count, kMiB));
   const long got = read_pipe(from, buffer, MSG_PEEK | pipe_flags);
-  return got <= 0 ? got : write_pipe(to, buffer.first(got), pipe_flags | kWriteSome);
+  if (got <= 0) return got ?: end_of_source(from, to);
+  return write_pipe(to, buffer.first(got), pipe_flags | kWriteSome);
 }
 
 // The kernel lends the pipe the caller's pages. A program must not change them until they have been

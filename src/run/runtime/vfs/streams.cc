@@ -30,7 +30,13 @@ bool can_hold_for(int fd, const struct stat& status) {
   if (S_ISSOCK(status.st_mode)) {
     sockaddr_storage peer;
     socklen_t length = sizeof peer;
-    return sys(SYS_getpeername, fd, &peer, &length) == 0;
+    if (sys(SYS_getpeername, fd, &peer, &length) < 0) return false;
+    // The first datagram to a peer that has gone disconnects its socket, and no poll foretells
+    // that.
+    int type = 0;
+    length = sizeof type;
+    sys(SYS_getsockopt, fd, SOL_SOCKET, SO_TYPE, &type, &length);
+    return peer.ss_family != AF_UNIX || type != SOCK_DGRAM;
   }
   constexpr dev_t kPseudoTerminals = 136;
   return S_ISFIFO(status.st_mode) ||
@@ -41,6 +47,9 @@ long examine(int fd, const Descriptor& descriptor, Stream& stream) {
   stream = {descriptor.id, descriptor.stream_type, descriptor.holds_output, descriptor.is_standard};
   if (stream.is_inherited && !descriptor.may_write()) return -EBADF;
   if (!stream.is_inherited) {
+    // That may have been this stream's other end, which stays open while its batch is being made.
+    if (std::min(job().journal.last_close, actor().horizon) > job().journal.released)
+      return kMustWait;
     struct stat status;
     AHEAD_PASS(sys(SYS_fstat, fd, &status));
     if (!can_hold_for(fd, status)) return kMustWait;
