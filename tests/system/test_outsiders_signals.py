@@ -64,11 +64,8 @@ input(), print(signal.SIGUSR1 in signal.sigpending())"""), env={"PID": str(lab.s
     assert stale.heal().output == "True\n"
 
 
-@pytest.mark.known_bug("k16")
 def test_a_deadlock_of_local_locks_with_an_outsider_is_reported(lab):
-    """Two programs take two fcntl locks on a local file in opposite order. Linux gives one of them EDEADLK. If one is in a job,
-    both wait for ever: the job only polls for a lock that an outsider holds (src/run/runtime/syscalls/local_locks.cc:212), so
-    the kernel never sees the cycle."""
+    """Two programs take two fcntl locks on a local file in opposite order. Linux gives one of them EDEADLK."""
     client = lab.client("client")
     text = """import errno, fcntl
 file = open("%s", "a")
@@ -82,6 +79,30 @@ except OSError as error: print(errno.errorcode[error.errno])"""
         for one in pair:
             one.tell(), time.sleep(0.3)
         assert sorted(one.finish(timeout=20).output for one in pair) == ["EDEADLOCK\n", "both\n"]
+
+
+RING = """import errno, fcntl, os, sys, time
+own, wanted = (open(name, "a") for name in sys.argv[1:])
+fcntl.lockf(own, fcntl.LOCK_EX), print("held")
+while not os.access(sys.argv[1][:-1] + "go", 0): time.sleep(0.05)
+try: fcntl.lockf(wanted, fcntl.LOCK_EX), print("both")
+except OSError as error: print(errno.errorcode[error.errno])"""
+
+
+@pytest.mark.parametrize("jobs, outsiders", [(["ab"], ["ba"]), (["ab", "ba"], []),
+                                             pytest.param(["ab bc"], ["ca"], marks=pytest.mark.known_bug("k16"))],
+                         ids=["with an outsider", "between two jobs", "through two processes of a job"])
+def test_a_deadlock_over_several_local_files_is_reported(lab, jobs, outsiders):
+    """In "ab", a process holds the file a and asks for the file b."""
+    def script(pairs):
+        return "".join(f"{python(RING)} {lab.scratch}/{own} {lab.scratch}/{wanted} | cat & " for own, wanted in pairs.split()) + "wait"
+
+    client = lab.client("client")
+    started = [client.start(script(pairs)) for pairs in jobs] + [lab.adopt(Job(script(pairs), "/")) for pairs in outsiders]
+    for one, pairs in zip(started, jobs + outsiders):
+        assert [one.read_line() for _ in pairs.split()] == ["held\n"] * len(pairs.split())
+    (lab.scratch / "go").touch()
+    assert "".join(one.finish(timeout=20).output for one in started).count("EDEADLOCK") == 1
 
 
 @pytest.mark.parametrize("how", ["hold", pytest.param("hold-in-thread", marks=pytest.mark.known_bug("k17"))])

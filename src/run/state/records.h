@@ -141,6 +141,7 @@ struct LocalChange : Output {
   // Of a lock, whose owner is `opened`, and whose mutation's author is the pid that F_GETLK gives.
   Description* locked_through;
   bool awaits_answer;  // it is no guess: its process waits for its Process::lock_answer
+  bool may_deadlock;   // and has been refused for a while, and holds another
 
   // Whether it gives its file the present time as that of its last modification.
   bool stamps_file() const {

@@ -6,7 +6,7 @@
 namespace ahead::run {
 namespace {
 
-// The supervisor never blocks for a lock, so one that an outsider holds is asked for again and
+// The supervisor cannot block for long, so a lock that an outsider holds is asked for again and
 // again.
 constexpr Time kFirstPause = kMillisecond / 2, kLongestPause = 20 * kMillisecond;
 constexpr long kHeldOutside = -1100, kMayBeDeadlock = -1101;
@@ -18,6 +18,7 @@ struct Request {
   bool waits;
   struct flock conflict {};  // for a test
   Position deadlock_seen_at = 0;
+  bool has_waited_long = false;
 };
 
 // No check could tell what a process has read from shared memory under a lock that is not real yet.
@@ -50,6 +51,16 @@ bool leads_back_to_us(const LocalLocks::Held* held) REQUIRES_JOB_LOCK {
                                         .offset = wanted.offset,
                                         .length = wanted.length,
                                         .owner = wanted.owner});
+  }
+  return false;
+}
+
+bool holds_any_lock() REQUIRES_JOB_LOCK {
+  for (const Hold& hold : process().holds) {
+    const Description& held = *hold.description;
+    if (held.role == Description::Role::process_locks &&
+        job().local_locks.holds_any(held.locked, held.opened_at))
+      return true;
   }
   return false;
 }
@@ -110,6 +121,8 @@ long record(const Request& request, Description& owner, Risk risk,
   LocalChange& change = append_local_change(actor(), Output::Action::lock_local, lock, risk);
   change.opened = &owner, change.locked_through = &through;
   change.awaits_answer = awaits_answer;
+  change.may_deadlock =
+      awaits_answer && request.by_process && request.has_waited_long && holds_any_lock();
   owner.last_use = through.last_use = change.at;
   owner.has_public_lock |= risk != Risk::none;
   if (!lock.has(Mutation::kOnlyTests)) job().local_locks.add(change);
@@ -213,6 +226,7 @@ long lock_local(int fd, Mutation lock, bool by_process, bool waits, struct flock
   Request request{fd, lock, by_process, waits};
   long result;
   for (Time pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+    request.has_waited_long = pause == kLongestPause;
     result = try_once(request, pause > kFirstPause);
     if (result != kHeldOutside || !waits) break;
     timespec left = to_span(pause);

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <csignal>
 #include <future>
 
 namespace ahead::run {
@@ -25,6 +26,30 @@ LockAnswer lock_range(int fd, const Mutation& lock, int set_command, int test_co
   };
   if (::fcntl(fd, tests ? test_command : set_command, &range) < 0) return {errno};
   return {tests && range.l_type != F_UNLCK ? EAGAIN : 0, range};
+}
+
+// Gives EAGAIN once it has blocked for a moment. The kernel finds a deadlock only among those who
+// block, and two jobs that do so now and then will soon do it together.
+LockAnswer lock_or_find_deadlock(int fd, const Mutation& lock) {
+  constexpr timespec kMoment = to_span(3 * kMillisecond);
+  struct sigaction interrupt {};
+  interrupt.sa_handler = [](int) {};
+  ::sigaction(SIGURG, &interrupt, nullptr);
+  sigevent event{.sigev_signo = SIGURG, .sigev_notify = SIGEV_THREAD_ID};
+  event._sigev_un._tid = ::gettid();
+  timer_t timer;
+  if (::timer_create(CLOCK_MONOTONIC, &event, &timer) < 0)
+    return lock_range(fd, lock, F_SETLK, F_GETLK);
+  sigset_t urgent;
+  sigemptyset(&urgent), sigaddset(&urgent, SIGURG);
+  ::pthread_sigmask(SIG_UNBLOCK, &urgent, nullptr);
+  const itimerspec again_and_again{kMoment, kMoment};
+  ::timer_settime(timer, 0, &again_and_again, nullptr);
+  LockAnswer answer = lock_range(fd, lock, F_SETLKW, F_GETLK);
+  ::timer_delete(timer);
+  ::pthread_sigmask(SIG_BLOCK, &urgent, nullptr);
+  if (answer.error == EINTR) answer.error = EAGAIN;
+  return answer;
 }
 
 }  // namespace
@@ -49,13 +74,17 @@ bool LockKeeper::make_ready(Holder& holder) {
          });
 }
 
-LockKeeper::Holder* LockKeeper::holder_for(const Description& owner) {
+LockKeeper::Holder* LockKeeper::holder_for(const Description& owner, pid_t process) {
   if (const auto known = by_owner_.find(&owner); known != by_owner_.end()) return known->second;
   if (int ends[2]; !sender_) {
     if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0) return nullptr;
     sender_ = Fd(ends[0]), receiver_ = Fd(ends[1]);
   }
-  auto found = std::ranges::find_if(holders_, [](const Holder& one) { return one.open.empty(); });
+  auto found = std::ranges::find_if(holders_, [&](const Holder& one) {
+    return one.process == process && !one.open.empty() && !one.open.contains(owner.locked);
+  });
+  if (found == holders_.end())
+    found = std::ranges::find_if(holders_, [](const Holder& one) { return one.open.empty(); });
   if (found == holders_.end()) found = holders_.emplace(found);
   if (!make_ready(*found)) {
     found = std::ranges::find_if(holders_, [&](const Holder& one) {
@@ -63,13 +92,14 @@ LockKeeper::Holder* LockKeeper::holder_for(const Description& owner) {
     });
   }
   if (found == holders_.end()) return nullptr;
+  found->process = found->open.empty() || found->process == process ? process : 0;
   found->open[owner.locked];
   return by_owner_[&owner] = &*found;
 }
 
 LockAnswer LockKeeper::lock_as_process(const LocalChange& change) {
   const Description& through = *change.locked_through;
-  Holder* const holder = holder_for(*change.opened);
+  Holder* const holder = holder_for(*change.opened, static_cast<pid_t>(change.mutation.author));
   if (!holder) return {ENOLCK};
   std::map<Position, int>& open = holder->open[change.opened->locked];
   const bool is_new = !open.contains(through.opened_at);
@@ -80,6 +110,8 @@ LockAnswer LockKeeper::lock_as_process(const LocalChange& change) {
       if (fd < 0) return {ENOLCK};
       open[through.opened_at] = static_cast<int>(fd);
     }
+    if (change.may_deadlock && holder->process != 0)
+      return lock_or_find_deadlock(open[through.opened_at], change.mutation);
     return lock_range(open[through.opened_at], change.mutation, F_SETLK, F_GETLK);
   });
 }

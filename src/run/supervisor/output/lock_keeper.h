@@ -2,11 +2,11 @@
 //
 // A flock or an OFD lock belongs to an open file description, and the supervisor has a descriptor
 // of the very one that the job uses. An ordinary fcntl lock belongs to a table of descriptors, and
-// ends when any descriptor of its file in that table is closed. So each process's locks on one file
+// ends when any descriptor of its file in that table is closed. So each process's locks
 // get a thread with a table of its own. OFD locks could have stood in for them, but an outsider's
 // F_GETLK would then give the pid -1, and a program that signals the holder would signal everybody.
 //
-// It never blocks for a lock, and is used only on the releaser's thread.
+// It blocks for a lock only for a moment, and is used only on the releaser's thread.
 #pragma once
 
 #include <list>
@@ -29,15 +29,16 @@ class LockKeeper {
 
  private:
   // A thread with its own table of descriptors. It is used again when its locks have ended. If no
-  // further thread can be started, one holds the locks of several files.
+  // further thread can be started, one holds the locks of several processes.
   struct Holder {
     Worker thread{Worker::Start::later};
     bool has_table = false;
+    pid_t process = 0;                            // or 0 if it serves several
     std::map<Ino, std::map<Position, int>> open;  // by file, and by Description::opened_at
   };
 
   bool make_ready(Holder& holder);
-  Holder* holder_for(const Description& owner);
+  Holder* holder_for(const Description& owner, pid_t process);
   LockAnswer lock_as_process(const LocalChange& change);
 
   Fd sender_, receiver_;  // a pair of sockets that take descriptors to the holders
