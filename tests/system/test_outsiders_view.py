@@ -1,6 +1,7 @@
 """What outsiders, and the job itself, can tell about its local files."""
 import contextlib
 import ctypes
+import fcntl
 import os
 import struct
 import subprocess
@@ -198,3 +199,16 @@ def test_proc_shows_nothing_that_came_of_a_wrong_guess(lab):
     shown = [proc_file(pid, "cmdline") for pid in processes(stale.job)]
     stale.job.tell(), stale.heal()
     assert not any(line.startswith(OLD) for line in shown)
+
+
+@pytest.mark.parametrize("before, after", [("echo >$L/file", "mv $L/file $TMPDIR"), ("mkdir $L/d; echo >$L/d/file", "mv $L/d $TMPDIR; mv $TMPDIR/d/file $TMPDIR"),
+                                           ("mkdir $TMPDIR/d; echo >$TMPDIR/file; ln $TMPDIR/file $TMPDIR/d; mv $TMPDIR/d $L", ":")],
+                         ids=["moved in", "in a folder that is moved in", "with a second name in a folder that is moved out"])
+def test_an_outsiders_lock_holds_on_a_file_that_is_in_the_jobs_own_folder_too(lab, before, after):
+    (lab.scratch / "local").mkdir()
+    job = lab.client("client").start(f"{before}; {PAUSE}; {after}; flock -n $TMPDIR/file true || echo refused", stdin=subprocess.PIPE,
+                                     env={"L": str(lab.scratch / "local"), "TMPDIR": str(lab.scratch)})
+    assert job.read_line() == "ready\n", job.errors
+    with next((lab.scratch / "local").rglob("file")).open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX), job.tell()
+        assert job.finish().output == "refused\n"

@@ -212,8 +212,10 @@ struct LocalDisk {
   std::atomic<uint64_t> known_devices[61];
   LocalInos inos;
   DeclaredClaim declared;
-  // The job watches one of its own folders, and must hear of each file there by its name.
-  std::atomic<bool> is_watched;
+  // The job's own folders count as any other from now on. It watches one, and must hear of each
+  // file by its name; or it has moved a folder in or out, through which outsiders can reach files.
+  std::atomic<bool> has_lost_privacy;
+  std::atomic<bool> has_second_names;  // it has made a hard link in its own folders
   // Rises whenever the job adds, moves or removes a local folder or symbolic link.
   alignas(64) std::atomic<uint64_t> folders_changed;
   alignas(64) std::atomic<uint64_t> last_staged;  // names what is put in a staging folder

@@ -331,7 +331,7 @@ long sys_watch(const SyscallArgs& call) {
            (follows ? 0 : AT_SYMLINK_NOFOLLOW) | (is_inotify ? 0 : AT_EMPTY_PATH), target);
   if (found == kRestart) return found;
   if (found < 0 || !target.in_share) {
-    if (found == 0 && is_own_or_declared(target.zone)) job().local.is_watched = true;
+    if (found == 0 && is_own_or_declared(target.zone)) job().local.has_lost_privacy = true;
     job().has_watches = true;
     const char* const roles[2][2] = {{"---dl", "---dp"}, {"-l", "-p"}};
     return pass(call, roles[is_inotify][follows],

@@ -48,7 +48,7 @@ inline bool is_private(Zone zone) {
   const bool is_ours =
       zone == Zone::own ||
       (zone == Zone::declared && job().local.declared.state == DeclaredClaim::State::exclusive);
-  return is_ours && job().processes.outside == 0 && !job().local.is_watched;
+  return is_ours && job().processes.outside == 0 && !job().local.has_lost_privacy;
 }
 // Comes before a use of a folder in this zone. kRestart if the job had first to agree with others
 // on who has it.

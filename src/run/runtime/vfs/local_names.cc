@@ -64,11 +64,14 @@ void expose(std::span<Target* const> targets, bool is_link) REQUIRES_JOB_LOCK {
     if (!target->present) continue;
     const FileId id = FileId::of(target->status);
     const Overlay::Node* node = job().overlay.find(local_ino(id));
+    // Outsiders may have opened it, or anything below it, while it lay elsewhere.
+    const bool comes_in = target == targets.front() && !is_own_or_declared(target->zone);
     if (target->is_folder()) {
       job().local.exposures.note_folder();
+      if (comes_in || job().local.has_second_names) job().local.has_lost_privacy = true;
     } else {
       const uint64_t links = node ? node->now.links : target->status.st_nlink;
-      job().local.exposures.note_file(id, is_link || links > 1);
+      job().local.exposures.note_file(id, is_link || links > 1 || comes_in);
     }
   }
 }
@@ -453,6 +456,8 @@ long hold_creation(Target& target, int flags, mode_t mode) {
 }  // namespace
 
 long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
+  if (mutation.verb == Verb::link && is_own_or_declared(targets.back()->zone))
+    job().local.has_second_names = true;
   if (!is_worth_holding(targets)) return kMustWait;
   const Target &first = *targets.front(), &last = *targets.back();
   const bool is_own = is_private(first.zone) && is_private(last.zone);
