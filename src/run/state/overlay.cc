@@ -188,6 +188,17 @@ void Overlay::note_shown_time(const Node& node) {
   shown_time_count_++;
 }
 
+void Overlay::forget_shown_times() {
+  ShownTime* behind = nullptr;
+  const auto move_on = [&](ShownTime* next) REQUIRES_JOB_LOCK {
+    if (behind) shown_times_.remove(*behind), job().heap.destroy(*behind);
+    behind = next;
+  };
+  shown_times_.for_each([&](ShownTime& time) REQUIRES_JOB_LOCK { move_on(&time); });
+  move_on(nullptr);
+  shown_time_count_ = 0;
+}
+
 Time Overlay::shown_time(Ino ino, Time real) const {
   const ShownTime* time = shown_times_.find(key_of(ino, Aspect::attributes));
   return time && time->real == real ? time->shown : real;

@@ -98,6 +98,7 @@ class Overlay {
     return shown_times_.might_have(key_of(ino, Aspect::attributes));
   }
   Time shown_time(Ino ino, Time real) const REQUIRES_JOB_LOCK;
+  void forget_shown_times() REQUIRES_JOB_LOCK;
 
   // The server has passed this change; then, has left this inode so.
   void confirm(Change& change) REQUIRES_JOB_LOCK;

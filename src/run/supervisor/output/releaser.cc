@@ -159,6 +159,7 @@ void Releaser::retire(const BatchRange& range) {
       });
     }
     all_ended = job().processes.count() == 0;
+    if (all_ended) job().overlay.forget_shown_times();
   }
   closing.clear();
   if (sink_files > 0) {
