@@ -65,7 +65,8 @@ def test_a_flag_on_the_share_is_not_seen_before_the_local_data_behind_it(lab, wh
     assert not is_done or text == "begun\nresult\n"
 
 
-TEMPORARY = 'import os, subprocess, tempfile; fd, name = tempfile.mkstemp(); print(name); input(); os.stat("old")'
+TEMPORARY = """import os, subprocess; name = os.environ["TMPDIR"] + "/ccAbCdEf.s"  # as gcc makes them
+fd = os.open(name, os.O_CREAT | os.O_EXCL | os.O_RDWR, 0o600); print(name); input(); os.stat("old")"""
 RESULTS = {
     "mktemp": "name=$(mktemp); echo $name; read; [ -e old ]; echo result >$name; : >done",
     "mkstemp": python(f'{TEMPORARY}; os.write(fd, b"result"); open("done", "w")'),
@@ -89,14 +90,31 @@ def test_a_flag_on_the_share_is_not_seen_before_a_temporary_file_whose_name_was_
     assert not is_early
 
 
-@pytest.mark.known_bug("output1", race=True)
-def test_a_flag_on_the_share_is_not_seen_before_a_temporary_file_that_an_outsider_finds_by_listing(lab):
-    """A process treats it as a compiler's driver does, and tells nobody its name. A child fills it, sets the flag and goes on."""
+def test_a_request_on_the_share_is_not_seen_before_the_temporary_file_that_it_names(lab):
+    """Its maker only hands it to a child, as a compiler's driver does. The child fills it and leaves the request."""
     client, other = lab.client("client"), lab.client("other")
     client.run(": >old; ls -l")
     job = client.start(python("""import os, subprocess, tempfile
 print(tempfile.gettempdir()), input(), os.stat("old")
-subprocess.run(["sh", "-c", "printf result; : >done; read x"], stdout=tempfile.mkstemp()[0])"""),
+fd, name = tempfile.mkstemp()
+subprocess.run(["sh", "-c", f"printf result; ln -s {name} request; read x"], stdout=fd)"""),
+                       stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    job.read_line(), client.link("--cut-down"), job.tell(), time.sleep(1)
+    request = other.mount / "request"
+    is_early = request.is_symlink() and not (request.exists() and request.read_text() == "result")
+    client.link("--heal"), eventually(request.is_symlink), job.tell(), job.finish()
+    assert not is_early
+
+
+@pytest.mark.known_bug("output1", race=True)
+def test_a_flag_on_the_share_is_not_seen_before_a_temporary_file_that_an_outsider_finds_by_listing(lab):
+    """A process names and treats it as gcc does, and tells nobody its name. A child fills it, sets the flag and goes on."""
+    client, other = lab.client("client"), lab.client("other")
+    client.run(": >old; ls -l")
+    job = client.start(python("""import os, subprocess, tempfile
+print(tempfile.gettempdir()), input(), os.stat("old")
+fd = os.open(tempfile.gettempdir() + "/ccAbCdEf.s", os.O_CREAT | os.O_EXCL | os.O_RDWR, 0o600)
+subprocess.run(["sh", "-c", "printf result; : >done; read x"], stdout=fd)"""),
                        stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
     temp = Path(job.read_line().strip())
     client.link("--cut-down"), job.tell(), time.sleep(1)

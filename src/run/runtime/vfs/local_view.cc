@@ -37,7 +37,7 @@ bool are_all_hidden(Ino folder, std::span<const char> entries) REQUIRES_JOB_LOCK
 bool track_scratch_file(const LocalChange& change, const LocalView::File& file) REQUIRES_JOB_LOCK {
   ScratchFile& slot = job().local.scratch_slot_of(file.id);
   Process& me = process();
-  if (file.is_as_by_mkstemp) return slot = {file.id, me.pid, change.at}, me.scratch_files++, true;
+  if (file.is_compilers) return slot = {file.id, me.pid, change.at}, me.scratch_files++, true;
   if (slot.id != file.id) return false;
   const Process* maker = job().processes.find(slot.maker);
   const bool is_live = !file.is_new && maker && maker->state == Process::State::running;
@@ -285,7 +285,7 @@ long LocalView::await_watch(File& file, const Mutation& mutation) {
 // compiler under a talkative make then needs no checkpoint for its temporary files.
 bool LocalView::may_pass_backlog(const Mutation& mutation) const {
   const auto is_unseen = [](const File& file) REQUIRES_JOB_LOCK {
-    return file.is_as_by_mkstemp || file.is_fleeting || file.zone == Zone::declared ||
+    return file.is_compilers || file.is_fleeting || file.zone == Zone::declared ||
            job().local.scratch_slot_of(file.id).id == file.id;
   };
   const bool is_declared =

@@ -42,7 +42,7 @@ class LocalView final : public View {
     int fd = -1;  // -1 if it is reached only through the overlay
     bool is_writable = false;
     bool is_new = false;  // the change creates it
-    bool is_as_by_mkstemp = false;
+    bool is_compilers = false;
     bool is_fleeting = false;  // it is new, and guessed to be: see run/state/fleeting.h
     FileId id;
     Ino ino{};
