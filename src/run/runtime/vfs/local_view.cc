@@ -320,7 +320,9 @@ bool LocalView::track_fleeting_file(LocalChange& change, const File& subject) {
   const Verb verb = change.mutation.verb;
   if (verb == Verb::create && subject.is_new && S_ISREG(subject.status.st_mode))
     process().temporaries.note_made(subject.id);
-  if (verb == Verb::remove) process().temporaries.note_removed(subject.id, journal.turns());
+  // A check of guesses is as dear as a turn wherever the servers' holds cannot be used.
+  if (verb == Verb::remove)
+    process().temporaries.note_removed(subject.id, journal.turns() + actor().ordered_guesses.at);
   if (subject.is_fleeting) {
     subject.sink->fleeting_since = change.at;
     journal.fleeting_files_made++, journal.fleeting_files_left++;
