@@ -117,6 +117,7 @@ struct SpawnInheritedState : ExecPersistentState {
   uint32_t epoll_sets;
   uint32_t inherited_epoll_sets;  // the first so many of those
   bool has_exclusive_epoll;       // it has used EPOLLEXCLUSIVE
+  bool has_outsiders_in_epoll;    // see is_fed_by_outsiders()
   uint64_t caught;                // signals that have a handler
   uint64_t endings_caught;
   uint64_t ignored_on_a_guess;    // see settle_ignored_signals()

@@ -243,7 +243,7 @@ long FileOps::control(int fd, unsigned request, long argument) const {
     AHEAD_PASS(pass(call, "", "ioctl"));
     return end_kept_session(), 0;
   }
-  if (request == FIONREAD) AHEAD_PASS(await_held_streams());
+  if (request == FIONREAD) AHEAD_PASS(await_held_streams() ?: await_unseen_steps());
   if (only_asks(request)) return call_now(call);
   // A terminal's new modes must not apply to earlier output.
   AHEAD_PASS(wait_until_committed("ioctl"));

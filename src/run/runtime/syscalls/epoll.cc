@@ -7,6 +7,7 @@
 #include "run/runtime/syscalls/poll.h"
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/syscalls/transfers.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {
@@ -42,6 +43,7 @@ long tidy(int epoll, int named) {
       AHEAD_PASS(wait_until_committed("epoll"));
       const long added = sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event);
       if (added != -EEXIST) AHEAD_PASS(added);
+      program().has_outsiders_in_epoll = true;
       if (end.shared) end.shared->given_memberships |= membership_bit(epoll, interest.fd);
     }
     drop(interest);
@@ -133,6 +135,7 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
   const uint32_t set = descriptor(epoll).epoll_set;
   if (!set && program().has_exclusive_epoll && !held_signals())
     return sleep_in_kernel(epoll, events, timeout, mask);
+  if (program().has_outsiders_in_epoll) AHEAD_PASS(await_unseen_steps());
   pollfd fds[1 + kMaxInterests];
   PipeEdge edges[1 + kMaxInterests];
   fds[0] = {.fd = epoll, .events = POLLIN};
@@ -188,6 +191,8 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
   if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd)))
     return change_interest(set, operation, fd, event);
   if (is_pipe) AHEAD_PASS(make_pipe_real(fd));
+  if (operation != EPOLL_CTL_DEL && is_fed_by_outsiders(fd))
+    program().has_outsiders_in_epoll = true;
   return pass(
       syscall_args(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "",
       "epoll");

@@ -238,7 +238,7 @@ class LocalOps final : public SeekableOps {
     const Descriptor& file = descriptor(fd);
     // A pending append may have left its end in the real descriptor's offset.
     if (job().sinks.might_have(file.id) || file.may_write()) return kUseMount;
-    return sys(SYS_lseek, fd, offset, whence);
+    return note_look_through(fd) ?: sys(SYS_lseek, fd, offset, whence);
   }
 
   long size_after_append(const Descriptor& file, Offset& size) const REQUIRES_JOB_LOCK override {

@@ -140,6 +140,9 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     any_stream |= theirs[i].fd >= 0 && !is_listener;
     if (kind == Kind::inherited && fds[i].events & (POLLOUT | POLLWRNORM))
       AHEAD_PASS(await_true_room(fds[i].fd, descriptor(fds[i].fd)));
+    const bool wants_input = fds[i].events & (POLLIN | POLLRDNORM | POLLPRI | POLLRDHUP);
+    if (wants_input && has_unseen_steps() && is_fed_by_outsiders(fds[i].fd))
+      AHEAD_PASS(await_unseen_steps());
   }
   if (any_stream) AHEAD_PASS(await_held_streams());
   if (any_stream && held_signals()) ready += poll_now(theirs) > 0;

@@ -114,17 +114,30 @@ long path_of(SharedFile file, Path& path) {
   return 0;
 }
 
+// To be told where an open local file or folder lies is a look at that path.
+[[gnu::noinline]] long note_look_at_place(const Path& path) {
+  if (is_committed()) return 0;
+  Target target;
+  return find(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, target) == kRestart ? kRestart : 0;
+}
+
+long show_cwd(Path& path) {
+  AHEAD_PASS(get_cwd(path));
+  return program().cwd == Ino::none ? note_look_at_place(path) : 0;
+}
+
 long read_own_link(const Target& link, Path& text) {
   const Program& mine = program();
   if (link.own_link == Target::OwnLink::self) {
     text.assign(Decimal(process().pid));
     return 0;
   }
-  if (link.own_link == Target::OwnLink::cwd) return get_cwd(text);
+  if (link.own_link == Target::OwnLink::cwd) return show_cwd(text);
   if (link.own_link == Target::OwnLink::descriptor) {
     const Descriptor& file = descriptor(link.fd);
     if (file.ino != Ino::none) return path_of({file.ino, file.folder, file.mount}, text);
-    return link_text_of_local(link.fd, text);
+    AHEAD_PASS(link_text_of_local(link.fd, text));
+    return file.kind == Descriptor::Kind::local ? note_look_at_place(text) : 0;
   }
   if (mine.executable.ino != Ino::none) return path_of(mine.executable, text);
   return canonical_local_path(mine.executable_path.c_str(), text);
@@ -255,7 +268,7 @@ long sys_readlinkat(int base, const char* path, char* buffer, int size) {
 
 long sys_getcwd(char* buffer, size_t size) {
   Path path;
-  AHEAD_PASS(get_cwd(path));
+  AHEAD_PASS(show_cwd(path));
   if (path.length >= size) return -ERANGE;
   if (!writable(buffer, path.length + 1)) return -EFAULT;
   memcpy(buffer, path.bytes, path.length + 1);

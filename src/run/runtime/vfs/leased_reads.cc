@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "run/runtime/vfs/streams.h"
+
 namespace ahead::run {
 namespace {
 
@@ -78,17 +80,11 @@ Time lease_clock() {
   return mine.now;
 }
 
-bool has_unconfirmed_effects() {
-  const Antecedents& past = actor().antecedents;
-  return std::max(past.change, past.effect) > job().journal.confirmed || actor().last_untold();
-}
-
 // One more guess costs next to nothing while the process has some in the open batch. And only a
 // verdict can tell a job that it has lost a lock, under which it believes that it is reading.
 bool may_use_leases() {
   return thread().leases.are_allowed && !job().locks.may_hold_any() && !actor().guessing &&
-         !has_unconfirmed_effects() &&
-         actor().antecedents.doubtful_name <= job().journal.confirmed &&
+         !has_unseen_steps() && actor().antecedents.doubtful_name <= job().journal.confirmed &&
          lease_clock() >= job().leases_paused_until &&
          lease_table().groups_generation == job().settings.groups_generation;
 }
@@ -113,7 +109,7 @@ bool casts_doubt(const Guess& guess) {
   if (guess.aspect != Aspect::name || job().settings.lease_reader == LeaseReader{}) return false;
   if (me.guessing && me.antecedents.doubtful_name >= me.guessing_since) return false;
   // A build always has changes on their way, and should not pay for looking.
-  return has_unconfirmed_effects() ||
+  return has_unseen_steps() ||
          !LeaseView(lease_table(), program().cache).covers(guess, lease_clock());
 }
 

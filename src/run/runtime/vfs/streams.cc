@@ -1,5 +1,6 @@
 #include "run/runtime/vfs/streams.h"
 
+#include <asm/ioctls.h>
 #include <linux/kcmp.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -190,6 +191,26 @@ long await_held_streams() {
   return job().journal.last_sent > job().journal.released
              ? wait_until_committed("held output to a socket, FIFO or terminal")
              : 0;
+}
+
+bool has_unseen_steps() {
+  const Antecedents& past = actor().antecedents;
+  return std::max(past.change, past.effect) > job().journal.confirmed || actor().last_untold();
+}
+
+// Pipes, terminals and watches count their bytes. An eventfd, a timer and an epoll set do not.
+bool is_fed_by_outsiders(int fd) {
+  struct stat status;
+  int unread;
+  return descriptor(fd).kind <= Descriptor::Kind::inherited && !is_hidden(fd) &&
+         sys(SYS_fstat, fd, &status) == 0 &&
+         (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) != O_WRONLY &&
+         (S_ISSOCK(status.st_mode) ||
+          (!S_ISREG(status.st_mode) && sys(SYS_ioctl, fd, FIONREAD, &unread) == 0));
+}
+
+long await_unseen_steps() {
+  return has_unseen_steps() ? wait_until_committed("a look for input from outside") : 0;
 }
 
 long stream_offset(int fd, const Descriptor& stream) {

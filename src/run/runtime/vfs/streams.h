@@ -28,6 +28,11 @@ long await_backlog(int fd, bool nonblocking = false);
 // Before a look at a stream that may find nothing. What the process knows to have been written must
 // have left, since it may be the very reader, or about to time the answer.
 long await_held_streams();
+// That an outsider has sent nothing is a look which cannot be repeated. So whoever may learn it of
+// such a descriptor first waits for its own steps that the outsider could find missing.
+bool has_unseen_steps();
+bool is_fed_by_outsiders(int fd);
+long await_unseen_steps();
 
 // Before a poll for room in an inherited stream. The kernel does not count held output, and a
 // program that is told that there is room counts on its next write not blocking.

@@ -1,0 +1,64 @@
+"""Every way to learn what an outsider has done on this machine is a look, and follows the job's earlier steps."""
+import os
+import subprocess
+import time
+
+import pytest
+from harness import local
+from harness.stale import await_rest
+
+GROW, SEND, MOVE = "printf 11 1<>file", "echo >fifo", "mv folder moved"
+FIFO = 'fifo = os.open("fifo", os.O_RDWR)'
+# What the job does beforehand, its look, and what the outsider does.
+LOOKS = {
+    "select": (FIFO, "len(select.select([fifo], [], [], 0)[0])", SEND),
+    "select with a timeout": (FIFO, "len(select.select([fifo], [], [], 0.01)[0])", SEND),
+    "epoll": (f"{FIFO}; events = select.epoll(); events.register(fifo, select.EPOLLIN)", "len(events.poll(0))", SEND),
+    "FIONREAD": (FIFO, "fcntl.ioctl(fifo, termios.FIONREAD, bytes(4))", SEND),
+    "inotify": ('libc = ctypes.CDLL(None); watch = libc.inotify_init(); libc.inotify_add_watch(watch, b"file", 2)',
+                "len(select.select([watch], [], [], 0)[0])", GROW),
+    "SEEK_HOLE": ('file = os.open("file", os.O_RDONLY)', "os.lseek(file, 0, os.SEEK_HOLE)", GROW),
+    "getcwd": ('os.chdir("folder")', "os.getcwd()", MOVE),
+    "link to the working folder": ('os.chdir("folder")', 'os.readlink("/proc/self/cwd")', MOVE),
+    "link to an open file": ('file = os.open("file", os.O_RDONLY)', 'os.readlink(f"/proc/self/fd/{file}")', "mv file moved"),
+}
+OWN_LOOKS = {
+    "$TMPDIR": ("", 'os.listdir(os.environ["TMPDIR"])', ": >$TEMP/theirs"),
+    "signal": ("signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])", "len(signal.sigpending())", "kill -USR1 $PID"),
+    "priority": ("", "os.getpriority(os.PRIO_PROCESS, 0)", "renice -n 19 $PID"),
+}
+
+
+def check_order(lab, first, prepare, look, outsider):
+    """The outsider acts while the job's first step is nowhere to be seen. So the look must give the same as a later one."""
+    client, other, place = lab.client("client"), lab.client("other"), lab.scratch / "place"
+    (place / "folder").mkdir(parents=True), (place / "file").write_text("0"), os.mkfifo(place / "fifo")
+    client.run(": >old; ls -l")
+    (lab.scratch / "program.py").write_text(f"""import ctypes, fcntl, os, select, signal, termios
+share, place = os.getcwd(), "{place}"
+os.chdir(place)
+{prepare}
+print(os.environ["TMPDIR"], os.getpid(), flush=True), input()
+os.stat(share + "/old"), os.mkdir({first} + "/mine")
+print({look}, flush=True), input(), print({look})""")
+    job = client.start(f"exec /usr/bin/python3 {lab.scratch}/program.py", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    temp, pid = job.read_line().split()
+    client.link("--cut"), job.tell(), time.sleep(0.2), await_rest(job)
+    local(outsider, place, env={"TEMP": temp, "PID": pid})
+    assert not (other.mount / "mine").exists() and not (place / "mine").exists()
+    client.link("--heal")
+    early = job.read_line()
+    job.tell()
+    assert early == job.finish().output
+
+
+@pytest.mark.parametrize("first", ["share", "place"])
+@pytest.mark.parametrize("look", LOOKS)
+def test_a_look_follows_the_change_before_it(lab, look, first):
+    check_order(lab, first, *LOOKS[look])
+
+
+@pytest.mark.parametrize("look", OWN_LOOKS)
+@pytest.mark.known_bug("order8", race=True)
+def test_a_look_at_what_an_outsider_has_done_to_the_job_follows_the_change_before_it(lab, look):
+    check_order(lab, "share", *OWN_LOOKS[look])
