@@ -18,6 +18,7 @@ A check also no longer serves for an effect that its process hears of only after
 **Cost.** A checkpoint for each turn from output to a look. A colleague's change to what was guessed can wait up to 0.35 s.
 On a busy machine, at 60 ms, with eight slots and 1,046 short processes, `make` into a pipe took 9.2 and 10.0 s where it had taken 7.4 and 8.3 s (5 s on local
 disk), with 2,400 forks for checkpoints in place of 1,500, and as many turns as before, about 85. `make -s` is unchanged, at 6 s and no turns.
-Over a link slower than that 0.35 s, a loop that names a file in `$TMPDIR` and then looks at the share takes a round trip each time.
+Over a link slower than that 0.35 s, or in a virtual machine that relies on no holds, each turn from output to a look at the share takes a round trip.
+That made the test of e18 overrun its limit. So a loop with one scratch file at a time now [leaves it unnamed](no-space-on-a-disk-with-room.md) for this reason too.
 
 **Test.** `test_of_a_job_that_prints_and_looks_for_a_flag_...` and the test after it, in `tests/system/test_outsiders_order.py`.

@@ -266,12 +266,10 @@ print(len(far.recv(60000, socket.MSG_WAITALL)))
         assert run(program, timeout=50).output == "60000\n"
 
 
-@pytest.mark.parametrize("guess, slow", [("None", "1s"), ('os.stat(".")', "300ms")])
+@pytest.mark.parametrize("guess, slow", [("None", "1s"), ('os.stat(".")', "300ms"), ('os.stat(".")', "1s")])
 def test_locking_temporary_files_one_at_a_time_does_not_use_up_the_supervisors_descriptors(lab, guess, slow):
     """With the hard limit of 1,024 open files that the documents ask for, a program creates, locks and removes temporary files, one
-    at a time, over a slow link. The supervisor keeps a descriptor for each until its close is released.
-
-    Each guess between those effects takes a round trip if the link is slower than the servers' longest hold."""
+    at a time, over a slow link. The supervisor keeps a descriptor for each until its close is released."""
     client = lab.client("client")
     program = python(lab, """
 import fcntl, os
