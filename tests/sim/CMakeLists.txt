@@ -33,7 +33,7 @@ target_link_options(simulate-dates PRIVATE LINKER:--as-needed)
 # runtime's own libc and assertions, and for the view of the cache.
 set(src ${CMAKE_SOURCE_DIR}/src)
 file(GLOB_RECURSE real CONFIGURE_DEPENDS ${src}/run/*.cc ${src}/run/*.S ${src}/wire/local/*.cc)
-list(FILTER real EXCLUDE REGEX "/(arch/libc|kernel/check|local/cache_view)\\.cc$")
+list(FILTER real EXCLUDE REGEX "/(arch/libc|kernel/check|kernel/store_hooks|local/cache_view)\\.cc$")
 ahead_simulator(job ${real})
 # The runtime's entry point gives way to the simulator's.
 target_compile_definitions(simulate-job PRIVATE

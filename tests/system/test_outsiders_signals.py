@@ -14,11 +14,9 @@ from process_rig import check_against_local_disk
 PROGRAMS = Path(__file__).with_name("programs")
 
 
-@pytest.mark.known_bug("k1")
 def test_killing_one_process_from_outside_leaves_the_rest_of_the_job_alive(lab):
-    """A shell starts `dd`, and somebody outside the job kills that `dd`, as the OOM killer or `kill -9` would. The shell should
-    see status 137 and go on. If the victim holds the job's lock, nobody can finish or undo its change, so the whole job is
-    ended with status 125 (src/run/supervisor/start/region.cc:55). About one kill in eight does it."""
+    """A shell starts `dd`, and somebody outside the job kills that `dd`, as the OOM killer or `kill -9` would. The shell sees
+    status 137 and goes on, even if the victim held the job's lock."""
     client = lab.client("client")
     job = client.start("""while read -r _; do dd if=/dev/zero of=file bs=512 count=1000000 conv=notrunc status=none &
         echo $!; wait $! 2>/dev/null || echo $?; done""", stdin=subprocess.PIPE)

@@ -19,6 +19,15 @@ target_link_options(ahead-runtime PRIVATE
     LINKER:-z,noseparate-code,-z,norelro,-z,noexecstack)
 target_link_libraries(ahead-runtime gcc)
 
+# Every store calls kernel/store_hooks.cc first. GCC puts the calls in as it links, and so not into
+# what was compiled without -flto.
+set(stores_only instrument-reads=0 instrumentation-with-call-threshold=0 stack=0 globals=0)
+list(TRANSFORM stores_only PREPEND --param=asan-)
+target_compile_options(ahead-runtime PRIVATE ${stores_only})
+target_link_options(ahead-runtime PRIVATE
+    -fsanitize=kernel-address ${stores_only} LINKER:--wrap=memcpy,--wrap=memmove,--wrap=memset)
+set_source_files_properties(kernel/store_hooks.cc PROPERTIES COMPILE_OPTIONS -fno-lto)
+
 # Unit tests of the parts that stand alone. The rest runs in the simulator: docs/simulator.md.
 file(GLOB tests CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/tests/unit/runtime/*.cc)
 add_executable(runtime_test EXCLUDE_FROM_ALL ${tests} arch/sites.cc)

@@ -22,7 +22,7 @@ size_t Heap::start() const {
   return this == &job().bulk ? kBulkStart : (sizeof(Job) + kSlab - 1) / kSlab * kSlab;
 }
 
-size_t Heap::capacity() const { return (this == &job().bulk ? kJobBytes : kBulkStart) - start(); }
+size_t Heap::capacity() const { return (this == &job().bulk ? kHeapsEnd : kBulkStart) - start(); }
 
 char* Heap::take_fresh(size_t bytes) {
   if (bytes >= kPage) {
@@ -110,6 +110,8 @@ void* Heap::allocate(size_t bytes) {
   AHEAD_CHECK_JOB_LOCKED();
   AHEAD_CHECK(bytes < kJobBytes / 2);
   void* block = find_block(bytes);
+  // So that the StoreLog has its link, whatever the kernel is then told to write there.
+  *static_cast<Block* volatile*>(block) = nullptr;
   in_use_ += size_t{1} << size_class(bytes);
   probe::block_allocated(block, bytes);
   return block;

@@ -21,6 +21,7 @@
 #include "run/state/records.h"
 #include "run/state/share_mounts.h"
 #include "run/state/statistics.h"
+#include "run/state/store_log.h"
 #include "run/state/streams.h"
 #include "run/state/supervisor_files.h"
 #include "run/state/unlisted_names.h"
@@ -31,6 +32,7 @@ namespace ahead::run {
 // Where no program, loader or sanitizer puts anything.
 inline constexpr uintptr_t kJobAddress = 0x5500'0000'0000;
 inline constexpr size_t kJobBytes = 2 * kGiB;
+inline constexpr size_t kHeapsEnd = kJobBytes - StoreLog::kFarBytes;
 inline constexpr uintptr_t kIndexAddress = kJobAddress + kJobBytes;
 
 // Descriptors that every process has and the program cannot touch.
@@ -163,6 +165,8 @@ struct PatchedCode {
   Source source;                 // set before `offset`
 };
 
+// A member that is changed both with the lock and without, or a count that is compared without it,
+// must be listed in supervisor/start/dead_holder.cc.
 struct Job {
   uint64_t undo_bytes() const { return journal.bytes() + checkpoint_bytes; }
   // Before it falls.
@@ -176,6 +180,7 @@ struct Job {
   std::atomic<uint64_t> real_pipes;         // how many have turned real
   std::atomic<uint64_t> handed_over_files;  // how many have become the kernel's
   alignas(64) Mutex lock;
+  alignas(64) StoreLog stores;
   alignas(64) Wakeups wakeups;
   WakeupsUnderWay wakeups_under_way;
   Journal journal;
@@ -204,6 +209,7 @@ struct Job {
   std::atomic<bool> has_changed_signalfd;    // so the mask in its Descriptor may be out of date
   std::atomic<bool> has_run_out_of_signals;  // see send_runtime_signal()
   InoSupply inos;
+  uint64_t deliveries;  // that have been sent
   std::atomic<uint64_t> questions;
   std::atomic<uint64_t> untracked_state_tags;  // see ExecPersistentState
   std::atomic<uint64_t> unseen_writes;  // rises when a file may have changed without a record

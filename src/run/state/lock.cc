@@ -65,6 +65,12 @@ bool Mutex::acquire(pid_t me, Time patience) {
   }
 }
 
+bool Mutex::take_over(pid_t dead, pid_t me) {
+  uint32_t seen = word_;
+  return static_cast<pid_t>(seen & ~kContended) == dead &&
+         word_.compare_exchange_strong(seen, me | kContended);
+}
+
 // Waking one sleeper at a time would make each wait for the last to be scheduled.
 void Mutex::release() {
   if (word_.exchange(0) & kContended) wake_all(&word_);
@@ -143,9 +149,12 @@ void unlock_job() AHEAD_LOCK_ANNOTATION(no_thread_safety_analysis) {
   if (shared.wakeups.is_empty()) {
     shared.lock.release();
   } else {
-    const Wakeups due = std::exchange(shared.wakeups, {});
+    // If we are killed on the way, the supervisor finds them in one place or the other.
+    const Wakeups due = shared.wakeups;
     const auto receipt = shared.wakeups_under_way.add(due);
     if (!receipt) due.send();
+    std::atomic_signal_fence(std::memory_order_seq_cst);
+    shared.wakeups = {};
     shared.lock.release();
     if (receipt) due.send(), shared.wakeups_under_way.remove(*receipt);
   }

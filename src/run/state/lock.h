@@ -23,6 +23,8 @@ class Mutex {
     while (!acquire(me, kSecond)) {
     }
   }
+  // From a holder that is dead. False if somebody else has been quicker.
+  bool take_over(pid_t dead, pid_t me);
   void release();
   // After a process has been killed, perhaps between releasing it and waking the sleepers.
   void wake_everybody();

@@ -36,7 +36,8 @@ long send_note(const Note& note) {
       sys(SYS_sendto, kNotesFd, &note, sizeof note, MSG_DONTWAIT | MSG_NOSIGNAL, 0, 0));
 }
 
-long send_to_supervisor(const Delivery& delivery, int fd) {
+long send_to_supervisor(Delivery delivery, int fd) {
+  delivery.serial = ++job().deliveries;
   return outcome_of_send(send_descriptor(kSinksFd, &delivery, sizeof delivery, fd, MSG_DONTWAIT));
 }
 

@@ -109,10 +109,11 @@ struct Delivery {
   Description* wanted = nullptr;
   Description* kept_for = nullptr;  // or make it this one's `kernel_fd`
   Sink* watched = nullptr;          // or watch who opens this file
+  uint64_t serial = 0;              // given as it is sent
 };
 // Never blocks either, and uses a socket that wakes nobody, since this is done under the job's
 // lock.
-long send_to_supervisor(const Delivery& delivery, int fd);
+long send_to_supervisor(Delivery delivery, int fd) REQUIRES_JOB_LOCK;
 // Sends a descriptor along with the note, and blocks while the socket is full.
 long send_note_with(const Note& note, int fd);
 

@@ -88,7 +88,7 @@ void Overlay::edit_nodes(Writing& change, const Mutation& mutation, const Plan& 
     if (LocalInos::is_local(touch.ino)) {
       if (sets_rights) last_change_of_local_mode_ = node->mode_changed_at = change.at;
     } else if (node->now.is_folder()) {
-      if (touch.role == Touch::Role::named || touch.changes_access) folders_changed_++;
+      if (touch.role == Touch::Role::named || touch.changes_access) counts_.folders_changed++;
       if (sets_rights) last_change_of_rights_ = change.at;
     }
     edit(node->now, touch, mutation);
@@ -166,7 +166,7 @@ void Overlay::retire(LocalChange& change) {
   AHEAD_CHECK(change.is_made && local_changes_.first() == &change);
   local_changes_.remove(change);
   for (const Touch& touch : std::span(change.plan.touches, change.plan.touch_count)) {
-    retired_.note_change(touch.ino);
+    counts_.retired.note_change(touch.ino);
     if (const Node& node = *find(touch.ino); node.last_change == change.at) note_shown_time(node);
   }
   forget(change, change.mutation, change.plan);

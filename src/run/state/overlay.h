@@ -61,10 +61,17 @@ class Overlay {
     bool outdated = false;
   };
 
+  // These only ever rise.
+  struct Counts {
+    std::atomic<uint64_t> folders_changed;
+    alignas(64) ChangeClock retired;
+  };
+
+  const Counts& counts() const { return counts_; }
   bool might_have(Ino ino) const { return nodes_.might_have(key_of(ino, Aspect::attributes)); }
   bool might_have_name(Key key) const { return names_.might_have(key); }
   // Counts the changes that could lead a path to another folder, or bar the way. Needs no lock.
-  uint64_t folders_changed() const { return folders_changed_; }
+  uint64_t folders_changed() const { return counts_.folders_changed; }
   // The last to set a folder's mode or owner. Needs no lock.
   Position last_change_of_rights() const { return last_change_of_rights_; }
   // These need no lock either. A name is tested by its text alone, so that most paths are ruled out
@@ -76,9 +83,9 @@ class Overlay {
   }
   Position last_change_of_local_mode() const { return last_change_of_local_mode_; }
   // Moves on for each inode of a local change as that leaves the overlay.
-  const ChangeClock& retired() const { return retired_; }
+  const ChangeClock& retired() const { return counts_.retired; }
   // To those who have just asked the kernel, a change that it has made directly is much the same.
-  void note_kernel_change(Ino ino) REQUIRES_JOB_LOCK { retired_.note_change(ino); }
+  void note_kernel_change(Ino ino) REQUIRES_JOB_LOCK { counts_.retired.note_change(ino); }
 
   Node* find(Ino ino) const REQUIRES_JOB_LOCK {
     return nodes_.find(key_of(ino, Aspect::attributes));
@@ -151,14 +158,13 @@ class Overlay {
   List<Node> all_;
   Table<Node> nodes_;
   Table<Name> names_;
-  alignas(64) std::atomic<uint64_t> folders_changed_;
+  Counts counts_;
   std::atomic<Position> last_change_of_rights_;
   std::atomic<Position> last_change_of_local_mode_;
   alignas(64) std::atomic<uint32_t> local_names_;
   std::atomic<uint32_t> local_path_names_;  // those of them that move paths
   List<LocalChange> local_changes_;         // that have been applied and not retired
   std::atomic<uint32_t> local_name_counts_[kNameSlots];
-  alignas(64) ChangeClock retired_;
   std::atomic<int> mapped_end_;
   std::atomic<Ino> mapped_[kMaxMapped];
   Ino kept_[kMaxMapped];  // those of them that stay

@@ -174,6 +174,7 @@ class Pipe {
   Nature nature{};
   bool polled = false;
   bool is_published = false;
+  bool may_have_moved = false;  // its unread bytes, into the kernel
   uint64_t changes = 1;
   uint64_t capacity = kPipeBytes;  // changed by Description::edit()
   uint64_t writers_opened = 0;     // of a FIFO, which may end once for each; likewise

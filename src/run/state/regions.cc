@@ -214,6 +214,7 @@ Region& Regions::add_memory(Process& holder, FileId id, uint64_t offset, size_t 
 
 Region* Regions::add_lease(Process& holder, const Inode& file, uint64_t offset, size_t length) {
   if (leased_bytes_ + length > kMaxLeasedBytesInJob) return nullptr;
+  last_locked = file.ino;
   // Both sides lock first and look afterwards, so at least one of them sees the other.
   struct flock lock = lock_for(AdvisoryLock::leased, file.ino, F_RDLCK);
   if (sys(SYS_fcntl, kIndexFd, F_OFD_SETLK, &lock) < 0) return nullptr;

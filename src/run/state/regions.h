@@ -186,6 +186,8 @@ class Regions {
   // Starts to break the leases of a file. True while a process other than `asker` has a grant.
   bool break_leases(Ino ino, const Process* asker) REQUIRES_JOB_LOCK;
   void revoke(Region& lease) REQUIRES_JOB_LOCK;
+  // Tells those outside the job that it has no lease of the file, if it has none.
+  void unlock_if_free(Ino ino) REQUIRES_JOB_LOCK;
   void end(Region& region) REQUIRES_JOB_LOCK;
 
   // As its address space ends. Its locks are released afterwards, and so cover its last stores.
@@ -211,12 +213,12 @@ class Regions {
   List<FutexWaiter> waiters;
   EventCount changes;                  // notified when a grant is lowered or refused
   std::atomic<bool> has_open_recalls;  // which the supervisor repeats
+  Ino last_locked;  // for a lease, by a process that may have been killed before it had added it
 
  private:
   static Key key_for(Ino ino) { return key_of(ino, Aspect::content); }
   Region& add(Process& holder, uint64_t offset, size_t length) REQUIRES_JOB_LOCK;
   void drop_waiters_of(const Process& process) REQUIRES_JOB_LOCK;
-  void unlock_if_free(Ino ino) REQUIRES_JOB_LOCK;
 
   List<Region> all_;
   uint32_t count_;

@@ -6,14 +6,16 @@ namespace ahead::run {
 
 void UnlistedNames::note(Ino folder, std::string_view text) {
   const Key key = key_of(folder, text), of_folder = key_of(folder, Aspect::access);
-  recent_[key % std::size(recent_)] = key;
   const auto is_it = [&](const Name& one) { return one.folder == folder && one.text() == text; };
-  if (bytes_ > kMaxUnlistedNameBytes || names_.find(of_folder, is_it)) return;
-  Name& name = job().heap.make<Name>(text.size());
-  name.folder = folder;
-  name.length = text.copy(reinterpret_cast<char*>(&name + 1), text.size());
-  names_.add(of_folder, name);
-  bytes_ += sizeof name + text.size();
+  if (bytes_ <= kMaxUnlistedNameBytes && !names_.find(of_folder, is_it)) {
+    Name& name = job().heap.make<Name>(text.size());
+    name.folder = folder;
+    name.length = text.copy(reinterpret_cast<char*>(&name + 1), text.size());
+    names_.add(of_folder, name);
+    bytes_ += sizeof name + text.size();
+  }
+  job().stores.clear();  // others rely on the name from here on, even if we are killed
+  recent_[key % std::size(recent_)] = key;
 }
 
 std::string_view UnlistedNames::recall(Ino folder, size_t which) const {

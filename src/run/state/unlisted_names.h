@@ -15,6 +15,7 @@ class UnlistedNames {
     const Key key = key_of(folder, name);
     return recent_[key % std::size(recent_)] == key;
   }
+  // It must be all that its section does under the lock.
   void note(Ino folder, std::string_view name) REQUIRES_JOB_LOCK;
   // The folder's names, newest first, and then nothing. They stay where they are.
   std::string_view recall(Ino folder, size_t which) const REQUIRES_JOB_LOCK;

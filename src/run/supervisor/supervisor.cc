@@ -10,6 +10,7 @@
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/undo/signal_harvest.h"
+#include "run/supervisor/start/dead_holder.h"
 
 namespace ahead::run {
 namespace {
@@ -259,6 +260,11 @@ void Supervisor::receive_sinks() {
     if (!rights) abandon_job("the supervisor has too many files open");
     int fd;
     std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
+    // Its sender had the lock. Once we have it, that has either finished or been killed.
+    if (const JobLock lock; was_taken_back(delivery)) {
+      ::close(fd);
+      continue;
+    }
     if (delivery.kept_for) {
       const JobLock lock;
       delivery.kept_for->kernel_fd = fd;

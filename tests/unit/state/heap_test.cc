@@ -13,7 +13,7 @@ using HeapTest = MappedJob;
 
 std::vector<void*> use_all_fresh_memory(Heap& heap, size_t block_bytes) {
   std::vector<void*> blocks;
-  while (heap.end() + block_bytes <= kJobBytes) blocks.push_back(heap.allocate(block_bytes));
+  while (heap.end() + block_bytes <= kHeapsEnd) blocks.push_back(heap.allocate(block_bytes));
   return blocks;
 }
 
@@ -33,7 +33,7 @@ TEST_F(HeapTest, WhatWasFreedInOneSizeServesAnyOther) {
     EXPECT_TRUE(bytes < kPage || start % kPage == 0);
     end = start + bytes;
   }
-  EXPECT_LE(end, kJobAddress + kJobBytes);
+  EXPECT_LE(end, kJobAddress + kHeapsEnd);
 }
 
 TEST_F(HeapTest, AHeapThatIsReallyFullSaysSo) {

@@ -68,6 +68,8 @@ void notice_real_pipes() {
     Descriptor& end = mine.descriptors[fd];
     if (end.kind != Descriptor::Kind::pipe || end.shared->pipe->nature != Pipe::Nature::real)
       continue;
+    // Whoever has made it so may still have the lock, and be killed with it.
+    if (const JobLock lock; end.shared->pipe->nature != Pipe::Nature::real) continue;
     if (end.shared->pipe->is_replaced()) {
       // A FIFO's writer that was still waiting for a reader has been given none.
       if (end.shared->kernel_fd < 0) continue;

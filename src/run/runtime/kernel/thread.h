@@ -101,6 +101,7 @@ struct Thread {
   int* clear_tid;
   char* scratch;
 
+  bool holds_job_lock;      // so its stores are logged: see kernel/store_hooks.cc
   bool restarts;            // the signal that waits has SA_RESTART
   bool got_control_c;       // it is a SIGINT from the terminal
   stack_t alternate_stack;  // the program's, which the kernel never sees: kernel/handler_frame.h

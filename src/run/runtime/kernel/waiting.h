@@ -19,11 +19,22 @@ class HOLDS_JOB_LOCK JobLock {
     block_signals();
     job().journal.touch_tail();
     if (!job().lock.spin_to_acquire(program().real_pid)) sleep_for_lock();
+    set_holding(true);
   }
   JobLock(const JobLock&) = delete;
-  ~JobLock() RELEASES_JOB_LOCK { unlock_job(); }
+  ~JobLock() RELEASES_JOB_LOCK {
+    set_holding(false);
+    job().stores.clear();
+    unlock_job();
+  }
 
  private:
+  // No store may be moved across this, nor may one that follows it count as logged before.
+  static void set_holding(bool holds) {
+    asm volatile("" ::: "memory");
+    thread().holds_job_lock = holds;
+    asm volatile("" ::: "memory");
+  }
   static void sleep_for_lock();
 };
 

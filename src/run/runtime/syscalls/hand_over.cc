@@ -137,12 +137,18 @@ bool may_hold_for_handed_over(int fd) {
   return program().descriptors[fd].holds_output = job().overlay.keep_on_mount_if_spare(ino);
 }
 
+bool has_become_kernels(const Description& description) {
+  if (!description.is_kernel_file) return false;
+  const JobLock lock;  // whoever has made it so may still have the lock, and be killed with it
+  return description.is_kernel_file;
+}
+
 void adopt_handed_over_files() {
   Program& mine = program();
   mine.handed_over_files_noticed = job().handed_over_files;
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     const Descriptor& file = descriptor(fd);
-    if (!is_file(fd) || !file.shared || !file.shared->is_kernel_file) continue;
+    if (!is_file(fd) || !file.shared || !has_become_kernels(*file.shared)) continue;
     const OwnedFd real(retry_on_restart([&] { return fetch_description(*file.shared); }));
     if (real.get() < 0) {
       // Calls on this file fail with EMFILE, until one can fetch it.

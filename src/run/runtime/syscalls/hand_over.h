@@ -31,6 +31,9 @@ long hand_over_descriptor(int fd, Recipient recipient);
 // else writes. If it returns false, the write must be made and saved at once.
 bool may_hold_for_handed_over(int fd);
 
+// Whether step 2 is over. The caller must not have the job's lock.
+bool has_become_kernels(const Description& description);
+
 // Step 3, at the start of a call.
 void adopt_handed_over_files();
 inline void notice_handed_over_files() {

@@ -103,7 +103,7 @@ long in_pieces(int fd, std::span<const iovec> parts, Offset offset, size_t large
       const auto attempt = [&]() -> long {
         // The kernel has been given the offset meanwhile, so the transfer ends short.
         const Description* shared = descriptor(fd).shared;
-        if (done > 0 && !offset && shared && shared->is_kernel_file) return 0;
+        if (done > 0 && !offset && shared && has_become_kernels(*shared)) return 0;
         return move(piece, offset ? Offset(*offset + done) : offset, done);
       };
       // Once part of it is done, the call can no longer start over.

@@ -98,27 +98,57 @@ long write_count(int fd, std::span<const char> bytes) {
   });
 }
 
-long move_into_kernel(int fd, Pipe& pipe) {
-  if (pipe.capacity != kPipeBytes) sys(SYS_fcntl, fd, F_SETPIPE_SZ, pipe.capacity);
-  if (pipe.unread() == 0) return 0;
-  if (pipe.kind == Kind::counter) {
-    const std::span<uint64_t> counts = scratch<uint64_t>(pipe.unread() / sizeof(uint64_t));
-    pipe.drain(bytes_of(counts));
-    const uint64_t sum = sum_of(counts);
-    return sys(SYS_write, fd, &sum, sizeof sum);
-  }
+// If we are killed after the write, the pipe is put back as it was, with its bytes in the kernel
+// too. So whoever comes next is told to look there.
+long hand_over_bytes(Pipe& pipe, long real, const void* bytes, size_t size) REQUIRES_JOB_LOCK {
+  pipe.may_have_moved = true;
+  job().stores.clear();
+  return sys(SYS_write, real, bytes, size);
+}
+
+bool has_bytes(long real) {
+  pollfd input{.fd = static_cast<int>(real), .events = POLLIN};
+  return sys(SYS_poll, &input, 1, 0) > 0 && input.revents & POLLIN;
+}
+
+long copy_count_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
+  if (pipe.may_have_moved && has_bytes(fd)) return 0;
+  const std::span<uint64_t> counts = scratch<uint64_t>(pipe.unread() / sizeof(uint64_t));
+  pipe.peek(bytes_of(counts));
+  const uint64_t sum = sum_of(counts);
+  return hand_over_bytes(pipe, fd, &sum, sizeof sum);
+}
+
+long copy_bytes_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   Path path;
   set_path_by_descriptor(path, fd);
   const OwnedFd real(open_own(path.c_str(), O_RDWR | O_NONBLOCK));
   AHEAD_PASS(real.get());
+  const bool is_empty = !has_bytes(real.get());
+  if (!is_empty && pipe.may_have_moved) return 0;
   const std::span<char> room = scratch<char>(Thread::kScratchBytes);
   const size_t ours = pipe.unread();
-  const long theirs = std::max(0L, sys(SYS_read, real.get(), &room[ours], room.size() - ours));
+  pipe.peek(room.first(ours));
+  long theirs = 0;
+  if (!is_empty) {
+    // An outsider's bytes must follow ours, and for a moment only this process has them.
+    job().stores.spoil();
+    theirs = std::max(0L, sys(SYS_read, real.get(), &room[ours], room.size() - ours));
+  }
   // The kernel gives a user who has very many pipes small ones, which would take only a part.
   if (static_cast<long>(ours) + theirs > sys(SYS_fcntl, real.get(), F_GETPIPE_SZ))
     AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, ours + theirs));
-  pipe.drain(room.first(ours));
-  return sys(SYS_write, real.get(), room.data(), ours + theirs);
+  return is_empty ? hand_over_bytes(pipe, real.get(), room.data(), ours)
+                  : sys(SYS_write, real.get(), room.data(), ours + theirs);
+}
+
+long move_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
+  if (pipe.capacity != kPipeBytes) sys(SYS_fcntl, fd, F_SETPIPE_SZ, pipe.capacity);
+  if (pipe.unread() == 0) return 0;
+  AHEAD_PASS(pipe.kind == Kind::counter ? copy_count_into_kernel(fd, pipe)
+                                        : copy_bytes_into_kernel(fd, pipe));
+  pipe.drain(scratch<char>(pipe.unread()));
+  return 0;
 }
 
 // From now on it shows when a real end closes, and a checkpoint may have one that its process has

@@ -276,8 +276,8 @@ long set_foreground(int fd, const pid_t* given) {
     // Nobody would be resumed, to put it back.
     if (thread().waits_at_end) return kTurningReal;
     const pid_t real = job().processes.groups.real(group);
-    AHEAD_PASS(sys(SYS_ioctl, fd, TIOCSPGRP, &real));
     job().has_guessed_foreground = true;
+    AHEAD_PASS(sys(SYS_ioctl, fd, TIOCSPGRP, &real));
     return master_of(pipe)->edit(actor(), pipe.terminal->foreground, group), 0;
   });
 }

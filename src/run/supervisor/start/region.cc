@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include "base/durable.h"
+#include "run/supervisor/start/dead_holder.h"
 
 namespace ahead::run {
 
@@ -34,11 +35,12 @@ Result<Fd> create_job_memory() {
   }
   // A page that exists is mapped along with its neighbours, which saves every process many faults.
   std::memset(static_cast<void*>(&job()), 0, sizeof(Job));
+  job().stores.set_far_part(reinterpret_cast<char*>(&job()) + kHeapsEnd);
   has_job_memory = true;
   return memory;
 }
 
-JobLock::JobLock() {
+JobLock::JobLock() NO_LOCK_ANALYSIS {
   Mutex& lock = job().lock;
   const pid_t me = job().settings.supervisor;
   if (lock.spin_to_acquire(me)) {
@@ -52,7 +54,9 @@ JobLock::JobLock() {
     // Ctrl-Z or SIGSTOP caught it with the lock, so it goes on until it has let go.
     if (holder != 0 && holder != me && !woken && is_stopped(holder))
       ::kill(woken = holder, SIGCONT);
-    if (holder != 0 && holder != me && is_dead(holder) && lock.holder() == holder) {
+    if (holder != 0 && holder != me && is_dead(holder) && lock.take_over(holder, me)) {
+      abandon_job_if_failed();
+      if (take_back_unfinished_section()) break;
       abandon_job("process " + std::to_string(holder) +
                   " was killed while it was changing the job's records");
     }

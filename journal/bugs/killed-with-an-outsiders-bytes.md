@@ -1,0 +1,16 @@
+# A kill ends the job while an outsider's bytes are being moved (open)
+
+Bug: lead1
+
+**How it showed.** An outsider writes to one of the job's pipes through `/proc`, which turns it real. If the process that does
+that is killed in between two of its system calls, the job ends with a message.
+
+**Cause.** The outsider's bytes are in the kernel's pipe already, and the job's must come before them. So they are read out and
+written again, and for that moment only the victim has them. Going on would lose them silently, so the log of stores is spoiled.
+
+**Fix.** Not fixed. They would have to be spliced into the job's memory, with a record of each step.
+
+**Cost.** None.
+
+**Test.** `test_a_process_that_is_killed_as_it_gives_the_kernel_a_pipe_that_an_outsider_has_written_to` in
+`tests/system/test_killed_with_the_lock.py`, which is expected to fail.
