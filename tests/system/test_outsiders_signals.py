@@ -30,12 +30,9 @@ def test_killing_one_process_from_outside_leaves_the_rest_of_the_job_alive(lab):
 
 
 @pytest.mark.parametrize("how", ["protect", "truncate"])
-@pytest.mark.known_bug("k5", race=True)
 def test_a_buffer_that_goes_during_a_write_gives_efault(lab, how):
     """A program writes to the share from memory that becomes unreadable meanwhile: another thread protects it, or it is a
-    mapping of a local file that an outsider truncates. Linux gives EFAULT or a short count. The runtime tries the buffer first,
-    and later copies it unguarded under the job's lock (src/run/state/records.cc:54), so the process dies there and the whole
-    job is ended."""
+    mapping of a local file that an outsider truncates. It gets EFAULT or a short count, as on Linux."""
     local(f"gcc -O1 -pthread {PROGRAMS}/vanishing_buffer.c -o program; truncate -s 256K source", lab.scratch)
     if how == "truncate":
         lab.adopt(Job(python("""import os, time
@@ -45,6 +42,14 @@ while time.time() < end: os.ftruncate(file, 0), os.ftruncate(file, 1 << 18), tim
     assert local(script, lab.scratch).output == "ok\nthe shell goes on\n"
     job = lab.client("client").run(script, status=None, timeout=90)
     assert job.output == "ok\nthe shell goes on\n", job.errors
+
+
+@pytest.mark.parametrize("call", ["writev", "write_local", "write_pipe", "read", "readv", "read_hole", "read_pipe",
+                                  pytest.param("stat", marks=pytest.mark.known_bug("lead2", race=True))])
+def test_a_buffer_that_goes_during_any_transfer_gives_efault(lab, call):
+    """The same for the other ways in which bytes are moved. A structure that goes during its call still gives SIGSEGV."""
+    local(f"gcc -O1 -pthread {PROGRAMS}/vanishing_buffer.c -o program; truncate -s 256K source", lab.scratch)
+    assert lab.client("client").run(f"{lab.scratch}/program protect {lab.scratch}/source {call}", timeout=200).output == "ok\n"
 
 
 @pytest.mark.parametrize("sender", ["os.kill(os.getpid(), signal.SIGUSR1)",

@@ -1,5 +1,5 @@
-// vanishing_buffer protect|truncate LOCAL-FILE: writes a file from memory that comes and goes meanwhile.
-// On Linux each write works, is short, or fails with EFAULT.
+// vanishing_buffer protect|truncate LOCAL-FILE [CALL]: makes a call again and again with memory that comes and goes meanwhile.
+// On Linux each works, is short, or fails with EFAULT.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -8,26 +8,48 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
-enum { kBytes = 1 << 18 };
-static char* buffer;
+enum { kBytes = 1 << 18, kPipeBytes = 1 << 16 };
+static char *buffer, steady[kBytes];
 static atomic_int done;
+static int copy, local, hole, ends[2];
 
 static void* protect_again_and_again(void* unused) {
-  while (!done) mprotect(buffer, kBytes, PROT_NONE), mprotect(buffer, kBytes, PROT_READ), usleep(50);
+  while (!done) mprotect(buffer, kBytes, PROT_NONE), mprotect(buffer, kBytes, PROT_READ | PROT_WRITE), usleep(50);
   return unused;
 }
 
+static long make(const char* call) {
+  const struct iovec halves[] = {{buffer, kBytes / 2}, {buffer + kBytes / 2, kBytes / 2}};
+  while (read(ends[0], steady, kBytes) > 0) continue;
+  if (strcmp(call, "write") == 0) return pwrite(copy, buffer, kBytes, 0);
+  if (strcmp(call, "writev") == 0) return pwritev(copy, halves, 2, 0);
+  if (strcmp(call, "write_local") == 0) return mkdir("folder", 0755), rmdir("folder"), pwrite(local, buffer, kPipeBytes, 0);
+  if (strcmp(call, "write_pipe") == 0) return write(ends[1], buffer, kPipeBytes);
+  if (strcmp(call, "read") == 0) return pwrite(copy, steady, kBytes, 0), pread(copy, buffer, kBytes, 0);
+  if (strcmp(call, "readv") == 0) return pwrite(copy, steady, kBytes, 0), preadv(copy, halves, 2, 0);
+  if (strcmp(call, "read_hole") == 0) return pread(hole, buffer, kBytes, 0);
+  if (strcmp(call, "read_pipe") == 0) return write(ends[1], steady, kPipeBytes), read(ends[0], buffer, kPipeBytes);
+  for (int again = 0; again < 1000; again++) stat("copy", (struct stat*)buffer);
+  return 0;
+}
+
 int main(int count, char** words) {
-  if (count != 3) return 2;
-  const int protects = strcmp(words[1], "protect") == 0, copy = open("copy", O_WRONLY | O_CREAT, 0644);
+  if (count < 3) return 2;
+  const int protects = strcmp(words[1], "protect") == 0;
+  const char* call = count > 3 ? words[3] : "write";
+  const int access = PROT_READ | (strncmp(call, "write", 5) == 0 ? 0 : PROT_WRITE);
+  copy = open("copy", O_RDWR | O_CREAT, 0644), local = open(words[2], O_RDWR), hole = open("hole", O_RDWR | O_CREAT, 0644);
+  ftruncate(hole, kBytes), pipe2(ends, O_NONBLOCK);
   // With "truncate" there is one thread, and somebody else keeps truncating and refilling the local file.
-  buffer = mmap(0, kBytes, PROT_READ, protects ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED, protects ? -1 : open(words[2], O_RDONLY), 0);
+  buffer = mmap(0, kBytes, access, protects ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED, protects ? -1 : open(words[2], O_RDONLY), 0);
   pthread_t thread;
   if (protects) pthread_create(&thread, 0, protect_again_and_again, 0);
   for (int round = 0; round < 3000; round++) {
-    if (pwrite(copy, buffer, kBytes, 0) < 0 && errno != EFAULT) return perror("pwrite"), 1;
+    if (make(call) < 0 && errno != EFAULT) return perror(call), 1;
   }
   done = 1;
   if (protects) pthread_join(thread, 0);

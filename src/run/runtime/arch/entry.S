@@ -170,6 +170,25 @@ FUNCTION(try_touch_failed):
   xor %eax, %eax
   ret
 
+// try_calling(function, argument, void** stack): notes its stack pointer, with which
+// abandon_touch() may send it to the second label. It is false then.
+FUNCTION(try_calling):
+  .irp register, rbx, rbp, r12, r13, r14, r15, rax
+  push %\register
+  .endr
+  mov %rsp, (%rdx)
+  xchg %rdi, %rsi
+  call *%rsi
+  mov $1, %eax
+1:
+  .irp register, rcx, r15, r14, r13, r12, rbp, rbx
+  pop %\register
+  .endr
+  ret
+FUNCTION(try_calling_failed):
+  xor %eax, %eax
+  jmp 1b
+
 // guarded_syscall(const long words[7]): the number, then the arguments. A signal that is deferred
 // at or before the instruction sends it to the other exit, so none is slept through.
 FUNCTION(guarded_syscall):

@@ -9,6 +9,8 @@ namespace ahead::run {
 extern "C" {
 bool try_touch(uintptr_t address, bool to_write);
 extern const char try_touch_failed[];
+bool try_calling(void (*function)(const void*), const void* argument, void** stack);
+extern const char try_calling_failed[];
 }
 
 namespace {
@@ -48,6 +50,18 @@ size_t usable_bytes(const void* pointer, size_t size, bool to_write) {
   return std::min(at < end ? ask_kernel(at, end, to_write) : end, end) - start;
 }
 
+bool cannot_go(std::span<const char> bytes) {
+  const uintptr_t start = as_word(bytes.data());
+  return bytes.empty() || is_our_own(start) || is_on_stack(start, start + bytes.size());
+}
+
+// Not if the program ignores them, nor if one that it blocks has been sent and must stay pending.
+bool can_catch_faults() {
+  uint64_t pending = 0;
+  if (thread().blocks_faults) sys(SYS_rt_sigpending, &pending, sizeof pending);
+  return !((program().ignored | pending) & kMemoryFaults);
+}
+
 }  // namespace
 
 size_t readable_bytes(const void* start, size_t size) { return usable_bytes(start, size, false); }
@@ -70,6 +84,28 @@ long UserBuffer::fit(uint64_t wanted) {
   return wanted > 0 && good_ == 0 ? -EFAULT : static_cast<long>(std::min(wanted, good_));
 }
 
+bool try_using(std::span<const char> bytes, void (*use)(const void*), const void* argument) {
+  if (cannot_go(bytes) || !can_catch_faults()) return use(argument), true;
+  auto& trying = thread().trying;
+  block_signals();
+  set_signal_mask(~kMemoryFaults);
+  trying.bytes = bytes;
+  const bool is_done = try_calling(use, argument, &trying.stack);
+  trying.bytes = {};
+  set_signal_mask(kAllSignals);
+  return is_done;
+}
+
+long make_steady(std::span<const char>& bytes) {
+  if (cannot_go(bytes)) return 0;
+  AHEAD_CHECK(bytes.size() <= kLargestWrite);
+  // Whatever the write goes on to do with the scratch room begins at the other end.
+  const std::span<char> copy = scratch<char>(Thread::kScratchBytes).last(kLargestWrite);
+  if (!try_using(bytes, [&] { memcpy(copy.data(), bytes.data(), bytes.size()); })) return -EFAULT;
+  bytes = copy.first(bytes.size());
+  return 0;
+}
+
 void note_signal_mask(Thread& thread, uint64_t mask) {
   thread.blocks_faults = thread.may_block_faults_unseen || mask & kMemoryFaults;
   thread.blocks_segv = thread.may_block_faults_unseen || mask & bit_of(SIGSEGV);
@@ -77,10 +113,18 @@ void note_signal_mask(Thread& thread, uint64_t mask) {
 
 // Any other signal blocks faults from then on, so it ends the touch too.
 bool abandon_touch(int signal, const siginfo_t& info, Frame& frame) {
+  const bool is_fault = bit_of(signal) & kMemoryFaults && info.si_code > 0;
+  const auto& [bytes, stack] = thread().trying;
+  if (is_fault &&
+      static_cast<size_t>(as_word(info.si_addr) - as_word(bytes.data())) < bytes.size()) {
+    frame[REG_RIP] = as_word(try_calling_failed);
+    frame[REG_RSP] = as_word(stack);
+    return true;
+  }
   if (frame[REG_RIP] < as_word(try_touch) || frame[REG_RIP] >= as_word(try_touch_failed))
     return false;
   frame[REG_RIP] = as_word(try_touch_failed);
-  return bit_of(signal) & kMemoryFaults && info.si_code > 0;
+  return is_fault;
 }
 
 }  // namespace ahead::run

@@ -53,6 +53,20 @@ class UserBuffer {
   size_t good_ = 0;
 };
 
+// Memory that has been tried can still go: another thread protects it, or somebody truncates the
+// file that it maps. These are for the bytes that a call transfers.
+//
+// Calls `use`, and is false if that was cut short by a fault in `bytes`. It must be able to stop
+// wherever it touches them, with no destructor run.
+bool try_using(std::span<const char> bytes, void (*use)(const void*), const void* argument);
+template <class Use>
+bool try_using(std::span<const char> bytes, const Use& use) {
+  return try_using(
+      bytes, [](const void* it) NO_LOCK_ANALYSIS { (*static_cast<const Use*>(it))(); }, &use);
+}
+// Replaces `bytes`, no more than kLargestWrite, with a copy, unless they cannot go. 0 or -EFAULT.
+long make_steady(std::span<const char>& bytes);
+
 // Whenever a thread is given a signal mask. Memory is tried by touching it if a fault can be
 // caught, and otherwise by asking the kernel.
 void note_signal_mask(Thread& thread, uint64_t mask);

@@ -107,6 +107,10 @@ struct Thread {
   stack_t alternate_stack;  // the program's, which the kernel never sees: kernel/handler_frame.h
   uintptr_t outermost_handler;  // its frame: see may_be_in_handler()
   bool blocks_faults;
+  struct {
+    std::span<const char> bytes;
+    void* stack;
+  } trying;  // see try_using()
   // These three are explained in mm/access.h.
   bool pins_memory;
   bool blocks_segv;

@@ -135,10 +135,13 @@ long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) 
     // Between two pieces a pipe or file may have become the kernel's, which then gets the rest.
     if (!descriptor(fd).is_ours()) return thread().was_cut_short = true, 0;
     const size_t good = readable_bytes(piece.data(), piece.size());
+    const bool is_last = good < piece.size() || done + good == size;
+    piece = piece.first(good);
+    // A pipe makes its own copy, of as much as it may take.
+    if (is_file(fd) && good <= kLargestWrite) AHEAD_PASS(make_steady(piece));
     if (is_long && !is_for_kernel)
-      AHEAD_PASS(long_write.claim(descriptor(fd).ino, done == 0,
-                                  good < piece.size() || done + good == size));
-    return good > 0 ? ops.write_piece(fd, piece.first(good), at) : -EFAULT;
+      AHEAD_PASS(long_write.claim(descriptor(fd).ino, done == 0, is_last));
+    return good > 0 ? ops.write_piece(fd, piece, at) : -EFAULT;
   };
   const long written = in_pieces(fd, parts, transfer.offset,
                                  is_for_kernel ? kLargestTransfer : kLargestWrite, write);
@@ -240,7 +243,9 @@ long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
     const size_t wanted = std::min(part.iov_len, room.size() - size);
     const size_t taken =
         copy ? readable_bytes(part.iov_base, wanted) : writable_bytes(part.iov_base, wanted);
-    if (copy) memcpy(room.data() + size, part.iov_base, taken);
+    const std::span from(static_cast<const char*>(part.iov_base), taken);
+    if (copy && !try_using(from, [&] { memcpy(room.data() + size, from.data(), taken); }))
+      return -EFAULT;
     size += taken;
     if (taken < wanted && size == 0) return -EFAULT;
     if (taken < wanted) break;
@@ -249,13 +254,14 @@ long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
   return 0;
 }
 
-void scatter(std::span<const char> bytes, std::span<const iovec> parts) {
-  if (parts.size() == 1) return;
+long scatter(std::span<const char> bytes, std::span<const iovec> parts) {
+  if (parts.size() == 1) return 0;
   for (const iovec& part : parts) {
-    const size_t size = std::min(part.iov_len, bytes.size());
-    memcpy(part.iov_base, bytes.data(), size);
-    bytes = bytes.subspan(size);
+    const std::span to(static_cast<char*>(part.iov_base), std::min(part.iov_len, bytes.size()));
+    if (!try_using(to, [&] { memcpy(to.data(), bytes.data(), to.size()); })) return -EFAULT;
+    bytes = bytes.subspan(to.size());
   }
+  return 0;
 }
 
 long FileOps::read(const SyscallArgs& call) const {
@@ -288,10 +294,12 @@ long FileOps::write(const SyscallArgs& call) const {
     return 0;
   const bool holdable =
       !transfer.offset && !transfer.syncs && bytes.size() <= kLargestWrite && !program().size_limit;
-  if (holdable && is_inherited_from_share(to)) {
-    if (const long appended = append_to_log(fd, bytes); appended != kMustWait) return appended;
+  std::span<const char> steady = bytes;
+  if (!holdable || make_steady(steady) < 0) return write_stream_now(call, to);
+  if (is_inherited_from_share(to)) {
+    if (const long appended = append_to_log(fd, steady); appended != kMustWait) return appended;
   }
-  return holdable ? write_stream(call, bytes) : write_stream_now(call, to);
+  return write_stream(call, steady);
 }
 
 long OwnOps::read(const SyscallArgs& call) const {
@@ -307,7 +315,7 @@ long OwnOps::read(const SyscallArgs& call) const {
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, false, bytes));
   const long got = read_piece(fd, bytes, transfer.offset);
-  if (got > 0) scatter(bytes.first(got), transfer.parts);
+  if (got > 0) AHEAD_PASS(scatter(bytes.first(got), transfer.parts));
   return got;
 }
 

@@ -12,8 +12,8 @@ namespace ahead::run {
 // scratch room, unless there is only one part. It is cut short if it is too large for that, or at a
 // bad pointer.
 long join(std::span<iovec> parts, bool copy, std::span<char>& bytes);
-// After reading into such a buffer.
-void scatter(std::span<const char> bytes, std::span<const iovec> parts);
+// After reading into such a buffer. 0 or -EFAULT.
+long scatter(std::span<const char> bytes, std::span<const iovec> parts);
 
 long sys_read(const SyscallArgs& call);
 long sys_write(const SyscallArgs& call);

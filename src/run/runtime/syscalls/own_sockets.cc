@@ -248,7 +248,7 @@ long receive_message(int fd, msghdr* message, int flags) {
   AHEAD_PASS(size);
   AHEAD_PASS(await_verdict());
   const long got = std::min(size, std::ssize(bytes));
-  scatter(bytes.first(got), parts);
+  AHEAD_PASS(scatter(bytes.first(got), parts));
   message->msg_controllen = 0;
   message->msg_flags = (size > got ? MSG_TRUNC : 0) | (flags & MSG_CMSG_CLOEXEC);
   if (message->msg_name)

@@ -233,7 +233,7 @@ long take_unread(Pipe& pipe, Description& end, std::span<char> bytes, UserBuffer
   if (header + size == 0) return pipe.has_ended() ? 0 : -EAGAIN;
   bytes = bytes.first(std::min<uint64_t>(bytes.size(), size));
   if (room.fit(bytes.size()) != std::ssize(bytes)) return -EFAULT;
-  pipe.peek(bytes, header);
+  if (!try_using(bytes, [&] { pipe.peek(bytes, header); })) return -EFAULT;
   if (flags & kClaim) pipe.splicer = {program().real_pid, thread().real_tid};
   if (!(flags & MSG_PEEK)) pipe.consume(actor(), end, header + size);
   return static_cast<long>(size);
@@ -424,27 +424,32 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
   Pipe::touch_room(bytes.size());
   if (outsider_has_written(fd)) return make_pipe_real(fd) ?: kRestart;
   const size_t least = bytes.size() <= kAtomicWrite && !(flags & kWriteSome) ? bytes.size() : 1;
+  const size_t most = std::clamp(own_pipe(fd)->outgoing().capacity, kPipeBytes, kLargestWrite);
   size_t done = 0;
   long result;
   do {
-    result = kind == Kind::terminal
-                 ? write_terminal(fd, bytes.subspan(done))
-                 : with_pipe(fd, [&](Pipe& incoming, Description& end) REQUIRES_JOB_LOCK -> long {
-                     Pipe& pipe = incoming.outgoing();
-                     if (!carries_bytes(pipe)) return kTurningReal;
-                     if (!pipe.observe_readers(actor())) return need_checkpoint();
-                     if (pipe.is_broken()) return refuse_write(pipe, end);
-                     if (kind == Kind::messages) return write_message(pipe, end, bytes);
-                     if (pipe.room() < bytes.size() - done && pipe.is_short_of_memory())
-                       return kTurningReal;
-                     if (pipe.room() < least && !is_nonblocking(end, flags))
-                       return need_event(pipe.event_count);
-                     if (pipe.room() < least)
-                       return pipe.observe_fullness(actor()) ? -EAGAIN : need_checkpoint();
-                     const size_t size = std::min<uint64_t>(bytes.size() - done, pipe.room());
-                     pipe.write(actor(), end, bytes.subspan(done, size));
-                     return size;
-                   });
+    std::span<const char> part = bytes.subspan(done, std::min(bytes.size() - done, most));
+    if ((result = make_steady(part)) < 0) break;
+    result =
+        kind == Kind::terminal
+            ? write_terminal(fd, part)
+            : with_pipe(fd, [&](Pipe& incoming, Description& end) REQUIRES_JOB_LOCK -> long {
+                Pipe& pipe = incoming.outgoing();
+                if (!carries_bytes(pipe)) return kTurningReal;
+                if (!pipe.observe_readers(actor())) return need_checkpoint();
+                if (pipe.is_broken()) return refuse_write(pipe, end);
+                if (kind == Kind::messages)
+                  return part.size() < bytes.size() ? kTurningReal : write_message(pipe, end, part);
+                if (pipe.room() < bytes.size() - done && pipe.is_short_of_memory())
+                  return kTurningReal;
+                if (pipe.room() < least && !is_nonblocking(end, flags))
+                  return need_event(pipe.event_count);
+                if (pipe.room() < least)
+                  return pipe.observe_fullness(actor()) ? -EAGAIN : need_checkpoint();
+                const size_t size = std::min<uint64_t>(part.size(), pipe.room());
+                pipe.write(actor(), end, part.first(size));
+                return size;
+              });
     if (await_verdict() < 0) result = kRestart;
     if (result > 0) done += result;
     // A part has been written, so the call cannot start over, and only a signal may end it early.

@@ -139,7 +139,7 @@ long sys_vmsplice(int fd, iovec* parts, size_t count, unsigned flags) {
     return good > 0 ? write_pipe(fd, bytes.first(good), pipe_flags | kWriteSome) : -EFAULT;
   }
   const long got = read_pipe(fd, bytes, pipe_flags);
-  if (got > 0) scatter(bytes.first(got), {parts, count});
+  if (got > 0) AHEAD_PASS(scatter(bytes.first(got), {parts, count}));
   return got;
 }
 

@@ -37,7 +37,8 @@ long with_segment(uint32_t segment, auto use) {
 long read_chunk(const ChunkPlace& place, uint64_t offset, std::span<char> bytes) {
   const uint64_t stored =
       std::min<uint64_t>(bytes.size(), place.length - std::min<uint64_t>(place.length, offset));
-  memset(bytes.data() + stored, 0, bytes.size() - stored);
+  const std::span<char> beyond = bytes.subspan(stored);
+  if (!try_using(beyond, [&] { memset(beyond.data(), 0, beyond.size()); })) return -EFAULT;
   if (stored == 0) return 0;
   return with_segment(place.segment, [&](long fd) -> long {
     const long got = sys(SYS_pread64, fd, bytes.data(), stored, place.offset + offset);
@@ -172,9 +173,11 @@ long read_patched(Overlay::Node& node, UserBuffer& room, uint64_t offset,
   const uint64_t saved = node.body.showing_through(offset, bytes.size(), node.root_size);
   AHEAD_PASS(for_each_block({node.now.ino, node.root, node.root_size}, bytes.first(saved), offset,
                             done, read_chunk));
-  memset(bytes.data() + saved, 0, bytes.size() - saved);
-  node.body.lay_over(bytes, offset);
-  return bytes.size();
+  const auto lay_over = [&]() REQUIRES_JOB_LOCK {
+    memset(bytes.data() + saved, 0, bytes.size() - saved);
+    node.body.lay_over(bytes, offset);
+  };
+  return try_using(bytes, lay_over) ? std::ssize(bytes) : -EFAULT;
 }
 
 long read_saved(const Tree& tree, std::span<char> bytes, uint64_t offset, Progress& done) {

@@ -125,9 +125,11 @@ long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
       if (wanted > 0 && (wanted > asked || job().overlay.retired().has_changed(ino, asked_at)))
         return kReadKernel;
       const uint64_t saved = std::min(got, wanted);
-      memset(bytes.data() + saved, 0, size - saved);
-      node->body.lay_over(room.first(size), offset);
-      return size;
+      const auto lay_over = [&]() REQUIRES_JOB_LOCK {
+        memset(bytes.data() + saved, 0, size - saved);
+        node->body.lay_over(room.first(size), offset);
+      };
+      return try_using(room.first(size), lay_over) ? size : -EFAULT;
     });
     if (result != kReadKernel) return result;
     asked_at = job().overlay.retired().now(), asked = wanted;
