@@ -2,6 +2,8 @@
 
 Bug: k5
 
+Found by: the review that listed the bugs
+
 **How it showed.** A program wrote from memory that another thread protected meanwhile, or from a mapping of a file that an
 outsider truncated. Linux gives `EFAULT`. The whole job ended. Reads into such memory, and pipes, did the same.
 

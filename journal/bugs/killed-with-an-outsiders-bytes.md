@@ -2,6 +2,8 @@
 
 Bug: lead1
 
+Found by: the author of the fixes for k1 and k5
+
 **How it showed.** An outsider writes to one of the job's pipes through `/proc`, which turns it real. If the process that does
 that is killed in between two of its system calls, the job ends with a message.
 

@@ -2,6 +2,8 @@
 
 Bug: k1
 
+Found by: the review that listed the bugs
+
 **How it showed.** `kill -9` of one `tar` ended its whole job with status 125, in 13 of 40 tries. In a run that waited only the
 victim dies.
 

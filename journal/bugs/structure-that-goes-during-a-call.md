@@ -2,6 +2,8 @@
 
 Bug: lead2
 
+Found by: the author of the fixes for k1 and k5
+
 **How it showed.** One thread calls `stat` while another protects the page of its `struct stat`. Linux gives `EFAULT`; in a job
 the process gets `SIGSEGV`, and the rest of the job goes on.
 
