@@ -150,5 +150,5 @@ def test_servers_that_are_added_to_two_groups_at_once_get_two_numbers(lab, at_on
     """Or no server of the one group can be revoked from then on."""
     commands = [f"{BIN}/ahead cluster add {lab.folder} {spare_host(lab, group)} --group {group}" for group in (1, 2)]
     local(f"{commands[0]} {'&' if at_once else ';'} {commands[1]} || :; wait")
-    for server in 1, 4:
-        ahead(f"cluster remove {lab.folder} {server}")
+    for number in 1, 4:
+        ahead(f"cluster remove {lab.folder} {number}")
