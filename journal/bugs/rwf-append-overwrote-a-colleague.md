@@ -16,7 +16,7 @@ colleague's bytes stay. Waiting would not help, since the kernel has chosen the 
 
 **Cost.** See [the entry on long writes](a-long-write-never-ended.md). An unseen caller gets that error also from a plain write that starts at the old end and would
 overwrite what a colleague has added since the file was opened or locked, as when two run `echo >file` at once. Writing into a colleague's hole takes two more round
-trips. An unseen `RWF_APPEND` that meets a hole is put there, and not at the end. With servers before version 8 the bug remains.
+trips. An unseen `RWF_APPEND` that meets a hole is put there, and not at the end. An unseen `RWF_NOAPPEND` still appends, since it cannot be told from a write at a stale end. With servers before version 8 the bug remains.
 
 **Test.** `test_an_append_by_pwritev2_overwrites_no_colleagues_append` in `tests/system/test_mount_saving.py`. Also
 `test_pwritev2_can_set_o_append_aside`. For unseen callers, the first two tests of `tests/system/test_mount_unseen_callers.py`.

@@ -35,6 +35,15 @@ def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileg
     assert clients[0].plain("cat log").output == ("near" if "Stale file handle" in errors else "nearfar!")
 
 
+@pytest.mark.known_bug("m15")
+def test_an_unseen_pwritev2_can_set_o_append_aside(unprivileged):
+    assert unprivileged.client("client").plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+        os.write(log, b"old"), os.pwritev(log, [b"new"], 0, 0x20)  # RWF_NOAPPEND
+        print(os.pread(log, 9, 0))""")).output == "b'new'\n"
+
+
 def test_unseen_writers_fill_their_own_parts_of_a_file_and_overwrite_what_they_have_seen(unprivileged):
     clients = unprivileged.client("near"), unprivileged.client("far")
     writers = [client.start_plain(python(unprivileged, f"""
