@@ -8,7 +8,7 @@ import time
 import tomllib
 
 import pytest
-from harness import BIN, PYTHON, eventually
+from harness import BIN, PYTHON, ahead, eventually
 from harness.stale import PAUSE
 from order_rig import BYSTANDER, TWO_SINGLE_SERVERS, go_as_far_as_it_can, metric, paused_job
 
@@ -200,3 +200,11 @@ def test_a_volume_whose_sequencers_clock_is_behind_rolls_nobody_back(lab, skew):
     job = paused_job(lab.client("office", "20ms"), f"{PYTHON} {BYSTANDER} notes", before="cd work; echo calm >calm; : >notes; sleep 1")
     job.tell(), job.finish()
     assert (job.output, job.stats["processes_rolled_back"]) == ("bystander started\nbystander calm\n", 0)
+
+
+@pytest.mark.known_bug("clock1", race=True)
+def test_a_clock_that_is_wrong_for_a_while_deletes_no_snapshot(lab):
+    ahead(f"snapshot create {lab.folder} / tapeout --keep-for 30d")
+    skew_clock(lab, 1, 31 * 86400), time.sleep(3)
+    (lab.folder / "server-1/environment").unlink(), lab.server(1, "kill"), lab.server(1, "start")
+    assert "tapeout" in ahead(f"snapshot list {lab.folder} /").output
