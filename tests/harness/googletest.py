@@ -5,6 +5,8 @@ import pytest
 
 from .lab import BIN
 
+LIMIT = 900 if BIN.parent.name in ("build-asan", "build-tsan") else 300  # seconds
+
 
 def cases_of(part, known_bugs=(), unsanitized=()):
     """The parameters `program` and `case` for each case of the program PART_test.
@@ -26,7 +28,7 @@ def cases_of(part, known_bugs=(), unsanitized=()):
 
 def run_case(program, case):
     done = subprocess.run([program, f"--gtest_filter={case}"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
-                          errors="replace", timeout=300)
+                          errors="replace", timeout=LIMIT)
     if done.returncode != 0:
         pytest.fail(done.stdout[-8000:], pytrace=False)
     if "[  PASSED  ] 1 test." not in done.stdout:

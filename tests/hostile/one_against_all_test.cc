@@ -17,6 +17,12 @@
 namespace ahead::hostile {
 namespace {
 
+#ifdef __clang__  // which ./dev uses for the sanitizers
+constexpr bool kIsSanitized = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+#else
+constexpr bool kIsSanitized = false;
+#endif
+
 constexpr Ino kRoot = Ino::root;
 constexpr VolumeId kOther{1};
 constexpr Ino kVolumeRoot = root_of(kOther);
@@ -34,6 +40,12 @@ uint64_t server_bytes(const Lab& lab, const std::string& label) {
   for (std::string word; status >> word && word != label;) continue;
   status >> kilobytes;
   return kilobytes * kKiB;
+}
+
+// A sanitizer keeps freed memory, so under one the server's size says nothing.
+void expect_small_growth(uint64_t before, uint64_t after, uint64_t limit = 256 * kMiB) {
+  if (kIsSanitized) return;
+  EXPECT_LT((after - before) / kMiB, limit / kMiB);
 }
 
 double seconds_since(Clock::time_point then) {
@@ -260,7 +272,7 @@ TEST(OneAgainstAll, RepeatedGuardsTakeNoGreatMemory) {
   eve.root->send(batch);
   eve.root->outcome();
   eve.run({kAboutTheOtherVolume});  // waits until that sequencer is through
-  EXPECT_LT((server_bytes(lab, "VmHWM:") - before) / kMiB, 256);
+  expect_small_growth(before, server_bytes(lab, "VmHWM:"));
 }
 
 // A batch may bring a floor of times with 1,024 authors, which takes the sequencer 10 KB.
@@ -284,7 +296,7 @@ TEST(OneAgainstAll, FloorsOfEndedStreamsTakeNoGreatMemory) {
     }
   }
   std::this_thread::sleep_for(2s);
-  EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 256) << "and Eve has disconnected";
+  expect_small_growth(before, server_bytes(lab, "VmRSS:"));  // and Eve has disconnected
 }
 
 // Each check of foreign guesses carries all the connection's handles for that volume, up to 32,768.
@@ -315,7 +327,7 @@ TEST(OneAgainstAll, HandlesPassedOnTakeNoGreatMemory) {
     eve.root->send(eve.root->next_batch({kAboutTheOtherVolume}));
   }
   for (int n = 0; n < kBatches && eve.root->outcome() != kNoAnswer; n++) continue;
-  EXPECT_LT((server_bytes(lab, "VmHWM:") - before) / kMiB, 256);
+  expect_small_growth(before, server_bytes(lab, "VmHWM:"));
 }
 
 // A user's content jobs run two at a time. Eve queues many slow ones that guess the attributes of
@@ -480,7 +492,7 @@ TEST(OneAgainstAll, TheRowCacheKeepsToItsSize) {
     if (n < kBatches) eve->send(batch);
     if (n >= kAhead && eve->outcome() == kNoAnswer) break;
   }
-  EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 256);
+  expect_small_growth(before, server_bytes(lab, "VmRSS:"));
 }
 
 TEST(OneAgainstAll, FloorsOfStreamsThatNeverEndTakeNoGreatMemory) {
@@ -498,7 +510,7 @@ TEST(OneAgainstAll, FloorsOfStreamsThatNeverEndTakeNoGreatMemory) {
     }
     for (int n = 0; n < 100; n++) ASSERT_EQ(eve->outcome(), 0);
   }
-  EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 256);
+  expect_small_growth(before, server_bytes(lab, "VmRSS:"));
 }
 
 // Files that are all holes cost their owner nothing, and a volume can count only 2^62 bytes.
@@ -549,7 +561,7 @@ TEST(OneAgainstAll, UnreadAnswersTakeNoGreatMemory) {
     for (const Chunk& chunk : eve->ask(whole).facts.chunks) bytes += chunk.bytes.size();
     EXPECT_GE(bytes, noise.size() - kKiB);
   }
-  EXPECT_LT((server_bytes(lab, "VmRSS:") - before) / kMiB, 640);
+  expect_small_growth(before, server_bytes(lab, "VmRSS:"), 640 * kMiB);
 }
 
 // A wrong guess about a small file is answered with its content.
@@ -567,7 +579,7 @@ TEST(OneAgainstAll, UnreadVerdictsTakeNoGreatMemory) {
   eve->connection().pause_reading();
   for (int n = 0; n < 2000; n++) eve->send(eve->next_batch(wrong));
   eve->receive(5s);
-  EXPECT_LT((server_bytes(lab, "VmHWM:") - before) / kMiB, 256);
+  expect_small_growth(before, server_bytes(lab, "VmHWM:"));
 }
 
 }  // namespace

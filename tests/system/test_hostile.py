@@ -3,8 +3,8 @@ import pytest
 from harness.googletest import cases_of, run_case
 
 KNOWN_BUGS = {}
-# A sanitizer keeps freed memory, so the server's size says nothing. And the last case makes millions of requests.
-UNSANITIZED = ("TakeNoGreatMemory", "TheRowCacheKeepsToItsSize", "OneUserCannotUseUpTheSharesNumbers")
+# It makes millions of requests, which take a sanitized server too long.
+UNSANITIZED = ("OneUserCannotUseUpTheSharesNumbers",)
 
 
 @pytest.mark.parametrize("program, case", cases_of("hostile", KNOWN_BUGS, UNSANITIZED))
