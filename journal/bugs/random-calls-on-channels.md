@@ -1,6 +1,6 @@
 # Random calls on channels gave other answers than the kernel
 
-Bug: local8
+Bug: local8, local10
 
 Found by: a differential test of channels and signals
 
@@ -17,6 +17,9 @@ effect. The runtime took an empty poll for `EAGAIN`. The supervisor's failed sen
 signal that the rollback delivered again.
 
 **Fix.** Those calls wait, and are left to the kernel. A held signal is known by its number in the log.
+
+Three rare cases are left, as local10. The kernel cannot be given a one-shot that is spent. A child no longer has the descriptor by
+which it could give the kernel a member that it has closed. And the kernel does not know that a signalfd wants signal 63 or 64.
 
 **Cost.** A round trip for a Unix datagram to an outsider, as to syslog, and for the first write to an outside stream after
 the closing of another.

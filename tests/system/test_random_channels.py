@@ -3,7 +3,8 @@ import os
 
 import pytest
 from harness import PYTHON, local
-from process_rig import PROGRAMS
+from outsider_rig import python
+from process_rig import PROGRAMS, check_against_local_disk
 
 SEEDS, STEPS = range(int(os.environ.get("AHEAD_SEEDS", 10))), 200
 
@@ -18,3 +19,23 @@ def test_random_calls_on_channels_match_the_kernels(lab, rtt, flags):
         assert len(expected) >= STEPS
         for ours, theirs in zip(client.run(script, *flags, env=env).output.splitlines(), expected, strict=True):
             assert ours == theirs, f"seed {seed}"
+
+
+DEVIATIONS = {
+    "a spent one-shot": """events.register(writer, select.EPOLLOUT | select.EPOLLONESHOT), events.poll(0), os.close(reader)
+os.dup(writer), os.close(writer), print(events.poll(0))""",
+    "a member that a child has closed": """events.register(writer, select.EPOLLOUT)
+os.wait() if os.fork() else (os.close(writer), print(len(events.poll(0))))""",
+    "a signalfd that has been sent": """signal.pthread_sigmask(signal.SIG_BLOCK, [63]), os.kill(os.getpid(), 63)
+one, other = socket.socketpair()
+socket.send_fds(one, [b"x"], [made := ctypes.CDLL(None).signalfd(-1, (1 << 62).to_bytes(128, "little"), 0)]), os.close(made)
+print(len(select.select(socket.recv_fds(other, 1, 1)[1], [], [], 0)[0]))""",
+}
+
+
+@pytest.mark.known_bug("local10")
+@pytest.mark.parametrize("case", DEVIATIONS)
+def test_what_the_random_calls_found_and_is_still_open(lab, case):
+    check_against_local_disk(lab, python(f"""import ctypes, os, select, signal, socket
+events, (reader, writer) = select.epoll(), os.pipe()
+{DEVIATIONS[case]}"""))
