@@ -20,8 +20,9 @@ db.execute("insert into t values(2)")
 print("committed")"""
 
 
+@pytest.mark.parametrize("head_start", [0, 1], ids=["arriving", "waiting"])
 @pytest.mark.parametrize("start", ["start", "start_plain"])
-def test_a_waiter_outlasts_the_death_of_another_machines_writer(lab, start):
+def test_a_waiter_outlasts_the_death_of_another_machines_writer(lab, start, head_start):
     """A writer's daemon is killed in the middle of a commit. A connection on a healthy machine has been waiting, and must get
     its turn."""
     near, far = lab.client("near"), lab.client("far")
@@ -29,7 +30,7 @@ def test_a_waiter_outlasts_the_death_of_another_machines_writer(lab, start):
     holder = far.start_plain(f"exec {PYTHON} -c '{HOLDER}'", stdin=subprocess.PIPE, env={"LD_PRELOAD": f"{lab.scratch}/pause.so"})
     holder.read_line()
     waiter = getattr(near, start)(f"exec {PYTHON} -c '{WAITER}'")
-    time.sleep(1)
+    time.sleep(head_start)
     far.daemon("kill")
     assert waiter.finish().output == "committed\n"
     assert near.plain("sqlite3 db 'select * from t'").output == "0\n1\n2\n"

@@ -149,7 +149,7 @@ def test_a_process_can_be_killed_with_stores_to_a_mapping_or_as_it_exits(lab, st
         writer.tell()
         eventually(lambda: "VmSize" not in Path(f"/proc/{writer.process.pid}/status").read_text())
     writer.process.kill()
-    has_ended = ends(writer, 25 if state == "mapped" else 8)
+    has_ended = ends(writer, 8)
     client.link("--heal")
     assert has_ended
     assert client.run("head -c 1 file").output == ("\1" if state == "mapped" else "u")

@@ -17,7 +17,7 @@ def unprivileged(lab):
     return lab
 
 
-def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileged):
+def start_unseen_appenders(unprivileged):
     clients = unprivileged.client("near"), unprivileged.client("far")
     writers = []
     for client in clients:
@@ -28,11 +28,24 @@ def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileg
             os.pwritev(log, [input().encode()], -1, os.RWF_APPEND)
             os.close(log)"""), stdin=subprocess.PIPE))
         writers[-1].read_line()
+    return clients, writers
+
+
+def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileged):
+    clients, writers = start_unseen_appenders(unprivileged)
     writers[0].tell("near\n"), writers[0].finish()
     writers[1].tell("far!\n")
     # The request is that of a pwrite, so it can only be refused, unless the kernel has heard of the first record.
     errors = writers[1].finish(None).errors
     assert clients[0].plain("cat log").output == ("near" if "Stale file handle" in errors else "nearfar!")
+
+
+@pytest.mark.known_bug("m15")
+def test_an_unseen_append_by_pwritev2_lands_after_a_colleagues_append(unprivileged):
+    clients, writers = start_unseen_appenders(unprivileged)
+    for writer, record in zip(writers, ["near\n", "far!\n"]):
+        writer.tell(record), writer.finish()
+    assert clients[0].plain("cat log").output == "nearfar!"
 
 
 @pytest.mark.known_bug("m15")

@@ -59,6 +59,13 @@ struct SnapshotsTest : Rig {
     EXPECT_TRUE(store->latest().sound());
   }
 
+  // What its versions have been raised by. That is nothing for a live file.
+  Version raise_of(Ino ino) {
+    for (const VolumeSnapshot& one : list_snapshots(store->latest()).snapshots) {
+      if (slot_of(top_of(one.name)) == slot_of(ino)) return Version{one.id} << kSnapshotIdShift;
+    }
+    return 0;
+  }
   // Through fetches, as a client would see it.
   void draw(Ino folder, const std::string& path, Picture& picture) {
     for (const Names& page : fetch(root, FetchListing{folder}).facts.names) {
@@ -67,11 +74,10 @@ struct SnapshotsTest : Rig {
         const Inode inode = row(name.ino).value().inode;
         const std::string below = path + "/" + name.name;
         EXPECT_FALSE(picture.contains(below));
-        picture[below] =
-            concat(uint64_t(live_of(inode.ino)), " ", inode.mode, " ", inode.links, " ",
-                   inode.version - (Version{snapshot_id_of(inode)} << kSnapshotIdShift), " ",
-                   fetch(root, FetchXattrs{name.ino}).xattrs, " ",
-                   inode.is_file() ? content(name.ino) : "");
+        picture[below] = concat(uint64_t(live_of(inode.ino)), " ", inode.mode, " ", inode.links,
+                                " ", inode.version - raise_of(inode.ino), " ",
+                                fetch(root, FetchXattrs{name.ino}).xattrs, " ",
+                                inode.is_file() ? content(name.ino) : "");
         if (inode.is_folder()) draw(name.ino, below, picture);
       }
     }
