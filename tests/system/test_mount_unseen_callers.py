@@ -145,11 +145,13 @@ def test_an_unseen_holders_children_are_fenced_and_other_unseen_programs_are_not
     assert client.plain("ls").output.split() == ["lock", "newer", "newer-child", "older", "older-child"]
 
 
-@pytest.mark.parametrize("namespaces", [1, pytest.param(0, marks=pytest.mark.known_bug("m25", race=True))])
+@pytest.mark.parametrize("namespaces", ["ANY_NAMESPACE", "HAS_USER_NAMESPACES=1",
+                                        pytest.param("HAS_USER_NAMESPACES=0", marks=pytest.mark.known_bug("m25", race=True))])
 def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_privileges(lab, namespaces):
-    if namespaces and local("unshare --user --mount true", status=None).status != 0:
-        pytest.skip("this machine allows no user namespaces")
-    local(f"cc -shared -fPIC -DHAS_USER_NAMESPACES={namespaces} -o no_fsopen.so {Path(__file__).parent}/programs/no_fsopen.c", lab.scratch)
+    needs = {"ANY_NAMESPACE": "unshare --mount true || unshare --user --mount true", "HAS_USER_NAMESPACES=1": "unshare --user --mount true"}
+    if local(needs.get(namespaces, "true"), status=None).status != 0:
+        pytest.skip("this machine allows no such namespace")
+    local(f"cc -shared -fPIC -D{namespaces} -o no_fsopen.so {Path(__file__).parent}/programs/no_fsopen.c", lab.scratch)
     lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/no_fsopen.so"]
     client = lab.client("client")
     client.plain("touch marker")

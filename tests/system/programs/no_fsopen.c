@@ -9,9 +9,11 @@ int fsopen(const char* name, unsigned flags) {
   return -1;
 }
 
+#ifndef ANY_NAMESPACE
 // Nor may they have a mount namespace without a user namespace, and some may have neither.
 int unshare(int flags) {
   if (HAS_USER_NAMESPACES && (flags & CLONE_NEWUSER)) return syscall(SYS_unshare, flags);
   errno = EPERM;
   return -1;
 }
+#endif
