@@ -6,6 +6,7 @@
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
 
@@ -48,12 +49,32 @@ void replace(int fd, long real) {
   replace_descriptor(fd, real, file.cloexec);
 }
 
+// Opened by number, it would have the folder of all numbers for its "..".
+long open_folder_by_path(const Descriptor& folder, const Path& path) {
+  const long real = open_own(path.c_str(), folder.flags() | O_DIRECTORY);
+  struct stat status;
+  if (real < 0 ||
+      (stat_without_asking(static_cast<int>(real), status) == 0 &&
+       FileId::of(status) == FileId{job().settings.device, static_cast<uint64_t>(folder.ino)}))
+    return real;
+  close_own(real);
+  return -ENOENT;
+}
+
 long give_separate_description(int fd, int extra_flags) {
+  const Descriptor& file = descriptor(fd);
   uint64_t offset = 0;
-  if (!descriptor(fd).is_folder) AHEAD_PASS(current_offset(fd, offset));
+  if (!file.is_folder) AHEAD_PASS(current_offset(fd, offset));
+  Path path;
+  path.assign("");
+  long named = -ENOENT;
+  if (file.is_folder && file.kind == Kind::share)
+    named = append_path_of({.ino = file.ino, .mount = file.mount}, path);
+  if (named == kRestart) return named;
   AHEAD_PASS(wait_until_files_committed(kReason));
   if (descriptor(fd).kind != Kind::share) return 0;
-  const OwnedFd real(open_for_real(fd, offset, extra_flags));
+  const long by_path = named < 0 ? named : open_folder_by_path(file, path);
+  const OwnedFd real(by_path >= 0 ? by_path : open_for_real(fd, offset, extra_flags));
   AHEAD_PASS(real.get());
   for (int other = 0; other < program().descriptor_end; other++) {
     if (descriptor(other).shared == descriptor(fd).shared) replace(other, real.get());
