@@ -325,6 +325,13 @@ Report Node::report() const { return parts_->peers.view().self; }
 
 bool Node::votes() const { return parts_->peers.view().self.votes; }
 
+std::optional<bool> Node::started_in_this_founding() const {
+  if (parts_->recalled.has_no_past) return true;
+  const Report self = parts_->peers.view().self;
+  if (self.founding_id != parts_->recalled.founding_id) return false;
+  return self.votes ? std::optional(true) : std::nullopt;
+}
+
 Result<Position> Node::founded_on() {
   if (!parts_->is_founder) return Position{0};
   const auto control = parts_->etcd_log.control(1s);

@@ -54,6 +54,8 @@ class Node {
   bool has_caught_up() const;
   bool votes() const;
   Report report() const;
+  // False if its disk was from before the group was founded again. Nothing until that is known.
+  std::optional<bool> started_in_this_founding() const;
 
   // How many entries the store had that this server has helped to found its group on. 0 if it has
   // not, and an error while it is still at it. A restart changes nothing until finish_founding().

@@ -21,6 +21,8 @@ class Directory {
 
   // False while it asks the other groups what this one may have lost: see volumes/inquiry.h.
   virtual bool may_serve() const { return true; }
+  // False while a single server cannot rule out that its disk is an old one.
+  virtual bool trusts_its_disk() const { return true; }
   // Of those that the other volumes had seen when they were asked.
   virtual uint64_t highest_lease() const { return 0; }
   // Whether this server counts towards its group's majority. A single server does.

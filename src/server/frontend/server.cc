@@ -345,6 +345,19 @@ class RunningServer final : public Server, private LogListener {
     resume_if_thawed();
   }
 
+  // A new founding has heard all the groups by now, and its table must win over any on an old disk.
+  std::optional<VolumeTable> table_to_begin_with() const {
+    VolumeTable table = store_.latest().get(volume_table_key()).value_or(VolumeTable{});
+    if (const auto known = directory_.table(); known->version > table.version) table = *known;
+    if (table.version == 0) return std::nullopt;
+    if (log_.founding() != FoundingId::none &&
+        log_.founding() != store_.latest().get(lineage_key()).value_or(LineageRow{}).founding) {
+      table.version++;
+      table.advance_to(wall_time().count());
+    }
+    return table;
+  }
+
   // Needs `office_mutex_`. Without a sequencer or a freeze on its way, the store has every entry.
   void resume_if_thawed() {
     const Epoch epoch = epoch_;
@@ -371,7 +384,8 @@ class RunningServer final : public Server, private LogListener {
                                .root = new_root(config_),
                                .secret = random_secret()};
     if (config_.volume == VolumeId::root && config_.group == kFirstGroup) {
-      if (const auto table = directory_.table(); table->version > 0) options.table = *table;
+      options.table = table_to_begin_with();
+      options.has_heard_every_group = [this] { return directory_.trusts_its_disk(); };
       options.highest_lease = [this] { return directory_.highest_lease(); };
     }
     if (clock_) options.knows_the_time = [clock = clock_] { return clock->was_told(); };

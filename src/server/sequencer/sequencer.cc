@@ -51,7 +51,8 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
       options.founding != lineage_.founding)
     skip_lost_numbers();
   wall_turns_.number_from(static_cast<uint64_t>(options.epoch));
-  if (options.table) manage_volumes(state_, {WriteVolumeTable{*options.table, true}});
+  if (options.table)
+    manage_volumes(state_, {WriteVolumeTable{*options.table, true}}, time_of_day_, true);
   log_term();
 }
 

@@ -58,6 +58,7 @@ class Sequencer {
     // What other servers know, and the root volume will have lost if it has gone back in time.
     std::optional<VolumeTable> table;
     std::function<uint64_t()> highest_lease = [] { return uint64_t{0}; };
+    std::function<bool()> has_heard_every_group = [] { return true; };
     // Whether the time of day that its thread reads next will be the share's.
     std::function<bool()> knows_the_time = [] { return true; };
     // For a share that is new.

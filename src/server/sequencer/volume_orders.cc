@@ -59,22 +59,29 @@ Reply obey(StateCache& state, const ReadVolumeTable&) {
   return {.volumes = table ? *table : VolumeTable{}};
 }
 
-Reply obey(StateCache& state, const WriteVolumeTable& order) {
+Reply obey(StateCache& state, const WriteVolumeTable& order, Time now, bool may_add_volumes) {
   const ShareRow& share = *state.find(share_key());
   if (share.volume != VolumeId::root || order.table.volumes.size() > kMaxVolumes) {
     return {.error = EINVAL};
   }
   if (share.cluster_version() < kVolumesVersion) return {.error = EPROTONOSUPPORT};
   const VolumeTable* const present = state.find(volume_table_key());
-  const bool is_repeat = present && encode(*present) == encode(order.table);
-  if (!is_repeat) {
-    const uint64_t next = (present ? present->version : 0) + 1;
-    if (order.is_recovered ? order.table.version < next : order.table.version != next)
-      return {.error = EAGAIN};
-    state.change(volume_table_key()) = order.table;
-    state.keep();
+  VolumeTable table = order.table;
+  const uint64_t next = (present ? present->version : 0) + 1;
+  if (present && table.version < next) {
+    table.version = present->version;
+    const bool is_repeat = encode(*present) == encode(table);
+    return is_repeat ? Reply{.volumes = table} : Reply{.error = EAGAIN};
   }
-  return {.volumes = order.table};
+  if (!order.is_recovered) {
+    if (table.version != next) return {.error = EAGAIN};
+    if (present && table.volumes.size() > present->volumes.size() && !may_add_volumes)
+      return {.error = EBUSY};
+    table.advance_to(now);
+  }
+  state.change(volume_table_key()) = table;
+  state.keep();
+  return {.volumes = table};
 }
 
 Reply obey(StateCache& state, const PinFolders& order) {
@@ -226,9 +233,17 @@ std::optional<int> guard_pinned_folders(StateCache& state, WallTurns& turns, uin
   return std::nullopt;
 }
 
-Reply manage_volumes(StateCache& state, const ManageVolumes& request) {
+Reply manage_volumes(StateCache& state, const ManageVolumes& request, Time now,
+                     bool may_add_volumes) {
   if (!state.find(share_key())) return {.error = EIO};
-  return std::visit([&](const auto& order) { return obey(state, order); }, request.order);
+  const auto carry_out = [&]<class Order>(const Order& order) {
+    if constexpr (std::is_same_v<Order, WriteVolumeTable>) {
+      return obey(state, order, now, may_add_volumes);
+    } else {
+      return obey(state, order);
+    }
+  };
+  return std::visit(carry_out, request.order);
 }
 
 }  // namespace ahead::server

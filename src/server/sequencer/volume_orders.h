@@ -10,7 +10,8 @@
 namespace ahead::server {
 
 // The caller has made sure that the order comes from a server. It sets no id in the Reply.
-Reply manage_volumes(StateCache& state, const ManageVolumes& request);
+Reply manage_volumes(StateCache& state, const ManageVolumes& request, Time now,
+                     bool may_add_volumes);
 
 // A volume has one WallChange at a time, and anybody who may set an extended attribute of a pinned
 // folder can propose one and never make it. So users take turns, first root and then those who own

@@ -13,6 +13,7 @@
 #include "server/cluster/checksum.h"
 #include "server/volumes/mover.h"
 #include "server/volumes/reception.h"
+#include "server/volumes/salvage.h"
 #include "server/volumes/wall_keeper.h"
 
 namespace ahead::server::volumes {
@@ -204,19 +205,7 @@ Status Host::keep_residents(std::stop_token stop) {
   for (auto next_tidying = Clock::now(); !stop.stop_requested();) {
     const bool may_serve = inquiry_.may_serve();  // first, so that the table below is as new
     const bool trusts_disk = inquiry_.may_serve_stored_volumes();
-    if (premises_.config.group == kFirstGroup) {
-      VolumeTable read;
-      bool knows_table = false;
-      // An empty or old store has no table, or an old one, and so does one that cannot be read.
-      std::ignore = base_->with_server([&](Server&, Store& store) {
-        const bool is_current = !premises_.node || premises_.node->has_caught_up();
-        if (const auto row = store.latest().get(volume_table_key())) read = *row;
-        knows_table = is_current && store.latest().sound();
-        return Status();
-      });
-      adopt(read);
-      if (knows_table) has_asked_for_table_ = true;
-    }
+    if (premises_.config.group == kFirstGroup) read_true_table();
     // It is saved before any folder is made or removed for its sake.
     if (const auto newest = table(); newest != saved) {
       AHEAD_TRY(make_folder(folder_));
@@ -250,6 +239,26 @@ Status Host::keep_residents(std::stop_token stop) {
     AHEAD_TRY(failure_);
   }
   return {};
+}
+
+void Host::read_true_table() {
+  const bool is_left_behind = premises_.node && premises_.node->started_in_this_founding() == false;
+  if (is_left_behind && !std::exchange(has_dropped_table_, true)) {
+    // The new founding may have no table at all with which to replace this one.
+    const std::lock_guard lock(mutex_);
+    table_ = std::make_shared<VolumeTable>();
+  }
+  VolumeTable read;
+  bool knows_table = false;
+  // An empty or old store has no table, or an old one, and so does one that cannot be read.
+  std::ignore = base_->with_server([&](Server&, Store& store) {
+    const bool is_current = !premises_.node || premises_.node->has_caught_up();
+    if (const auto row = store.latest().get(volume_table_key())) read = *row;
+    knows_table = is_current && store.latest().sound();
+    return Status();
+  });
+  if (knows_table || !is_left_behind) adopt(read);
+  if (knows_table) has_asked_for_table_ = true;
 }
 
 void Host::match(const VolumeTable& table, bool trusts_disk) {
@@ -299,7 +308,7 @@ void Host::remove_obsolete(const VolumeTable& table) {
     if (generation >= entry->next_generation + (entry->moving_to == 0)) continue;
     if (premises_.node && (!premises_.node->votes() || !premises_.node->erase_log_of_guest(name)))
       continue;
-    if (!premises_.node && generation < entry->generation &&
+    if ((!premises_.node || entry->is_disputed) && generation < entry->generation &&
         !was_handed_over(folder_ + "/" + name, *entry)) {
       const std::string aside = concat(folder_, "/set-aside-", name, "-", wall_time() / 1ms);
       log_warning("volume /", entry->path, " is on group ", entry->group,
@@ -398,6 +407,11 @@ void Host::ask_for_missed_revocations() {
 }
 
 void Host::adopt(const VolumeTable& table) {
+  const GroupId group = premises_.config.group;
+  const std::optional<bool> is_of_this_founding = !premises_.cluster ? std::optional(true)
+                                                  : premises_.node
+                                                      ? premises_.node->started_in_this_founding()
+                                                      : std::nullopt;
   const std::lock_guard lock(mutex_);
   if (table.version <= table_->version) return;
   for (const Revoke& order : table.revocations) {
@@ -409,7 +423,13 @@ void Host::adopt(const VolumeTable& table) {
       premises_.tls->revoke(order.name, order.generation);
     }
   }
-  table_ = std::make_shared<VolumeTable>(table);
+  // A disk from before its group was founded again has no volumes to speak for.
+  const auto merged = group != kFirstGroup && is_of_this_founding.value_or(true)
+                          ? salvage(table, *table_, group)
+                          : std::nullopt;
+  if (merged && !is_of_this_founding.has_value()) return;  // it will ask again
+  if (merged) log_warning("group 1 has gone back in time, and is told what its table has lost");
+  table_ = std::make_shared<VolumeTable>(merged.value_or(table));
   changed_.notify_all();
 }
 

@@ -35,6 +35,7 @@ class Host final : private Directory {
   std::shared_ptr<const VolumeTable> table() const override;
   std::vector<VolumeStatus> hosted() const override;
   bool may_serve() const override { return inquiry_.may_serve(); }
+  bool trusts_its_disk() const override { return inquiry_.may_serve_stored_volumes(); }
   uint64_t highest_lease() const override { return inquiry_.highest_lease(); }
   bool votes() const override { return !premises_.node || premises_.node->votes(); }
   Residents residents() const;
@@ -42,6 +43,7 @@ class Host final : private Directory {
   Status open();
   Status take_over_from_single_server();
   Status keep_residents(std::stop_token stop);
+  void read_true_table();
   void match(const VolumeTable& table, bool trusts_disk);
   void remove_obsolete(const VolumeTable& table);
   void mend_true_table();
@@ -61,6 +63,7 @@ class Host final : private Directory {
   Inquiry inquiry_{premises_, [this](const VolumeTable& table) { adopt(table); }};
   std::shared_ptr<const VolumeTable> table_at_start_;  // as its disk had it
   std::atomic<bool> has_asked_for_table_ = false;      // and been answered, since it started
+  bool has_dropped_table_ = false;                     // because its disk was from another founding
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;

@@ -129,7 +129,8 @@ bool Mover::write(const VolumeEntry& before, VolumeEntry after) {
   const auto reply = root_.with_server([&](Server& server, Store&) {
     return server.manage(ManageVolumes{WriteVolumeTable{table}});
   });
-  if (!reply || reply->error) return false;
+  if (!reply || !reply->volumes) return false;
+  table = *reply->volumes;
   // They would hear of it within a second, but the volume's users are waiting.
   for (const GroupEntry& group : table.groups) {
     if (group.id != before.group && group.id != before.moving_to) continue;

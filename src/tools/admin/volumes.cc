@@ -93,7 +93,7 @@ Result<VolumeTable> change_volume_table(const Arguments& arguments, client::Dire
                  concat("volumes need version ", kVolumesVersion, ", and the cluster is at ",
                         root.welcome().version, ": upgrade every server first")};
   }
-  for (;;) {
+  for (const auto end = Clock::now() + 10s;;) {
     auto table = read_volume_table(arguments, root);
     AHEAD_TRY(table);
     const std::string before = encode(*table);
@@ -102,7 +102,11 @@ Result<VolumeTable> change_volume_table(const Arguments& arguments, client::Dire
     table->version++;
     const auto written = root.ask(ManageVolumes{WriteVolumeTable{*table}});
     if (written) return table;
-    if (written.error().code != EAGAIN) return written.error();
+    if (written.error().code == EAGAIN) continue;
+    if (written.error().code != EBUSY) return written.error();
+    if (Clock::now() > end)
+      return Error{EBUSY, "group 1 has yet to hear from every other group since it started"};
+    std::this_thread::sleep_for(100ms);
   }
 }
 

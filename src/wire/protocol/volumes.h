@@ -53,11 +53,14 @@ struct VolumeEntry {
   // Which of its group's servers, counting round and round, should be its sequencer.
   uint32_t seat = 0;
   bool is_attached = false;  // its root has a name in the volume above
+  // Two histories have used its number or a generation, so an old copy may have writes that the
+  // present one lacks: see volumes/salvage.h.
+  bool is_disputed = false;
 
   bool operator==(const VolumeEntry&) const = default;
   AHEAD_FIELDS(id, path, above, group, generation, first_position, moving_to, next_generation,
                freeze)
-  AHEAD_ADDED_FIELDS(seat, is_attached)
+  AHEAD_ADDED_FIELDS(seat, is_attached, is_disputed)
 };
 
 // One row of the root volume. It is empty until a second group or volume is added.
@@ -75,6 +78,8 @@ struct VolumeTable {
     return group ? group->servers : std::vector<std::string>();
   }
 
+  void advance_to(Time now) { version = std::max<Time>(version, now / 1000); }
+
   // The lowest that none of the group's volumes has, so that their sequencers are spread evenly.
   uint32_t free_seat(GroupId group) const {
     uint32_t seat = 0;
@@ -83,6 +88,8 @@ struct VolumeTable {
     return seat;
   }
 
+  // Each change raises it, to no less than the time of day. So a table from a time that the first
+  // group has lost is older than any written since, however many changes it has seen.
   uint64_t version = 0;
   GroupId last_group = kFirstGroup;
   std::vector<GroupEntry> groups;
@@ -167,7 +174,8 @@ struct WallChange {
 struct ReadVolumeTable {
   AHEAD_FIELDS()
 };
-// EAGAIN unless its version is one higher than the present one's.
+// EAGAIN unless its version is one higher than the present one's. It is stored with a higher one.
+// EBUSY if it adds a volume, whose number a group that has not been heard may be using.
 struct WriteVolumeTable {
   VolumeTable table;
   // It was written before, and the root volume may have lost it. Any higher version will do.

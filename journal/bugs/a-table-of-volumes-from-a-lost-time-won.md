@@ -1,0 +1,25 @@
+# A table of volumes from a lost time won, and a volume made since vanished
+
+Bug: tops11
+Found by: a tester of operations
+
+**How it showed.** Group 1 was founded again, and a volume was made and written. Then a disk from before the founding came
+back. After a rolling restart the volume was in no table, and `status` and `fsck` were clean.
+
+**Cause.** Servers kept whichever table had seen more changes, though the two were of different histories. The same could happen
+with the table of a later group that had been silent while group 1 went back. And if group 1's table won, it forgot the moves and
+volumes that such a group knew of.
+
+**Fix.**
+
+- A table's version is at least the time of day at which it was written, and a new founding writes it afresh.
+- A server of group 1 drops its table when its disk turns out to be from another founding.
+- A later group that adopts a newer table first puts back what that has lost (`salvage.h`). A volume on which the two histories
+  differ is marked, and its old copies are then set aside and not deleted, in a cluster too.
+- A single server makes no volume until it has heard from every group since it started, since the number may be in use.
+
+**Cost.** That refusal, after 10 s. One added member in the table. If a move was lost and both copies were then written, the moved
+one is served, and the operator must take the rest from the one that was set aside. If a founding was told not to wait for a group,
+and has given one of that group's volume numbers to another volume, that group keeps the store but does not serve it.
+
+**Test.** `tests/system/test_tables_of_lost_times.py`.

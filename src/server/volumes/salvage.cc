@@ -1,0 +1,48 @@
+#include "server/volumes/salvage.h"
+
+namespace ahead::server::volumes {
+namespace {
+
+// A group's word counts for the volumes that it holds.
+void salvage_entry(VolumeEntry& entry, const VolumeEntry& held) {
+  const bool is_same_volume = entry.path == held.path;
+  if (is_same_volume && held.generation > entry.generation) {
+    const VolumeEntry outdated = std::exchange(entry, held);
+    entry.moving_to = 0;
+    entry.next_generation = std::max(held.next_generation, outdated.next_generation);
+    entry.freeze = std::max(held.freeze, outdated.freeze) + 1;
+    entry.is_disputed = true;
+  } else if (is_same_volume ? entry.generation == held.generation && entry.group != held.group
+                            : held.is_attached) {
+    entry.is_disputed = true;
+  }
+}
+
+}  // namespace
+
+std::optional<VolumeTable> salvage(const VolumeTable& newer, const VolumeTable& older,
+                                   GroupId group) {
+  VolumeTable table = newer;
+  for (const GroupEntry& other : older.groups) {
+    if (other.id > newer.last_group && !newer.find_group(other.id)) table.groups.push_back(other);
+  }
+  table.last_group = std::max(newer.last_group, older.last_group);
+  if (!table.find_group(group)) return std::nullopt;  // it has been removed
+  for (size_t id = 0; id < older.volumes.size(); id++) {
+    if (id == table.volumes.size()) {
+      table.volumes.push_back(older.volumes[id]);
+    } else if (older.volumes[id].group == group) {
+      salvage_entry(table.volumes[id], older.volumes[id]);
+    }
+  }
+  // A server's may have been taken back on purpose: see cluster::reinstate().
+  for (const Revoke& order : older.revocations) {
+    if (!order.is_of_server() && std::ranges::count(table.revocations, order) == 0)
+      table.revocations.push_back(order);
+  }
+  if (encode(table) == encode(newer)) return std::nullopt;
+  table.version += group;  // so that two groups that do this at once make different versions
+  return table;
+}
+
+}  // namespace ahead::server::volumes

@@ -1,0 +1,100 @@
+"""The first group has gone back in time, and a table of volumes from the lost time turns up."""
+import shutil
+import time
+
+import pytest
+from cluster_rig import await_spare, data, fresh_client
+from harness import ahead, eventually, local
+from test_new_foundings import found_again, go_back_in_time
+
+
+def revoke(lab, *names):
+    """Each changes the table."""
+    for name in names:
+        ahead(f"user revoke {lab.folder} {name} --unlisted --patience 5s", status=None)
+
+
+def copy_first_disk(lab):
+    lab.server(1, "stop"), local(f"cp -a {data(lab, 1)} copy", lab.scratch), lab.server(1, "start")
+
+
+def start_first_alone_on_the_copy(lab):
+    lab.server("all", "kill")
+    local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
+    lab.server(1, "start")
+
+
+@pytest.mark.lab(servers=3, seconds=170)
+@pytest.mark.parametrize("since", ["a volume was made", "nothing was done", "there has been no table"])
+def test_a_disk_from_before_a_new_founding_does_not_bring_its_table_of_volumes_back(lab, since):
+    path = "."
+    if since != "there has been no table":
+        lab.volume("create", path := "chip")
+    old, _ = go_back_in_time(lab, lambda: (lab.volume("create", "ghost"), revoke(lab, *"abcde")))
+    found_again(lab)
+    if since == "a volume was made":
+        lab.volume("create", path := "board")
+    fresh_client(lab).plain(f"echo saved >{path}/f")
+    await_spare(lab.folder, 1)
+    lab.server(1, "stop")
+    shutil.rmtree(data(lab, 1))
+    old.rename(data(lab, 1))
+    lab.server(1, "start")
+    for server in 2, 3:
+        await_spare(lab.folder, 1)
+        lab.server(server, "stop"), lab.server(server, "start")
+    await_spare(lab.folder, 1)
+    assert "ghost" not in ahead(f"volume list {lab.folder}").output
+    assert fresh_client(lab).plain(f"cat {path}/f").output == "saved\n"
+
+
+@pytest.mark.lab(servers=2, groups=2, seconds=170)
+def test_a_later_group_puts_back_the_volumes_that_a_newer_table_has_lost(lab):
+    lab.volume("create", "chip", group=1)
+    copy_first_disk(lab)
+    lab.volume("move", "chip", group=2)
+    lab.volume("create", "board", group=2)
+    fresh_client(lab).plain("echo saved | tee chip/f >board/f")
+    start_first_alone_on_the_copy(lab)
+    assert "yet to hear from every other group" in ahead(f"volume create {lab.folder} other --group 1", status=1).errors
+    revoke(lab, "eve")
+    lab.server(2, "start")
+    eventually(lambda: "/board" in ahead(f"volume list {lab.folder}").output)
+    assert "had lost its name" in eventually(lambda: lab.volume("create", "board").output)
+    assert fresh_client(lab).plain("cat chip/f board/f").output == "saved\n" * 2
+
+
+@pytest.mark.lab(servers=6, groups=2, seconds=170)
+def test_a_group_that_was_given_up_and_comes_back_destroys_nothing(lab):
+    def lost_work():
+        lab.volume("move", "chip", group=2)
+        fresh_client(lab).plain("echo before >chip/f")
+
+    lab.volume("create", "chip", group=1)
+    go_back_in_time(lab, lost_work)
+    lab.server("4,5,6", "kill")
+    found_again(lab)
+    eventually(lambda: not any((data(lab, number) / "found").exists() for number in (1, 2, 3)))
+    lab.server("1,2,3", "stop")
+    for number in 1, 2, 3:
+        (data(lab, number) / "cluster/founder").unlink()
+    lab.server("1,2,3", "start")
+    lab.volume("create", "board", group=1)
+    fresh_client(lab).plain("echo since | tee chip/f >board/f")
+    lab.server("4,5,6", "start")
+    eventually(lambda: list(data(lab, 3).glob("volumes/set-aside-volume-1-0-*/store/CURRENT")))
+    assert fresh_client(lab).plain("cat chip/f board/f").output == "before\nsince\n"
+
+
+@pytest.mark.lab(servers=2, groups=2, seconds=170)
+def test_the_later_change_wins_though_the_lost_time_was_longer(lab):
+    lab.volume("create", "chip", group=2)
+    copy_first_disk(lab)
+    time.sleep(4)
+    revoke(lab, "anna", "bob")
+    eventually(lambda: b"anna" in (data(lab, 2) / "volumes/table").read_bytes())
+    start_first_alone_on_the_copy(lab)
+    revoke(lab, "mallory")
+    lab.server(2, "start")
+    eventually(lambda: all(name in (data(lab, number) / "volumes/table").read_bytes()
+                           for name in (b"anna", b"mallory") for number in (1, 2)))
