@@ -24,6 +24,16 @@ def start_first_alone_on_the_copy(lab):
     lab.server(1, "start")
 
 
+def found_again_without_group_2(lab):
+    lab.server("4,5,6", "kill")
+    found_again(lab)
+    eventually(lambda: not any((data(lab, number) / "found").exists() for number in (1, 2, 3)))
+    lab.server("1,2,3", "stop")
+    for number in 1, 2, 3:
+        (data(lab, number) / "cluster/founder").unlink()
+    lab.server("1,2,3", "start")
+
+
 @pytest.mark.lab(servers=3, seconds=170)
 @pytest.mark.parametrize("since", ["a volume was made", "nothing was done", "there has been no table"])
 def test_a_disk_from_before_a_new_founding_does_not_bring_its_table_of_volumes_back(lab, since):
@@ -72,13 +82,7 @@ def test_a_group_that_was_given_up_and_comes_back_destroys_nothing(lab):
 
     lab.volume("create", "chip", group=1)
     go_back_in_time(lab, lost_work)
-    lab.server("4,5,6", "kill")
-    found_again(lab)
-    eventually(lambda: not any((data(lab, number) / "found").exists() for number in (1, 2, 3)))
-    lab.server("1,2,3", "stop")
-    for number in 1, 2, 3:
-        (data(lab, number) / "cluster/founder").unlink()
-    lab.server("1,2,3", "start")
+    found_again_without_group_2(lab)
     lab.volume("create", "board", group=1)
     fresh_client(lab).plain("echo since | tee chip/f >board/f")
     lab.server("4,5,6", "start")
@@ -98,3 +102,19 @@ def test_the_later_change_wins_though_the_lost_time_was_longer(lab):
     lab.server(2, "start")
     eventually(lambda: all(name in (data(lab, number) / "volumes/table").read_bytes()
                            for name in (b"anna", b"mallory") for number in (1, 2)))
+
+
+@pytest.mark.known_bug("tops11")
+@pytest.mark.lab(servers=6, groups=2, seconds=170)
+def test_a_group_that_was_given_up_gets_back_a_volume_whose_number_has_been_used_again(lab):
+    def lost_work():
+        lab.volume("create", "chip", group=2)
+        fresh_client(lab).plain("echo before >chip/f")
+
+    go_back_in_time(lab, lost_work)
+    found_again_without_group_2(lab)
+    lab.volume("create", "board", group=1)
+    lab.server("4,5,6", "start")
+    eventually(lambda: "gone back in time" in lab.logs()["server-4"] + lab.logs()["server-5"] + lab.logs()["server-6"])
+    assert "had lost its name" in lab.volume("create", "chip").output
+    assert fresh_client(lab).plain("cat chip/f").output == "before\n"
