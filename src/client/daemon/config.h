@@ -37,9 +37,9 @@ struct ClientConfig {
   // journal/bugs/paused-virtual-machine.md.
   bool clock_keeps_running = true;
   // Before Linux 6.16, a write on the mount waits for the servers, as nothing else makes syncfs
-  // wait for it. With this it returns at once, which saves a round trip for each. It is off because
-  // syncfs then reports what is not saved. Turn it on where nothing relies on syncfs: see
-  // journal/bugs/syncfs-saves-nothing.md.
+  // wait for it. With this it returns at once, which saves a round trip for each; that gain was not
+  // measured, only estimated. It is off because syncfs then reports what is not saved. Turn it on
+  // where nothing relies on syncfs: see journal/bugs/syncfs-saves-nothing.md.
   bool syncfs_may_miss_writes = false;
   // Names of programs that a job starts on the plain mount, besides those that it knows.
   // None by default, since such a program waits for the server at every call, and took 135 ms to
