@@ -202,7 +202,6 @@ def test_a_volume_whose_sequencers_clock_is_behind_rolls_nobody_back(lab, skew):
     assert (job.output, job.stats["processes_rolled_back"]) == ("bystander started\nbystander calm\n", 0)
 
 
-@pytest.mark.known_bug("clock1", race=True)
 def test_a_clock_that_is_wrong_for_a_while_deletes_no_snapshot(lab):
     ahead(f"snapshot create {lab.folder} / tapeout --keep-for 30d")
     skew_clock(lab, 1, 31 * 86400), time.sleep(3)

@@ -584,7 +584,7 @@ void Sequencer::tick(Time elapsed, bool disk_full) {
   sessions_.expire(now_);
   orphans_.collect(now_);
   const SnapshotId newest = state_.newest_snapshot();
-  snapshots_.tick();
+  snapshots_.tick(elapsed);
   if (state_.newest_snapshot() > newest) backdating_.note_tree(root_of(options_.volume));
   long_writes_.tick(now_);
   lock_turns_.tick(now_);

@@ -74,7 +74,8 @@ int Snapshots::create(const CreateSnapshot& order, const std::string& schedule) 
                         .taken = now_,
                         .expires = order.lifetime == 0 ? 0 : now_ + order.lifetime,
                         .schedule = schedule,
-                        .token = order.token};
+                        .token = order.token,
+                        .time_left = order.lifetime};
   state_.change(snapshot_key(*slot)) = row;
   state_.share_content();
   state_.keep();
@@ -180,9 +181,24 @@ int Snapshots::set_schedule(const ScheduleSnapshots& order) {
   return 0;
 }
 
-void Snapshots::tick() {
+// What has not been logged is counted again by a successor, which only keeps a snapshot longer.
+void Snapshots::count_down(Time elapsed) {
+  constexpr Time kLogEvery = 60 * kSecond;
+  const bool logs = (unlogged_ += elapsed) >= kLogEvery;
+  if (logs) unlogged_ = 0;
+  for (auto& [row, written] : all_) {
+    if (row.expires == 0) continue;
+    row.time_left = std::max<Time>(0, row.time_left.value_or(row.expires - now_) - elapsed);
+    if (!logs) continue;
+    state_.change(snapshot_key(row.slot)) = row;
+    state_.keep();
+  }
+}
+
+void Snapshots::tick(Time elapsed) {
   publish();
   if (now_ == 0) return;
+  count_down(elapsed);
   const SnapshotPlanRow* const plan = state_.find(snapshot_plan_key());
   for (size_t index = 0; plan && index < plan->schedules.size(); index++) take_if_due(index);
   delete_unwanted();
@@ -216,7 +232,8 @@ void Snapshots::delete_unwanted() {
     const SnapshotRow& row = known->row;
     if (!row.is_published) continue;
     const auto left = places.find(row.schedule);
-    if ((row.expires != 0 && row.expires <= now_) || (left != places.end() && left->second == 0)) {
+    const bool has_expired = row.expires != 0 && row.expires <= now_ && row.time_left == 0;
+    if (has_expired || (left != places.end() && left->second == 0)) {
       unwanted.push_back(row.id);
     } else if (left != places.end()) {
       left->second--;

@@ -29,7 +29,7 @@ class Snapshots {
   // Names those that the store now has.
   void publish();
   // Takes those that are due, and deletes those that are no longer wanted.
-  void tick();
+  void tick(Time elapsed);
 
  private:
   struct Known {
@@ -42,6 +42,7 @@ class Snapshots {
   int make_folder();
   void set_name(Ino folder, const std::string& name, Ino ino);
   void take_if_due(size_t schedule);
+  void count_down(Time elapsed);
   void delete_unwanted();
   SnapshotPlanRow& change_plan();
 
@@ -51,6 +52,7 @@ class Snapshots {
   std::vector<Known> all_;  // oldest first
   bool has_unpublished_ = true;
   Time now_ = 0;
+  Time unlogged_ = 0;  // by how much the log's `time_left`s are behind
 };
 
 }  // namespace ahead::server

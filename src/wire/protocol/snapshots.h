@@ -23,8 +23,12 @@ struct VolumeSnapshot {
   uint64_t token = 0;    // of the CreateSnapshot
   // It has its name in `.snapshot`, as it does a moment after it was taken.
   bool is_published = false;
+  // One that `expires` also stays until sequencers have run for this much longer, since their time
+  // of day may be wrong. Servers before version 8 leave it out.
+  std::optional<Time> time_left;
 
   AHEAD_FIELDS(id, slot, name, taken, expires, schedule, token, is_published)
+  AHEAD_ADDED_FIELDS(time_left)
 };
 
 struct SnapshotSchedule {

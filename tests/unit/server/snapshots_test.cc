@@ -298,12 +298,28 @@ TEST_F(SnapshotsTest, AScheduleKeepsItsNewestAndUsesSlotsAgain) {
     const Ino newest = in_slot(list_snapshots(store->latest()).snapshots.back().slot, file);
     ASSERT_TRUE(passes(ann, {Guess{Aspect::content, newest, {}, Version(hour + 1)}}));
   }
+  pass_time(kHour);  // so far only the time of day has moved
   std::vector<std::string> names;
   for (const VolumeSnapshot& one : list_snapshots(store->latest()).snapshots)
     names.push_back(one.name);
   EXPECT_EQ(names, (std::vector<std::string>{"by hand", "hourly.2027-01-20_1600",
                                              "hourly.2027-01-20_1700"}));
   EXPECT_EQ(order(root, ScheduleSnapshots{Ino::root, {"daily", 24 * kHour, 99}}), EMLINK);
+}
+
+TEST_F(SnapshotsTest, OneLastsItsLifetimeWhateverTheTimeOfDayAndThroughAFailover) {
+  constexpr Time kMinute = 60 * kSecond, kNow = 1'800'000'000 * kSecond;
+  sequencer->set_time_of_day(kNow);
+  ASSERT_EQ(order(root, CreateSnapshot{Ino::root, "brief", 9, 10 * kMinute}), 0);
+  for (int turn = 0; turn < 3; turn++) {
+    sequencer->set_time_of_day(kNow + 1000 * kMinute);
+    pass_time(3 * kMinute);
+    EXPECT_NE(top_of("brief"), Ino::none);
+    fail_over();
+  }
+  sequencer->set_time_of_day(kNow + 10 * kMinute);
+  pass_time(kMinute);
+  EXPECT_EQ(top_of("brief"), Ino::none);
 }
 
 }  // namespace
