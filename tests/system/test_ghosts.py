@@ -81,3 +81,31 @@ def test_an_open_restored_folder_lets_people_into_every_volume_below(lab, is_los
     restore_projects_above_two_volumes(lab, is_lost, mode).plain(f"chmod {change}")
     bob = lab.client("bob", user="1002:1002", settings=HASTY)
     assert bob.plain(f"cat projects/live/{volume}/f").output == "secret\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("way", ["volume by volume", "all at once"])
+def test_two_lost_volumes_are_restored_above_those_that_have_survived(lab, way):
+    root = lab.client("root", user="0:0")
+    root.plain("mkdir teams")
+    for path, group in ("teams/projects", 1), ("teams/projects/chip", 2), ("teams/projects/chip/rtl", 2):
+        lab.volume("create", path, group=group)
+        root.plain(f"echo saved >{path}/f")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    root.daemon("stop")
+    lab.server(1, "wipe")
+    (data(lab, 1) / "found").touch()
+    lab.server(1, "start")
+    if way == "all at once":  # which passes over the survivors
+        assert "2 volumes could not be restored" in ahead(f"restore {lab.folder} file", lab.scratch, status=1).errors
+    else:
+        for path in "/", "teams/projects":
+            ahead(f"restore {lab.folder} file --volume {path}", lab.scratch)
+    bob = lab.client("bob", user="1002:1002", settings=HASTY)
+    assert bob.plain("cat teams/projects/{,chip/,chip/rtl/}f").output == "saved\n" * 3
+    inside = bob.start_plain("echo in; read; cat later", cwd="teams/projects/chip/rtl", stdin=subprocess.PIPE)
+    inside.read_line()
+    root.daemon("start")
+    root.plain("chmod 700 teams; echo later >teams/projects/chip/rtl/later")
+    inside.tell()
+    assert inside.finish(None).output == ""

@@ -446,7 +446,6 @@ Status mend_volume(const Arguments& arguments, const VolumeEntry& volume) {
   AHEAD_TRY(
       mend(arguments, volume,
            Inode{.mode = S_IFDIR | 0700, .links = 2, .atime = now, .mtime = now, .ctime = now}));
-  if (volume.id != VolumeId::root) AHEAD_TRY(mend_volumes_below(arguments, volume));
   return {};
 }
 
