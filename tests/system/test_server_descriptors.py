@@ -1,11 +1,13 @@
 """A server that runs short of descriptors refuses connections and goes on."""
 import contextlib
+import os
 import resource
 import socket
 import time
 
 import pytest
 from cluster_rig import ahead, fresh_client
+from harness import eventually
 from replica_rig import address_of, is_running, last_words, within
 
 
@@ -89,3 +91,20 @@ def test_a_volume_for_which_the_descriptors_would_not_do_is_refused(lab):
             break
     assert 0 < number < 19
     fresh_client(lab).plain(f"echo served >v{number - 1}/f; [ ! -e v{number} ]")
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_moves_of_a_volume_leave_no_descriptors_open(lab):
+    def descriptors_after(round_trips):
+        for group in (2, 1) * round_trips:
+            lab.volume("move", "chip", group=group)
+            time.sleep(1.1)  # its ghosts are compared each second
+        return count()
+
+    def count():
+        return len(os.listdir(f"/proc/{lab.pid('server-1')}/fd"))
+
+    lab.volume("create", "chip", group=1)
+    before = descriptors_after(1)
+    descriptors_after(4)
+    eventually(lambda: count() <= before + 4, 30)

@@ -124,11 +124,15 @@ Status Host::run(std::stop_token stop) {
     pthread_setname_np(pthread_self(), "volumes");
     if (premises_.config.group != kFirstGroup) return keep_asking_for_table(ending);
     std::optional<Mover> mover;  // a server that never moves a volume needs no thread for it
+    Clock::time_point last_turn;
     for (bool moves = false; rest(ending, moves ? 20ms : 100ms);) {
       mend_true_table();
       moves = std::ranges::any_of(table()->volumes, &VolumeEntry::moving_to);
       if (moves && !mover) mover.emplace(premises_, *base, std::bind_front(&Host::adopt, this));
       if (moves) mover->turn();
+      if (moves) last_turn = Clock::now();
+      // Its last messages are out by then, and it has links to copies that are gone.
+      if (Clock::now() > last_turn + 2s) mover.reset();
     }
   });
   std::jthread walls(std::bind_front(&Host::keep_walls, this));

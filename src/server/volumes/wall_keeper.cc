@@ -20,6 +20,15 @@ auto what_a_ghost_shows(const Inode& folder, Version named_at) {
 
 }  // namespace
 
+// A volume has other addresses after each move, and the links to the old ones would stay open.
+cluster::Caller& WallKeeper::caller() {
+  const auto table = premises_.directory.table();
+  uint64_t moves = 0;
+  for (const VolumeEntry& volume : table->volumes) moves += volume.generation;
+  if (std::exchange(moves_, moves) != moves || !caller_) caller_.emplace(premises_.tls);
+  return *caller_;
+}
+
 bool WallKeeper::turn(const Resident& volume) {
   WallChange change;
   std::optional<InodeRow> folder;
@@ -83,9 +92,8 @@ bool WallKeeper::compare_ghost(const Resident& volume, Ino folder,
     return Status();
   });
   if (!row || row->newest_below == VolumeId::root || change.stage != Stage::over) return true;
-  if (!caller_) caller_.emplace(premises_.tls);
   UpdateGhost ghost;
-  if (!caller_->ask_until(below, cluster::AskGhost{folder}, kAnswerWithin,
+  if (!caller().ask_until(below, cluster::AskGhost{folder}, kAnswerWithin,
                           [&](const UpdateGhost& answer) { return ghost = answer, true; }))
     return false;
   // One whose number is too high would ignore the next change.
@@ -116,7 +124,6 @@ void WallKeeper::catch_up_with_revocations(const Resident& volume) {
 bool WallKeeper::tell_volumes_below(const InodeRow& folder, const UpdateGhost& update) {
   const auto table = premises_.directory.table();
   if (!table->find(folder.newest_below)) return false;  // this copy of the table is too old
-  if (!caller_) caller_.emplace(premises_.tls);
   bool have_all = true;
   for (const VolumeEntry& below : table->volumes) {
     // One that was never finished may be on a group that has been removed.
@@ -124,7 +131,7 @@ bool WallKeeper::tell_volumes_below(const InodeRow& folder, const UpdateGhost& u
       continue;
     const auto servers =
         control_addresses(table->servers_of(below.id), name_of(below.id, below.generation));
-    have_all &= caller_->ask_until(servers, cluster::ManageVolume{{update}}, kAnswerWithin,
+    have_all &= caller().ask_until(servers, cluster::ManageVolume{{update}}, kAnswerWithin,
                                    [](cluster::Nothing) { return true; });
   }
   return have_all;

@@ -23,6 +23,7 @@ class WallKeeper {
   void catch_up_with_revocations(const Resident& volume);
 
  private:
+  cluster::Caller& caller();
   // Returns whether the volume below has answered, or did not have to.
   bool compare_ghost(const Resident& volume, Ino folder, const std::vector<std::string>& below);
   // Returns whether every volume below the folder has taken it.
@@ -35,6 +36,7 @@ class WallKeeper {
 
   const Premises& premises_;
   std::optional<cluster::Caller> caller_;
+  uint64_t moves_ = 0;  // the sum of all volumes' generations, when that was made
   std::map<VolumeId, Seen> seen_;
   std::map<VolumeId, size_t> revocations_found_;  // how many of the table's, which only grow
 };
