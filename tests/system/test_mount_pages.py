@@ -50,3 +50,18 @@ def test_a_write_to_the_end_of_a_page_that_was_read_and_then_dropped_returns(lab
 fd = os.open("file", os.O_RDWR)
 os.pread(fd, 1, 0), os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
 os.pwrite(fd, b"x", 4095)"""))
+
+
+@pytest.mark.parametrize("size", [1, 5000])
+def test_a_store_outlasts_the_write_to_the_same_bytes_before_it(lab, size):
+    """One program is alone with the file. Its write goes to a page that was read and has been dropped since."""
+    lab.client("client").plain(python(f"""import mmap, os
+fd = os.open("file", os.O_RDWR | os.O_CREAT)
+os.ftruncate(fd, 8192)
+pages = mmap.mmap(fd, 0)
+for slot in range(300):
+    os.pread(fd, 8192, 0), os.close(os.open("file", os.O_RDONLY))
+    os.pwrite(fd, b"w" * {size}, slot)
+    pages[slot] = ord("s")
+    pages.flush()"""))
+    assert (lab.client("colleague").mount / "file").read_bytes()[:300].count(b"s") == 300

@@ -158,7 +158,7 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   // A read that passes by the page cache names its caller's locks.
   const bool fills_pages = node.user == request.mount.number && file->lock_owner == 0;
   std::optional<StalePages::Fill> fill;
-  if (file->lock_owner == 0)
+  if (file->lock_owner == 0 && node == own_node(request.mount, node.ino))
     fill.emplace((*handle)->inode->stale_pages, ByteRange{uint64_t(offset), offset + size});
   if (fills_pages) pages.will_have({uint64_t(offset), offset + size});
   const bool may_miss_change =
@@ -269,7 +269,7 @@ Status take_write(Request& request, Handle& handle, Write write,
 }
 
 Status write_part(Request& request, Handle& handle, const char* bytes, size_t size, off_t offset,
-                  fuse_file_info* file) {
+                  fuse_file_info* file, StalePages::Guard* guard) {
   if (file->flags & O_DSYNC) handle.writes_synchronously = true;
   Status taken = handle.report_loss();
   SyncBarriers& barriers = request.mount.all_users().front()->sync_barriers;
@@ -292,6 +292,7 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
                         .barrier = barrier,
                         .handle = handle.id},
                        call, guards_of_write(request, handle, file->writepage));
+    if (taken && guard) guard->note_taken();
   }
   // After EINTR the thread may be in its next call already. Only one that is killed gets that in
   // the middle of a call, and it then closes the file.
@@ -324,7 +325,8 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   std::optional<StalePages::Guard> guard;
   if (!file->writepage && node_at(node) == own_node(mount, inode.ino()))
     guard.emplace(inode.stale_pages, offset, std::string_view(bytes, size));
-  const Status taken = write_part(request, **handle, bytes, size, offset, file);
+  const Status taken =
+      write_part(request, **handle, bytes, size, offset, file, guard ? &*guard : nullptr);
   MountState& first = *mount.all_users().front();
   const auto found =
       taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
@@ -471,7 +473,8 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   }
   const ByteRange zeroed = zeroed_by(mutations.front());
   const Mutation& last = mutations.back();
-  const auto new_size = last.verb == Verb::resize ? std::optional(last.offset) : std::nullopt;
+  const bool resizes = last.verb == Verb::resize;
+  const uint64_t new_size = last.offset;
   const uint64_t least_size = last.verb == Verb::write ? last.offset : 0;
   const PageChange change(request.mount, open.get(), ino, zeroed, false);
   if (open && open->has_locks()) {
@@ -486,7 +489,7 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   if (!open) return {};
   // The kernel sees to the pages itself.
   open->pages.has_zeros(zeroed);
-  if (new_size) open->possible_sizes.note_taken(*new_size, false);
+  if (resizes) open->possible_sizes.note_taken(new_size, false);
   open->possible_sizes.note_write(least_size);
   const uint64_t rises = open->kernel_size.rises();
   const Result<Inode> changed = open->attributes();

@@ -12,13 +12,6 @@ using Retrieval = std::promise<std::string>;
 
 bool overlap(ByteRange a, ByteRange b) { return a.from < b.to && b.from < a.to; }
 
-// Copies what the two have in common.
-void overlay(uint64_t offset, std::string_view bytes, uint64_t target_offset, std::string& target) {
-  const uint64_t from = std::max(offset, target_offset);
-  const uint64_t to = std::min(offset + bytes.size(), target_offset + target.size());
-  if (from < to) bytes.copy(&target[from - target_offset], to - from, from - offset);
-}
-
 // What the kernel has cached from there on, up to the first page that it lacks. That takes no lock
 // on a page. Empty if it cannot be asked.
 std::optional<std::string> cached_bytes(fuse_session* session, fuse_ino_t node, uint64_t offset,
@@ -48,6 +41,10 @@ StalePages::Fill::Fill(StalePages& file, ByteRange range) : file_(file), range_(
   const std::lock_guard lock(file_.mutex_);
   serial_ = ++file_.last_fill_;
   file_.fills_.push_back(this);
+  // The kernel reads only pages that it lacks.
+  for (Guard* write : file_.guards_) {
+    if (write->is_taken_) write->trust(range_);
+  }
 }
 
 StalePages::Fill::~Fill() {
@@ -65,18 +62,27 @@ StalePages::Fill::~Fill() {
 }
 
 StalePages::Guard::Guard(StalePages& file, uint64_t offset, std::string_view bytes)
-    : file_(file), offset_(offset), bytes_(bytes) {
+    : file_(file), offset_(offset), bytes_(bytes), may_lack_(bytes.size(), true) {
   const std::lock_guard lock(file_.mutex_);
-  for (Guard* earlier : file_.guards_) {
-    if (earlier->overwritten_.empty()) earlier->overwritten_ = earlier->bytes_;
-    overlay(offset_, bytes_, earlier->offset_, earlier->overwritten_);
-  }
+  for (Guard* earlier : file_.guards_) earlier->trust({offset_, offset_ + bytes_.size()});
   file_.guards_.push_back(this);
 }
 
 StalePages::Guard::~Guard() {
   const std::lock_guard lock(file_.mutex_);
   file_.guards_.remove(this);
+}
+
+void StalePages::Guard::note_taken() {
+  const std::lock_guard lock(file_.mutex_);
+  is_taken_ = true;
+}
+
+void StalePages::Guard::trust(ByteRange range) {
+  const auto place = [&](uint64_t at) {
+    return may_lack_.begin() + (std::clamp(at, offset_, offset_ + bytes_.size()) - offset_);
+  };
+  std::fill(place(range.from), place(range.to), false);
 }
 
 StalePages::Guard::Finding StalePages::Guard::look(fuse_session* session, fuse_ino_t node) {
@@ -86,16 +92,21 @@ StalePages::Guard::Finding StalePages::Guard::look(fuse_session* session, fuse_i
   for (uint64_t at = offset_; at < end && !fills.empty();) {
     const std::optional<std::string> cached = cached_bytes(session, node, at, end - at);
     if (!cached) break;
+    const std::lock_guard lock(file_.mutex_);
     if (cached->empty()) {
       // A reader that has its answer may not have run yet, and until then its page is not shown.
       const ByteRange page{at, at - at % kPage + kPage};
-      finding.may_be_stale |= std::ranges::any_of(fills, std::bind_front(overlap, page));
+      const bool was_read = std::ranges::any_of(fills, std::bind_front(overlap, page));
+      finding.may_be_stale |= was_read;
+      if (!was_read) trust(page);
       at = page.to;
     }
     for (const char byte : *cached) {
       if (byte != bytes_[at - offset_]) {
         finding.may_be_stale = true;
         finding.last_page_is_free |= at / kPage == end / kPage;
+      } else {
+        may_lack_[at - offset_] = false;
       }
       at++;
     }
@@ -117,9 +128,13 @@ std::vector<ByteRange> StalePages::take_fills(ByteRange range) {
 
 void StalePages::mend(uint64_t offset, std::string& pages) {
   const std::lock_guard lock(mutex_);
-  for (const Guard* write : guards_)
-    overlay(write->offset_, write->overwritten_.empty() ? write->bytes_ : write->overwritten_,
-            offset, pages);
+  for (const Guard* write : guards_) {
+    const uint64_t end = std::min(offset + pages.size(), write->offset_ + write->bytes_.size());
+    for (uint64_t at = std::max(offset, write->offset_); at < end; at++) {
+      const size_t index = at - write->offset_;
+      if (write->may_lack_[index]) pages[at - offset] = write->bytes_[index];
+    }
+  }
 }
 
 void add_page_operations(fuse_lowlevel_ops& operations) {

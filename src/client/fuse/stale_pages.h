@@ -6,7 +6,8 @@
 //
 // So if a write's pages have been read since the write before it, the daemon asks the kernel what
 // they hold, and has them dropped if they differ or it will not say. Until then, it puts the
-// write's bytes into every page that is written back.
+// write's bytes into those pages if they are written back. It must leave all others alone: the
+// writer may have returned, and have stored to the same bytes.
 #pragma once
 
 #include <fuse_lowlevel.h>
@@ -16,6 +17,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "client/fuse/user_pages.h"
 
@@ -50,15 +52,20 @@ class StalePages {
       // Otherwise the kernel may keep the write's last page locked until it has its answer.
       bool last_page_is_free = false;
     };
-    // Once the write has been taken, and before it is answered.
+    // A READ that begins from now on has the write.
+    void note_taken();
+    // After that, and before the write is answered.
     Finding look(fuse_session* session, fuse_ino_t node);
 
    private:
     friend class StalePages;
+    void trust(ByteRange range);  // under the file's mutex
+
     StalePages& file_;
     const uint64_t offset_;
     const std::string_view bytes_;
-    std::string overwritten_;  // bytes_ with later writes, if there have been any
+    bool is_taken_ = false;
+    std::vector<bool> may_lack_;  // for each of bytes_: whether the kernel's page may
   };
 
   // For pages that are being written back, as they take their place among the writes.
