@@ -44,6 +44,7 @@ PROFILES = {
 GATE = dict(gate=5)
 SPECIALITIES = [None] * 12 + [dict(heave=2, weigh=3), dict(book=3), dict(wal=1), dict(chalk=4), dict(slate=6), GATE]
 MODES = {"ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "4MiB"], "wait": ["--wait"], "plain": None}
+ON_THE_MOUNT = ("plain", "wait")
 
 
 def _operation(random, kind, number, language, focus):
@@ -65,9 +66,9 @@ def _worker(random, numbers, mode, focus, profile, speciality=None):
     language = random.choice(list(CHANNELS)) if speciality in (None, GATE) else "python"
     profile = PROFILES[profile or random.choice(["mixed", "mixed", *PROFILES])]
     profile = {**profile, **{kind: weight * sum(profile.values()) / 20 for kind, weight in (speciality or {}).items()}}
-    if mode in ("plain", "wait"):  # there, the offset after an append knows nothing of other clients
+    if mode in ON_THE_MOUNT:  # there, the offset after an append knows nothing of other clients
         profile = {**profile, "place": 0}
-    length = WORKER_LENGTH // 3 if mode in ("plain", "wait") else WORKER_LENGTH
+    length = WORKER_LENGTH // 3 if mode in ON_THE_MOUNT else WORKER_LENGTH
     kinds = random.choices(list(profile), list(profile.values()), k=length)
     return {"language": language, "pace": random.choice([0, 0.01, 0.03, 0.03, 0.1]),
             "operations": [_operation(random, kind, next(numbers), language, focus) for kind in kinds]}
@@ -75,17 +76,17 @@ def _worker(random, numbers, mode, focus, profile, speciality=None):
 
 def plan_case(random, clients):
     """Programs on one mount may see each other's unsaved writes, which no one order explains. So a client
-    gets one plain job at most, and if that has several workers, they write in place only under a lock."""
+    gets one job on its mount at most, and if that has several workers, they write in place only under a lock."""
     numbers, jobs = iter(range(1, int(EMPTY))), []
     focus = random.choice([0, 0, 0.8])  # how much of the work is on one file of each kind
     speciality, most_workers = random.choice(SPECIALITIES), random.choice([1, 2, 2, 4])
     for _ in range(random.randint(3, 5) if most_workers < 4 else 2):
         client = random.choice(clients)
         mode = random.choices(list(MODES), [8, 3, 1, 1, 4])[0]
-        if mode == "plain" and any(job["client"] == client and job["mode"] == mode for job in jobs):
+        if mode in ON_THE_MOUNT and any(job["client"] == client and job["mode"] in ON_THE_MOUNT for job in jobs):
             mode = "ahead"
         workers = random.choice([1, 1, 3]) if mode == "plain" else random.randint(most_workers // 2 or 1, most_workers)
-        profile = "sharer" if mode == "plain" and workers > 1 else None
+        profile = "sharer" if mode in ON_THE_MOUNT and workers > 1 else None
         jobs.append({"client": client, "mode": mode, "warm": random.random() < 0.8,
                      "bystander": mode in ("ahead", "chaos") and random.random() < 0.5,
                      "workers": [_worker(random, numbers, mode, focus, profile, speciality) for _ in range(workers)]})

@@ -7,6 +7,7 @@ from random import Random
 import pytest
 from audit.checker import check_record
 from audit.model import START, Step, apply, steps_of
+from audit.plan import plan_case
 from audit.record import Record
 from audit.recorder import PROGRAMS, PYTHON
 from audit.run import audit_in_lab
@@ -37,6 +38,15 @@ def test_the_bystander_notices_a_rollback_and_nothing_else(lab, flags, verdict):
     client.plain("touch calm")
     job = client.run(f"exec {PYTHON} {PROGRAMS}/bystander.py notes", *flags)
     assert job.output == f"bystander started\nbystander {verdict}\n"
+
+
+def test_no_worker_writes_in_place_on_a_mount_that_another_uses():
+    """The other could see it unsaved, which close-to-open allows and the search does not. A job under --wait is on the mount too."""
+    for seed in range(200):
+        jobs = [job for job in plan_case(Random(seed), ["a"]) if job["mode"] in ("plain", "wait")]
+        workers = [one for job in jobs for one in job["workers"]]
+        kinds = {operation[0] for one in workers for operation in one["operations"]}
+        assert len(workers) <= 1 or not kinds & {"put", "clobber", "append"}, seed
 
 
 def worker(*steps, unreported=()):
