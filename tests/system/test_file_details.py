@@ -195,3 +195,23 @@ def test_an_open_file_of_the_share_is_read_afresh_under_a_local_lock(lab):
             os.close(counter)
         job.finish()
         assert client.plain("cat counter").output == "3", start.__name__
+
+
+@pytest.mark.parametrize("make", ['os.close(os.open("next", os.O_CREAT | os.O_WRONLY))', 'os.symlink("nowhere", "next")'], ids=["file", "link"])
+def test_a_stat_returns_while_a_sibling_keeps_replacing_the_local_file(lab, make):
+    """The sibling stops only once the stat has returned."""
+    program = script_file(lab, f"""
+import os, select, sys
+share = os.open(".", 0)
+os.chdir(sys.argv[1])
+def publish(): os.stat(share), {make}, os.rename("next", "status")
+(started, start), (stopped, stop) = os.pipe(), os.pipe()
+if not os.fork():
+    publish(), os.write(start, b"x")
+    while not select.select([stopped], [], [], 0.002)[0]: publish()
+    os._exit(0)
+os.read(started, 1)
+print([os.lstat("status").st_uid == os.getuid() for _ in range(5)])
+os.write(stop, b"x"), os.wait()
+""")
+    assert lab.client("client", rtt="100ms").run(f"{PYTHON} {program} {lab.scratch}", timeout=100).output == f"{[True] * 5}\n"

@@ -276,6 +276,23 @@ long steady_folder_times(Descriptor& folder, Target& target) {
   });
 }
 
+[[gnu::noinline]] FileId id_of_folder_of(const Target& target) {
+  Path path;
+  folder_path_of(target, path);
+  struct stat status;
+  return sys(SYS_newfstatat, target.base, path.c_str(), &status, 0) < 0 ? FileId{}
+                                                                        : FileId::of(status);
+}
+
+// Takes what the kernel has under a held name, unless the path would have to be walked anew.
+bool take_real_status(Target& target, FileId folder) {
+  struct stat real;
+  if (sys(SYS_newfstatat, target.base, target.path, &real, AT_SYMLINK_NOFOLLOW) < 0 ||
+      (real.st_mode ^ target.status.st_mode) & S_IFMT || id_of_folder_of(target) != folder)
+    return false;
+  return target.status = real, true;
+}
+
 // Where the kernel makes a check of rights for us, it goes by the mode that it has.
 bool can_hold_mode(const struct stat& status, mode_t mode) {
   const bool walks_alike = status.st_uid == 0 || !((mode ^ status.st_mode) & (S_IRUSR | S_IXUSR));
@@ -333,7 +350,11 @@ long await_real_times(Target& target, bool& is_settled) {
   if (last == 0) return 0;
   // What others have held since we waited may count as later, or they could keep us here for ever.
   if (thread().has_waited_for_times && !target.held && is_committed()) return is_settled = true, 0;
+  // So may a file that they put in its place, which another walk would come to depend on.
+  const bool is_replaced = thread().has_waited_for_times && target.held;
+  const FileId folder = is_replaced ? id_of_folder_of(target) : FileId{};
   AHEAD_PASS(wait_until_committed("the times of a local file with held changes", last));
+  if (is_replaced && take_real_status(target, folder)) return is_settled = true, 0;
   thread().has_waited_for_times = true;
   return kRestart;
 }
