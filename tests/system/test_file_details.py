@@ -1,4 +1,5 @@
 """Rights, times, attributes and locks of the files that a job has open."""
+import errno
 import fcntl
 import os
 import subprocess
@@ -6,7 +7,7 @@ import time
 
 import pytest
 from file_rig import RUN, script_file
-from harness import PYTHON, local
+from harness import PYTHON, eventually, local
 
 
 def test_a_descriptor_keeps_its_rights_whatever_the_mode_of_its_file(lab):
@@ -215,3 +216,21 @@ print([os.lstat("status").st_uid == os.getuid() for _ in range(5)])
 os.write(stop, b"x"), os.wait()
 """)
     assert lab.client("client", rtt="100ms").run(f"{PYTHON} {program} {lab.scratch}", timeout=100).output == f"{[True] * 5}\n"
+
+
+def start_unless_busy(program):
+    try:
+        return subprocess.Popen([program], stdin=subprocess.PIPE)
+    except OSError as error:
+        assert error.errno == errno.ETXTBSY
+
+
+def test_a_temporary_program_that_an_outsider_runs_is_replaced_and_not_written(lab):
+    """`cp -f` removes its target if the kernel refuses to open it."""
+    client = lab.client("client", rtt="200ms")
+    job = client.start("cp /bin/cat $TMPDIR/tool; echo $TMPDIR/tool; read; : >flag; cp -f /bin/echo $TMPDIR/tool; $TMPDIR/tool new",
+                       stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    tool = job.read_line().strip()
+    with eventually(lambda: start_unless_busy(tool)):
+        job.tell()
+        assert job.finish().output == "new\n"

@@ -382,6 +382,8 @@ long try_to_open(Target& target, int flags) {
   if (flags & O_TRUNC && !writes(flags)) return kMustWait;
   // Somebody may watch all of /tmp, and would hear that the file is closed.
   const bool is_heard = changes && target.zone == Zone::own && !target.held && !is_committed();
+  // Such an open cannot fail, and only the kernel knows whether somebody is running a program.
+  if (is_heard && is_private(target) && target.status.st_mode & 0111) return kMustWait;
   if (is_private(target))
     return is_heard ? open_deferred(target, flags) : open_at_once(target, flags);
   if (!changes) {
