@@ -234,3 +234,26 @@ def test_a_temporary_program_that_an_outsider_runs_is_replaced_and_not_written(l
     with eventually(lambda: start_unless_busy(tool)):
         job.tell()
         assert job.finish().output == "new\n"
+
+
+UNNAMED = """
+import errno, os, socket, sys
+def link(fd):
+    try:
+        os.link(f"/proc/self/fd/{fd}", "named", src_dir_fd=fd, follow_symlinks=True), os.unlink("named"), print("linked")
+    except OSError as error:
+        print(errno.errorcode[error.errno])
+def unnamed(): return os.open(".", os.O_RDWR | os.O_TMPFILE)
+sent, ends = unnamed(), socket.socketpair()
+socket.send_fds(ends[0], [b"x"], [sent])
+for fd in [os.open(f"/proc/self/fd/{unnamed()}", how) for how in (os.O_RDONLY, os.O_PATH)] + [sent, 0]:
+    link(fd), link(fd)
+"""
+
+
+def test_a_file_that_awaits_its_name_gets_one_through_any_descriptor(lab):
+    """It has been opened again, or sent to somebody, or was made by whoever started the job."""
+    client = lab.client("client", rtt="20ms")
+    start = f"""{PYTHON} -c 'import os, sys; os.dup2(os.open(".", os.O_RDWR | os.O_TMPFILE), 0); os.execvp(sys.argv[1], sys.argv[1:])'"""
+    for launcher in "", RUN:
+        assert client.plain(f"{start} {launcher} {PYTHON} {script_file(lab, UNNAMED)}").output == "linked\nENOENT\n" * 4

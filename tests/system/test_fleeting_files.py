@@ -77,3 +77,14 @@ libc, IN_DELETE = ctypes.CDLL(None), 0x200
 watch = libc.inotify_init()
 libc.inotify_add_watch(watch, temp.encode(), IN_DELETE), loop(50)
 print(len(os.read(watch, 1 << 16)) // 32)""")).output == "50\n"
+
+
+def test_a_removed_scratch_file_cannot_be_linked_back(lab):
+    client = lab.client("client", "20ms")
+    client.run(": >old; ls -l")
+    assert client.run(python(f"""{LOOP}for _ in range(3):
+    loop(50)
+    fd = os.open(f"{{temp}}/data", os.O_CREAT | os.O_RDWR)
+    os.utime("old"), os.unlink(f"{{temp}}/data")
+    try: os.link(f"/proc/self/fd/{{fd}}", f"{{temp}}/back", src_dir_fd=fd, follow_symlinks=True)
+    except FileNotFoundError: print("gone")""")).output == "gone\n" * 3

@@ -131,6 +131,7 @@ Descriptor as_inherited(const Descriptor& file) {
   const FileId on_share{job().settings.device, static_cast<uint64_t>(file.ino)};
   return {.kind = Kind::inherited,
           .cloexec = file.cloexec,
+          .awaits_name = file.awaits_name,
           // For a file of the share, see may_hold_for_handed_over().
           .holds_output = file.kind != Kind::share,
           .stream_type = S_IFREG,

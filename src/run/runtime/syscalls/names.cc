@@ -48,16 +48,39 @@ long refuse_if_above(const Target& upper, const Target& lower, int error) {
   return -error;
 }
 
+// To the kernel a fleeting file has never had a name: see run/state/fleeting.h.
+long refuse_if_removed_from_disk(const Target& file) {
+  if (!descriptor(file.fd).was_created || !file.kernel_follows) return 0;
+  AHEAD_PASS(wait_until_files_committed("a link on local disk"));
+  struct stat status;
+  return sys(SYS_fstat, file.fd, &status) == 0 && status.st_nlink == 0 ? -ENOENT : 0;
+}
+
 // The servers cannot tell a removed file from one that has never had a name.
 long refuse_if_removed(Target& file) {
-  if (!file.in_share || file.has_plain_name() || descriptor(file.fd).awaits_name) return 0;
+  if (!file.in_share) return refuse_if_removed_from_disk(file);
+  if (file.has_plain_name() || awaits_name(file)) return 0;
   AHEAD_PASS(read_and_guess(file.inode.ino, Aspect::access, file.inode));
   return file.inode.links == 0 && !file.is_folder() ? -ENOENT : 0;
 }
 
+// Only the kernel knows whether an outsider made the file with O_TMPFILE.
+[[gnu::noinline]] long link_inherited(int fd, Target& added) {
+  AHEAD_PASS(wait_until_files_committed("a link to an inherited file"));
+  // It has not heard of the job's removals.
+  struct statx status;
+  AHEAD_PASS(call_outside(
+      syscall_args(SYS_statx, fd, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_NLINK, &status)));
+  Path path;
+  set_path_by_descriptor(path, fd);
+  added.use_mount();
+  return call_outside(
+      syscall_args(SYS_linkat, AT_FDCWD, path.c_str(), added.base, added.path, AT_SYMLINK_FOLLOW));
+}
+
 void note_named(Ino ino) {
   for (Descriptor& file : std::span(program().descriptors, program().descriptor_end)) {
-    if (file.ino == ino) file.awaits_name = false;
+    if (file.ino == ino || Ino{file.id.inode} == ino) file.awaits_name = false;
   }
 }
 
@@ -113,7 +136,10 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
     return syscall_args(SYS_linkat, old.base, old.path, added.base, added.path,
                         old.kernel_follows ? AT_SYMLINK_FOLLOW : 0);
   };
-  AHEAD_PASS(refuse_if_removed(old));
+  const long refusal = refuse_if_removed(old);
+  if (refusal == -ENOENT && old.inherited_fd >= 0 && !is_read_only(added.mount))
+    return link_inherited(old.inherited_fd, added);
+  AHEAD_PASS(refusal);
   const long needs_kernel = might_refuse_to_link(old);
   AHEAD_PASS(needs_kernel);
   if (needs_kernel && !old.in_share)
@@ -126,7 +152,7 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
   AHEAD_PASS(
       change({.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},
              {&old, &added}, "a link on local disk", by_kernel));
-  if (!descriptor(old.fd).awaits_name) return 0;
+  if (!awaits_name(old)) return 0;
   AHEAD_PASS(await_verdict());
   return note_named(old.inode.ino), 0;
 }

@@ -203,6 +203,7 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   const long fd =
       target.in_share ? open_in_share(target, flags, mode) : open_on_disk(target, flags, mode);
   if (fd >= 0 && creates) program().descriptors[fd].was_created = true;
+  if (fd >= 0 && awaits_name(target)) program().descriptors[fd].awaits_name = true;
   if (fd >= 0 && !target.in_share) note_proc_file(static_cast<int>(fd), target);
   return fd;
 }

@@ -46,6 +46,7 @@ struct Target {
   Position logged_at = 0;       // the anchor of a look at its content, if that has been logged
   bool kernel_follows = false;  // it is in /proc, whose links are not text
   int fd = -1;                  // it is this descriptor of ours
+  int inherited_fd = -1;        // or this one of the kernel's, and in the share
 
   // A link in /proc whose text only the runtime knows.
   enum class OwnLink : uint8_t { none, cwd, executable, descriptor, self } own_link{};
@@ -68,6 +69,9 @@ long resolve_name(int base, const char* path, Target& target);
 // As resolve(), but -ENOENT if it is absent, and with AT_SYMLINK_NOFOLLOW in `at_flags`.
 long find(int base, const char* path, int at_flags, Target& target);
 long find_descriptor(int fd, Target& target);
+inline bool awaits_name(const Target& target) {
+  return descriptor(target.fd).awaits_name || descriptor(target.inherited_fd).awaits_name;
+}
 
 // -EACCES unless the user has these rights to a file of the share.
 long require(int rights, Target& target);

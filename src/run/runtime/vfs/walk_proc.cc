@@ -75,6 +75,7 @@ long Walk::in_own_proc(std::string_view path) {
              descriptor(fd).id.device ==
                  job().settings.device) {  // inherited, and read through the mount
     target_.in_share = target_.present = true;
+    target_.inherited_fd = fd;
     return read_unguessed(Ino{descriptor(fd).id.inode}, target_.inode);
   } else if (fd >= 0) {
     const long result = find_descriptor(fd, target_);
