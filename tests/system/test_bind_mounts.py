@@ -72,6 +72,18 @@ def test_a_job_can_write_through_a_mount_that_has_been_made_writable(lab):
                           "mount -o remount,bind,rw $L/alias", "echo new >file; cat file").endswith("new\n")
 
 
+def test_a_job_changes_nothing_through_a_bind_mount_once_the_whole_file_system_is_read_only(lab):
+    output = compare_across(lab, "echo old >file; mkdir -p $L/alias; mount --bind . $L/alias", "cd $L/alias",
+                            "mount -i -o remount,ro $SHARE", f"{CHANGES}; mount -i -o remount,rw $SHARE")
+    assert output.count("Read-only") == 9
+
+
+def test_a_job_can_write_through_a_bind_mount_whose_parent_it_has_just_moved(lab):
+    move = """perl -e 'open F, ">flag"; rename "$ENV{L}/from", "$ENV{L}/to"; open G, ">$ENV{L}/to/alias/file" or die $!'"""
+    assert compare_across(lab, "mkdir -p $L/from/alias; mount --bind . $L/from/alias", ":", ":",
+                          f"{move}; ls; umount $L/to/alias; rmdir $L/to/alias $L/to") == "file\nflag\n"
+
+
 def test_a_job_crosses_into_what_has_been_mounted_inside_the_share_and_back(lab):
     output = compare_across(
         lab, "mkdir -p a/build a/part b/build; echo hidden | tee a/build/config >a/file; echo other >b/build/config; ln -s a/build link",

@@ -14,7 +14,7 @@ std::string_view take_until(std::string_view& text, char separator) {
   return taken;
 }
 
-// The start of a line of /proc/self/mountinfo.
+// A line of /proc/self/mountinfo.
 struct Line {
   explicit Line(std::string_view text) {
     id = parse_decimal(take_until(text, ' ')).value_or(0);
@@ -23,7 +23,8 @@ struct Line {
     device = device_number(major, parse_decimal(take_until(text, ' ')).value_or(0));
     take_until(text, ' ');
     escaped_point = take_until(text, ' ');
-    is_read_only = text.starts_with("ro");
+    // The mount's own options come next, and those that all mounts of the file system share last.
+    is_read_only = text.starts_with("ro") || text.substr(text.rfind(' ') + 1).starts_with("ro");
   }
 
   // The kernel writes spaces and the like as \040.
@@ -168,6 +169,9 @@ long find_mount_at(const Path& point, Ino root, ShareMount::Id& mount) {
     return false;
   };
   if (find_known()) return 0;
+  // The table will not have this point while the move of a folder above it is held.
+  if (job().overlay.has_local_folder_names())
+    AHEAD_PASS(wait_until_files_committed("another mount of the share"));
   const JobLock lock;
   if (find_known()) return 0;
   // Only the table tells whether it is read-only.
