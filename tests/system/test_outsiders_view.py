@@ -151,6 +151,17 @@ def test_a_watcher_hears_of_no_writer_that_came_of_a_wrong_guess(lab, place, doo
     assert stale.heal().output == "old\n" and watch.names() == []
 
 
+def test_a_watcher_hears_nothing_of_the_room_that_is_reserved_for_a_temporary_file(lab):
+    """The reserve is closed when it has been idle for a moment, and at the latest when the job ends."""
+    job = lab.client("client", rtt="100ms").start("echo $TMPDIR; read; exec 3>>$TMPDIR/file; : >flag; echo x >&3; echo written; read",
+                                                  stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    folder = Path(job.read_line().strip())
+    (folder / "file").touch()
+    watch = Watch(folder, Watch.CLOSE_WRITE)
+    job.tell(), job.read_line(), time.sleep(3), job.tell(), job.finish()
+    assert set(watch.names()) == {"file"}
+
+
 def test_a_watcher_hears_that_a_folder_was_created(lab):
     """An outsider watches a local folder for IN_CREATE."""
     (lab.scratch / "local").mkdir()
