@@ -91,3 +91,14 @@ def test_a_job_crosses_into_what_has_been_mounted_inside_the_share_and_back(lab)
         """ls a/build; echo made >a/build/made; mkdir link/sub; cat $PWD/a/build/made link/../file b/build/config a/part/build/config
         mv a/build/made b; rmdir a/build; ls . a/build/.. b; cd a/build/sub; /bin/pwd -P; echo up >../../up; cat ../../../a/up; cd -P ../..; /bin/pwd -P""")
     assert output.count("hidden") == 2 and "made\nmounted\nother\nother\n" in output
+
+
+@pytest.mark.known_bug("jobs8")
+@pytest.mark.parametrize("before, change, after", [
+    (":", "mount -t tmpfs build a/build; echo mounted >a/build/config", "mv a moved; cat moved/build/config"),
+    ("cd $L/alias", "mount --bind -o ro . $L/alias", "echo new >file; cat file"),
+    (":", "mount -t tmpfs cover $SHARE", "ls $SHARE"),
+    ("cp /bin/echo .", "mount -i -o remount,bind,noexec $SHARE", "./echo ran")],
+    ids=["a mount's parent is renamed", "a mount covers the one in use", "a mount covers the share", "noexec"])
+def test_a_job_follows_rarer_changes_of_the_mounts(lab, before, change, after):
+    compare_across(lab, "mkdir -p a/build $L/alias; echo hidden >a/build/config; mount --bind . $L/alias", before, change, after)
