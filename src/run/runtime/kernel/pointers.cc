@@ -99,6 +99,7 @@ bool try_using(std::span<const char> bytes, void (*use)(const void*), const void
 long make_steady(std::span<const char>& bytes) {
   if (cannot_go(bytes)) return 0;
   AHEAD_CHECK(bytes.size() <= kLargestWrite);
+  if (!can_catch_faults() && !readable(bytes.data(), bytes.size())) return -EFAULT;
   // Whatever the write goes on to do with the scratch room begins at the other end.
   const std::span<char> copy = scratch<char>(Thread::kScratchBytes).last(kLargestWrite);
   if (!try_using(bytes, [&] { memcpy(copy.data(), bytes.data(), bytes.size()); })) return -EFAULT;
