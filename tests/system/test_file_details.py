@@ -212,10 +212,10 @@ if not os.fork():
     while not select.select([stopped], [], [], 0.002)[0]: publish()
     os._exit(0)
 os.read(started, 1)
-print([os.lstat("status").st_uid == os.getuid() for _ in range(5)])
+print([os.lstat("status").st_uid == os.getuid() for _ in range(25)])
 os.write(stop, b"x"), os.wait()
 """)
-    assert lab.client("client", rtt="100ms").run(f"{PYTHON} {program} {lab.scratch}", timeout=100).output == f"{[True] * 5}\n"
+    assert lab.client("client", rtt="100ms").run(f"{PYTHON} {program} {lab.scratch}", timeout=100).output == f"{[True] * 25}\n"
 
 
 def start_unless_busy(program):
