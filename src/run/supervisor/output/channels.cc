@@ -212,19 +212,23 @@ bool adopt_outsiders_modes(int master, Terminal& terminal) {
 }
 
 // The bytes have been through the line discipline already, so it is switched off while they go in.
-void refill_terminal(Pipe& input) REQUIRES_JOB_LOCK {
-  if (!input.writer()) return;  // it has been hung up, and its bytes are lost
+// Returns the slave if that has been opened for this, and nobody has closed one before.
+Fd refill_terminal(Pipe& input) REQUIRES_JOB_LOCK {
+  if (!input.writer()) return {};  // it has been hung up, and its bytes are lost
   const int master = input.writer()->kernel_fd;
   Terminal& terminal = *input.terminal;
   adopt_outsiders_modes(master, terminal);
   const std::string keys = drain(input), shown = drain(*input.partner);
+  pollfd hang_up{.fd = master};
+  const bool is_untouched =
+      !(input.writer()->state.offset & Terminal::kHasHadSlave) && ::poll(&hang_up, 1, 0) == 0;
+  Fd slave;
   if (!keys.empty() || !shown.empty()) {
     // A program can type before it calls unlockpt.
     int was_locked = 0, unlocked = 0;
     ::ioctl(master, TIOCGPTLCK, &was_locked);
     if (was_locked) ::ioctl(master, TIOCSPTLCK, &unlocked);
-    const Fd slave =
-        required(Fd(::ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_NONBLOCK | O_CLOEXEC)));
+    slave = required(Fd(::ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_NONBLOCK | O_CLOEXEC)));
     if (was_locked) ::ioctl(master, TIOCSPTLCK, &was_locked);
     termios given;
     std::memcpy(&given, terminal.modes, sizeof given);
@@ -246,6 +250,7 @@ void refill_terminal(Pipe& input) REQUIRES_JOB_LOCK {
   ::ioctl(master, TCSETS, terminal.modes);
   // The kernel has this size already, unless a rollback has taken back a change.
   ::ioctl(master, TIOCSWINSZ, &terminal.window);
+  return is_untouched ? std::move(slave) : Fd();
 }
 
 // ---- Pidfds. The kernel's own would be readable as soon as a rollback replaced the process.
@@ -321,7 +326,7 @@ Channels::Mirror& Channels::mirror_of(const Pipe& fifo) {
   return mirror;
 }
 
-bool Channels::start_watching(Mirror& mirror) {
+void Channels::start_listening() {
   if (!inotify_) {
     inotify_ = Fd(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
     timer_ = Fd(::timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
@@ -331,6 +336,32 @@ bool Channels::start_watching(Mirror& mirror) {
       ::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, source->get(), &readable);
     events_ = epoll_.get();
   }
+}
+
+void Channels::keep_slave(Fd slave) {
+  if (!slave || !job().supervisor_files.has_room(SupervisorFiles::Claim::needed)) return;
+  start_listening();
+  const int watch = ::inotify_add_watch(inotify_.get(), link_to(slave).c_str(), IN_CLOSE);
+  if (watch < 0) return;
+  epoll_event hang_up{};
+  ::epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, slave.get(), &hang_up);
+  job().supervisor_files.add(1);
+  kept_slaves_[watch].fd = std::move(slave);
+}
+
+void Channels::close_spent_slaves() {
+  std::erase_if(kept_slaves_, [&](const auto& entry) {
+    const auto& [watch, slave] = entry;
+    pollfd hang_up{.fd = slave.fd.get()};
+    if (!slave.has_lost_another && ::poll(&hang_up, 1, 0) == 0) return false;
+    ::inotify_rm_watch(inotify_.get(), watch);
+    const JobLock lock;
+    return job().supervisor_files.remove(1), true;
+  });
+}
+
+bool Channels::start_watching(Mirror& mirror) {
+  start_listening();
   if (mirror.watch < 0)
     mirror.watch =
         ::inotify_add_watch(inotify_.get(), link_to(mirror.path).c_str(), IN_OPEN | IN_MODIFY);
@@ -344,6 +375,7 @@ void Channels::read_news(const Mirror* ignored) {
     for (ssize_t at = 0; at < got;) {
       const auto& event = reinterpret_cast<const inotify_event&>(bytes[at]);
       at += static_cast<ssize_t>(sizeof event + event.len);
+      if (kept_slaves_.contains(event.wd)) kept_slaves_[event.wd].has_lost_another = true;
       for (auto& [fifo, mirror] : mirrors_) {
         const bool counts = event.mask & (&mirror == ignored ? IN_MODIFY : IN_MODIFY | IN_OPEN);
         mirror.has_news |= event.mask & IN_Q_OVERFLOW || (event.wd == mirror.watch && counts);
@@ -470,7 +502,7 @@ void Channels::replace_fifo(Pipe& fifo) {
 void Channels::tend(Position through) {
   through_ = through = std::max(through, through_);
   has_fifos_ = false;
-  if (job().channels.empty() && mirrors_.empty()) return;
+  if (job().channels.empty() && mirrors_.empty() && kept_slaves_.empty()) return;
   std::vector<Pipe*> fifos;
   {
     const JobLock lock;
@@ -483,7 +515,7 @@ void Channels::tend(Position through) {
       if (pipe.kind == Pipe::Kind::process && (turns || pipe.nature == Pipe::Nature::real))
         tend_pidfd(pipe);
       if (turns && pipe.socket) replace_connection(pipe);
-      if (turns && pipe.terminal) refill_terminal(pipe);
+      if (turns && pipe.terminal) keep_slave(refill_terminal(pipe));
       if (turns) pipe.finish_turning_real();
     }
     for (const Pipe& pipe : job().channels) {
@@ -493,6 +525,7 @@ void Channels::tend(Position through) {
 
   has_fifos_ = !fifos.empty();
   read_news(nullptr);
+  close_spent_slaves();
   must_look_again_ = false;
   for (auto& [fifo, mirror] : mirrors_) mirror.is_wanted = false;
   for (Pipe* fifo : fifos) {

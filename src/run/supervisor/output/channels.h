@@ -30,7 +30,7 @@ void look_for_outsiders_at_terminals() REQUIRES_JOB_LOCK;
 
 class Channels {
  public:
-  // Readable when tend() should be called. -1 until a FIFO has been watched.
+  // Readable when tend() should be called. -1 until something has been watched.
   int events() const { return events_; }
   // Brings the real side up to date with what the job did up to this position.
   void tend(Position through);
@@ -52,6 +52,16 @@ class Channels {
     bool writer_waits = false;  // in open(), for a reader
   };
 
+  // A master gives EIO once its last slave has been closed, but not before the first is opened. So
+  // one that we open first stays open until somebody else closes one, or the master goes.
+  struct KeptSlave {
+    Fd fd;
+    bool has_lost_another = false;
+  };
+
+  void start_listening();
+  void keep_slave(Fd slave) REQUIRES_JOB_LOCK;
+  void close_spent_slaves();
   Mirror& mirror_of(const Pipe& fifo);
   bool start_watching(Mirror& mirror);
   void read_news(const Mirror* ignored);
@@ -61,6 +71,7 @@ class Channels {
   void replace_fifo(Pipe& fifo);
 
   std::map<const Pipe*, Mirror> mirrors_;
+  std::map<int, KeptSlave> kept_slaves_;  // by their watches
   Fd inotify_, timer_, epoll_;
   std::atomic<int> events_ = -1;
   Position through_ = 0;
