@@ -15,6 +15,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/terminals.h"
+#include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/direct_write.h"
 #include "run/runtime/vfs/holes.h"
@@ -32,7 +33,15 @@ class KernelOps final : public FileOps {};
 
 class HarmlessOps final : public FileOps {
  public:
-  long read(const SyscallArgs& call) const override { return sleep_in(call); }
+  // These devices fill any buffer, unless a signal comes. One that freezes the thread does not
+  // count.
+  long read(const SyscallArgs& call) const override {
+    const long* a = call.arguments;
+    const long got = sleep_in(call), rest = std::min<long>(a[2], kLargestTransfer) - got;
+    if (call.number != SYS_read || got <= 0 || rest <= 0 || thread().interrupted) return got;
+    const int fd = follow_descriptor(static_cast<int>(a[0]));
+    return got + std::max(0L, sys(SYS_read, fd, a[1] + got, rest));
+  }
   long write(const SyscallArgs& call) const override { return call_now(call); }
   long seek(int fd, int64_t offset, int whence) const override {
     return note_look_through(fd) ?: sys(SYS_lseek, fd, offset, whence);

@@ -1,0 +1,17 @@
+# A long read of random bytes came short
+
+Bug: arun6
+
+Found by: a tester of the fixes to signals, sockets and limits
+
+**How it showed.** In a program with threads, a read of 300,000 bytes from `/dev/urandom` now and then gave fewer, though no
+signal had been sent. So did `getrandom`.
+
+**Cause.** Another thread's checkpoint stops the reader with a signal, at which the kernel returns what it has.
+
+**Fix.** `read` takes the rest. `getrandom` is not trapped, and remains open, as does `readv`. Up to 256 bytes always come
+whole.
+
+**Cost.** The other threads' calls wait while the rest is read.
+
+**Test.** `test_another_threads_checkpoint_does_not_shorten_a_read_of_random_bytes` in `tests/system/test_disturbed_calls.py`.
