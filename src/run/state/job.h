@@ -189,10 +189,10 @@ struct Job {
   Heap heap, bulk;
   std::atomic<size_t> huge_bytes;  // at the start of the job's memory
   Process* first_process;
-  uintptr_t signal_entry;              // where a thread of the runtime is as it gets a signal
-  uintptr_t relay_entry;               // see state/relay.h
-  std::atomic<bool> lists_open_files;  // see run/state/open_files.h
-  OpenFilePlaces open_file_places;     // zeros until the first process has started
+  std::array<uintptr_t, 3> signal_entries;  // where a thread of the runtime is as it gets a signal
+  uintptr_t relay_entry;                    // see state/relay.h
+  std::atomic<bool> lists_open_files;       // see run/state/open_files.h
+  OpenFilePlaces open_file_places;          // zeros until the first process has started
   List<Checkpoint> checkpoints;
   bool has_idle_zygotes;
   std::atomic<bool> has_spare_cores;  // so a checkpoint that is taken early holds nobody up

@@ -87,16 +87,19 @@ FUNCTION(signal_entry):
   .endr
   test %al, %al
   jnz signal_entry
+  movq $0, %gs:THREAD_IN_HAND
 .endm
 
 // The runtime's signal that ends a poll.
 FUNCTION(wake_entry):
+  mov %rsi, %gs:THREAD_IN_HAND
   leave_if_for_program
   mov %rdx, %rdi
   jmp on_wake
 
 // Its other signal: from another thread, to freeze, or else a reminder of its mappings.
 FUNCTION(freeze_entry):
+  mov %rsi, %gs:THREAD_IN_HAND
   cmpl $FROM_THREAD, SIGNAL_CODE(%rsi)
   je on_freeze
   leave_if_for_program

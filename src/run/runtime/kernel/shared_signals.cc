@@ -30,6 +30,9 @@ extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, const 
   const bool waits_for_lock =
       thread().inside && frame->mask & bit_of(SIGSYS) && !(frame->mask & bit_of(signal));
   if (!waits_for_lock) return true;
+  // That holder may be taking a checkpoint, which must know this one when it is delivered again.
+  log_signal(*info, program().actions[signal].handler ? LoggedSignal::Met::by_handler
+                                                      : LoggedSignal::Met::by_default);
   auto& shared = thread().shared_signals;
   if (shared.count_put_off < std::size(shared.put_off))
     shared.put_off[shared.count_put_off++] = *info;

@@ -20,6 +20,7 @@ extern "C" {
 void trap_entry();
 void signal_entry();
 void wake_entry();
+void freeze_entry();
 void return_from_signal();
 extern const char guarded_syscall_start[], guarded_syscall_instruction[], guarded_syscall_cancel[];
 }
@@ -123,6 +124,17 @@ void discard_pending(int signal) {
     log_signal(info, LoggedSignal::Met::by_waiting);
     drop_logged_signal(info);
   }
+}
+
+// Telling the kernel to ignore a signal discards it, though it is blocked and a wait could take it.
+void ignore_but_keep_pending(int signal) {
+  const uint64_t set = bit_of(signal);
+  const timespec at_once{};
+  const JobLock lock;
+  siginfo_t info;
+  const bool was_pending = sys(SYS_rt_sigtimedwait, &set, &info, &at_once, sizeof set) > 0;
+  install_action(signal, &program().actions[signal]);
+  if (was_pending) queue_signal(info, false);
 }
 
 // The thread that gets such a signal may have to wait for the lock of one that is stalled, so it
@@ -344,7 +356,7 @@ void catch_reserved(int signal, void* handler) {
 }
 
 void begin_signals() {
-  job().signal_entry = as_word(signal_entry);
+  job().signal_entries = {as_word(signal_entry), as_word(wake_entry), as_word(freeze_entry)};
   job().relay_entry = as_word(relay_entry);
   for (int signal = 1; signal <= 64; signal++) {
     SignalAction action{};
@@ -395,6 +407,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     mine.ignored_on_a_guess =
         is_guess ? mine.ignored_on_a_guess | bit : mine.ignored_on_a_guess & ~bit;
     if (is_guess) mine.ignored_after = actor().horizon, discard_pending(signal);
+    while (is_ignored(*action) && take_held_signal(bit)) continue;
     // posix_spawn sets every signal to its default, which most have.
     if (!(bit & kReservedSignals) && !(is_default(before) && is_default(*action))) {
       const SignalAction real = wrapped(signal, *action);
@@ -417,18 +430,21 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
 
 void settle_ignored_signals() {
   Program& mine = program();
-  for (uint64_t left = mine.ignored_on_a_guess; left; left &= left - 1) {
+  const uint64_t unblocked = mine.ignored_on_a_guess & ~program_mask();
+  for (uint64_t left = unblocked; left; left &= left - 1) {
     const int signal = __builtin_ctzl(left) + 1;
     install_action(signal, &mine.actions[signal]);
   }
-  mine.ignored_on_a_guess = 0;
+  mine.ignored_on_a_guess &= ~unblocked;
 }
 
 long settle_ignored_signals_for_exec() {
   if (program().ignored_on_a_guess & ~kKeySignals &&
       program().ignored_after > job().journal.confirmed)
     AHEAD_PASS(wait_until_committed("ignoring a signal"));
-  return settle_ignored_signals(), 0;
+  for (uint64_t left = std::exchange(program().ignored_on_a_guess, 0); left; left &= left - 1)
+    ignore_but_keep_pending(__builtin_ctzl(left) + 1);
+  return 0;
 }
 
 void catch_terminal_stops() {

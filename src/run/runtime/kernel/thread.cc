@@ -136,6 +136,7 @@ void await_thaw(const Thread& me, uint32_t round) {
 extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
   Thread& me = thread();
   auto& freezing = me.program->freezing;
+  me.in_hand = nullptr;
   if (!me.inside) hide_interruption(*frame);
 
   // Or the clone would log it a second time.

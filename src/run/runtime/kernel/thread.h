@@ -141,7 +141,7 @@ struct Thread {
     uint64_t was_awaited;       // by a call that a signal has just interrupted
     bool is_polling;            // perhaps a signalfd
     size_t count_put_off;
-    siginfo_t put_off[4];
+    siginfo_t put_off[32];
   } shared_signals;
   Thread* spawn;  // lent to each of its vfork children in turn
   struct {

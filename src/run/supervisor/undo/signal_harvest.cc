@@ -212,7 +212,8 @@ void SignalHarvest::keep_in_hand(pid_t tid) {
   for (const int field : {THREAD_AWAITED, THREAD_IN_HAND}) {
     uintptr_t address = 0;
     peek(tid, registers.gs_base + field, address);
-    if (field == THREAD_IN_HAND && registers.rip == job().signal_entry) address = registers.rsi;
+    if (field == THREAD_IN_HAND && std::ranges::count(job().signal_entries, registers.rip) > 0)
+      address = registers.rsi;
     if (siginfo_t info; address && peek(tid, address, info)) keep(info);
   }
 }
