@@ -106,3 +106,15 @@ def test_the_modes_that_an_outsider_gives_a_terminal_of_the_jobs_last(lab):
         assert select.select([port], [], [], 20)[0] and port.read(99) == b"booted\n"
         eventually(lambda: termios.tcgetattr(port) == modes)
     job.finish()
+
+
+@pytest.mark.parametrize("then", ["left", "opened"])
+def test_a_terminal_that_nobody_has_opened_is_not_hung_up_as_it_turns_real(lab, then):
+    check_against_local_disk(lab, f"{FAULTLESS} unopened_port {then}")
+
+
+@pytest.mark.known_bug("arun3", race=True)
+@pytest.mark.parametrize("then", ["accept", "pass", "close"])
+def test_a_queued_connection_that_has_turned_real_is_like_any_other(lab, then):
+    """The kernel's queue gets only an empty stand-in for it, behind the others (supervisor/output/channels.cc)."""
+    check_against_local_disk(lab, f"{FAULTLESS} real_in_the_queue {then}")

@@ -1,7 +1,7 @@
 """Blocked calls whose descriptor another thread closes, and signals that the runtime drops or makes up."""
 import pytest
 from harness import PYTHON
-from process_rig import PROGRAMS, check_a_wrong_guess, check_against_local_disk
+from process_rig import FAULTLESS, PROGRAMS, check_a_wrong_guess, check_against_local_disk
 
 DISTURBED = f"exec {PYTHON} -u {PROGRAMS}/disturbed_cases.py"
 
@@ -61,3 +61,8 @@ def test_a_zombie_can_be_named_in_any_call(lab):
 
 def test_a_parent_hears_once_that_a_child_has_been_continued(lab):
     check_against_local_disk(lab, f"{DISTURBED} stop_and_continue")
+
+
+@pytest.mark.parametrize("way", ["read", pytest.param("getrandom", marks=pytest.mark.known_bug("arun6", race=True))])
+def test_another_threads_checkpoint_does_not_shorten_a_read_of_random_bytes(lab, way):
+    check_against_local_disk(lab, f"{FAULTLESS} long_reads_beside_guesses {way}")

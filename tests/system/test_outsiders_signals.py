@@ -9,7 +9,7 @@ import pytest
 from harness import PYTHON, Job, local
 from harness.stale import OLD, PAUSE, Stale
 from outsider_rig import python
-from process_rig import check_against_local_disk
+from process_rig import FAULTLESS, check_against_local_disk
 
 PROGRAMS = Path(__file__).with_name("programs")
 
@@ -136,7 +136,8 @@ print(os.getpid()), time.sleep(3), print("lost")"""))
 
 @pytest.mark.parametrize("number", [63, 64])
 @pytest.mark.parametrize("way", ["unblock", "suspend", "wait", "waiting_thread", "handling_thread", "raise", "timer", "ignore", "default",
-                                 "signalfd", "signalfd_reads", "signalfd_epoll", "signalfd_thread"])
+                                 "signalfd", "signalfd_reads", "signalfd_epoll", "signalfd_thread",
+                                 "discard", pytest.param("poll", marks=pytest.mark.known_bug("arun4", race=True))])
 def test_a_program_can_use_the_last_two_signals_in_every_way(lab, number, way):
     check_against_local_disk(lab, f"exec {PYTHON} -u {PROGRAMS}/last_signals.py {way} {number}")
 
@@ -171,3 +172,31 @@ signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 os.fork() or (time.sleep(0.2), os.kill(os.getppid(), signal.SIGTERM), os._exit(0))
 print(ctypes.CDLL(None).sleep(2), os.wait()[1])
 os.execlp("sh", "sh", "-c", "kill $$; echo still ignored")"""))
+
+
+@pytest.mark.parametrize("then", ["wait", "exec"])
+def test_a_blocked_signal_stays_pending_when_the_guess_that_ignores_it_is_confirmed(lab, then):
+    check_against_local_disk(lab, f"{FAULTLESS} ignored_and_awaited {then}")
+
+
+def test_the_last_signal_is_not_lost_while_threads_wait_for_one_that_is_stalled(lab):
+    """Those threads must take signal 64, since it may be the one that freezes them."""
+    local(f"cc -pthread -o program {PROGRAMS}/counting_threads.c", lab.scratch)
+    stale = Stale(lab, f"exec {lab.scratch}/program {lab.scratch}/pid")
+    for _ in range(12):
+        os.kill(int((lab.scratch / "pid").read_text()), 64)
+        time.sleep(0.05)
+    stale.office.link("--heal")
+    assert stale.job.finish(timeout=60).output == "12\n"
+
+
+@pytest.mark.known_bug("arun7", race=True)
+def test_threads_that_go_back_again_and_again_get_each_signal_once(lab):
+    local(f"cc -pthread -o program {PROGRAMS}/counting_under_chaos.c", lab.scratch)
+    job = lab.client("client", "10ms").start(f"exec {lab.scratch}/program {lab.scratch}/stop", "--chaos", "20")
+    pid = int(job.read_line())
+    for _ in range(400):
+        os.kill(pid, 62)
+        time.sleep(0.02)
+    (lab.scratch / "stop").touch()
+    assert job.finish(timeout=60).output == "400\n"

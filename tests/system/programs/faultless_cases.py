@@ -391,4 +391,54 @@ def packets_by_flag():
     say(os.read(reader, 99), attempt(fcntl.fcntl, socket.socketpair()[0], fcntl.F_SETFL, os.O_DIRECT))
 
 
+def unopened_port(then):
+    """A simulator's serial port, which it has written to, and which nobody has opened yet."""
+    master = os.open("/dev/ptmx", os.O_RDWR | os.O_NOCTTY)
+    libc.unlockpt(master)
+    name = "/dev/pts/%d" % struct.unpack("I", fcntl.ioctl(master, 0x80045430, bytes(4)))  # TIOCGPTN
+    os.write(master, b"booted\n"), say(os.read(master, 99))
+    say(select.select([master], [], [], 2)[0] == [])
+    if then == "opened":
+        slave = os.open(name, os.O_RDWR | os.O_NOCTTY)
+        say(os.read(slave, 99), os.close(slave), attempt(os.read, master, 99))
+
+
+def ignored_and_awaited(then):
+    """A signal that is both ignored and blocked stays pending."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    guess(), signal.signal(signal.SIGTERM, signal.SIG_IGN), os.kill(os.getpid(), signal.SIGTERM)
+    if then == "exec":
+        os.execv(sys.executable, [sys.executable, "-c", "import signal; print(signal.sigpending(), signal.getsignal(15))"])
+    say(bool(signal.sigtimedwait([signal.SIGTERM], 5)))
+
+
+def real_in_the_queue(then):
+    """The first of two connections turns real before it is accepted, and then the listener does."""
+    listener = socket.create_server(("127.0.0.1", 0))
+    clients = [socket.create_connection(listener.getsockname()) for _ in range(2)]
+    if then != "close":
+        clients[0].send(b"first"), clients[1].send(b"second")
+    receive_timeout(clients[0], 20), receive_timeout(listener, 20)
+    if then == "close":
+        listener.close()
+        return say(attempt(clients[0].recv, 9))
+    if then == "pass":
+        near, far = socket.socketpair()
+        socket.send_fds(near, [b"."], [listener.fileno()])
+        listener = socket.socket(fileno=socket.recv_fds(far, 1, 1)[1][0])
+    heard = [listener.accept()[0].recv(9) for _ in clients]
+    say(sorted(heard) if then == "pass" else heard)
+
+
+def long_reads_beside_guesses(way):
+    """Each checkpoint stops the other thread with a signal."""
+    size, device, counts = 4 << 20, os.open("/dev/urandom", os.O_RDONLY), set()
+    read = (lambda: os.read(device, size)) if way == "read" else (lambda: os.getrandom(size))
+    reader = threading.Thread(target=lambda: counts.update(len(read()) for _ in range(60)))
+    reader.start()
+    while reader.is_alive():
+        guess(), os.utime("."), time.sleep(0.01)
+    say(counts == {size})
+
+
 globals()[sys.argv[1]](*sys.argv[2:])

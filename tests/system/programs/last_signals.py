@@ -61,10 +61,18 @@ match WAY:
     case "ignore":
         signal.signal(NUMBER, signal.SIG_IGN), os.waitpid(send_from_child(), 0)
         say(handled(0.2))
+    case "discard":
+        block(), os.kill(os.getpid(), NUMBER), signal.signal(NUMBER, signal.SIG_IGN)
+        say(signal.sigpending())
     case "default":
         signal.signal(NUMBER, signal.SIG_DFL)
         os.kill(child := os.fork() or os._exit(time.sleep(20) or 0), NUMBER)
         say(os.waitpid(child, 0)[1])
+    case "poll":
+        block(), send_from_child(2)
+        reader, writer = os.pipe()
+        os.fork() or (time.sleep(4), os.write(writer, b"."), os._exit(0))
+        say(libc.poll(ctypes.create_string_buffer(struct.pack("ihh", reader, select.POLLIN, 0)), 1, 2500))
     case "signalfd":
         block()
         signals = libc.signalfd(-1, struct.pack("Q120x", 1 << NUMBER - 1), 0)
