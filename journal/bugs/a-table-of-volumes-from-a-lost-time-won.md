@@ -13,7 +13,8 @@ volumes that such a group knew of.
 **Fix.**
 
 - A table's version is at least the time of day at which it was written, and a new founding writes it afresh.
-- A server of group 1 drops its table when its disk turns out to be from another founding.
+- A server of group 1 drops its table when its disk turns out to be from another founding. At first it took the table back
+  in one run of ten: from its old store, which seemed to have caught up, or as an answer that held only a version. It refuses both.
 - A later group that adopts a newer table first puts back what that has lost (`salvage.h`). A volume on which the two histories
   differ is marked, and its old copies are then set aside and not deleted, in a cluster too.
 - A single server makes no volume until it has heard from every group since it started, since the number may be in use.

@@ -252,13 +252,18 @@ void Host::read_true_table() {
     const std::lock_guard lock(mutex_);
     table_ = std::make_shared<VolumeTable>();
   }
+  const FoundingId founding = is_left_behind ? premises_.node->report().founding_id : FoundingId{};
   VolumeTable read;
   bool knows_table = false;
   // An empty or old store has no table, or an old one, and so does one that cannot be read.
   std::ignore = base_->with_server([&](Server&, Store& store) {
     const bool is_current = !premises_.node || premises_.node->has_caught_up();
     if (const auto row = store.latest().get(volume_table_key())) read = *row;
-    knows_table = is_current && store.latest().sound();
+    // The store from before the founding may be the longer one, and so seem to have caught up.
+    const bool is_old =
+        is_left_behind &&
+        founding != store.latest().get(lineage_key()).value_or(LineageRow{}).founding;
+    knows_table = is_current && !is_old && store.latest().sound();
     return Status();
   });
   if (knows_table || !is_left_behind) adopt(read);
@@ -417,7 +422,8 @@ void Host::adopt(const VolumeTable& table) {
                                                       ? premises_.node->started_in_this_founding()
                                                       : std::nullopt;
   const std::lock_guard lock(mutex_);
-  if (table.version <= table_->version) return;
+  // An answer that has only a version may be to a question about a table that has been dropped.
+  if (table.version <= table_->version || table.volumes.empty()) return;
   for (const Revoke& order : table.revocations) {
     if (order.is_of_server()) {
       premises_.tls->retire_servers({static_cast<uint32_t>(order.serial)});
