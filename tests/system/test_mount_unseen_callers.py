@@ -74,6 +74,33 @@ def test_unseen_writers_fill_their_own_parts_of_a_file_and_overwrite_what_they_h
     assert (clients[1].mount / "file").read_bytes() == b"d" + b"a" * 2999999 + b"c" + b"b" * 2999999
 
 
+def test_an_unseen_writer_is_not_refused_for_what_it_has_added_itself(unprivileged):
+    client = unprivileged.client("client")
+    client.plain(": >file")
+    for look in ["os.fstat(file)", "os.close(os.open('file', os.O_RDWR))"] * 2:
+        client.start_plain(python(unprivileged, f"""
+            file = os.open("file", os.O_RDONLY)
+            while True: {look}"""))
+    records = int(client.plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        file, end, at = os.open("file", os.O_RDWR), time.time() + 6, 0
+        while time.time() < end:
+            os.pwrite(file, b"x", at), os.fsync(file), os.pwrite(file, b"y", at)
+            at += 1
+        os.close(file), print(at)""")).output)
+    assert (unprivileged.client("colleague").mount / "file").read_bytes() == b"y" * records
+
+
+def test_unseen_programs_of_one_machine_can_rewrite_a_file_at_once(unprivileged):
+    client = unprivileged.client("client")
+    for writer in [client.start_plain(python(unprivileged, f"""
+            {UNDUMPABLE}
+            end = time.time() + 4
+            while time.time() < end:
+                with open("file", "w") as file: file.write("hello")""")) for _ in range(3)]:
+        writer.finish()
+
+
 def test_an_unseen_append_from_memory_that_is_not_paged_in_stays_whole(unprivileged):
     clients = unprivileged.client("a", "4ms"), unprivileged.client("b", "4ms")
     writers = [client.start_plain(python(unprivileged, f"""

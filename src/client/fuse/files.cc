@@ -66,7 +66,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
   handle->advisory_lock = std::move(*locked);
   handle->writer = request.thread;
-  handle->inode->possible_sizes.note_given(inode.size, handle->inode->has_unsaved());
+  handle->inode->note_size_given(inode.size);
   file.fh = static_cast<uint64_t>(handle->id);
   // The page cache would keep an append where the kernel takes the end to be, though a colleague's
   // may be there. A file that is open only for writing cannot be mapped anyway.
@@ -467,6 +467,7 @@ Status seek(Request& request, fuse_ino_t node, off_t offset, int whence, fuse_fi
 
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) {
   const auto open = request.mount.handles.open_inode(ino);
+  const uint64_t writes = open ? open->writes_taken() : 0;
   if (open) {
     open->end_call();  // the kernel keeps writers out meanwhile
     open->drain();
@@ -489,7 +490,7 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   if (!open) return {};
   // The kernel sees to the pages itself.
   open->pages.has_zeros(zeroed);
-  if (resizes) open->possible_sizes.note_taken(new_size, false);
+  if (resizes) open->note_resize(new_size, writes);
   open->possible_sizes.note_write(least_size);
   const uint64_t rises = open->kernel_size.rises();
   const Result<Inode> changed = open->attributes();

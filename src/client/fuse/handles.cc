@@ -145,14 +145,14 @@ void Handles::forget_pages(Ino ino) {
 }
 
 void Handles::note_size_given(Ino ino, uint64_t size) {
-  if (const auto open = open_inode(ino)) open->possible_sizes.note_given(size, open->has_unsaved());
+  if (const auto open = open_inode(ino)) open->note_size_given(size);
   const std::lock_guard lock(mutex_);
   uint64_t& least = least_sizes_.try_emplace(ino, size).first->second;
   least = std::min(least, size);
 }
 
 void Handles::note_size_taken(Ino ino, uint64_t size) {
-  if (const auto open = open_inode(ino)) open->possible_sizes.note_taken(size, open->has_unsaved());
+  if (const auto open = open_inode(ino)) open->note_size_taken(size);
   const std::lock_guard lock(mutex_);
   if (const auto least = least_sizes_.find(ino); least != least_sizes_.end()) least->second = size;
 }

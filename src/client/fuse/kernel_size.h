@@ -77,17 +77,16 @@ class KernelSize {
 // which. For any thread.
 class PossibleSizes {
  public:
-  // With `is_writing`, a size may be from before a write, and the kernel would ignore it.
-  void note_given(uint64_t size, bool is_writing) {
+  // A size below the `present` one may be from before a write, and the kernel would ignore it.
+  void note_given(uint64_t size, uint64_t present) {
     constexpr size_t kMost = 64;
     const std::lock_guard lock(mutex_);
-    if (is_writing && is_below_all(size)) return;
-    sizes_.insert(size);
+    sizes_.insert(updated(size, present));
     if (sizes_.size() > kMost) sizes_.erase(std::next(sizes_.begin()));
   }
-  void note_taken(uint64_t size, bool is_writing) {
+  void note_taken(uint64_t size, uint64_t present) {
     const std::lock_guard lock(mutex_);
-    if (!is_writing || !is_below_all(size)) sizes_ = {size};
+    if (updated(size, present) == size) sizes_ = {size};
   }
   void note_write(uint64_t end) {
     const std::lock_guard lock(mutex_);
@@ -101,7 +100,9 @@ class PossibleSizes {
   }
 
  private:
-  bool is_below_all(uint64_t size) const { return !sizes_.empty() && size < *sizes_.begin(); }
+  uint64_t updated(uint64_t size, uint64_t present) const {
+    return std::max(size, sizes_.empty() ? present : std::min(present, *sizes_.begin()));
+  }
 
   std::mutex mutex_;
   std::set<uint64_t> sizes_;

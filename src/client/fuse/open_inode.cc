@@ -79,14 +79,37 @@ Result<Inode> OpenInode::attributes() {
   return inode;
 }
 
-std::optional<Inode> OpenInode::rough_attributes() {
-  Lock lock(mutex_);
+std::optional<Inode> OpenInode::rough_attributes() { return rough_attributes(Lock(mutex_)); }
+
+// No write may be taken between the look at the file and the note.
+void OpenInode::note_size_given(uint64_t size) {
+  const Lock lock(mutex_);
+  possible_sizes.note_given(size, rough_attributes(lock).value_or(Inode{}).size);
+}
+
+void OpenInode::note_size_taken(uint64_t size) {
+  const Lock lock(mutex_);
+  possible_sizes.note_taken(size, rough_attributes(lock).value_or(Inode{}).size);
+}
+
+// The kernel does not keep writers out during an open with O_TRUNC.
+void OpenInode::note_resize(uint64_t size, uint64_t earlier_writes) {
+  const Lock lock(mutex_);
+  if (writes_ != earlier_writes) size = rough_attributes(lock).value_or(Inode{.size = size}).size;
+  possible_sizes.note_taken(size, size);
+}
+
+uint64_t OpenInode::writes_taken() {
+  const Lock lock(mutex_);
+  return writes_;
+}
+
+std::optional<Inode> OpenInode::rough_attributes(const Lock&) const {
   uint64_t end = 0, appended = 0;
   for_each_unsaved([&](const Write& write) {
     if (write.append) appended += write.data.size();
     if (!write.append) end = std::max(end, end_of(write));
   });
-  lock.unlock();
   Inode inode;
   if (!share_.cache().find_inode(ino_, inode)) return std::nullopt;
   inode.size = std::max(inode.size, end) + appended;

@@ -59,6 +59,12 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Result<Inode> attributes();
   // The same without waiting for appends, so its size may count some twice.
   std::optional<Inode> rough_attributes();
+  // For possible_sizes: the kernel is being given this size, or has been seen to have it.
+  void note_size_given(uint64_t size);
+  void note_size_taken(uint64_t size);
+  // This mount has given the file that size. `earlier_writes` is writes_taken() from before.
+  void note_resize(uint64_t size, uint64_t earlier_writes);
+  uint64_t writes_taken();
   Result<size_t> read(uint64_t offset, std::span<char> buffer);
   // Sees to it that the cache is not left stale for long, and that a lost lock is noticed.
   Status keep_fresh();
@@ -155,6 +161,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
 
   void for_each_unsaved(const std::function<void(const Write&)>& visit) const;
   size_t unsaved_bytes() const;
+  std::optional<Inode> rough_attributes(const Lock&) const;
   void drain_appends(Lock& lock);
   void drain(Lock& lock);
   Status need_stream(Lock& lock);
