@@ -10,8 +10,13 @@ the time the servers had the write's byte. The fix for tclient5 had brought this
 may lack the write, and had it dropped after the answer. Until then it put the write's bytes into whatever was written back, which by then held the later store.
 
 **Fix.** The daemon [puts in](../../src/client/fuse/stale_pages.h) only the bytes that the kernel may still lack: not those that it has shown, nor those of a page that it has read again
-since the write was taken, nor those that a later write covers.
+since the write was taken, nor those that a later write covers. That still lost one store in some hundreds after a write of several pages, while other programs had them dropped
+all the time: an earlier page was stale, and the last was locked. So the drop now begins before the answer, which waits until the kernel shows no earlier page that is stale.
 
-**Cost.** A bit for each byte of a write, while it is under way.
+**What is left.** A stale page whose reader has its answer but has not run yet cannot be told from one that is absent. It is dropped only after the answer, and until then the writer could read
+the old bytes there, or lose a store to the bytes that it has just written. That was not seen in some 80 runs of such tests under load.
 
-**Test.** `test_a_store_outlasts_the_write_to_the_same_bytes_before_it` in `tests/system/test_mount_pages.py`.
+**Cost.** A bit for each byte of a write, while it is under way. A write whose earlier pages are dropped under it can take a millisecond more.
+
+**Test.** `test_a_store_outlasts_the_write_to_the_same_bytes_before_it` and `test_a_store_outlasts_a_write_of_several_pages_while_others_have_them_dropped` in
+`tests/system/test_mount_pages.py`.

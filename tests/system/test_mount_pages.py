@@ -65,3 +65,21 @@ for slot in range(300):
     pages[slot] = ord("s")
     pages.flush()"""))
     assert (lab.client("colleague").mount / "file").read_bytes()[:300].count(b"s") == 300
+
+
+def test_a_store_outlasts_a_write_of_several_pages_while_others_have_them_dropped(lab):
+    client = lab.client("client", "1ms")
+    client.plain("truncate -s 16384 file")
+    writer = """import mmap, os, time
+fd, end, n = os.open("file", os.O_RDWR), time.time() + 10, 0
+pages = mmap.mmap(fd, 0)
+try:
+    while time.time() < end:
+        n = (n + 1) % 100
+        os.pwrite(fd, bytes([n]) * 10000, 0)
+        pages[0] = n + 100
+        pages.flush(), time.sleep(0.002)
+        assert os.pread(fd, 1, 0)[0] == n + 100
+finally: open("done", "w")"""
+    for program in [client.start_plain(python(text)) for text in (MAPPER.replace("4000", "12000"), *[READER.replace("read(8)", "read()")] * 3, writer)]:
+        program.finish()

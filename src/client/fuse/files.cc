@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <signal.h>
 
+#include <future>
 #include <thread>
 #include "base/log.h"
 #include "client/fuse/operations.h"
@@ -337,8 +338,16 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   };
   if (found.may_be_stale && can_drop) drop();
   if (!found.may_be_stale || can_drop) guard.reset();
+  // A drop goes in order, so it can get as far as the last page before the write is answered.
+  std::future<void> dropping;
+  if (guard && found.doubts_earlier_page) {
+    dropping = std::async(std::launch::async | std::launch::deferred, drop);
+    while (dropping.wait_for(std::chrono::milliseconds(1)) == std::future_status::timeout &&
+           guard->sees_earlier_stale_page(first.session, node))
+      continue;
+  }
   taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
-  if (guard) drop();
+  if (guard) dropping.valid() ? dropping.get() : drop();
   guard.reset();
   inode.end_unseen_calls([&] {
     if (request.mount.self_access.ask_between_writes(inode.ino())) return;

@@ -98,12 +98,14 @@ StalePages::Guard::Finding StalePages::Guard::look(fuse_session* session, fuse_i
       const ByteRange page{at, at - at % kPage + kPage};
       const bool was_read = std::ranges::any_of(fills, std::bind_front(overlap, page));
       finding.may_be_stale |= was_read;
+      finding.doubts_earlier_page |= was_read && at < last_page();
       if (!was_read) trust(page);
       at = page.to;
     }
     for (const char byte : *cached) {
       if (byte != bytes_[at - offset_]) {
         finding.may_be_stale = true;
+        finding.doubts_earlier_page |= at < last_page();
         finding.last_page_is_free |= at / kPage == end / kPage;
       } else {
         may_lack_[at - offset_] = false;
@@ -112,6 +114,20 @@ StalePages::Guard::Finding StalePages::Guard::look(fuse_session* session, fuse_i
     }
   }
   return finding;
+}
+
+bool StalePages::Guard::sees_earlier_stale_page(fuse_session* session, fuse_ino_t node) {
+  for (uint64_t at = offset_; at < last_page();) {
+    const std::optional<std::string> cached = cached_bytes(session, node, at, last_page() - at);
+    if (!cached) break;
+    if (cached->empty()) at += kPage - at % kPage;
+    const std::lock_guard lock(file_.mutex_);
+    for (const char byte : *cached) {
+      if (may_lack_[at - offset_] && byte != bytes_[at - offset_]) return true;
+      at++;
+    }
+  }
+  return false;
 }
 
 // A fill that begins from now on has the write.

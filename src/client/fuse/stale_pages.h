@@ -51,15 +51,19 @@ class StalePages {
       bool may_be_stale = false;
       // Otherwise the kernel may keep the write's last page locked until it has its answer.
       bool last_page_is_free = false;
+      bool doubts_earlier_page = false;  // one before the last may be stale
     };
     // A READ that begins from now on has the write.
     void note_taken();
     // After that, and before the write is answered.
     Finding look(fuse_session* session, fuse_ino_t node);
+    // After that: whether the kernel shows a page before the last that still lacks the write.
+    bool sees_earlier_stale_page(fuse_session* session, fuse_ino_t node);
 
    private:
     friend class StalePages;
     void trust(ByteRange range);  // under the file's mutex
+    uint64_t last_page() const { return (offset_ + bytes_.size() - 1) / kPage * kPage; }
 
     StalePages& file_;
     const uint64_t offset_;
