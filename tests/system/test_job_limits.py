@@ -135,7 +135,7 @@ def test_a_process_with_no_descriptor_left_can_use_those_that_it_has(lab, case):
 
 
 AT_THE_FILE_LIMIT = """
-import array, mmap, os, resource, socket, subprocess, sys, time
+import array, ctypes, mmap, os, resource, socket, subprocess, sys, time
 limit, tmp = int(sys.argv[1]), os.environ["TMPDIR"]
 file, (near, far), (reader, writer) = os.open("file", os.O_RDWR), socket.socketpair(), os.pipe()
 near.send(b"word"), os.write(writer, b"piped")
@@ -148,6 +148,7 @@ except OSError:
     pass
 os.close(last), print(os.open(f"{tmp}/new/old", os.O_RDONLY) == last)
 print(os.stat(f"{tmp}/new/old").st_size, os.pread(file, 4, 0), resource.getrlimit(resource.RLIMIT_NOFILE))
+print(ctypes.CDLL(None).statx(-100, f"{tmp}/new/old".encode(), 0, 0xfff, ctypes.create_string_buffer(256)))
 share = os.getcwd()
 os.chdir(f"{tmp}/new"), os.rename("old", "moved"), os.truncate("moved", 3), print(os.stat("moved").st_size), os.chdir(share)
 near.sendmsg([b"!"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [reader, file]))])

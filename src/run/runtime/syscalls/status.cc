@@ -79,7 +79,7 @@ struct statx to_statx(const struct stat& status) {
 // Adds what stat has no room for, and no held change alters, such as the time of birth.
 long add_kernels_extras(const Target& target, unsigned mask, struct statx& status) {
   const FileId id = FileId::of(target.status);
-  const OwnedFd held(target.held ? open_held(id, O_PATH | O_CLOEXEC) : -1);
+  const OwnedFd held(target.held ? reach_held(id) : -1);
   if (target.held) AHEAD_PASS(held.get());
   struct statx real;
   const long asked = target.held
