@@ -14,13 +14,14 @@ GETTING = {
 HEAD = 'import fcntl, os, subprocess, sys, time; LOCK = os.environ["LOCK"]'
 
 
-@pytest.mark.parametrize("end", ["close", "exit", "dup2"])
+@pytest.mark.parametrize("end", ["close", "exit", "dup2", "raise"])
 @pytest.mark.parametrize("way", GETTING)
 def test_a_lock_that_ends_with_its_descriptor_ends_after_the_writes_under_it(lab, way, end):
     office, centre = lab.client("office", "200ms"), lab.client("centre")
     lock = {"LOCK": lab.scratch / "lock"}
     centre.plain(": >data; : >$LOCK", env=lock)
-    ending = {"close": "os.close(fd); time.sleep(2)", "exit": "os._exit(0)", "dup2": "os.dup2(0, fd); time.sleep(2)"}[end]
+    ending = {"close": "os.close(fd); time.sleep(2)", "exit": "os._exit(0)", "dup2": "os.dup2(0, fd); time.sleep(2)",
+              "raise": "os.kill(os.getpid(), 15)"}[end]
     holder = python(f"""{HEAD}; {GETTING[way]}
 fcntl.lockf(fd, fcntl.LOCK_EX); data = os.open("data", os.O_WRONLY); print("ready"); sys.stdin.readline()
 [os.write(data, b"%d" % n) for n in range(5)]; os.close(data); {ending}""")

@@ -48,8 +48,10 @@ long signal_self(pid_t real_tid, int signal) {
   }
   const bool is_for_caller = real_tid == 0 || real_tid == thread().real_tid;
   if (signal && is_for_caller) AHEAD_PASS(wait_before_raising(signal));
-  if (signal && is_for_caller && process().speculative() && would_end_process(signal))
-    end_process(signal);
+  if (signal && is_for_caller && would_end_process(signal)) {
+    AHEAD_PASS(await_saving_before_exit());
+    if (process().speculative()) end_process(signal);
+  }
   if (signal) process().raised |= bit_of(signal);
   const pid_t me = program().real_pid;
   if (real_tid && signal && bit_of(signal) & kSharedSignals) {
