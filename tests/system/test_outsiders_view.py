@@ -212,9 +212,15 @@ def test_proc_shows_nothing_that_came_of_a_wrong_guess(lab):
     assert not any(line.startswith(OLD) for line in shown)
 
 
+EXCHANGE = python("import ctypes, sys; assert ctypes.CDLL(None).renameat2(-100, sys.argv[1].encode(), -100, sys.argv[2].encode(), 2) == 0")
+
+
 @pytest.mark.parametrize("before, after", [("echo >$L/file", "mv $L/file $TMPDIR"), ("mkdir $L/d; echo >$L/d/file", "mv $L/d $TMPDIR; mv $TMPDIR/d/file $TMPDIR"),
-                                           ("mkdir $TMPDIR/d; echo >$TMPDIR/file; ln $TMPDIR/file $TMPDIR/d; mv $TMPDIR/d $L", ":")],
-                         ids=["moved in", "in a folder that is moved in", "with a second name in a folder that is moved out"])
+                                           ("mkdir $TMPDIR/d; echo >$TMPDIR/file; ln $TMPDIR/file $TMPDIR/d; mv $TMPDIR/d $L", ":"),
+                                           ("echo >$L/file; echo >$TMPDIR/file", f"{EXCHANGE} $TMPDIR/file $L/file"),
+                                           ("mkdir $L/d $TMPDIR/d; echo >$L/d/file", f"{EXCHANGE} $TMPDIR/d $L/d; mv $TMPDIR/d/file $TMPDIR")],
+                         ids=["moved in", "in a folder that is moved in", "with a second name in a folder that is moved out",
+                              "exchanged", "in a folder that is exchanged"])
 def test_an_outsiders_lock_holds_on_a_file_that_is_in_the_jobs_own_folder_too(lab, before, after):
     (lab.scratch / "local").mkdir()
     job = lab.client("client").start(f"{before}; {PAUSE}; {after}; flock -n $TMPDIR/file true || echo refused", stdin=subprocess.PIPE,

@@ -59,13 +59,14 @@ bool crosses_zones(std::span<Target* const> targets) {
 }
 
 // For such a call. What it brings into the job's own folders counts too, if a name stays outside.
-void expose(std::span<Target* const> targets, bool is_link) REQUIRES_JOB_LOCK {
+void expose(std::span<Target* const> targets, bool is_link, bool is_exchange) REQUIRES_JOB_LOCK {
   for (const Target* target : targets) {
     if (!target->present) continue;
     const FileId id = FileId::of(target->status);
     const Overlay::Node* node = job().overlay.find(local_ino(id));
     // Outsiders may have opened it, or anything below it, while it lay elsewhere.
-    const bool comes_in = target == targets.front() && !is_own_or_declared(target->zone);
+    const bool comes_in =
+        (is_exchange || target == targets.front()) && !is_own_or_declared(target->zone);
     if (target->is_folder()) {
       job().local.exposures.note_folder();
       if (comes_in || job().local.has_second_names) job().local.has_lost_privacy = true;
@@ -137,7 +138,8 @@ long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) 
   const auto expose_if_crossing = [&] {
     if (targets.empty() || !crosses_zones(targets)) return;
     const JobLock lock;
-    expose(targets, call.number == SYS_linkat);
+    expose(targets, call.number == SYS_linkat,
+           call.number == SYS_renameat2 && a[4] & RENAME_EXCHANGE);
   };
   expose_if_crossing();
   const long result = with_all_room([&] { return sys(call.number, a[0], a[1], a[2], a[3], a[4]); });
@@ -516,7 +518,8 @@ long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
       job().fifos.note_creation(subject->id, change.at);
     if (replaced) change.replaced = replaced->id;
     job().overlay.apply(change);
-    if (crosses_zones(targets)) expose(targets, mutation.verb == Verb::link);
+    if (crosses_zones(targets))
+      expose(targets, mutation.verb == Verb::link, mutation.has(Mutation::kExchange));
     return 0;
   });
 }
