@@ -1,6 +1,7 @@
 #include "run/runtime/syscalls/memory.h"
 
 #include "fs/blocks.h"
+#include "fs/snapshot.h"
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/leases.h"
@@ -336,6 +337,16 @@ long advise_about_fork(char* start, size_t length, int advice) {
   return 0;
 }
 
+// The kernel's mapping of an inherited file shows only writes that pass through the mount.
+long keep_inherited_on_mount(Ino ino) {
+  if (is_frozen(ino)) return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(break_leases(ino));
+    job().overlay.keep_on_mount_if_spare(ino);
+    return 0;
+  });
+}
+
 }  // namespace
 
 long sys_mmap(void* address, size_t length, int protection, int flags, int fd, int64_t offset) {
@@ -359,6 +370,8 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
       (!file.may_read() || (is_shared && protection & PROT_WRITE && !file.may_write())))
     return -EACCES;
   if (file.kind == Kind::inherited && S_ISREG(file.stream_type)) {
+    if (is_shared && is_inherited_from_share(file))
+      AHEAD_PASS(keep_inherited_on_mount(Ino{file.id.inode}));
     if (job().sinks.might_have(file.id))
       AHEAD_PASS(wait_until_files_committed("mapping an inherited file"));
     if (struct stat status; is_inherited_from_share(file))

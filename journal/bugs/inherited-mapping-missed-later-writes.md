@@ -1,0 +1,17 @@
+# A mapping of an inherited file missed the job's later writes
+
+Bug: alocal4
+
+Found by: a tester of the fix for tclient3
+
+**How it showed.** A job mapped its standard input, a file of the share, and then wrote that file by name, or stored to a second mapping.
+The first mapping kept the old bytes.
+
+**Cause.** Such a mapping is the kernel's, and the job's writes do not pass through the kernel. Only a file that was inherited for writing
+was kept on the mount.
+
+**Fix.** So is one that is mapped shared, as long as the job keeps fewer than 128 files there.
+
+**Cost.** The job's later uses of that file wait, as on the mount.
+
+**Test.** The `mapping, then` cases in `tests/system/test_inherited_files.py`.
