@@ -30,6 +30,9 @@ os.wait() if os.fork() else (os.close(writer), print(len(events.poll(0))))""",
 one, other = socket.socketpair()
 socket.send_fds(one, [b"x"], [made := ctypes.CDLL(None).signalfd(-1, (1 << 62).to_bytes(128, "little"), 0)]), os.close(made)
 print(len(select.select(socket.recv_fds(other, 1, 1)[1], [], [], 0)[0]))""",
+    "signals that are queued with an errno": """signal.pthread_sigmask(signal.SIG_BLOCK, [64])
+for _ in range(2): ctypes.CDLL(None).syscall(129, os.getpid(), 64, ctypes.pointer((ctypes.c_int * 32)(64, 5, -1)))
+print([bool(signal.sigtimedwait([64], 0)) for _ in range(2)])""",
 }
 
 

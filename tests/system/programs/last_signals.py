@@ -86,7 +86,11 @@ match WAY:
         say(struct.unpack_from("I8xI", os.read(signals, 128)) == (NUMBER, child))
         child, parts = send_from_child(), [bytearray(4), bytearray(124)]
         say(os.readv(signals, parts), struct.unpack_from("I8xI", b"".join(parts)) == (NUMBER, child))
-        say(select.select([signals], [], [], 0.2)[0])
+        say(select.select([signals], [], [], 0.2)[0], os.readv(signals, []))
+    case "order":
+        signal.pthread_sigmask(signal.SIG_BLOCK, [63, 64])
+        os.kill(os.getpid(), NUMBER), os.kill(os.getpid(), 63 + 64 - NUMBER)
+        say([int(signal.sigwait([63, 64])) for _ in range(2)])
     case "signalfd_epoll" | "signalfd_thread":
         block()
         signals, unrelated = (libc.signalfd(-1, struct.pack("Q120x", mask), 0) for mask in (1 << NUMBER - 1, 1 << 40))

@@ -69,8 +69,9 @@ bool hold_if_blocked(const siginfo_t& info, const Frame& frame) {
 }
 
 std::optional<siginfo_t> take_held_signal(uint64_t set) {
+  const uint64_t wanted = set & held_signals(), lowest = wanted & -wanted;
   const auto found = std::ranges::find_if(
-      held(), [&](const siginfo_t& info) { return (set & bit_of(info.si_signo)) != 0; });
+      held(), [&](const siginfo_t& info) { return bit_of(info.si_signo) == lowest; });
   if (found == held().end()) return std::nullopt;
   const siginfo_t taken = *found;
   std::copy(found + 1, held().end(), found);

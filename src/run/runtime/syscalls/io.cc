@@ -272,6 +272,7 @@ long FileOps::read(const SyscallArgs& call) const {
   if (transfer.offset) return call_now(call);
   std::span<char> bytes;
   AHEAD_PASS(join(transfer.parts, false, bytes));
+  if (bytes.empty()) return call_now(call);
   const long got = read_signals(fd, bytes);
   if (got > 0) scatter(bytes.first(got), transfer.parts);
   return got;
