@@ -35,8 +35,9 @@ def supervisor_of(job):
 
 def is_asleep(pid, state):
     """A parent whose vfork child has not called execve yet is in state D, however long that child waits."""
-    clone = "56"
-    return state == "S" or (state == "D" and proc_file(pid, "syscall").partition(" ")[0] == clone)
+    clone, clone_vfork = "56", 0x4000
+    call = proc_file(pid, "syscall").split() if state == "D" else []
+    return state == "S" or (call[:1] == [clone] and int(call[1], 16) & clone_vfork != 0)
 
 
 def await_rest(job, spinning=0):

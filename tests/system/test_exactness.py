@@ -248,6 +248,17 @@ def test_a_new_local_file_is_renamed_and_given_a_mode_and_times_without_waiting(
         [ $v = {NEW} ] || perl -e 'chmod 0700, "place/kept"'; exec -a done cat"""
     stale = Stale(lab, script)
     assert "done\0" in [Path(f"/proc/{pid}/cmdline").read_text() for pid in processes(stale.job)]
+    check_the_replaced_script(lab, stale)
+
+
+def test_the_same_steps_follow_the_truth_when_they_do_wait(lab):
+    check_the_replaced_script(lab, Stale(lab, f"""cd {lab.scratch}; ln -s $OLDPWD/header header; mkdir place; echo old >place/kept; {PAUSE}
+        read v <header; cd place; echo "echo $v" >new; chmod +x new; touch -d @${{#v}} new
+        perl -e 'rename "new", "kept"'; [ -x kept -a ! -e new ]; stat -c '%a %X %Y %h' kept; ./kept
+        [ $v = {NEW} ] || chmod 700 kept"""))
+
+
+def check_the_replaced_script(lab, stale):
     assert local(f"cd {lab.scratch}/place; stat -c '%n %A' *; cat *").output.split()[::2] == ["kept", "old"]
     assert stale.heal().output == local(f"cd {lab.scratch}/place; stat -c '%a 11 %Y %h' *; ./kept").output
     assert stale.job.output.split()[1:] == ["11", "11", "1", NEW] and os.listdir(lab.scratch / "place") == ["kept"]

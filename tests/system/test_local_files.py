@@ -96,13 +96,20 @@ def test_folders_links_and_modes_do_not_wait(lab, folder, place, work):
     """With the link cut, any wait would be for ever. So the job's last step shows that there was none."""
     if place != "$TMPDIR":
         (folder / "d/a/b").mkdir(parents=True)
-    before = sorted(folder.rglob("*"))
+    before = {path: path.lstat().st_mode for path in folder.rglob("*")}
     script = f"PLACE={place.format(folder=folder)}; {PAUSE}; read x <header; {work} | sed 's/.*tmp.*:/:/'; exec -a got-there head -n1"
     stale = Stale(lab, script, env={"TZ": "UTC"})
     eventually(lambda: any(proc_file(pid, "cmdline").startswith("got-there") for pid in processes(stale.job)), seconds=20)
-    assert sorted(folder.rglob("*")) == before
+    assert {path: path.lstat().st_mode for path in folder.rglob("*")} == before
     stale.job.tell()
     assert stale.heal().output.split()[:3] == [NEW, NEW, "2:978307200"]
+    assert not list(folder.iterdir())
+
+
+def test_work_on_outside_folders_that_does_wait_follows_the_truth(lab, folder):
+    stale = Stale(lab, f"PLACE={folder}; {PAUSE}; read x <header; {FOLDER_WORK}; rm $d/c/b/f $d/link $d/g; rmdir $d/c/b $d/c $d", env={"TZ": "UTC"})
+    assert not list(folder.iterdir())
+    assert stale.heal().output.split() == [NEW, NEW, "2:978307200"]
     assert not list(folder.iterdir())
 
 

@@ -151,6 +151,17 @@ def test_a_watcher_hears_of_no_writer_that_came_of_a_wrong_guess(lab, place, doo
     assert stale.heal().output == "old\n" and watch.names() == []
 
 
+@pytest.mark.parametrize("place", ["$L", "$TMPDIR"])
+def test_nor_of_one_of_a_file_that_the_job_has_made_itself(lab, place):
+    """The closing that follows its making may come late, but under a number (k20)."""
+    (lab.scratch / "local").mkdir()
+    stale = Stale(lab, f"""echo old >{place}/file; echo {place} >$L/place; read -t 0.2 || :; {PAUSE}; read; read v <header; cd {place}
+        [ $v = {NEW} ] || {{ {WRITERS}; }}; cat file""", env={"L": str(lab.scratch / "local"), "TMPDIR": str(lab.scratch)})
+    watch = Watch(Path((lab.scratch / "local/place").read_text().strip()), Watch.CLOSE_WRITE)
+    stale.go_on()
+    assert stale.heal().output == "old\n" and "file" not in watch.names()
+
+
 def test_a_watcher_hears_nothing_of_the_room_that_is_reserved_for_a_temporary_file(lab):
     """The reserve is closed when it has been idle for a moment, and at the latest when the job ends."""
     job = lab.client("client", rtt="100ms").start("echo $TMPDIR; read; exec 3>>$TMPDIR/file; : >flag; echo x >&3; echo written; read",
