@@ -89,7 +89,10 @@ def reaches_a_whole_group():
 
 
 def comes_from_timeout():
-    print(subprocess.run(["timeout", "0.01", "sh", "-c", ": >file; sleep 600"]).returncode)
+    """Only the signal to the group ends the first sleep. That starts before the timer does, since even the kernel's signal misses
+    the child of a shell that has blocked it for vfork, and a signal to a process in the middle of its birth has to wait."""
+    script = 'sleep 600 & exec timeout 0.01 sh -c ": >file; exec sleep 600"'
+    print(subprocess.run(["sh", "-c", script], process_group=0, stdout=subprocess.PIPE).returncode)
 
 
 for case in (ends_whatever_it_is_doing, runs_a_handler, names_its_sender_and_queues, interrupts_nothing_if_it_is_ignored,
