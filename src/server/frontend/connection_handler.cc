@@ -177,7 +177,9 @@ void ConnectionHandler::later(const std::weak_ptr<ConnectionHandler>& weak,
 void ConnectionHandler::on_identity(const Result<Identity>& user) {
   if (!user) {
     audit(*connection_, AuditEvent::refusal, "was cut off: ", user.error().message);
-    send(encode(ToClient{Refusal{.reason = user.error().message, .is_unknown_user = true}}));
+    send(encode(ToClient{Refusal{.reason = user.error().message,
+                                 .is_unknown_user = true,
+                                 .is_barred = !may_use(peer(), services_.config.volume)}}));
     return connection_->finish();
   }
   if (!std::exchange(awaits_identity_, false)) {

@@ -67,9 +67,10 @@ struct Refusal {
   std::string sequencer;             // "host:port" as the servers know it; empty if there is none
   std::vector<std::string> servers;  // every server's
   bool is_unknown_user = false;      // to this server's directory, at least for now
+  bool is_barred = false;  // with that: its certificate keeps it out of this volume, for good
 
   AHEAD_FIELDS(final, reason, sequencer, servers)
-  AHEAD_ADDED_FIELDS(is_unknown_user)
+  AHEAD_ADDED_FIELDS(is_unknown_user, is_barred)
 };
 
 // Answered at once, ahead of what waits for the log. Send one every few seconds.
