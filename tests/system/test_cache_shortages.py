@@ -25,7 +25,7 @@ def test_readers_that_together_want_more_than_the_cache_holds_make_progress(lab,
     read = python(lab, f"""
         file = os.open(sys.argv[1], os.O_RDONLY)
         whole = mmap.mmap(file, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)[:] if {way == "job maps"} else os.read(file, {mebibytes} << 20)
-        print(len(whole) >> 20)""")
+        os.write(1, b"%d\\n" % (len(whole) >> 20))""")
     for name, separator in ("control", ";"), ("together", "&"):
         far = lab.client(name, "10ms", mbit=400, settings=[f'cache_size = "{cache}MiB"'])
         script = f"for i in $(seq {readers}); do {read} $i/file {separator} done; wait"
