@@ -82,9 +82,10 @@ def test_a_store_with_one_flipped_bit_is_not_given_up_for_an_older_one(lab, dama
     ann.plain("echo precious-and-undamaged >design; (echo find-this-block; head -c 70M /dev/urandom) >scratch")
 
     def is_trimmed(number):
-        """The log keeps its last `retained_log` for the server that is away, and the last write may fit in that."""
+        """The log keeps its last `retained_log` for the server that is away, and the last write may fit in that. It can count
+        its first record short by a blob, of 2 MiB."""
         with contextlib.suppress(FileNotFoundError):
-            return sum(path.stat().st_size for path in data(lab, number).glob("cluster/parcels/*")) <= 1 << 20
+            return sum(path.stat().st_size for path in data(lab, number).glob("cluster/parcels/*")) <= 3 << 20
     eventually(lambda: is_trimmed(1) and is_trimmed(2))
     time.sleep(3)
     lab.server(1, "stop")
