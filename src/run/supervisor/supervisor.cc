@@ -7,10 +7,10 @@
 
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/regions.h"
+#include "run/supervisor/start/dead_holder.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/undo/signal_harvest.h"
-#include "run/supervisor/start/dead_holder.h"
 
 namespace ahead::run {
 namespace {

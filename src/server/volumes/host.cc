@@ -434,7 +434,7 @@ void Host::adopt(const VolumeTable& table) {
     }
   }
   // A disk from before its group was founded again has no volumes to speak for.
-  const auto merged = group != kFirstGroup && is_of_this_founding.value_or(true)
+  const auto merged = group != kFirstGroup && is_of_this_founding != false
                           ? salvage(table, *table_, group)
                           : std::nullopt;
   if (merged && !is_of_this_founding.has_value()) return;  // it will ask again

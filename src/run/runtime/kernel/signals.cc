@@ -356,7 +356,9 @@ void catch_reserved(int signal, void* handler) {
 }
 
 void begin_signals() {
-  job().signal_entries = {as_word(signal_entry), as_word(wake_entry), as_word(freeze_entry)};
+  job().signal_entries = {reinterpret_cast<uintptr_t>(signal_entry),
+                          reinterpret_cast<uintptr_t>(wake_entry),
+                          reinterpret_cast<uintptr_t>(freeze_entry)};
   job().relay_entry = as_word(relay_entry);
   for (int signal = 1; signal <= 64; signal++) {
     SignalAction action{};
