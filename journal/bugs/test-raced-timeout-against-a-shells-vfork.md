@@ -13,7 +13,7 @@ inject=vfork:delay_enter=...` shows it without a job. That `sleep` kept the outp
 middle of its birth and cannot take a checkpoint, so the sender rightly waits.
 
 **Fix.** The `sleep` that only the signal to the group can end is started before `timeout` is, and the other one by `exec`. The test now
-meets that member of the group every time. On three or four crowded cores, 12 of 682 runs failed before, and none of 1,483 after.
+meets that member of the group every time. On three or four crowded cores, 12 of 677 runs failed before, and none of 1,483 after.
 
 **Cost.** None.
 

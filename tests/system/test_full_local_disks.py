@@ -11,7 +11,7 @@ def python(lab, text):
     return f"{PYTHON} {lab.scratch}/program.py"
 
 
-def on_small_disk(lab, client, options, script, launcher):
+def on_small_disk(lab, client, options, script, launcher, timeout=200):
     """$TMPDIR and $SMALL are on a file system with those options, which only the script sees."""
     small = lab.scratch / "small"
     small.mkdir(exist_ok=True)
@@ -19,7 +19,7 @@ def on_small_disk(lab, client, options, script, launcher):
     mount = f"mount -t tmpfs -o {options} small {small}; mkdir $TMPDIR $SMALL"
     job = Job(f"{mount}; {launcher} bash -e {lab.scratch}/script", client.mount, OWN_MOUNTS.split(),
               env={"TMPDIR": f"{small}/tmp", "SMALL": f"{small}/other"})
-    return lab.adopt(job).finish(status=None)
+    return lab.adopt(job).finish(status=None, timeout=timeout)
 
 
 ONE_AT_A_TIME = """
@@ -49,6 +49,16 @@ def test_the_room_of_a_removed_local_file_is_there_for_the_next(lab, case):
         client.link("--rtt", rtt)
         job = on_small_disk(lab, client, options, script.replace("PROGRAM", python(lab, ONE_AT_A_TIME)), launcher)
         assert job.status == 0, job.errors
+
+
+@pytest.mark.lab(seconds=1260)
+def test_the_inodes_of_removed_local_files_are_there_for_the_next_though_they_pile_up(lab):
+    """They do so in a declared folder, where each gets its name. It takes many rounds to meet the race."""
+    client = lab.client("client", rtt="20ms")
+    client.run("touch header; ls")
+    script = f"{python(lab, ONE_AT_A_TIME)} $SMALL 1 15000"
+    job = on_small_disk(lab, client, "nr_inodes=30", script, f"{BIN}/ahead run --private $SMALL --", timeout=1200)
+    assert job.status == 0, job.errors
 
 
 def test_the_supervisors_reserve_does_not_take_room_that_a_program_needs(lab):
