@@ -355,3 +355,19 @@ os.path.exists(temporary + "/d/a"); open(temporary + "/t", "w").close()
 try: os.stat(temporary + "/d/a")
 except OSError as error: print(error.strerror)'"""
     assert lab.client("client", rtt="50ms").run(script).output == "Not a directory\n"
+
+
+REMOVED_FOLDER = "mkdir a; cd a; rmdir ../a; readlink /proc/self/cwd"
+REMOVED = {
+    "temporary folder": f"cd $TMPDIR; {REMOVED_FOLDER}",
+    "local folder": f"cd $LOCAL; {REMOVED_FOLDER}",
+    "folder of the share": REMOVED_FOLDER,
+    "temporary file": "exec 5>$TMPDIR/a; rm $TMPDIR/a; readlink /proc/self/fd/5",
+}
+
+
+@pytest.mark.known_bug("alast3", controls=["temporary folder", "local folder"], race=True)
+@pytest.mark.parametrize("what", REMOVED)
+def test_a_link_in_proc_tells_the_name_of_what_has_been_removed(lab, what):
+    job = lab.client("client", rtt="200ms").run(f": >guess; {REMOVED[what]}", env={"LOCAL": lab.scratch})
+    assert job.output.endswith("/a (deleted)\n")

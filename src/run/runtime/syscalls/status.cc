@@ -126,13 +126,23 @@ long show_cwd(Path& path) {
   return program().cwd == Ino::none ? note_look_at_place(path) : 0;
 }
 
+// Unlike getcwd, the link still tells where a removed folder was.
+long read_cwd_link(Path& text) {
+  const long result = show_cwd(text);
+  if (result != -ENOENT || program().cwd != Ino::none) return result;
+  AHEAD_PASS(wait_until_files_committed("the name of a local file"));
+  const long length = sys(SYS_readlink, "/proc/thread-self/cwd", text.bytes, sizeof text.bytes - 1);
+  AHEAD_PASS(length);
+  return text.cut_to(length), 0;
+}
+
 long read_own_link(const Target& link, Path& text) {
   const Program& mine = program();
   if (link.own_link == Target::OwnLink::self) {
     text.assign(Decimal(process().pid));
     return 0;
   }
-  if (link.own_link == Target::OwnLink::cwd) return show_cwd(text);
+  if (link.own_link == Target::OwnLink::cwd) return read_cwd_link(text);
   if (link.own_link == Target::OwnLink::descriptor) {
     const Descriptor& file = descriptor(link.fd);
     if (file.ino != Ino::none) return path_of({file.ino, file.folder, file.mount}, text);
