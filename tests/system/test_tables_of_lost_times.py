@@ -118,3 +118,38 @@ def test_a_group_that_was_given_up_gets_back_a_volume_whose_number_has_been_used
     eventually(lambda: "gone back in time" in lab.logs()["server-4"] + lab.logs()["server-5"] + lab.logs()["server-6"])
     assert "had lost its name" in lab.volume("create", "chip").output
     assert fresh_client(lab).plain("cat chip/f").output == "before\n"
+
+
+def firewall_for(lab, server):
+    """While the file that this returns exists, that server can answer but not dial."""
+    wall = lab.scratch / "wall"
+    (lab.scratch / "wall.c").write_text(f"""
+        #include <errno.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int connect(int socket, const void* address, unsigned size) {{
+          return access("{wall}", F_OK) ? syscall(SYS_connect, socket, address, size) : (errno = ENETUNREACH, -1);
+        }}""")
+    local("cc -shared -fPIC wall.c -o wall.so", lab.scratch)
+    (lab.folder / f"server-{server}/environment").write_text(f"LD_PRELOAD={wall}.so\n")
+    lab.server(server, "stop"), lab.server(server, "start")
+    return wall
+
+
+@pytest.mark.lab(servers=2, groups=2, seconds=170)
+def test_a_group_that_has_yet_to_see_the_newer_table_does_not_vouch_for_an_old_disk(lab):
+    wall = firewall_for(lab, 2)
+    lab.volume("create", "chip", group=1)
+    (ann := fresh_client(lab)).plain("echo old >chip/f")
+    copy_first_disk(lab)
+    lab.volume("move", "chip", group=2)
+    ann.plain("echo saved >chip/f")
+    lab.server(2, "pause"), lab.server(1, "kill"), wall.touch()
+    local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
+    lab.server(1, "start")
+    revoke(lab, "eve")
+    lab.server(2, "resume"), time.sleep(3), lab.server(2, "pause")
+    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
+    reader = fresh_client(lab).start_plain("cat chip/f")
+    time.sleep(2), wall.unlink(), lab.server(2, "resume")
+    assert reader.finish().output == "saved\n"

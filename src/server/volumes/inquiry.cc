@@ -79,6 +79,12 @@ bool Inquiry::doubts_its_disk() const {
   return !birth || encode(*birth) != *noted;
 }
 
+// It serves the root volume meanwhile, so its table may be the newest and yet lack a move. A group
+// puts that back only when it adopts the table: see salvage.h.
+bool Inquiry::needs_its_table_checked() const {
+  return !premises_.node && premises_.config.group == kFirstGroup && !may_serve_stored_volumes_;
+}
+
 Status Inquiry::note_birth() const {
   if (premises_.node) return {};
   const auto birth = cluster::birth_of(folder_);
@@ -93,12 +99,13 @@ void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table) {
     std::ranges::copy(control_addresses(group.servers), std::back_inserter(addresses));
     groups.resize(addresses.size(), group.id);
   }
-  const auto tables =
-      caller.ask_all(addresses, cluster::ExchangeTables{table.version}, kAnswerWithin);
+  cluster::ExchangeTables question{table.version};
+  if (needs_its_table_checked()) question.offered = table;
+  const auto tables = caller.ask_all(addresses, question, kAnswerWithin);
   for (size_t i = 0; i < tables.size(); i++) {
     if (!tables[i]) continue;
     adopt_(*tables[i]);
-    groups_heard_.insert(groups[i]);
+    versions_heard_[groups[i]] = std::max(versions_heard_[groups[i]], tables[i]->version);
     answering.push_back(addresses[i]);
   }
   for (const auto& all : caller.ask_all(answering, cluster::AskVolumes{}, kAnswerWithin)) {
@@ -113,7 +120,10 @@ GroupId Inquiry::silent_group(const VolumeTable& table) const {
   const GroupId own = premises_.config.group;
   for (const GroupEntry& group : table.groups) {
     const bool matters = group.id != own && (own == kFirstGroup || group.id == kFirstGroup);
-    if (matters && !groups_heard_.contains(group.id)) return group.id;
+    if (!matters) continue;
+    const auto heard = versions_heard_.find(group.id);
+    if (heard == versions_heard_.end()) return group.id;
+    if (needs_its_table_checked() && heard->second < table.version) return group.id;
   }
   return 0;
 }

@@ -12,6 +12,7 @@
 // does if its files are copies.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "server/volumes/resident.h"
@@ -38,6 +39,7 @@ class Inquiry {
   void ask(cluster::Caller& caller, const VolumeTable& table);
   bool take_operators_word() const;
   bool doubts_its_disk() const;
+  bool needs_its_table_checked() const;
   // The first group that should have answered and has not, or 0.
   GroupId silent_group(const VolumeTable& table) const;
 
@@ -45,8 +47,8 @@ class Inquiry {
   const std::function<void(const VolumeTable&)> adopt_;
   const std::string folder_ = premises_.config.data + "/volumes", birth_file_ = folder_ + "/birth";
   const std::string vouch_file_ = premises_.config.data + "/" + cluster::kVouchFile;
-  std::set<GroupId> groups_heard_;
-  std::set<VolumeId> volumes_heard_;  // from their sequencers
+  std::map<GroupId, uint64_t> versions_heard_;  // of their tables
+  std::set<VolumeId> volumes_heard_;            // from their sequencers
   std::atomic<bool> may_serve_ = false, may_serve_stored_volumes_ = false;
   std::atomic<uint64_t> highest_lease_ = 0;
 };
