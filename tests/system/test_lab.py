@@ -92,3 +92,22 @@ def test_a_killed_client_starts_again(lab):
     ("server {} 2 kill", "from 1 to 1"), ("server {} 1 melt", "not an action"), ("up {}", "not empty"), ("down {}/x", "not a lab")])
 def test_mistakes_are_explained(lab, words, complaint):
     assert complaint in local(f"{BIN}/ahead-lab {words.format(lab.folder)}", status=1).errors
+
+
+@pytest.mark.skipif(subprocess.run(["unshare", "-pf", "--mount-proc", "true"], stderr=subprocess.DEVNULL).returncode != 0,
+                    reason="needs a namespace of process numbers")
+def test_stopping_does_not_wait_for_a_stranger_that_is_given_the_servers_number(tmp_path):
+    """The lab looks away, as it does on a busy machine, while a stand-in for the server ends and its number is used again."""
+    local(f"{BIN}/ahead-lab up lab --servers 1 --owner {os.getpid()}; mkdir -p fake/server-1; cp lab/lab.toml fake; {BIN}/ahead-lab down lab", tmp_path)
+    (tmp_path / "script").write_text(f"""
+        mkfifo ready asked go idle
+        setsid bash -c 'trap "echo >asked; read <go; exit" TERM; echo >ready; while :; do read -t 0.1 <>idle; done' &
+        server=$!; read <ready
+        echo $server $(cut -d' ' -f22 /proc/$server/stat) >fake/server-1/pid
+        ({BIN}/ahead-lab server fake 1 stop & echo $! >stopper; wait $!) & stopping=$!
+        read <asked; until test -s stopper; do :; done
+        kill -STOP $(<stopper); sleep 0.1; echo >go; wait $server || :
+        echo $((server - 1)) >/proc/sys/kernel/ns_last_pid; sleep 100 &
+        test $! = $server
+        kill -CONT $(<stopper); wait $stopping""")
+    local("unshare -pf --kill-child --mount-proc bash -e script", tmp_path)

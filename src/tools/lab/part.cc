@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <map>
 #include <thread>
 
 #include "base/clock.h"
@@ -70,8 +71,20 @@ bool eventually(std::chrono::nanoseconds patience, const std::function<bool()>& 
   return true;
 }
 
-bool all_come_to(bool (*condition)(pid_t), const std::vector<pid_t>& pids) {
-  return eventually(kSignalPatience, [&] { return std::ranges::all_of(pids, condition); });
+using Births = std::map<pid_t, std::string>;
+
+Births births_of(const std::vector<pid_t>& pids) {
+  Births births;
+  for (const pid_t pid : pids) births[pid] = status_of(concat("/proc/", pid)).started;
+  return births;
+}
+
+// On a busy machine, the number of one that has ended may be another's by the next look.
+bool all_come_to(bool (*condition)(pid_t), const Births& processes) {
+  const auto is_done = [&](const auto& one) {
+    return condition(one.first) || status_of(concat("/proc/", one.first)).started != one.second;
+  };
+  return eventually(kSignalPatience, [&] { return std::ranges::all_of(processes, is_done); });
 }
 
 void detach(int log, int keep) {
@@ -128,13 +141,13 @@ Status Part::await(const std::string& what, std::chrono::nanoseconds patience,
 }
 
 void Part::kill() const {
-  const std::vector<pid_t> group = processes();
+  const Births group = births_of(processes());
   signal(SIGKILL);
   all_come_to(has_ended, group);
 }
 
 Status Part::stop() const {
-  const std::vector<pid_t> group = processes();
+  const Births group = births_of(processes());
   // In this order: a late SIGCONT would cancel the SIGSTOP for which LeakSanitizer waits at exit.
   resume();
   if (const pid_t pid = leader()) ::kill(pid, SIGTERM);
@@ -145,7 +158,7 @@ Status Part::stop() const {
 
 void Part::pause() const {
   signal(SIGSTOP);
-  all_come_to(has_stopped, processes());
+  all_come_to(has_stopped, births_of(processes()));
 }
 
 void Part::resume() const { signal(SIGCONT); }
