@@ -16,4 +16,4 @@ logs an entry each minute.
 
 **Test.** `test_a_clock_that_is_wrong_for_a_while_deletes_no_snapshot`, and
 `OneLastsItsLifetimeWhateverTheTimeOfDayAndThroughAFailover`. The unit test of schedules moved only the time of day, and now
-lets its hour pass too.
+lets the hour of its brief snapshot pass first.

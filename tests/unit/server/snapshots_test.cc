@@ -290,6 +290,8 @@ TEST_F(SnapshotsTest, AScheduleKeepsItsNewestAndUsesSlotsAgain) {
   sequencer->set_time_of_day(now);
   take("by hand");
   ASSERT_EQ(order(root, CreateSnapshot{Ino::root, "brief", 9, kHour}), 0);
+  pass_time(kHour);  // from here on only the time of day moves
+  ASSERT_NE(top_of("brief"), Ino::none);
   ASSERT_EQ(order(root, ScheduleSnapshots{Ino::root, {"hourly", kHour, 2}}), 0);
   for (int hour = 0; hour < 130; hour++, now += kHour) {
     ASSERT_TRUE(passes(ann, {append(file, "x")}));
@@ -298,7 +300,6 @@ TEST_F(SnapshotsTest, AScheduleKeepsItsNewestAndUsesSlotsAgain) {
     const Ino newest = in_slot(list_snapshots(store->latest()).snapshots.back().slot, file);
     ASSERT_TRUE(passes(ann, {Guess{Aspect::content, newest, {}, Version(hour + 1)}}));
   }
-  pass_time(kHour);  // so far only the time of day has moved
   std::vector<std::string> names;
   for (const VolumeSnapshot& one : list_snapshots(store->latest()).snapshots)
     names.push_back(one.name);
