@@ -47,7 +47,9 @@ def test_the_room_of_a_removed_local_file_is_there_for_the_next(lab, case):
     options, script = FITS[case]
     for launcher, rtt in ("", "0ms"), (RUN, "20ms"):
         client.link("--rtt", rtt)
-        job = on_small_disk(lab, client, options, script.replace("PROGRAM", python(lab, ONE_AT_A_TIME)), launcher)
+        # The first run only shows that it fits. On the plain mount that many rounds would take minutes.
+        start = f"cd {lab.scratch}; touch header; " if case == "inodes" and not launcher else ""
+        job = on_small_disk(lab, client, options, start + script.replace("PROGRAM", python(lab, ONE_AT_A_TIME)), launcher)
         assert job.status == 0, job.errors
 
 
