@@ -310,3 +310,12 @@ def test_a_folders_time_is_ordered_when_the_jobs_own_machine_reads_it_under_a_le
     seen = client.plain(f"echo seen >{flag}; date -r out +%Y").output
     os.kill(supervisor_of(job), signal.SIGCONT)
     assert (seen, job.finish().output) != ("2001\n", "none\n")
+
+
+@pytest.mark.lab(leases=False)
+def test_a_counter_of_the_kernels_rolls_nobody_back(lab):
+    counter = "/sys/devices/system/node/node0/numastat"
+    if not os.path.exists(counter):
+        pytest.skip("this kernel has no NUMA")
+    job = lab.client("client", "20ms").run(f"for i in $(seq 10); do [ ! -e absent ]; echo $i; cat {counter} >/dev/null; done")
+    assert job.stats["processes_rolled_back"] == 0

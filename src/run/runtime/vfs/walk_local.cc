@@ -34,8 +34,11 @@ Zone kernels_zone_of(std::string_view folder) {
     return is_below(folder, "/proc/sys") || is_below(folder, "/proc/sysvipc") ? Zone::live
                                                                               : Zone::kernel;
   // libc counts processors, allocators ask about huge pages, and coreutils look for SELinux.
-  for (const char* settings : {"/sys/devices/system", "/sys/kernel/mm", "/sys/fs/selinux"}) {
-    if (is_below(folder, settings)) return Zone::setting;
+  // The folders below these have counters, which would never bear a look out.
+  for (const char* settings :
+       {"/sys/devices/system", "/sys/devices/system/cpu", "/sys/devices/system/node",
+        "/sys/kernel/mm", "/sys/kernel/mm/transparent_hugepage", "/sys/fs/selinux"}) {
+    if (folder == settings) return Zone::setting;
   }
   return folder == "/sys" || folder == "/sys/fs" ? Zone::kernel : Zone::live;
 }
