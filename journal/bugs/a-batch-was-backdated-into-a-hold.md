@@ -1,6 +1,7 @@
 # A batch that had waited for a hold was backdated into it
 
 Bug: o2
+Found by: the review that listed the bugs
 
 **How it showed.** One job raised a local flag and looked at the share, another did the reverse, and both missed.
 

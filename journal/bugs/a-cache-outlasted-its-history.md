@@ -1,6 +1,7 @@
 # A cache outlasted the history that it came from
 
 Bug: x1, a2
+Found by: the review that listed the bugs
 
 **How it showed.** A single server came back with an older disk, or a cluster was founded again on a store that lacked the
 last writes. Clients that had cached the lost state showed it for good, with their guesses confirmed, or got ENOENT for

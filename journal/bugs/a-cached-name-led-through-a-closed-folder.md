@@ -1,6 +1,7 @@
 # A cached name led through a closed folder on the mount
 
 Bug: host3
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** After `chmod 0 d`, its owner could still read and write `d/e/a` on the mount. Anybody else got `ENOENT`
 instead of `EACCES`.

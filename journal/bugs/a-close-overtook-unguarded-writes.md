@@ -1,7 +1,6 @@
 # A close overtook writes that had taken no checkpoint
 
 Bug: tclient2
-
 Found by: a tester of the client
 
 **How it showed.** A process locked an inherited descriptor, wrote a file of the share five times, synced it and closed the

@@ -1,6 +1,7 @@
 # A copy of a store counted without having been read
 
 Bug: u5
+Found by: the review that listed the bugs
 
 **How it showed.** A volume with one damaged chunk on each of three servers was moved to a group of one. The sources
 deleted their sound copies, and the file was lost.

@@ -1,6 +1,7 @@
 # A crowd of strangers took the servers' descriptors, and that ended them
 
 Bug: c9, c16
+Found by: the review that listed the bugs
 
 **How it showed.** Connections that said nothing, at the metrics port (c9) or at the clients' port of servers with many
 volumes (c16), ended all three servers with "Too many open files".

@@ -1,6 +1,7 @@
 # One damaged etcd member made two sequencers
 
 Bug: c17
+Found by: the review that listed the bugs
 
 **How it showed.** After one flipped bit in a member's file, about 40 saved files vanished or both sound servers
 stopped, while `status` said that all was well.

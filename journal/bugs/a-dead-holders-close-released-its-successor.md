@@ -1,6 +1,7 @@
 # A dead holder's close released its successor's lock
 
 Bug: m10
+Found by: the review that listed the bugs
 
 **How it showed.** Two clients held one exclusive `fcntl` lock, after a holder had been killed and another process
 started at once.

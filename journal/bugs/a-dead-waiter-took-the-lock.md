@@ -1,6 +1,7 @@
 # A dead waiter took the lock
 
 Bug: m5
+Found by: the review that listed the bugs
 
 **How it showed.** A process that waited for a lock was killed, and nobody got the lock again while its client had the
 file open.

@@ -1,6 +1,7 @@
 # A dying writer waited out an outage
 
 Bug: mountb5
+Found by: a tester of the first fixes
 
 **How it showed.** In two ways, a process with unsaved writes stayed until the servers were back, in spite of a fatal signal: if
 its file's volume had been down for some seconds before the write, and if the signal was one such as SIGALRM or SIGUSR1.

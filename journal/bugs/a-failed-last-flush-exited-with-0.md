@@ -1,6 +1,7 @@
 # A server whose last flush failed exited with status 0
 
 Bug: u7
+Found by: the review that listed the bugs
 
 **How it showed.** A single server was stopped on a full disk and its store was moved, as the guide says. The files that
 were saved last were missing.

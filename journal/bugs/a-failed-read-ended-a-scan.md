@@ -1,6 +1,7 @@
 # A failed read passed for the end of a table
 
 Bug: u3, u4
+Found by: the review that listed the bugs
 
 **How it showed.** After one EIO during a sweep, 50 files of 50 had lost their content, and nothing was logged. With one
 flipped bit on one server of three, `ls` showed part of a folder and succeeded.

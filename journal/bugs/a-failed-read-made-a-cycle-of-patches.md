@@ -1,6 +1,7 @@
 # A failed read made a cycle of patches
 
 Bug: u1
+Found by: the review that listed the bugs
 
 **How it showed.** After one EIO, a write that restored a block's earlier bytes was confirmed, and the file's content
 was gone.

@@ -1,6 +1,7 @@
 # A process that could not be brought back seemed to have failed
 
 Bug: e6
+Found by: the review that listed the bugs
 
 **How it showed.** At the limit on processes a rollback could not start a thread again. The process exited with 125, its shell
 took the branch for failure, that was saved, and `ahead run` exited with 0.

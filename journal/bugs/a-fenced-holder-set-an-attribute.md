@@ -1,6 +1,7 @@
 # A fenced holder set an extended attribute
 
 Bug: m12
+Found by: the review that listed the bugs
 
 **How it showed.** A holder that had lost its lock was refused `chmod`, but its `setxattr` was saved.
 

@@ -1,6 +1,7 @@
 # A job that had lost its lock went on reading under leases
 
 Bug: o8
+Found by: the review that listed the bugs
 
 **How it showed.** A job held a lock through a long cut, and afterwards printed a pair of values that the lock should have
 kept whole.

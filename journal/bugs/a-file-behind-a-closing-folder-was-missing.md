@@ -1,6 +1,7 @@
 # A file was said to be missing while a folder above it was being closed
 
 Bug: p1
+Found by: the review that listed the bugs
 
 **How it showed.** A call that raced with a `chmod` of a folder on its path got `ENOENT` for a file that always existed, on
 the mount and in a job.

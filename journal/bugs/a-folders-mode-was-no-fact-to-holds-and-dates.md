@@ -1,6 +1,7 @@
 # A folder's mode was no fact to holds and dates
 
 Bug: o6
+Found by: the review that listed the bugs
 
 **How it showed.** A job and an outsider each missed the other, where one of them closed a folder, closed and reopened
 it, or looked at its mode or links with `stat`.

@@ -1,6 +1,7 @@
 # A log that grew all the time could not be read
 
 Bug: m19
+Found by: the review that listed the bugs
 
 **How it showed.** `head` of a log to which a colleague appended 100 lines a second never ended, on the mount or in a
 job, and fetched its first MiB over and over.

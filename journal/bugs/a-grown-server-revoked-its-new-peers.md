@@ -1,6 +1,7 @@
 # A single server that became a cluster revoked its new peers
 
 Bug: storeb1
+Found by: a tester of the first fixes
 
 **How it showed.** As the guide says, group 2 was drained and removed, and the single server's data was moved into a new cluster.
 That cluster's server 2 was refused for good: by the other servers at the clients' port, and by every client that they told.

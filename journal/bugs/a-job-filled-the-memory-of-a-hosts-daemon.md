@@ -1,6 +1,7 @@
 # A job could fill the memory of a shared host's daemon
 
 Bug: s15
+Found by: the review that listed the bugs
 
 **How it showed.** 5 KB of questions whose answers were never read made the daemon take a gigabyte. Half-sent messages on
 many sockets, and batches or look-ups during an outage, did the same.

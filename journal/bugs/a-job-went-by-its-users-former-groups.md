@@ -1,6 +1,7 @@
 # A job went by its user's former groups
 
 Bug: p2
+Found by: the review that listed the bugs
 
 **How it showed.** A user joined or left a group while their link was cut. Long afterwards a job was refused that group's file, or
 shown its cached content, and the servers confirmed that.

@@ -1,6 +1,7 @@
 # A writer that was killed in an outage overwrote a later job's file
 
 Bug: mountb3
+Found by: a tester of the first fixes
 
 **How it showed.** A copy on the mount was killed while the link was cut. A job on the same client then wrote the file afresh and
 synced it. The copy's 8 MiB landed on top.

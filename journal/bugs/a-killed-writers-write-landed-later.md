@@ -1,6 +1,7 @@
 # A killed writer's write landed after a later truncation
 
 Bug: m2
+Found by: the review that listed the bugs
 
 **How it showed.** A large copy was killed, and the file was written afresh and synced. It came out 68 MiB long. A
 killed `truncate` could likewise empty a file later.

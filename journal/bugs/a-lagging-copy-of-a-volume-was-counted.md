@@ -1,6 +1,7 @@
 # A server that lagged in a volume counted as a full copy
 
 Bug: c12
+Found by: the review that listed the bugs
 
 **How it showed.** With one server behind in a volume, `status` said that one more might fail, and `cluster remove` let
 both others go. The volume never had a sequencer again.

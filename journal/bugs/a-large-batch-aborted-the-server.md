@@ -1,6 +1,7 @@
 # A large batch of guesses about another volume aborted the server
 
 Bug: s1
+Found by: the review that listed the bugs
 
 **How it showed.** A batch of nearly 32 MiB that guessed about another volume ended its server at an assertion.
 

@@ -1,6 +1,7 @@
 # A backup of a live volume was not ordered with batches
 
 Bug: serverb3
+Found by: a tester of the first fixes
 
 **How it showed.** A write passed with a date from before a backup that lacked it. This is what o5 and o11 left: a backup
 reads the live volume if it cannot take a snapshot.

@@ -1,6 +1,7 @@
 # A lock was released before the writes that it guarded
 
 Bug: m3
+Found by: the review that listed the bugs
 
 **How it showed.** A holder was killed with writes to another file on their way. They landed on top of the next holder's
 synced data.

@@ -1,6 +1,7 @@
 # A log record under a wrong key crashed its server
 
 Bug: store4
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** With random bits flipped in one etcd member's file, its server died of a segmentation fault in the
 thread that follows the log.

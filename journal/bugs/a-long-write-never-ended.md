@@ -1,6 +1,7 @@
 # A long write was never seen to end, and the next was refused
 
 Bug: m7
+Found by: the review that listed the bugs
 
 **How it showed.** After a large write from untouched memory or with `O_DIRECT`, `ftruncate` took 15 s and a small write
 ended in EIO at `close`.

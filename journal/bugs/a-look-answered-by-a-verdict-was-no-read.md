@@ -1,6 +1,7 @@
 # A look that a verdict answered did not count as a read
 
 Bug: checker3
+Found by: the promise check
 
 **How it showed.** A job set an attribute of a file on the share and then read a local file. An outsider changed that local file and then
 asked for the attribute on the plain mount. Each missed the other, against P1, P20 and P21. `./dev history` found it on `41fcc8c1`, four

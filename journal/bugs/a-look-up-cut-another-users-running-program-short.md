@@ -1,6 +1,7 @@
 # A look-up cut another user's running program short
 
 Bug: hostb1
+Found by: a tester of the first fixes
 
 **How it showed.** On a shared host Bob had a tool open, which was then overwritten with a larger one. Alice ran that, Bob called
 `access` or `chmod` on it, and her program died of `SIGBUS` or `SIGSEGV`.

@@ -1,6 +1,7 @@
 # A lost volume got a log that nobody could follow
 
 Bug: historyb1
+Found by: a tester of the first fixes
 
 **How it showed.** A group with a lost volume was founded once more. The volume then never had a sequencer, so it could not be
 restored, and it was no longer called lost.

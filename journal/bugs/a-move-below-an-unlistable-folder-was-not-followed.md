@@ -1,6 +1,7 @@
 # A move below a folder of mode 0711 was never followed
 
 Bug: m14
+Found by: the review that listed the bugs
 
 **How it showed.** Another client moved a program's working folder within a home that lay in a folder of mode 0711. `getcwd`
 gave the old path for good, and `..` gave `ESTALE`.

@@ -1,6 +1,7 @@
 # A move filled the disks of its target group
 
 Bug: c8
+Found by: the review that listed the bugs
 
 **How it showed.** A move that only just fitted ended all three servers of the target group, at the next flush of
 another volume.

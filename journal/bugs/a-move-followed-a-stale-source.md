@@ -1,6 +1,7 @@
 # A move followed a stale source for ever
 
 Bug: c10, p6
+Found by: the review that listed the bugs
 
 **How it showed.** With one source cut off from its peers and one target down, a move never ended, and froze the volume
 nine times in a minute, each time for longer.

@@ -1,6 +1,7 @@
 # A moved file stayed leased under its old folder
 
 Bug: o7
+Found by: the review that listed the bugs
 
 **How it showed.** A read returned old content after a colleague's write had been saved.
 

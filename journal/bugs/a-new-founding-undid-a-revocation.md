@@ -1,6 +1,7 @@
 # A new founding undid a revocation
 
 Bug: a20
+Found by: the review that listed the bugs
 
 **How it showed.** A user who had been revoked just before the loss of most disks got in again, while `ahead user list` said
 "revoked".

@@ -1,6 +1,7 @@
 # After joining a group, a file in another volume stayed closed
 
 Bug: x3
+Found by: the review that listed the bugs
 
 **How it showed.** Alice joined a group and read its file while that volume's server had yet to hear of it. The file gave
 `EACCES` until somebody changed it, even after her client restarted.

@@ -1,6 +1,7 @@
 # A group member could keep root from closing a folder above a volume
 
 Bug: s5
+Found by: the review that listed the bugs
 
 **How it showed.** Eve kept proposing a change of extended attributes of a folder above a volume, and never made it.
 Root's `chmod` of that folder failed with `EBUSY`.

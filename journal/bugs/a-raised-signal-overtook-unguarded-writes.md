@@ -1,7 +1,6 @@
 # A process that killed itself freed its lock before its writes were saved
 
 Bug: alocal2
-
 Found by: a tester of the fix for tclient2
 
 **How it showed.** A process locked an inherited descriptor, wrote a file of the share five times, and sent itself `SIGTERM`, as programs do after

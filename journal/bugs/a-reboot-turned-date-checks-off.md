@@ -1,6 +1,7 @@
 # A single server's reboot turned the checks of dates off
 
 Bug: o3
+Found by: the review that listed the bugs
 
 **How it showed.** After the machine of a single server had rebooted, a `mkdir` lock on the share no longer protected a
 local counter.

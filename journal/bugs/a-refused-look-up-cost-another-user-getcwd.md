@@ -1,6 +1,7 @@
 # One user's look-up failed another's getcwd for good
 
 Bug: m9
+Found by: the review that listed the bugs
 
 **How it showed.** On a shared host, Eve looked up a name in a folder that had been closed from above. Alice stood in the
 folder of that name, and her `getcwd` failed until somebody walked that path.

@@ -1,6 +1,7 @@
 # An SQLite connection that had been refused removed commits as it closed
 
 Bug: mount1
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** No fault. A connection in WAL mode gave up on a database that another machine was using. The other
 committed more, and closed. When the first closed too, those commits were gone. We found it by reading, while fixing

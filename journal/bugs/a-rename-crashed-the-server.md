@@ -1,6 +1,7 @@
 # One rename crashed the server
 
 Bug: s2
+Found by: the review that listed the bugs
 
 **How it showed.** A late rename out of the snapshot's view of a folder above a volume ended the server with SIGSEGV.
 

@@ -1,6 +1,7 @@
 # A rename made the kernel take a living folder for dead
 
 Bug: m20
+Found by: the review that listed the bugs
 
 **How it showed.** A client renamed a folder onto an empty one, which a colleague moved away and filled at that moment. The
 moved folder was then listed as empty on that client.

@@ -1,6 +1,7 @@
 # A restart ended a new founding's wait for the other groups
 
 Bug: historyb3
+Found by: a tester of the first fixes
 
 **How it showed.** Servers that had been founded again waited for a silent group. Once restarted they served their old table,
 and so their old copy of a volume that had moved to that group.

@@ -1,6 +1,7 @@
 # A returning server needed room for two stores
 
 Bug: c15
+Found by: the review that listed the bugs
 
 **How it showed.** Once the share filled half the disk, a server that had been away for long ended with ENOSPC at each
 start.

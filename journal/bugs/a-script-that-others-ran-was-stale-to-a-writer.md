@@ -1,6 +1,7 @@
 # A script that others kept running was stale to a writer
 
 Bug: hostb2
+Found by: a tester of the first fixes
 
 **How it showed.** On a shared host, one in fifty opens for writing of a script gave `ESTALE` while others ran it in a loop.
 

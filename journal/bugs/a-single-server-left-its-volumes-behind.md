@@ -1,6 +1,7 @@
 # A single server left its volumes behind when it became a cluster
 
 Bug: a8
+Found by: the review that listed the bugs
 
 **How it showed.** The recipe moved only the root volume. Status called the others served, and every call in them failed.
 

@@ -1,6 +1,7 @@
 # A single server served an empty disk as the share
 
 Bug: c11
+Found by: the review that listed the bugs
 
 **How it showed.** With its disk unmounted it reported saved files absent, and saved new ones under the mount point.
 

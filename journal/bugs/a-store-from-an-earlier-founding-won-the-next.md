@@ -1,6 +1,7 @@
 # A store from an earlier founding won the next
 
 Bug: historyb2
+Found by: a tester of the first fixes
 
 **How it showed.** A group was founded a second time, with a repaired disk from before the first among its servers. All that
 had been saved in between was gone, and the stores that held it were deleted.

@@ -1,6 +1,7 @@
 # A store was given up for an older one
 
 Bug: c13
+Found by: the review that listed the bugs
 
 **How it showed.** With one disk lost and one server stale, the last current server found a flipped bit, copied the
 stale store and deleted its own.

@@ -1,7 +1,6 @@
 # A lost volume could not be restored, since one below it had been given its name too soon
 
 Bug: aserv2
-
 Found by: a tester of the fixes to the servers
 
 **How it showed.** A group was lost that held the root volume and `/teams/projects`. The volume `/teams/projects/chip` had

@@ -1,6 +1,7 @@
 # A sweep erased content on the strength of unchecked keys
 
 Bug: u2
+Found by: the review that listed the bugs
 
 **How it showed.** One flipped bit in a key made a sweep erase half of 400 files, for good.
 

@@ -1,6 +1,7 @@
 # A synchronous append returned before it was saved
 
 Bug: m1
+Found by: the review that listed the bugs
 
 **How it showed.** A write to a file opened with `O_WRONLY|O_APPEND|O_SYNC` (or `O_DSYNC`) returned while the only
 server was paused, and was gone after a crash.

@@ -1,6 +1,7 @@
 # A user who was shut out kept her lock by staying away
 
 Bug: s17
+Found by: the review that listed the bugs
 
 **How it showed.** Eve held a lock in a folder that was then closed to her. She connected for a moment now and then, and
 the owner never got the lock.

@@ -1,6 +1,7 @@
 # A volume ignored a chmod above it after a single server had gone back
 
 Bug: historyb4
+Found by: a tester of the first fixes
 
 **How it showed.** A single server came back with an older disk. `chmod 700` on a folder above another group's volume then
 succeeded, and other users still read that volume's files by number.

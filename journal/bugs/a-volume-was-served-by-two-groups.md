@@ -1,6 +1,7 @@
 # A volume was served by two groups after a new founding
 
 Bug: a17
+Found by: the review that listed the bugs
 
 **How it showed.** The first group was founded again on a store from before a move, and served its old copy while the other
 group served the true one.

@@ -1,6 +1,7 @@
 # `ahead run --wait` ended with 0 though a write was lost
 
 Bug: a13
+Found by: the review that listed the bugs
 
 **How it showed.** An outage outlasted the client's patience while a shell under `ahead run --wait` wrote a file. The write
 was lost, and the status was 0. The same held for a plain program inside a job.

@@ -1,6 +1,7 @@
 # A write that gave EINTR was made all the same
 
 Bug: m4
+Found by: the review that listed the bugs
 
 **How it showed.** A logger that handles SIGHUP wrote again after EINTR, and had the record twice.
 

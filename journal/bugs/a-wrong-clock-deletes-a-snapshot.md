@@ -1,7 +1,6 @@
 # A wrong clock deleted a snapshot
 
 Bug: clock1
-
 Found by: the review that listed the bugs
 
 **How it showed.** A server started with its clock 31 days ahead, and deleted a snapshot that was to be kept for 30.

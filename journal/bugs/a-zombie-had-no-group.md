@@ -1,6 +1,7 @@
 # A zombie had no process group, and dash lost pipelines
 
 Bug: r6
+Found by: the review that listed the bugs
 
 **How it showed.** With no fault, an interactive dash lost 25 of 40 pipelines to "Cannot set tty process group". For a zombie,
 `getpgid`, `getsid` and `killpg` gave `ESRCH`, and `killpg` found groups whose members had all been waited for.

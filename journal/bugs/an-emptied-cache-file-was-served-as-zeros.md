@@ -1,6 +1,7 @@
 # A cache file that had been emptied was served as zeros
 
 Bug: m13
+Found by: the review that listed the bugs
 
 **How it showed.** The cache's files were truncated while the daemon ran. A file that had been cached then read as zeros.
 

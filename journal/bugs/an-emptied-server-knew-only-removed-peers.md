@@ -1,6 +1,7 @@
 # An emptied server waited for peers that had been removed
 
 Bug: c5, p5
+Found by: the review that listed the bugs
 
 **How it showed.** Once both peers in its `server.toml` had been replaced, a server with an empty disk never rejoined.
 

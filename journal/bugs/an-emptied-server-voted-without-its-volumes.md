@@ -1,6 +1,7 @@
 # An emptied server voted before it had any volume but the root
 
 Bug: c6
+Found by: the review that listed the bugs
 
 **How it showed.** A server of the first group with an empty disk took its vote within 20 ms of copying the root's
 store, before it had begun on any other volume.

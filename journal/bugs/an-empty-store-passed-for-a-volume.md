@@ -1,6 +1,7 @@
 # An empty store passed for a volume
 
 Bug: a19, a7
+Found by: the review that listed the bugs
 
 **How it showed.** `group drain` moved the empty store of a server whose disk was not mounted, and the server deleted the
 true copy once that was back. A volume whose group had lost every disk could not be restored, made again or removed.

@@ -1,6 +1,7 @@
 # A stream that came back changed leased files without a recall
 
 Bug: serverb1
+Found by: a tester of the first fixes
 
 **How it showed.** A user's job wrote a file and ended. A colleague leased the folder. The user then sent batches under
 the old stream's number, and changed the file while the colleague went on reading the old content.

@@ -1,7 +1,6 @@
 # An exchange made an outsider's file private
 
 Bug: alocal3
-
 Found by: a tester of the fix for local9
 
 **How it showed.** A job swapped a file in `$TMPDIR` with one outside by `RENAME_EXCHANGE`, and then locked it, although an outsider held its lock.

@@ -1,6 +1,7 @@
 # An export overtook a batch whose read lock had lapsed
 
 Bug: o5
+Found by: the review that listed the bugs
 
 **How it showed.** Ann wrote one volume and read another, Bob did the reverse with `ahead export`, and both missed. Her
 batch was waiting for a slow disk, and her sequencer was paused for 1.5 s.

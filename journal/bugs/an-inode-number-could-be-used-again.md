@@ -1,6 +1,7 @@
 # The number of a collected inode could be used again
 
 Bug: s10
+Found by: the review that listed the bugs
 
 **How it showed.** A user made a folder with the number of one of hers that had been removed. That reopened a closed
 folder in a snapshot. Done with a file, it made a colleague read the old file's bytes under the new name.

@@ -1,6 +1,7 @@
 # An interrupted founding never ended
 
 Bug: historyb6
+Found by: a tester of the first fixes
 
 **How it showed.** All five servers were killed while they founded a cluster, when only server 2 had finished. From then on it said
 "too few servers have the disk that they had", and servers 3 to 5 "every server must be up to found the cluster".

@@ -1,6 +1,7 @@
 # An interrupted synchronous append was made twice
 
 Bug: mountb2
+Found by: a tester of the first fixes
 
 **How it showed.** A logger that handles SIGHUP appended with `O_RDWR|O_SYNC`, or `RWF_DSYNC`, in an outage. It got EINTR, wrote
 again, and had the record twice.

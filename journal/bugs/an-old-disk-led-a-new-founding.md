@@ -1,6 +1,7 @@
 # A disk from before a new founding led with its old store
 
 Bug: a1
+Found by: the review that listed the bugs
 
 **How it showed.** After "Most disks are lost for good", a disk that had been repaired came back, applied the new log on top
 of its old store, and voted. Once it led, files that had been saved since were gone.

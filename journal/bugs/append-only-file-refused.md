@@ -1,6 +1,7 @@
 # A job could not append to an append-only local file
 
 Bug: f14
+Found by: the review that listed the bugs
 
 **How it showed.** `echo >>log` failed with `EPERM` after `chattr +a log`.
 

@@ -1,6 +1,7 @@
 # A backup believed a short listing
 
 Bug: admin2
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** A server that could not read all of a folder gave a backup that lacked those names, verified, and replaced the
 good one.

@@ -1,7 +1,6 @@
 # A backup lacked a volume that was made as it began
 
 Bug: tops7
-
 Found by: a tester of the operator's tools
 
 **How it showed.** A volume was made, and files were moved into it, while an incremental backup was reading its chain. The

@@ -1,6 +1,7 @@
 # A backup replaced one that was still needed
 
 Bug: t2, admin1
+Found by: the review that listed the bugs, and a developer who was fixing or testing that area
 
 **How it showed.** `backup FILE --volume big` replaced the only backup of the other volumes. With the guide's own file names,
 Sunday's full backup made the whole week's incremental ones useless (admin1).

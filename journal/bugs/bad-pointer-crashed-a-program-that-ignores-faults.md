@@ -1,7 +1,6 @@
 # A bad pointer crashed a program that ignores faults
 
 Bug: jobs9
-
 Found by: a tester of the fixes to a job's ordering and local files
 
 **How it showed.** A program that ignored `SIGSEGV` wrote from a bad pointer to its standard error, and died where Linux gives `EFAULT`. The

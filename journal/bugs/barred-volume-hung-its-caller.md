@@ -1,7 +1,6 @@
 # A volume that a host may not use hung its caller
 
 Bug: lead4
-
 Found by: the system tests
 
 **How it showed.** On a shared host whose certificate leaves a volume out, `cat` of a file there waited out its patience, where

@@ -1,7 +1,6 @@
 # A job was wrong about whether a bind mount was read-only
 
 Bug: jobs5
-
 Found by: a tester of the fixes to a job's ordering and local files
 
 **How it showed.** After `mount -o remount,ro` of the share, a job still wrote through a bind mount of it. And it got `EROFS` through a writable one, just

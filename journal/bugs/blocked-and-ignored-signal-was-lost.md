@@ -1,7 +1,6 @@
 # A signal that was both blocked and ignored was lost
 
 Bug: arun2
-
 Found by: a tester of the fixes to signals, sockets and limits
 
 **How it showed.** A program ignored and blocked `SIGTERM`, and took it with `sigwait`. One that came soon after it had begun to

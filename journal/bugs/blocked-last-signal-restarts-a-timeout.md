@@ -1,7 +1,6 @@
 # A blocked signal 63 or 64 starts the timeout of a poll over
 
 Bug: arun4
-
 Found by: a tester of the fixes to signals, sockets and limits
 
 **How it showed.** A program blocked signal 64, and was sent it five times a second. Its `poll` for a second returned after six.

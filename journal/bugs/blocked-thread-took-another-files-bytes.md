@@ -1,6 +1,7 @@
 # A blocked thread took another file's bytes
 
 Bug: r8
+Found by: the review that listed the bugs
 
 **How it showed.** A thread was blocked on a pipe, a listener or a terminal, another closed the descriptor, and the number was
 used again. The first then read an unrelated file, accepted another listener's client, or crashed the job.

@@ -1,6 +1,7 @@
 # A blocking write ended short with no handler
 
 Bug: r23
+Found by: the review that listed the bugs
 
 **How it showed.** A blocking write of 5 MiB returned early if its socket turned real meanwhile, or if a process of the job sent
 a signal that the writer ignored.

@@ -1,7 +1,6 @@
 # A buffer that went during a write ended the job
 
 Bug: k5
-
 Found by: the review that listed the bugs
 
 **How it showed.** A program wrote from memory that another thread protected meanwhile, or from a mapping of a file that an

@@ -1,6 +1,7 @@
 # Two outages in a row rolled a bystander back
 
 Bug: o4
+Found by: the review that listed the bugs
 
 **How it showed.** Nobody else used the share, and yet every process with a guess in the batch was rolled back, after two failovers or
 moves more than 5 s apart with no pass between. The audit's finding 6 was very likely this.

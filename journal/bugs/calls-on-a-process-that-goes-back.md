@@ -1,6 +1,7 @@
 # Calls on another process missed it, or were undone
 
 Bug: r11
+Found by: the review that listed the bugs
 
 **How it showed.** `sigqueue` to a living process gave `ESRCH`. `renice`, `taskset`, `prlimit` and `process_vm_writev`
 succeeded, and were then silently undone.

@@ -1,6 +1,7 @@
 # Some calls on a zombie failed
 
 Bug: jobsb8
+Found by: a tester of the first fixes
 
 **How it showed.** `sigqueue`, `prlimit` and `sched_getaffinity` gave `ESRCH` for a child that had ended and had not been waited
 for. `taskset` or `renice` of a short-lived child failed so.

@@ -1,6 +1,7 @@
 # Checkpoints and relays used up the pids
 
 Bug: r13
+Found by: the review that listed the bugs
 
 **How it showed.** A script of ten processes failed with "Cannot fork" on a slow link, under a limit of 600 processes.
 

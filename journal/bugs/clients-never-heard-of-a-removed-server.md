@@ -1,6 +1,7 @@
 # Clients never heard of a server's revocation
 
 Bug: admin3
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** With a removed server's key, at its old address, a thief's server was taken for the cluster by any client that
 had that address.

@@ -1,7 +1,6 @@
 # A clock that was set back stopped all timeouts of calls to etcd
 
 Bug: tcore1
-
 Found by: a tester of the servers
 
 **How it showed.** After the servers' clocks had been set back by ten minutes, one etcd member that hung stopped all writes, and

@@ -1,6 +1,7 @@
 # Closing a number under epoll_wait, or the target of a splice
 
 Bug: jobsb6
+Found by: a tester of the first fixes
 
 **How it showed.** A thread is blocked in `epoll_wait`, or in `splice`, and another closes the set or the target. The wait failed
 with `EBADF`, and the splice wrote to whatever had the number by then. `tee` and `sendfile` did the same.

@@ -1,6 +1,7 @@
 # A reader that was closed and signalled went on reading
 
 Bug: jobsb2
+Found by: a tester of the first fixes
 
 **How it showed.** A program closed a descriptor and signalled the thread that was blocked on it, with `SA_RESTART`. In Linux
 the read then fails with `EBADF`. In a job it never ended.

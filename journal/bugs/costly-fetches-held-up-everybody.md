@@ -1,6 +1,7 @@
 # One user's costly fetches held up everybody's
 
 Bug: s13
+Found by: the review that listed the bugs
 
 **How it showed.** Eve fetched a file 200,000 folders deep on eight connections. Ann's look-up waited 50 s.
 

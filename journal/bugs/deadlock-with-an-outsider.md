@@ -1,7 +1,6 @@
 # A deadlock of local locks with an outsider lasted for ever
 
 Bug: k16
-
 Found by: the review that listed the bugs
 
 **How it showed.** A job and another program took two `fcntl` locks on local disk in opposite order. Linux gives one of them

@@ -1,6 +1,7 @@
 # A job's descriptor lost its rights to a read-only file
 
 Bug: f8
+Found by: the review that listed the bugs
 
 **How it showed.** `splice`, a large shared mapping and a program on the plain mount got `EACCES` on a descriptor that had
 created a file of mode 0444.

@@ -1,6 +1,7 @@
 # A job destroyed an original while its copy was only in memory
 
 Bug: e1, e2, e8, e15, f2, f12
+Found by: the review that listed the bugs
 
 **How it showed.** `mv FILE $TMPDIR`, `cat FILE && rm FILE` and `tar --remove-files` lost files when the job was killed or a
 disk or quota failed the copy: by way of a temporary file (e1), from `$TMPDIR` or a declared folder (e2), with only an

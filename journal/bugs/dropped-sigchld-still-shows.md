@@ -1,6 +1,7 @@
 # A SIGCHLD that was dropped still showed
 
 Bug: jobsb7
+Found by: a tester of the first fixes
 
 **How it showed.** Under `SA_NOCLDSTOP` a child's stop made a signalfd readable with nothing to read, ended a blocked write short,
 and started a sleep over. An exit under a wrong guess made a signalfd readable too, and the parent could print that.

@@ -1,6 +1,7 @@
 # A duplicate of a local folder's descriptor showed a stale time
 
 Bug: f19
+Found by: the review that listed the bugs
 
 **How it showed.** After a held `mkdir`, only the first descriptor to ask got the folder's new time.
 

@@ -1,6 +1,7 @@
 # A signal failed a read of an inherited file
 
 Bug: r16
+Found by: the review that listed the bugs
 
 **How it showed.** `fgets` on a standard input that was a local file failed with `EINTR`, which Linux never gives there, so
 stdio dropped the input.

@@ -1,6 +1,7 @@
 # An interrupted recv returned 0
 
 Bug: r2
+Found by: the review that listed the bugs
 
 **How it showed.** About one interrupted `recv`, `read`, `accept` or `waitpid` in 10,000 returned 0 in place of `EINTR`: a false
 end of stream.

@@ -1,6 +1,7 @@
 # A job got EIO from a file that it had written part of
 
 Bug: x4
+Found by: the review that listed the bugs
 
 **How it showed.** It wrote the header of a file that was not cached, synced a file on a slow local disk, and read the first
 file's end.

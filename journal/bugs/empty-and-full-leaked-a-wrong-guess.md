@@ -1,6 +1,7 @@
 # "Empty" and EAGAIN let a wrong guess out
 
 Bug: r3
+Found by: the review that listed the bugs
 
 **How it showed.** Under a wrong guess a child took a pipe's only token, filled the pipe or set `O_NONBLOCK`. Its parent was
 told "not readable" or `EAGAIN`, printed that, and was never rolled back.

@@ -1,6 +1,7 @@
 # Truncating an empty temporary file kept its old time
 
 Bug: f13
+Found by: the review that listed the bugs
 
 **How it showed.** `: >stamp` in `$TMPDIR` did not touch the file while its name was held.
 

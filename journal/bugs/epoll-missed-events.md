@@ -1,6 +1,7 @@
 # epoll missed events
 
 Bug: r14
+Found by: the review that listed the bugs
 
 **How it showed.** A program that waits with `EPOLLET`, as Go and tokio do, hung in three ways: after `EAGAIN` on its output, on a
 FIFO's second writer, and on a socket in a set that a child had used.

@@ -1,6 +1,7 @@
 # An error that NFS or FUSE reported at close was dropped
 
 Bug: f15
+Found by: the review that listed the bugs
 
 **How it showed.** A job moved a file of the share to a second mount whose quota was full. Its `close` succeeded, it removed
 the original, and the copy was empty.

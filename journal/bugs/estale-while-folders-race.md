@@ -1,6 +1,7 @@
 # A call on the mount gave ESTALE while folders were being moved
 
 Bug: mount2
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** Six programs on two clients made, moved and removed the same folders, and an `rmdir` failed with `ESTALE`,
 which a local disk never gives. It showed in one run in twenty, and never at 6784f15.

@@ -1,6 +1,7 @@
 # etcd filled up, and the group stopped for good
 
 Bug: c14
+Found by: the review that listed the bugs
 
 **How it showed.** With one server down and another copying a store, small writes took etcd to its quota. It then
 refused every put, so nobody could claim the office or trim the log.

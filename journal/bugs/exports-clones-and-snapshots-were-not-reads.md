@@ -1,6 +1,7 @@
 # A write was backdated past an export, a clone or a snapshot
 
 Bug: o11
+Found by: the review that listed the bugs
 
 **How it showed.** A job wrote a file and looked for a local flag. An outsider raised the flag and then copied the
 file's old content, in one of those three ways. Both missed.

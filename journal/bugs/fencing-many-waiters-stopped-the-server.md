@@ -1,6 +1,7 @@
 # Fencing the waiters for a lost mapping could stop the server
 
 Bug: serverb2
+Found by: a tester of the first fixes
 
 **How it showed.** A stream ended with a lock on a mapped file, on which a hundred or more streams had locks, each with
 65,536 locked files. The server stopped at an assertion. Had the stream's lock lapsed instead, so would each successor.

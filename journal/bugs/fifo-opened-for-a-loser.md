@@ -1,6 +1,7 @@
 # A FIFO was opened for a process that was then rolled back
 
 Bug: k6
+Found by: the review that listed the bugs
 
 **How it showed.** A job opened its FIFO only if it won a lock file, and it lost. An outside reader got the end of the file
 all the same, and a writer's message was taken and never read.

@@ -1,6 +1,7 @@
 # A flag on the share was seen before the local data behind it
 
 Bug: k8, output1
+Found by: the review that listed the bugs, and a developer who was fixing or testing that area
 
 **How it showed.** `ahead run sim >log` ended with `touch done`. A colleague found `done` while the log, or a file in
 `$TMPDIR`, still lacked the result. After a kill it lacked it for good.

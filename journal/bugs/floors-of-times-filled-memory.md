@@ -1,6 +1,7 @@
 # Floors of times filled the server's memory
 
 Bug: s7
+Found by: the review that listed the bugs
 
 **How it showed.** A user's empty batches left the server with 1.2 GB after she had gone.
 

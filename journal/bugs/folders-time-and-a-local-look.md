@@ -1,6 +1,7 @@
 # A folder's time was not ordered with a look at local disk
 
 Bug: k15
+Found by: the review that listed the bugs
 
 **How it showed.** A job made a file in a folder of the share and read a local file. An outsider changed that file and then asked for the
 folder's time. Neither saw the other.

@@ -1,6 +1,7 @@
 # Followers of a colleague's log read zeros
 
 Bug: m17
+Found by: the review that listed the bugs
 
 **How it showed.** With two readers of a growing log, or one and a `stat`, about one read in fifty gave NULs in place of
 the new line.

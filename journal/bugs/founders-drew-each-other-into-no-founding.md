@@ -1,6 +1,7 @@
 # Founders drew each other into no founding
 
 Bug: storeb5
+Found by: a tester of the first fixes
 
 **How it showed.** One new cluster in some thirty, on a busy machine, never started. A server said "its disk is from before the
 cluster was founded again".

@@ -1,6 +1,7 @@
 # An fstab line's options were dropped
 
 Bug: a16
+Found by: the review that listed the bugs
 
 **How it showed.** A line with `ro` was mounted writable, and `mount -o remount,ro` succeeded and did nothing.
 

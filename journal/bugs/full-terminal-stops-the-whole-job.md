@@ -1,6 +1,7 @@
 # A removal that waited for a full terminal stopped the whole job
 
 Bug: outputb2, outputb3
+Found by: a tester of the first fixes
 
 **How it showed.** One process printed more than its terminal could take, and then removed a file. Another set a flag on the
 share, for which the terminal's reader was waiting. The flag never came. In a run that waits only the first process blocks.

@@ -1,6 +1,7 @@
 # getcwd failed below a folder that cannot be listed
 
 Bug: f7
+Found by: the review that listed the bugs
 
 **How it showed.** After `cd link` or `fchdir`, getcwd gave EACCES below a folder of mode 711, and ENOENT in a snapshot.
 

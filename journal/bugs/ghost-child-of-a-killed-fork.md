@@ -1,6 +1,7 @@
 # A process that was killed in fork left a child that never was
 
 Bug: r26
+Found by: the review that listed the bugs
 
 **How it showed.** After `kill -9` of a process that was forking, as `subprocess.run` does at its timeout, pipes never ended and
 the job never did.

@@ -1,7 +1,6 @@
 # Volumes far below a restored one kept the ghosts of its lost folders
 
 Bug: tops8
-
 Found by: a tester of the operator's tools
 
 **How it showed.** After `restore --volume`, closing a restored folder did not shut people out of a volume two levels below it.

@@ -1,7 +1,6 @@
 # A new founding left a volume's ghosts wrong for good
 
 Bug: tops9
-
 Found by: a tester of the operator's tools
 
 **How it showed.** A group was founded again from a disk that had missed a `chmod` of a folder above a volume. Every user but

@@ -1,6 +1,7 @@
 # A rollback doubled real-time signals to a group
 
 Bug: r21
+Found by: the review that listed the bugs
 
 **How it showed.** 200 real-time signals to a process group arrived as 336.
 

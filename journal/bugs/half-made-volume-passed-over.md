@@ -1,6 +1,7 @@
 # A half-made volume was passed over
 
 Bug: c3, c4
+Found by: the review that listed the bugs
 
 **How it showed.** After an interrupted `volume create` users could write to the volume. `group drain` said that its group held
 nothing, `group remove` retired the group, and `backup` succeeded without its files.

@@ -1,6 +1,7 @@
 # Handles that were passed on to another volume filled the servers' memory
 
 Bug: s8
+Found by: the review that listed the bugs
 
 **How it showed.** 1,500 batches of 30 bytes made a server take 1 GB.
 

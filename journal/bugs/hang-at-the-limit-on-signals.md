@@ -1,6 +1,7 @@
 # A job hung at the limit on pending signals
 
 Bug: e4
+Found by: the review that listed the bugs
 
 **How it showed.** At `RLIMIT_SIGPENDING` a rollback, or a checkpoint of a program with threads, hung for good.
 

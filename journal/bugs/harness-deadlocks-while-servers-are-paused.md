@@ -1,6 +1,7 @@
 # The test harness deadlocked while the servers were paused
 
 Bug: h1
+Found by: the review that listed the bugs
 
 **How it showed.** `./dev audit --groups 2` stood still after 80 s, with its servers paused for good.
 

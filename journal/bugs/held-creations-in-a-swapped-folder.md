@@ -1,6 +1,7 @@
 # Held creations landed in a folder that had been swapped away
 
 Bug: f16
+Found by: the review that listed the bugs
 
 **How it showed.** After an outsider had moved a spool folder away and found it empty, all of a job's held files appeared in it.
 

@@ -1,7 +1,6 @@
 # An idle holder lost its lock under a short lease
 
 Bug: tcore3
-
 Found by: a tester of the servers
 
 **How it showed.** With `lock_lease = "1s"`, which is accepted, a colleague got the `flock` of a holder that was connected but

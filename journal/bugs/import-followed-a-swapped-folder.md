@@ -1,6 +1,7 @@
 # Import and export followed a folder that was swapped for a symlink
 
 Bug: s20
+Found by: the review that listed the bugs
 
 **How it showed.** During an import by root, a user replaced her folder with a symlink to one of root's, and got root's key on the
 share as her own file. An export could be made to overwrite root's files, and to give them away.

@@ -1,7 +1,6 @@
 # An inherited descriptor missed the job's own changes
 
 Bug: tclient3
-
 Found by: a tester of the client
 
 **How it showed.** `ahead run sh -c 'echo more >>file; wc -c' <file` printed the old size. `sendfile` and `mmap` missed the

@@ -1,7 +1,6 @@
 # A mapping of an inherited file missed the job's later writes
 
 Bug: alocal4
-
 Found by: a tester of the fix for tclient3
 
 **How it showed.** A job mapped its standard input, a file of the share, and then wrote that file by name, or stored to a second mapping.

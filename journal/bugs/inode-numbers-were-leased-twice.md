@@ -1,6 +1,7 @@
 # Inode and stream numbers were leased twice
 
 Bug: a3
+Found by: the review that listed the bugs
 
 **How it showed.** After a new founding of the first group, `fsync` succeeded for files in other volumes that never existed,
 and a write landed in a colleague's file.

@@ -1,6 +1,7 @@
 # inotify told the names in a closed folder of a shared host
 
 Bug: s12
+Found by: the review that listed the bugs
 
 **How it showed.** Eve watched Alice's folder of mode 0700, and heard the name of each file that Alice made in it.
 

@@ -1,6 +1,7 @@
 # A process with a fast timer hung at its next input
 
 Bug: r25
+Found by: the review that listed the bugs
 
 **How it showed.** With an interval timer under 20 ms, a process in a session of the job's own hung at its first input after a
 rollback.

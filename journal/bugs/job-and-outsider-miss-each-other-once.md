@@ -1,6 +1,7 @@
 # A job and an outsider each missed the other's change, once
 
 Bug: checker2. **Open, and not reproduced**, so no test shows it yet.
+Found by: the promise check
 
 **How it showed.** Once in 149 *crowd* trials of `./dev history --minutes 12 --seed 21`, on `6784f15`. Times are seconds from the
 trial's start. The job was 60 ms from the servers, the outsider 20 ms, and both took read leases.

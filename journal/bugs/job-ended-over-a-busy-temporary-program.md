@@ -1,7 +1,6 @@
 # A job ended when it opened a temporary program that was running
 
 Bug: jobs2
-
 Found by: a tester of the fixes to a job's ordering and local files
 
 **How it showed.** An outsider, or a program on the plain mount, ran a program in the job's `$TMPDIR`. The job replaced it with `cp -f`, and

@@ -1,6 +1,7 @@
 # A job followed links that the kernel refuses
 
 Bug: s22, f17
+Found by: the review that listed the bugs
 
 **How it showed.** A link that another user had planted in /tmp made a job overwrite its own user's file, on a `nosymfollow` mount
 and with `fs.protected_symlinks`. By reading, `protected_regular`, `protected_fifos` and `protected_hardlinks` were passed by too.

@@ -1,6 +1,7 @@
 # A job ignored what was mounted inside the share
 
 Bug: f5
+Found by: the review that listed the bugs
 
 **How it showed.** Started in a tmpfs on `project/build`, `rm *.o` removed a file in the share's root. Other jobs read and wrote
 the folder that lay hidden under the mount.

@@ -1,6 +1,7 @@
 # A job missed a mount that was made inside the share while it ran
 
 Bug: admin5
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** The job went on reading and writing the folder that the mount hid.
 

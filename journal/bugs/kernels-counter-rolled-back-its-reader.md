@@ -1,7 +1,6 @@
 # A counter in /sys rolled its reader back
 
 Bug: lead5
-
 Found by: the system tests, on a busy machine
 
 **How it showed.** `ps` in a job was rolled back, though no guess was wrong, because `/sys/devices/system/node/node0/meminfo`

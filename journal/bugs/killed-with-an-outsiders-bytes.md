@@ -1,7 +1,6 @@
 # A kill ends the job while an outsider's bytes are being moved (open)
 
 Bug: lead1
-
 Found by: the author of the fixes for k1 and k5
 
 **How it showed.** An outsider writes to one of the job's pipes through `/proc`, which turns it real. If the process that does

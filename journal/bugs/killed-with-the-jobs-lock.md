@@ -1,7 +1,6 @@
 # A process that was killed with the job's lock ended the whole job
 
 Bug: k1
-
 Found by: the review that listed the bugs
 
 **How it showed.** `kill -9` of one `tar` ended its whole job with status 125, in 13 of 40 tries. In a run that waited only the

@@ -1,6 +1,7 @@
 # The lab's relay hid from a writer that its peer had gone
 
 Bug: checker1
+Found by: the promise check
 
 **How it showed.** In a lab with `--peer-rtt`, a server that came back with an old etcd folder did not rejoin. That fault was then
 left out of random runs.

@@ -1,7 +1,6 @@
 # Signals 63 and 64 were lost, or came twice
 
 Bug: arun5
-
 Found by: a tester of the fixes to signals, sockets and limits
 
 **How it showed.** A program with three threads was sent signal 64 four hundred times while it was rolled back again and again.

@@ -1,7 +1,6 @@
 # Signals 63 and 64 came out of order
 
 Bug: alocal5
-
 Found by: a tester of the fix for signals5
 
 **How it showed.** With both pending, `sigwait` and a signalfd gave the older first, where Linux gives the lower. A `readv` of no bytes from a

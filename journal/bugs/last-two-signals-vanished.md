@@ -1,6 +1,7 @@
 # Signals 63 and 64 vanished
 
 Bug: k18
+Found by: the review that listed the bugs
 
 **How it showed.** A program set a handler for `SIGRTMAX` or `SIGRTMAX-1`, and was told that this had worked. An outsider's
 signal, or its own timer's, then did nothing.

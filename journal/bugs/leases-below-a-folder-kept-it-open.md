@@ -1,6 +1,7 @@
 # A reader's leases below a folder kept its owner from closing it
 
 Bug: s4
+Found by: the review that listed the bugs
 
 **How it showed.** Eve leased the subfolders of Ann's project in turn and answered no recall. Ann's `chmod 700` waited
 for as long as that went on.

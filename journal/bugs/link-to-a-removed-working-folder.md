@@ -1,7 +1,6 @@
 # The links in `/proc` did not tell the name of what had been removed
 
 Bug: alast2, alast3
-
 Found by: a tester of the fixes to order, jobs and signals
 
 **How it showed.** In a job, `readlink /proc/self/cwd` gave `ENOENT` once that folder had been removed. Linux gives its last path

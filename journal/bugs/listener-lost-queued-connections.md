@@ -1,6 +1,7 @@
 # A listener that turned real lost queued connections
 
 Bug: r9
+Found by: the review that listed the bugs
 
 **How it showed.** `connect` and `send` had succeeded, but the connection was never accepted. Those that were accepted showed the
 supervisor's port and pid as their peer's.

@@ -1,6 +1,7 @@
 # A job read what a local log never held
 
 Bug: p4
+Found by: the review that listed the bugs
 
 **How it showed.** A process read "old job job" from a log that held "old out job", while a sibling and an outsider appended
 to it.

@@ -1,6 +1,7 @@
 # A large process read a local file before its saved write
 
 Bug: k12
+Found by: the review that listed the bugs
 
 **How it showed.** A process of 200 MiB wrote a flag on the share, synced and closed it, and read a local file that it had open. An
 outsider did the reverse, and neither saw the other.

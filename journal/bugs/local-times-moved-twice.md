@@ -1,7 +1,6 @@
 # A local file's change time moved on twice
 
 Bug: k10
-
 Found by: the review that listed the bugs
 
 **How it showed.** A job wrote a local file and asked twice for its change time, or its folder's time, and got two answers. After

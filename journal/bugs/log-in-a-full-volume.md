@@ -1,6 +1,7 @@
 # A log in a volume at its quota ended the job
 
 Bug: f18
+Found by: the review that listed the bugs
 
 **How it showed.** `ahead run program >log` ended with status 125, and the program never got `EDQUOT`.
 

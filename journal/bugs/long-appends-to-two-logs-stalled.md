@@ -1,6 +1,7 @@
 # Long appends to two logs waited for each other
 
 Bug: m22
+Found by: the review that listed the bugs
 
 **How it showed.** Two clients each made long appends to two logs. All stalled for 15 s, and the first two ended short.
 The first reproduction seldom failed, since most of its first appends fitted in the budget. With 400 MiB each it fails

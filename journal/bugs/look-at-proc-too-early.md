@@ -1,6 +1,7 @@
 # A look at /proc came before the change before it
 
 Bug: k13
+Found by: the review that listed the bugs
 
 **How it showed.** A job left a request on the share and found in `/proc` that the worker was alive. The worker had ended, and the share
 had no request even afterwards.

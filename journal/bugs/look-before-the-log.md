@@ -1,6 +1,7 @@
 # A job's look at the share was not ordered with the output before it
 
 Bug: outputb4
+Found by: a tester of the first fixes
 
 **How it showed.** A job prints `ready` to its log and looks for a flag on the share. A colleague sets the flag and then reads
 the log. In a run that waits one of them sees the other. Here both could miss, within one round trip.

@@ -1,6 +1,7 @@
 # A lock on the share did not guard a mapped local counter
 
 Bug: k2
+Found by: the review that listed the bugs
 
 **How it showed.** A job and a plain program each took a `flock` or a `mkdir` lock on the share, and added one to a counter in a shared
 mapping of a local file. It ended at 1.

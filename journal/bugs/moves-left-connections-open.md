@@ -1,7 +1,6 @@
 # Each move of a volume left connections open for good
 
 Bug: aserv3
-
 Found by: a tester of the fixes to the servers
 
 **How it showed.** Between two single servers, the root volume's sequencer had three more descriptors open after each move. Half of

@@ -1,6 +1,7 @@
 # A new local file lacked its folder's chattr flags
 
 Bug: f20
+Found by: the review that listed the bugs
 
 **How it showed.** A file that a job made under a guess in a folder with `chattr +S` was not written synchronously.
 

@@ -1,6 +1,7 @@
 # No critical alert fired when a whole later group was down
 
 Bug: a14
+Found by: the review that listed the bugs
 
 **How it showed.** There was only the warning that some servers did not answer.
 

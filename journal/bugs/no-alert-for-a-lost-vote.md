@@ -1,6 +1,7 @@
 # Monitoring missed a server that had lost its vote
 
 Bug: a15
+Found by: the review that listed the bugs
 
 **How it showed.** A server whose etcd member could not run was in no alert, and its `/health` was 200, though the cluster
 had no spare.

@@ -1,6 +1,7 @@
 # A job never ended while two groups could not reach each other
 
 Bug: a12
+Found by: the review that listed the bugs
 
 **How it showed.** `patience` never ran out, and SIGTERM did not end the job.
 

@@ -1,6 +1,7 @@
 # A job got ENOSPC on a local disk that had room for it
 
 Bug: e9, e10
+Found by: the review that listed the bugs
 
 **How it showed.** A script with one scratch file at a time, which fitted, failed (e9). So did a large write after a few
 small ones to `$TMPDIR` (e10).

@@ -1,7 +1,6 @@
 # A user whose name was a long number was not revoked
 
 Bug: tops6
-
 Found by: a tester of the operator's tools
 
 **How it showed.** `ahead user revoke DIR 5000000000` succeeded, and that user read on.

@@ -1,6 +1,7 @@
 # An older copy of the cluster's folder forgot servers
 
 Bug: a9, a10
+Found by: the review that listed the bugs
 
 **How it showed.** With the offline copy, `group add` gave a number out twice, and `group remove` revoked nobody but said that it
 had.

@@ -1,6 +1,7 @@
 # A server of one group was taken for another's
 
 Bug: checker4
+Found by: the promise check
 
 **How it showed.** The check of the promises replaced servers at random. `ahead cluster add --group 2` failed half way with
 "group 1 has a server 5 too", and after a restart that group waited for the half-added server.

@@ -1,6 +1,7 @@
 # One message from any user ended a shared host's daemon
 
 Bug: s14
+Found by: the review that listed the bugs
 
 **How it showed.** A look-up of a name of nearly 32 MiB aborted root's daemon, and so did two batches with the same id.
 

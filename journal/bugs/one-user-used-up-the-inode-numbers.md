@@ -1,6 +1,7 @@
 # One user could use up the inode numbers for good
 
 Bug: s3, sequencer1
+Found by: the review that listed the bugs, and a developer who was fixing or testing that area
 
 **How it showed.** A user asked for 8.4 million ranges of numbers in under a minute. After that nobody's client could
 start, even after a restart. From the code (sequencer1): 2,048 honest users who each start 65 clients in one term of a

@@ -1,6 +1,7 @@
 # One user's refusal hid another's changes from inotify
 
 Bug: hostb5
+Found by: a tester of the first fixes
 
 **How it showed.** On a shared host Eve was refused a folder, and for the next round trips no watch below it heard of Alice's changes.
 `test_a_closed_folder_cannot_be_watched_by_any_way_round` failed now and then for this reason.

@@ -1,7 +1,6 @@
 # An open file was collected if another group had a longer grace period
 
 Bug: tcore2
-
 Found by: a tester of the servers
 
 **How it showed.** A removed file that was still open gave `ESTALE`, with no fault, when another group's `orphan_grace` was over

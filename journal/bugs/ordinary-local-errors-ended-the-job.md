@@ -1,6 +1,7 @@
 # An ordinary error on local disk ended the job
 
 Bug: f10, f22, e11
+Found by: the review that listed the bugs
 
 **How it showed.** A size beyond the file system's limit, a write to a sealed memfd, a link across mounts (f10), a closed
 folder or an unreadable file in `$TMPDIR` (f22), and scattered writes that filled its disk (e11) each seemed to work. Then

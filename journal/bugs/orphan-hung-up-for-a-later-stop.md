@@ -1,6 +1,7 @@
 # An orphan was hung up for a stop that came later
 
 Bug: jobsb5
+Found by: a tester of the first fixes
 
 **How it showed.** A process in a group of its own was stopped just after its parent had ended, and died of `SIGHUP`.
 

@@ -1,6 +1,7 @@
 # An outsider could not read a job's terminal
 
 Bug: r15
+Found by: the review that listed the bugs
 
 **How it showed.** A simulator printed the name of its serial port. The user opened that to read, and never got anything. Modes
 that the user set were overwritten if the terminal later turned real.

@@ -1,6 +1,7 @@
 # An outsider waited for a priority-inheriting mutex that was free
 
 Bug: k17
+Found by: the review that listed the bugs
 
 **How it showed.** A process that had been rolled back took a shared priority-inheriting mutex, an outsider waited for it, and the
 process freed it. The outsider waited on.

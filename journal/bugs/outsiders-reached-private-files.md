@@ -1,7 +1,6 @@
 # Outsiders could reach files that counted as private
 
 Bug: local9
-
 Found by: the review that listed the bugs
 
 **How it showed.** A job moved a file into `$TMPDIR` and locked it, although an outsider held its lock. The same went for a

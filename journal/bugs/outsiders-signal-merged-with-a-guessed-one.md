@@ -1,6 +1,7 @@
 # An outsider's signal was lost with one that a wrong guess had raised
 
 Bug: k7
+Found by: the review that listed the bugs
 
 **How it showed.** A process blocked `SIGUSR1` and was sent it under a wrong guess, by itself or by another of the job's. An
 outsider then sent it too, and after the rollback none was pending.

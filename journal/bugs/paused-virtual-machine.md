@@ -1,6 +1,7 @@
 # A paused virtual machine read stale data
 
 Bug: lease1 (B7 in the list of promises)
+Found by: the promise check
 
 **How it showed.** A client was paused with its clock standing still, a colleague waited out its term and saved a write, and the client,
 once resumed, read the old bytes for the rest of that term. `./dev history --harsh` found it six times.

@@ -1,6 +1,7 @@
 # On a shared host, printing and then overwriting ended the job
 
 Bug: f6, p3
+Found by: the review that listed the bugs
 
 **How it showed.** With no fault, a program that printed and used SQLite in WAL mode ended with status 125, and smaller ones
 were rolled back.

@@ -1,6 +1,7 @@
 # An ordinary mutex in shared memory aborted libc
 
 Bug: r17
+Found by: the review that listed the bugs
 
 **How it showed.** Two threads used an ordinary mutex and condition that lay in shared memory, and libc aborted with "The futex
 facility returned an unexpected error code".

@@ -1,6 +1,7 @@
 # Private sockets and FIFOs were open to every user of a shared host
 
 Bug: s11, k3
+Found by: the review that listed the bugs
 
 **How it showed.** Eve connected to Alice's socket of mode 0600 on the share, and read and wrote her FIFO.
 

@@ -1,7 +1,6 @@
 # /proc shows a wrong guess
 
 Bug: local2
-
 Found by: the promise check
 
 **How it showed.** An outsider read the arguments of a process that a stale header had named, and that was then rolled back.

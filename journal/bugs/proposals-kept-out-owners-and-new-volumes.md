@@ -1,6 +1,7 @@
 # Proposals of a wall still kept out an owner, and a new volume
 
 Bug: serverb6
+Found by: a tester of the first fixes
 
 **How it showed.** Eight members of a group kept proposing changes of eight folders above a volume, and their owner's `chmod`
 failed with `EBUSY`. One was enough to make `ahead volume create` fail below that folder. This is what s5 left.

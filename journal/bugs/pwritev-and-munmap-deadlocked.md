@@ -1,6 +1,7 @@
 # `pwritev` and `munmap` deadlocked
 
 Bug: m18
+Found by: the review that listed the bugs
 
 **How it showed.** A program with three threads, in `pwritev`, `munmap` of the same file and `mmap`, hung for good.
 

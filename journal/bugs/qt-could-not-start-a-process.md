@@ -1,6 +1,7 @@
 # Qt could not start a process
 
 Bug: r18
+Found by: the review that listed the bugs
 
 **How it showed.** No `QProcess` could start in a job: Qt said "Process crashed".
 

@@ -1,6 +1,7 @@
 # One user's queued batches held up a writer in another volume
 
 Bug: s9
+Found by: the review that listed the bugs
 
 **How it showed.** Eve queued 150 slow batches that guessed about Ann's file in another volume. Ann's write waited half
 a minute, for all of them.

@@ -1,7 +1,6 @@
 # A queued connection that has turned real is not like the others
 
 Bug: arun3
-
 Found by: a tester of the fixes to signals, sockets and limits
 
 **How it showed.** A client set `SO_RCVTIMEO` before it was accepted, and then the listener turned real. That connection was

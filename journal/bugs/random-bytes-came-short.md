@@ -1,7 +1,6 @@
 # A long read of random bytes came short
 
 Bug: arun6
-
 Found by: a tester of the fixes to signals, sockets and limits
 
 **How it showed.** In a program with threads, a read of 300,000 bytes from `/dev/urandom` now and then gave fewer, though no

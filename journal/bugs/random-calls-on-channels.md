@@ -1,7 +1,6 @@
 # Random calls on channels gave other answers than the kernel
 
 Bug: local8, local10
-
 Found by: a differential test of channels and signals
 
 **How it showed.** A write succeeded just after its process had closed the other end. A `read` of no bytes, a `recv` on what

@@ -1,7 +1,6 @@
 # Rare calls on a job's descriptors gave wrong answers
 
 Bug: local1
-
 Found by: the review that listed the bugs
 
 **How it showed.** `linkat` through `/proc/self/fd` brought back a removed file of the share. `copy_file_range` to a

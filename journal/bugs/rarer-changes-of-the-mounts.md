@@ -1,7 +1,6 @@
 # A running job misses rarer changes of the mounts
 
 Bug: jobs8
-
 Found by: a tester of the fixes to a job's ordering and local files
 
 **How it showed.** A disk was mounted on `a/build` while a job ran. After `mv a moved`, the job found the hidden folder at `moved/build`. It also ran

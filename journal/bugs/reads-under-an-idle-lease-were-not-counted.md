@@ -1,6 +1,7 @@
 # `make` skipped an edit after a colleague had built under a lease and gone idle
 
 Bug: o1
+Found by: the review that listed the bugs
 
 **How it showed.** An edit waited behind a cut link while a colleague built from the old source. If he had been idle for
 ten seconds when it arrived, it kept its first time, and `make` never compiled it. A dated batch was likewise backdated

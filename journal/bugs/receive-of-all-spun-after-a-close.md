@@ -1,6 +1,7 @@
 # A receive of all spun for ever after another thread's close
 
 Bug: jobsb1
+Found by: a tester of the first fixes
 
 **How it showed.** A thread had taken some bytes in `recv` with `MSG_WAITALL`, and another closed the number. The process hung,
 and only `SIGKILL` ended it. A blocked `splice` took the bytes of whatever file got the number next.

@@ -1,6 +1,7 @@
 # Held output waited for a pid that had been used again
 
 Bug: signals4
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** With few pids to go round, a job hung for good with nothing unconfirmed. It showed once r13 was fixed.
 

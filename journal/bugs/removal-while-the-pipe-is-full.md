@@ -1,6 +1,7 @@
 # A file was removed while its copy waited for a full pipe
 
 Bug: e3
+Found by: the review that listed the bugs
 
 **How it showed.** A job wrote a file to a pipe that nobody read yet, removed it, and was killed. Half of the file was lost.
 

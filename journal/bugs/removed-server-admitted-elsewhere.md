@@ -1,6 +1,7 @@
 # A removed server was still admitted by other groups
 
 Bug: s21, c7
+Found by: the review that listed the bugs
 
 **How it showed.** A group of one server that was added after a removal took the removed key for a server's. And `cluster remove`
 with a server's folder said "revoked", though no other group had heard.

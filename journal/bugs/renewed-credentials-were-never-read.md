@@ -1,6 +1,7 @@
 # A running daemon never read renewed credentials
 
 Bug: a18
+Found by: the review that listed the bugs
 
 **How it showed.** Once the old ones had expired every call failed with EIO, while `ahead doctor`, which read the new files, found
 no fault.

@@ -1,6 +1,7 @@
 # A batch that repeated a guard filled the server's memory
 
 Bug: s6
+Found by: the review that listed the bugs
 
 **How it showed.** A batch of 20 KB made a server take 1.9 GB.
 

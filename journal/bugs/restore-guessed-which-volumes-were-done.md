@@ -1,6 +1,7 @@
 # A resumed restore guessed which volumes were done
 
 Bug: a5, a6
+Found by: the review that listed the bugs
 
 **How it showed.** A resumed restore failed for good on a volume that held only volumes. It silently passed over a volume that
 somebody had made and written to meanwhile. An interruption could also leave the wrong mtime on a volume's parent folder.

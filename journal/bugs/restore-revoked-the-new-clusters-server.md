@@ -1,6 +1,7 @@
 # A restore revoked the new cluster's own server
 
 Bug: a4
+Found by: the review that listed the bugs
 
 **How it showed.** After a restore, the server with the number of one that the old cluster had removed was refused for good, and
 jobs over two volumes never ended.

@@ -1,6 +1,7 @@
 # A returning group admitted a revoked user for a moment
 
 Bug: admin4
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** A user who was revoked while a group was down got in during its first tenths of a second.
 

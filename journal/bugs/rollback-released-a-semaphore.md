@@ -1,6 +1,7 @@
 # A rollback released a semaphore, and lost other state of the kernel's
 
 Bug: r10
+Found by: the review that listed the bugs
 
 **How it showed.** A rollback released a System V semaphore taken with `SEM_UNDO`, so an outsider got in. It also lost
 `F_SETOWN`, `mq_notify` and `mlock`, and `SCM_CREDENTIALS` with the process's own pid gave `EPERM`.

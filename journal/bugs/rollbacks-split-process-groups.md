@@ -1,6 +1,7 @@
 # Rollbacks split process groups, and let a wrong guess show in them
 
 Bug: r7
+Found by: the review that listed the bugs
 
 **How it showed.** After its leader's rollback, `killpg`, Ctrl-C and Ctrl-Z missed the other members of a pipeline. A process
 that left its group under a wrong guess missed a signal to it, and `getpgid` showed the guess. Beyond 256 groups, the older ones

@@ -1,6 +1,7 @@
 # Root could export no folder to a disk that keeps no modes
 
 Bug: storeb2
+Found by: a tester of the first fixes
 
 **How it showed.** Where a new folder does not get the mode that was asked for, root's export left out every folder, saying that it
 had been "changed or replaced meanwhile". Before the fix of s20 it copied them.

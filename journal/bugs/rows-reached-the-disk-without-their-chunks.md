@@ -1,6 +1,7 @@
 # Rows reached the disk without their chunks
 
 Bug: c1, c2
+Found by: the review that listed the bugs
 
 **How it showed.** With one thread delayed, a file that was saved as a move began, or as a sweep reclaimed room before a
 kill, had lost its content.

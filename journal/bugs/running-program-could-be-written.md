@@ -1,7 +1,6 @@
 # A job can write to a program that it is running
 
 Bug: jobs7
-
 Found by: a tester of the fixes to a job's ordering and local files
 
 **How it showed.** `cp -f new tool` overwrote `tool` in place, and the process that ran it crashed. On Linux the open gives `ETXTBSY`, and `cp` makes a new file.

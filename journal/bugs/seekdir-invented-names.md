@@ -1,6 +1,7 @@
 # `seekdir` invented names
 
 Bug: m23
+Found by: the review that listed the bugs
 
 **How it showed.** After names had been added and the program had gone back to the start, `seekdir` to earlier places gave
 names that never existed.

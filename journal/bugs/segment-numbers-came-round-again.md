@@ -1,6 +1,7 @@
 # A suspended job read another file's bytes after its client restarted
 
 Bug: x5
+Found by: the review that listed the bugs
 
 **How it showed.** A job that had been stopped while its daemon was killed and started again printed the bytes of another
 file.

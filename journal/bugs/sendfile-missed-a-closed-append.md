@@ -1,6 +1,7 @@
 # `sendfile` missed an append that had been closed
 
 Bug: m11
+Found by: the review that listed the bugs
 
 **How it showed.** A file was opened and copied with `sendfile` or `copy_file_range` while another thread read it. The
 copy lacked a colleague's last append.

@@ -1,6 +1,7 @@
 # The guide closed a port that the servers need
 
 Bug: a11
+Found by: the review that listed the bugs
 
 **How it showed.** Behind the firewall that docs/install.md described, no job over two volumes ended.
 

@@ -1,6 +1,7 @@
 # Shared memory stayed closed, and its process faulted for ever
 
 Bug: d1
+Found by: the review that listed the bugs
 
 **How it showed.** A process of a pool spun at 100% of a core, with no fault and no wrong guess, just as the last other holder
 of its shared memory ended.

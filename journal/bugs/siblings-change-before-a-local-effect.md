@@ -1,6 +1,7 @@
 # A sibling's change was seen before a local effect that it must follow
 
 Bug: k14 (B4 in the list of promises)
+Found by: the review that listed the bugs
 
 **How it showed.** A parent made `mine` on local disk and then found no `theirs` on the share, which its child made a moment later. An
 outsider found `theirs` and no `mine`.

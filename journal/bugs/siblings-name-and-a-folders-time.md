@@ -1,6 +1,7 @@
 # A sibling's new name was seen before a local effect that a folder's time puts first
 
 Bug: order1.
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** A process changes local disk and then asks for the time of a folder of the share. A sibling that has heard of neither
 makes a name there. An outsider sees the name and not the local change.

@@ -1,6 +1,7 @@
 # SIGCHLD told of an exit that had been undone
 
 Bug: r4
+Found by: the review that listed the bugs
 
 **How it showed.** A child exited with 77 under a wrong guess and was brought back, and its parent still got `SIGCHLD` with that
 status. A parent that ignored `SIGCHLD` under a wrong guess lost a child's status for good.

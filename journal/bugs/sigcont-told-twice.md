@@ -1,6 +1,7 @@
 # A parent heard of a SIGCONT twice, or late
 
 Bug: signals1
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** A parent continued a child whose stop it had not waited for, and `waitid` with `WCONTINUED` reported that
 twice. If it had waited for the stop, `WNOHANG` could find nothing just after `kill` had returned.

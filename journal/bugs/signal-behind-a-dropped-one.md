@@ -1,6 +1,7 @@
 # A signal behind a dropped one did not interrupt the call
 
 Bug: jobsb4
+Found by: a tester of the first fixes
 
 **How it showed.** A handler ran, but `pause` or `read` went on as if it had not, so a program whose handler only sets a flag
 hung.

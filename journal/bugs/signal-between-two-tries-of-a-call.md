@@ -1,6 +1,7 @@
 # A signal between two tries of a blocked call did not interrupt it
 
 Bug: runtime1
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** While r24 was being fixed, a Python program that was blocked on a terminal never ran its handler, and hung.
 The terminal had turned real just as the signal came.

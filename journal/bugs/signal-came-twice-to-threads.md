@@ -1,7 +1,6 @@
 # An outsider's signal can come twice to a program with threads
 
 Bug: arun7
-
 Found by: a tester of the fixes to signals, sockets and limits
 
 **How it showed.** A program with three threads, one of which kept blocking a real-time signal, was sent it 400 times under

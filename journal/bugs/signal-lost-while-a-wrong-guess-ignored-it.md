@@ -1,6 +1,7 @@
 # A signal was lost while a wrong guess ignored it
 
 Bug: signals6
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** A script ran `trap '' USR1` under a wrong guess, and an outsider sent it that signal. After the rollback its
 handler never ran. A `kill` could be lost in the same way.

@@ -1,7 +1,6 @@
 # A signalfd did not get signals 63 and 64
 
 Bug: signals5
-
 Found by: the author of the fix for k18
 
 **How it showed.** A program blocked `SIGRTMAX` and polled a signalfd for it, which never became readable.

@@ -1,6 +1,7 @@
 # SIGPIPE in a program with threads ended the whole job
 
 Bug: r1
+Found by: the review that listed the bugs
 
 **How it showed.** `threaded | head`, or an alarm, ended the job with status 125 within about twenty tries.
 

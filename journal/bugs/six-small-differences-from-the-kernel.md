@@ -1,6 +1,7 @@
 # Six small differences from the kernel
 
 Bug: r24
+Found by: the review that listed the bugs
 
 **How it showed.** With no fault: `SA_NOCLDWAIT` outlasted `execve`, `SA_NOCLDSTOP` was ignored, `F_SEAL_WRITE` gave `EBUSY`
 after `munmap`, a stopped group got no `SIGHUP` when it was orphaned, `sendmmsg` passed placeholders, and `SIGWINCH` came twice.

@@ -1,6 +1,7 @@
 # The size of standard output left out what the job had written
 
 Bug: k9
+Found by: the review that listed the bugs
 
 **How it showed.** Two programs in a row each printed a heading, though they first asked whether their standard output was
 empty.

@@ -1,6 +1,7 @@
 # Three rare requests of epoll and pipes
 
 Bug: signals2
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** A spent `EPOLLONESHOT` member reported a hang-up again once it had turned real. `close_range` took a member out
 of its set although it had a duplicate. `F_SETFL` with `O_DIRECT` on a pipe was ignored.

@@ -1,7 +1,6 @@
 # Small wrong answers about local files
 
 Bug: local3, local4, local5, local6, local7
-
 Found by: the review that listed the bugs (local3, local6, local7), and the author of the fix for k20 (local4, local5)
 
 **How it showed.** The size and offset of an inherited log left out an outsider's line while the job's output was held

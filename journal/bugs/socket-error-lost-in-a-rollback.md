@@ -1,6 +1,7 @@
 # A rollback lost a socket's error, and a folder's names
 
 Bug: r5
+Found by: the review that listed the bugs
 
 **How it showed.** After a rollback a refused connection read as connected, and a folder that had come over a socket was empty.
 

@@ -1,6 +1,7 @@
 # Sockets shrank when the job's memory was half full
 
 Bug: e17
+Found by: the review that listed the bugs
 
 **How it showed.** With 600 MB unread in a job's sockets, a process wrote 60,000 bytes to a new pair before reading them, and
 hung.

@@ -1,6 +1,7 @@
 # One user's sparse files gave everybody `EDQUOT`
 
 Bug: sequencer2
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** With no quota set, 16,384 files of 256 TiB of holes made every other user's writes fail with
 `EDQUOT`.

@@ -1,6 +1,7 @@
 # A copy to a local file in append mode overwrote its start
 
 Bug: f3
+Found by: the review that listed the bugs
 
 **How it showed.** `sendfile` or `splice` from an inherited descriptor to a file opened with `O_APPEND`, as Rust's `io::copy`
 tries first, succeeded and overwrote the file.

@@ -1,6 +1,7 @@
 # SQLite in WAL mode lost a reported commit with its lock
 
 Bug: m24
+Found by: the review that listed the bugs
 
 **How it showed.** A client was cut off, or its daemon killed, between SQLite's `fsync` and its unlock. A connection on
 another machine then wrote over the commit.

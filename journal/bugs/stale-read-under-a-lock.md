@@ -1,6 +1,7 @@
 # An open file was read stale under a lock
 
 Bug: f21
+Found by: the review that listed the bugs
 
 **How it showed.** A program had a counter on the share open, locked it through `flock 9` or took a lock on local disk, and added one.
 A colleague's earlier update under the same lock was lost.

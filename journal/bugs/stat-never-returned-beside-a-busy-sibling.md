@@ -1,7 +1,6 @@
 # A stat never returned while a sibling kept replacing the file
 
 Bug: jobs1
-
 Found by: a tester of the fixes to a job's ordering and local files
 
 **How it showed.** One process of a job renamed a new local file over `status` every few milliseconds. Another's `stat` of that name

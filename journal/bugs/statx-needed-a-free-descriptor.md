@@ -1,7 +1,6 @@
 # statx of a new local file needed a free descriptor
 
 Bug: alocal1
-
 Found by: a tester of the fix for local5
 
 **How it showed.** A process that had every descriptor in use got `EMFILE` from `statx` of a file or folder that it had just made.

@@ -1,6 +1,7 @@
 # Stores to a file that a job had mapped through the mount were lost in silence
 
 Bug: outputb1
+Found by: a tester of the first fixes
 
 **How it showed.** A program mapped a file that was too large for a lease, and stored to it. The servers refused the pages.
 `close` succeeded, and so did an `fsync` after `munmap` or after the exit of the child that had stored. `ahead run` exited

@@ -1,7 +1,6 @@
 # A path or structure that goes during its call gives SIGSEGV (open)
 
 Bug: lead2
-
 Found by: the author of the fixes for k1 and k5
 
 **How it showed.** One thread calls `stat` while another protects the page of its `struct stat`. Linux gives `EFAULT`; in a job

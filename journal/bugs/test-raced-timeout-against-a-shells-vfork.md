@@ -1,7 +1,6 @@
 # A test raced `timeout` against a shell's `vfork`
 
 Bug: alast1
-
 Found by: the author of the fixes to the order of effects, on a busy machine
 
 **How it showed.** `test_they_act_as_the_kernels_do_and_do_not_wait` failed about once in 50 runs under load. Either a signal had

@@ -1,6 +1,7 @@
 # A program that a job had installed could not be run yet
 
 Bug: f9
+Found by: the review that listed the bugs
 
 **How it showed.** `ETXTBSY`, after the job had said that it was built, or after `ahead run` had returned.
 

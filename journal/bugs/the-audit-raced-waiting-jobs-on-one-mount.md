@@ -1,7 +1,6 @@
 # The audit blamed the system for what two programs on one mount may see
 
 Bug: aserv4
-
 Found by: a run of the audit with `--only depose_unawares`
 
 **How it showed.** One case in about 250 had no order. A plain program read what a job under `--wait` on the same client had

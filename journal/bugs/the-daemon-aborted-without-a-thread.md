@@ -1,6 +1,7 @@
 # The daemon aborted when it could not start a thread
 
 Bug: e13
+Found by: the review that listed the bugs
 
 **How it showed.** A `flock` on the mount at the user's limit of processes ended the daemon, with the mount and every
 job.

@@ -1,6 +1,7 @@
 # The daemon hung when it was stopped during a mapped unlock
 
 Bug: m21
+Found by: the review that listed the bugs
 
 **How it showed.** SIGTERM under SQLite in WAL mode left a daemon that never ended.
 

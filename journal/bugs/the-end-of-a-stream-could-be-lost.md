@@ -1,6 +1,7 @@
 # The end of a stream could be lost for good
 
 Bug: h2
+Found by: the review that listed the bugs
 
 **How it showed.** Three seeds in 75,800 of the servers' simulator ended with the row of an ended stream still there. Any
 locks that it had would have stayed while its client was connected.

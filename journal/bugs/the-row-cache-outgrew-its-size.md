@@ -1,6 +1,7 @@
 # The sequencer's cache outgrew its size
 
 Bug: s18
+Found by: the review that listed the bugs
 
 **How it showed.** With `cache_size` at 16 MiB, one user's reported reads made the server take 1 GB.
 

@@ -1,6 +1,7 @@
 # Checkpoints put off timeouts, and rollbacks alarms
 
 Bug: r22
+Found by: the review that listed the bugs
 
 **How it showed.** `sigtimedwait` never timed out while another thread took checkpoints, and an alarm of three seconds had not
 rung after five.

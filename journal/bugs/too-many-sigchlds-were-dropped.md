@@ -1,6 +1,7 @@
 # Too many SIGCHLDs were dropped
 
 Bug: jobsb3
+Found by: a tester of the first fixes
 
 **How it showed.** With no fault, when children ended together, a signalfd was readable but had no record, so a blocking read
 hung. A `SIGCHLD` that a program sent was hidden from `sigpending`, or lost.

@@ -1,6 +1,7 @@
 # truncate() closed its descriptor before its verdict
 
 Bug: d2
+Found by: the review that listed the bugs
 
 **How it showed.** Under `--chaos`, a process that could not be checkpointed truncated a local file with held changes, and the
 job ended with an internal error.

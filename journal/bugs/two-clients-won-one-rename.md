@@ -1,6 +1,7 @@
 # Two clients both won one rename, where the daemon could not see its callers
 
 Bug: k22
+Found by: the review that listed the bugs
 
 **How it showed.** Two workers claimed a task by renaming it to one new name, and both succeeded. The daemon was not allowed
 to read `/proc/PID/syscall`.

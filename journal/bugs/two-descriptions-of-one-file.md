@@ -1,6 +1,7 @@
 # Held output went through the wrong description of a file
 
 Bug: f4
+Found by: the review that listed the bugs
 
 **How it showed.** A job inherited `3<>file 4>>file`. What it appended under a guess overwrote the start of the file.
 

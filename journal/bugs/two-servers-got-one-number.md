@@ -1,7 +1,6 @@
 # Two servers that were added at once got one number
 
 Bug: tops5
-
 Found by: a tester of the operator's tools
 
 **How it showed.** Two `cluster add`s at once, to different groups, gave both servers the number 7. From then on `cluster

@@ -1,6 +1,7 @@
 # Two threads had one id
 
 Bug: r19
+Found by: the review that listed the bugs
 
 **How it showed.** After a rollback and a wrap of the pids, a new thread passed for the owner of another's recursive mutex.
 

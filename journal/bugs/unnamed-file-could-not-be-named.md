@@ -1,7 +1,6 @@
 # A file from O_TMPFILE could not be named, and a removed one could
 
 Bug: jobs3
-
 Found by: a tester of the fixes to a job's ordering and local files
 
 **How it showed.** `linkat` through `/proc/self/fd` gave `ENOENT` for an `O_TMPFILE` of the share that had been opened again, sent over a socket, or

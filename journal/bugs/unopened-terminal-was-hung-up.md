@@ -1,7 +1,6 @@
 # A terminal that nobody had opened was hung up
 
 Bug: arun1
-
 Found by: a tester of the fixes to signals, sockets and limits
 
 **How it showed.** A simulator wrote to its serial port before the user had opened it. A second later its read of the master

@@ -1,6 +1,7 @@
 # Answers that a user did not read filled the server's memory
 
 Bug: sequencer3
+Found by: a developer who was fixing or testing that area
 
 **How it showed.** A user who asked for a large file on many connections and read nothing made the server keep 16 MiB
 for each, and she may have 1,024. On one connection, 2,000 small wrong batches were each answered with a megabyte of

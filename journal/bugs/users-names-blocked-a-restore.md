@@ -1,6 +1,7 @@
 # A user's names kept a backup from being restored
 
 Bug: s19
+Found by: the review that listed the bugs
 
 **How it showed.** After `touch .ahead-restore .ahead-restore.old` a backup verified, but could never be restored.
 

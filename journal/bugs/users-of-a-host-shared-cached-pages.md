@@ -1,6 +1,7 @@
 # The users of a shared host had the same cached pages
 
 Bug: s16
+Found by: the review that listed the bugs
 
 **How it showed.** A user who had a file mapped when its folder was closed to her went on seeing what the owner wrote,
 changed what the owner read, and had her bytes saved under the owner's name.

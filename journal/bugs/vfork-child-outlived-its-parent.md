@@ -1,6 +1,7 @@
 # A vfork child that outlived its parent ended the job
 
 Bug: r27
+Found by: the review that listed the bugs
 
 **How it showed.** Killing a parent whose `posix_spawn` child had yet to call `execve` ended the job with an internal error.
 

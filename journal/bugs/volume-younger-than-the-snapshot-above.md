@@ -1,6 +1,7 @@
 # A volume that was younger than the snapshot above it could not be restored
 
 Bug: t1
+Found by: the review that listed the bugs
 
 **How it showed.** A backup with read-only credentials verified, but its restore stopped at that volume every time.
 

@@ -1,6 +1,7 @@
 # `make` skipped an edit when one server's clock was off
 
 Bug: o9
+Found by: the review that listed the bugs
 
 **How it showed.** With the clock of one volume's sequencer 2 s behind the root volume's, `make` skipped an edit in that
 volume, and processes with only their own files were rolled back. With the clock ahead, an object in that volume was

@@ -1,7 +1,6 @@
 # A watcher of $TMPDIR heard the supervisor's reserve
 
 Bug: jobs6
-
 Found by: a tester of the fixes to a job's ordering and local files
 
 **How it showed.** The test of [k20](watchers-hear-a-wrong-guess.md) failed about one time in four: its watcher heard `IN_CLOSE_WRITE` for `#NUMBER`.

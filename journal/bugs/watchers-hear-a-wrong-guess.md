@@ -1,7 +1,6 @@
 # Watchers of local disk hear a wrong guess
 
 Bug: k20
-
 Found by: the review that listed the bugs
 
 **How it showed.** An inotify watcher heard `IN_OPEN` for a file that a stale header named. In `$TMPDIR` it heard `IN_CLOSE_WRITE` too,

@@ -1,7 +1,6 @@
 # A watcher heard a job's mkdir as a move
 
 Bug: k21
-
 Found by: the review that listed the bugs
 
 **How it showed.** A program that watched a local folder for `IN_CREATE` never heard of a folder or FIFO that a job made there.

@@ -1,6 +1,7 @@
 # A job wrote through a mount that had been made read-only
 
 Bug: k19
+Found by: the review that listed the bugs
 
 **How it showed.** A job overwrote a file through a bind mount after `mount -o remount,bind,ro`. So it did through the main
 mount, and through a read-only mount that was the 33rd, or whose path had over 256 bytes.

@@ -1,6 +1,7 @@
 # A write that a job made through the mount was lost without an error
 
 Bug: f1
+Found by: the review that listed the bugs
 
 **How it showed.** A write to a file that was mapped through the mount, or a `splice` from outside the job, was refused for a
 quota. `write`, `fsync` and `close` succeeded, and `ahead run` exited with 0.
