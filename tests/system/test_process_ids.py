@@ -73,6 +73,17 @@ def test_outsiders_reach_a_process_by_its_first_pid_after_a_rollback(lab, kind):
     eventually(lambda: not os.path.exists(f"/proc/{pid}"))
 
 
+@pytest.mark.parametrize("loop", ["exec /bin/sh $0", "while :; do :; done"], ids=["in execve", "spinning"])
+def test_outsiders_reach_a_process_that_was_rolled_back_as_it_started_a_program(lab, loop):
+    (lab.scratch / "loop").write_text(loop)
+    program = DAEMON.format(start="pass", stale=f'os.execl("/bin/sh", "sh", "{lab.scratch}/loop")')
+    stale = Stale(lab, f"{PYTHON} -uc '{program}' {lab.scratch}/pid || echo ended with $?", spinning=1)
+    stale.office.link("--heal")
+    assert stale.job.read_line() == f"{NEW}\n"
+    os.kill(int((lab.scratch / "pid").read_text()), signal.SIGTERM)
+    assert stale.job.finish(timeout=20).output == "ended with 143\n"
+
+
 def test_signals_that_cannot_be_caught_reach_it_too(lab):
     job, pid = rolled_back_daemon(lab, "running")
     os.kill(pid, signal.SIGSTOP)

@@ -1,5 +1,6 @@
 #include "run/runtime/kernel/relay.h"
 
+#include <asm/prctl.h>
 #include <linux/futex.h>
 #include <poll.h>
 #include <sys/mman.h>
@@ -41,6 +42,13 @@ bool drop_memory() {
   const long after_stack = (as_word(__builtin_frame_address(0)) | (kPage - 1)) + 1 + kPage;
   return sys(SYS_munmap, 0, __executable_start) == 0 &&
          sys(SYS_munmap, after_stack, kEndOfUserMemory - after_stack) == 0;
+}
+
+// A process that was stopped in execve may have no Thread yet, or no Program.
+bool shows_cwd() {
+  const Thread* me = nullptr;
+  sys(SYS_arch_prctl, ARCH_GET_GS, &me);
+  return me && me->program && me->program->shows_cwd;
 }
 
 // A marker may ask for more than to be passed on. See have_relay_unlock().
@@ -89,7 +97,7 @@ extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t superv
   if (how == RelayStart::exited && drop_memory()) pass_on_signals(supervisor);
   const char* const arguments[] = {kRelayName, kRelayOption, nullptr};
   sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);  // only the first thread had it
-  if (!program().shows_cwd) sys(SYS_chdir, "/");
+  if (!shows_cwd()) sys(SYS_chdir, "/");
   if (sys(SYS_getppid) == supervisor)
     sys(SYS_execveat, kRuntimeFd, "", arguments, &arguments[2], AT_EMPTY_PATH);
   sys(SYS_exit_group, 0);
