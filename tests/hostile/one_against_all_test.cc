@@ -45,7 +45,7 @@ uint64_t server_bytes(const Lab& lab, const std::string& label) {
 // A sanitizer keeps freed memory, so under one the server's size says nothing.
 void expect_small_growth(uint64_t before, uint64_t after, uint64_t limit = 256 * kMiB) {
   if (kIsSanitized) return;
-  EXPECT_LT((after - before) / kMiB, limit / kMiB);
+  EXPECT_LT((after - std::min(before, after)) / kMiB, limit / kMiB);
 }
 
 double seconds_since(Clock::time_point then) {
