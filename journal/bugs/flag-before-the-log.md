@@ -16,7 +16,9 @@ printed, or its maker has waited or changed the share.
 **One case remains (output1).** An outsider who lists the job's `$TMPDIR` can find a compiler's temporary file missing or short after it has seen the
 object. We built and timed the exact version three times. It makes every build, even `make -s` into an empty folder, finish one file a round trip in each
 job slot, since each command's temporary file follows the last one's object. With eight slots, 60 ms and small files, that was 8.9 and 10.5 s for
-5.7 and 6.2 s, and about 100 turns for none. A `make` that prints its commands takes those turns anyway, and was no slower. Removing `track_scratch_file()` gives that version.
+5.7 and 6.2 s, and about 100 turns for none. A `make` that prints its commands takes those turns anyway, and was no slower. On the large workspace, on 32 quiet cores over 60 ms, it
+made a full build take 2.3 to 2.5 times local disk's time, and an incremental one 1.7 to 1.9 (three runs). Removing `track_scratch_file()` gives that version.
+Not tried yet: keeping such a file where no listing shows it. If that fails, the slow version is the fix.
 To [leave the file unnamed](no-space-on-a-disk-with-room.md) does not serve either, because a compile outlasts its batch.
 
 **Cost.** A job that alternates output or `$TMPDIR` with changes to the share takes a round trip for each turn:

@@ -446,3 +446,11 @@ def test_a_disk_from_before_a_new_founding_stalls_no_read_when_it_returns(lab):
     disks.heal(1)
     time.sleep(3)
     assert fresh_client(lab).plain("cat chip/f").output == "saved\n"
+
+
+@pytest.mark.known_bug("tcore4")
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_group_that_is_down_does_not_stop_the_volumes_of_a_single_server_that_starts(lab):
+    lab.volume("create", "chip", group=1)
+    lab.server("all", "kill"), lab.server(1, "start")
+    lab.client("ann", settings=['patience = "5s"']).plain("echo served >chip/f")

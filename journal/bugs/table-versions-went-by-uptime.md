@@ -1,0 +1,16 @@
+# A draft versioned the table of volumes by a server's uptime
+
+Bug: aserv1
+
+Found by: a tester of the fixes to the servers
+
+**How it showed.** With a draft of the fix for tops11, a later revocation could be dropped. The draft was never on the main
+branch.
+
+**Cause.** It took a table's least version from the monotonic clock, so a server that had run longer outranked a newer table.
+
+**Fix.** The time of day is used.
+
+**Cost.** None.
+
+**Test.** In `tests/system/test_tables_of_lost_times.py`.
