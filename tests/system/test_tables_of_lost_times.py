@@ -4,7 +4,8 @@ import time
 
 import pytest
 from cluster_rig import await_spare, data, fresh_client
-from harness import ahead, eventually, local
+from harness import BIN, ahead, eventually, local
+from harness.job import Job
 from test_new_foundings import found_again, go_back_in_time
 
 
@@ -19,6 +20,8 @@ def copy_first_disk(lab):
 
 
 def start_first_alone_on_the_copy(lab):
+    """Group 2 must first have heard that the last volume was finished, which takes it a moment."""
+    eventually(lambda: len({(data(lab, number) / "volumes/table").read_bytes() for number in (1, 2)}) == 1)
     lab.server("all", "kill")
     local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
     lab.server(1, "start")
@@ -71,6 +74,7 @@ def test_a_later_group_puts_back_the_volumes_that_a_newer_table_has_lost(lab):
     lab.server(2, "start")
     eventually(lambda: "/board" in ahead(f"volume list {lab.folder}").output)
     assert "had lost its name" in eventually(lambda: lab.volume("create", "board").output)
+    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
     assert fresh_client(lab).plain("cat chip/f board/f").output == "saved\n" * 2
 
 
@@ -153,3 +157,18 @@ def test_a_group_that_has_yet_to_see_the_newer_table_does_not_vouch_for_an_old_d
     reader = fresh_client(lab).start_plain("cat chip/f")
     time.sleep(2), wall.unlink(), lab.server(2, "resume")
     assert reader.finish().output == "saved\n"
+
+
+@pytest.mark.lab(servers=2, groups=2, seconds=170)
+def test_a_volume_that_turns_up_while_its_path_is_being_made_again_keeps_it(lab):
+    lab.volume("create", "chip", group=1)
+    copy_first_disk(lab)
+    lab.volume("create", "board", group=2)
+    fresh_client(lab).plain("echo saved >board/f")
+    start_first_alone_on_the_copy(lab)
+    making = lab.adopt(Job(f"{BIN}/ahead volume create {lab.folder} board --group 1", lab.scratch))
+    time.sleep(1), lab.server(2, "start")
+    if "yet to hear" in making.finish(None).errors:  # the start was slow
+        lab.volume("create", "board", group=1)
+    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
+    assert fresh_client(lab).plain("cat board/f").output == "saved\n"

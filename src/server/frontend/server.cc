@@ -385,7 +385,12 @@ class RunningServer final : public Server, private LogListener {
                                .secret = random_secret()};
     if (config_.volume == VolumeId::root && config_.group == kFirstGroup) {
       options.table = table_to_begin_with();
-      options.has_heard_every_group = [this] { return directory_.trusts_its_disk(); };
+      options.has_heard_every_group = [this] {
+        // What they said reaches the row a moment later.
+        return directory_.trusts_its_disk() &&
+               directory_.table()->version <=
+                   store_.latest().get(volume_table_key()).value_or(VolumeTable{}).version;
+      };
       options.highest_lease = [this] { return directory_.highest_lease(); };
     }
     if (clock_) options.knows_the_time = [clock = clock_] { return clock->was_told(); };

@@ -278,7 +278,9 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
   AHEAD_TRY(check_whole(arguments, *site));
 
   VolumeEntry made;
+  bool has_turned_up = false;  // as when another group has just put it back in the table
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
+    if ((has_turned_up = bool(volume_at(table, path)))) return {};
     const auto group =
         arguments.has("--group") ? group_in(table, arguments, "--group") : emptiest_group(table);
     AHEAD_TRY(group);
@@ -305,6 +307,7 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
     }
     return {};
   }));
+  if (has_turned_up) return create(arguments, parent_time);
   // Only now, so that whoever changes one of those folders finds this volume in the table.
   const auto inheritance = pin(arguments, *site, *names, made.id);
   AHEAD_TRY(inheritance);
