@@ -13,4 +13,4 @@ branch.
 
 **Cost.** None.
 
-**Test.** In `tests/system/test_tables_of_lost_times.py`.
+**Test.** `test_the_later_change_wins_though_the_lost_time_was_longer`.

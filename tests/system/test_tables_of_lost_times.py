@@ -172,3 +172,20 @@ def test_a_volume_that_turns_up_while_its_path_is_being_made_again_keeps_it(lab)
         lab.volume("create", "board", group=1)
     fresh_client(lab)  # it may be given inode numbers that were used in the lost time
     assert fresh_client(lab).plain("cat board/f").output == "saved\n"
+
+
+@pytest.mark.known_bug("alate3", race=True)
+@pytest.mark.lab(servers=2, groups=2, seconds=170)
+def test_a_volume_whose_group_stopped_just_after_it_was_made_keeps_its_path(lab):
+    """Group 2 is kept from hearing that the volume was finished, by the death of group 1."""
+    lab.volume("create", "chip", group=1)
+    copy_first_disk(lab)
+    ann = fresh_client(lab)
+    ann.plain(f"{BIN}/ahead volume create {lab.folder} board --group 2 && echo saved >board/f && kill -9 {lab.pid('server-1')}")
+    lab.server("all", "kill")
+    local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
+    lab.server("all", "start")
+    eventually(lambda: "/board" in ahead(f"volume list {lab.folder}").output)
+    ahead(f"volume create {lab.folder} board --group 1", status=None)
+    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
+    assert fresh_client(lab).plain("cat board/f").output == "saved\n"
