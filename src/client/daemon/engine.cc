@@ -76,7 +76,11 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
 // A fresh answer is a read that no guess will tell the sequencer of, and it may come from another
 // server. So the sequencer is told at the same time, and the program waits for both replies.
 void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
-  if (!want.fresh) return demand_fetcher_.want(std::move(want), std::move(done));
+  using Reader = DemandFetcher::Reader;
+  if (!want.fresh) {
+    return demand_fetcher_.want(std::move(want), std::move(done), DemandFetcher::Extent::front,
+                                job == StreamId{} ? Reader::daemon : Reader::job);
+  }
 
   struct Both {
     Want want;

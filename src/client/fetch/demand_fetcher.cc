@@ -26,7 +26,7 @@ std::vector<std::string> names_on_path(const Want& want) {
 
 }  // namespace
 
-void DemandFetcher::want(Want want, Done done, Extent extent) {
+void DemandFetcher::want(Want want, Done done, Extent extent, Reader reader) {
   if (want.kind == Want::Kind::content) {
     if (want.root == kHiddenContent) return reveal(want.ino, std::move(done));
     if (want.size > kMaxFileSize) return done(EINVAL);
@@ -34,7 +34,7 @@ void DemandFetcher::want(Want want, Done done, Extent extent) {
     want.length =
         std::min({want.length, want.size - want.offset, cache_.segments().capacity() / 4});
   }
-  const auto waiter = std::make_shared<Waiter>(std::move(want), std::move(done), extent);
+  const auto waiter = std::make_shared<Waiter>(std::move(want), std::move(done), extent, reader);
   if (!waiter->want.fresh) {
     const bool content = waiter->want.kind == Want::Kind::content;
     if (content ? !first_missing(waiter->want) : has_metadata(waiter->want)) return waiter->done(0);
@@ -152,7 +152,7 @@ std::optional<int> DemandFetcher::advance(const std::shared_ptr<Waiter>& waiter)
 }
 
 // Moves the want's start past what is cached.
-std::optional<TreeNode> DemandFetcher::first_missing(Want& want) {
+std::optional<TreeNode> DemandFetcher::first_missing(Want& want, bool checks_files) {
   uint32_t checked = 0;
   TreeWalk walk(want.root, want.size, want.offset, want.length);
   while (const auto node = walk.next()) {
@@ -161,7 +161,8 @@ std::optional<TreeNode> DemandFetcher::first_missing(Want& want) {
     want.length -= cached;
     const auto place = cache_.view().find_chunk(node->hash);
     if (!place) return node;
-    if (place->segment != checked && !cache_.segments().check(place->segment)) return node;
+    if (checks_files && place->segment != checked && !cache_.segments().check(place->segment))
+      return node;
     cache_.segments().touch(checked = place->segment);
     if (node->height == 0) continue;
     const auto index = cache_.read_chunk(node->hash);
@@ -174,7 +175,9 @@ std::optional<TreeNode> DemandFetcher::first_missing(Want& want) {
 std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>& waiter) {
   Want& want = waiter->want;
   const uint64_t before = want.offset;
-  const auto missing = first_missing(want);
+  // Or somebody who keeps deleting the cache could take each answer away as it comes.
+  const bool checks_files = waiter->reader == Reader::job || waiter->answers == 0;
+  const auto missing = first_missing(want, checks_files);
   const uint64_t share = read_ahead_.share_of_cache();
   if (!missing || (waiter->extent == Extent::front && want.offset - waiter->first_offset >= share))
     return 0;

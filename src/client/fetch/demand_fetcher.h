@@ -25,9 +25,11 @@ class DemandFetcher {
   // come for the others. So a reader may be told when only the front of its range is there, and
   // must take that before it asks again.
   enum class Extent : uint8_t { front, whole };
+  // A job opens the cache's files by name. The daemon has them open, and can read deleted ones.
+  enum class Reader : uint8_t { job, daemon };
 
   // `done` may be called before this returns.
-  void want(Want want, Done done, Extent extent = Extent::front);
+  void want(Want want, Done done, Extent extent = Extent::front, Reader reader = Reader::job);
   // The cache or what is on its way has changed.
   void look_again();
 
@@ -39,6 +41,7 @@ class DemandFetcher {
     Want want;
     Done done;
     Extent extent;
+    Reader reader;
     uint64_t first_offset = want.offset;
     bool asking = false;
     int answers = 0;  // since it last got further
@@ -53,7 +56,7 @@ class DemandFetcher {
   void count_readers(const Waiter& waiter, int change);
   void reveal(Ino file, Done done);
   bool has_metadata(const Want& want) const;
-  std::optional<TreeNode> first_missing(Want& want);
+  std::optional<TreeNode> first_missing(Want& want, bool checks_files = true);
   Request::Question question_for(const Want& want) const;
   void note_successor(const Waiter& waiter, const Inode& file);
   void ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order order, bool shared);
