@@ -156,3 +156,15 @@ def test_the_certificate_limits_which_volumes_the_host_uses(lab, centre):
         refused = how("cat secret/file", status=None)
         assert refused.status != 0 and refused.output == ""
     assert alice.run("cat open/file").output == "yes\n"
+
+
+@pytest.mark.lab(servers=6, groups=2, seconds=100)
+@pytest.mark.parametrize("down", [False, pytest.param(True, marks=pytest.mark.known_bug("check4a"))])
+def test_a_barred_volume_is_refused_at_once_while_a_server_is_down(lab, centre, down):
+    lab.volume("create", "open", group=2), lab.volume("create", "secret", group=2)
+    centre.plain("echo yes >open/file; echo no >secret/file")
+    alice = Login(lab.shared_host("farm", policy="host;volumes=1;local-users"), ALICE)
+    assert alice.plain("cat open/file").output == "yes\n"
+    if down:
+        lab.server(6, "kill")
+    assert alice.plain("timeout -s KILL 20 cat secret/file", status=None).status == 1

@@ -9,6 +9,10 @@ from harness.job import Job
 from test_new_foundings import found_again, go_back_in_time
 
 
+# The first client after the lost time may be given inode numbers that were used in it.
+READERS = pytest.mark.parametrize("reader", ["second", pytest.param("first", marks=pytest.mark.known_bug("check4b", race=True))])
+
+
 def revoke(lab, *names):
     """Each changes the table."""
     for name in names:
@@ -62,7 +66,8 @@ def test_a_disk_from_before_a_new_founding_does_not_bring_its_table_of_volumes_b
 
 
 @pytest.mark.lab(servers=2, groups=2, seconds=170)
-def test_a_later_group_puts_back_the_volumes_that_a_newer_table_has_lost(lab):
+@READERS
+def test_a_later_group_puts_back_the_volumes_that_a_newer_table_has_lost(lab, reader):
     lab.volume("create", "chip", group=1)
     copy_first_disk(lab)
     lab.volume("move", "chip", group=2)
@@ -74,7 +79,8 @@ def test_a_later_group_puts_back_the_volumes_that_a_newer_table_has_lost(lab):
     lab.server(2, "start")
     eventually(lambda: "/board" in ahead(f"volume list {lab.folder}").output)
     assert "had lost its name" in eventually(lambda: lab.volume("create", "board").output)
-    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
+    if reader == "second":
+        fresh_client(lab)
     assert fresh_client(lab).plain("cat chip/f board/f").output == "saved\n" * 2
 
 
@@ -160,7 +166,8 @@ def test_a_group_that_has_yet_to_see_the_newer_table_does_not_vouch_for_an_old_d
 
 
 @pytest.mark.lab(servers=2, groups=2, seconds=170)
-def test_a_volume_that_turns_up_while_its_path_is_being_made_again_keeps_it(lab):
+@READERS
+def test_a_volume_that_turns_up_while_its_path_is_being_made_again_keeps_it(lab, reader):
     lab.volume("create", "chip", group=1)
     copy_first_disk(lab)
     lab.volume("create", "board", group=2)
@@ -170,7 +177,8 @@ def test_a_volume_that_turns_up_while_its_path_is_being_made_again_keeps_it(lab)
     time.sleep(1), lab.server(2, "start")
     if "yet to hear" in making.finish(None).errors:  # the start was slow
         lab.volume("create", "board", group=1)
-    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
+    if reader == "second":
+        fresh_client(lab)
     assert fresh_client(lab).plain("cat board/f").output == "saved\n"
 
 
