@@ -328,10 +328,13 @@ class ShareRestore {
       if (order["--group"].empty() && before->find_group(group))
         order["--group"] = {std::to_string(group)};
     }
-    AHEAD_TRY(create_volume(Arguments(order), ParentTime::kept));
+    const Status created = create_volume(Arguments(order), ParentTime::kept);
     const auto after = table();
     AHEAD_TRY(after);
     const auto made = volume_at(*after, volume.path);
+    // Another group may have put it back in the table just now.
+    const bool has_turned_up = !created && created.error().code == EEXIST && made;
+    AHEAD_TRY(has_turned_up ? mend_volume(arguments_, *made) : created);
     AHEAD_TRY(made);
     return made->id;
   }
