@@ -2,6 +2,7 @@
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from cluster_rig import ahead, await_spare, data, fresh_client, members
@@ -20,6 +21,11 @@ def files_with(lab, token):
     return local(f"grep -rlF {token} " + " ".join(str(data(lab, number)) for number in (1, 2, 3)), status=None).output.split()
 
 
+def has_stopped(pid):
+    """Its other threads run on until one of them has taken the signal, and could finish the commit."""
+    return all("State:\tT" in status.read_text() for status in Path(f"/proc/{pid}/task").glob("*/status"))
+
+
 def crash_in_a_commit(lab, writer, office):
     """Returns a token that has reached a disk, while etcd has not heard of it."""
     etcds = [pid for number in (1, 2, 3) for pid in members(lab, number)]
@@ -28,6 +34,7 @@ def crash_in_a_commit(lab, writer, office):
         writer.tell("rehearsal\n"), writer.read_line()
         for pid in etcds:
             os.kill(pid, signal.SIGSTOP)
+        eventually(lambda: all(map(has_stopped, etcds)))
         writer.tell(f"-token{turn}\n")
         if within(3, lambda: files_with(lab, f"monday-token{turn}")):
             office.link("--cut"), lab.server("all", "kill")
