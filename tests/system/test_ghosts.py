@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from cluster_rig import await_spare, data
-from harness import ahead
+from harness import ahead, eventually
 from operator_rig import HASTY
 
 
@@ -85,7 +85,8 @@ def test_an_open_restored_folder_lets_people_into_every_volume_below(lab, is_los
 
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("way", ["volume by volume", "all at once"])
-def test_two_lost_volumes_are_restored_above_those_that_have_survived(lab, way):
+@pytest.mark.parametrize("when", ["once the table is back", pytest.param("at once", marks=pytest.mark.known_bug("lead8", race=True))])
+def test_two_lost_volumes_are_restored_above_those_that_have_survived(lab, way, when):
     root = lab.client("root", user="0:0")
     root.plain("mkdir teams")
     for path, group in ("teams/projects", 1), ("teams/projects/chip", 2), ("teams/projects/chip/rtl", 2):
@@ -96,6 +97,8 @@ def test_two_lost_volumes_are_restored_above_those_that_have_survived(lab, way):
     lab.server(1, "wipe")
     (data(lab, 1) / "found").touch()
     lab.server(1, "start")
+    if when == "once the table is back":
+        eventually(lambda: "/teams/projects/chip/rtl" in ahead(f"volume list {lab.folder}", status=None).output)
     if way == "all at once":  # which passes over the survivors
         assert "2 volumes could not be restored" in ahead(f"restore {lab.folder} file", lab.scratch, status=1).errors
     else:
