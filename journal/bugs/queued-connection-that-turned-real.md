@@ -7,12 +7,15 @@ Found by: a tester of the fixes to signals, sockets and limits
 accepted out of turn. If the listener was passed on, its new holder read the end at once, without the client's bytes. If it was
 closed, the client got no reset.
 
-**Cause.** The connection is a pair of sockets by then. The fix for r9 puts an empty stand-in into the kernel's queue, which
-only a process that has had the listener all along exchanges for it.
+**Cause.** The connection was a pair of sockets by then. The fix for r9 put an empty stand-in into the kernel's queue, which
+only a process that had had the listener all along exchanged for it. Likewise a client that was real before it connected was in the
+kernel's queue, and later ones overtook it in the job's.
 
-**Fix.** None yet. Such a connection would have to be made through the kernel's listener as it turns real.
+**Fix.** The stand-in is gone. A connection that turns real while it is queued takes its listener along, and the supervisor makes
+the whole queue again through the kernel, in order. It waits while a rollback could still put a connection back into the queue.
+Before the job connects to its own listener through the kernel, that queue is moved too.
 
-**Cost.** None.
+**Cost.** Such a listener is the kernel's from then on, so each `accept` waits for the server's guesses.
 
-**Test.** `test_a_queued_connection_that_has_turned_real_is_like_any_other` in `tests/system/test_channel_answers.py`, which is
-expected to fail.
+**Test.** `test_a_queued_connection_that_has_turned_real_is_like_any_other` and the two after it, in
+`tests/system/test_channel_answers.py`.

@@ -430,6 +430,41 @@ def real_in_the_queue(then):
     say(sorted(heard) if then == "pass" else heard)
 
 
+def one_real_in_the_queue(family, when):
+    """Each of three clients in turn gets a timeout, before or after it has connected."""
+    for real in range(3):
+        listener = socket.socket(socket.AF_INET if family == "tcp" else socket.AF_UNIX)
+        listener.bind(("127.0.0.1", 0) if family == "tcp" else f"socket{real}"), listener.listen()
+        clients = [socket.socket(listener.family) for _ in range(3)]
+        when == "before" and receive_timeout(clients[real], 20)
+        for number, client in enumerate(clients):
+            client.connect(listener.getsockname()), client.send(b"%d" % number)
+        receive_timeout(clients[real], 20), receive_timeout(listener, 20)
+        accepted = [listener.accept() for _ in clients]
+        say([(one.recv(9), peer == client.getsockname()) for (one, peer), client in zip(accepted, clients)])
+
+
+def real_around_the_accept():
+    """The server guesses before each accept and close, so either may be undone after its client has begun to turn real."""
+    def ask(address, number):
+        client = socket.create_connection(address)
+        client.send(b"%d" % number), time.sleep(number / 500), receive_timeout(client, 60)
+        return client.recv(9) == b"%d" % number
+
+    statuses = []
+    for _ in range(12):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            address = listener.getsockname()
+            for number in range(3):
+                os.fork() or (listener.close(), os._exit(not ask(address, number)))
+            for _ in range(3):
+                guess()
+                with listener.accept()[0] as accepted:
+                    accepted.send(accepted.recv(9))
+        statuses += [os.wait()[1] for _ in range(3)]
+    say(not any(statuses))
+
+
 def long_reads_beside_guesses(way):
     """Each checkpoint stops the other thread with a signal."""
     size, device, counts = 4 << 20, os.open("/dev/urandom", os.O_RDONLY), set()
