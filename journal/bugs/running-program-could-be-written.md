@@ -1,15 +1,19 @@
 # A job can write to a program that it is running
 
-Bug: jobs7
+Bug: jobs7. **Fixed only for the job's own writers.**
 Found by: a tester of the fixes to a job's ordering and local files
 
 **How it showed.** `cp -f new tool` overwrote `tool` in place, and the process that ran it crashed. On Linux the open gives `ETXTBSY`, and `cp` makes a new file.
 
 **Cause.** The runtime maps a job's programs by itself, so the kernel does not know that they run.
 
-**Fix.** Still open, and not attempted. The job would have to know which file each of its processes runs, through forks and rollbacks, and an open
-would have to depend on that. Outsiders could still write the file. Linkers and `install` remove their output first, and do no harm.
+**Fix.** Each process says which file it runs, and each checkpoint which it would run again. An open for writing or a `truncate` of such a file waits for
+those processes' guesses, and then gives `ETXTBSY` if one was running.
 
-**Cost.** None.
+**Still open.** An outsider can write the file, and a job can start one that is open for writing. Only the kernel could refuse those, and it does so only for the
+file that was given to `execve`, which must be the runtime. `PR_SET_MM_EXE_FILE` would do, but takes a privilege; `MAP_DENYWRITE` has been ignored since Linux 2.6; and a
+lease only delays a writer, and only for the file's owner.
 
-**Test.** `test_a_program_that_the_job_runs_cannot_be_written` in `tests/system/test_file_details.py` is expected to fail.
+**Cost.** Writing in place to a program that the job has just run can wait a round trip. Linkers and `install` remove their output first, and do not.
+
+**Test.** `tests/system/test_running_programs.py`, whose last test is an expected failure.

@@ -257,12 +257,3 @@ def test_a_file_that_awaits_its_name_gets_one_through_any_descriptor(lab):
     start = f"""{PYTHON} -c 'import os, sys; os.dup2(os.open(".", os.O_RDWR | os.O_TMPFILE), 0); os.execvp(sys.argv[1], sys.argv[1:])'"""
     for launcher in "", RUN:
         assert client.plain(f"{start} {launcher} {PYTHON} {script_file(lab, UNNAMED)}").output == "linked\nENOENT\n" * 4
-
-
-@pytest.mark.known_bug("jobs7")
-def test_a_program_that_the_job_runs_cannot_be_written(lab):
-    """The runtime maps the program, so the kernel does not know that it runs. `cp -f` should get ETXTBSY and make a new file."""
-    script = f"""cd {lab.scratch}; cp /bin/cat tool; ln -f tool running; coproc ./tool; echo >&${{COPROC[1]}}; read -u ${{COPROC[0]}}
-        cp -f /bin/true tool; cmp running /bin/cat"""
-    client = lab.client("client")
-    client.plain(script), client.run(script)

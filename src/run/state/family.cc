@@ -91,6 +91,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   child.is_in_own_group = parent.is_in_own_group;
 
   std::ranges::copy(parent.name, child.name);
+  child.runs = parent.runs;
   child.horizon = child.horizon_at_birth = actor.horizon;
   child.antecedents = actor.antecedents;
   child.anchor = actor.anchor;

@@ -82,6 +82,13 @@ class Processes {
   // It will guess no more before end_vfork().
   void let_batch_close(Process& child);
 
+  void note_program(Process& process, RunningProgram program) REQUIRES_JOB_LOCK {
+    process.runs = program;
+    was_run_[program.id.key() % std::size(was_run_)] = true;
+  }
+  // Needs no lock, and errs towards true.
+  bool may_have_run(FileId id) const { return was_run_[id.key() % std::size(was_run_)]; }
+
   // As setpgid does, by known ids. The caller is that process, or the supervisor.
   long move_to_group(Process& process, pid_t group) REQUIRES_JOB_LOCK;
   // After it has changed its real group.
@@ -138,6 +145,7 @@ class Processes {
   void drop_newborn(const Process& process) REQUIRES_JOB_LOCK;
 
   IdPairs resumed_;  // the kernel may still give these, as the maker of a socket
+  std::atomic<bool> was_run_[2039];
   List<Newborn> newborns_;
   uint32_t count_;
   Table<Process, &Process::by_pid> by_pid_;

@@ -242,6 +242,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
            .at = job().journal.tick(),
            .anchor = anchor,
            .streamed = antecedents.streamed,
+           .runs = runs,
            .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;

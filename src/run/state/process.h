@@ -4,11 +4,13 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <optional>
 #include <utility>
 
 #include "run/state/fleeting.h"
 #include "run/state/guess_buffer.h"
 #include "run/state/last_settings.h"
+#include "run/state/local_disk.h"
 #include "run/state/looks.h"
 #include "run/state/notes.h"
 #include "run/state/open_files.h"
@@ -24,6 +26,13 @@ struct Description;
 struct Handoff;
 struct Output;
 class Pipe;
+
+// The file that a process runs: see runtime/vfs/running_programs.h.
+struct RunningProgram {
+  FileId id;
+  // Set if the process may have only a copy of the file, whose number a new one can then take.
+  std::optional<Time> born;
+};
 
 // A place to go back to: a parked clone or, for a process that cannot be cloned, the start of the
 // system call that it is in. It then waits at the end of that call for the verdict.
@@ -51,6 +60,7 @@ struct Checkpoint {
   Position last_dependency = 0;  // the last that could send the process back here
   Anchor anchor;                 // its process's, when it was taken
   Streamed streamed;             // likewise
+  RunningProgram runs;           // likewise
   Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
   uint64_t faults = 0;         // that its process had taken
@@ -177,6 +187,7 @@ struct Process {
   WriterStamp regrouping;
   pid_t assigned_group = 0;  // by its parent, in a session that the job has made
   char name[16] = {};        // of its program, for /proc to show while it is a zombie
+  RunningProgram runs;
   uint64_t start_ticks = 0;  // as /proc first showed them
   State state{};
   int status = 0;      // as wait() gives it

@@ -13,6 +13,7 @@
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/running_programs.h"
 #include "run/state/handoff.h"
 
 namespace ahead::run {
@@ -222,8 +223,11 @@ bool receive_handoff(Launch& launch) {
   for (const Hold& hold : me.holds) touch(hold.description);
   job().heap.touch_next(sizeof(Checkpoint));
   touch(job().checkpoints.last());
+  const RunningProgram runs =
+      launch.is_plain ? RunningProgram{} : identify_program(launch.program_fd);
   {
     const JobLock lock;
+    job().processes.note_program(me, runs);
     discard(me.handoff);
     job().processes.end_vfork(me);
     me.is_copy_of_parent = false;

@@ -10,6 +10,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/running_programs.h"
 
 namespace ahead::run {
 namespace {
@@ -140,6 +141,7 @@ long sys_truncate(const char* path, int64_t size) {
   AHEAD_PASS(find(AT_FDCWD, path, 0, target));
   if (!S_ISREG(target.in_share ? target.inode.mode : target.status.st_mode))
     return target.is_folder() ? -EISDIR : -EINVAL;
+  AHEAD_PASS(refuse_if_running(target));
   const SyscallArgs call = syscall_args(SYS_truncate, path, size);
   if (exceeds_size_limit(size)) return pass(call, "p", "a limit on the size of files");
   if (target.in_share) {

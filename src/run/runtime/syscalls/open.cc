@@ -12,6 +12,7 @@
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/proc_view.h"
 #include "run/runtime/vfs/protections.h"
+#include "run/runtime/vfs/running_programs.h"
 #include "run/runtime/vfs/snapshots.h"
 
 namespace ahead::run {
@@ -200,6 +201,7 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   if (!target.present && !(flags & O_CREAT)) return -ENOENT;
   if (target.present && flags & O_DIRECTORY && !target.is_folder()) return -ENOTDIR;
   const bool creates = !target.present;
+  if (!creates && (writes(flags) || flags & O_TRUNC)) AHEAD_PASS(refuse_if_running(target));
   const long fd =
       target.in_share ? open_in_share(target, flags, mode) : open_on_disk(target, flags, mode);
   if (fd >= 0 && creates) program().descriptors[fd].was_created = true;

@@ -102,7 +102,7 @@ class Rollback {
       process->refusal.is_fresh &= !rewind.kills() && !rewind.checkpoint->follows_guesses;
       if (rewind.kills()) {
         discard(process->handoff);
-
+        process->runs = rewind.checkpoint->runs;
         process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;
         process->is_bound_to_heed = false;
