@@ -10,21 +10,30 @@ Found by: the review that listed the bugs, and a developer who was fixing or tes
 
 **Fix.** Output to files, pipes and sockets, and changes in `$TMPDIR`, now raise barriers as other effects do. A kernel lease
 on the file would spare them only until a kill, and holds up neither `stat` nor a descriptor that is open already. Terminals were
-left out at first (output1), and now count like pipes. So does a file from `mkstemp` as soon as its name may have got out: when its maker or a writer has
-printed, or its maker has waited or changed the share.
+left out at first (output1), and now count like pipes. So do a compiler's temporary files, which were the last
+exception: an outsider who listed the job's `$TMPDIR` could find one missing or short after it had seen the object.
 
-**One case remains (output1).** An outsider who lists the job's `$TMPDIR` can find a compiler's temporary file missing or short after it has seen the
-object. We built and timed the exact version three times. It makes every build, even `make -s` into an empty folder, finish one file a round trip in each
-job slot, since each command's temporary file follows the last one's object. With eight slots, 60 ms and small files, that was 8.9 and 10.5 s for
-5.7 and 6.2 s, and about 100 turns for none. A `make` that prints its commands takes those turns anyway, and was no slower. On the large workspace, on 32 quiet cores over 60 ms, it
-made a full build take 2.3 to 2.5 times local disk's time, and an incremental one 1.7 to 1.9 (three runs). Removing `track_scratch_file()` gives that version.
-Not tried yet: keeping such a file where no listing shows it. If that fails, the slow version is the fix.
-To [leave the file unnamed](no-space-on-a-disk-with-room.md) does not serve either, because a compile outlasts its batch.
+**No faster way was found for those.** Each command's temporary file follows the last one's object, and its own object follows that file, so a file
+that has its name costs a turn. It would have to have no name from first to last, and its removal would have to be in the batch that makes the object.
+We tried that with [the guess that a file is fleeting](no-space-on-a-disk-with-room.md), and let a batch wait up to a second for its compilers. But batches
+also close for other reasons, and every compiler that is running then goes back and takes a turn, which closes the next. `make -s -j12` with 1,736
+processes, across 60 ms on a busy machine, twice each:
+
+| | Seconds | Turns | Processes rolled back |
+|---|---|---|---|
+| Local disk | 8.2, 8.1 | | |
+| With the exception | 9.2, 11.2 | 12, 6 | 0 |
+| Without it | 13.7, 19.3 | 94, 133 | 0 |
+| With nameless files | 43.9, 42.2 | 278, 298 | 1,871, 1,617 |
+
+Hiding such a file from outsiders for good would not do: a run that waited shows it.
 
 **Cost.** A job that alternates output or `$TMPDIR` with changes to the share takes a round trip for each turn:
 `tar xvf >log` one for each file, and `make` without `-s` one for each command in each job slot. With eight slots, 60 ms and small
 files, `make` into a pipe took 39 turns for about 190 commands, and on a busy machine 1.5 times as long as on local disk.
 Commands that take longer than a round trip lose nothing.
 
-**Test.** The four `test_a_flag_on_the_share_is_not_seen_before_...` in `tests/system/test_outsiders_order.py`. The one that lists
-`$TMPDIR` is an expected failure.
+Since compilers' files count, even `make -s` takes those turns, unless the compiler has `-pipe`. On the large workspace, on 32 quiet cores over 60 ms, a
+full build takes 2.3 to 2.5 times local disk's time, where it took 1.3, and an incremental one 1.7 to 1.9, where it took 1.6.
+
+**Test.** The four `test_a_flag_on_the_share_is_not_seen_before_...` in `tests/system/test_outsiders_order.py`.

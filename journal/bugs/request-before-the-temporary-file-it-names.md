@@ -9,7 +9,7 @@ followed that name and found no file.
 **Cause.** [Changes may overtake a compiler's temporary files](flag-before-the-log.md), and any file that its maker only handed to children was taken for one.
 Nothing shows whether a child's change to the share carries the name.
 
-**Fix.** Only files that are named as gcc names its own count as a compiler's.
+**Fix.** At first, only files that are named as gcc names its own counted as a compiler's. Since then those have lost their exception too.
 
 **Cost.** A silent build whose driver uses other names in `$TMPDIR` takes a turn for each command in each job slot, as one that prints its commands does.
 

@@ -462,10 +462,12 @@ def test_a_few_turns_between_the_share_and_the_log_or_temporary_files_hold_up_no
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
 
 
-def test_a_compilers_temporary_files_raise_no_barrier(lab):
+def test_a_compilers_temporary_files_cost_turns_but_no_rollback(lab):
+    """An outsider who lists $TMPDIR must not find an object before the file that it was made from, so each takes a turn."""
     office = lab.client("office", "60ms")
     office.run("echo 'int f() { return 1; }' >f.c")
-    assert office.run("for n in {1..20}; do cc -c f.c -o $n.o; done").stats["barriers"] == 0
+    assert office.run("for n in {1..20}; do cc -c f.c -o $n.o; done").stats["processes_rolled_back"] == 0
+    assert office.run("for n in {21..40}; do cc -pipe -c f.c -o $n.o; done").stats["barriers"] == 0
 
 
 @pytest.mark.parametrize("steps, step", [

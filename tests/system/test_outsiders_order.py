@@ -106,7 +106,6 @@ subprocess.run(["sh", "-c", f"printf result; ln -s {name} request; read x"], std
     assert not is_early
 
 
-@pytest.mark.known_bug("output1", race=True)
 def test_a_flag_on_the_share_is_not_seen_before_a_temporary_file_that_an_outsider_finds_by_listing(lab):
     """A process names and treats it as gcc does, and tells nobody its name. A child fills it, sets the flag and goes on."""
     client, other = lab.client("client"), lab.client("other")

@@ -226,9 +226,6 @@ void Processes::exit(Process& process, int status) {
     job().unseen_writes++;  // it may have written any file
   }
   for (const Hold& hold : process.holds) hold.description->release(process, process);
-  // mktemp(1) leaves its file for others to find.
-  if (process.scratch_files > 0)
-    process.antecedents.learn({.effect = process.antecedents.in_flight});
   process.antecedents.finish_writes();
   Exit& record = job().journal.append<Exit>(&process);
   process.note_effect(record);

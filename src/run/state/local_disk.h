@@ -161,16 +161,6 @@ class Exposures {
   std::atomic<uint32_t> last_[kSlots];
 };
 
-// A compiler's driver makes an empty file with mkstemp(), has its children fill and read it, and
-// removes it before it ends. Only they are told its name, so changes to the share may overtake it.
-// That ends as soon as its name may have got out, in output or on the share.
-// Files share slots, and one that has lost its slot counts as any other, which costs only time.
-struct ScratchFile {
-  FileId id;
-  pid_t maker;
-  Position made_at;
-};
-
 // A folder in which files, folders and links wait, without their names, until their creation is
 // confirmed. They can only be moved within a mount, so there is one for each of a few likely ones.
 struct StagingFolder {
@@ -204,9 +194,6 @@ struct LocalDisk {
   std::atomic<uint32_t>& direct_writers_of(FileId id) {
     return direct_writers[id.inode % std::size(direct_writers)];
   }
-  ScratchFile& scratch_slot_of(FileId id) {
-    return scratch_files[id.inode % std::size(scratch_files)];
-  }
 
   // What saves_at_close() has found: twice a device's number, and one more for yes.
   std::atomic<uint64_t> known_devices[61];
@@ -231,7 +218,6 @@ struct LocalDisk {
   alignas(64) std::atomic<uint32_t> direct_writers[256];
   alignas(64) Exposures exposures;
   alignas(64) PlainFolders plain_folders;
-  ScratchFile scratch_files[1021];  // guarded by the job's lock
 };
 
 }  // namespace ahead::run

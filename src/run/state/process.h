@@ -273,9 +273,6 @@ struct Process {
   Position effect_group = 0;         // the first effect of its latest group
   uint64_t group_stream_bytes = 0;   // how much that group writes to pipes, sockets and terminals
   uint64_t streamed_since_fork = 0;  // tells `cat`, whose output is bulk, from make
-  uint32_t scratch_files = 0;        // that it has made and not removed: see ScratchFile
-  // Where it last changed the share, or had waited and so could tell the world anything.
-  std::atomic<Position> last_public_step = 0;
   FleetingHabit temporaries;
   // About how long it has spent on checkpoints for local effects since it last guessed or changed
   // anything on the share, and when that was.

@@ -204,7 +204,6 @@ long wait_until_committed(const char* reason, Position also) {
       return kAgain;
     }));
   }
-  me.last_public_step = me.horizon;
   thread().stall.may_yield = false;
   return 0;
 }

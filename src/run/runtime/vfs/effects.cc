@@ -76,10 +76,6 @@ long admit_barrier() {
 long admit_change(const Mutation& mutation, const Plan& plan) {
   Journal& journal = job().journal;
   follow_siblings_guesses(mutation, plan);
-  // A compiler's driver leaves the share to its children: see ScratchFile.
-  process().last_public_step = journal.tail();
-  if (process().scratch_files > 0)
-    actor().antecedents.learn({.effect = actor().antecedents.in_flight});
   AHEAD_PASS(require_streams_drained());
   if (journal.close_batch_unless_it_may_change(volume_of(mutation))) return need_nothing();
   // The overlay may not have the file yet, and so not know that the write only adds to it.

@@ -414,13 +414,6 @@ long reopen_for_reading(const OwnedFd& file, int flags) {
   return reader.get() < 0 || sys(SYS_dup3, reader.get(), file.get(), flags) < 0 ? kMustWait : 0;
 }
 
-// See ScratchFile. It is made by mkstemp() and named as gcc does. The helpers of any other program
-// may well pass the name on to an outsider.
-bool is_compilers_file(std::string_view name, int flags, mode_t mode) {
-  return flags & O_EXCL && (flags & O_ACCMODE) == O_RDWR && mode == 0600 &&
-         name.starts_with("cc") && std::min(name.find('.'), name.size()) == sizeof "ccXXXXXX" - 1;
-}
-
 long hold_creation(Target& target, int flags, mode_t mode) {
   const bool is_own = is_private(target.zone);
   const Identity user = local_user();
@@ -445,7 +438,6 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   File *file, *folder;
   AHEAD_PASS(view.add_new(static_cast<int>(unnamed.get()), status, is_own, file));
   AHEAD_PASS(view.add_folder_of(target, folder));
-  file->is_compilers = is_compilers_file(target.name, flags, mode);
   AHEAD_PASS(note_look_at_folder_of(target, folder->id));
   Mutation creation{.verb = Verb::create, .folder = folder->ino, .name = target.name};
   describe_new(*file, creation);

@@ -33,24 +33,6 @@ bool are_all_hidden(Ino folder, std::span<const char> entries) REQUIRES_JOB_LOCK
   return true;
 }
 
-// Whether the change is a step in the life of a ScratchFile. Any other makes it an ordinary file.
-bool track_scratch_file(const LocalChange& change, const LocalView::File& file) REQUIRES_JOB_LOCK {
-  ScratchFile& slot = job().local.scratch_slot_of(file.id);
-  Process& me = process();
-  if (file.is_compilers) return slot = {file.id, me.pid, change.at}, me.scratch_files++, true;
-  if (slot.id != file.id) return false;
-  const Process* maker = job().processes.find(slot.maker);
-  const bool is_live = !file.is_new && maker && maker->state == Process::State::running;
-  const bool is_secret =
-      is_live && std::max({maker->antecedents.told, maker->last_public_step.load(),
-                           me.antecedents.told}) < slot.made_at;
-  if (is_secret && maker != &me && change.mutation.changes_bytes()) return true;
-  slot = {};
-  const bool is_cleared_up = is_live && maker == &me && change.mutation.verb == Verb::remove;
-  if (is_cleared_up && me.scratch_files > 0) me.scratch_files--;
-  return is_cleared_up;
-}
-
 }  // namespace
 
 long observe(Overlay::Node& node) {
@@ -281,12 +263,10 @@ long LocalView::await_watch(File& file, const Mutation& mutation) {
   return need_progress("a watch on a local file", job().sinks.arrivals);
 }
 
-// Whether nobody looks for the change, and it destroys nothing that the output may be a copy of. A
-// compiler under a talkative make then needs no checkpoint for its temporary files.
+// Whether nobody looks for the change, and it destroys nothing that the output may be a copy of.
 bool LocalView::may_pass_backlog(const Mutation& mutation) const {
-  const auto is_unseen = [](const File& file) REQUIRES_JOB_LOCK {
-    return file.is_compilers || file.is_fleeting || file.zone == Zone::declared ||
-           job().local.scratch_slot_of(file.id).id == file.id;
+  const auto is_unseen = [](const File& file) {
+    return file.is_fleeting || file.zone == Zone::declared;
   };
   const bool is_declared =
       name_count_ > 0 && names_[name_count_ - 1].target->zone == Zone::declared;
@@ -344,8 +324,7 @@ bool LocalView::track_fleeting_file(LocalChange& change, const File& subject) {
 
 // Whether outsiders who have seen a later change to the share cannot find this change of a private
 // file missing, or the user has said that they will not look.
-bool LocalView::may_be_overtaken(const LocalChange& change, const File& subject) const {
-  if (track_scratch_file(change, subject)) return true;
+bool LocalView::may_be_overtaken(const File& subject) const {
   if (name_count_ > 0) {
     return std::ranges::all_of(std::span(names_, name_count_),
                                [](Name one) { return one.target->zone == Zone::declared; });
@@ -372,8 +351,8 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
   LocalChange& change = append_local_change(actor(), action, mutation, risk);
   change.plan = plan_;
   if (risk == Risk::none && action != Output::Action::open_local) {
-    actor().note_sure_output(
-        change, track_fleeting_file(change, *subject) || may_be_overtaken(change, *subject));
+    actor().note_sure_output(change,
+                             track_fleeting_file(change, *subject) || may_be_overtaken(*subject));
   }
   for (File& file : std::span(files_, file_count_)) file.sink->last_use = change.at;
   change.sink = subject->sink;

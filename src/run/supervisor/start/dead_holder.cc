@@ -21,7 +21,7 @@ bool lies_in(const void* place, const auto&... parts) {
 // this does harm by having changed without cause.
 bool stays(const void* place) {
   const Job& all = job();
-  if (lies_in(place, all.local.name_changer, all.local.scratch_files)) return false;
+  if (lies_in(place, all.local.name_changer)) return false;
   return lies_in(place, all.settings, all.failure, all.locks_taken, all.real_pipes,
                  all.handed_over_files, all.has_guessed_foreground, all.has_changed_signalfd,
                  all.has_run_out_of_signals, all.questions, all.untracked_state_tags,
