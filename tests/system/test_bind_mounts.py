@@ -93,7 +93,6 @@ def test_a_job_crosses_into_what_has_been_mounted_inside_the_share_and_back(lab)
     assert output.count("hidden") == 2 and "made\nmounted\nother\nother\n" in output
 
 
-@pytest.mark.known_bug("jobs8")
 @pytest.mark.parametrize("before, change, after", [
     (":", "mount -t tmpfs build a/build; echo mounted >a/build/config", "mv a moved; cat moved/build/config"),
     ("cd $L/alias", "mount --bind -o ro . $L/alias", "echo new >file; cat file"),
@@ -102,3 +101,27 @@ def test_a_job_crosses_into_what_has_been_mounted_inside_the_share_and_back(lab)
     ids=["a mount's parent is renamed", "a mount covers the one in use", "a mount covers the share", "noexec"])
 def test_a_job_follows_rarer_changes_of_the_mounts(lab, before, change, after):
     compare_across(lab, "mkdir -p a/build $L/alias; echo hidden >a/build/config; mount --bind . $L/alias", before, change, after)
+
+
+INNER = "mkdir -p a/b/build other; echo hidden >a/b/build/config"
+MOUNT_INNER = "mount -t tmpfs build a/b/build; echo mounted >a/b/build/config"
+
+
+@pytest.mark.parametrize("move", ["mv a moved", "mv a other; mv other/a moved", "setpriv mv a moved",
+                                  "mkfifo a/b/fifo; : <>a/b/fifo; mv a moved; : <>moved/b/fifo"],
+                         ids=["once", "twice", "by an outsider", "after a call on the mount"])
+def test_a_mount_moves_with_a_folder_above_it(lab, move):
+    assert compare_across(lab, INNER, ":", MOUNT_INNER, f"""cat a/b/build/config; {move}; mkdir -p a/b/build; echo new >a/b/build/config
+        cat $PWD/a/b/build/config $PWD/moved/b/build/config; cd moved/b/build; cat config; ls ../../..""").startswith(
+            "mounted\nnew\nmounted\nmounted\n")
+
+
+@pytest.mark.parametrize("change, after, error", [
+    ("mount -i -o remount,bind,noexec $SHARE", "[ -x echo ] || LD_PRELOAD=./libc.so.6 /bin/true", "cannot be preloaded"),
+    ("mount -i -o remount,bind,nosymfollow $SHARE", "readlink link; cat link", "Too many levels"),
+    ("mount --bind -o ro $SHARE $SHARE", "echo a >here; cat here; echo b >$PWD/there", "Read-only"),
+    ("mount -t tmpfs cover $SHARE", "echo a >here; echo b >$SHARE/top; cat here $SHARE/top $PWD/here; cd /; setpriv umount $SHARE; cat $OLDPWD/here", "No such")],
+    ids=["noexec", "nosymfollow", "covered by itself", "covered for a while"])
+def test_each_mount_of_the_share_has_its_own_options_and_files(lab, change, after, error):
+    output = compare_across(lab, "cp /bin/echo /lib/x86_64-linux-gnu/libc.so.6 .; ln -s echo link", ":", change, after)
+    assert error in output

@@ -18,9 +18,12 @@ struct ShareMount {
   // An index in ShareMounts. 0 is the mount of the whole share through which the job waits.
   enum class Id : uint8_t {};
 
+  enum Option : uint8_t { kReadOnly = 1, kNoExec = 2, kNoSymFollow = 4 };
+
   std::string_view point;
   Ino root;
-  std::atomic<bool> is_read_only;
+  std::atomic<uint64_t> kernel_id;  // as in the table of mounts: several may have one point
+  std::atomic<uint8_t> options;
 };
 
 // A mount of anything on a name of the share.
@@ -36,10 +39,11 @@ class ShareMounts {
   std::span<InnerMount> inner() { return {inner_, inner_count_}; }
 
   // Each is false if there is no room.
-  bool add(std::string_view point, Ino root, bool is_read_only) {
+  bool add(std::string_view point, Ino root, uint64_t kernel_id, bool is_read_only) {
     if (count_ == kMaxShareMounts || !keep(point)) return false;
     ShareMount& mount = all_[count_];
-    mount.point = point, mount.root = root, mount.is_read_only = is_read_only;
+    mount.point = point, mount.root = root, mount.kernel_id = kernel_id;
+    mount.options = is_read_only ? ShareMount::kReadOnly : 0;
     return count_++, true;
   }
   bool add_inner(std::string_view point) {
@@ -55,6 +59,9 @@ class ShareMounts {
   } news;
   // How many such reports there have been, and how many of them came before the last reading.
   std::atomic<uint64_t> changes, changes_read;
+  // What lies on top of mount 0, and so is where absolute paths now lead.
+  enum class Cover : uint8_t { none, whole_share, other };
+  std::atomic<Cover> cover;
 
  private:
   bool keep(std::string_view& point) {

@@ -51,13 +51,14 @@ void adopt_descriptors() {
 // The kernel knows which folder it is, so this takes neither a guess nor a round trip.
 void adopt_cwd() {
   struct statx status;
-  if (sys(SYS_statx, AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) < 0) {
+  if (sys(SYS_statx, AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO | STATX_MNT_ID,
+          &status) < 0) {
     die("the current folder is gone from the share");
   }
   get_cwd(program().cwd_path);
   program().cwd = Ino{status.stx_ino};
   std::string_view path = program().cwd_path.text();
-  if (!strip_mount(path)) program().cwd_mount = mount_holding(path);
+  if (!strip_mount(path, {})) program().cwd_mount = mount_holding(path, status.stx_mnt_id);
   if (is_frozen(program().cwd)) {
     // Only the mount knows which snapshot the kernel's folder is in.
     const auto guess = [] { return guess_snapshot_id(program().cwd, program().cwd_snapshot_id); };

@@ -14,6 +14,7 @@
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mounts.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
@@ -378,6 +379,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
       AHEAD_PASS(catch_up_inherited(fd, status));
   }
   if (file.kind == Kind::share) {
+    if (protection & PROT_EXEC && has_option(file.mount, ShareMount::kNoExec)) return -EPERM;
     if (file.is_folder) return -ENODEV;
     mapping.ino = file.ino;
     mapping.validated = is_shared ? ValidatedVersion{} : file.validated;

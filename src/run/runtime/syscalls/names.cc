@@ -3,6 +3,7 @@
 #include <linux/fs.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/change.h"
 #include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/listing.h"
@@ -91,6 +92,31 @@ long note_move(const Target& moved, const Target& to) {
   AHEAD_PASS(read_unguessed(to.folder, parent));
   if (!job().settings.user.may(R_OK, parent)) note_unlisted_name(moved.inode.ino, to.name);
   return 0;
+}
+
+// The kernel moves the mounts below a folder only if it renames that itself, where it has them.
+// kUseMount if it has no path to the two names.
+[[gnu::noinline]] long rename_with_mounts(const Target& old, const Target& fresh, unsigned flags) {
+  Path paths[2];
+  OwnedFd folders[2] = {OwnedFd(-1), OwnedFd(-1)};
+  const Target* const targets[2] = {&old, &fresh};
+  for (size_t i = 0; i < 2; i++) {
+    paths[i].assign("");
+    const long named = append_path_of({.ino = targets[i]->folder, .mount = old.mount}, paths[i]);
+    if (named < 0) return named == kRestart ? named : kUseMount;
+  }
+  AHEAD_PASS(wait_until_files_committed("a folder that may have a mount below it"));
+  for (size_t i = 0; i < 2; i++) {
+    folders[i].reset(open_own(paths[i].c_str(), O_PATH | O_DIRECTORY));
+    const FileId wanted{job().settings.device, static_cast<uint64_t>(targets[i]->folder)};
+    struct stat status;
+    if (stat_without_asking(static_cast<int>(folders[i].get()), status) < 0 ||
+        FileId::of(status) != wanted)
+      return kUseMount;
+    paths[i].assign(targets[i]->name);
+  }
+  return call_outside(syscall_args(SYS_renameat2, folders[0].get(), paths[0].c_str(),
+                                   folders[1].get(), paths[1].c_str(), flags));
 }
 
 }  // namespace
@@ -209,6 +235,11 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
   if (slash_after_file) return -ENOTDIR;
   AHEAD_PASS(note_move(old, fresh));
   if (flags == RENAME_EXCHANGE) AHEAD_PASS(note_move(fresh, old));
+  const bool may_move_mounts = old.in_share && has_inner_mounts() &&
+                               (old.is_folder() || (flags == RENAME_EXCHANGE && fresh.is_folder()));
+  if (const long moved = may_move_mounts ? rename_with_mounts(old, fresh, flags) : kUseMount;
+      moved != kUseMount)
+    return moved;
   const Mutation rename{.verb = Verb::rename,
                         .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                  (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),

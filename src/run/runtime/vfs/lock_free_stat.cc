@@ -19,7 +19,7 @@ class LockFreeSection {
 };
 
 Ino start_of(int base, std::string_view& path) {
-  if (path.starts_with('/')) return strip_mount(path) ? Ino::root : Ino::none;
+  if (path.starts_with('/')) return enter_share(path) ? Ino::root : Ino::none;
   if (base == AT_FDCWD) return program().cwd;
   return base >= 0 && base < program().descriptor_end ? program().descriptors[base].ino : Ino::none;
 }

@@ -24,7 +24,10 @@ struct Line {
     take_until(text, ' ');
     escaped_point = take_until(text, ' ');
     // The mount's own options come next, and those that all mounts of the file system share last.
-    is_read_only = text.starts_with("ro") || text.substr(text.rfind(' ') + 1).starts_with("ro");
+    const std::string_view own = take_until(text, ' '), shared = text.substr(text.rfind(' ') + 1);
+    if (own.starts_with("ro") || shared.starts_with("ro")) options |= ShareMount::kReadOnly;
+    if (own.find(",noexec") != own.npos) options |= ShareMount::kNoExec;
+    if (own.find(",nosymfollow") != own.npos) options |= ShareMount::kNoSymFollow;
   }
 
   // The kernel writes spaces and the like as \040.
@@ -41,7 +44,7 @@ struct Line {
 
   uint64_t id, parent, device;
   std::string_view escaped_point;
-  bool is_read_only;
+  uint8_t options = 0;
 };
 
 class MountTable {
@@ -82,19 +85,51 @@ class MountTable {
   size_t size_ = 0;
 };
 
-// Of two mounts at one point, the later hides the earlier. False if there is no room for them all.
-bool adopt(const MountTable& table) REQUIRES_JOB_LOCK {
-  ShareMounts& mounts = job().mounts;
-  bool is_read_only[kMaxShareMounts] = {}, is_mounted[kMaxShareMounts] = {}, has_room = true;
-  // One that has been detached is no longer listed, but may still be in use.
-  for (size_t i = 0; i < mounts.all().size(); i++) is_read_only[i] = mounts.all()[i].is_read_only;
+// One that has been detached is no longer listed, but may still be in use. If another comes to its
+// point, as an automounter's do again and again, it stands for that one.
+void adopt_options(const MountTable& table, ShareMount& mount) REQUIRES_JOB_LOCK {
+  std::optional<Line> same, successor;
   Path point;
   table.for_each([&](const Line& share) {
     if (share.device != job().settings.device) return;
     share.get_point(point);
-    for (size_t i = 0; i < mounts.all().size(); i++) {
-      if (mounts.all()[i].point == point.text()) is_read_only[i] = share.is_read_only;
-    }
+    if (share.id == mount.kernel_id) same = share;
+    if (mount.point == point.text()) successor = share;
+  });
+  if (const std::optional<Line> line = same ? same : successor)
+    mount.kernel_id = line->id, mount.options = line->options;
+}
+
+// What the kernel finds at the point of mount 0.
+struct Top {
+  Top() {
+    struct statx status;
+    const long result = sys(SYS_statx, AT_FDCWD, job().settings.mount.c_str(), AT_STATX_DONT_SYNC,
+                            STATX_INO | STATX_MNT_ID, &status);
+    if (result == -ENOENT || result == -ENOTDIR) kernel_id = 0;
+    if (result < 0) return;
+    kernel_id = status.stx_mnt_id;
+    is_whole_share =
+        Ino{status.stx_ino} == Ino::root &&
+        device_number(status.stx_dev_major, status.stx_dev_minor) == job().settings.device;
+  }
+
+  std::optional<uint64_t> kernel_id;  // if it can tell
+  bool is_whole_share = false;
+};
+
+// False if there is no room for them all.
+bool adopt(const MountTable& table, const Top& top) REQUIRES_JOB_LOCK {
+  using enum ShareMounts::Cover;
+  ShareMounts& mounts = job().mounts;
+  for (ShareMount& mount : mounts.all()) adopt_options(table, mount);
+  bool is_mounted[kMaxShareMounts] = {}, has_room = true;
+  ShareMounts::Cover cover = none;
+  Path point;
+  table.for_each([&](const Line& share) {
+    if (share.device != job().settings.device) return;
+    if (share.id == mounts[{}].kernel_id && top.kernel_id.value_or(share.id) != share.id)
+      cover = top.is_whole_share ? whole_share : other;
     table.for_each([&](const Line& child) {
       if (child.parent != share.id || child.escaped_point == share.escaped_point) return;
       child.get_point(point);
@@ -104,7 +139,7 @@ bool adopt(const MountTable& table) REQUIRES_JOB_LOCK {
       if (has_room) is_mounted[i] = true;
     });
   });
-  for (size_t i = 0; i < mounts.all().size(); i++) mounts.all()[i].is_read_only = is_read_only[i];
+  if (mounts.cover.exchange(cover) != cover) job().local.folders_changed++;
   for (size_t i = 0; i < mounts.inner().size(); i++) {
     if (mounts.inner()[i].is_mounted.exchange(is_mounted[i]) != is_mounted[i])
       job().local.folders_changed++;
@@ -123,12 +158,50 @@ bool adopt(const MountTable& table) REQUIRES_JOB_LOCK {
   }
   MountTable table;
   if (table.read() < 0) return;
+  const Top top;
   {
     const JobLock lock;
     if (changes <= mounts.changes_read) return;
-    if (adopt(table)) return mounts.changes_read.store(changes);
+    if (adopt(table, top)) return mounts.changes_read.store(changes);
   }
   die("too many file systems have been mounted inside the share; use `ahead run --wait`");
+}
+
+[[gnu::noinline]] bool has_left(std::string_view point) {
+  Path path;
+  path.assign(point);
+  struct statx status;
+  const long result = sys(SYS_statx, AT_FDCWD, path.c_str(),
+                          AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT, 0, &status);
+  return result == 0 ? !(status.stx_attributes & STATX_ATTR_MOUNT_ROOT)
+                     : result == -ENOENT || result == -ENOTDIR;
+}
+
+// The kernel reports no change of its table when a folder above a mount is renamed. So whoever is
+// about to enter one first sees whether it is still there.
+std::string_view find_inner_mount(auto may_match, auto matches) {
+  for (bool is_fresh = false;; is_fresh = true) {
+    bool has_moved = false;
+    for (const InnerMount& inner : job().mounts.inner()) {
+      if (!inner.is_mounted || !may_match(inner.point)) continue;
+      if (has_left(inner.point)) {
+        has_moved = true;
+      } else if (matches(inner.point)) {
+        return inner.point;
+      }
+    }
+    if (!has_moved || is_fresh) return {};
+    job().mounts.changes++;
+    read_mounts();
+  }
+}
+
+[[gnu::noinline]] bool leads_to(std::string_view text, Ino folder) {
+  Path path;
+  path.assign(text);
+  struct statx status;
+  return sys(SYS_statx, AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
+         Ino{status.stx_ino} == folder;
 }
 
 }  // namespace
@@ -147,24 +220,31 @@ std::string_view point_of(ShareMount::Id mount) { return job().mounts[mount].poi
 
 Ino root_of(ShareMount::Id mount) { return job().mounts[mount].root; }
 
-bool is_read_only(ShareMount::Id mount) {
+bool has_option(ShareMount::Id mount, ShareMount::Option option) {
   notice_mounts();
-  return job().mounts[mount].is_read_only;
+  return job().mounts[mount].options & option;
 }
 
-ShareMount::Id mount_holding(std::string_view path) {
+ShareMount::Id mount_holding(std::string_view path, uint64_t kernel_id) {
+  for (size_t i = 0; i < job().mounts.all().size(); i++) {
+    const ShareMount& mount = job().mounts.all()[i];
+    if (mount.kernel_id == kernel_id && is_below(path, mount.point))
+      return static_cast<ShareMount::Id>(i);
+  }
   for (size_t i = 1; i < job().mounts.all().size(); i++) {
     if (is_below(path, job().mounts.all()[i].point)) return static_cast<ShareMount::Id>(i);
   }
   return {};
 }
 
-long find_mount_at(const Path& point, Ino root, ShareMount::Id& mount) {
+long find_mount_at(const Path& point, Ino root, uint64_t kernel_id, ShareMount::Id& mount) {
   ShareMounts& mounts = job().mounts;
   const auto find_known = [&] {
     for (size_t i = 0; i < mounts.all().size(); i++) {
       mount = static_cast<ShareMount::Id>(i);
-      if (point_of(mount) == point.text() && root_of(mount) == root) return true;
+      if (point_of(mount) == point.text() && root_of(mount) == root &&
+          mounts[mount].kernel_id == kernel_id)
+        return true;
     }
     return false;
   };
@@ -174,9 +254,9 @@ long find_mount_at(const Path& point, Ino root, ShareMount::Id& mount) {
     AHEAD_PASS(wait_until_files_committed("another mount of the share"));
   const JobLock lock;
   if (find_known()) return 0;
-  // Only the table tells whether it is read-only.
+  // Only the table tells its options.
   mounts.changes++;
-  return mounts.add(point.text(), root, true) && find_known() ? 0 : -ENOMEM;
+  return mounts.add(point.text(), root, kernel_id, true) && find_known() ? 0 : -ENOMEM;
 }
 
 bool strip_mount(std::string_view& path, ShareMount::Id mount) {
@@ -185,27 +265,32 @@ bool strip_mount(std::string_view& path, ShareMount::Id mount) {
   return true;
 }
 
-std::string_view inner_mount_holding(std::string_view path) {
-  for (const InnerMount& inner : job().mounts.inner()) {
-    if (inner.is_mounted && is_below(path, inner.point)) return inner.point;
-  }
-  return {};
+bool enter_share(std::string_view& path) {
+  return job().mounts.cover == ShareMounts::Cover::none && strip_mount(path, {});
 }
 
-[[gnu::noinline]] std::string_view inner_mount_on(ShareMount::Id mount, Ino folder,
-                                                  std::string_view name) {
-  for (const InnerMount& inner : job().mounts.inner()) {
-    const size_t slash = inner.point.rfind('/');
-    if (!inner.is_mounted || inner.point.substr(slash + 1) != name) continue;
-    Path parent;
-    parent.assign(inner.point.substr(0, slash));
-    struct statx status;
-    if (is_below(parent.text(), point_of(mount)) &&
-        sys(SYS_statx, AT_FDCWD, parent.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
-        Ino{status.stx_ino} == folder)
-      return inner.point;
-  }
-  return {};
+void require_uncovered_share() {
+  if (job().mounts.cover == ShareMounts::Cover::other)
+    die("something has been mounted on top of the share, which a call needed");
+}
+
+bool has_inner_mounts() {
+  return std::ranges::any_of(job().mounts.inner(),
+                             [](const InnerMount& one) { return one.is_mounted.load(); });
+}
+
+std::string_view inner_mount_holding(std::string_view path) {
+  return find_inner_mount([&](std::string_view point) { return is_below(path, point); },
+                          [](std::string_view) { return true; });
+}
+
+std::string_view inner_mount_on(ShareMount::Id mount, Ino folder, std::string_view name) {
+  return find_inner_mount(
+      [&](std::string_view point) { return point.substr(point.rfind('/') + 1) == name; },
+      [&](std::string_view point) {
+        const std::string_view parent = point.substr(0, point.rfind('/'));
+        return is_below(parent, point_of(mount)) && leads_to(parent, folder);
+      });
 }
 
 }  // namespace ahead::run

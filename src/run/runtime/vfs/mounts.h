@@ -17,14 +17,20 @@ void notice_mounts();
 
 std::string_view point_of(ShareMount::Id mount);
 Ino root_of(ShareMount::Id mount);
-bool is_read_only(ShareMount::Id mount);
-// The newest mount that holds an absolute path that has neither links nor dots.
-ShareMount::Id mount_holding(std::string_view path);
+bool has_option(ShareMount::Id mount, ShareMount::Option option);
+inline bool is_read_only(ShareMount::Id mount) { return has_option(mount, ShareMount::kReadOnly); }
+// The mount with this id, or else the newest that holds an absolute path without links or dots.
+ShareMount::Id mount_holding(std::string_view path, uint64_t kernel_id);
 // The mount at such a path, whose top is `root`. It may have been made after the job started.
-long find_mount_at(const Path& point, Ino root, ShareMount::Id& mount);
+long find_mount_at(const Path& point, Ino root, uint64_t kernel_id, ShareMount::Id& mount);
 // True, and shortens it, if an absolute path starts at the mount.
-bool strip_mount(std::string_view& path, ShareMount::Id mount = {});
+bool strip_mount(std::string_view& path, ShareMount::Id mount);
+// The same for mount 0, unless another covers it.
+bool enter_share(std::string_view& path);
+// Before a file of the share is reached through mount 0. Ends the job if that would lead elsewhere.
+void require_uncovered_share();
 
+bool has_inner_mounts();
 // Each gives the point of a mount inside the share, or nothing: the one that an absolute path
 // starts at, and the one that covers this name.
 std::string_view inner_mount_holding(std::string_view path);

@@ -35,6 +35,7 @@ std::string_view plain_last_name(std::string_view path) {
 }
 
 void set_path_by_inode(Path& path, Ino ino) {
+  require_uncovered_share();
   path.assign(job().settings.mount.text());
   if (ino == Ino::root) return;
   const Decimal number(static_cast<uint64_t>(ino));
@@ -136,6 +137,8 @@ long find_descriptor(int fd, Target& target) {
 
 long require(int rights, Target& target) {
   if (rights & W_OK && is_read_only(target.mount)) return -EROFS;
+  if (rights & X_OK && target.inode.is_file() && has_option(target.mount, ShareMount::kNoExec))
+    return -EACCES;
   AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
   if (rights & W_OK && in_snapshot(target.inode.ino)) return -EROFS;
   return job().settings.user.may(rights, target.inode) ? 0 : -EACCES;

@@ -32,7 +32,7 @@ long Walk::run(int base, std::string_view path) {
       slash = true, follow_ = false;
     }
     if (rest_.starts_with('/')) {
-      folder_ = inner_mount_holding(rest_).empty() && strip_mount(rest_) ? Ino::root : Ino::none;
+      folder_ = inner_mount_holding(rest_).empty() && enter_share(rest_) ? Ino::root : Ino::none;
       target_.mount = {};
     }
     if (folder_ != Ino::none) {
@@ -59,7 +59,8 @@ long Walk::go_on(std::initializer_list<std::string_view> parts) {
 }
 
 [[gnu::noinline]] long Walk::follow_link(const Inode& link) {
-  if (++links_ > kMaxSymlinks) return -ELOOP;
+  if (++links_ > kMaxSymlinks || job().mounts[target_.mount].options & ShareMount::kNoSymFollow)
+    return -ELOOP;
   AHEAD_PASS(check_share_link(target_, rest_.find_first_not_of('/') == rest_.npos));
   Path text;
   AHEAD_PASS(read_symlink(link, text));
@@ -104,9 +105,9 @@ long Walk::in_share() {
   FolderMemo memo(folder_, rest_.substr(0, rest_.size() - last.size()));
   const bool guesses_all = job().contended.empty() && actor().back_off_for == 0;
   // The memo does not know the mount, on which depends where ".." leads, nor what covers a name.
-  const bool has_inner_mounts = !job().mounts.inner().empty();
+  const bool may_meet_mount = !job().mounts.inner().empty();
   const bool may_recall =
-      !has_inner_mounts && (target_.mount == ShareMount::Id{} || rest_.find("..") == rest_.npos);
+      !may_meet_mount && (target_.mount == ShareMount::Id{} || rest_.find("..") == rest_.npos);
   const Ino recalled = last.empty() || !may_recall ? Ino::none : memo.recall();
   if (recalled == Ino::none) {
     AHEAD_PASS(arrive_at(folder_));
@@ -123,7 +124,7 @@ long Walk::in_share() {
     }
     if (recalled == Ino::none) AHEAD_PASS(require_search(target_.inode));
     const Ino folder = target_.inode.ino;
-    if (const auto inner = has_inner_mounts ? inner_mount_on(target_.mount, folder, name) : "";
+    if (const auto inner = may_meet_mount ? inner_mount_on(target_.mount, folder, name) : "";
         !inner.empty())
       return go_on({inner, rest_});
     const bool is_unlisted = recalled == Ino::none && !job().settings.user.may(R_OK, target_.inode);

@@ -58,15 +58,17 @@ Zone zone_of(std::string_view folder) {
 struct Glimpse {
   FileId id;
   mode_t mode = 0;
+  uint64_t mount_id = 0;
 };
 
 // This asks no server, so it finds where the share is mounted without a round trip.
 long glimpse(int base, const char* path, Glimpse& found) {
   struct statx status;
   AHEAD_PASS(sys(SYS_statx, base, path, AT_SYMLINK_NOFOLLOW | AT_STATX_DONT_SYNC | AT_EMPTY_PATH,
-                 STATX_TYPE | STATX_INO, &status));
+                 STATX_TYPE | STATX_INO | STATX_MNT_ID, &status));
   found = {{device_number(status.stx_dev_major, status.stx_dev_minor), status.stx_ino},
-           status.stx_mode};
+           status.stx_mode,
+           status.stx_mnt_id};
   return 0;
 }
 
@@ -285,8 +287,9 @@ long Walk::finish_on_disk(long result) {
   if (end == Cursor::kInProc) return go_on({"/proc", cursor.rest});
   if (end == Cursor::kInShare) {
     folder_ = Ino{cursor.here.id.inode};
-    target_.mount = mount_holding(cursor.place.text());
-    if (cursor.entered_mount) AHEAD_PASS(find_mount_at(cursor.place, folder_, target_.mount));
+    target_.mount = mount_holding(cursor.place.text(), cursor.here.mount_id);
+    if (cursor.entered_mount)
+      AHEAD_PASS(find_mount_at(cursor.place, folder_, cursor.here.mount_id, target_.mount));
     return go_on({cursor.rest.empty() ? "" : ".", cursor.rest});
   }
   if (end == kRestart || end == -EINTR) return end;

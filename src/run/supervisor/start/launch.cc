@@ -78,15 +78,20 @@ void name_staging_folders(const std::string& temp_folder) {
 
 // Any other is added when a path enters it.
 void add_mounts(const JobClient& client) {
-  job().mounts.add(client.mount.point, Ino::root, false);
+  struct statx top {};
+  const auto look_at = [&](const MountEntry& mount) {
+    return ::statx(AT_FDCWD, mount.point.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_MNT_ID,
+                   &top) == 0 &&
+           device_number(top.stx_dev_major, top.stx_dev_minor) == mount.device;
+  };
+  job().mounts.add(client.mount.point, Ino::root, look_at(client.mount) ? top.stx_mnt_id : 0,
+                   false);
   char cwd[PATH_MAX] = "";
   std::ignore = ::getcwd(cwd, sizeof cwd);
   for (const MountEntry& alias : client.aliases) {
     if (job().mounts.all().size() >= kMaxShareMounts / 8 && !is_within(cwd, alias.point)) continue;
-    struct statx top;
-    if (::statx(AT_FDCWD, alias.point.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &top) == 0 &&
-        device_number(top.stx_dev_major, top.stx_dev_minor) == alias.device)
-      job().mounts.add(alias.point, Ino{top.stx_ino}, alias.is_read_only);
+    if (look_at(alias))
+      job().mounts.add(alias.point, Ino{top.stx_ino}, top.stx_mnt_id, alias.is_read_only);
   }
 }
 
