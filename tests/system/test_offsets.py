@@ -239,3 +239,32 @@ def test_a_log_on_the_share_costs_no_waits_and_keeps_its_place_among_its_starter
 def test_held_output_to_a_fifo_on_the_share_is_not_taken_for_a_files(lab):
     script = f"mkfifo fifo; cat fifo & {BIN}/ahead run sh -c 'test -e guess; echo text' >fifo; wait $!"
     assert lab.client("a", "20ms").plain(script).output == "text\n"
+
+
+# Whoever's line is first has the task. O_APPEND decides the race, as on a local disk.
+CLAIM = r'''
+import os, sys
+log = os.open("claims", os.O_RDWR | os.O_APPEND)
+if sys.argv[2] == "looks-first":
+    assert os.read(log, 100) == b""
+print("ready", flush=True)
+sys.stdin.readline()
+os.write(log, sys.argv[1].encode() + b"\n")
+os.lseek(log, 0, os.SEEK_SET)
+print(os.read(log, 100).decode(), end="")
+'''
+
+
+@pytest.mark.parametrize("flags, habit", [((), "looks-first"), ((), "blind"), (("--wait",), "looks-first")], ids=["ahead", "blind", "wait"])
+@pytest.mark.lab(leases=False)
+def test_a_job_reads_its_append_where_it_landed(lab, flags, habit):
+    office, centre = lab.client("office", rtt="400ms"), lab.client("centre")
+    centre.plain(": >claims")
+    (lab.scratch / "claim.py").write_text(CLAIM)
+    job = office.start(f"{PYTHON} {lab.scratch}/claim.py ann {habit}", *flags, stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    centre.plain("echo bob >>claims")  # saved before Ann's append begins
+    job.tell()
+    seen = job.finish().output
+    assert centre.plain("cat claims").output == "bob\nann\n"
+    assert seen == "bob\nann\n"

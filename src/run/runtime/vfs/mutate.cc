@@ -257,7 +257,9 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     const bool comparable = file.validated.in_overlay || !job().overlay.find(file.ino);
     AHEAD_PASS(adopt_inodes(planned));
     const Inode& inode = job().overlay.find(file.ino)->now;
-    const bool up_to_date = comparable && file.validated.version == inode.content_version;
+    // An append lands at the servers' end, which may not be the one that has been read.
+    const bool up_to_date =
+        !appends && comparable && file.validated.version == inode.content_version;
     for (size_t done = 0; done < bytes.size(); done += write.data.size()) {
       write.offset = appends ? 0 : start + done;
       write.data = {bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData)};
