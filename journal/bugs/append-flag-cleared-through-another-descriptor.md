@@ -9,8 +9,7 @@ write still went to the end.
 
 **Cause.** Each descriptor had its own copy of the flags, which the kernel keeps for the open file.
 
-**Fix.** The fix for tclient3 asks the kernel for them. By reading, `splice`, the limit on a file's size and a reopening of
-`/dev/stdout` still use the copy.
+**Fix.** The fix for tclient3 asks the kernel for them. [Copies and reopenings](rare-calls-on-files-were-refused.md) came later.
 
 **Cost.** None.
 

@@ -22,6 +22,7 @@
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/inherited.h"
+#include "run/runtime/vfs/mounts.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/streams.h"
 
@@ -30,6 +31,25 @@ namespace {
 
 using Kind = Descriptor::Kind;
 using Offset = std::optional<uint64_t>;
+
+bool has_rare_flags(const SyscallArgs& call) {
+  return (call.number == SYS_preadv2 || call.number == SYS_pwritev2) &&
+         static_cast<int>(call.arguments[5]) & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC);
+}
+
+// Only the kernel knows which of those it has, and for what.
+long transfer_in_kernel(SyscallArgs call) {
+  constexpr long kNoAppend = 0x20;  // RWF_NOAPPEND, of Linux 6.9
+  const int fd = static_cast<int>(call.arguments[0]);
+  if (own_pipe(fd)) return make_pipe_real(fd) ?: kRestart;
+  if (call.number == SYS_pwritev2) {
+    if (!descriptor(fd).may_write()) return -EBADF;
+    if (descriptor(fd).kind == Kind::share && is_read_only(descriptor(fd).mount)) return -EROFS;
+    if (appends_unknown_to_kernel(fd) && !(call.arguments[5] & kNoAppend))
+      call.arguments[5] |= RWF_APPEND;
+  }
+  return pass(call, "f", "a read or write with rare flags");
+}
 
 // The arguments of any call of the read or write families.
 struct Transfer {
@@ -40,7 +60,7 @@ struct Transfer {
     const bool with_flags = n == SYS_preadv2 || n == SYS_pwritev2;
     const bool sequential = n == SYS_read || n == SYS_write || n == SYS_readv || n == SYS_writev ||
                             (with_flags && arguments[3] == -1);
-    if (with_flags && arguments[5] & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC)) return -EOPNOTSUPP;
+    if (has_rare_flags(call)) return -EOPNOTSUPP;
     syncs = with_flags && arguments[5] & (RWF_DSYNC | RWF_SYNC);
     if (!sequential) offset = arguments[3];
     single = {reinterpret_cast<void*>(arguments[1]), static_cast<size_t>(arguments[2])};
@@ -162,7 +182,7 @@ bool is_too_long_to_join(std::span<const iovec> parts) {
 long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const FileId id = stream.id;
   const uint64_t description = stream.description;
-  const bool appends = stream.flags() & O_APPEND, is_on_share = is_inherited_from_share(stream);
+  const bool is_on_share = is_inherited_from_share(stream);
   if (is_on_share) job().has_output_on_share = program().has_held_output = true;
   AHEAD_PASS(wait_until_committed("writing outside"));
   AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0])));
@@ -170,6 +190,7 @@ long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   // The mount saves in the background, and what the job does next does not pass through it.
   if (written > 0 && is_on_share) AHEAD_PASS(sys(SYS_fsync, call.arguments[0]));
   if (written <= 0 || !job().sinks.might_have(id)) return written;
+  const bool appends = sys(SYS_fcntl, call.arguments[0], F_GETFL) & O_APPEND;
   // Others have output held for it, and stream_offset() counts from there.
   const JobLock lock;
   Sink* sink = job().sinks.find(id);
@@ -230,6 +251,18 @@ long copy(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t cou
   return written;
 }
 
+// Empty if it is anything else. It must not be a folder.
+FileId id_of_regular_file(int fd) {
+  const Descriptor& file = descriptor(fd);
+  if (file.kind == Kind::share) return {job().settings.device, static_cast<uint64_t>(file.ino)};
+  if (file.kind == Kind::local || S_ISREG(file.stream_type)) return file.id;
+  struct stat status;
+  return file.kind == Kind::outside && stat_without_asking(fd, status) == 0 &&
+                 S_ISREG(status.st_mode)
+             ? FileId::of(status)
+             : FileId{};
+}
+
 }  // namespace
 
 long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
@@ -285,6 +318,7 @@ long FileOps::write(const SyscallArgs& call) const {
   if (is_handed_over && !may_hold_for_handed_over(fd)) return write_stream_now(call, to);
   // If it wrote a log on the share itself, it would have to wait for the server.
   if (is_committed() && !is_inherited_from_share(to)) return write_stream_now(call, to);
+  if (has_rare_flags(call)) return write_stream_now(call, to);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   std::span<char> bytes;
@@ -306,6 +340,7 @@ long FileOps::write(const SyscallArgs& call) const {
 long OwnOps::read(const SyscallArgs& call) const {
   const int fd = call.arguments[0];
   if (!descriptor(fd).may_read()) return -EBADF;
+  if (has_rare_flags(call)) return transfer_in_kernel(call);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   if (is_too_long_to_join(transfer.parts) && is_file(fd)) {
@@ -322,6 +357,7 @@ long OwnOps::read(const SyscallArgs& call) const {
 
 long OwnOps::write(const SyscallArgs& call) const {
   const int fd = call.arguments[0];
+  if (has_rare_flags(call)) return transfer_in_kernel(call);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
   const bool is_counter = own_pipe(fd) && own_pipe(fd)->kind == Pipe::Kind::counter;
@@ -371,15 +407,35 @@ bool appends_unknown_to_kernel(int fd) {
   return file.kind == Kind::local && file.may_write() && file.flags() & O_APPEND;
 }
 
+long is_appending_file(int fd) {
+  const Descriptor& file = descriptor(fd);
+  if (is_file(fd)) return (file.flags() & O_APPEND) != 0;
+  if (!S_ISREG(file.stream_type)) return 0;
+  const long flags = stream_flags(fd);
+  return flags < 0 ? flags : (flags & O_APPEND) != 0;
+}
+
+long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, const char* reason) {
+  const bool is_on_share = is_inherited_from_share(descriptor(to));
+  if (is_on_share) job().has_output_on_share = program().has_held_output = true;
+  const long copied = pass(call, roles, reason);
+  // See write_stream_now().
+  if (copied > 0 && is_on_share) AHEAD_PASS(sys(SYS_fsync, to));
+  return copied;
+}
+
 long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
   if (own_pipe(from) && own_pipe(to) && own_pipe(from)->socket && !offset)
     return sys_splice(from, nullptr, to, nullptr, count, 0);
   if (appends_unknown_to_kernel(to) && descriptor(from).may_read()) return -EINVAL;
   if (!is_file(from))
-    return pass(syscall_args(SYS_sendfile, to, from, offset, count), "ff", "sendfile");
+    return copy_in_kernel(syscall_args(SYS_sendfile, to, from, offset, count), to, "ff",
+                          "sendfile");
   const Descriptor &source = descriptor(from), &target = descriptor(to);
   if (!source.may_read() || (target.is_ours() && !target.may_write())) return -EBADF;
-  if (source.is_folder || (is_file(to) && target.flags() & O_APPEND)) return -EINVAL;
+  const long appends = is_appending_file(to);
+  AHEAD_PASS(appends);
+  if (source.is_folder || appends) return -EINVAL;
   return copy(from, offset, to, nullptr, count);
 }
 
@@ -391,15 +447,20 @@ long splice_from_file(int from, int64_t* offset, int pipe, size_t count, int pip
 long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
                          unsigned flags) {
   if (flags != 0) return -EINVAL;
-  // As between two file systems: the caller falls back to read and write.
-  if (!is_file(from) || !is_file(to)) return -EXDEV;
   const Descriptor &source = descriptor(from), &target = descriptor(to);
   if (source.is_folder || target.is_folder) return -EISDIR;
-  if (!source.may_read() || !target.may_write() || target.flags() & O_APPEND) return -EBADF;
+  const FileId from_id = id_of_regular_file(from), to_id = id_of_regular_file(to);
+  if (from_id == FileId{} || to_id == FileId{}) return -EINVAL;
+  const long appends = is_appending_file(to);
+  AHEAD_PASS(appends);
+  if (!source.may_read() || (target.kind != Kind::outside && !target.may_write()) || appends)
+    return -EBADF;
+  if ((!is_file(from) || !is_file(to)) && from_id.device != to_id.device) return -EXDEV;
   // The kernel knows whether the ranges overlap.
-  if (source.ino == target.ino && source.id == target.id)
-    return pass(syscall_args(SYS_copy_file_range, from, from_offset, to, to_offset, count, 0),
-                "f-f", "a copy within one file");
+  if (from_id == to_id || !is_file(from) || target.kind == Kind::outside)
+    return copy_in_kernel(
+        syscall_args(SYS_copy_file_range, from, from_offset, to, to_offset, count, 0), to, "f-f",
+        from_id == to_id ? "a copy within one file" : "copy_file_range");
   return copy(from, from_offset, to, to_offset, count);
 }
 

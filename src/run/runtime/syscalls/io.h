@@ -22,6 +22,10 @@ long sys_getdents(int fd, char* buffer, unsigned size);
 // The kernel's description of a local file lacks O_APPEND, so it would not refuse a splice as it
 // must.
 bool appends_unknown_to_kernel(int fd);
+// 1 for a regular file in append mode, whichever descriptor has set that.
+long is_appending_file(int fd);
+// As pass(), for a call that writes to the descriptor `to`.
+long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, const char* reason);
 long sys_sendfile(int to, int from, int64_t* offset, size_t count);
 // `pipe_flags` are for write_pipe().
 long splice_from_file(int from, int64_t* offset, int pipe, size_t count, int pipe_flags);

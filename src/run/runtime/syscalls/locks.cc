@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/io.h"
@@ -29,7 +30,7 @@ long lend_folder(const Descriptor& folder) {
   const long named = append_path_of({.ino = folder.ino, .mount = folder.mount}, path);
   if (named < 0) return named == kRestart ? named : 0;
   AHEAD_PASS(wait_until_files_committed(kFolderLock));
-  const OwnedFd real(sys(SYS_open, path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const OwnedFd real(open_own(path.c_str(), O_RDONLY | O_DIRECTORY));
   if (real.get() == -ENOENT || real.get() == -ENOTDIR || real.get() == -EACCES) return 0;
   struct stat status;
   if (real.get() < 0 || stat_without_asking(static_cast<int>(real.get()), status) < 0)

@@ -65,18 +65,22 @@ long refuse_if_removed(Target& file) {
   return file.inode.links == 0 && !file.is_folder() ? -ENOENT : 0;
 }
 
-// Only the kernel knows whether an outsider made the file with O_TMPFILE.
-[[gnu::noinline]] long link_inherited(int fd, Target& added) {
+// Only the kernel knows whether an outsider made the file with O_TMPFILE. `path` is in /proc.
+long link_by_kernel(const char* path, Target& added) {
   AHEAD_PASS(wait_until_files_committed("a link to an inherited file"));
   // It has not heard of the job's removals.
   struct statx status;
   AHEAD_PASS(call_outside(
-      syscall_args(SYS_statx, fd, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_NLINK, &status)));
-  Path path;
-  set_path_by_descriptor(path, fd);
+      syscall_args(SYS_statx, AT_FDCWD, path, AT_STATX_FORCE_SYNC, STATX_NLINK, &status)));
   added.use_mount();
   return call_outside(
-      syscall_args(SYS_linkat, AT_FDCWD, path.c_str(), added.base, added.path, AT_SYMLINK_FOLLOW));
+      syscall_args(SYS_linkat, AT_FDCWD, path, added.base, added.path, AT_SYMLINK_FOLLOW));
+}
+
+[[gnu::noinline]] long link_inherited(int fd, Target& added) {
+  Path path;
+  set_path_by_descriptor(path, fd);
+  return link_by_kernel(path.c_str(), added);
 }
 
 void note_named(Ino ino) {
@@ -157,6 +161,11 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
                   (flags & AT_EMPTY_PATH) | (flags & AT_SYMLINK_FOLLOW ? 0 : AT_SYMLINK_NOFOLLOW),
                   old));
   AHEAD_PASS(find_vacancy(to_base, to, false, added));
+  // Through /proc, the kernel has found a file of the share that an outsider has open.
+  const bool is_outsiders =
+      !old.in_share && old.kernel_follows && old.status.st_dev == job().settings.device;
+  if (is_outsiders && added.in_share && added.mount == ShareMount::Id{})
+    return link_by_kernel(old.path, added);
   if (crosses_share_mounts(old, added)) return refuse_if_folder_is_gone(added) ?: -EXDEV;
   const auto by_kernel = [&] {
     return syscall_args(SYS_linkat, old.base, old.path, added.base, added.path,

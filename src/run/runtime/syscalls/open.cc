@@ -14,6 +14,7 @@
 #include "run/runtime/vfs/protections.h"
 #include "run/runtime/vfs/running_programs.h"
 #include "run/runtime/vfs/snapshots.h"
+#include "run/runtime/vfs/streams.h"
 
 namespace ahead::run {
 namespace {
@@ -148,6 +149,8 @@ bool is_as_good_as_new(const Target& target, int flags) {
 
 long open_on_disk(Target& target, int flags, mode_t mode) {
   if (!target.present) return create_local_file(target, flags, mode);
+  // This brings the descriptor's own word up to date.
+  if (S_ISREG(descriptor(target.fd).stream_type)) AHEAD_PASS(stream_flags(target.fd));
   if (target.fd >= 0 && is_as_good_as_new(target, flags))
     return sys_fcntl(target.fd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
   if (is_unnamed(flags)) return create_unnamed_local_file(target, flags, mode);

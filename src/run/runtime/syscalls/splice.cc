@@ -90,8 +90,8 @@ long sys_splice(int from, int64_t* from_offset, int to, int64_t* to_offset, size
   const bool gives_it = is_own_pipe(from) || is_own_stream(from) || is_file(from);
   if (appends_unknown_to_kernel(to) && count > 0 && source.may_read()) return -EINVAL;
   if (!(is_own_pipe(from) && takes_it) && !(is_own_pipe(to) && gives_it))
-    return pass(syscall_args(SYS_splice, from, from_offset, to, to_offset, count, flags), "f-f",
-                "splice");
+    return copy_in_kernel(syscall_args(SYS_splice, from, from_offset, to, to_offset, count, flags),
+                          to, "f-f", "splice");
 
   if (count == 0) return 0;
   if (flags & ~kKnownFlags) return -EINVAL;
@@ -102,7 +102,7 @@ long sys_splice(int from, int64_t* from_offset, int to, int64_t* to_offset, size
   if ((from_offset && !is_file(from)) || (to_offset && (!is_file(to) || *to_offset < 0)))
     return -EINVAL;
   if (own_pipe(from) == own_pipe(to)) return -EINVAL;
-  if ((is_file(to) || S_ISREG(target.stream_type)) && target.flags() & O_APPEND) return -EINVAL;
+  if (const long appends = is_appending_file(to)) return appends < 0 ? appends : -EINVAL;
   const int pipe_flags = flags_for_pipes(from, to, flags);
   if (is_file(from)) return splice_from_file(from, from_offset, to, count, pipe_flags);
   return splice_from_pipe(from, to, to_offset, count, pipe_flags);
