@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <asio/dispatch.hpp>
 #include <asio/post.hpp>
 #include <cstring>
 #include <filesystem>
@@ -92,6 +93,20 @@ class Daemon final : public Client {
   std::shared_ptr<void> keep_jobs_from(Ino file) override {
     asio::post(io_, [this, file] { jobs_.keep_from(file); });
     return {nullptr, [this, file](void*) { asio::post(io_, [this, file] { jobs_.allow(file); }); }};
+  }
+  std::shared_ptr<void> note_unsaved_writes(Ino file) override {
+    const uint64_t number = ++last_unsaved_writes_;
+    asio::post(io_, [this, file, number] { jobs_.note_unsaved_writes(file, number); });
+    // At once if this is the verdict, so that the lease is back when the writer hears of that.
+    return {nullptr, [this, file, number](void*) {
+              asio::dispatch(io_, [this, file, number] {
+                if (!jobs_.note_judged_writes(file, number))
+                  asio::post(io_, [this, file, number] { jobs_.note_judged_writes(file, number); });
+              });
+            }};
+  }
+  void let_jobs_know() override {
+    if (has_jobs()) call<bool>([](auto done) { done(true); });
   }
   void hear_of_names(std::function<void(const Names&)> hear) override {
     call<bool>([&](auto done) {
@@ -281,6 +296,7 @@ class Daemon final : public Client {
   // threads post later, and a stream's batches would lose their order.
   asio::io_context io_;
   std::atomic<bool> is_cut_off_ = false;
+  std::atomic<uint64_t> last_unsaved_writes_ = 0;
   Engine engine_;
   JobServer jobs_;
   Numbers inos_, streams_;

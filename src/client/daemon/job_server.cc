@@ -258,6 +258,7 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   batch.guards = job->guards = locks.still_held(std::move(job->guards));
   Charge charged = charge(job, kQuestionBytes + batch.steps.size());
   UnsentBatch unsent{std::move(batch), std::move(charged), locks.note_jobs_batch(job->guards)};
+  unsent.follows_writes = last_serial_;
   for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
     const auto* lock = std::get_if<Mutation>(step);
     if (!lock || lock->verb != Verb::lock || lock->has(Mutation::kOnlyTests)) continue;
@@ -273,16 +274,40 @@ void JobServer::allow(Ino file) {
   send_barred();
 }
 
+void JobServer::note_unsaved_writes(Ino file, uint64_t number) {
+  unsaved_writes_[file].push_back({number, ++last_serial_, engine_.leases().withhold(file)});
+}
+
+bool JobServer::note_judged_writes(Ino file, uint64_t number) {
+  const auto all = unsaved_writes_.find(file);
+  if (all == unsaved_writes_.end()) return false;
+  const auto judged = std::ranges::find(all->second, number, &UnsavedWrites::number);
+  if (judged == all->second.end()) return false;
+  const Judgement nothing_new;
+  engine_.leases().judged(judged->withheld, &nothing_new);
+  // Not at once, since the engine may be in the middle of something.
+  for (auto& next : judged->next) asio::post(retry_.get_executor(), std::move(next));
+  if (!barred_jobs_.empty()) asio::post(retry_.get_executor(), [this] { send_barred(); });
+  all->second.erase(judged);
+  if (all->second.empty()) unsaved_writes_.erase(all);
+  return true;
+}
+
 void JobServer::send_barred() {
   for (const JobPtr& job : std::exchange(barred_jobs_, {})) send_unsent(job);
 }
 
-bool JobServer::is_barred(const Batch& batch) const {
-  if (barred_files_.empty()) return false;
+bool JobServer::is_barred(const UnsentBatch& unsent) const {
+  if (barred_files_.empty() && unsaved_writes_.empty()) return false;
+  const auto follows_writes = [&](Ino file) {
+    const auto writes = unsaved_writes_.find(file);
+    return writes != unsaved_writes_.end() &&
+           writes->second.front().serial <= unsent.follows_writes;
+  };
   bool is_guessed = false;
-  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+  for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
     const Ino ino = std::visit([](const auto& one) { return one.ino; }, *step);
-    if (!barred_files_.contains(ino)) continue;
+    if (!barred_files_.contains(ino) && !follows_writes(ino)) continue;
     // The rest of a write that began earlier goes first, since the file's other writes wait for it.
     if (const auto* mutation = std::get_if<Mutation>(step))
       return !mutation->has(Mutation::kContinues);
@@ -302,7 +327,7 @@ void JobServer::send_unsent(const JobPtr& job) {
   barred_jobs_.insert(job);
   for (; !job->unsent.empty(); job->unsent.pop_front()) {
     UnsentBatch& next = job->unsent.front();
-    if (is_barred(next.batch) || !locks.may_job_release(*job->stream, next.follows, wake)) return;
+    if (is_barred(next) || !locks.may_job_release(*job->stream, next.follows, wake)) return;
     submit(job, std::move(next));
   }
   if (!job->socket && !locks.end_job(*job->stream, wake)) return;
@@ -335,14 +360,18 @@ void JobServer::handle(const JobPtr& job, Want want) {
     engine_.prefetcher().expect(history_.recall(job->hello));
     engine_.prefetcher().survey(job->hello.folder);
   }
-  const uint64_t id = want.id;
-  engine_.want(
-      std::move(want),
-      [this, job, id, charged = charge(job, kQuestionBytes)](int error) {
-        if (error == EIO) return send(*job, JobRefused{engine_.explain(error).message});
-        send(*job, Supplied{id, error});
-      },
-      job->stream.value_or(StreamId{}));
+  // A fresh answer stands in place of a guess.
+  const auto writes = want.fresh ? unsaved_writes_.find(want.ino) : unsaved_writes_.end();
+  auto ask = [this, job, want = std::move(want), charged = charge(job, kQuestionBytes)] {
+    engine_.want(
+        want,
+        [this, job, id = want.id, charged](int error) {
+          if (error == EIO) return send(*job, JobRefused{engine_.explain(error).message});
+          send(*job, Supplied{id, error});
+        },
+        job->stream.value_or(StreamId{}));
+  };
+  writes == unsaved_writes_.end() ? ask() : writes->second.back().next.push_back(std::move(ask));
 }
 
 void JobServer::handle(const JobPtr& job, MoreInos) {

@@ -43,6 +43,10 @@ class JobServer {
   // Counted. In between, a batch that uses the file waits here, and so do its job's later ones.
   void keep_from(Ino file) { barred_files_.insert(file); }
   void allow(Ino file);
+  // Likewise for some of the mount's writes, but only a batch that comes in between waits, so that
+  // a busy writer starves no job. The second is false if the first has yet to be called.
+  void note_unsaved_writes(Ino file, uint64_t number);
+  bool note_judged_writes(Ino file, uint64_t number);
   uint64_t running() const { return running_; }  // for any thread
 
  private:
@@ -56,6 +60,14 @@ class JobServer {
     bool takes_lock = false;
     // If it may release or weaken a lock, it waits for the guarded batches up to this one.
     uint64_t follows = 0;
+    uint64_t follows_writes = 0;  // see UnsavedWrites::serial
+  };
+
+  struct UnsavedWrites {
+    uint64_t number = 0;
+    uint64_t serial = 0;  // in the order in which they are noted
+    Leases::Withheld withheld;
+    std::vector<std::function<void()>> next;
   };
 
   struct Job {
@@ -92,7 +104,7 @@ class JobServer {
   void count_unread(Job& job);
   void resume_paused();
   void finish(Job& job);
-  bool is_barred(const Batch& batch) const;
+  bool is_barred(const UnsentBatch& unsent) const;
   void send_unsent(const JobPtr& job);
   void send_barred();
   void submit(const JobPtr& job, UnsentBatch unsent);
@@ -120,6 +132,8 @@ class JobServer {
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;
   std::multiset<Ino> barred_files_;
+  std::map<Ino, std::deque<UnsavedWrites>> unsaved_writes_;
+  uint64_t last_serial_ = 0;
   std::set<JobPtr> barred_jobs_;  // with unsent batches, or ended with their streams still open
   // Outlived by charges that the engine's callbacks hold.
   const std::shared_ptr<JobServer*> self_ = std::make_shared<JobServer*>(this);

@@ -207,6 +207,11 @@ Leases::Withheld Leases::withhold(Batch& batch, LeaseReader writer) {
   return withheld;
 }
 
+Leases::Withheld Leases::withhold(Ino file) {
+  if (!uses_) return {};
+  return {{volume_of(file), volume(volume_of(file)).holder.withhold({.inodes = {file}})}};
+}
+
 void Leases::judged(const Withheld& withheld, const Judgement* judgement) {
   for (const auto& [id, facts] : withheld) volume(id).holder.judged(facts, judgement);
 }

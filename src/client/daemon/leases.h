@@ -48,6 +48,8 @@ class Leases {
   // Before a batch is sent. It adds the reads that others on this machine have made of what the
   // batch changes.
   Withheld withhold(Batch& batch, LeaseReader writer);
+  // For writes that have been taken, and may not be in a batch yet.
+  Withheld withhold(Ino file);
   // Once the cache shows the verdict. `judgement` is null if the batch's fate is unknown.
   void judged(const Withheld& withheld, const Judgement* judgement);
   // So that no writer waits for a client that has stopped.

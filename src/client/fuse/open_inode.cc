@@ -228,6 +228,8 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     unsent_.jobs_held_up.push_back(share_.client().held_locks().hold_up_jobs(held));
     unsent_.guards.insert(held.begin(), held.end());
   }
+  const bool is_news = !unsent_.note;
+  if (is_news) unsent_.note = share_.client().note_unsaved_writes(ino_);
   budget_.spend(bytes);
   // As in Nagle's algorithm, writes gather only while an earlier batch is on its way.
   const bool is_full =
@@ -245,6 +247,8 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   } else if (is_full || finishes_call || (sent_.empty() && call_.left == 0)) {
     send_unsent();
   }
+  lock.unlock();
+  if (is_news) share_.client().let_jobs_know();
   return {};
 }
 

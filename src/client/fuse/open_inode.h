@@ -153,6 +153,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     size_t bytes = 0;
     std::set<StreamId> guards;
     std::vector<std::shared_ptr<void>> jobs_held_up;  // see HeldLocks
+    std::optional<std::shared_ptr<void>> note;        // see Client::note_unsaved_writes
     std::set<std::shared_ptr<SyncBarrier>> barriers;
     Clock::time_point expired_by;
     bool is_awaited = false;  // it is one write, whose caller waits for the verdict

@@ -224,6 +224,10 @@ LeaseHolder::Withheld LeaseHolder::withhold(std::string_view steps) {
     if (mutation->verb != Verb::remove && mutation->verb != Verb::rename) continue;
     for (const Ino ino : {mutation->folder, mutation->to_folder}) add(withheld.files_of, ino);
   }
+  return withhold(std::move(withheld));
+}
+
+LeaseHolder::Withheld LeaseHolder::withhold(Withheld withheld) {
   for (const Ino ino : withheld.inodes) {
     if (withheld_[ino]++ == 0) refresh(ino);
   }

@@ -58,6 +58,7 @@ class LeaseHolder {
   void give_back_all();
 
   Withheld withhold(std::string_view steps);
+  Withheld withhold(Withheld withheld);
   // `judgement` is null if the batch's fate is unknown.
   void judged(const Withheld& withheld, const Judgement* judgement);
 

@@ -1,0 +1,53 @@
+"""A job comes after the writes that have returned on its client's mount, though the file is still open."""
+import os
+import subprocess
+
+import pytest
+from harness import eventually
+
+pytestmark = pytest.mark.lab(leases=True)  # as by default
+
+
+@pytest.fixture
+def office(lab):
+    return lab.client("office", rtt="60ms", mbit=100)
+
+
+@pytest.fixture
+def data(office):
+    """This process writes to it. Nothing closes it meanwhile, except children that have written nothing."""
+    with open(office.mount / "data", "wb", 0) as file:
+        yield file
+
+
+@pytest.mark.parametrize("begins", ["before", "afterwards"])
+@pytest.mark.parametrize("command, size", [("wc -c <data >result", "4000000"), ("echo new >data; wc -c <data >result", "4")], ids=["reads", "overwrites"])
+def test_a_job_uses_a_file_that_a_program_on_the_mount_has_just_written(lab, office, data, begins, command, size):
+    script = f"echo; read; {command}"
+    if begins == "before":
+        job = office.start(script, stdin=subprocess.PIPE)
+        job.read_line()
+    for _ in range(4):
+        data.write(os.urandom(1_000_000))
+    if begins == "afterwards":
+        job = office.start(script, stdin=subprocess.PIPE)
+    job.tell(), job.finish(), data.close()
+    assert lab.client("centre").plain("cat result; wc -c <data").output.split() == [size, size]
+
+
+@pytest.mark.parametrize("look", ["stat -c %s data", "cat data | wc -c"])
+def test_a_job_that_keeps_looking_sees_each_write(office, data, look):
+    """So often that it reads under a lease, and then that it gives up guessing."""
+    job = office.start(f"while read; do {look}; done", stdin=subprocess.PIPE)
+    for size in range(0, 30, 3):
+        for _ in range(3):
+            job.tell()
+            assert int(job.read_line()) == size
+        for _ in range(3):
+            data.write(b".")
+
+
+def test_a_busy_writer_starves_no_job_that_reads_its_file(office):
+    office.start_plain("while sleep 0.005; do echo; done >log")
+    eventually((office.mount / "log").exists)
+    office.run("cat log >copy; echo last >>log", timeout=60)
