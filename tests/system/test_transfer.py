@@ -1,4 +1,5 @@
 """`ahead import` and `ahead export`."""
+import ctypes
 import os
 import struct
 
@@ -135,3 +136,44 @@ def test_an_import_does_not_verify_one_file_as_the_copy_of_two(lab):
     ahead(f"import tree {client.mount}/tree --verify-only", lab.scratch, status=1)
     ahead(f"import tree {client.mount}/tree --overwrite", lab.scratch)
     assert client.plain("echo b >tree/g; cat tree/f").output == "a\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="another user's files need root")
+@pytest.mark.parametrize("before, option, status", [(":", "", 0), ("mkdir alice", "", 1), ("mkdir alice", "--overwrite", 0),
+                                                    ("mkdir -m 700 alice; chown 1003 alice", "", 1)],
+                         ids=["absent", "open", "overwritten", "somebody else's"])
+def test_an_import_puts_no_closed_file_into_an_open_folder(lab, before, option, status):
+    """Alice's home is closed, and her files in it have the usual mode. An administrator has made the homes on the share beforehand."""
+    root = lab.client("root", user="0:0")
+    local("mkdir -p home/alice; echo pay >home/alice/f; chmod 700 home/alice; chown -R 1001:1001 home/alice", lab.scratch)
+    root.plain(f"mkdir home; cd home; {before}")
+    ahead(f"import home {root.mount}/home {option}", lab.scratch, status=status)
+    assert lab.client("eve", user="1003:1003").plain("cat home/alice/f", status=None).output == ""
+    assert root.plain("ls home/alice").output == ("" if status else "f\n")
+
+
+def test_a_folder_is_closed_before_anything_goes_into_it(lab):
+    """It is as an earlier export left it, before its source was closed."""
+    client = lab.client("client")
+    client.plain("mkdir -p tree/home; echo pay >tree/home/f; chmod 700 tree/home")
+    ahead(f"export {client.mount}/tree out", lab.scratch)
+    client.plain("echo more >tree/home/g")
+    local("chmod 755 out/home", lab.scratch)
+    libc = ctypes.CDLL(None)
+    with open(libc.inotify_init(), "rb", 0) as watch:
+        attribute_changed, created = 0x4, 0x100
+        libc.inotify_add_watch(watch.fileno(), bytes(lab.scratch / "out/home"), attribute_changed | created)
+        ahead(f"export {client.mount}/tree out", lab.scratch)
+        _, events, _, name_length = struct.unpack_from("iIII", watch.read(4096))
+    assert events & attribute_changed and name_length == 0
+
+
+@pytest.mark.parametrize("mode, left", [("644", "one\nmore\n"), ("600", "one\n")])
+def test_an_older_copy_is_not_destroyed_for_a_source_that_cannot_be_read(lab, mode, left):
+    lab.client("root", user="0:0").plain("mkdir -m 777 t")
+    bob, ann = lab.client("bob", user="1001:1001"), lab.client("ann", user="1002:1002")
+    bob.plain("echo one >t/f")
+    ahead(f"export {ann.mount}/t out", lab.scratch)
+    bob.plain(f"echo more >>t/f; chmod {mode} t/f")
+    ahead(f"export {ann.mount}/t out --overwrite", lab.scratch, status=None)
+    assert (lab.scratch / "out/f").read_text() == left

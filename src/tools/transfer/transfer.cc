@@ -124,6 +124,9 @@ class Pass {
                                 : is_anothers ? false
                                               : is_start_of(*present, source);
       AHEAD_TRY(fits);
+      // An older copy is better than none.
+      if (!*fits && options_.overwrite && !first_link && source.inode.is_file())
+        AHEAD_TRY(from_.root_of(source, 0));
       if (!*fits) AHEAD_TRY(make_way(folder, *std::exchange(present, nullptr)));
     } else if (options_.verify_only) {
       return Error{ENOENT, source.path + ": it has no copy"};
@@ -135,7 +138,7 @@ class Pass {
 
     const Result<TreeEntry> copy = present ? *present : create_like(source, folder);
     AHEAD_TRY(copy);
-    const Pair pair = {source, *copy, !present};
+    Pair pair = {source, *copy, !present};
     if (source.inode.links > 1 && !source.inode.is_folder()) {
       first_links_[{source.device, source.inode.ino}] = *copy;
     }
@@ -148,6 +151,7 @@ class Pass {
     }
     progress_.advance({1, bytes_in(source.inode)});
     if (!source.inode.is_folder()) return match_attributes(pair);
+    if (!pair.is_new && !options_.verify_only) AHEAD_TRY(close_before_filling(pair));
     folders_.push_back(pair);
     unfinished_folders_.push_back(pair);
     return {};
@@ -208,23 +212,24 @@ class Pass {
     if (omitted.entries++ == 0) omitted.first_path = source.path;
   }
 
+  bool loses_group(const TreeEntry& source) const {
+    return !user_.is_root() && !user_.in_group(source.inode.gid);
+  }
+
   // What the copy can have. Without its owner or group, a file must not keep the privilege of
   // either, and the group that it gets instead must have no more rights than anybody had.
-  Inode attainable(const TreeEntry& source, const Inode& copy) {
+  Inode attainable(const TreeEntry& source, const Inode& copy) const {
     Inode wanted = source.inode;
     wanted.mode &= S_IFMT | source.safe_mode;
-    for (const std::string& what : source.left_out) leave_out(what, source);
     const bool loses_uid = !user_.is_root() && wanted.uid != copy.uid;
-    const bool loses_gid = !user_.is_root() && !user_.in_group(wanted.gid);
     if (loses_uid) {
       wanted.uid = copy.uid;
       wanted.mode &= ~S_ISUID;
     }
-    if (loses_gid) {
+    if (loses_group(source)) {
       wanted.gid = user_.gid;
       wanted.mode &= ~S_ISGID & (~S_IRWXG | (wanted.mode & S_IRWXO) << 3);
     }
-    report_.owners_changed += loses_uid || loses_gid;
     return wanted;
   }
 
@@ -235,8 +240,38 @@ class Pass {
     return adds_rights || ends_stickiness || has.uid != wanted.uid || has.gid != wanted.gid;
   }
 
+  // The modes of the files in a closed folder often let anybody read them. So a folder that was
+  // there before is made as closed as its source before any goes in, or else is not filled.
+  Status close_before_filling(Pair& folder) {
+    Inode& has = folder.copy.inode;
+    const Inode wanted = attainable(folder.source, has);
+    constexpr uint32_t kLooks = S_IROTH | S_IXOTH;
+    const uint32_t others = wanted.mode & kLooks;
+    const uint32_t allowed =
+        others | (has.gid == wanted.gid ? wanted.mode & kLooks << 3 : others << 3);
+    const bool is_strangers =
+        has.uid != folder.source.inode.uid && has.uid != user_.uid && has.uid != 0;
+    if (!(has.mode & ~allowed & (kLooks | kLooks << 3)) && !(is_strangers && others != kLooks))
+      return {};
+    if (!user_.owns(has) || (!options_.overwrite && lets_more_people_in(has, wanted))) {
+      return Error{EEXIST,
+                   folder.copy.path +
+                       ": it exists and lets in people whom its source does not, so nothing was "
+                       "put into it" +
+                       (user_.owns(has) ? "; --overwrite would change its owner and mode" : "")};
+    }
+    Inode closed = has;
+    closed.mode &= wanted.mode | ~(S_IRWXG | S_IRWXO);
+    closed.uid = wanted.uid, closed.gid = wanted.gid;
+    AHEAD_TRY(to_.set_attributes(folder.copy, closed));
+    has = closed;
+    return {};
+  }
+
   Status match_attributes(const Pair& pair, bool written = false) {
     const Inode &has = pair.copy.inode, wanted = attainable(pair.source, has);
+    for (const std::string& what : pair.source.left_out) leave_out(what, pair.source);
+    report_.owners_changed += wanted.uid != pair.source.inode.uid || loses_group(pair.source);
     const Result<Xattrs> xattrs = xattrs_of(from_, pair.source), old = xattrs_of(to_, pair.copy);
     AHEAD_TRY(xattrs);
     AHEAD_TRY(old);
