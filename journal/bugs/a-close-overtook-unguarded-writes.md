@@ -11,9 +11,13 @@ stream.
 too large, writes without one while the servers have room, and the kernel then closed at once.
 
 **Fix.** A `close`, `dup2`, `close_range`, `execve` or `exit` that outsiders could notice first waits for such writes, its
-own or those that it has heard of. A process whose `fcntl` locks are the kernel's waits for everything, and at `fsync` too,
-since it may be killed.
+own or those that it has heard of.
 
-**Cost.** A round trip at such a call.
+That left a process whose `fcntl` locks are the kernel's and that is killed from outside. Its locks passed on at once, and its last writes,
+or a truncation or rename that it was waiting for, then landed on the next holder's work. Waiting does not cure that, since it can be killed
+while it waits. So while it holds such a lock the mount makes its changes, and the kernel lets nobody die in the middle of one of those.
+Whatever else a call of its leaves held is waited for before that call returns.
+
+**Cost.** A round trip at such a call, and a few for each change that is made under an `fcntl` lock on an inherited descriptor.
 
 **Test.** `tests/system/test_visible_closes.py`.

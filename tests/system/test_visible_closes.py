@@ -1,6 +1,9 @@
 """Outsiders must not notice a close before the writes that came before it are saved, even if they took no checkpoint."""
+import os
+import signal
 import socket
 import subprocess
+import time
 
 import pytest
 from harness import BIN
@@ -49,3 +52,44 @@ peer.recv(1), [os.write(data, b"%d" % n) for n in range(5)], os.fsync(data), {en
             peer.send(b"x"), peer.recv(1)
     assert (centre.mount / "data").read_text() == "01234"
     job.finish()
+
+
+CHANGES = {
+    "writes": '[os.write(data, b"%d" % n) for n in range(5)], os.close(data)',
+    "a write": 'os.write(data, b"01234")',
+    "a truncation": 'os.open("data", os.O_WRONLY | os.O_TRUNC)',
+    "a rename": 'os.rename("new", "data")',
+    "a creation": 'os.open("flag", os.O_WRONLY | os.O_CREAT)',
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("way", GETTING)
+def test_nothing_is_saved_for_a_killed_process_once_its_lock_has_passed_on(lab, way, change):
+    """Its link is cut while it makes the change and is killed. The next holder's work must stand."""
+    office, centre = lab.client("office"), lab.client("centre")
+    lock = {"LOCK": lab.scratch / "lock"}
+    centre.plain("echo old >data; echo new >new; : >$LOCK", env=lock)
+    holder = python(f"""{HEAD}; {GETTING[way]}
+fcntl.lockf(fd, fcntl.LOCK_EX); data = os.open("data", os.O_WRONLY); os.listdir("."); os.write(data, b"o"); os.fsync(data)
+print(os.getpid()); sys.stdin.readline(); {CHANGES[change]}; time.sleep(100)""")
+    job = office.start_plain(f'{BIN}/ahead run -- bash -c "$HOLDER; true" {"9<>$LOCK" * (way == "inherited")}',
+                             env=lock | {"HOLDER": holder}, stdin=subprocess.PIPE)
+    pid = int(job.read_line())
+    waiter = centre.start_plain(python(f"""{HEAD}
+lock = open(LOCK, "r+"); print("waiting"); fcntl.lockf(lock, fcntl.LOCK_EX); open("data", "w").write("theirs")
+print(sorted(os.listdir(".")))"""), env=lock)
+    waiter.read_line()
+    office.link("--cut"), job.tell(), time.sleep(0.3)
+    os.kill(pid, signal.SIGKILL), time.sleep(0.5)
+    office.link("--heal"), job.finish(), waiter.finish()
+    assert (centre.mount / "data").read_text() == "theirs" and waiter.output == f"{sorted(os.listdir(centre.mount))}\n"
+
+
+def test_a_process_whose_lock_is_the_kernels_can_write_a_file_that_it_has_made_read_only(lab):
+    office = lab.client("office")
+    holder = python("""import fcntl, os
+fcntl.lockf(9, fcntl.LOCK_EX); data = os.open("data", os.O_RDWR | os.O_CREAT, 0o444); os.write(data, b"one ")
+os.fchmod(data, 0), os.unlink("data"), os.write(data, b"two"), print(os.pread(data, 9, 0), os.fstat(data).st_size)""")
+    job = office.plain(f'{BIN}/ahead run -- bash -c "$HOLDER" 9<>{lab.scratch}/lock', env={"HOLDER": holder})
+    assert job.output == "b'one two' 7\n"

@@ -19,14 +19,6 @@
 namespace ahead::run {
 namespace {
 
-// A clone would not have them.
-bool holds_local_locks() {
-  const Program& mine = program();
-  return mine.took_local_locks &&
-         std::ranges::any_of(std::span(mine.descriptors, mine.descriptor_end),
-                             [](const Descriptor& file) { return file.locked_below > 0; });
-}
-
 // The kernel hangs up a terminal when the leader of its session dies.
 bool controls_a_terminal() {
   return program().leads_session && !process().has_session_keeper &&

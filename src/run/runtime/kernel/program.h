@@ -202,6 +202,16 @@ inline bool exceeds_size_limit(uint64_t size) {
 // Whether others can tell when its descriptors close.
 inline bool touches_outside() { return program().touches_outside || process().has_real_pipes; }
 
+// Whether the kernel keeps fcntl locks for it. A clone would not have them, and they end the moment
+// that it is killed. So it leaves nothing unsaved behind a call, and has the mount change the
+// share, where a process cannot die while its change is on its way.
+inline bool holds_local_locks() {
+  const Program& mine = program();
+  return mine.took_local_locks &&
+         std::ranges::any_of(std::span(mine.descriptors, mine.descriptor_end),
+                             [](const Descriptor& file) { return file.locked_below > 0; });
+}
+
 // What a new process does first. Its Program already names its Process.
 void begin_child();
 

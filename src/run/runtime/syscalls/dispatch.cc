@@ -181,6 +181,8 @@ static long run_call(const SyscallArgs& call) {
   thread().stall.may_yield = false;
   if (await_verdict() < 0 || result == kRestart) return settle_shared_memory(), kRestart;
   AHEAD_CHECK(result != kAgain && result != kUseMount);  // results that no program may see
+  if (holds_local_locks() && !is_committed())
+    retry_on_restart([] { return wait_until_committed("a lock that would end with its process"); });
   note_finished_writes(call);
   tend_mutex_watcher(call);
   if (job().lists_open_files && may_change_open_files(call)) list_open_files();

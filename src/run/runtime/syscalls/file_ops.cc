@@ -121,7 +121,7 @@ class ShareOps final : public SeekableOps {
     Descriptor& file = descriptor(fd);
     // The kernel does not know that the file is open, and so has not refused the remount.
     if (is_read_only(file.mount)) return -EROFS;
-    if (!job().overlay.is_mapped(file.ino))
+    if (!job().overlay.is_mapped(file.ino) && !holds_local_locks())
       return write_share(file, bytes.first(std::min(bytes.size(), kLargestWrite)), offset);
     const auto write_on_mount = [&](long number, uint64_t at) {
       return pass(syscall_args(number, fd, bytes.data(), bytes.size(), at), "f", "a mapped file");

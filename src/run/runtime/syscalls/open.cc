@@ -84,10 +84,27 @@ long open_outside(Target& target, int flags, mode_t mode) {
   return is_fifo ? count_holders(opened.keep(), flags & O_CLOEXEC, true) : install(opened, {});
 }
 
+// See holds_local_locks().
+long create_on_mount(OwnedFd& placeholder, Target& target, int flags, mode_t mode) {
+  target.use_mount();
+  AHEAD_PASS(wait_until_files_committed("a lock that would end with its process"));
+  const OwnedFd made(open_own([&] {
+    return sys(SYS_openat, target.base, target.path, O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+  }));
+  if (made.get() == -EEXIST && !(flags & O_EXCL)) return kRestart;
+  AHEAD_PASS(made.get());
+  struct stat status;
+  AHEAD_PASS(stat_without_asking(static_cast<int>(made.get()), status));
+  return install_shared(placeholder, {Ino{status.st_ino}, target.folder, target.mount}, false,
+                        flags);
+}
+
 long create_shared(Target& target, int flags, mode_t mode) {
   if (is_read_only(target.mount)) return -EROFS;
   OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());
+  if (holds_local_locks() && !is_unnamed(flags))
+    return create_on_mount(placeholder, target, flags, mode);
   Mutation create{.verb = Verb::create,
                   .folder = is_unnamed(flags) ? target.inode.ino : target.folder,
                   .name = is_unnamed(flags) ? "" : target.name,
@@ -128,8 +145,9 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());
   Mutation truncate{.verb = Verb::resize, .ino = inode.ino};
-  AHEAD_PASS(job().overlay.is_mapped(inode.ino) ? truncate_through_mount(inode.ino)
-                                                : mutate(truncate, true));
+  AHEAD_PASS(job().overlay.is_mapped(inode.ino) || holds_local_locks()
+                 ? truncate_through_mount(inode.ino)
+                 : mutate(truncate, true));
   return install_shared(placeholder, {inode.ino, target.folder, target.mount}, false, flags);
 }
 

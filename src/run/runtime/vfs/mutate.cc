@@ -147,6 +147,7 @@ long await_long_write(Ino file) REQUIRES_JOB_LOCK {
 }  // namespace
 
 long mutate(Mutation& mutation, bool insist, std::optional<Version> access_version) {
+  if (!insist && holds_local_locks()) return kUseMount;
   // Writes that are still on their way through the mount would undo a time that is set here.
   if (!insist && mutation.has(Mutation::kSetMtime) && job().overlay.is_mapped(mutation.ino))
     return kUseMount;
