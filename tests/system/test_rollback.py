@@ -183,6 +183,15 @@ def test_only_the_readers_of_a_header_restart(lab):
     assert job.stats["processes_rolled_back"] == 51  # with their parent
 
 
+def test_readers_that_restart_over_a_link_too_slow_for_holds_take_no_round_trip_each(lab):
+    stale = Stale(lab, f"""{PAUSE}; exec perl -e '
+        for $n (1 .. 60) {{ fork or open(F, $n % 2 ? "calm" : "header"), print(<F>), exit }} 1 while wait > 0'""")
+    stale.office.link("--rtt", "500ms")
+    job = stale.heal()
+    assert sorted(job.output.split()) == ["calm"] * 30 + [NEW] * 30
+    assert job.stats["rechecks"] < 15, job.stats
+
+
 def test_a_move_to_local_disk_never_loses_both_copies(lab):
     client = lab.client("client", rtt="20ms")
     client.plain("for n in $(seq 30); do echo $n >file$n; done")

@@ -123,7 +123,7 @@ void Pipeline::judge_recheck(const Verdict& verdict) {
   if (recheck_->is_failed_by(verdict)) {
     failed_effect_ = {&recheck_->check(), ESTALE, 1, "a file read after an effect on local disk"};
   } else {
-    recheck_->check().guesses_follow = 0;
+    recheck_->settle(verdict);
     // There is no hold if a later guess is wrong by now, and that must not spoil every try.
     pending_.front().rechecks_alone |= verdict.held == 0;
     for (Pending& batch : pending_) {

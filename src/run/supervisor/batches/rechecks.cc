@@ -19,15 +19,14 @@ bool settle_guess_checks(const BatchRange& range) {
 }
 
 Recheck::Recheck(const BatchRange& own_batch, Record& last, Output& check)
-    : check_(check), covers_through_(last.at) {
-  const BatchRange range{own_batch.after, &last};
+    : check_(check), covered_{own_batch.after, &last} {
   std::unordered_map<const Process*, Position> first_checks;
-  for_each_record(*range.after, *range.boundary, [&](Record& record) {
+  for_each_record(*covered_.after, *covered_.boundary, [&](Record& record) {
     const Output* const output = record.as<Output>();
     if (output && output->guesses_follow && record.at >= check.at)
       first_checks.emplace(record.process, record.at);
   });
-  std::vector<JournalStep> steps = steps_in(range);
+  std::vector<JournalStep> steps = steps_in(covered_);
   std::erase_if(steps, [&](const JournalStep& step) {
     const auto first = first_checks.find(step.process);
     return !step.guess || first == first_checks.end() || step.at < first->second;
@@ -48,6 +47,16 @@ bool Recheck::is_failed_by(const Verdict& verdict) const {
          std::ranges::any_of(verdict.conflicts, [&](const Conflict& one) {
            return one.step < own_steps_ || one.error != 0;
          });
+}
+
+void Recheck::settle(const Verdict& verdict) {
+  check_.guesses_follow = 0;
+  if (verdict.outcome != Verdict::Outcome::passed) return;
+  for_each_record(*covered_.after, *covered_.boundary, [&](Record& record) {
+    Output* const later = record.as<Output>();
+    if (later && record.at > check_.at && later->guesses_follow < check_.at)
+      later->guesses_follow = 0;
+  });
 }
 
 }  // namespace ahead::run

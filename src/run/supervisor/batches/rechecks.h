@@ -40,17 +40,21 @@ class Recheck {
   Recheck(const BatchRange& own_batch, Record& last, Output& check);
 
   Output& check() const { return check_; }
-  Position covers_through() const { return covers_through_; }
+  Position covers_through() const { return covered_.boundary->at; }
   // Empty if the check's own guesses have all been undone.
   const std::string& steps() const { return steps_; }
   bool is_failed_by(const Verdict& verdict) const;
+  // For a verdict that has not failed it. The later checks whose effects had been made before the
+  // batch was sent need no hold, so they are done with too if all of its guesses were right. Over a
+  // link too slow for holds, each of the 300 readers of a header would take a round trip otherwise.
+  void settle(const Verdict& verdict);
 
   uint64_t id = 0;  // of its batch, once that has been sent
   Time sent = 0;
 
  private:
   Output& check_;
-  Position covers_through_;
+  BatchRange covered_;
   size_t own_steps_ = 0;  // they come first
   std::string steps_;
 };
