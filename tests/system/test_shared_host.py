@@ -159,7 +159,7 @@ def test_the_certificate_limits_which_volumes_the_host_uses(lab, centre):
 
 
 @pytest.mark.lab(servers=6, groups=2, seconds=100)
-@pytest.mark.parametrize("down", [False, pytest.param(True, marks=pytest.mark.known_bug("check4a"))])
+@pytest.mark.parametrize("down", [False, True])
 def test_a_barred_volume_is_refused_at_once_while_a_server_is_down(lab, centre, down):
     lab.volume("create", "open", group=2), lab.volume("create", "secret", group=2)
     centre.plain("echo yes >open/file; echo no >secret/file")

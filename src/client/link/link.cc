@@ -295,9 +295,12 @@ Status Link::follow_history(const Line& line, const Welcome& welcome) {
 void Link::on_refusal(Line& line, const Refusal& refusal) {
   line.server->reason = refusal.reason;
   if (refusal.final) return stop({EIO, line.server->address + ": " + refusal.reason});
+  // That goes by the certificate alone, so a server that is down would say the same.
+  if (refusal.is_barred && epoch_ == 0)
+    return stop({EACCES, line.server->address + ": " + refusal.reason});
   // A client that has work in hand waits for the directory to come back. One that is starting must
   // not hang a user whom it never knew, such as a shared host's own service accounts.
-  if (refusal.is_unknown_user && (options_.is_first || refusal.is_barred) && epoch_ == 0) {
+  if (refusal.is_unknown_user && options_.is_first && epoch_ == 0) {
     line.server->refuses_us = true;
     line.server->problem = refusal.reason;
   }
