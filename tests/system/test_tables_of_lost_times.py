@@ -182,7 +182,6 @@ def test_a_volume_that_turns_up_while_its_path_is_being_made_again_keeps_it(lab,
     assert fresh_client(lab).plain("cat board/f").output == "saved\n"
 
 
-@pytest.mark.known_bug("alate3", race=True)
 @pytest.mark.lab(servers=2, groups=2, seconds=170)
 def test_a_volume_whose_group_stopped_just_after_it_was_made_keeps_its_path(lab):
     """Group 2 is kept from hearing that the volume was finished, by the death of group 1."""
@@ -195,5 +194,32 @@ def test_a_volume_whose_group_stopped_just_after_it_was_made_keeps_its_path(lab)
     lab.server("all", "start")
     eventually(lambda: "/board" in ahead(f"volume list {lab.folder}").output)
     ahead(f"volume create {lab.folder} board --group 1", status=None)
+    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
+    assert fresh_client(lab).plain("cat board/f").output == "saved\n"
+
+
+@pytest.mark.lab(servers=2, groups=2, seconds=170)
+@pytest.mark.parametrize("copied", ["before it was begun", "while it was half made"])
+def test_a_volume_with_files_keeps_its_path_though_no_table_says_that_it_was_finished(lab, copied):
+    """Group 2 gets its earlier table back, as if it had stopped before it heard."""
+    lab.volume("create", "chip", group=1)
+    if copied == "before it was begun":
+        copy_first_disk(lab)
+        lab.volume("create", "other", group=1)  # which waits until group 2 has been heard
+    lab.server(2, "stop")
+    ahead(f"volume create {lab.folder} board --group 2 --patience 3s", status=1)
+    if copied == "while it was half made":
+        copy_first_disk(lab)
+    lab.server(2, "start")
+    table = data(lab, 2) / "volumes/table"
+    half_made = eventually(lambda: b"board" in (saved := table.read_bytes()) and saved)
+    lab.volume("create", "board", group=2)
+    fresh_client(lab).plain("echo saved >board/f")
+    lab.server("all", "kill")
+    table.write_bytes(half_made)
+    local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
+    lab.server("all", "start")
+    eventually(lambda: lab.volumes().get("/board", {}).get("sequencer"))
+    assert "had lost its name" in lab.volume("create", "board", group=1).output
     fresh_client(lab)  # it may be given inode numbers that were used in the lost time
     assert fresh_client(lab).plain("cat board/f").output == "saved\n"

@@ -6,6 +6,7 @@ namespace {
 // A group's word counts for the volumes that it holds.
 void salvage_entry(VolumeEntry& entry, const VolumeEntry& held) {
   const bool is_same_volume = entry.path == held.path;
+  entry.is_attached |= is_same_volume && held.is_attached;
   if (is_same_volume && held.generation > entry.generation) {
     const VolumeEntry outdated = std::exchange(entry, held);
     entry.moving_to = 0;
@@ -16,6 +17,13 @@ void salvage_entry(VolumeEntry& entry, const VolumeEntry& held) {
                             : held.is_attached) {
     entry.is_disputed = true;
   }
+}
+
+// For a volume that the newer table has never heard of.
+VolumeEntry put_back(VolumeEntry entry, GroupId group) {
+  // It may have been finished, and written to, before this group heard so.
+  entry.is_attached |= entry.group == group && !entry.path.ends_with(kAbandoned);
+  return entry;
 }
 
 }  // namespace
@@ -30,7 +38,7 @@ std::optional<VolumeTable> salvage(const VolumeTable& newer, const VolumeTable& 
   if (!table.find_group(group)) return std::nullopt;  // it has been removed
   for (size_t id = 0; id < older.volumes.size(); id++) {
     if (id == table.volumes.size()) {
-      table.volumes.push_back(older.volumes[id]);
+      table.volumes.push_back(put_back(older.volumes[id], group));
     } else if (older.volumes[id].group == group) {
       salvage_entry(table.volumes[id], older.volumes[id]);
     }

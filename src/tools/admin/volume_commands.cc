@@ -254,6 +254,14 @@ Result<bool> mend_volumes_below(const Arguments& arguments, const VolumeEntry& t
   return has_mended;
 }
 
+// A half-made volume without a name has files only if group 1 has gone back in time since it was
+// finished. One whose group is down must not keep its path from being used, so the wait is short.
+bool has_files(const Arguments& arguments, const VolumeEntry& volume) {
+  const Arguments hasty({{"DIR", {arguments.text("DIR")}}, {"--patience", {"5s"}}});
+  const auto link = reach_as_administrator(hasty, volume.id);
+  return link && (*link)->welcome().root.size > 0;
+}
+
 Status create(const Arguments& arguments, ParentTime parent_time) {
   const auto names = names_on(arguments.text("PATH"));
   AHEAD_TRY(names);
@@ -276,6 +284,15 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
   const auto site = look_at_site(**link, *names);
   AHEAD_TRY(site);
   AHEAD_TRY(check_whole(arguments, *site));
+  if (const auto old = std::ranges::find(unchanged->volumes, path, &VolumeEntry::path);
+      old != unchanged->volumes.end() && site->occupant != root_of(old->id) &&
+      unchanged->find_group(old->group) && has_files(arguments, *old)) {
+    AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) {
+      for (VolumeEntry& one : table.volumes) one.is_attached |= one.path == path;
+      return Status();
+    }));
+    return create(arguments, parent_time);
+  }
 
   VolumeEntry made;
   bool has_turned_up = false;  // as when another group has just put it back in the table

@@ -7,9 +7,6 @@
 
 namespace ahead::tools {
 
-// Ends the path of a half-made volume that has given that path up, and will never have a name.
-inline constexpr std::string_view kAbandoned = "/(abandoned)";
-
 // `root` is a link to the root volume. A share that has never had a second volume or group has no
 // table yet. It is shown as one group of all the folder's servers, with version 0.
 Result<VolumeTable> read_volume_table(const Arguments& arguments, client::DirectLink& root);

@@ -35,6 +35,9 @@ struct GroupEntry {
   AHEAD_ADDED_FIELDS(numbers)
 };
 
+// Ends the path of a half-made volume that has given that path up, and will never have a name.
+inline constexpr std::string_view kAbandoned = "/(abandoned)";
+
 struct VolumeEntry {
   VolumeId id{};
   std::string path;        // of its root, from the share's, with no slash at either end
