@@ -210,7 +210,7 @@ class ShareRestore {
       passed_over.push_back(volume.path);
     }
     // Not sooner, since a volume that holds a name is not empty, and its folders are pinned.
-    if (!has_several_ || !passed_over.empty()) AHEAD_TRY(name_volumes_in(volumes.front()));
+    AHEAD_TRY(name_volumes_in(volumes.front()));
     if (!passed_over.empty()) {
       return Error{EEXIST, format_count(passed_over.size(), "volume") +
                                " could not be restored: clear the way, and run this again"};

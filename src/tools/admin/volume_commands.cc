@@ -145,9 +145,12 @@ Result<Inheritance> pin(const Arguments& arguments, const Site& site,
   return whole;
 }
 
-Status anchor(const Arguments& arguments, DirectLink& root, const AnchorVolume& order) {
+Status anchor(const Arguments& arguments, DirectLink& root, AnchorVolume order) {
   const auto link = reach_as_administrator(arguments, volume_of(order.root.ino));
   AHEAD_TRY(link);
+  // A half-made one may have got its root from a root volume that has since been lost.
+  order.has_new_site |=
+      (*link)->welcome().root.is_folder() && (*link)->welcome().cluster != root.welcome().cluster;
   // Whoever revokes somebody from now on finds this volume in the table.
   const auto revoked = root.ask(ListRevocations{});
   AHEAD_TRY(revoked);
@@ -198,7 +201,9 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
   AHEAD_TRY(site);
   const bool is_lost = !(*own)->welcome().root.is_folder();
   const bool has_name = site->occupant == root_of(volume.id);
-  if (!is_lost && has_name && site->above == volume.above) return false;
+  // A root volume that is made anew has another id and secret, but its root has the same number.
+  const bool is_of_this_share = (*own)->welcome().cluster == (*link)->welcome().cluster;
+  if (!is_lost && has_name && is_of_this_share && site->above == volume.above) return false;
   if (is_lost && !root) {
     return Error{
         EEXIST, "/" + volume.path + " is " + kVolumeIsLost + "; to give its files up, add --empty"};
@@ -231,7 +236,7 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
   return true;
 }
 
-// The volumes further down have kept their names, but have ghosts of the folders that were lost.
+// The volumes further down have kept their names, but may go by folders that were lost.
 Result<bool> mend_volumes_below(const Arguments& arguments, const VolumeEntry& top) {
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
@@ -239,10 +244,7 @@ Result<bool> mend_volumes_below(const Arguments& arguments, const VolumeEntry& t
   AHEAD_TRY(table);
   bool has_mended = false;
   for (const VolumeEntry& below : table->volumes) {
-    const auto its_top = std::ranges::find(below.above, root_of(top.id));
-    if (!below.is_attached || its_top == below.above.end() ||
-        std::ranges::equal(std::span(its_top + 1, below.above.end()), table->find(top.id)->above))
-      continue;
+    if (!below.is_attached || std::ranges::count(below.above, root_of(top.id)) == 0) continue;
     const auto mended = mend(arguments, below, std::nullopt);
     if (mended) {
       has_mended |= *mended;
