@@ -31,3 +31,21 @@ def test_a_volume_within_another_survivor_works_after_the_root_volume_was_lost(l
     bob = lab.client("bob", settings=HASTY)
     for how in bob.plain, bob.run:
         assert how("cat projects/f projects/chip/f | tee projects/chip/g").output == "kept\nkept\n"
+
+
+@pytest.mark.lab(servers=3, groups=3)
+@pytest.mark.parametrize("given_up", [False, True])
+def test_a_resumed_restore_fills_a_volume_that_has_been_lost_since_it_began(lab, given_up):
+    lab.volume("create", "board", group=2)
+    lab.volume("create", "chip", group=3)
+    lab.client("ann").plain("echo kept | tee board/f chip/f")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab(servers=3, groups=3) as new:
+        new.server(3, "stop")
+        eventually(lambda: ahead(f"restore {new.folder} file --patience 3s", lab.scratch, status=1) and "/chip" in new.volumes())
+        new.server(3, "start")
+        lose_disk(new, 2)
+        if given_up:
+            ahead(f"volume create {new.folder} board --empty")
+        ahead(f"restore {new.folder} file", lab.scratch)
+        assert new.client("ann").plain("cat board/f chip/f").output == "kept\nkept\n"

@@ -15,8 +15,9 @@
 //
 //   /.ahead-restore-HASH/begun-ROOT   that volume, by its number in the backup, has had its folder
 //
-// So a volume is done if it has begun and has no folder. What it holds says nothing: users may have
-// emptied it since, or filled one that the restore has not come to.
+// So a volume is done if it has begun and has no folder, unless it has been lost since and has a
+// root that nobody has changed. What it holds says nothing: users may have emptied it since, or
+// filled one that the restore has not come to.
 #include "tools/admin/restore.h"
 
 #include <deque>
@@ -370,7 +371,8 @@ class ShareRestore {
     client::DirectLink& link = **opened;
     const auto progress = find_progress_folder(link);
     AHEAD_TRY(progress);
-    if (*progress == Ino::none && *had_begun && has_several_) return {};
+    const bool has_new_root = link.welcome().root.version == 0;
+    if (*progress == Ino::none && *had_begun && has_several_ && !has_new_root) return {};
     if (*progress == Ino::none) AHEAD_TRY(check_empty(link));
 
     ResumableStream stream(link);

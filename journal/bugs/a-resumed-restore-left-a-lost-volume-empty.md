@@ -1,0 +1,15 @@
+# A resumed restore left a volume empty, and succeeded
+
+Bug: sops1
+Found by: a tester of the operator's tools
+
+**How it showed.** A disk of the new cluster was lost after a restore had begun its volume. The restore was run again, and exited with 0.
+The volume was empty.
+
+**Cause.** A volume counted as done if it had begun and had no folder of progress. The new root of a lost volume has none.
+
+**Fix.** A volume whose root has never been changed is not done, since a restore changes it first of all.
+
+**Cost.** None.
+
+**Test.** `test_a_resumed_restore_fills_a_volume_that_has_been_lost_since_it_began` in `test_restores_of_volumes.py`.
