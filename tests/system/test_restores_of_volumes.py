@@ -1,7 +1,7 @@
 """Restores that meet volumes which have survived, or are lost meanwhile."""
 import pytest
 from cluster_rig import data
-from harness import Lab, ahead, eventually
+from harness import Lab, ahead, eventually, local
 from operator_rig import HASTY
 
 
@@ -49,3 +49,19 @@ def test_a_resumed_restore_fills_a_volume_that_has_been_lost_since_it_began(lab,
             ahead(f"volume create {new.folder} board --empty")
         ahead(f"restore {new.folder} file", lab.scratch)
         assert new.client("ann").plain("cat board/f chip/f").output == "kept\nkept\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("flags", ["", "--volume chip"])
+def test_a_restore_revokes_in_the_whole_share(lab, flags):
+    lab.volume("create", "chip", group=2)
+    for name in "leaver", "alice":
+        ahead(f"user revoke {lab.folder} {name} --unlisted")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab(servers=3, groups=3) as new:
+        leaver = new.client("leaver", settings=["patience = '3s'"])
+        ahead(f"restore {new.folder} file {flags}", lab.scratch)
+        assert local(f"echo in >{leaver.mount}/f", status=None).status != 0
+        eventually(lambda: b"leaver" in (data(new, 3) / "volumes/table").read_bytes(), 20)
+        ahead(f"user add {new.folder} alice --ids 1002:1002", new.scratch)
+        assert "revoked" not in ahead("doctor --config alice/client.toml", new.scratch, status=None).output

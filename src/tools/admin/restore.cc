@@ -363,6 +363,16 @@ class ShareRestore {
     }
   }
 
+  // The table takes them to the volumes that are not restored, whenever those are up.
+  Status revoke_in_rest_of_share() {
+    if (revoked_.empty() || std::exchange(has_revoked_, true)) return {};
+    const auto root = reach_as_administrator(arguments_);
+    AHEAD_TRY(root);
+    for (const Revoke& order : revoked_) AHEAD_TRY((*root)->ask(order));
+    AHEAD_TRY(revoke_in_table(arguments_, **root, revoked_));
+    return {};
+  }
+
   Status fill(VolumeId id, const BackupVolume& volume) {
     const auto had_begun = has_begun(volume);
     AHEAD_TRY(had_begun);
@@ -379,6 +389,7 @@ class ShareRestore {
     AHEAD_TRY(stream.begin(fingerprint_, *progress));
     if (!*had_begun) AHEAD_TRY(note_begun(volume));
     for (const Revoke& order : revoked_) AHEAD_TRY(link.ask(order));
+    AHEAD_TRY(revoke_in_rest_of_share());
     Restorer restorer(backup_, stream);
     const auto attributes = restorer.fill_root(root_of(id), volume, kReservedNames);
     AHEAD_TRY(attributes);
@@ -411,7 +422,7 @@ class ShareRestore {
   const Hash fingerprint_ = backup_.newest().fingerprint();
   const std::vector<Revoke> revoked_;
   const std::string marker_ = concat(kProgressFolder, "-", to_hex(fingerprint_));
-  bool has_several_ = false;
+  bool has_several_ = false, has_revoked_ = false;
   uint64_t names_ = 0;
 };
 

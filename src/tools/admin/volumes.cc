@@ -183,16 +183,21 @@ std::string joined(std::span<const std::string> names) {
   return path;
 }
 
-Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& root,
-                               const std::vector<Revoke>& orders) {
-  if (root.welcome().version < kVolumesVersion) return {};
-  const auto table = change_volume_table(arguments, root, [&](VolumeTable& now) {
+Result<VolumeTable> revoke_in_table(const Arguments& arguments, client::DirectLink& root,
+                                    const std::vector<Revoke>& orders) {
+  if (root.welcome().version < kVolumesVersion) return VolumeTable{};
+  return change_volume_table(arguments, root, [&](VolumeTable& now) {
     for (const Revoke& order : orders) {
       if (now.version > 0 && std::ranges::count(now.revocations, order) == 0)
         now.revocations.push_back(order);
     }
     return Status();
   });
+}
+
+Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& root,
+                               const std::vector<Revoke>& orders) {
+  const auto table = revoke_in_table(arguments, root, orders);
   AHEAD_TRY(table);
   std::map<GroupId, Error> silent;
   for (const VolumeEntry& volume : table->volumes) {

@@ -42,7 +42,11 @@ Result<std::vector<std::string>> names_on(const std::string& path);
 // As VolumeEntry::path has it.
 std::string joined(std::span<const std::string> names);
 
-// Sends the orders to each volume but the root volume, and goes on past those that do not answer.
+// Every server obeys them once it has that table. It waits for none.
+Result<VolumeTable> revoke_in_table(const Arguments& arguments, client::DirectLink& root,
+                                    const std::vector<Revoke>& orders);
+// Also sends the orders to each volume but the root volume, and goes on past those that do not
+// answer.
 Status revoke_in_other_volumes(const Arguments& arguments, client::DirectLink& root,
                                const std::vector<Revoke>& orders);
 
