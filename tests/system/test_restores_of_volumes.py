@@ -1,7 +1,7 @@
 """Restores that meet volumes which have survived, or are lost meanwhile."""
 import pytest
 from cluster_rig import data
-from harness import Lab, ahead, eventually, local
+from harness import BIN, Job, Lab, ahead, eventually, local
 from operator_rig import HASTY
 
 
@@ -65,3 +65,22 @@ def test_a_restore_revokes_in_the_whole_share(lab, flags):
         eventually(lambda: b"leaver" in (data(new, 3) / "volumes/table").read_bytes(), 20)
         ahead(f"user add {new.folder} alice --ids 1002:1002", new.scratch)
         assert "revoked" not in ahead("doctor --config alice/client.toml", new.scratch, status=None).output
+
+
+@pytest.mark.lab(servers=3, groups=3)
+def test_an_interrupted_restore_of_one_volume_names_the_survivors_in_it(lab):
+    lab.volume("create", "projects", group=2)
+    lab.volume("create", "projects/chip", group=3)
+    ann = lab.client("ann")
+    ann.plain("echo kept | tee projects/f projects/chip/f")
+    ann.daemon("stop")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lose_disk(lab, 2)
+    lab.server(3, "pause")
+    restore = f"restore {lab.folder} file --volume projects"
+    job = lab.adopt(Job(f"exec {BIN}/ahead {restore}", lab.scratch))
+    eventually(lambda: "no answer from the servers of volume 2" in job.errors)
+    job.kill()
+    lab.server(3, "resume")
+    assert "had lost its name" in ahead(restore, lab.scratch, status=1).output
+    assert lab.client("bob").plain("cat projects/f projects/chip/f").output == "kept\nkept\n"

@@ -22,6 +22,7 @@
 
 #include <deque>
 #include <iostream>
+#include <set>
 
 #include "base/log.h"
 #include "base/units.h"
@@ -201,7 +202,12 @@ class ShareRestore {
                           ? Error{EEXIST, "it lies in a volume that was passed over"}
                           : find_or_create(volume);
       const Status filled = id ? fill(*id, volume) : id.error();
-      if (filled) continue;
+      if (filled) {
+        done_.insert(*id);
+        continue;
+      }
+      // An earlier run may have filled it, and been interrupted before it had named the survivors.
+      if (!has_several_ && filled.error().code == ENOTEMPTY) AHEAD_TRY(name_volumes_in(volume));
       if (volume.path.empty()) return filled.error();
       const Error why{filled.error().code, "/" + volume.path + ": " + filled.error().message};
       // What users have done in the place of one volume must not hold up the others.
@@ -298,6 +304,7 @@ class ShareRestore {
     for (const VolumeEntry& volume : all->volumes) {
       const bool is_below = restored.path.empty() || volume.path.starts_with(restored.path + "/");
       if (!volume.is_attached || volume.id == VolumeId::root || !is_below) continue;
+      if (done_.contains(volume.id)) continue;
       const auto link = reach_as_administrator(arguments_, volume.id);
       if (link && !(*link)->welcome().root.is_folder()) continue;
       if (const Status mended = link ? mend_volume(arguments_, volume) : link.error(); !mended) {
@@ -424,6 +431,7 @@ class ShareRestore {
   const std::string marker_ = concat(kProgressFolder, "-", to_hex(fingerprint_));
   bool has_several_ = false, has_revoked_ = false;
   uint64_t names_ = 0;
+  std::set<VolumeId> done_;
 };
 
 }  // namespace
