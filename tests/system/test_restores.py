@@ -137,3 +137,16 @@ def test_an_interrupted_restore_ends_though_a_volume_was_asked_for_meanwhile(lab
             assert "half restored" in ahead(f"volume create {new.folder} other", status=1).errors
         ahead(f"restore {new.folder} file", lab.scratch)
         assert new.client("bob", user="1002:1002").plain("cat chip/a; ls -A").output == "a\nbig\nchip\n"
+
+
+@pytest.mark.parametrize("mode", [700, 755])
+@pytest.mark.parametrize("command", ["restoring", "cloning"])
+def test_a_folder_that_a_user_has_given_the_name_of_an_unfinished_copy_is_not_deleted(lab, command, mode):
+    """Whoever may write to a folder may rename what is in it, though not empty it."""
+    root = lab.client("root", user="0:0")
+    root.plain(f"mkdir -m 777 w w/f source; mkdir -m {mode} w/records; echo precious >w/records/log")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lab.client("eve", user="1003:1003").plain(f"rmdir w/f; mv w/records w/.f.{command}")
+    words = f"restore {lab.folder} {lab.scratch}/file --path w/f" if command == "restoring" else "clone source w/f"
+    assert "is in the way" in ahead(words, root.mount, status=1).errors
+    assert root.plain(f"cat w/.f.{command}/log").output == "precious\n"

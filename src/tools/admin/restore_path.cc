@@ -12,7 +12,7 @@
 namespace ahead::tools {
 namespace {
 
-constexpr std::string_view kItem = "item";
+constexpr std::string_view kItem = "item", kAbandonedItem = "abandoned";
 
 bool is_at_or_below(const std::string& path, const std::string& above) {
   return above.empty() || path == above || path.starts_with(above + "/");
@@ -78,7 +78,14 @@ class PathRestore final : private MutationSink {
     const auto left = look_up(link_, parent_, hidden_name_);
     AHEAD_TRY(left);
     if (left->ino == Ino::none) return {};
-    if (!left->is_folder() || left->uid != 0) return Error{EEXIST, hidden_name_ + " is in the way"};
+    // A user who may write to the parent can give that name to any folder of root's in it.
+    const Error in_the_way{EEXIST, hidden_name_ + " is in the way"};
+    if (!left->is_folder() || left->uid != 0 || (left->mode & 0777) != 0700) return in_the_way;
+    const auto names = names_in(link_, left->ino);
+    AHEAD_TRY(names);
+    for (const Name& one : *names) {
+      if (one.name != kItem && one.name != kAbandonedItem) return in_the_way;
+    }
     // Its maker may still be running. Taking its item away first keeps it from ever moving a tree
     // into place that has lost some of its files.
     const auto item = look_up(link_, left->ino, std::string(kItem));
@@ -88,7 +95,7 @@ class PathRestore final : private MutationSink {
                           .folder = left->ino,
                           .name = kItem,
                           .to_folder = left->ino,
-                          .to_name = "abandoned"})));
+                          .to_name = kAbandonedItem})));
       AHEAD_TRY(link_.save());
     }
     FetchedTree tree(left->ino);

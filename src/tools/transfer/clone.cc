@@ -15,6 +15,10 @@
 namespace ahead::tools {
 namespace {
 
+// Of the copy's top until it is whole. The sticky bit tells it from any other folder of the user's,
+// to which a colleague could give the hidden name.
+constexpr uint32_t kUnfinishedMode = S_ISVTX | S_IRWXU;
+
 struct Destination {
   PlaceOnShare folder;
   std::string name;
@@ -67,7 +71,8 @@ Status remove_unfinished(const Destination& to) {
                                 to.folder.ino, to.hidden_name);
     AHEAD_TRY(top);
     if (top->ino == Ino::none) return {};
-    if (!top->is_folder() || top->uid != conveyor.welcome().user.uid)
+    if (!top->is_folder() || top->uid != conveyor.welcome().user.uid ||
+        (top->mode & (S_ISVTX | 0777)) != kUnfinishedMode)
       return Error{EEXIST, path + " is in the way"};
     AHEAD_TRY(conveyor.add(lock_on(top->ino), path));
     if (const Status locked = conveyor.save(); !locked) {
@@ -189,6 +194,7 @@ class Cloner {
                           (entry.gid == source.gid ? source.mode & S_ISGID : folder.passes_on_gid);
     uint32_t mode = source.mode;
     if (source.is_folder()) mode = S_IFDIR | S_IRWXU | (entry.passes_on_gid ? S_ISGID : 0);
+    if (&entry == entries_.data()) mode |= kUnfinishedMode;
     if (!source.is_folder() && (source.uid != user.uid || source.gid != entry.gid))
       mode &= ~(S_ISUID | S_ISGID);
     if (source.has_xattrs) conveyor.charge(kMaxXattrBytes / kXattrBytesCopiedPerWork);
