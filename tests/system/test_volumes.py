@@ -3,7 +3,8 @@ import json
 import urllib.request
 
 import pytest
-from harness import PYTHON, ahead, eventually, local
+from cluster_rig import spare_host
+from harness import BIN, PYTHON, Job, ahead, eventually, local
 from harness.writer import Writer
 
 TWO_SINGLE_SERVERS = pytest.mark.lab(servers=2, groups=2)
@@ -174,3 +175,18 @@ def test_a_volume_among_the_snapshots_is_refused_and_stops_no_server(lab, path):
     ahead(f"snapshot create {lab.folder} / monday")
     assert "among the snapshots" in ahead(f"volume create {lab.folder} {path}", status=1).errors
     assert "is volume 1," in ahead(f"volume create {lab.folder} d/new").output
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_volume_gets_the_owner_and_mode_of_the_try_that_succeeds(lab):
+    ann = lab.client("ann")
+    ann.plain("mkdir chip")
+    lab.server(2, "pause")
+    first = lab.adopt(Job(f"{BIN}/ahead volume create {lab.folder} chip --group 2 --mode 755 --owner 0:0", "."))
+    eventually(lambda: b"chip" in (lab.folder / "server-1/data/volumes/table").read_bytes())
+    ann.plain("touch chip/x")
+    lab.server(2, "resume")
+    first.finish(1)
+    ann.plain("rm chip/x")
+    ahead(f"volume create {lab.folder} chip --group 2 --mode 2770 --owner 5:77")
+    assert ann.plain("stat -c '%a %u %g' chip").output == "2770 5 77\n"

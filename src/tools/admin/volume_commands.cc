@@ -159,6 +159,26 @@ Status anchor(const Arguments& arguments, DirectLink& root, AnchorVolume order) 
   return {};
 }
 
+// An earlier try may have made the root with other options. Once it has a name it is the users'.
+Status match_root(const Arguments& arguments, const Inode& wanted, bool has_name) {
+  const auto link = reach_as_administrator(arguments, volume_of(wanted.ino));
+  AHEAD_TRY(link);
+  const Inode& root = (*link)->welcome().root;
+  if (root.mode == wanted.mode && root.uid == wanted.uid && root.gid == wanted.gid) return {};
+  if (has_name) {
+    std::cerr << "An earlier try has put it in use, so its root keeps its owner and mode.\n";
+    return {};
+  }
+  (*link)->add({.verb = Verb::set_attributes,
+                .flags = Mutation::kSetUid | Mutation::kSetGid | Mutation::kSetMode,
+                .time = wall_time().count(),
+                .ino = wanted.ino,
+                .mode = wanted.mode,
+                .uid = wanted.uid,
+                .gid = wanted.gid});
+  return (*link)->save();
+}
+
 Status attach(DirectLink& link, const Site& site, const std::string& name, Ino root,
               ParentTime parent_time) {
   if (site.occupant == root) return {};
@@ -297,6 +317,7 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
   }
 
   VolumeEntry made;
+  bool is_resumed = false;
   bool has_turned_up = false;  // as when another group has just put it back in the table
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     if ((has_turned_up = bool(volume_at(table, path)))) return {};
@@ -316,7 +337,7 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
             .above = site->above,
             .group = *group,
             .seat = table.free_seat(*group)};
-    if (begun != table.volumes.end()) {
+    if ((is_resumed = begun != table.volumes.end())) {
       made = *begun;
     } else if (table.volumes.size() == kMaxVolumes) {
       return Error{ENOSPC, concat("a share can have only ", kMaxVolumes, " volumes")};
@@ -333,6 +354,7 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
   root->ino = root_of(made.id);
   root->parent = site->above.front();
   AHEAD_TRY(anchor(arguments, **link, {*inheritance, *root}));
+  if (is_resumed) AHEAD_TRY(match_root(arguments, *root, site->occupant == root->ino));
   // The wait for its group may have been long, and somebody may have given up on it meanwhile.
   const auto check_wanted = [&](VolumeTable& table) -> Status {
     const VolumeEntry* const entry = table.find(made.id);
