@@ -190,3 +190,14 @@ def test_a_volume_gets_the_owner_and_mode_of_the_try_that_succeeds(lab):
     ann.plain("rm chip/x")
     ahead(f"volume create {lab.folder} chip --group 2 --mode 2770 --owner 5:77")
     assert ann.plain("stat -c '%a %u %g' chip").output == "2770 5 77\n"
+
+
+@pytest.mark.parametrize("stops_at", [2, 3, 4])
+def test_adding_a_group_can_be_interrupted_and_run_again(lab, stops_at):
+    hosts = " ".join(spare_host(lab, number) for number in range(3))
+    (obstacle := lab.folder / f"server-{stops_at}").touch()
+    ahead(f"group add {lab.folder} {hosts}", status=1)
+    obstacle.unlink()
+    ahead(f"group add {lab.folder} {hosts}")
+    assert all((lab.folder / f"server-{number}" / name).exists() for number in (2, 3, 4) for name in ("data/found", "server.toml"))
+    assert "already" in ahead(f"group add {lab.folder} {hosts}", status=1).errors

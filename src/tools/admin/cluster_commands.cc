@@ -383,6 +383,9 @@ Status add_group(const Arguments& arguments) {
   for (const Revoke& order : roster->revocations()) {
     if (order.is_of_server() && roster->is_revoked(order.serial)) AHEAD_TRY((*link)->ask(order));
   }
+  const auto written_of = [&](GroupId group) {
+    return groups->contains(group) ? groups->at(group) : std::set<ServerId>();
+  };
   GroupEntry added;
   for (const std::string& address : *given) added.servers.push_back(client_address_for(address));
   const auto table = change_volume_table(arguments, **link, [&](VolumeTable& now) -> Status {
@@ -391,7 +394,7 @@ Status add_group(const Arguments& arguments) {
       const auto taken = std::ranges::find_first_of(added.servers, group.servers);
       if (taken == added.servers.end()) continue;
       const bool is_from_earlier_try =
-          group.servers == added.servers && !groups->contains(group.id) &&
+          group.servers == added.servers && written_of(group.id).size() < group.servers.size() &&
           (group.numbers.empty() || group.numbers.size() == group.servers.size());
       if (!is_from_earlier_try)
         return Error{EEXIST, concat(*taken, " is in group ", group.id, " already")};
@@ -408,6 +411,8 @@ Status add_group(const Arguments& arguments) {
     return {};
   });
   AHEAD_TRY(table);
+  const std::set<ServerId> written = written_of(added.id);
+  if (!written.empty()) *first = *written.begin();
   if (!added.numbers.empty()) *first = added.numbers.front();
   std::vector<std::string> addresses(*first - 1, kInAnotherGroup);
   for (ServerId id = 1; id < *first && given->size() > 1; id++) {
@@ -415,8 +420,12 @@ Status add_group(const Arguments& arguments) {
   }
   addresses.insert(addresses.end(), given->begin(), given->end());
   for (ServerId id = *first; id <= addresses.size(); id++) {
-    AHEAD_TRY(write_server(folder, *authority, id, addresses, group_settings(*table, added.id)));
-    AHEAD_TRY(replace_file(concat(folder, "/server-", id, "/data/", kFoundFile), ""));
+    // Its server.toml comes last, and so shows that its folder is whole.
+    if (!written.contains(id)) {
+      AHEAD_TRY(make_folder(concat(folder, "/server-", id, "/data")));
+      AHEAD_TRY(replace_file(concat(folder, "/server-", id, "/data/", kFoundFile), ""));
+      AHEAD_TRY(write_server(folder, *authority, id, addresses, group_settings(*table, added.id)));
+    }
     say_where_to_copy(folder, id, addresses);
   }
   std::cout << kHowToStart << "They are group " << added.id
