@@ -85,7 +85,7 @@ def test_an_open_restored_folder_lets_people_into_every_volume_below(lab, is_los
 
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("way", ["volume by volume", "all at once"])
-@pytest.mark.parametrize("when", ["once the table is back", pytest.param("at once", marks=pytest.mark.known_bug("lead8", race=True))])
+@pytest.mark.parametrize("when", ["once the table is back", "at once"])
 def test_two_lost_volumes_are_restored_above_those_that_have_survived(lab, way, when):
     root = lab.client("root", user="0:0")
     root.plain("mkdir teams")

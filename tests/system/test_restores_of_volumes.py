@@ -84,3 +84,35 @@ def test_an_interrupted_restore_of_one_volume_names_the_survivors_in_it(lab):
     lab.server(3, "resume")
     assert "had lost its name" in ahead(restore, lab.scratch, status=1).output
     assert lab.client("bob").plain("cat projects/f projects/chip/f").output == "kept\nkept\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("command", ["restore {} file --volume /", "volume create {} board --group 1", "group add {} 127.0.0.1:9"])
+def test_commands_wait_for_a_group_that_the_first_has_forgotten(lab, command):
+    """Or else they would pass over its volumes, or give their numbers, or its own, to others."""
+    lab.volume("create", "chip", group=2)
+    ann = lab.client("ann")
+    ann.plain("echo kept >chip/f")
+    ann.daemon("stop")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lab.server(2, "stop")
+    lose_disk(lab, 1)
+    job = lab.adopt(Job(f"exec {BIN}/ahead {command.format(lab.folder)}", lab.scratch))
+    eventually(lambda: "has forgotten group 2" in job.errors, 20)
+    lab.server(2, "start")
+    job.finish()
+    if "restore" not in command:
+        lab.volume("create", "chip")
+    assert lab.client("bob").plain("cat chip/f").output == "kept\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_restore_does_not_wait_for_a_group_that_has_lost_its_disk_too(lab):
+    ann = lab.client("ann")
+    ann.plain("echo kept >f")
+    ann.daemon("stop")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lab.server("all", "stop")
+    lose_disk(lab, 1), lose_disk(lab, 2)
+    ahead(f"restore {lab.folder} file --patience 20s", lab.scratch)
+    assert lab.client("bob").plain("cat f").output == "kept\n"

@@ -358,6 +358,12 @@ Status restore_backup(const Arguments& arguments) {
     return Error{EINVAL, "give --volume or --path, not both"};
   auto backup = BackupChain::open(arguments.text("FILE"));
   AHEAD_TRY(backup);
+  const auto groups = Survey::groups_in(arguments.text("DIR"));
+  if (!arguments.has("--path") && groups && groups->size() > 1) {
+    const auto link = reach_as_administrator(arguments);
+    AHEAD_TRY(link);
+    AHEAD_TRY(await_forgotten_groups(arguments, **link));
+  }
   const auto revocations =
       arguments.has("--path") ? std::vector<Revoke>() : revocations_to_repeat(arguments, *backup);
   AHEAD_TRY(revocations);

@@ -376,6 +376,7 @@ Status add_group(const Arguments& arguments) {
   AHEAD_TRY(groups);
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
+  AHEAD_TRY(await_forgotten_groups(arguments, **link));
   const auto roster = Roster::take(arguments, **link);
   AHEAD_TRY(roster);
   auto first = roster->first_unused();

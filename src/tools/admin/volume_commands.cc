@@ -292,6 +292,7 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
   AHEAD_TRY(root);
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
+  AHEAD_TRY(await_forgotten_groups(arguments, **link));
   const auto unchanged =
       change_volume_table(arguments, **link, [](VolumeTable&) { return Status(); });
   AHEAD_TRY(unchanged);

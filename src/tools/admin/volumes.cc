@@ -6,10 +6,12 @@
 #include <ranges>
 #include <thread>
 
+#include "base/fd.h"
 #include "base/log.h"
 #include "base/units.h"
 #include "fs/rules.h"
 #include "server/cluster/peers/caller.h"
+#include "tools/admin/survey.h"
 
 namespace ahead::tools {
 namespace {
@@ -70,6 +72,21 @@ VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::strin
   return row;
 }
 
+// Whether all those servers have lost their tables too, or have been removed.
+Result<bool> have_nothing_to_tell(const Arguments& arguments, const std::set<ServerId>& ids) {
+  std::vector<std::string> servers;
+  for (const ServerId id : ids) {
+    const auto address = read_file(concat(arguments.text("DIR"), "/addresses/", id));
+    if (address) servers.push_back(address->substr(0, address->find('\n')));
+  }
+  if (servers.empty()) return true;
+  const auto tls = strongest_tls(arguments.text("DIR"));
+  AHEAD_TRY(tls);
+  return std::ranges::all_of(
+      Caller(*tls).ask_all(control_addresses(servers), server::cluster::ExchangeTables{}, 2s),
+      [](const auto& table) { return table && table->last_group == kFirstGroup; });
+}
+
 }  // namespace
 
 Result<VolumeTable> read_volume_table(const Arguments& arguments, client::DirectLink& root) {
@@ -108,6 +125,30 @@ Result<VolumeTable> change_volume_table(const Arguments& arguments, client::Dire
       return Error{EBUSY, "group 1 has yet to hear from every other group since it started"};
     std::this_thread::sleep_for(100ms);
   }
+}
+
+Status await_forgotten_groups(const Arguments& arguments, client::DirectLink& root) {
+  const auto groups = Survey::groups_in(arguments.text("DIR"));
+  AHEAD_TRY(groups);
+  const auto patience = arguments.duration("--patience");
+  AHEAD_TRY(patience);
+  const auto end = Clock::now() + *patience;
+  for (const auto& [group, ids] : *groups) {
+    for (int tries = 0; group != kFirstGroup; tries++, std::this_thread::sleep_for(100ms)) {
+      const auto table = read_volume_table(arguments, root);
+      AHEAD_TRY(table);
+      if (group <= table->last_group) break;
+      const auto is_blank = have_nothing_to_tell(arguments, ids);
+      AHEAD_TRY(is_blank);
+      if (*is_blank) break;
+      const std::string why = concat(
+          "group 1 has forgotten group ", group, ", which may hold volumes: start that group, or ",
+          "if it is gone for good, delete its files in ", arguments.text("DIR"), "/addresses");
+      if (Clock::now() > end) return Error{ETIMEDOUT, why};
+      if (tries == 10) std::cerr << "Waiting, since " << why << std::endl;
+    }
+  }
+  return {};
 }
 
 Status check_descriptors(const Arguments& arguments, const GroupEntry& group) {

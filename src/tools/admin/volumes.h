@@ -15,6 +15,11 @@ Result<VolumeTable> read_volume_table(const Arguments& arguments, client::Direct
 Result<VolumeTable> change_volume_table(const Arguments& arguments, client::DirectLink& root,
                                         const std::function<Status(VolumeTable&)>& change);
 
+// Group 1 does not wait for a group that it has forgotten, as when it has lost its disks, but the
+// cluster's folder knows that group. This waits, for up to --patience, until it has given the table
+// back. Call it before taking a new number for a volume or a group, or relying on the table.
+Status await_forgotten_groups(const Arguments& arguments, client::DirectLink& root);
+
 // `ahead volume create` gives a volume its name, and only then says so in the table. One that was
 // interrupted in between works for users, so this sets `is_attached` wherever the name exists.
 Status note_named_volumes(client::DirectLink& root, VolumeTable& table);
