@@ -293,7 +293,7 @@ def test_a_new_founding_waits_to_hear_what_the_other_groups_know(lab, restarted)
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("group_2", ["up", "down"])
 def test_a_single_server_with_an_older_disk_spoils_nothing_in_other_groups(lab, group_2):
-    """Nothing tells it that it has gone back. While group 2 is down it even leases Ann's numbers again."""
+    """Nothing tells it that it has gone back. While group 2 is down it cannot even hear which numbers Ann has used."""
     lab.volume("create", "chip", group=2)
     lab.server(1, "stop"), local(f"cp -a {data(lab, 1)} copy", lab.scratch), lab.server(1, "start")
     lab.client("ann").plain("echo ann >chip/ann")
@@ -302,12 +302,7 @@ def test_a_single_server_with_an_older_disk_spoils_nothing_in_other_groups(lab, 
     lab.server(1, "start")
     bob = lab.client("bob")
     lab.server(2, "start")
-    save = "echo bob | dd of=chip/bob conv=fsync"
-    if group_2 == "down":
-        assert bob.plain(save, status=None).status != 0
-        eventually(lambda: (bob.daemon("stop"), bob.daemon("start")) and bob.plain(save, status=None).status == 0)
-    else:
-        bob.plain(save)
+    bob.plain("echo bob | dd of=chip/bob conv=fsync")
     assert fresh_client(lab).plain("cat chip/ann chip/bob").output == "ann\nbob\n"
 
 

@@ -9,10 +9,6 @@ from harness.job import Job
 from test_new_foundings import found_again, go_back_in_time
 
 
-# The first client after the lost time may be given inode numbers that were used in it.
-READERS = pytest.mark.parametrize("reader", ["second", pytest.param("first", marks=pytest.mark.known_bug("check4b", race=True))])
-
-
 def revoke(lab, *names):
     """Each changes the table."""
     for name in names:
@@ -66,8 +62,7 @@ def test_a_disk_from_before_a_new_founding_does_not_bring_its_table_of_volumes_b
 
 
 @pytest.mark.lab(servers=2, groups=2, seconds=170)
-@READERS
-def test_a_later_group_puts_back_the_volumes_that_a_newer_table_has_lost(lab, reader):
+def test_a_later_group_puts_back_the_volumes_that_a_newer_table_has_lost(lab):
     lab.volume("create", "chip", group=1)
     copy_first_disk(lab)
     lab.volume("move", "chip", group=2)
@@ -79,8 +74,6 @@ def test_a_later_group_puts_back_the_volumes_that_a_newer_table_has_lost(lab, re
     lab.server(2, "start")
     eventually(lambda: "/board" in ahead(f"volume list {lab.folder}").output)
     assert "had lost its name" in eventually(lambda: lab.volume("create", "board").output)
-    if reader == "second":
-        fresh_client(lab)
     assert fresh_client(lab).plain("cat chip/f board/f").output == "saved\n" * 2
 
 
@@ -159,15 +152,13 @@ def test_a_group_that_has_yet_to_see_the_newer_table_does_not_vouch_for_an_old_d
     lab.server(1, "start")
     revoke(lab, "eve")
     lab.server(2, "resume"), time.sleep(3), lab.server(2, "pause")
-    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
     reader = fresh_client(lab).start_plain("cat chip/f")
     time.sleep(2), wall.unlink(), lab.server(2, "resume")
     assert reader.finish().output == "saved\n"
 
 
 @pytest.mark.lab(servers=2, groups=2, seconds=170)
-@READERS
-def test_a_volume_that_turns_up_while_its_path_is_being_made_again_keeps_it(lab, reader):
+def test_a_volume_that_turns_up_while_its_path_is_being_made_again_keeps_it(lab):
     lab.volume("create", "chip", group=1)
     copy_first_disk(lab)
     lab.volume("create", "board", group=2)
@@ -177,8 +168,6 @@ def test_a_volume_that_turns_up_while_its_path_is_being_made_again_keeps_it(lab,
     time.sleep(1), lab.server(2, "start")
     if "yet to hear" in making.finish(None).errors:  # the start was slow
         lab.volume("create", "board", group=1)
-    if reader == "second":
-        fresh_client(lab)
     assert fresh_client(lab).plain("cat board/f").output == "saved\n"
 
 
@@ -194,7 +183,6 @@ def test_a_volume_whose_group_stopped_just_after_it_was_made_keeps_its_path(lab)
     lab.server("all", "start")
     eventually(lambda: "/board" in ahead(f"volume list {lab.folder}").output)
     ahead(f"volume create {lab.folder} board --group 1", status=None)
-    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
     assert fresh_client(lab).plain("cat board/f").output == "saved\n"
 
 
@@ -221,5 +209,4 @@ def test_a_volume_with_files_keeps_its_path_though_no_table_says_that_it_was_fin
     lab.server("all", "start")
     eventually(lambda: lab.volumes().get("/board", {}).get("sequencer"))
     assert "had lost its name" in lab.volume("create", "board", group=1).output
-    fresh_client(lab)  # it may be given inode numbers that were used in the lost time
     assert fresh_client(lab).plain("cat board/f").output == "saved\n"

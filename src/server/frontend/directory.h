@@ -25,6 +25,8 @@ class Directory {
   virtual bool trusts_its_disk() const { return true; }
   // Of those that the other volumes had seen when they were asked.
   virtual uint64_t highest_lease() const { return 0; }
+  // True while some volume has yet to say that to a single server, whose disk may be an old one.
+  virtual bool may_have_lost_leases() const { return false; }
   // Whether this server counts towards its group's majority. A single server does.
   virtual bool votes() const { return true; }
 

@@ -18,6 +18,7 @@
 #include "server/frontend/upkeep.h"
 #include "server/frontend/volume_links.h"
 #include "server/log/stages.h"
+#include "server/sequencer/number_leases.h"
 #include "server/store/history.h"
 #include "server/store/usage.h"
 #include "wire/net/audit.h"
@@ -391,7 +392,14 @@ class RunningServer final : public Server, private LogListener {
                directory_.table()->version <=
                    store_.latest().get(volume_table_key()).value_or(VolumeTable{}).version;
       };
-      options.highest_lease = [this] { return directory_.highest_lease(); };
+      options.highest_lease = [this, guess = std::optional<uint64_t>()]() mutable {
+        // Clients must be able to start while a group is down, so this cannot wait to hear.
+        if (!guess && directory_.may_have_lost_leases()) {
+          const ShareRow share = store_.latest().get(share_key()).value_or(ShareRow{});
+          guess = past_lost_leases(share.leases, random_id() >> 1);
+        }
+        return std::max(guess.value_or(0), directory_.highest_lease());
+      };
     }
     if (clock_) options.knows_the_time = [clock = clock_] { return clock->was_told(); };
     options.send_to_volume = std::bind_front(&VolumeLinks::send, links);

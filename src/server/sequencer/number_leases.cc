@@ -81,6 +81,11 @@ void NumberLeases::skip_past(uint64_t lease) {
   state_.keep();
 }
 
+uint64_t past_lost_leases(uint64_t leases, uint64_t random) {
+  const uint64_t least = (kLeases - leases) / 1024;
+  return leases + least + random % (2 * least + 1);
+}
+
 bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid) {
   if (const LeaseRow* const own = state.find(lease_key(number))) return own->uid == uid;
   constexpr uint64_t kExtentInos = kLeasesPerExtent * kLeaseInos;

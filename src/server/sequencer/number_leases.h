@@ -42,6 +42,11 @@ class NumberLeases {
   absl::flat_hash_map<uint32_t, User> users_;
 };
 
+// A count of leases that a lost time is unlikely to have reached from `leases`. It is random, since
+// that time may have begun with such a leap too, and a part of what is left, so that any number of
+// leaps leave some.
+uint64_t past_lost_leases(uint64_t leases, uint64_t random);
+
 bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid);
 
 // Clients' caches and the snapshots know an inode by its number alone, so a new file with an old

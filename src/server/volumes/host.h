@@ -37,6 +37,9 @@ class Host final : private Directory {
   bool may_serve() const override { return inquiry_.may_serve(); }
   bool trusts_its_disk() const override { return inquiry_.may_serve_stored_volumes(); }
   uint64_t highest_lease() const override { return inquiry_.highest_lease(); }
+  bool may_have_lost_leases() const override {
+    return !premises_.cluster && table()->version > 0 && !inquiry_.has_heard_every_volume();
+  }
   bool votes() const override { return !premises_.node || premises_.node->votes(); }
   Residents residents() const;
 

@@ -55,10 +55,12 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
                   may_serve_ ? ". If this disk is its latest, say so: touch " + vouch_file_ : "");
     }
     const auto has_answered = [&](const VolumeEntry& volume) {
-      return volume.id == VolumeId::root || !volume.is_attached ||
+      // One that is half made may have been finished in the lost time.
+      return volume.id == VolumeId::root || !table->find_group(volume.group) ||
              volumes_heard_.contains(volume.id);
     };
-    if (silent == 0 && (!is_first || std::ranges::all_of(table->volumes, has_answered))) return;
+    has_heard_every_volume_ = silent == 0 && std::ranges::all_of(table->volumes, has_answered);
+    if (is_first ? has_heard_every_volume_.load() : silent == 0) return;
     if (!rest(stop, pause)) return;
   }
 }

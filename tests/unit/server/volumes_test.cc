@@ -75,6 +75,21 @@ TEST_F(Volumes, TakeALeaseOnlyFromItsOwnUser) {
   EXPECT_EQ(ask<Reply>(ann, Request{1, LeaseInos{}}).error, EINVAL);
 }
 
+// As when the root volume has gone back in time, and granted it again.
+TEST_F(Volumes, RefuseALeaseThatAnotherSessionHasBrought) {
+  sequencer->raise_version(kNewestVersion);
+  const auto try_in_session = [&](uint64_t session, std::string_view name) {
+    ann.caller = std::make_shared<Caller>(Caller{ann.identity});
+    ann.stream = StreamId{++ann.next};
+    ask<Welcome>(ann, Hello{.session = SessionId{session}, .connection = 1});
+    return try_with(ann, leases[&ann], new_file(ann, name));
+  };
+  EXPECT_TRUE(std::holds_alternative<Judgement>(try_in_session(76, "f")));
+  const ToClient answer = try_in_session(77, "g");
+  ASSERT_TRUE(std::holds_alternative<Refusal>(answer));
+  EXPECT_TRUE(std::get<Refusal>(answer).final);
+}
+
 TEST_F(Volumes, LetNoUserManageThemOrTouchAGhost) {
   EXPECT_EQ(ask<Reply>(ann, Request{1, ManageVolumes{UpdateGhost{9, pinned}}}).error, EACCES);
   EXPECT_EQ(error_with_lease(ann, create(kTop, "v", root_of(VolumeId{4}), S_IFDIR)), EINVAL);
