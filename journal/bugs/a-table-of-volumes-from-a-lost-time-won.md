@@ -18,9 +18,14 @@ volumes that such a group knew of.
 - A later group that adopts a newer table first puts back what that has lost (`salvage.h`). A volume on which the two histories
   differ is marked, and its old copies are then set aside and not deleted, in a cluster too.
 - A single server makes no volume until it has heard from every group since it started, since the number may be in use.
+- A founding that was told not to wait for a group keeps the next 32 numbers free, and that group puts its volumes back there. One whose
+  path has been taken gets `.found-NUMBER` after it. The tools wait for a group that group 1 has [forgotten](restore-before-the-table-is-back.md).
 
 **Cost.** That refusal, after 10 s. One added member in the table. If a move was lost and both copies were then written, the moved
-one is served, and the operator must take the rest from the one that was set aside. If a founding was told not to wait for a group,
-and has given one of that group's volume numbers to another volume, that group keeps the store but does not serve it.
+one is served, and the operator must take the rest from the one that was set aside. Up to 32 of the 256 numbers, for each founding that does not wait.
+
+**Still open.** A number can go to two volumes if the lost time made more than 32, if the operator vouches for a disk that is not the latest, or if
+the cluster's folder lacks a forgotten group too. The older volume's group then keeps the store but does not serve it. It cannot be given another
+number, since that is part of every inode's. Keeping numbers free at each `vouch` would use them up in a few ordinary outages.
 
 **Test.** `tests/system/test_tables_of_lost_times.py`.

@@ -107,7 +107,6 @@ def test_the_later_change_wins_though_the_lost_time_was_longer(lab):
                            for name in (b"anna", b"mallory") for number in (1, 2)))
 
 
-@pytest.mark.known_bug("tops11")
 @pytest.mark.lab(servers=6, groups=2, seconds=170)
 def test_a_group_that_was_given_up_gets_back_a_volume_whose_number_has_been_used_again(lab):
     def lost_work():
@@ -121,6 +120,41 @@ def test_a_group_that_was_given_up_gets_back_a_volume_whose_number_has_been_used
     eventually(lambda: "gone back in time" in lab.logs()["server-4"] + lab.logs()["server-5"] + lab.logs()["server-6"])
     assert "had lost its name" in lab.volume("create", "chip").output
     assert fresh_client(lab).plain("cat chip/f").output == "before\n"
+
+
+@pytest.mark.lab(servers=6, groups=2, seconds=170)
+def test_a_volume_of_the_lost_time_comes_back_beside_one_that_has_taken_its_path(lab):
+    def lost_work():
+        lab.volume("create", "chip", group=2)
+        fresh_client(lab).plain("echo before >chip/f")
+
+    go_back_in_time(lab, lost_work)
+    found_again_without_group_2(lab)
+    lab.volume("create", "chip", group=1)
+    fresh_client(lab).plain("echo since >chip/f")
+    assert list(lab.volumes()) == ["/", "/chip"]
+    lab.server("4,5,6", "start")
+    eventually(lambda: b"chip.found-1" in (data(lab, lab.leader()) / "volumes/table").read_bytes(), 30)
+    eventually(lambda: lab.volumes()["/chip.found-1"]["sequencer"])
+    assert "had lost its name" in lab.volume("create", "chip.found-1").output
+    assert fresh_client(lab).plain("cat chip/f chip.found-1/f").output == "since\nbefore\n"
+    ahead(f"fsck {lab.folder}"), ahead(f"backup {lab.folder} file", lab.scratch)
+
+
+@pytest.mark.known_bug("tops11")
+@pytest.mark.lab(servers=2, groups=2, seconds=170)
+def test_a_volume_is_served_again_though_the_operator_vouched_for_a_disk_that_was_older(lab):
+    lab.volume("create", "chip", group=1)
+    copy_first_disk(lab)
+    lab.volume("create", "board", group=2)
+    fresh_client(lab).plain("echo saved >board/f")
+    start_first_alone_on_the_copy(lab)
+    (data(lab, 1) / "vouch").touch()
+    lab.volume("create", "other", group=1)
+    lab.server(2, "start")
+    eventually(lambda: "gone back in time" in lab.logs()["server-2"])
+    assert "had lost its name" in lab.volume("create", "board").output
+    assert fresh_client(lab).plain("cat board/f").output == "saved\n"
 
 
 def firewall_for(lab, server):

@@ -23,6 +23,7 @@ class Directory {
   virtual bool may_serve() const { return true; }
   // False while a single server cannot rule out that its disk is an old one.
   virtual bool trusts_its_disk() const { return true; }
+  virtual bool has_heard_every_group() const { return true; }
   // Of those that the other volumes had seen when they were asked.
   virtual uint64_t highest_lease() const { return 0; }
   // True while some volume has yet to say that to a single server, whose disk may be an old one.

@@ -67,6 +67,16 @@ Inode new_root(const ServerConfig& config) {
           .ctime = now};
 }
 
+// For volumes that a silent group may have been given in the lost time. An inode's number names its
+// volume, so one whose number had gone to another could never be served again.
+void keep_numbers_free(VolumeTable& table) {
+  constexpr size_t kMostKept = 32;
+  for (size_t left = std::min(kMostKept, (kMaxVolumes - table.volumes.size()) / 2); left > 0;
+       left--)
+    table.volumes.push_back(
+        {.id = VolumeId(table.volumes.size()), .path = std::string(kAbandoned), .group = 0});
+}
+
 class RunningServer final : public Server, private LogListener {
  public:
   RunningServer(const ServerConfig& config, const Directory& directory, Store& store, Log& log,
@@ -346,13 +356,16 @@ class RunningServer final : public Server, private LogListener {
     resume_if_thawed();
   }
 
-  // A new founding has heard all the groups by now, and its table must win over any on an old disk.
+  // A new founding has heard all the groups by now, unless it was told not to wait. Its table must
+  // win over any on an old disk.
   std::optional<VolumeTable> table_to_begin_with() const {
     VolumeTable table = store_.latest().get(volume_table_key()).value_or(VolumeTable{});
     if (const auto known = directory_.table(); known->version > table.version) table = *known;
     if (table.version == 0) return std::nullopt;
     if (log_.founding() != FoundingId::none &&
         log_.founding() != store_.latest().get(lineage_key()).value_or(LineageRow{}).founding) {
+      if (store_.applied() > 0 && table.groups.size() > 1 && !directory_.has_heard_every_group())
+        keep_numbers_free(table);
       table.version++;
       table.advance_to(wall_time().count());
     }

@@ -46,6 +46,7 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     ask(caller, *premises_.directory.table());
     const auto table = premises_.directory.table();
     const GroupId silent = silent_group(*table);
+    has_heard_every_group_ = silent == 0;
     if (silent == 0 || !must_hear_all) may_serve_ = true;
     if (take_operators_word() || silent == 0) may_serve_stored_volumes_ = true;
     if (!(may_serve_ && may_serve_stored_volumes_) && std::exchange(said, silent) != silent) {

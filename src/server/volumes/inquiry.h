@@ -32,6 +32,7 @@ class Inquiry {
   bool may_serve() const { return may_serve_; }
   bool may_serve_stored_volumes() const { return may_serve_stored_volumes_; }
   uint64_t highest_lease() const { return highest_lease_; }
+  bool has_heard_every_group() const { return has_heard_every_group_; }
   bool has_heard_every_volume() const { return has_heard_every_volume_; }
   // The disk is no longer a mere copy. Call it once all that was heard has been saved.
   Status note_birth() const;
@@ -51,7 +52,7 @@ class Inquiry {
   std::map<GroupId, uint64_t> versions_heard_;  // of their tables
   std::set<VolumeId> volumes_heard_;            // from their sequencers
   std::atomic<bool> may_serve_ = false, may_serve_stored_volumes_ = false;
-  std::atomic<bool> has_heard_every_volume_ = false;
+  std::atomic<bool> has_heard_every_group_ = false, has_heard_every_volume_ = false;
   std::atomic<uint64_t> highest_lease_ = 0;
 };
 

@@ -20,9 +20,12 @@ void salvage_entry(VolumeEntry& entry, const VolumeEntry& held) {
 }
 
 // For a volume that the newer table has never heard of.
-VolumeEntry put_back(VolumeEntry entry, GroupId group) {
+VolumeEntry put_back(VolumeEntry entry, GroupId group, const VolumeTable& table) {
+  if (entry.path.ends_with(kAbandoned)) return entry;
   // It may have been finished, and written to, before this group heard so.
-  entry.is_attached |= entry.group == group && !entry.path.ends_with(kAbandoned);
+  entry.is_attached |= entry.group == group;
+  if (std::ranges::count(table.volumes, entry.path, &VolumeEntry::path) > 0)
+    entry.path += ".found-" + std::to_string(static_cast<uint32_t>(entry.id));
   return entry;
 }
 
@@ -37,10 +40,15 @@ std::optional<VolumeTable> salvage(const VolumeTable& newer, const VolumeTable& 
   table.last_group = std::max(newer.last_group, older.last_group);
   if (!table.find_group(group)) return std::nullopt;  // it has been removed
   for (size_t id = 0; id < older.volumes.size(); id++) {
-    if (id == table.volumes.size()) {
-      table.volumes.push_back(put_back(older.volumes[id], group));
-    } else if (older.volumes[id].group == group) {
-      salvage_entry(table.volumes[id], older.volumes[id]);
+    const VolumeEntry& known = older.volumes[id];
+    if (id == table.volumes.size()) table.volumes.push_back({.group = 0});
+    VolumeEntry& entry = table.volumes[id];
+    if (entry.group == 0) {
+      entry = put_back(known, group, table);
+    } else if (!entry.is_attached && known.path == entry.path + std::string(kAbandoned)) {
+      entry.path = known.path;
+    } else if (known.group == group) {
+      salvage_entry(entry, known);
     }
   }
   // A server's may have been taken back on purpose: see cluster::reinstate().

@@ -87,6 +87,28 @@ Result<bool> have_nothing_to_tell(const Arguments& arguments, const std::set<Ser
       [](const auto& table) { return table && table->last_group == kFirstGroup; });
 }
 
+// A group that was not waited for may have just come back, and be about to fill numbers that were
+// kept free.
+Status await_salvage(const Arguments& arguments, client::DirectLink& root) {
+  for (const auto end = Clock::now() + 10s; Clock::now() < end;
+       std::this_thread::sleep_for(100ms)) {
+    const auto table = read_volume_table(arguments, root);
+    AHEAD_TRY(table);
+    if (std::ranges::count(table->volumes, GroupId{0}, &VolumeEntry::group) == 0) break;
+    const auto tls = strongest_tls(arguments.text("DIR"));
+    AHEAD_TRY(tls);
+    std::vector<std::string> servers;
+    for (const GroupEntry& group : table->groups)
+      std::ranges::copy(group.servers, std::back_inserter(servers));
+    // A group salvages when it is given the table.
+    const server::cluster::ExchangeTables offer{table->version, *table};
+    const auto is_newer = [&](const auto& its) { return its && its->version > table->version; };
+    if (std::ranges::none_of(Caller(*tls).ask_all(control_addresses(servers), offer, 2s), is_newer))
+      break;
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<VolumeTable> read_volume_table(const Arguments& arguments, client::DirectLink& root) {
@@ -148,7 +170,7 @@ Status await_forgotten_groups(const Arguments& arguments, client::DirectLink& ro
       if (tries == 10) std::cerr << "Waiting, since " << why << std::endl;
     }
   }
-  return {};
+  return groups->size() > 1 ? await_salvage(arguments, root) : Status();
 }
 
 Status check_descriptors(const Arguments& arguments, const GroupEntry& group) {
@@ -316,6 +338,7 @@ void VolumeSurvey::print() const {
   };
   line("volume", "path", "group", "sequencer", "files", "size", "ops/s", "busy", "state");
   for (const Row& row : rows) {
+    if (row.entry.group == 0) continue;
     line(uint32_t(row.entry.id), "/" + row.entry.path, row.entry.group,
          row.sequencer.empty() ? "-" : row.sequencer, row.status.inodes,
          format_size(row.status.content_bytes), uint64_t(row.operations_per_second),
@@ -326,6 +349,7 @@ void VolumeSurvey::print() const {
 void VolumeSurvey::print_json() const {
   auto all = nlohmann::ordered_json::array();
   for (const Row& row : rows) {
+    if (row.entry.group == 0) continue;
     all.push_back(
         {{"volume", uint32_t(row.entry.id)},
          {"path", "/" + row.entry.path},

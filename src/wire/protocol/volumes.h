@@ -40,9 +40,9 @@ inline constexpr std::string_view kAbandoned = "/(abandoned)";
 
 struct VolumeEntry {
   VolumeId id{};
-  std::string path;        // of its root, from the share's, with no slash at either end
-  std::vector<Ino> above;  // the folders on that path, from its root's parent up to Ino::root
-  GroupId group = kFirstGroup;
+  std::string path;             // of its root, from the share's, with no slash at either end
+  std::vector<Ino> above;       // the folders on that path, from its root's parent up to Ino::root
+  GroupId group = kFirstGroup;  // 0 if this only keeps a number free for a volume of a lost time
   // Rises with each move. Each generation has a store and a log of its own.
   uint32_t generation = 0;
   uint64_t first_position = 0;  // this generation's log begins after that entry
