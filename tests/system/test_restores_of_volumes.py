@@ -116,3 +116,18 @@ def test_a_restore_does_not_wait_for_a_group_that_has_lost_its_disk_too(lab):
     lose_disk(lab, 1), lose_disk(lab, 2)
     ahead(f"restore {lab.folder} file --patience 20s", lab.scratch)
     assert lab.client("bob").plain("cat f").output == "kept\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("command", ["create {} chip before-restore", "schedule {} chip daily --every 1d --keep 7"])
+def test_a_snapshot_of_a_lost_volume_does_not_spoil_its_restore(lab, command):
+    lab.volume("create", "chip", group=2)
+    ann = lab.client("ann")
+    ann.plain("echo kept >chip/f")
+    ann.daemon("stop")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lose_disk(lab, 2)
+    assert "/chip is lost" in ahead("snapshot " + command.format(lab.folder), status=1).errors
+    ahead(f"restore {lab.folder} file --volume chip", lab.scratch)
+    assert lab.client("bob", settings=HASTY).plain("ls chip; cat chip/f").output == "f\nkept\n"
+    ahead(f"fsck {lab.folder}")

@@ -86,6 +86,7 @@ int Snapshots::create(const CreateSnapshot& order, const std::string& schedule) 
 }
 
 int Snapshots::make_folder() {
+  if (!state_.find(root_)) return ESTALE;  // the volume is lost, or half made
   const Ino folder = snapshots_folder_of(root_);
   if (const NameRow* const name = state_.find(name_key(root_, kSnapshotsFolder)))
     return name->ino == folder ? 0 : ENOTDIR;

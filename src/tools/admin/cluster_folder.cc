@@ -143,7 +143,10 @@ Result<std::unique_ptr<client::DirectLink>> reach_volume(const Arguments& argume
       const auto volume = volume_at(arguments, **servers, arguments.text("PATH"));
       AHEAD_TRY(volume);
       if (volume->id == VolumeId::root) return servers;
-      return reach_as_administrator(arguments, volume->id);
+      auto own = reach_as_administrator(arguments, volume->id);
+      if (own && is_cluster_folder(arguments) && !(*own)->welcome().root.is_folder())
+        return Error{ENOENT, "/" + volume->path + " is " + kVolumeIsLost};
+      return own;
     }
     if (tries < kTries) continue;
     return Error{EPROTO, "that needs every server to be upgraded: see `ahead cluster status`"};

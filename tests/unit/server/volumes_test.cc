@@ -90,6 +90,18 @@ TEST_F(Volumes, RefuseALeaseThatAnotherSessionHasBrought) {
   EXPECT_TRUE(std::get<Refusal>(answer).final);
 }
 
+TEST_F(Volumes, ThatAreLostGetNoSnapshot) {
+  EntryWriter entry;
+  entry.add({inode_key(kTop), std::nullopt});
+  ASSERT_TRUE(store->apply(store->applied() + 1, std::array{entry.finish()}));
+  sequencer.emplace(Sequencer::Options{.last = store->applied(), .volume = kVolume},
+                    store->latest(), log, counters);
+  manage({ReadVolumeTable{}});
+  User& root = connections.back();
+  EXPECT_EQ(ask<Reply>(root, Request{1, CreateSnapshot{.name = "before"}}).error, ESTALE);
+  EXPECT_FALSE(store->latest().get(name_key(kTop, kSnapshotsFolder)));
+}
+
 TEST_F(Volumes, LetNoUserManageThemOrTouchAGhost) {
   EXPECT_EQ(ask<Reply>(ann, Request{1, ManageVolumes{UpdateGhost{9, pinned}}}).error, EACCES);
   EXPECT_EQ(error_with_lease(ann, create(kTop, "v", root_of(VolumeId{4}), S_IFDIR)), EINVAL);
