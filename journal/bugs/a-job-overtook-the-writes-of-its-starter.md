@@ -1,6 +1,6 @@
 # A job overtook the writes of the program that started it
 
-Bug: sclient1
+Bug: sclient5, sclient1
 Found by: a tester of the clients
 
 **How it showed.** A script on the mount wrote 4 MB, kept the file open, and ran `ahead run gzip FILE`. That packed the first megabyte, removed the file and

@@ -3,7 +3,7 @@ import os
 import subprocess
 
 import pytest
-from harness import eventually
+from harness import PYTHON, eventually
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -51,3 +51,18 @@ def test_a_busy_writer_starves_no_job_that_reads_its_file(office):
     office.start_plain("while sleep 0.005; do echo; done >log")
     eventually((office.mount / "log").exists)
     office.run("cat log >copy; echo last >>log", timeout=60)
+
+
+TOOL = """import os
+file = os.open("results", os.O_WRONLY | os.O_CREAT)
+for _ in range(4):
+    os.write(file, os.urandom(500_000))
+print("written", flush=True), input()
+"""
+
+
+def test_a_job_sees_what_its_running_plain_program_has_written(lab):
+    (lab.scratch / "tool.py").write_text(TOOL)
+    job = lab.client("office", rtt="40ms", mbit=20).run(
+        f"coproc setpriv {PYTHON} {lab.scratch}/tool.py; read -u ${{COPROC[0]}}; cp results copy; echo >&${{COPROC[1]}}; wait; wc -c <copy")
+    assert job.output == "2000000\n"

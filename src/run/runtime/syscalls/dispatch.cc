@@ -61,8 +61,22 @@ long apply_rule(const SyscallArgs& call) {
                                   : pass_at_once(call, rule->roles);
 }
 
+// The kernel keeps a folder of the mount in one place, where it was last reached: by its number, or
+// by its name in a folder that was. It cannot move it while another call has that folder locked,
+// and then gives ESTALE, having done nothing. So it does if the folder has gone, and another walk
+// finds that out.
+bool must_walk_again(long result) {
+  constexpr int kMostTries = 50;
+  Thread& me = thread();
+  const bool is_stale = std::exchange(me.names_by_inode, false) && result == -ESTALE;
+  if (is_stale && ++me.stale_tries < kMostTries) return true;
+  if (result != kRestart) me.stale_tries = 0;
+  return false;
+}
+
 long follow_rule(const SyscallArgs& call) {
   const long result = apply_rule(call);
+  if (must_walk_again(result)) return kRestart;
   return result == -ESRCH ? answer_for_zombie(call) : result;
 }
 

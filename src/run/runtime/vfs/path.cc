@@ -61,6 +61,7 @@ void Target::start_looking() {
 
 void Target::use_mount() {
   if (!in_share) return;
+  thread().names_by_inode = true;
   // The name may be in either buffer.
   char last[kMaxName];
   const std::string_view copy(last, has_plain_name() ? name.copy(last, sizeof last) : 0);
