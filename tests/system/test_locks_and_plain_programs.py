@@ -22,7 +22,6 @@ print("written"), time.sleep(8)""")
     assert successor.finish().output == "20000000\n"
 
 
-@pytest.mark.known_bug("tclient8", controls=["mount"])
 @pytest.mark.parametrize("where", ["job", "mount"])
 def test_a_flock_lasts_while_a_plain_programs_child_has_its_descriptor(lab, where):
     office, centre = lab.client("office"), lab.client("centre")
@@ -33,3 +32,26 @@ def test_a_flock_lasts_while_a_plain_programs_child_has_its_descriptor(lab, wher
     found = centre.plain("flock -w 2 lock echo taken || echo busy").output
     end.touch()
     assert found == "busy\n"
+
+
+@pytest.mark.parametrize("lock, flags", [("lock", ()), ("lock", ("--chaos", "0.3")), (".", ())], ids=["file", "chaos", "folder"])
+def test_such_a_flock_outlasts_the_command_and_ends_with_its_last_close(lab, lock, flags):
+    office, end = lab.client("office", "10ms"), lab.scratch / "end"
+    daemon = f"(until [ -e {end} ]; do sleep 0.1; done; exec 9<&-; until [ ! -e {end} ]; do sleep 0.1; done) >/dev/null 2>&1 &"
+    try:
+        office.run(f": >lock; (exec 9<{lock}; flock 9; setpriv sh -c '{daemon}'); for n in 1 2 3; do ls; flock -n {lock} true && exit 1; done; :", *flags)
+        office.plain(f"flock -n {lock} true", status=1)
+    finally:
+        end.touch()
+    office.plain(f"flock -w 60 {lock} rm {end}")
+
+
+def test_a_flock_is_free_as_soon_as_its_plain_program_has_ended(lab):
+    lab.client("office", "10ms").run("for n in $(seq 20); do flock -n lock setpriv true; flock -nF lock setpriv true; done")
+
+
+@pytest.mark.known_bug("tclient8", controls=["mount"])
+@pytest.mark.parametrize("where", ["job", "mount"])
+def test_a_plain_program_can_release_the_flock_that_it_inherits(lab, where):
+    office = lab.client("office")
+    (office.run if where == "job" else office.plain)("exec 9>lock; flock 9; setpriv flock -u 9; flock -n lock true")

@@ -160,6 +160,7 @@ void Description::remove_holder(Process& holder) {
   Hold* hold = holder.holds.first();
   while (hold && hold->description != this) hold = hold->link.next;
   AHEAD_CHECK(hold && holders > 0);
+  if (hold->watch >= 0) sys(SYS_close, hold->watch), job().supervisor_files.remove(1);
   holder.holds.remove(*hold);
   job().heap.destroy(*hold);
   if (--holders > 0) return;

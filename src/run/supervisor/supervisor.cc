@@ -19,6 +19,7 @@ using Urgency = Journal::Urgency;
 
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
 constexpr Time kLongestWakeup = 5 * kMillisecond, kLookAgainSoon = 10 * kMillisecond;
+constexpr Time kLookForCloses = 50 * kMillisecond;
 
 // Of the whole machine, whatever else runs there.
 bool has_spare_cores() {
@@ -27,6 +28,17 @@ bool has_spare_cores() {
   unsigned running;
   return load && std::sscanf(load->c_str(), "%*f %*f %*f %u", &running) == 1 &&
          running <= cores / 2 + 1;
+}
+
+// Its sender may have been killed since.
+void keep_watch(const Delivery& delivery, Fd set) REQUIRES_JOB_LOCK {
+  Process* const holder = job().processes.find(delivery.watcher);
+  if (!holder) return;
+  for (Hold& hold : holder->holds) {
+    if (hold.description != delivery.watch_for || hold.watch >= 0) continue;
+    hold.watch = set.release();
+    job().supervisor_files.add(1);
+  }
 }
 
 }  // namespace
@@ -65,7 +77,9 @@ void Supervisor::run() {
                               ? std::min(next_deadline(), next_reminder_)
                               : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
-    const Time longest = declared_.is_changing() ? kLookAgainSoon : kHousekeeping;
+    const Time longest = declared_.is_changing()        ? kLookAgainSoon
+                         : job().processes.outlived > 0 ? kLookForCloses
+                                                        : kHousekeeping;
     const timespec timeout = to_span(std::clamp<Time>(soonest - read_clock(), 0, longest));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},
@@ -82,6 +96,11 @@ void Supervisor::run() {
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     const Time now = read_clock();
+    if (job().processes.outlived > 0 && now >= next_look_for_closes_) {
+      const JobLock lock;
+      job().processes.release_what_outsiders_have_closed();
+      next_look_for_closes_ = now + kLookForCloses;
+    }
     close_batch_if_due(now);
     send_full_batches();
     receive_sinks();
@@ -276,6 +295,12 @@ void Supervisor::receive_sinks() {
       const JobLock lock;
       job().sinks.watches_asked--;
       file->readers.watch = is_watched ? Sink::Readers::Watch::on : Sink::Readers::Watch::failed;
+      job().sinks.arrivals.notify();
+      continue;
+    }
+    if (delivery.watch_for) {
+      const JobLock lock;
+      keep_watch(delivery, Fd(fd));
       job().sinks.arrivals.notify();
       continue;
     }

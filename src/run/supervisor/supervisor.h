@@ -69,6 +69,7 @@ class Supervisor {
   CutTimer cuts_{options_.policies};
   Time next_housekeeping_;
   Time next_reminder_ = 0;
+  Time next_look_for_closes_ = 0;
   bool asked_for_inos_ = true;
   std::string trouble_;
   Time trouble_since_ = 0;  // 0 while the servers answer

@@ -2,6 +2,7 @@
 
 #include <asm/ioctls.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -10,6 +11,7 @@
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/loader/attributes.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/open.h"
@@ -80,6 +82,32 @@ long become_real(WorkingFolder& cwd) {
     AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
   AHEAD_PASS(wait_until_files_committed(kReason));
   return redeliver_all_signals();
+}
+
+// A lock on the share stays the job's, which must keep it for as long as the program, or a child
+// that outlives it, has the file open. See Hold::watch.
+void watch_locked_files() {
+  for (int fd = 0; fd < program().descriptor_end; fd++) {
+    const Descriptor& file = descriptor(fd);
+    if (file.kind != Descriptor::Kind::share || !owns_locks(file)) continue;
+    const OwnedFd set(open_own([] { return sys(SYS_epoll_create1, EPOLL_CLOEXEC); }));
+    epoll_event always{.events = EPOLLIN};
+    if (sys(SYS_epoll_ctl, set.get(), EPOLL_CTL_ADD, fd, &always) < 0) continue;
+    bool is_sent = false;
+    const auto attempt = [&]() REQUIRES_JOB_LOCK -> long {
+      Hold* hold = process().holds.first();
+      while (hold && hold->description != file.shared) hold = hold->link.next;
+      if (!hold || hold->watch >= 0) return 0;
+      if (is_sent) return need_progress(kReason, job().sinks.arrivals);
+      AHEAD_PASS(admit_supervisor_file());
+      job().wakeups.supervisor = true;
+      if (send_to_supervisor({.watch_for = file.shared, .watcher = process().pid},
+                             static_cast<int>(set.get())) < 0)
+        return need_progress("too many local files with held changes");
+      return is_sent = true, need_nothing();
+    };
+    retry_on_restart([&] { return with_job_lock(attempt); });
+  }
 }
 
 bool send_numbered(int socket, int number, long fd) {
@@ -224,6 +252,7 @@ void leave_job(const Launch& launch, const InitialStack& stack) {
   Request request{};
   if (retry_on_restart([&] { return become_real(request.cwd); }) < 0)
     give_up(launch, "one of its open files cannot be opened there");
+  watch_locked_files();
   const long socket = ask_for_launcher();
   const int to_launcher = static_cast<int>(socket);
   pid_t launcher = 0;

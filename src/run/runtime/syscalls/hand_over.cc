@@ -73,7 +73,12 @@ long give_separate_description(int fd, int extra_flags) {
   if (named == kRestart) return named;
   AHEAD_PASS(wait_until_files_committed(kReason));
   if (descriptor(fd).kind != Kind::share) return 0;
-  const long by_path = named < 0 ? named : open_folder_by_path(file, path);
+  // The kernel has a folder's flock too, on the description that the supervisor has been lent.
+  const bool is_lent = file.is_folder && file.shared && file.shared->is_lent;
+  const long by_path = is_lent     ? fetch_description(*file.shared)
+                       : named < 0 ? named
+                                   : open_folder_by_path(file, path);
+  if (by_path == kRestart) return kRestart;
   const OwnedFd real(by_path >= 0 ? by_path : open_for_real(fd, offset, extra_flags));
   AHEAD_PASS(real.get());
   for (int other = 0; other < program().descriptor_end; other++) {

@@ -56,7 +56,8 @@ void check_processes(const ProcessSet& processes) REQUIRES_JOB_LOCK {
     if (process->state == State::running) {
       AHEAD_CHECK(process->real_pid != 0 || process->being_born);
     } else {
-      AHEAD_CHECK(process->real_pid == 0 && process->holds.empty() && !process->spawning);
+      AHEAD_CHECK(process->real_pid == 0 && !process->spawning);
+      for (const Hold& hold : process->holds) AHEAD_CHECK(hold.watch >= 0);
     }
     if (process->pid && process->real_pid)
       AHEAD_CHECK(job().processes.find_real(process->real_pid) == process);
