@@ -55,7 +55,7 @@ inline constexpr uint64_t kMinCacheBytes = 4 * kMiB;
 
 // The mount.
 inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait above this
-// But a write() that has begun goes on until its own file has this much unsaved.
+// But each volume may have this much unsaved, and so may the file of a write() that has begun.
 inline constexpr size_t kMaxUnsavedBytesOverBudget = 8 * kMiB;
 // Of one user of a shared host: see client/fuse/user_pages.h.
 inline constexpr size_t kCopiedPageBytesOfUser = 32 * kMiB;

@@ -93,13 +93,27 @@ void Handles::drain_guarded_by(StreamId guard) {
   for (const auto& open : open_inodes()) open->drain_if_guarded_by(guard);
 }
 
-Status Handles::refresh_each() {
-  StepWriter steps;
-  for (const auto& open : open_inodes()) {
-    if (const Result<Inode> inode = share_.inode(open->ino()))
-      steps.add(guess_about(*inode, Aspect::attributes));
+// If a batch fails, its verdict corrects the cache.
+Status Handles::refresh_each(const std::function<bool(Ino)>& is_needed) {
+  using namespace std::chrono_literals;
+  const auto refresh = [&](const auto& wanted) {
+    StepWriter steps;
+    for (const auto& open : open_inodes()) {
+      if (!wanted(open->ino())) continue;
+      if (const Result<Inode> inode = share_.inode(open->ino()))
+        steps.add(guess_about(*inode, Aspect::attributes));
+    }
+    return share_.submit(std::move(steps));
+  };
+  std::future<Result<Verdict>> verdict;
+  const auto has_come = [&] { return verdict.wait_for(100ms) == std::future_status::ready; };
+  while (!share_.client().is_cut_off()) {
+    if (!verdict.valid()) verdict = refresh([](Ino) { return true; });
+    if (!has_come()) continue;
+    AHEAD_TRY(verdict.get());
+    return {};
   }
-  AHEAD_TRY(share_.submit(std::move(steps)).get());  // if it fails, its verdict corrects the cache
+  AHEAD_TRY(refresh(is_needed).get());
   return {};
 }
 

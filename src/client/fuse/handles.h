@@ -75,7 +75,8 @@ class Handles {
   // For each inode that is open.
   void drain_each();
   void drain_guarded_by(StreamId guard);
-  Status refresh_each();
+  // While some servers do not answer, only the files that are needed.
+  Status refresh_each(const std::function<bool(Ino)>& is_needed);
   void drain_all(std::chrono::seconds at_most);
 
   // Nothing if the kernel's pages of the file are as new as `file`. Otherwise the caller is to have

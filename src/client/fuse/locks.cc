@@ -43,10 +43,17 @@ Status show_latest(MountState& mount, Ino ino) {
 
 // A lock on part of a mapped file stands for all that is open. And a program that has been refused
 // one may go by the mapping under another lock, as SQLite does when it closes a database.
-Status show_others_latest(MountState& mount, bool is_mapped) {
+// But a tool that somebody else runs from a volume which is down must not stop every database.
+Status show_others_latest(MountState& mount, pid_t taker, Ino locked, bool is_mapped) {
   auto stale = mount.handles.open_inodes();
   std::erase_if(stale, [](const auto& open) { return !open->mapping_may_be_stale; });
-  if (is_mapped || !stale.empty()) AHEAD_TRY(mount.handles.refresh_each());
+  const auto is_needed = [&](Ino ino) {
+    return volume_of(ino) == volume_of(locked) ||
+           std::ranges::any_of(
+               stale, [&](const auto& open) { return volume_of(open->ino()) == volume_of(ino); }) ||
+           mount.share.client().held_locks().is_open_in_family(taker, ino);
+  };
+  if (is_mapped || !stale.empty()) AHEAD_TRY(mount.handles.refresh_each(is_needed));
   for (const auto& open : stale) AHEAD_TRY(show_latest(mount, open->ino()));
   return {};
 }
@@ -109,7 +116,7 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
     mount.share.client().held_locks().note_ancestors(lock.ino, request.thread);
   if (taken && takes) taken = show_other_users_stores(mount);
   if (taken && takes) taken = show_latest(mount, lock.ino);
-  if (taken && takes) taken = show_others_latest(mount, is_mapped);
+  if (taken && takes) taken = show_others_latest(mount, request.thread, lock.ino, is_mapped);
   if (taken) taken = request.set_interruptible(Interruptible::if_killed);
   // If this fails too, the stream has ended, and the lock with it.
   if (!taken && is_first) std::ignore = inode.release_locks(turn, owner);

@@ -25,7 +25,7 @@ OpenInode::OpenInode(Share& share, WriteBudget& budget, Ino ino)
 
 OpenInode::~OpenInode() {
   share_.client().release(ino_);
-  budget_.refund(unsent_.bytes);
+  budget_.refund(ino_, unsent_.bytes);
   note_loss(unsent_);
   // It has locks only if the daemon is stopping. Their notes stay, so that the next one fences.
   if (!stream_) return;
@@ -188,7 +188,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     lock.unlock();
   } else {
     lock.unlock();
-    budget_.wait_for_room();
+    budget_.wait_for_room(ino_);
   }
   const Lock turn(turn_);
   const bool waits = drain_if_near_quota(write);
@@ -230,7 +230,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   }
   const bool is_news = !unsent_.note;
   if (is_news) unsent_.note = share_.client().note_unsaved_writes(ino_);
-  budget_.spend(bytes);
+  budget_.spend(ino_, bytes);
   // As in Nagle's algorithm, writes gather only while an earlier batch is on its way.
   const bool is_full =
       unsent_.bytes >= kBatchTargetBytes || unsent_.writes.size() >= kBatchTargetScatteredWrites;
@@ -497,7 +497,7 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
   if (attempt != attempt_) return budget_.count_batches(-1);
   const Parcel parcel = std::move(sent_.front());
   sent_.pop_front();
-  budget_.refund(parcel.bytes);
+  budget_.refund(ino_, parcel.bytes);
   if (parcel.is_awaited && verdict && !passed(*verdict) && first_error(*verdict) == EDQUOT) {
     was_over_quota_ = true;  // its writer is told, so nothing has been lost
   } else if (!verdict || !passed(*verdict)) {
@@ -527,7 +527,7 @@ void OpenInode::lose_stream() {
   if (!stream_) return;
   note_loss(unsent_);
   share_.client().close_stream(std::exchange(stream_, std::nullopt)->id);
-  budget_.refund(std::exchange(unsent_, {}).bytes);
+  budget_.refund(ino_, std::exchange(unsent_, {}).bytes);
   call_ = {};
   fenced_ = !lock_owners_.empty();
 }

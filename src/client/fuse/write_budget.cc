@@ -6,19 +6,24 @@ namespace ahead::client::mount {
 
 bool WriteBudget::has_room() { return spent() < kMaxUnsavedMountBytes; }
 
-void WriteBudget::wait_for_room() {
+void WriteBudget::wait_for_room(Ino file) {
   std::unique_lock lock(mutex_);
-  refunded_.wait(lock, [this] { return spent_ < kMaxUnsavedMountBytes || batches_ == 0; });
+  refunded_.wait(lock, [&] {
+    return spent_ < kMaxUnsavedMountBytes || batches_ == 0 ||
+           spent_in_[volume_of(file)] < kMaxUnsavedBytesOverBudget;
+  });
 }
 
-void WriteBudget::spend(size_t bytes) {
+void WriteBudget::spend(Ino file, size_t bytes) {
   const std::lock_guard lock(mutex_);
   spent_ += bytes;
+  spent_in_[volume_of(file)] += bytes;
 }
 
-void WriteBudget::refund(size_t bytes) {
+void WriteBudget::refund(Ino file, size_t bytes) {
   const std::lock_guard lock(mutex_);
   spent_ -= bytes;
+  spent_in_[volume_of(file)] -= bytes;
 }
 
 size_t WriteBudget::spent() {

@@ -2,17 +2,21 @@
 
 #include <chrono>
 #include <condition_variable>
+#include <map>
 #include <mutex>
+
+#include "fs/volume.h"
 
 namespace ahead::client::mount {
 
-// Caps the unsaved writes of the whole mount.
+// Caps the unsaved writes of the whole mount. A volume that is down may take all of that, so each
+// volume may always have a little. The methods take the file that is written.
 class WriteBudget {
  public:
   bool has_room();
-  void wait_for_room();
-  void spend(size_t bytes);
-  void refund(size_t bytes);
+  void wait_for_room(Ino file);
+  void spend(Ino file, size_t bytes);
+  void refund(Ino file, size_t bytes);
   size_t spent();
   void count_batches(int change);
   void wait_for_verdicts(std::chrono::seconds at_most);
@@ -21,6 +25,7 @@ class WriteBudget {
   std::mutex mutex_;
   std::condition_variable refunded_;
   size_t spent_ = 0;
+  std::map<VolumeId, size_t> spent_in_;
   int batches_ = 0;  // awaiting a verdict
 };
 

@@ -1,0 +1,58 @@
+"""While group 2 is down, work on the mount that touches only a volume of group 1 goes on."""
+import contextlib
+import subprocess
+
+import pytest
+from harness import BIN, PYTHON, eventually
+
+pytestmark = pytest.mark.lab(servers=2, groups=2, leases=True)
+
+DATABASE = "sqlite3 home/db 'pragma journal_mode=wal; create table t(a)'"
+# Each prints a line, and after a line of input does something to the volume that is down by then.
+READER = "exec 3<tools/old/file; echo; read; read"
+WRITER = f"""exec {PYTHON} -c 'import os
+file = os.open("tools/old/file", os.O_WRONLY); print(flush=True); input()
+while True: os.write(file, bytes(1 << 20)); print(flush=True)'"""
+MOVER = f"""exec {PYTHON} -c 'import os; print(flush=True); input(); os.rename("tools/old/file", "tools/new/file")'"""
+
+
+@contextlib.contextmanager
+def outage_beside(lab, script):
+    lab.volume("create", "tools", group=2)
+    client = lab.client("office", rtt="10ms")
+    client.plain("mkdir -p home/a home/b tools/old tools/new; echo text | tee tools/old/file home/a/x")
+    neighbour = client.start_plain(script, stdin=subprocess.PIPE)
+    neighbour.read_line()
+    lab.server(2, "kill")
+    neighbour.tell()
+    try:
+        yield client, neighbour
+    finally:
+        neighbour.process.kill()
+        lab.server(2, "start")
+
+
+def test_a_database_works_while_somebody_has_a_file_of_that_group_open(lab):
+    with outage_beside(lab, READER) as (client, _):
+        client.plain(DATABASE, timeout=30)
+
+
+def test_a_write_is_saved_while_writes_to_that_group_fill_the_budget(lab):
+    with outage_beside(lab, WRITER) as (client, neighbour):
+        for _ in range(63):  # MiB; the next may have to wait
+            neighbour.read_line()
+        client.plain("echo text >home/note", timeout=30)
+
+
+@pytest.mark.known_bug("sclient7")
+def test_a_database_works_while_writes_to_that_group_are_unsaved(lab):
+    with outage_beside(lab, WRITER) as (client, neighbour):
+        neighbour.read_line()
+        client.plain(DATABASE, timeout=15)
+
+
+@pytest.mark.known_bug("sclient7")
+def test_a_file_moves_between_folders_while_a_move_waits_for_that_group(lab):
+    with outage_beside(lab, MOVER) as (client, _):
+        eventually(lambda: subprocess.run([BIN / "ahead", "status", client.mount], capture_output=True).returncode == 1)
+        client.plain("mv home/a/x home/b/x", timeout=15)
