@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from harness import local
+from harness import PYTHON, Job, eventually, local
 from harness.stale import await_rest
 
 GROW, SEND, MOVE = "printf 11 1<>file", "echo >fifo", "mv folder moved"
@@ -62,3 +62,34 @@ def test_a_look_follows_the_change_before_it(lab, look, first):
 @pytest.mark.known_bug("order8", race=True)
 def test_a_look_at_what_an_outsider_has_done_to_the_job_follows_the_change_before_it(lab, look):
     check_order(lab, "share", *OWN_LOOKS[look])
+
+
+@pytest.mark.parametrize("first", ['os.mkdir("mine")', 'open(place + "/mine", "w").close()', 'open(temp + "/mine", "w").close()'],
+                         ids=["share", "local disk", "$TMPDIR"])
+@pytest.mark.parametrize("look", ["os.stat(place + '/file').st_size", "os.fstat(file).st_size"], ids=["stat", "fstat"])
+def test_a_look_whose_answer_is_slow_to_come_follows_the_step_before_it(lab, first, look):
+    """The kernel has answered, but the process hears of it only when its first step is real. So it goes with a local disk that is
+    really NFS, or on a busy machine. Here strace holds the answer back until it is ended."""
+    client, other, place = lab.client("client"), lab.client("other"), lab.scratch / "place"
+    place.mkdir(), (place / "file").write_text("0"), (trace := lab.scratch / "trace").touch()
+    client.run(": >old; ls -l")
+    (lab.scratch / "program.py").write_text(f"""import os
+place, temp = "{place}", os.environ["TMPDIR"]
+file = os.open(place + "/file", os.O_RDONLY)
+os.mkdir("begun"), print(os.getpid(), flush=True), input()
+os.stat("old"), {first}
+print({look})""")
+    job = client.start(f"exec {PYTHON} {lab.scratch}/program.py", stdin=subprocess.PIPE, env={"TMPDIR": str(place)})
+    pid, call = job.read_line().strip(), "newfstatat" if "os.stat" in look else "fstat"
+    tracer = lab.adopt(Job(f"exec strace -o {trace} -p {pid} -P {place}/file -e trace={call} -e inject={call}:delay_exit=100s 2>&1", place))
+    assert "attached" in tracer.read_line()
+    client.link("--cut"), job.tell()
+    eventually(lambda: "DELAYED" in trace.read_text())
+    local(GROW, place)
+
+    def is_real():
+        return "mine" in os.listdir(other.mount) or any(place.rglob("mine"))
+    assert not is_real()
+    client.link("--heal"), eventually(is_real), time.sleep(0.2), await_rest(job, spinning=1)
+    tracer.process.kill()
+    assert job.finish().output == "2\n"

@@ -120,8 +120,8 @@ class Looks {
   std::atomic<Time> recent_time;
   // Steps up to here may have no date. Until they are confirmed, every look is checked.
   std::atomic<Position> undated_through;
-  // Rises as the supervisor begins to repeat the looks for a new date. A look that is under way
-  // then may be neither among those nor after the date, so its call starts over.
+  // Rises as the supervisor begins to repeat the looks for a new date, or drops a date. A look that
+  // is under way then may be neither among those nor after the date, so its call starts over.
   std::atomic<uint32_t> redatings;
   // No look has followed a step beyond this position, so those need no date as yet. A look raises
   // this and then reads `undated_through`, and the supervisor does the reverse.

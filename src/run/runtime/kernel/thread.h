@@ -121,11 +121,12 @@ struct Thread {
   bool awaits_verdict;           // and has come to that wait
   bool awaits_events;            // in epoll_wait
   bool has_waited_to_look;       // this call has, and has started over: see vfs/looks.cc
-  bool has_waited_for_times;     // likewise: see await_real_times()
-  bool names_by_inode;           // this try of the call: see Target::use_mount()
-  uint8_t stale_tries;           // of this call, that did so and got ESTALE
-  bool was_cut_short;            // this call, by the runtime: see syscalls/transfers.h
-  bool has_blocked;              // this call, where Linux's would have; it may have started over
+  bool outlasted_undated, outlasted_output;  // likewise: see restart_if_overtaken()
+  bool has_waited_for_times;                 // likewise: see await_real_times()
+  bool names_by_inode;                       // this try of the call: see Target::use_mount()
+  uint8_t stale_tries;                       // of this call, that did so and got ESTALE
+  bool was_cut_short;                        // this call, by the runtime: see syscalls/transfers.h
+  bool has_blocked;  // this call, where Linux's would have; it may have started over
   std::optional<long> restarted_call;  // such a call, until it is made again: see handle_signal()
   struct FastCallEnd {
     long result;

@@ -227,11 +227,21 @@ bool needs_entry(const Descriptor& file) {
   return log_by_descriptor(Look::of_text(link.c_str()), target);
 }
 
-}  // namespace
+// The kernel answers before the look is logged, and a slow disk or a busy machine can put any time
+// between the two. Nothing repeats the look for a step that has become real meanwhile. Once all
+// that came before the call is real, other threads' later steps must not keep it going for ever.
+long restart_if_overtaken(const Target& target) {
+  if (!target.followed_any) return 0;
+  Thread& me = thread();
+  const bool is_overtaken = job().looks.redatings != target.redatings ||
+                            (target.followed_undated && !actor().last_undated() &&
+                             !std::exchange(me.outlasted_undated, true)) ||
+                            (target.followed_output && !actor().last_untold() &&
+                             !std::exchange(me.outlasted_output, true));
+  return is_overtaken ? kRestart : 0;
+}
 
-long note_look_at_name(Target& target, long error) {
-  const bool is_own = target.present ? is_private(target) : is_private(target.zone);
-  if (!may_be_changed_by_others(target.zone, is_own) || !begin_look()) return 0;
+long log_name(Target& target, long error) {
   if (error != 0) return log_by_path({.error = static_cast<uint8_t>(-error)}, target);
   const bool is_held = target.held || might_have_held_changes(FileId::of(target.status));
   // A new link may get the inode number of the one that it replaces.
@@ -241,20 +251,31 @@ long note_look_at_name(Target& target, long error) {
   return 0;
 }
 
+long log_content(Target& target) {
+  if (!target.is_folder()) AHEAD_PASS(add_held_changes(target));
+  const Look look = Look::of(target.status, parts_of_content(target));
+  return target.kernel_follows ? log_by_descriptor(look, target) : log_by_path(look, target);
+}
+
+}  // namespace
+
+long note_look_at_name(Target& target, long error) {
+  const bool is_own = target.present ? is_private(target) : is_private(target.zone);
+  if (!may_be_changed_by_others(target.zone, is_own)) return 0;
+  if (begin_look()) AHEAD_PASS(log_name(target, error));
+  return restart_if_overtaken(target);
+}
+
 long note_look_at_folder_of(Target& target, FileId folder) {
   if (!may_be_changed_by_others(target.zone, is_private(target.zone)) || !begin_look()) return 0;
   return log_folder_of(target, folder);
 }
 
 long note_look_at_content(Target& target) {
-  if (target.kernel_follows) {
-    if (!needs_entry(descriptor(target.fd))) return 0;
-  } else if (!may_be_changed_by_others(target.zone, is_private(target)) || !begin_look()) {
-    return 0;
-  }
-  if (!target.is_folder()) AHEAD_PASS(add_held_changes(target));
-  const Look look = Look::of(target.status, parts_of_content(target));
-  return target.kernel_follows ? log_by_descriptor(look, target) : log_by_path(look, target);
+  if (!may_be_changed_by_others(target.zone, is_private(target))) return 0;
+  if (target.kernel_follows ? needs_entry(descriptor(target.fd)) : begin_look())
+    AHEAD_PASS(log_content(target));
+  return restart_if_overtaken(target);
 }
 
 long await_live_look(Zone zone) {

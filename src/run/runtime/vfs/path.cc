@@ -53,6 +53,9 @@ void Target::start_looking() {
   zone = Zone::kernel;
   logged_at = 0;
   redatings = job().looks.redatings;
+  followed_any = !is_committed();
+  followed_undated = followed_any && actor().last_undated() != 0;
+  followed_output = followed_any && actor().last_untold() != 0;
   asked_at = job().overlay.retired().now();
   streams_dropped = job().sinks.streams_dropped;
   folders_changed = job().local.folders_changed;

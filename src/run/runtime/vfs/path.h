@@ -41,8 +41,10 @@ struct Target {
   bool has_held_changes = false;  // `status` has been brought up to date with some
   // From before the kernel was asked. See ChangeClock, Sinks and LocalDisk.
   uint64_t asked_at = 0, streams_dropped = 0, folders_changed = 0;
-  uint32_t found_at = 0;        // likewise: see Exposures
-  uint32_t redatings = 0;       // likewise: see Looks
+  uint32_t found_at = 0;   // likewise: see Exposures
+  uint32_t redatings = 0;  // likewise: see Looks
+  // Likewise, what was unconfirmed in the process's past: anything, and each kind that has no date.
+  bool followed_any = false, followed_undated = false, followed_output = false;
   Position logged_at = 0;       // the anchor of a look at its content, if that has been logged
   bool kernel_follows = false;  // it is in /proc, whose links are not text
   int fd = -1;                  // it is this descriptor of ours

@@ -123,6 +123,7 @@ bool Dates::may_go_without(Position first_late, Remedy& remedy) {
   const Position last_look = looks.last_look;
   if (last_look >= first_late) return false;
   remedy.dated_through = last_look;
+  looks.redatings++;
   return true;
 }
 
