@@ -1,6 +1,6 @@
 # A job and an outsider each missed the other's change, once
 
-Bug: checker2. **Open, and not reproduced**, so no test shows it yet.
+Bug: checker2. **Open, and not reproduced.**
 Found by: the promise check
 
 **How it showed.** Once in 149 *crowd* trials of `./dev history --minutes 12 --seed 21`, on `6784f15`. Times are seconds from the
@@ -26,6 +26,11 @@ fault. [`simulate-dates`](../../docs/simulator.md#simulate-dates) finds nothing 
 After the fixes, 314 *crowd* and 296 *litmus* trials with the same seed held, with the groups parted 41 times, 27 of them with a stalled log. A second
 reading of leases, recalls and new dates found no way to it either.
 
+A third reading followed the date from one volume's clock to another's, a lease that is granted while it is recalled, and the look from the kernel's answer to
+its repetition. It found one way to this very outcome, [order9](a-slow-look-came-before-the-change.md), which is fixed. But that needs the `stat` to have lasted until
+the `mkdir` was saved, and the table above does not say when it ended. So this stays open.
+
 **Cost.** None.
 
-**Test.** `./dev history --trials crowd` reports it as "no order, with local disk", with no "two readers disagree" in the same trial.
+**Test.** `test_a_job_and_an_outsider_never_miss_each_other_...` in `tests/system/test_dates_and_holds.py` plays the scene, and has never failed.
+`./dev history --trials crowd` reports it as "no order, with local disk", with no "two readers disagree" in the same trial.

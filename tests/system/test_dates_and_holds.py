@@ -180,3 +180,25 @@ def test_a_change_is_not_backdated_past_a_look_whose_guess_was_wrong(lab, look, 
     seen = outsider.finish().output
     ann.link("--heal")
     assert (job.finish().output, seen) != ("first\n", "2\n"), "each was before the other"
+
+
+@pytest.mark.known_bug("checker2", race=True)
+@pytest.mark.lab(servers=2, groups=2, peer_rtt="1ms")
+@pytest.mark.parametrize("groups", ["in touch", "parted"])
+def test_a_job_and_an_outsider_never_miss_each_other_while_a_second_job_lists_the_folder(lab, groups):
+    """The scene in which that was seen once, with the outsider a little later each time. The job's date is by the other group's
+    clock, and the second job holds the listing."""
+    lab.volume("create", "chip", group=2)
+    office, second, outsider = lab.client("office", "60ms"), lab.client("second", "20ms"), lab.client("outsider", "20ms")
+    if groups == "parted":
+        lab.partition(2)
+    for turn in range(6):
+        names, log = f"chip/names{turn}", lab.scratch / f"log{turn}"
+        outsider.plain(f"mkdir {names}; ls {names}; : >{log}")
+        lister = second.start(f"until [ -e {log}.end ]; do : >{log}.flag; ls {names} >/dev/null; sleep 0.05; done")
+        job = paused_job(office, f"mkdir {names}/mine; sleep 0.2; stat -c %s {log}", before=f"ls {names}; : >chip/begun; : >begun")
+        job.tell(), time.sleep(0.2 + 0.04 * turn)
+        log.write_text("x")
+        listed = os.listdir(outsider.mount / names)
+        assert job.finish().output == "1\n" or listed == ["mine"]
+        log.with_suffix(".end").touch(), lister.finish()
