@@ -1,6 +1,6 @@
 # A colleague's look-ups rolled back a bystander
 
-Bug: o10
+Bug: o10 (open in part)
 Found by: the review that listed the bugs
 
 **How it showed.** While a job's link was cut, a colleague looked up three million names elsewhere. The job's changes were restamped,
@@ -16,4 +16,5 @@ bounded memory some such limit must exist, and it errs on the safe side.
 
 **Cost.** Up to 32 MiB more for a busy volume.
 
-**Test.** `test_a_colleagues_looks_at_other_names_roll_nobody_back` and the one after it, in `tests/system/test_bystanders.py`.
+**Test.** `test_a_colleagues_looks_at_other_names_roll_nobody_back` and the one after it, in `tests/system/test_bystanders.py`. What is left has an expected
+failure, `ReadTimes.AColleaguesReadsOfMillionsOfOtherFilesDoNotCount`.

@@ -246,6 +246,16 @@ TEST(ReadTimes, AFullTableErrsOnlyTowardsLaterTimes) {
   }
 }
 
+// A change to that file would be restamped, and a job that had seen its time rolled back.
+TEST(ReadTimes, AColleaguesReadsOfMillionsOfOtherFilesDoNotCount) {
+  ReadTimes table(kReadTimeBuckets, 0);
+  for (uint64_t ino = 100; ino < 2'000'000; ino++)
+    table.note(ReadTimes::fact_of(Ino{ino}), StreamId{2}, 60 * kSecond);
+  table.flush();
+  for (uint64_t ino = 0; ino < 100; ino++)
+    ASSERT_EQ(table.last_read(ReadTimes::fact_of(Ino{ino}), StreamId{1}), 0);
+}
+
 TEST(ReadTimes, AStreamsOwnReadsNeverCountEvenOnceEvicted) {
   ReadTimes table(1, 0);
   for (uint64_t ino = 0; ino < 100; ino++)
