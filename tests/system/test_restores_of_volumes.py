@@ -1,6 +1,6 @@
 """Restores that meet volumes which have survived, or are lost meanwhile."""
 import pytest
-from cluster_rig import data
+from cluster_rig import data, log
 from harness import BIN, Job, Lab, ahead, eventually, local
 from operator_rig import HASTY
 
@@ -130,4 +130,38 @@ def test_a_snapshot_of_a_lost_volume_does_not_spoil_its_restore(lab, command):
     assert "/chip is lost" in ahead("snapshot " + command.format(lab.folder), status=1).errors
     ahead(f"restore {lab.folder} file --volume chip", lab.scratch)
     assert lab.client("bob", settings=HASTY).plain("ls chip; cat chip/f").output == "f\nkept\n"
+    ahead(f"fsck {lab.folder}")
+
+
+@pytest.mark.lab(servers=3, groups=3)
+@pytest.mark.parametrize("target", ["up", "down"])
+def test_a_move_does_not_go_on_from_a_copy_of_another_history(lab, target):
+    lab.volume("create", "chip", group=2)
+    ann = lab.client("ann")
+    ann.plain("echo first >chip/f")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    ann.plain("for i in $(seq 10); do echo lost >chip/lost$i; done")
+    ann.daemon("stop")
+
+    # The mover is kept from finishing, which stands for a move that takes hours.
+    lab.server(2, "pause")
+    move = lab.adopt(Job(f"exec {BIN}/ahead volume move {lab.folder} chip --group 3", "."))
+    eventually(lambda: "is moving here" in log(lab, 3))
+    move.kill()
+    lab.server(1, "stop"), lab.server(2, "resume")
+    eventually(lambda: any(data(lab, 3).glob("volumes/volume-*/store")))
+    if target == "down":
+        lab.server(3, "stop")
+
+    lose_disk(lab, 2)
+    (data(lab, 1) / "vouch").touch()
+    lab.server(1, "start")
+    eventually(lambda: "lost" in lab.volumes()["/chip"]["state"])
+    ahead(f"restore {lab.folder} file --volume chip", lab.scratch)
+    lab.client("bob").plain("for i in $(seq 60); do echo saved >chip/new$i; done")
+
+    lab.server(3, "start")
+    lab.volume("move", "chip", group=3)
+    found = lab.client("cy", settings=HASTY).plain("cd chip; grep . *").output.split()
+    assert set(found) == {"f:first"} | {f"new{i}:saved" for i in range(1, 61)}
     ahead(f"fsck {lab.folder}")

@@ -69,7 +69,15 @@ Result<std::string> serve(Resident& volume, const cluster::AskGhost& ask) {
 }
 Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
   return encoded(
-      volume.with_server([&](Server& server, Store&) { return server.entries_after(get.after); }));
+      volume.with_server([&](Server& server, Store& store) -> Result<std::vector<std::string>> {
+        auto entries = server.entries_after(get.after);
+        if (!entries || !get.term) return entries;
+        const LineageRow lineage = store.latest().get(lineage_key()).value_or(LineageRow{});
+        if (get.after <= store.applied() &&
+            lineage.point_at(get.after) == LogPoint{*get.term, get.after})
+          return entries;
+        return Error{ESTALE, "the volume has lost changes that this copy has"};
+      }));
 }
 Result<std::string> serve(Resident& volume, const cluster::LendSnapshot& ask) {
   AHEAD_TRY(volume.with_server([&](Server&, Store& store) -> Status {

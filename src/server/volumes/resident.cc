@@ -210,8 +210,8 @@ Status Resident::follow(cluster::Caller& caller, const std::string& source, Stor
   uint64_t flushed_bytes = 0;
   Clock::time_point had_all;
   for (bool must_flush = true; !stop.stop_requested(); must_flush = false) {
-    const auto entries =
-        std::move(caller.ask_all({source}, cluster::GetEntries{store.applied()}, 2s)[0]);
+    const cluster::GetEntries question{store.applied(), store.point().term};
+    const auto entries = std::move(caller.ask_all({source}, question, 2s)[0]);
     if (!store.latest().sound()) return Error{EIO, "its copy is damaged"};
     AHEAD_TRY(entries);
     uint64_t bytes = 0;

@@ -238,12 +238,14 @@ struct ManageVolume {
 };
 
 // Some of the entries that follow `after`, or none if the log has no more. ESTALE if the server
-// no longer has them, EAGAIN if it is behind.
+// no longer has them, or has gone back in time to before that point. EAGAIN if it is behind.
 struct GetEntries {
   using Answer = std::vector<std::string>;
   Position after = 0;
+  std::optional<TermId> term;  // of the entry at `after`; an older release does not say
 
   AHEAD_FIELDS(after)
+  AHEAD_ADDED_FIELDS(term)
 };
 
 // From version 8. Only its sequencer answers, with its ghost of a folder above it, or with a blank
