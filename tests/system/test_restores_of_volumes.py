@@ -165,3 +165,32 @@ def test_a_move_does_not_go_on_from_a_copy_of_another_history(lab, target):
     found = lab.client("cy", settings=HASTY).plain("cd chip; grep . *").output.split()
     assert set(found) == {"f:first"} | {f"new{i}:saved" for i in range(1, 61)}
     ahead(f"fsck {lab.folder}")
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_no_backup_is_made_of_a_share_whose_restore_stopped_between_volumes(lab):
+    lab.volume("create", "chip", group=2)
+    lab.client("root", user="0:0").plain("echo kept >chip/f; chmod 700 .")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab(servers=2, groups=2) as new:
+        ahead(f"user add {new.folder} tape --backup", lab.scratch)
+        new.server(2, "stop")
+        eventually(lambda: ahead(f"restore {new.folder} file --patience 3s", lab.scratch, status=1) and "/chip" in new.volumes())
+        new.server(2, "start")
+        assert "half restored" in ahead(f"backup {new.folder} next", lab.scratch, status=1).errors
+        ahead(f"snapshot create {new.folder} / during")
+        ahead(f"restore {new.folder} file", lab.scratch)
+        ahead(f"snapshot create {new.folder} chip after")
+        assert "half restored" in ahead("backup tape next", lab.scratch, status=1).errors
+        ahead(f"snapshot create {new.folder} / after")
+        ahead("backup tape next", lab.scratch)
+
+
+def test_no_backup_is_made_of_a_snapshot_of_a_half_restored_volume(lab):
+    """The folder stands for that of a restore, which would have to be killed at just the right time."""
+    root = lab.client("root", user="0:0")
+    root.plain("mkdir -m 700 .ahead-restore; touch .ahead-restore/saved-1")
+    ahead(f"snapshot create {lab.folder} / during")
+    root.plain("rm -r .ahead-restore")
+    ahead(f"user add {lab.folder} tape --backup", lab.scratch)
+    assert "half restored" in ahead("backup tape next", lab.scratch, status=1).errors

@@ -106,10 +106,16 @@ class BackupSource {
     const auto link = reach_as_administrator(arguments_, volume_.id);
     AHEAD_TRY(link);
     client::DirectLink& servers = **link;
-    const auto half_restored = has_unfinished_restore(servers);
-    AHEAD_TRY(half_restored);
-    if (*half_restored)
-      return Error{EBUSY, "the share is half restored: run `ahead restore` again"};
+    // A backup's own credentials are not shown a root that lies below a closed folder.
+    if (is_cluster_folder(arguments_) && !servers.welcome().root.is_folder())
+      return Error{ENOENT, "/" + volume_.path + " is " + kVolumeIsLost};
+    const auto progress = sign_of_restore(servers);
+    AHEAD_TRY(progress);
+    if (!progress->empty())
+      return Error{
+          EBUSY,
+          "the share is half restored: run `ahead restore` again, or to give that up, remove " +
+              *progress};
 
     const bool takes_own = is_cluster_folder(arguments_) && !arguments_.has("--snapshot");
     const bool needs_one = !takes_own || arguments_.has("--since");
@@ -129,6 +135,11 @@ class BackupSource {
     }
     snapshot_ = *found;
     is_own_ = takes_own;
+    const auto past_progress = sign_of_restore(servers);
+    AHEAD_TRY(past_progress);
+    if (!past_progress->empty())
+      return Error{EBUSY, concat("the snapshot ", snapshot_.name, " of /", volume_.path,
+                                 " shows it half restored: take another")};
     if (!takes_own) {
       std::cout << "/" << volume_.path << " is read from the snapshot " << snapshot_.name << ", of "
                 << format_moment(moment()) << "." << std::endl;
@@ -144,6 +155,19 @@ class BackupSource {
   Time moment() const { return snapshot_.taken; }
 
  private:
+  // The path of the folder in which an unfinished restore keeps its records, or "".
+  Result<std::string> sign_of_restore(client::DirectLink& servers) const {
+    const Ino root = in_slot(snapshot_.slot, root_of(volume_.id));
+    const auto is_half_restored = has_unfinished_restore(servers, root);
+    AHEAD_TRY(is_half_restored);
+    if (*is_half_restored)
+      return concat(volume_.path.empty() ? "" : "/", volume_.path, "/.ahead-restore");
+    if (volume_.id != VolumeId::root || arguments_.has("--volume")) return std::string();
+    const auto marker = marker_of_unfinished_restore(servers, root);
+    AHEAD_TRY(marker);
+    return marker->empty() ? "" : "/" + *marker;
+  }
+
   static Result<VolumeSnapshot> newest_snapshot(client::DirectLink& servers) {
     const auto report = list_snapshots(servers);
     AHEAD_TRY(report);

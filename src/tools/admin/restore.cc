@@ -38,8 +38,8 @@ const std::string kReservedNames[] = {kProgressFolder, std::string(kSnapshotsFol
 Time now() { return wall_time().count(); }
 
 // Ino::none if there is none.
-Result<Ino> find_progress_folder(client::DirectLink& link) {
-  const auto found = look_up(link, link.welcome().root.ino, kProgressFolder);
+Result<Ino> find_progress_folder(client::DirectLink& link, Ino root) {
+  const auto found = look_up(link, root, kProgressFolder);
   AHEAD_TRY(found);
   // Where users may write to the root, one of them could plant such a name, or give it to a folder
   // of root's.
@@ -386,7 +386,7 @@ class ShareRestore {
     const auto opened = reach_as_administrator(arguments_, id);
     AHEAD_TRY(opened);
     client::DirectLink& link = **opened;
-    const auto progress = find_progress_folder(link);
+    const auto progress = find_progress_folder(link, root_of(id));
     AHEAD_TRY(progress);
     const bool has_new_root = link.welcome().root.version == 0;
     if (*progress == Ino::none && *had_begun && has_several_ && !has_new_root) return {};
@@ -483,10 +483,29 @@ Result<Inode> look_up_folder(client::DirectLink& link, std::span<const std::stri
   return folder;
 }
 
-Result<bool> has_unfinished_restore(client::DirectLink& link) {
-  const auto folder = find_progress_folder(link);
+Result<bool> has_unfinished_restore(client::DirectLink& link, Ino root) {
+  const auto folder = find_progress_folder(link, root);
   AHEAD_TRY(folder);
   return *folder != Ino::none;
+}
+
+Result<std::string> marker_of_unfinished_restore(client::DirectLink& link, Ino root) {
+  const auto names = names_in(link, root);
+  AHEAD_TRY(names);
+  const std::string start = concat(kProgressFolder, "-");
+  for (const Name& name : *names) {
+    if (!name.name.starts_with(start) || name.name.size() != start.size() + to_hex(Hash{}).size())
+      continue;
+    const auto found = look_up(link, root, name.name);
+    AHEAD_TRY(found);
+    // A user must not be able to stop the backups by planting such a name.
+    if (!found->is_folder() || found->uid != 0 || (found->mode & 0777) != 0700) continue;
+    const auto records = names_in(link, found->ino);
+    AHEAD_TRY(records);
+    const auto is_record = [](const Name& one) { return one.name.starts_with("begun-"); };
+    if (std::ranges::all_of(*records, is_record)) return name.name;
+  }
+  return std::string();
 }
 
 }  // namespace ahead::tools

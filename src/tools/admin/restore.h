@@ -17,7 +17,10 @@ Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
 // all.
 Result<uint64_t> restore_path(const Arguments& arguments, BackupChain& backup);
 
-Result<bool> has_unfinished_restore(client::DirectLink& link);
+// `root` is that of a volume, or of one of its snapshots.
+Result<bool> has_unfinished_restore(client::DirectLink& link, Ino root);
+// The name that is in the share's root while a restore has other volumes still to do, or "".
+Result<std::string> marker_of_unfinished_restore(client::DirectLink& link, Ino root);
 
 // An Inode without a number if the name is absent. It follows no symlink.
 Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name);

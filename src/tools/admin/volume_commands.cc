@@ -105,7 +105,7 @@ Status check_whole(const Arguments& arguments, const Site& site) {
     if (!is_volume_root(folder)) continue;
     const auto link = reach_as_administrator(arguments, volume_of(folder));
     AHEAD_TRY(link);
-    const auto is_half_restored = has_unfinished_restore(**link);
+    const auto is_half_restored = has_unfinished_restore(**link, folder);
     AHEAD_TRY(is_half_restored);
     if (*is_half_restored)
       return Error{EBUSY, "a volume above it is half restored: finish that restore first"};
