@@ -129,3 +129,19 @@ def test_servers_are_upgraded_one_at_a_time_under_load(next_programs, lab):
         new_writer.finish()
         new_writer.check(fresh_client(lab))
     ahead("fsck", lab.folder)
+
+
+def upgrade(lab, programs, *servers):
+    for server in servers:
+        lab.server(server, "stop")
+        subprocess.run([programs / "ahead-lab", "server", lab.folder, str(server), "start"], check=True)
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_single_server_that_starts_takes_the_word_of_a_group_of_another_release(next_programs, lab):
+    """That group does not say which table it has, unless that is newer than the one that it is asked about."""
+    lab.volume("create", "chip", group=1)
+    upgrade(lab, next_programs, 2)
+    lab.server(1, "stop"), lab.server(1, "start")
+    ahead("snapshot", "list", lab.folder, "chip", "--patience", "30s")

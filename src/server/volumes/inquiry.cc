@@ -103,7 +103,8 @@ void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table) {
     groups.resize(addresses.size(), group.id);
   }
   cluster::ExchangeTables question{table.version};
-  if (needs_its_table_checked()) question.offered = table;
+  // Release 0.2 says nothing of a table that is no newer than the one in the question.
+  if (needs_its_table_checked()) question = {table.version - 1, table};
   const auto tables = caller.ask_all(addresses, question, kAnswerWithin);
   for (size_t i = 0; i < tables.size(); i++) {
     if (!tables[i]) continue;
