@@ -6,7 +6,7 @@ from pathlib import Path
 import next_release
 import pytest
 from cluster_rig import ahead, await_spare, fresh_client, load, log
-from harness import BIN, Client, eventually, local
+from harness import BIN, Client, Job, eventually, local
 from harness.writer import Writer
 
 RELEASES = Path(__file__).parent / "releases"
@@ -145,3 +145,20 @@ def test_a_single_server_that_starts_takes_the_word_of_a_group_of_another_releas
     upgrade(lab, next_programs, 2)
     lab.server(1, "stop"), lab.server(1, "start")
     ahead("snapshot", "list", lab.folder, "chip", "--patience", "30s")
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=6, groups=2, seconds=400)
+def test_a_move_waits_for_a_server_of_an_older_release_that_is_down(next_programs, lab):
+    lab.volume("create", "chip", group=1)
+    version = eventually(lambda: (found := cluster_version(lab)) and found >= 8 and found)
+    for server in 1, 2, 3, 4, 5:
+        upgrade(lab, next_programs, server)
+        await_spare(lab.folder / f"server-{server}", 1)
+    eventually(lambda: sum(log(lab, server).count(f"understands version {version + 1}") for server in (1, 2, 3)) >= 2)  # both volumes
+    lab.server(6, "stop")
+    move = lab.adopt(Job(f"exec {BIN}/ahead volume move {lab.folder} chip --group 2", "."))
+    eventually(lambda: "its group is still at version" in move.errors or move.process.poll() is not None)
+    assert move.process.poll() is None
+    upgrade(lab, next_programs, 6)
+    move.finish()

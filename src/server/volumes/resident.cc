@@ -231,12 +231,17 @@ Status Resident::follow(cluster::Caller& caller, const std::string& source, Stor
     // Under load there is always a little more, so an answer that is not full counts as all.
     if (bytes < kBatchTargetBytes / 2) had_all = Clock::now();
     const bool can_serve = !premises_.node || premises_.node->votes();
+    // A server of an older release may be down just now, and could never open this store.
+    const FormatVersion needed =
+        store.latest().get(share_key()).value_or(ShareRow{}).cluster_version();
+    const FormatVersion common = premises_.node ? premises_.node->report().cluster_version : needed;
     {
       const std::lock_guard lock(mutex_);
       progress_.applied = store.applied();
-      progress_.durable = is_verified_ ? durable : 0;
-      progress_.trouble = !can_serve                              ? "it has no vote in its group"
-                          : !is_verified_                         ? "it is checking its copy"
+      progress_.durable = is_verified_ && needed <= common ? durable : 0;
+      progress_.trouble = !can_serve        ? "it has no vote in its group"
+                          : needed > common ? concat("its group is still at version ", common)
+                          : !is_verified_   ? "it is checking its copy"
                           : Clock::now() > had_all + kCloseBehind ? "it is catching up with the log"
                                                                   : "";
     }
