@@ -1,6 +1,14 @@
 """Programs on one mount share the kernel's pages of a file, as on a local disk."""
+import os
+import select
+import signal
+import subprocess
+from pathlib import Path
+
 import pytest
+from harness import eventually
 from outsider_rig import python
+from test_mount_killed_callers import python as python_file
 
 SLOTS = 1000
 WRITER = f"""import os, random, time
@@ -83,3 +91,42 @@ try:
 finally: open("done", "w")"""
     for program in [client.start_plain(python(text)) for text in (MAPPER.replace("4000", "12000"), *[READER.replace("read(8)", "read()")] * 3, writer)]:
         program.finish()
+
+
+def test_a_store_outlasts_a_write_whose_page_was_read_meanwhile_by_a_reader_that_has_yet_to_run(lab):
+    """The kernel has copied the write's first piece, and waits for a second that is mapped from a paused mount and never comes.
+    A drop of the pages is held up at the first, which has a store and cannot be saved."""
+    client, other = lab.client("client"), lab.client("other")
+    client.plain("truncate -s 12288 file; echo >piece")
+    one_cpu, daemon, other_daemon = {max(os.sched_getaffinity(0))}, client.pid, other.pid
+
+    def start(ready, then):
+        program = client.start_plain(python_file(lab, f"{ready}\nprint(); input()\n{then}"), stdin=subprocess.PIPE)
+        program.read_line()
+        return program
+
+    def waits_for_a_mount(program):
+        return Path(f"/proc/{program.process.pid}/wchan").read_text().startswith(("request_wait", "fuse_", "folio_wait"))
+
+    mapped = 'file = os.open("file", os.O_RDWR); pages = mmap.mmap(file, 0); pages.madvise(mmap.MADV_RANDOM)'
+    reader = start(mapped, "pages[4096]; print(); input()")
+    dropper = start(mapped, 'os.open("file", os.O_RDONLY); pages[0] = 1; print(); input()')
+    writer = start(f'{mapped}; piece = mmap.mmap(os.open("{other.mount}/piece", os.O_RDWR), 0); os.pwrite(file, b".", 0); os.fsync(file); pages[4096]',
+                   'os.pwritev(file, [b"ww", piece], 8190); seen, pages[8190] = pages[8191], ord("s"); print(chr(seen)); pages.flush()')
+    hogs = [start(f"os.sched_setaffinity(0, {one_cpu})", "end = time.time() + 1\nwhile time.time() < end: pass") for _ in range(3)]
+    other.daemon("pause")
+    writer.tell(), eventually(lambda: waits_for_a_mount(writer))
+    dropper.tell(), dropper.read_line()
+    client.link("--cut"), client.daemon("pause")
+    reader.tell(), eventually(lambda: waits_for_a_mount(reader))
+    os.sched_setaffinity(reader.process.pid, one_cpu)
+    os.sched_setscheduler(reader.process.pid, os.SCHED_IDLE, os.sched_param(0))
+    [hog.tell() for hog in hogs]
+    os.kill(daemon, signal.SIGCONT)
+    eventually(lambda: not waits_for_a_mount(reader))
+    os.kill(other_daemon, signal.SIGKILL)
+    select.select([writer.process.stdout], [], [], 3)  # it may wait for the drop
+    os.sched_setaffinity(reader.process.pid, os.sched_getaffinity(0))
+    client.daemon("resume"), client.link("--heal")
+    assert writer.finish().output == "w\n"
+    assert (lab.client("colleague").mount / "file").read_bytes()[8190:8192] == b"sw"

@@ -160,7 +160,8 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   const bool fills_pages = node.user == request.mount.number && file->lock_owner == 0;
   std::optional<StalePages::Fill> fill;
   if (file->lock_owner == 0 && node == own_node(request.mount, node.ino))
-    fill.emplace((*handle)->inode->stale_pages, ByteRange{uint64_t(offset), offset + size});
+    fill.emplace((*handle)->inode->stale_pages, ByteRange{uint64_t(offset), offset + size},
+                 request.thread);
   if (fills_pages) pages.will_have({uint64_t(offset), offset + size});
   const bool may_miss_change =
       fills_pages && is_changed_by_others(request.mount, *(*handle)->inode);
@@ -329,8 +330,9 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   const Status taken =
       write_part(request, **handle, bytes, size, offset, file, guard ? &*guard : nullptr);
   MountState& first = *mount.all_users().front();
-  const auto found =
-      taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
+  auto found = taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
+  if (found.is_unsure && !(*handle)->direct && !found.last_page_is_free)
+    found = guard->look_again(first.session, node).value_or(found);
   const bool can_drop = first.can_skip_flush && ((*handle)->direct || found.last_page_is_free);
   // This fails only once the mount has gone.
   const auto drop = [&] {

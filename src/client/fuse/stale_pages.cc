@@ -5,12 +5,17 @@
 #include <future>
 #include <utility>
 
+#include "client/fuse/system_call.h"
+
 namespace ahead::client::mount {
 namespace {
 
 using Retrieval = std::promise<std::string>;
 
 bool overlap(ByteRange a, ByteRange b) { return a.from < b.to && b.from < a.to; }
+ByteRange span_of(ByteRange a, ByteRange b) {
+  return {std::min(a.from, b.from), std::max(a.to, b.to)};
+}
 
 // What the kernel has cached from there on, up to the first page that it lacks. That takes no lock
 // on a page. Empty if it cannot be asked.
@@ -37,7 +42,8 @@ void take_cached_bytes(fuse_req_t request, void* cookie, fuse_ino_t, off_t, fuse
 
 }  // namespace
 
-StalePages::Fill::Fill(StalePages& file, ByteRange range) : file_(file), range_(range) {
+StalePages::Fill::Fill(StalePages& file, ByteRange range, pid_t reader)
+    : file_(file), range_(range), reader_(reader) {
   const std::lock_guard lock(file_.mutex_);
   serial_ = ++file_.last_fill_;
   file_.fills_.push_back(this);
@@ -55,9 +61,17 @@ StalePages::Fill::~Fill() {
   if (filled.size() < kMostRanges) {
     filled.push_back(range_);
   } else {
-    filled.back() = {std::min(filled.back().from, range_.from),
-                     std::max(filled.back().to, range_.to)};
+    filled.back() = span_of(filled.back(), range_);
   }
+  constexpr size_t kMostReaders = 1024;
+  auto& readers = file_.readers_;
+  ByteRange all = range_;
+  std::erase_if(readers, [&](const auto& earlier) {
+    if (earlier.first == reader_) all = span_of(earlier.second, range_);
+    return earlier.first == reader_;
+  });
+  readers.emplace_back(reader_, all);
+  if (readers.size() > kMostReaders) readers.pop_front();
   file_.answered_.notify_all();
 }
 
@@ -86,18 +100,32 @@ void StalePages::Guard::trust(ByteRange range) {
 }
 
 StalePages::Guard::Finding StalePages::Guard::look(fuse_session* session, fuse_ino_t node) {
+  const auto fills = file_.take_fills({offset_, offset_ + bytes_.size()}, readers_);
+  return fills.empty() ? Finding{} : compare(session, node, fills);
+}
+
+std::optional<StalePages::Guard::Finding> StalePages::Guard::look_again(fuse_session* session,
+                                                                        fuse_ino_t node) {
+  for (const pid_t reader : readers_) {
+    if (!await_turn_of(reader, [&] { return fuse_session_exited(session); })) return std::nullopt;
+  }
+  return compare(session, node, {});
+}
+
+// The pages of `fills` may be there without being shown.
+StalePages::Guard::Finding StalePages::Guard::compare(fuse_session* session, fuse_ino_t node,
+                                                      const std::vector<ByteRange>& fills) {
   const uint64_t end = offset_ + bytes_.size();
-  const std::vector<ByteRange> fills = file_.take_fills({offset_, end});
   Finding finding{.last_page_is_free = end % kPage == 0 && bytes_.size() >= kPage};
-  for (uint64_t at = offset_; at < end && !fills.empty();) {
+  for (uint64_t at = offset_; at < end;) {
     const std::optional<std::string> cached = cached_bytes(session, node, at, end - at);
     if (!cached) break;
     const std::lock_guard lock(file_.mutex_);
     if (cached->empty()) {
-      // A reader that has its answer may not have run yet, and until then its page is not shown.
       const ByteRange page{at, at - at % kPage + kPage};
       const bool was_read = std::ranges::any_of(fills, std::bind_front(overlap, page));
       finding.may_be_stale |= was_read;
+      finding.is_unsure |= was_read;
       finding.doubts_earlier_page |= was_read && at < last_page();
       if (!was_read) trust(page);
       at = page.to;
@@ -106,7 +134,7 @@ StalePages::Guard::Finding StalePages::Guard::look(fuse_session* session, fuse_i
       if (byte != bytes_[at - offset_]) {
         finding.may_be_stale = true;
         finding.doubts_earlier_page |= at < last_page();
-        finding.last_page_is_free |= at / kPage == end / kPage;
+        finding.last_page_is_free |= at >= last_page();
       } else {
         may_lack_[at - offset_] = false;
       }
@@ -131,13 +159,16 @@ bool StalePages::Guard::sees_earlier_stale_page(fuse_session* session, fuse_ino_
 }
 
 // A fill that begins from now on has the write.
-std::vector<ByteRange> StalePages::take_fills(ByteRange range) {
+std::vector<ByteRange> StalePages::take_fills(ByteRange range, std::vector<pid_t>& readers) {
   std::unique_lock lock(mutex_);
   answered_.wait(lock, [&, last = last_fill_] {
     return std::ranges::none_of(fills_, [&](const Fill* fill) {
       return fill->serial_ <= last && overlap(fill->range_, range);
     });
   });
+  for (const auto& [reader, read] : std::exchange(readers_, {})) {
+    if (overlap(read, range)) readers.push_back(reader);
+  }
   std::erase_if(filled_, [&](ByteRange filled) { return !overlap(filled, range); });
   return std::exchange(filled_, {});
 }

@@ -13,6 +13,7 @@
 #include <fuse_lowlevel.h>
 
 #include <condition_variable>
+#include <deque>
 #include <list>
 #include <mutex>
 #include <optional>
@@ -29,7 +30,7 @@ class StalePages {
   // Lasts from before a READ looks at the file until it has been answered.
   class Fill {
    public:
-    Fill(StalePages& file, ByteRange range);
+    Fill(StalePages& file, ByteRange range, pid_t reader);
     Fill(const Fill&) = delete;
     ~Fill();
 
@@ -37,6 +38,7 @@ class StalePages {
     friend class StalePages;
     StalePages& file_;
     const ByteRange range_;
+    const pid_t reader_;
     uint64_t serial_ = 0;
   };
 
@@ -52,16 +54,21 @@ class StalePages {
       // Otherwise the kernel may keep the write's last page locked until it has its answer.
       bool last_page_is_free = false;
       bool doubts_earlier_page = false;  // one before the last may be stale
+      bool is_unsure = false;            // one that was read is not shown
     };
     // A READ that begins from now on has the write.
     void note_taken();
     // After that, and before the write is answered.
     Finding look(fuse_session* session, fuse_ino_t node);
+    // After an unsure finding. A page that has been read is not shown until its reader has run, so
+    // this waits for that. Empty if it cannot.
+    std::optional<Finding> look_again(fuse_session* session, fuse_ino_t node);
     // After that: whether the kernel shows a page before the last that still lacks the write.
     bool sees_earlier_stale_page(fuse_session* session, fuse_ino_t node);
 
    private:
     friend class StalePages;
+    Finding compare(fuse_session* session, fuse_ino_t node, const std::vector<ByteRange>& fills);
     void trust(ByteRange range);  // under the file's mutex
     uint64_t last_page() const { return (offset_ + bytes_.size() - 1) / kPage * kPage; }
 
@@ -69,6 +76,7 @@ class StalePages {
     const uint64_t offset_;
     const std::string_view bytes_;
     bool is_taken_ = false;
+    std::vector<pid_t> readers_;  // of its pages, since the write before
     std::vector<bool> may_lack_;  // for each of bytes_: whether the kernel's page may
   };
 
@@ -76,13 +84,14 @@ class StalePages {
   void mend(uint64_t offset, std::string& pages);
 
  private:
-  std::vector<ByteRange> take_fills(ByteRange range);
+  std::vector<ByteRange> take_fills(ByteRange range, std::vector<pid_t>& readers);
 
   std::mutex mutex_;
   std::condition_variable answered_;
   std::list<const Fill*> fills_;
   uint64_t last_fill_ = 0;
   std::vector<ByteRange> filled_;  // covers the fills that have ended since the last write
+  std::deque<std::pair<pid_t, ByteRange>> readers_;  // of the same, the latest last
   std::list<Guard*> guards_;
 };
 

@@ -12,6 +12,7 @@
 #include <cstring>
 #include <fstream>
 #include <sstream>
+#include <thread>
 
 #include "base/durable.h"
 #include "base/limits.h"
@@ -300,6 +301,26 @@ uint64_t pending_signals(pid_t thread) {
     harmless |= bit(signal);
   const bool is_traced = status->find("\nTracerPid:\t0\n") == std::string::npos;
   return (pending & ~harmless) && !is_traced ? pending | bit(SIGKILL) : pending;
+}
+
+bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up) {
+  using namespace std::chrono_literals;
+  if (thread == 0) return false;
+  const std::string folder = "/proc/" + std::to_string(thread);
+  std::optional<std::chrono::nanoseconds> first;
+  for (auto pause = 50us; !gives_up(); pause = std::min(2 * pause, 2000us)) {
+    const auto times = read_file(folder + "/schedstat");
+    // Not `stat`, which waits for an execve, and so perhaps for the mount.
+    const auto status = read_file(folder + "/status");
+    if (!status) return ::kill(thread, 0) != 0 && errno == ESRCH;
+    if (status->find("\nState:\tR") == std::string::npos) return true;
+    if (!times || times->starts_with("0 0 0")) return false;
+    const std::chrono::nanoseconds run(std::strtoll(times->c_str(), nullptr, 10));
+    if (!first) first = run;
+    if (run - *first > 1ms) return true;
+    std::this_thread::sleep_for(pause);
+  }
+  return false;
 }
 
 }  // namespace ahead::client::mount

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <sys/types.h>
 
+#include <functional>
 #include <optional>
 #include <set>
 #include <string>
@@ -108,5 +109,9 @@ bool maps_for_writing(pid_t thread, uint64_t inode);
 // The signals that wait for `thread` and that it does not block: signal N is bit N - 1.
 // They include SIGKILL if any is sure to end it.
 uint64_t pending_signals(pid_t thread);
+
+// For a thread that has been woken. Returns once it has had time to act on that: it sleeps again,
+// or has ended, or has run for a millisecond. False if that cannot be seen, or after `gives_up`.
+bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up);
 
 }  // namespace ahead::client::mount
