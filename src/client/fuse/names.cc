@@ -154,7 +154,26 @@ Status make_symlink(Request& request, const char* target, fuse_ino_t folder, con
                      create_inode(request, folder, name, S_IFLNK | 0777, target));
 }
 
+// A new version is often given its name while it is still open. Whoever finds the name must find
+// the bytes, and an old version must not give way to one whose writes are being lost.
+Status save_before_naming(MountState& mount, Ino ino) {
+  const auto open = mount.handles.open_inode(ino);
+  if (!open) return {};
+  const uint64_t losses = open->losses();
+  open->drain();
+  return open->report_loss_since(losses, {});
+}
+
+Status save_before_moving(MountState& mount, Ino folder, const char* name) {
+  const std::optional<Ino> ino = mount.share.cache().find_name(folder, name);
+  if (Inode moved; ino && mount.share.cache().find_inode(*ino, moved) && !moved.is_folder())
+    return save_before_naming(mount, *ino);
+  mount.handles.drain_each();  // it is not known which files are in a folder
+  return {};
+}
+
 Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {
+  AHEAD_TRY(save_before_naming(request.mount, ino_of(node)));
   AHEAD_TRY(request.change(
       {{.verb = Verb::link, .ino = ino_of(node), .folder = ino_of(folder), .name = name}}));
   return reply_entry(request, folder, name, request.mount.share.inode(ino_of(node)));
@@ -170,6 +189,9 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
                  const char* to_name, unsigned flags) {
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return Error{EINVAL};
   if (to_folder == FUSE_ROOT_ID && strcmp(to_name, kByInodeFolder) == 0) return Error{EPERM};
+  AHEAD_TRY(save_before_moving(request.mount, ino_of(folder), name));
+  if (flags & RENAME_EXCHANGE)
+    AHEAD_TRY(save_before_moving(request.mount, ino_of(to_folder), to_name));
   AHEAD_TRY(request.change({{.verb = Verb::rename,
                              .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                       (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),

@@ -1,0 +1,17 @@
+# On the mount, a rename overtook the file's own writes
+
+Bug: sclient4
+Found by: a tester of the clients
+
+**How it showed.** A program wrote a new netlist and renamed it into place before it closed it. Colleagues opened an empty file. If the daemon was then killed, the old
+version was gone and the new one stayed empty. A `link` of an `O_TMPFILE`, which has to come before the close, did the same.
+
+**Cause.** A change of names goes in another stream than the file's writes, and did not wait for them.
+
+**Fix.** It does, and fails if they are lost meanwhile. The `rename` of a folder waits for all the mount's unsaved writes, since nothing says which files are below it.
+
+Writes that were lost earlier do not stop it, or a log could never be rotated after one `EDQUOT`. Their descriptor reports that. Stores to a mapping need an `msync` first.
+
+**Cost.** A round trip or more for such a call, while there are unsaved writes.
+
+**Test.** `tests/system/test_mount_publishing.py`.

@@ -1,0 +1,26 @@
+"""A program on the mount writes a new version, and gives it its name before it closes it."""
+import subprocess
+
+import pytest
+from test_mount_killed_callers import python
+
+NEW = 'os.open("new", os.O_WRONLY | os.O_CREAT)'
+WAYS = {"rename": (NEW, 'os.rename("new", "out/netlist")'),
+        "exchange": (NEW, 'open("out/netlist", "w").close(); assert ctypes.CDLL(None).renameat2(-100, b"out/netlist", -100, b"new", 2) == 0'),
+        "link": ('os.open(".", os.O_WRONLY | os.O_TMPFILE)', 'os.link(f"/proc/self/fd/{file}", "out/netlist", src_dir_fd=0)'),
+        "folder": ('os.mkdir("new") or os.open("new/netlist", os.O_WRONLY | os.O_CREAT)', 'os.rename("new", "out")')}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_colleague_who_finds_the_name_finds_the_bytes_though_the_writers_daemon_is_killed(lab, way):
+    office, centre = lab.client("office", rtt="60ms", mbit=20), lab.client("centre")
+    centre.plain("mkdir out")
+    opening, naming = WAYS[way]
+    publisher = office.start_plain(python(lab, f"""
+        file = {opening}
+        for _ in range(4): os.write(file, os.urandom(1_000_000))
+        {naming}
+        print(); input()"""), stdin=subprocess.PIPE)
+    publisher.read_line()
+    office.link("--cut"), office.daemon("kill")
+    assert len((centre.mount / "out/netlist").read_bytes()) == 4_000_000
