@@ -5,7 +5,7 @@ import textwrap
 import time
 
 import pytest
-from harness import PYTHON
+from harness import PYTHON, eventually
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -135,3 +135,19 @@ def test_look_ups_cut_off_no_store_to_a_mapping_of_a_growing_file(lab):
         os.close(file)""")
     lab.client("client").plain(program)
     assert lab.client("witness").plain("tr -d '\\0' <file | wc -c").output == "200\n"
+
+
+@pytest.mark.lab(leases=False)  # as for any file that colleagues keep changing
+@pytest.mark.parametrize("hidden_by", ["own write", "old time"])
+def test_an_open_file_shows_a_colleagues_change_that_leaves_its_size_and_time(lab, hidden_by):
+    """Two machines meet at a status file. Each fills in its own slot, and waits for the other's."""
+    office, centre = lab.client("office", rtt="300ms"), lab.client("centre")
+    centre.plain("printf waitwait >status; touch -d 2020-01-01 status")
+    with open(office.mount / "status", "r+b", 0) as file:
+        assert file.read(4) == b"wait"
+        centre.plain("printf done 1<>status" + "; touch -d 2020-01-01 status" * (hidden_by == "old time"))
+        if hidden_by == "own write":
+            file.write(b"done")
+        else:
+            office.run("cat status")  # so that the kernel is never told of the time in between
+        eventually(lambda: os.pread(file.fileno(), 4, 0) == b"done", 15)

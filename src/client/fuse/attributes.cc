@@ -45,6 +45,13 @@ bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
   return true;
 }
 
+// The caller is restricted as for tell_of_growth().
+void drop_old_pages(MountState& mount, OpenInode& open, Version content) {
+  if (open.may_pages_lack(content) && mount.all_users().front()->can_skip_flush &&
+      mount.self_access.drop_pages(open.ino()))
+    open.note_pages_show(content);
+}
+
 // What is open was confirmed by its open, which is all that close-to-open consistency asks. A path
 // to a file ends with a look-up, which has confirmed it; one to a folder need not, as with ".".
 Result<Inode> inode_to_show(Request& request, Ino ino) {
@@ -68,6 +75,8 @@ Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
     const Result<Inode> inode = inode_to_show(request, ino_of(node));
     AHEAD_TRY(inode);
     const auto open = inode->is_file() ? request.mount.handles.open_inode(inode->ino) : nullptr;
+    if (open && !request.is_self_access())
+      drop_old_pages(request.mount, *open, inode->content_version);
     const uint64_t rises = open ? open->kernel_size.rises() : 0;
     AHEAD_TRY(assign(status, status_of(request, *inode)));
     if (open && !tell_of_growth(request.mount, *open, status.st_size))

@@ -89,6 +89,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   if ((file.flags & O_ACCMODE) != O_WRONLY) {
     const Result<Inode> latest = request.mount.share.inode(inode.ino);
     handle->inode->kernel_size.begin_reading(latest ? latest->size : inode.size);
+    handle->inode->note_pages_show(inode.content_version, true);
   }
   return handle->id;
 }

@@ -514,6 +514,7 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
                 : verdict       ? strerror(loss_error_)
                                 : verdict.error().message);
   }
+  if (verdict && passed(*verdict)) note_saved(parcel, *verdict);
   if (sent_.empty() && call_.left == 0) send_unsent();
   budget_.count_batches(-1);
   changed_.notify_all();

@@ -69,6 +69,11 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // Sees to it that the cache is not left stale for long, and that a lost lock is noticed.
   Status keep_fresh();
   void mark_fresh();
+  // The kernel's pages lack no change up to that version. This mount's own writes keep it so.
+  // With `only_first`, it counts only if nothing has been noted before.
+  void note_pages_show(Version content, bool only_first = false);
+  // False while nobody has opened the file for reading.
+  bool may_pages_lack(Version content);
 
   // `call` is that of `write.thread`, if it can be seen.
   Status write(Request& request, Write write, const std::optional<WriteCall>& call,
@@ -178,6 +183,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void look_for_holes();
   void await_the_rest();
   void on_verdict(const Result<Verdict>& verdict, uint64_t attempt);
+  void note_saved(const Parcel& parcel, const Verdict& verdict);
   void lose_stream();
   void note_loss(const Parcel& parcel) const;
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
@@ -210,10 +216,11 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool is_looking_for_holes_ = false;  // and sent_ will then be sent again
   uint64_t writes_ = 0;
   uint64_t parcels_sent_ = 0;
-  uint64_t attempt_ = 0;             // rises when sent_ is sent again
-  std::chrono::nanoseconds life_{};  // of a batch of writes
-  Version next_version_ = 0;         // of the content after sent_, if nobody else changes it
-  std::set<HandleId> robbed_;        // whose abandoned writes have been dropped
+  uint64_t attempt_ = 0;                  // rises when sent_ is sent again
+  std::chrono::nanoseconds life_{};       // of a batch of writes
+  Version next_version_ = 0;              // of the content after sent_, if nobody else changes it
+  std::optional<Version> paged_version_;  // see note_pages_show
+  std::set<HandleId> robbed_;             // whose abandoned writes have been dropped
   uint64_t losses_ = 0;
   int loss_error_ = EIO;
   bool was_over_quota_ = false;  // the awaited parcel
