@@ -24,3 +24,31 @@ def test_a_colleague_who_finds_the_name_finds_the_bytes_though_the_writers_daemo
     publisher.read_line()
     office.link("--cut"), office.daemon("kill")
     assert len((centre.mount / "out/netlist").read_bytes()) == 4_000_000
+
+
+@pytest.mark.lab(leases=False)  # as in any folder that a colleague keeps changing
+@pytest.mark.parametrize("call", ["link", "rename"])
+def test_a_file_that_has_been_replaced_twice_can_be_given_the_same_name_in_another_folder(lab, call):
+    """The kernel knows the first version, the daemon the second, and the servers the third."""
+    office, centre = lab.client("office", rtt="200ms"), lab.client("centre")
+    centre.plain("mkdir inbox done")
+    mover = office.start_plain(python(lab, f"""
+        while not input():
+            os.stat("inbox/report"), os.path.exists("done/report"), print(), input()
+            os.{call}("inbox/report", "done/report")
+            os.unlink("done/report"), print()"""), stdin=subprocess.PIPE)
+
+    def replace():
+        (centre.mount / "inbox/new").write_text("text")
+        (centre.mount / "inbox/new").rename(centre.mount / "inbox/report")
+
+    for _ in range(3):
+        replace()
+        mover.tell(), mover.read_line()
+        replace()
+        office.run("cat inbox/report")
+        replace()
+        if call == "rename":
+            (centre.mount / "done/report").write_text("an older one")
+        mover.tell()
+        assert mover.read_line() == "\n"

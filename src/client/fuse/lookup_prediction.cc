@@ -87,7 +87,10 @@ bool goes_on(const Occurrence& place, const Lookup& lookup) {
 bool call_goes_on(std::span<const CallPath> paths, const Lookup& lookup) {
   std::vector<Occurrence> places = occurrences(paths, lookup.name);
   // In `mv a/x b/x` the source comes first.
-  if (are_source_and_target(places)) places.erase(places.begin() + !lookup.met_before);
+  if (are_source_and_target(places)) {
+    if (lookup.may_be_repeat) return false;
+    places.erase(places.begin() + !lookup.met_before);
+  }
   return !places.empty() &&
          std::ranges::all_of(places, [&](const Occurrence& at) { return goes_on(at, lookup); });
 }

@@ -17,6 +17,8 @@ struct Lookup {
   bool met_before = false;  // a name that is spelt the same is among the open guesses
   // The folder that holds the name, and as many of those above it as are known.
   std::span<const Ino> lineage;
+  // That name is this very one, and was looked up last. The kernel asks twice if it has changed.
+  bool may_be_repeat = false;
 };
 
 // FUSE does not say where in the paths a name stands, so this must hold for each place it could.

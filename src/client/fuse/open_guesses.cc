@@ -8,6 +8,12 @@ bool OpenGuesses::has_name(std::string_view name) const {
   return std::ranges::count(open_, name, &OpenGuess::name) > 0;
 }
 
+bool OpenGuesses::has_name_only_in(Ino folder, std::string_view name) const {
+  return has_name(name) && std::ranges::none_of(open_, [&](const OpenGuess& open) {
+           return open.name == name && open.guess.ino != folder;
+         });
+}
+
 std::vector<Guess> OpenGuesses::take() {
   taken_ = std::exchange(open_, {});
   std::vector<Guess> guesses;

@@ -17,6 +17,8 @@ class OpenGuesses {
   void add(const Guess& guess) { open_.push_back({guess, std::string(guess.name)}); }
   bool empty() const { return open_.empty(); }
   bool has_name(std::string_view name) const;
+  // Whether it has, and only in that folder.
+  bool has_name_only_in(Ino folder, std::string_view name) const;
 
   // The open guesses, to be the first steps of a batch. They last until the next take().
   std::vector<Guess> take();

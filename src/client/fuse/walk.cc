@@ -39,6 +39,7 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   by_number_ = false;
   // When a name that the kernel knows fails or has changed, it forgets it and asks once more.
   const bool again = folder == folder_ && name == name_;
+  is_again_ = again;
   // If the thread makes the same call again, that is a new walk.
   if (std::exchange(may_have_ended_, false) && !again) careful_ = false;
   if (doomed_ && again) return Inode{};
@@ -141,7 +142,8 @@ bool Walk::goes_on(Ino folder, std::string_view name, const Inode& found) const 
                  share_.cache().find_inode(lineage.back(), at);) {
     lineage.push_back(at.parent);
   }
-  return call_goes_on(paths_, {name, found, found_, open_guesses_.has_name(name), lineage});
+  return call_goes_on(paths_, {name, found, found_, open_guesses_.has_name(name), lineage,
+                               is_again_ && open_guesses_.has_name_only_in(folder, name)});
 }
 
 // A fresh answer cannot be wrong, so a name that keeps changing starves nobody.

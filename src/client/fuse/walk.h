@@ -102,7 +102,8 @@ class Walk {
   std::string name_;
   Inode found_;
   bool by_number_ = false;
-  Ino found_before_{};  // under another name
+  bool is_again_ = false;  // the one before it was of the same name
+  Ino found_before_{};     // under another name
   enum class Answer : uint8_t { none, guessed, confirmed } answer_{};
   // These outlast a call, since it may not be known where one ends.
   Inode last_found_;
