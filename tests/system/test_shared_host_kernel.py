@@ -1,6 +1,7 @@
 """What the users of a shared host have in common in the kernel, which asks the daemon nothing about it."""
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import PYTHON, eventually
@@ -256,3 +257,21 @@ def test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside(host):
 def test_a_fifo_that_is_open_for_writing_cannot_be_opened_again_for_reading(host):
     Login(host, ALICE).plain("mkfifo -m 622 pipe")
     assert session(host, EVE)("os.open(hold('pipe'), os.O_RDONLY | os.O_NONBLOCK)") == "EACCES"
+
+
+def test_a_number_in_a_volume_that_does_not_exist_is_refused_at_once(host):
+    assert "Stale file handle" in Login(host, EVE).start(f"rmdir .ahead-inodes/{32 << 54 | 123456789}").finish(1, timeout=30).errors
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_user_who_waits_for_a_number_in_a_volume_that_is_down_stalls_nobodys_appends_and_locks(lab, host):
+    """The kernel holds the lock on the folder of numbers while rmdir looks its name up."""
+    lab.volume("create", "/other", 2)
+    number = (lab.client("colleague").mount / "other").stat().st_ino
+    Login(host, ALICE).plain("echo first >log"), Login(host, EVE).plain("cat log")
+    lab.server(2, "pause")
+    eve = Login(host, EVE).start(f"exec rmdir .ahead-inodes/{number}")
+    eventually(lambda: "rmdir" in (proc := Path(f"/proc/{eve.process.pid}")).joinpath("comm").read_text() and "request_wait" in (proc / "wchan").read_text())
+    Login(host, ALICE).start("echo second >>log; flock log true; echo third >new").finish(timeout=30)
+    assert eve.process.poll() is None
+    lab.server(2, "resume")

@@ -128,6 +128,18 @@ class Daemon final : public Client {
     });
   }
 
+  bool is_unknown(VolumeId volume) override {
+    using namespace std::chrono_literals;
+    const auto deadline = Clock::now() + 10s + 8 * std::chrono::nanoseconds(round_trip());
+    for (; volume != VolumeId::root && Clock::now() < deadline; std::this_thread::sleep_for(5ms)) {
+      const auto is_known = call<std::optional<bool>>([&](auto done) {
+        done(engine_.stopped() ? true : engine_.router().link(volume).is_volume_known());
+      });
+      if (is_known) return !*is_known;
+    }
+    return false;
+  }
+
   Result<Ino> new_ino(Ino folder) override {
     const auto number = take_number(inos_);
     AHEAD_TRY(number);

@@ -70,6 +70,9 @@ class Client {
   // Runs `call` on the client's own thread, unless that has stopped. It must not wait.
   virtual void after(std::chrono::nanoseconds delay, std::function<void()> call) = 0;
 
+  // For a number that a user has given. Other calls wait for such a volume as in an outage.
+  virtual bool is_unknown(VolumeId volume) = 0;
+
   // For an inode in `folder`. Rarely waits. Numbers taken one after another are mostly consecutive.
   virtual Result<Ino> new_ino(Ino folder) = 0;
 

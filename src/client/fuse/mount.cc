@@ -76,12 +76,13 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
 // Nor does it know TMPFILE, which looks just like a CREATE of the name "/".
 ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   MountState& mount = *static_cast<MountState*>(state);
+  auto* header = static_cast<fuse_in_header*>(buffer);
   ssize_t length = 0;
   do {
     length = mount.reader_throttle.read_request(device, buffer, size);
+    if (length > 0 && header->nodeid == kPrivateNode) header->nodeid = kByInodeNode;
   } while (length > 0 &&
            mount.sync_barriers.intercept({static_cast<char*>(buffer), size_t(length)}));
-  auto* header = static_cast<fuse_in_header*>(buffer);
   if (length > 0 && header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
   return length;
 }
@@ -119,6 +120,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
     serving = false;
     on_unmount();
   });
+  mount->state_.self_access.look_up_private_folder();
   return mount;
 }
 

@@ -95,6 +95,10 @@ Status look_up_by_number(Request& request, const char* name) {
     return look_up_at_once(request, Ino{strtoull(name + SelfAccess::kAtOnce.size(), nullptr, 10)});
   uint64_t number = 0;
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
+  // Others' look-ups in this folder can have to wait for this one.
+  if (Inode cached; !request.mount.share.cache().find_inode(Ino{number}, cached) &&
+                    request.mount.share.client().is_unknown(volume_of(Ino{number})))
+    return Error{ESTALE};
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(Ino{number})
                                                        : request.walk().look_up(Ino{number});
   // One that is gone gives ESTALE, since the servers say the same of one that is out of reach.
@@ -105,10 +109,11 @@ Status look_up_by_number(Request& request, const char* name) {
 Status look_up(Request& request, fuse_ino_t folder, const char* name) {
   if (strlen(name) > kMaxName) return Error{ENAMETOOLONG};
   if (folder == kByInodeNode) return look_up_by_number(request, name);
-  if (folder == FUSE_ROOT_ID && strcmp(name, kByInodeFolder) == 0) {
-    // The kernel keeps this one name, so that the daemon's own calls need no lock on the root.
-    const fuse_entry_param entry = {
-        .ino = kByInodeNode, .attr = by_inode_status(), .entry_timeout = INT32_MAX};
+  if (folder == FUSE_ROOT_ID && (strcmp(name, kByInodeFolder) == 0 || name == private_folder())) {
+    // The kernel keeps these names, so that the daemon's own calls need no lock on the root.
+    const fuse_entry_param entry = {.ino = name == private_folder() ? kPrivateNode : kByInodeNode,
+                                    .attr = by_inode_status(),
+                                    .entry_timeout = INT32_MAX};
     request.reply(fuse_reply_entry, &entry);
     return {};
   }

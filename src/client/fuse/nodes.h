@@ -10,6 +10,8 @@
 namespace ahead::client::mount {
 
 inline constexpr auto kByInodeNode = static_cast<fuse_ino_t>(kByInodeIno);
+// That of private_folder(). Requests for it are served as if they named kByInodeNode.
+inline constexpr fuse_ino_t kPrivateNode = uint64_t{3} << 62;
 
 // 0 is the inode's own node. Those from 1 to kStandIns are its stand-ins.
 using Alias = uint32_t;

@@ -6,6 +6,7 @@
 #include <asio/post.hpp>
 #include <filesystem>
 #include <future>
+#include <random>
 #include <thread>
 
 #include "base/log.h"
@@ -13,6 +14,14 @@
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
+
+const std::string& private_folder() {
+  static const std::string name = [] {
+    std::random_device random;
+    return concat(kByInodeFolder, "-", random(), "-", random(), "-", random());
+  }();
+  return name;
+}
 
 Status SelfAccess::begin(const std::string& mount_path) {
   const std::optional<KernelInode> root = kernel_inode(mount_path);
@@ -25,6 +34,8 @@ void SelfAccess::begin(const std::string& mount_path, dev_t device) {
   mount_path_ = std::filesystem::absolute(mount_path);
   device_ = device;
 }
+
+void SelfAccess::look_up_private_folder() { std::ignore = look_up("/" + private_folder()); }
 
 void SelfAccess::end() {
   const std::lock_guard lock(running_);
@@ -55,7 +66,7 @@ Result<uint64_t> SelfAccess::look_up_at_once(Ino file) {
 }
 
 std::string SelfAccess::path_of(Ino file, std::string_view prefix) const {
-  return concat(mount_path_, "/", kByInodeFolder, "/", prefix, uint64_t(file));
+  return concat(mount_path_, "/", private_folder(), "/", prefix, uint64_t(file));
 }
 
 // The mount tells the kernel to keep no pages when the daemon itself opens a file.

@@ -21,12 +21,18 @@
 
 namespace ahead::client::mount {
 
+// A second kByInodeFolder in the root, whose name only the daemon knows. Any user can keep the
+// kernel's lock on the public one for as long as a volume is down.
+const std::string& private_folder();
+
 class SelfAccess {
  public:
   // Once it is mounted, and before any request is served.
   Status begin(const std::string& mount_path);
   // For a later user of a shared host, whose device is known.
   void begin(const std::string& mount_path, dev_t device);
+  // Once requests are served. Later calls then need no lock on the root.
+  void look_up_private_folder();
   // Waits for the calls that have begun, and fails later ones.
   void end();
 

@@ -13,7 +13,6 @@
 #include "base/log.h"
 #include "client/fuse/nodes.h"
 #include "client/fuse/sync_helper.h"
-#include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -48,7 +47,7 @@ void SyncBarriers::begin(int device, const std::string& mount_path, bool may_mis
   may_miss_writes_ = may_miss_writes;
   std::random_device random;
   prefix_ = concat("sync-", random(), "-", random(), "-", random(), "-");
-  folder_ = std::filesystem::absolute(mount_path) / kByInodeFolder / "";
+  folder_ = std::filesystem::absolute(mount_path) / private_folder() / "";
   device_ = device;
   const std::lock_guard lock(mutex_);
   start_helper();

@@ -56,7 +56,8 @@ class SyncBarriers {
   bool intercept(std::span<const char> request);
 
  private:
-  static constexpr uint64_t kFirstNode = uint64_t{3} << 62;  // no Node has both bits
+  static constexpr uint64_t kFirstNode = uint64_t{3}
+                                         << 62;  // no Node has both bits, and this is kPrivateNode
 
   struct State {
     std::vector<uint64_t> held_writes;  // their requests' ids

@@ -206,6 +206,16 @@ void Link::receive(Line& line, const std::string& bytes) {
   }
 }
 
+std::optional<bool> Link::is_volume_known() const {
+  if (welcomes_ > 0) return true;
+  std::optional<bool> is_known;
+  for (const Server& server : servers_) {
+    if (server.holds_volume)
+      is_known = is_known.value_or(false) || server.reason != Pong::kNoSuchVolume;
+  }
+  return is_known;
+}
+
 void Link::on_pong(Line& line, const Pong& pong) {
   options_.tls->retire_servers(pong.retired_servers);
   Server& server = *line.server;

@@ -75,6 +75,8 @@ class Link {
   const std::string& trouble() const { return trouble_; }  // empty while the servers answer
   const Error& failure() const { return failure_; }        // why work last failed
   bool is_connected() const { return current_; }
+  // By what the servers have said. Empty while none has answered.
+  std::optional<bool> is_volume_known() const;
   std::string sequencer() const;
   uint64_t bytes_sent() const;
   uint64_t bytes_received() const;

@@ -84,6 +84,7 @@ void Reception::on_stray(Connection& connection, const std::string& message) {
       .sent = ping->sent, .now = wall_time().count(), .reason = "it has not opened the volume yet"};
   const auto table = premises_.directory.table();
   const VolumeEntry* const entry = table->find(volume);
+  if (!entry) pong.reason = Pong::kNoSuchVolume;
   if (entry && entry->group != premises_.config.group) {
     pong.reason = concat("the volume is on group ", entry->group);
     pong.elsewhere = table->servers_of(volume);

@@ -81,6 +81,8 @@ struct Ping {
 };
 
 struct Pong {
+  static constexpr char kNoSuchVolume[] = "it knows of no such volume";  // a `reason`
+
   Time sent = 0;  // the Ping's
   Time now = 0;
   // Clients find the sequencer by pinging every server, and say Hello only to one that claims it.
