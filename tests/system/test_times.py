@@ -178,6 +178,23 @@ def test_a_job_that_writes_only_its_own_files_is_not_rolled_back_by(lab, fault):
     assert job.finish().output.endswith(office.plain("stat -c %y own/*").output) and job.stats["wrong_guesses"] == 0
 
 
+@pytest.mark.known_bug("B13", race=True)
+def test_a_job_that_edits_its_own_file_just_after_the_clock_was_set_back_is_not_rolled_back(lab):
+    """The edit is saved only when the time of its edit before, by the old clock, no longer lies in the future."""
+    step = 8
+    skew = lab.scratch / "skew"
+    (lab.folder / "server-1/environment").write_text(f"LD_PRELOAD={BIN}/ahead-skewed-clock.so\nAHEAD_SKEW_LINK={skew}\n")
+    lab.server(1, "kill"), lab.server(1, "start")
+    office = lab.client("office")
+    job = office.start("echo x >notes; echo ready; read; echo y >>notes; stat -c %y notes", stdin=subprocess.PIPE)
+    job.read_line(), os.symlink(f"-{step}", skew)
+    eventually(lambda: float(office.plain(": >probe; stat -c %.3Y probe; rm probe").output) < time.time() - step / 2)
+    time.sleep(3)  # for the client's next ping
+    office.link("--cut"), job.tell(), time.sleep(6), await_rest(job)
+    office.link("--heal")
+    assert job.finish().stats["processes_rolled_back"] == 0
+
+
 def test_an_fsync_does_not_fail_because_the_edit_after_it_was_late(lab):
     office = lab.client("office")
     office.run("echo x > shared; cat shared"), local(PROJECT, lab.scratch)
