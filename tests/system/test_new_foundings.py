@@ -397,14 +397,15 @@ def test_a_later_groups_single_server_with_an_older_disk_waits_for_the_first(lab
 @pytest.mark.lab(servers=2, groups=2)
 def test_a_later_groups_single_server_whose_device_has_gone_back_saves_nothing_in_a_volume_that_has_moved_away(lab):
     """Its folders keep their inodes, so nothing shows that they are old, and the group that knows of the move is down."""
-    client = fresh_client(lab, settings=["patience = '10s'"])
+    client = fresh_client(lab, settings=["patience = '60s'"])
     lab.volume("create", "chip", group=2)
     client.plain("echo old >chip/f")
     volumes = data(lab, 2) / "volumes"
-    lab.server(2, "stop"), local(f"cp -a {volumes} copy", lab.scratch), lab.server(2, "start")
     writer = client.start_plain(f"{PAUSE}; echo saved | dd of=f conv=fsync", cwd="chip", stdin=subprocess.PIPE)
     writer.read_line()
-    client.link("--cut"), lab.volume("move", "chip", group=1), lab.server("all", "kill")
+    client.link("--cut")  # A client that had seen anything later than the copy would notice.
+    lab.server(2, "stop"), local(f"cp -a {volumes} copy", lab.scratch), lab.server(2, "start")
+    lab.volume("move", "chip", group=1), lab.server("all", "kill")
     local(f"rm -r {volumes}/*; cp -a copy/* {volumes}", lab.scratch)
     lab.server(2, "start"), client.link("--heal"), writer.tell(), writer.finish(status=None)
     lab.server(1, "start")
