@@ -268,8 +268,9 @@ inline constexpr uint32_t kRollbacksUntilBackOff = 3, kBackOffFacts = 12;
 inline constexpr uint8_t kChildCheckpointsInARow = 4;
 inline constexpr uint32_t kMaxRollbackCount =
     8;  // by then a checkpoint serves only until the next batch boundary
-inline constexpr size_t kSignalLogSize =
-    8;  // signals from outside that a rollback can deliver again
+// Signals from outside that a rollback can deliver again, and how many of them a process may have
+// taken before it waits. The rest are for those that its threads have in hand.
+inline constexpr size_t kSignalLogSize = 32, kSignalsAhead = 4;
 inline constexpr size_t kMaxPendingSignals = 65536;  // blocked ones that it keeps
 inline constexpr size_t kMaxTimers =
     32;  // that a process may ever create and still be checkpointed

@@ -190,7 +190,6 @@ def test_the_last_signal_is_not_lost_while_threads_wait_for_one_that_is_stalled(
     assert stale.job.finish(timeout=60).output == "12\n"
 
 
-@pytest.mark.known_bug("arun7", race=True)
 def test_threads_that_go_back_again_and_again_get_each_signal_once(lab):
     local(f"cc -pthread -o program {PROGRAMS}/counting_under_chaos.c", lab.scratch)
     job = lab.client("client", "10ms").start(f"exec {lab.scratch}/program {lab.scratch}/stop", "--chaos", "20")
@@ -200,3 +199,40 @@ def test_threads_that_go_back_again_and_again_get_each_signal_once(lab):
         time.sleep(0.02)
     (lab.scratch / "stop").touch()
     assert job.finish(timeout=60).output == "400\n"
+
+
+@pytest.mark.parametrize("gap", [0.002, 0.0003])
+def test_threads_that_go_back_get_each_signal_of_a_burst_once(lab, gap):
+    """While one thread waits with a signal in hand, the others take many more."""
+    local(f"cc -pthread -o program {PROGRAMS}/counting_under_chaos.c", lab.scratch)
+    job = lab.client("client", "4ms").start(f"exec {lab.scratch}/program {lab.scratch}/stop 1500", "--chaos", "20")
+    pid = int(job.read_line())
+    for _ in range(1500):
+        os.kill(pid, 62)
+        time.sleep(gap)
+    (lab.scratch / "stop").touch()
+    assert job.finish(timeout=60).output == "1500\n"
+
+
+def test_a_handled_signal_outlasts_any_number_that_a_wrong_guess_ignores(lab):
+    stale = Stale(lab, python(f"""import os, signal, time
+heard = set()
+for number in signal.SIGUSR1, signal.SIGUSR2: signal.signal(number, lambda number, _: heard.add(number))
+open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
+if "{OLD}" in open("header").read(): signal.signal(signal.SIGUSR2, signal.SIG_IGN), time.sleep(600)
+for _ in range(100): len(heard) < 2 and time.sleep(0.1)
+print(len(heard))"""), env={"PID": str(lab.scratch / "pid")})
+    for number in [signal.SIGUSR1] + [signal.SIGUSR2] * 80:
+        os.kill(int((lab.scratch / "pid").read_text()), number)
+        time.sleep(0.01)
+    assert stale.heal().output == "2\n"
+
+
+def test_a_signal_is_not_lost_with_a_thread_that_blocks_it_and_ends(lab):
+    local(f"cc -pthread -o program {PROGRAMS}/counting_short_threads.c", lab.scratch)
+    job = lab.client("client").start(f"exec {lab.scratch}/program 20000")
+    pid = int(job.read_line())
+    for _ in range(20000):
+        os.kill(pid, 62)
+        time.sleep(0.00005)
+    assert job.finish(timeout=60).output == "20000\n"

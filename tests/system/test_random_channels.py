@@ -36,8 +36,8 @@ print([bool(signal.sigtimedwait([64], 0)) for _ in range(2)])""",
 }
 
 
-@pytest.mark.known_bug("local10")
-@pytest.mark.parametrize("case", DEVIATIONS)
+@pytest.mark.parametrize("case", [case if "errno" in case else pytest.param(case, marks=pytest.mark.known_bug("local10"))
+                                  for case in DEVIATIONS])
 def test_what_the_random_calls_found_and_is_still_open(lab, case):
     check_against_local_disk(lab, python(f"""import ctypes, os, select, signal, socket
 events, (reader, writer) = select.epoll(), os.pipe()

@@ -214,13 +214,24 @@ void Process::drop_pollers() {
 }
 
 void Process::keep_queued(siginfo_t info) {
-  const int serial = std::exchange(info.si_errno, 0);
-  const bool logged =
-      serial != 0 && signal_log[static_cast<unsigned>(serial) % kSignalLogSize].serial == serial;
-  if (logged || info.si_signo == SIGSTOP || !from_outside(info, real_pid)) return;
+  if (is_serial(info.si_errno)) {
+    const LoggedSignal& logged = signal_log[slot_of(info.si_errno)];
+    if (logged.serial != unfinished(info.si_errno)) return;
+    info.si_errno = logged.error;
+  }
+  if (info.si_signo == SIGSTOP || !from_outside(info, real_pid)) return;
   QueuedSignal& kept = job().heap.make<QueuedSignal>();
   kept.info = info;
   queued.push(kept);
+}
+
+size_t Process::oldest_signal_of(uint32_t slots) const {
+  const auto age = [&](size_t slot) { return signals_logged - signal_log[slot].arrival; };
+  size_t oldest = __builtin_ctz(slots);
+  for (size_t slot = oldest; slot < kSignalLogSize; slot++) {
+    if (slots & 1u << slot && age(slot) > age(oldest)) oldest = slot;
+  }
+  return oldest;
 }
 
 void Process::send(int signal) {

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstdint>
 
+#include "base/limits.h"
 #include "run/state/containers.h"
 #include "run/state/sys.h"
 
@@ -42,13 +43,21 @@ inline bool names_sender(const siginfo_t& info) {
   return info.si_code <= 0 && info.si_code != SI_TIMER;
 }
 
+// A logged signal carries a serial number in si_errno. Its top bits tell it from any error number
+// that a sender may have put there, and its lowest are its slot in the log.
+inline constexpr uint32_t kSerialMark = 0x8000'0000, kSerialBits = 0x3fff'ffff;
+constexpr bool is_serial(int number) { return (number & ~kSerialBits) == kSerialMark; }
+constexpr size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kSignalLogSize; }
+// What its slot has instead while that is being filled.
+constexpr int unfinished(int serial) { return static_cast<int>(serial | ~kSerialBits); }
+
 // What a process brings on itself it does again after a rollback, if it should, and its timers are
 // set back and ring again.
 inline bool from_outside(const siginfo_t& info, pid_t real_pid) {
   const uint64_t bit = bit_of(info.si_signo);
   if (info.si_signo == SIGCHLD || (bit & kFaults && info.si_code > 0)) return false;
   if (info.si_code == SI_TIMER || (bit & kTimerSignals && info.si_code == SI_KERNEL)) return false;
-  return info.si_errno != 0 || info.si_code > 0 || info.si_pid != real_pid;
+  return is_serial(info.si_errno) || info.si_code > 0 || info.si_pid != real_pid;
 }
 
 // One from outside that the kernel has handed over.
@@ -61,7 +70,9 @@ struct LoggedSignal {
     return info;
   }
 
-  int serial = 0;
+  int serial = 0;        // 0 while the slot is free
+  uint32_t arrival = 0;  // counts the process's logged signals
+  int error = 0;         // the sender's si_errno
   uint8_t signal = 0;
   // How the program met it. A rollback may go back to before it was ready to.
   enum class Met : uint8_t { by_default, by_handler, by_waiting } met{};

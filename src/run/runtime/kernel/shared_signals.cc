@@ -52,7 +52,8 @@ bool hold_if_blocked(const siginfo_t& info, const Frame& frame) {
       me.mask_after_handler ? me.shared_signals.blocked_in_sleep : me.shared_signals.blocked;
   if (!(blocked & bit_of(info.si_signo))) return false;
   // A rollback delivers an outsider's signal again, though the checkpoint may have been holding it.
-  if (info.si_errno != 0 && std::ranges::count(held(), info.si_errno, &siginfo_t::si_errno) > 0)
+  if (is_serial(info.si_errno) &&
+      std::ranges::count(held(), info.si_errno, &siginfo_t::si_errno) > 0)
     return true;
   // That call starts over, and finds it if it wants it.
   const bool was_waiting =

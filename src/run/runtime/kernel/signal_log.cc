@@ -7,7 +7,41 @@
 namespace ahead::run {
 namespace {
 
-size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kSignalLogSize; }
+bool is_taken(size_t slot) {
+  const int serial = process().signal_log[slot].serial;
+  return is_serial(serial) && program().signals_taken[slot] == serial;
+}
+
+void mark_taken(int serial) {
+  process().awaiting_redelivery &= ~(1u << slot_of(serial));
+  program().signals_taken[slot_of(serial)] = serial;
+}
+
+// Other threads may be logging meanwhile.
+bool replace_serial(LoggedSignal& logged, int before, int after) {
+  return __atomic_compare_exchange_n(&logged.serial, &before, after, false, __ATOMIC_ACQ_REL,
+                                     __ATOMIC_RELAXED);
+}
+
+// Returns the serial that it is to have, or 0 if no slot is free.
+int claim_slot(uint32_t arrival) {
+  for (size_t step = 0; step < kSignalLogSize; step++) {
+    const size_t slot = (arrival + step) % kSignalLogSize;
+    const auto serial =
+        static_cast<int>(kSerialMark | ((arrival * kSignalLogSize + slot) & kSerialBits));
+    if (replace_serial(process().signal_log[slot], 0, unfinished(serial))) return serial;
+  }
+  return 0;
+}
+
+// After the wait no rollback can go back to before they were taken.
+void free_taken_slots() {
+  retry_on_restart([] { return wait_until_committed("many signals"); });
+  for (size_t slot = 0; slot < kSignalLogSize; slot++) {
+    const int taken = program().signals_taken[slot];
+    if (is_serial(taken)) replace_serial(process().signal_log[slot], taken, 0);
+  }
+}
 
 // A signal that was sent to the whole group has reached the checkpoint too.
 void drop_copy(int signal) {
@@ -37,15 +71,20 @@ void queue_signal(const siginfo_t& info, bool for_thread) {
 
 // A rollback may come between any two of these stores, and goes by the serial in the log.
 void log_signal(siginfo_t& info, LoggedSignal::Met met) {
-  if (info.si_errno == 0 && from_outside(info, program().real_pid)) {
-    const int serial = info.si_errno = ++process().signals_logged;
+  const bool is_new = !is_serial(info.si_errno) && from_outside(info, program().real_pid);
+  const uint32_t arrival = is_new ? ++process().signals_logged : 0;
+  if (const int serial = is_new ? claim_slot(arrival) : 0) {
     LoggedSignal& logged = process().signal_log[slot_of(serial)];
-    logged = {.signal = static_cast<uint8_t>(info.si_signo),
+    logged = {.serial = unfinished(serial),
+              .arrival = arrival,
+              .error = info.si_errno,
+              .signal = static_cast<uint8_t>(info.si_signo),
               .met = met,
               .code = static_cast<int16_t>(info.si_code),
               .sender = info.si_pid,
               .user = info.si_uid,
               .value = info.si_ptr};
+    __atomic_store_n(&info.si_errno, serial, __ATOMIC_RELEASE);
     __atomic_store_n(&logged.serial, serial, __ATOMIC_RELEASE);
   }
   std::atomic_signal_fence(std::memory_order_release);
@@ -53,29 +92,47 @@ void log_signal(siginfo_t& info, LoggedSignal::Met met) {
 }
 
 bool take_logged_signal(siginfo_t& info) {
-  const int serial = std::exchange(info.si_errno, 0);
-  if (serial == 0) return true;
-  int& taken = program().signals_taken[slot_of(serial)];
-  if (taken == serial) return false;
-  taken = std::max(taken, serial);
-  // No rollback may go further back than the log does.
-  if (serial % (kSignalLogSize / 2) == 0)
-    retry_on_restart([] { return wait_until_committed("many signals"); });
+  const int serial = info.si_errno;
+  if (!is_serial(serial)) return free_taken_slots(), true;  // no rollback could deliver it again
+  const LoggedSignal& logged = process().signal_log[slot_of(serial)];
+  info.si_errno = logged.error;
+  if (logged.serial != serial || is_taken(slot_of(serial))) return false;
+  mark_taken(serial);
+  size_t taken = 0;
+  for (size_t slot = 0; slot < kSignalLogSize; slot++) taken += is_taken(slot);
+  if (taken >= kSignalsAhead) free_taken_slots();
   return true;
 }
 
 void drop_logged_signal(const siginfo_t& info) {
-  int& taken = program().signals_taken[slot_of(info.si_errno)];
-  taken = std::max(taken, info.si_errno);
+  const LoggedSignal dropped = process().signal_log[slot_of(info.si_errno)];
+  if (!is_serial(info.si_errno) || dropped.serial != info.si_errno) return;
+  mark_taken(dropped.serial);
+  // If a rollback delivered them again they would merge, so the newest can stand for all.
+  for (size_t slot = 0; slot < kSignalLogSize; slot++) {
+    LoggedSignal& other = process().signal_log[slot];
+    const int serial = other.serial;
+    if (is_taken(slot) && other.signal == dropped.signal && other.met == dropped.met &&
+        static_cast<int>(dropped.arrival - other.arrival) > 0)
+      replace_serial(other, serial, 0);
+  }
+}
+
+void discard_logged_signals(int signal) {
+  if (process().signals_logged == 0) return;
+  for (const LoggedSignal& logged : process().signal_log) {
+    const int serial = __atomic_load_n(&logged.serial, __ATOMIC_ACQUIRE);
+    if (is_serial(serial) && logged.signal == signal) mark_taken(serial);
+  }
 }
 
 void plan_redelivery() {
-  Program& mine = program();
   process().awaiting_redelivery = 0;
   process().redelivery_planned_at = read_clock();
   for (size_t slot = 0; slot < kSignalLogSize; slot++) {
-    const LoggedSignal& logged = process().signal_log[slot];
-    if (logged.serial <= mine.signals_taken[slot]) continue;
+    LoggedSignal& logged = process().signal_log[slot];
+    if (!is_serial(logged.serial)) logged.serial = 0;  // the rollback has found it in hand
+    if (logged.serial == 0 || is_taken(slot)) continue;
     process().awaiting_redelivery |= 1u << slot;
     drop_copy(logged.signal);
   }
@@ -116,17 +173,17 @@ void keep_pending_signals() {
 void redeliver_signals(uint64_t awaited) {
   Program& mine = program();
   std::atomic<uint32_t>& awaiting = process().awaiting_redelivery;
-  for (size_t age = 1; age <= kSignalLogSize && awaiting; age++) {
-    const size_t slot = (process().signals_logged + age) % kSignalLogSize;
-    const LoggedSignal& logged = process().signal_log[slot];
-    if (!(awaiting & 1u << slot)) continue;
+  for (uint32_t left = awaiting; left;) {
+    const size_t slot = process().oldest_signal_of(left);
+    const LoggedSignal logged = process().signal_log[slot];
+    left &= ~(1u << slot);
     const uint64_t bit = bit_of(logged.signal);
     const bool ready = logged.met == LoggedSignal::Met::by_default ||
                        mine.actions[logged.signal].handler || awaited & bit ||
                        (logged.met == LoggedSignal::Met::by_waiting && program_mask() & bit);
     if (!ready || !(awaiting.fetch_and(~(1u << slot)) & 1u << slot)) continue;
-    if (merges_with_pending(logged.signal)) {
-      mine.signals_taken[slot] = logged.serial;
+    if (merges_with_pending(logged.signal) || bit & mine.ignored & ~program_mask()) {
+      mark_taken(logged.serial);
       continue;
     }
     queue_signal(logged.describe(), false);

@@ -2,6 +2,10 @@
 // Each gets a serial number when the kernel first hands it over, and is logged in the job's memory,
 // which a rollback leaves alone. Which have been taken is in the process's own, which goes back.
 // The number rides in si_errno while the signal is put back or delivered again.
+//
+// A signal keeps its slot until it has been taken for good, however long a thread has it in hand.
+// So a copy whose serial is no longer in its slot has been taken. If no slot is free, the signal is
+// not logged, and the process waits as it takes it.
 #pragma once
 
 #include "run/state/signals.h"
@@ -19,6 +23,8 @@ void log_signal(siginfo_t& info, LoggedSignal::Met met);
 bool take_logged_signal(siginfo_t& info);
 // The same for one that the program never hears of. It needs no lock, and does not wait.
 void drop_logged_signal(const siginfo_t& info);
+// The program has begun to ignore it, which discards those that it has not taken.
+void discard_logged_signals(int signal);
 
 // Before exit, which may be undone.
 void keep_pending_signals();

@@ -186,7 +186,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
   }
   sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
   note_ending(signal);
-  me.interrupted = true;
+  me.interrupted = me.may_have_deferred = true;
   me.got_control_c = signal == SIGINT && is_from_key(*info);
   me.restarts = me.program->actions[signal].flags & SA_RESTART;
   if (!std::exchange(me.masked, true)) me.fast_frame.mask = frame->mask;
@@ -410,6 +410,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
         is_guess ? mine.ignored_on_a_guess | bit : mine.ignored_on_a_guess & ~bit;
     if (is_guess) mine.ignored_after = actor().horizon, discard_pending(signal);
     while (is_ignored(*action) && take_held_signal(bit)) continue;
+    if (is_ignored(*action)) discard_logged_signals(signal);
     // posix_spawn sets every signal to its default, which most have.
     if (!(bit & kReservedSignals) && !(is_default(before) && is_default(*action))) {
       const SignalAction real = wrapped(signal, *action);

@@ -103,6 +103,7 @@ struct Thread {
 
   bool holds_job_lock;      // so its stores are logged: see kernel/store_hooks.cc
   bool restarts;            // the signal that waits has SA_RESTART
+  bool may_have_deferred;   // a signal, perhaps before `interrupted` was cleared for this call
   bool got_control_c;       // it is a SIGINT from the terminal
   stack_t alternate_stack;  // the program's, which the kernel never sees: kernel/handler_frame.h
   uintptr_t outermost_handler;  // its frame: see may_be_in_handler()

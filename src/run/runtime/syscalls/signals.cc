@@ -334,6 +334,8 @@ long sys_rt_sigprocmask(int how, const uint64_t* set, uint64_t* old, size_t size
   if ((set && !readable(set)) || (old && !writable(old))) return -EFAULT;
   if (set && how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
   const uint64_t before = apparent_mask();
+  // One that came on the way in has been put back for this thread alone, which must not block it.
+  if (std::exchange(thread().may_have_deferred, false)) return kRestart;
   if (set)
     set_program_mask(how == SIG_BLOCK ? before | *set : how == SIG_UNBLOCK ? before & ~*set : *set);
   if (old) *old = before & ~bit_of(SIGSYS);

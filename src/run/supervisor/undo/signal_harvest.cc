@@ -68,7 +68,9 @@ void send_to_relay_entry(pid_t tid, RelayStart how) {
 bool has_own_copy(Process& process, const siginfo_t& info) REQUIRES_JOB_LOCK {
   if (!process.real_pid || ::getpgid(process.pid) != ::getpgid(process.real_pid)) return false;
   if (pending_signals(process.real_pid) & bit_of(info.si_signo)) return true;
+  constexpr uint32_t kRecent = 8;
   for (LoggedSignal& logged : process.signal_log) {
+    if (process.signals_logged - logged.arrival >= kRecent) continue;
     const bool is_same = logged.signal == info.si_signo && logged.sender == info.si_pid &&
                          logged.code == info.si_code;
     if (is_same && !std::exchange(logged.was_relayed_too, true)) return true;
@@ -274,9 +276,11 @@ void send_overdue_signals(Time now) {
         now < process.redelivery_planned_at + kLongestRedeliveryWait)
       return;
     await_wakeups();
-    for (uint32_t awaiting = process.awaiting_redelivery.exchange(0); awaiting;
-         awaiting &= awaiting - 1) {
-      siginfo_t info = process.signal_log[std::countr_zero(awaiting)].describe();
+    for (uint32_t awaiting = process.awaiting_redelivery.exchange(0); awaiting;) {
+      const size_t slot = process.oldest_signal_of(awaiting);
+      awaiting &= ~(1u << slot);
+      siginfo_t info = process.signal_log[slot].describe();
+      if (!is_serial(info.si_errno)) continue;
       if (info.si_code >= 0 || info.si_code == SI_TKILL) info.si_code = kRelayedUserCode;
       sys(SYS_rt_sigqueueinfo, process.real_pid, info.si_signo, &info);
     }
