@@ -137,7 +137,7 @@ print(os.getpid()), time.sleep(3), print("lost")"""))
 @pytest.mark.parametrize("number", [63, 64])
 @pytest.mark.parametrize("way", ["unblock", "suspend", "wait", "waiting_thread", "handling_thread", "raise", "timer", "ignore", "default",
                                  "order", "signalfd", "signalfd_reads", "signalfd_epoll", "signalfd_thread",
-                                 "discard", pytest.param("poll", marks=pytest.mark.known_bug("arun4", race=True))])
+                                 "discard", "poll", "blocked_in_poll", "write", "sleep"])
 def test_a_program_can_use_the_last_two_signals_in_every_way(lab, number, way):
     check_against_local_disk(lab, f"exec {PYTHON} -u {PROGRAMS}/last_signals.py {way} {number}")
 

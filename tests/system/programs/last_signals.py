@@ -73,6 +73,22 @@ match WAY:
         reader, writer = os.pipe()
         os.fork() or (time.sleep(4), os.write(writer, b"."), os._exit(0))
         say(libc.poll(ctypes.create_string_buffer(struct.pack("ihh", reader, select.POLLIN, 0)), 1, 2500))
+    case "blocked_in_poll":
+        child = send_from_child(0.2)
+        while not os.waitpid(child, os.WNOHANG)[0]:
+            libc.ppoll(None, 0, struct.pack("2l", 1, 0), struct.pack("Q120x", 1 << NUMBER - 1))
+        say(handled(5))
+    case "write":
+        block()
+        reader, writer = os.pipe()
+        os.fork() or (os.read(reader, 1), time.sleep(0.3), os.kill(os.getppid(), NUMBER), time.sleep(0.3), os.close(writer),
+                      open(reader, "rb").read(), os._exit(0))
+        say(os.write(writer, bytes(3 << 20)), NUMBER in signal.sigpending())
+    case "sleep":
+        block()
+        child = os.fork() or [(time.sleep(0.25), os.kill(os.getppid(), NUMBER)) for _ in range(30)] and os._exit(0)
+        say(libc.usleep(600_000), select.epoll().poll(0.6), signal.sigtimedwait([62], 0.6), os.waitpid(child, os.WNOHANG))
+        os.kill(child, signal.SIGKILL)
     case "signalfd":
         block()
         signals = libc.signalfd(-1, struct.pack("Q120x", 1 << NUMBER - 1), 0)

@@ -21,6 +21,21 @@ bool pass_to_other_thread(siginfo_t info) {
   return false;
 }
 
+void hold(const siginfo_t& info, bool is_awaited_here) {
+  // A rollback delivers an outsider's signal again, though the checkpoint may have been holding it.
+  if (is_serial(info.si_errno) &&
+      std::ranges::count(held(), info.si_errno, &siginfo_t::si_errno) > 0)
+    return;
+  if (!is_awaited_here && pass_to_other_thread(info)) return;
+  Program& mine = program();
+  if (mine.held_signal_count < std::size(mine.held_signals))
+    mine.held_signals[mine.held_signal_count++] = info;
+  for (const Thread& other : mine.threads) {
+    if (other.shared_signals.is_polling && &other != &thread())
+      sys(SYS_tgkill, mine.real_pid, other.real_tid, kWakeSignal);
+  }
+}
+
 }  // namespace
 
 // If not, it goes on as one of the runtime's own, which does no harm.
@@ -29,7 +44,7 @@ extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, const 
   // Deferring it would block the signal by which the holder of the lock freezes this thread.
   const bool waits_for_lock =
       thread().inside && frame->mask & bit_of(SIGSYS) && !(frame->mask & bit_of(signal));
-  if (!waits_for_lock) return true;
+  if (!waits_for_lock && !(thread().shared_signals.sleeps_through & bit_of(signal))) return true;
   // That holder may be taking a checkpoint, which must know this one when it is delivered again.
   log_signal(*info, program().actions[signal].handler ? LoggedSignal::Met::by_handler
                                                       : LoggedSignal::Met::by_default);
@@ -45,27 +60,20 @@ void queue_put_off_signals() {
     queue_signal(info, false);
 }
 
+void hold_put_off_signals() {
+  auto& shared = thread().shared_signals;
+  for (const siginfo_t& info : std::span(shared.put_off, std::exchange(shared.count_put_off, 0)))
+    hold(info, false);
+}
+
 bool hold_if_blocked(const siginfo_t& info, const Frame& frame) {
   Thread& me = thread();
   const uint64_t awaited = std::exchange(me.shared_signals.was_awaited, 0);
   const uint64_t blocked =
       me.mask_after_handler ? me.shared_signals.blocked_in_sleep : me.shared_signals.blocked;
   if (!(blocked & bit_of(info.si_signo))) return false;
-  // A rollback delivers an outsider's signal again, though the checkpoint may have been holding it.
-  if (is_serial(info.si_errno) &&
-      std::ranges::count(held(), info.si_errno, &siginfo_t::si_errno) > 0)
-    return true;
   // That call starts over, and finds it if it wants it.
-  const bool was_waiting =
-      frame.interrupted_call() == SYS_rt_sigtimedwait || awaited & bit_of(info.si_signo);
-  if (!was_waiting && pass_to_other_thread(info)) return true;
-  Program& mine = program();
-  if (mine.held_signal_count < std::size(mine.held_signals))
-    mine.held_signals[mine.held_signal_count++] = info;
-  for (const Thread& other : mine.threads) {
-    if (other.shared_signals.is_polling)
-      sys(SYS_tgkill, mine.real_pid, other.real_tid, kWakeSignal);
-  }
+  hold(info, frame.interrupted_call() == SYS_rt_sigtimedwait || awaited & bit_of(info.si_signo));
   return true;
 }
 

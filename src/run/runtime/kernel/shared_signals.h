@@ -21,5 +21,7 @@ uint64_t held_signals();
 
 // Those that came while the thread waited for the Program's lock.
 void queue_put_off_signals();
+// Those that it blocks, and that came while it slept in a call. It has the lock again.
+void hold_put_off_signals();
 
 }  // namespace ahead::run

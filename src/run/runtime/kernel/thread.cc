@@ -232,6 +232,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.in_use = {};
   child.about_to_take = 0;
   child.shared_signals.blocked = thread().shared_signals.blocked;
+  child.shared_signals.sleeps_through = child.shared_signals.count_put_off = 0;
   child.has_blocked = false;
   child.restarted_call.reset();
   child.left_to_trap.reset();

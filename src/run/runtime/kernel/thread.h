@@ -142,6 +142,7 @@ struct Thread {
   struct {
     uint64_t blocked;
     uint64_t blocked_in_sleep;  // by the mask of sigsuspend or its like
+    uint64_t sleeps_through;    // while it is asleep: those that do not end its call
     uint64_t was_awaited;       // by a call that a signal has just interrupted
     bool is_polling;            // perhaps a signalfd
     size_t count_put_off;

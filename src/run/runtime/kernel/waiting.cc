@@ -29,7 +29,10 @@ long need(Need::Kind kind, const char* reason = nullptr, EventCount::Ticket tick
 // Other threads may enter the runtime, and so take a checkpoint, while this lives.
 class Asleep {
  public:
-  Asleep() {
+  // `blocked` are the signals that the program has blocked for this sleep.
+  explicit Asleep(uint64_t blocked) {
+    block_signals();
+    thread().shared_signals.sleeps_through = blocked & kSharedSignals;
     process().asleep = true;
     if (process().came_to_rest.is_awaited()) {
       const JobLock lock;
@@ -38,7 +41,9 @@ class Asleep {
     unlock_program();
   }
   ~Asleep() {
+    thread().shared_signals.sleeps_through = 0;
     lock_program();
+    hold_put_off_signals();
     process().asleep = false;
   }
 };
@@ -260,7 +265,7 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken, timespec* timeout) {
     if (thread().in_use.has_moved) return kRestart;
     heed_recalls();
     attend();
-    const Asleep asleep;
+    const Asleep asleep(thread().shared_signals.blocked & ~thread().about_to_take);
     if (taken) taken->si_signo = 0;
     thread().awaited = taken;
     set_signal_mask(program_mask());
@@ -299,7 +304,7 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
   }
   thread().has_blocked = true;
   const long result = [&] {
-    const Asleep asleep;
+    const Asleep asleep(wanted ? *wanted : thread().shared_signals.blocked);
     return guarded_syscall(&call);
   }();
   const bool has_taken_events = call.number == SYS_epoll_pwait2 && result > 0;

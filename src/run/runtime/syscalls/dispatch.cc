@@ -6,6 +6,7 @@
 
 #include "run/runtime/arch/sites.h"
 #include "run/runtime/kernel/sent_signals.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/mm/access.h"
@@ -199,6 +200,8 @@ static long run_call(const SyscallArgs& call) {
     retry_on_restart([] { return wait_until_committed("a lock that would end with its process"); });
   note_finished_writes(call);
   tend_mutex_watcher(call);
+  // The call may have blocked them only for as long as it slept.
+  if (program().held_signal_count) release_held_signals(~thread().shared_signals.blocked);
   if (job().lists_open_files && may_change_open_files(call)) list_open_files();
   if (actor().refusal.is_fresh) actor().refusal = {};
   program().mappings ? mappings_after_call(call, result) : settle_shared_memory();
