@@ -63,6 +63,6 @@ def test_a_parent_hears_once_that_a_child_has_been_continued(lab):
     check_against_local_disk(lab, f"{DISTURBED} stop_and_continue")
 
 
-@pytest.mark.parametrize("way", ["read", pytest.param("getrandom", marks=pytest.mark.known_bug("arun6", race=True))])
+@pytest.mark.parametrize("way", ["read", "readv", "getrandom"])
 def test_another_threads_checkpoint_does_not_shorten_a_read_of_random_bytes(lab, way):
     check_against_local_disk(lab, f"{FAULTLESS} long_reads_beside_guesses {way}")

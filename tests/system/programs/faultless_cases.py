@@ -468,8 +468,9 @@ def real_around_the_accept():
 def long_reads_beside_guesses(way):
     """Each checkpoint stops the other thread with a signal."""
     size, device, counts = 4 << 20, os.open("/dev/urandom", os.O_RDONLY), set()
-    read = (lambda: os.read(device, size)) if way == "read" else (lambda: os.getrandom(size))
-    reader = threading.Thread(target=lambda: counts.update(len(read()) for _ in range(60)))
+    read = {"read": lambda: len(os.read(device, size)), "getrandom": lambda: len(os.getrandom(size)),
+            "readv": lambda: os.readv(device, [bytearray(9), bytearray(size - 9)])}[way]
+    reader = threading.Thread(target=lambda: counts.update(read() for _ in range(60)))
     reader.start()
     while reader.is_alive():
         guess(), os.utime("."), time.sleep(0.01)

@@ -97,6 +97,9 @@ class Filter {
   void when(uint32_t value, uint8_t count) {
     add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, 0, count));
   }
+  void when_at_most(uint32_t value, uint8_t count) {
+    add(BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, value, count, 0));
+  }
   void unless(uint32_t value, uint8_t count) {
     add(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, count, 0));
   }
@@ -278,8 +281,9 @@ long install_filter() {
   constexpr size_t kOperationsLength = 3 + std::size(kTrappedFutexOperations);
   constexpr size_t kFutexLength = 3 + kOperationsLength + 1;
   constexpr size_t kPointers = 5, kPointersLength = 3 * kPointers + 1;
-  size_t to_skip =
-      std::size(kCommonest) + 1 + kFutexLength + 2 * untrapped_count - storing + kPointersLength;
+  constexpr size_t kRandomLength = 3;
+  const size_t table_length = 2 * untrapped_count - storing + kPointersLength;
+  size_t to_skip = std::size(kCommonest) + 1 + kFutexLength + 1 + kRandomLength + table_length;
   if (to_skip > UINT8_MAX) return -E2BIG;
   for (const uint32_t number : kCommonest) filter.unless(number, --to_skip);
   filter.when(SYS_futex, kFutexLength);
@@ -291,6 +295,12 @@ long install_filter() {
   for (size_t left = std::size(kTrappedFutexOperations); left > 0; left--)
     filter.unless(kTrappedFutexOperations[left - 1], left);
   filter.give(SECCOMP_RET_ALLOW);
+  filter.load(offsetof(seccomp_data, nr));
+  // No signal shortens a request for up to this many bytes.
+  constexpr uint32_t kRandomAtOnce = 256;
+  filter.when(SYS_getrandom, kRandomLength);
+  filter.load(offsetof(seccomp_data, args[1]));
+  filter.when_at_most(kRandomAtOnce, 1 + table_length);
   filter.load(offsetof(seccomp_data, nr));
   for (const Rule& rule : all_rules()) {
     if (rule.treatment != untrapped || rule.stores) continue;

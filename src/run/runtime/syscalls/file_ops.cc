@@ -31,16 +31,27 @@ using Kind = Descriptor::Kind;
 
 class KernelOps final : public FileOps {};
 
+// How many bytes a call of the read family asks for.
+size_t room_of(const SyscallArgs& call) {
+  const auto count = static_cast<size_t>(call.arguments[2]);
+  if (call.number == SYS_read || call.number == SYS_pread64) return count;
+  size_t room = 0;
+  for (const iovec& part : std::span(reinterpret_cast<const iovec*>(call.arguments[1]), count))
+    room += part.iov_len;
+  return room;
+}
+
 class HarmlessOps final : public FileOps {
  public:
   // These devices fill any buffer, unless a signal comes. One that freezes the thread does not
   // count.
   long read(const SyscallArgs& call) const override {
-    const long* a = call.arguments;
-    const long got = sleep_in(call), rest = std::min<long>(a[2], kLargestTransfer) - got;
-    if (call.number != SYS_read || got <= 0 || rest <= 0 || thread().interrupted) return got;
-    const int fd = follow_descriptor(static_cast<int>(a[0]));
-    return got + std::max(0L, sys(SYS_read, fd, a[1] + got, rest));
+    const long got = sleep_in(call);
+    if (got <= 0 || thread().interrupted || static_cast<size_t>(got) == room_of(call)) return got;
+    // Nobody can tell that it is made again, with signals blocked.
+    SyscallArgs again = call;
+    again.arguments[0] = follow_descriptor(static_cast<int>(call.arguments[0]));
+    return call_now(again);
   }
   long write(const SyscallArgs& call) const override { return call_now(call); }
   long seek(int fd, int64_t offset, int whence) const override {

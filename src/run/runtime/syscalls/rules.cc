@@ -23,6 +23,7 @@
 #include "run/runtime/syscalls/sockets.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/syscalls/table.h"
+#include "run/runtime/syscalls/transfers.h"
 
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pidfds.h"
@@ -168,7 +169,8 @@ constexpr Rule kRules[] = {
     UNTRAPPED(getuid), UNTRAPPED(geteuid), UNTRAPPED(getgid), UNTRAPPED(getegid), STORES(getresuid),
     STORES(getresgid), STORES(getgroups), OWN(harmless, capget), OWN(harmless, setuid),
     OWN(harmless, setreuid), OWN(harmless, setresuid), OWN(harmless, setfsuid), UNTRAPPED(setgid), UNTRAPPED(setregid),
-    UNTRAPPED(setresgid), UNTRAPPED(setgroups), STORES(uname), STORES(sysinfo), STORES(getrandom),
+    UNTRAPPED(setresgid), UNTRAPPED(setgroups), STORES(uname), STORES(sysinfo),
+    Rule{SYS_getrandom, "getrandom", untrapped, handle<sys_getrandom>, "", true},
 
     // Signals and time.
     OWN(harmless, rt_sigaction), OWN(harmless, rt_sigprocmask), OWN(harmless, rt_sigpending),

@@ -129,6 +129,16 @@ void drop_descriptors_of_other_threads() {
   for (Thread& other : program().ended_threads) close_spares(other);
 }
 
+long sys_getrandom(char* bytes, size_t size, unsigned flags) {
+  size = std::min<size_t>(size, kLargestTransfer);
+  for (size_t done = 0;;) {
+    const long got = sleep_in(syscall_args(SYS_getrandom, bytes + done, size - done, flags));
+    if (got <= 0) return done > 0 ? static_cast<long>(done) : got;
+    done += got;
+    if (done == size || thread().interrupted) return static_cast<long>(done);
+  }
+}
+
 long finish_transfer(const SyscallArgs& call, size_t done) {
   iovec single;
   Remainder rest = remainder_of(call, single);

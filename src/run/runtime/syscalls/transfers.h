@@ -11,6 +11,9 @@ namespace ahead::run {
 // of such a call, or of a recv with MSG_WAITALL, and returns how much has been moved in all.
 long finish_transfer(const SyscallArgs& call, size_t done);
 
+// A long one is trapped so that freezing its thread does not make it short.
+long sys_getrandom(char* bytes, size_t size, unsigned flags);
+
 // In Linux a call holds its description, so another thread may close the number and use it again.
 // Ours go by number, and start over. So that thread first makes a duplicate for the call, which
 // then starts over with that one, and closes it as it ends.
