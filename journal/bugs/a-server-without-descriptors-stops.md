@@ -12,9 +12,9 @@ number of volumes with the limit.
 **Fix.** In a server, opening a file or folder waits for a descriptor, and the log says so. That goes for RocksDB too. To the rest of the
 system it is like a slow disk. `ahead volume create` first asks the group's servers, and refuses if one is near its limit.
 
-A server that has to start a volume or its etcd member at the very moment when it has no descriptor can still stop, since libraries
-open those. Nothing that was saved is lost.
+The libraries that a volume starts cannot wait, so a volume is started only when 24 descriptors are free, beside those for the others that
+are starting. Starting the etcd member takes none.
 
 **Cost.** An added field in `VolumeStatus`, and one more question for each new volume.
 
-**Test.** `test_a_server_outlasts_a_spell_without_descriptors` and the two after it, in `test_server_descriptors.py`.
+**Test.** `test_a_server_outlasts_a_spell_without_descriptors` and those after it, in `test_server_descriptors.py`.

@@ -6,8 +6,8 @@ import socket
 import time
 
 import pytest
-from cluster_rig import ahead, fresh_client
-from harness import eventually
+from cluster_rig import ahead, await_spare, fresh_client, log, members
+from harness import BIN, Job, eventually
 from replica_rig import address_of, is_running, last_words, within
 
 
@@ -108,3 +108,40 @@ def test_moves_of_a_volume_leave_no_descriptors_open(lab):
     before = descriptors_after(1)
     descriptors_after(4)
     eventually(lambda: count() <= before + 4, 30)
+
+
+def leave_descriptors(lab, server, count):
+    """Returns a function that gives the others back."""
+    pid = lab.pid(f"server-{server}")
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    used = set(map(int, os.listdir(f"/proc/{pid}/fd")))
+    free = [number for number in range(len(used) + count + 1) if number not in used]
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (free[count], limits[1]))
+    return lambda: resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("free", [8, 10])
+def test_a_server_that_has_too_few_descriptors_to_start_a_volume_waits(lab, free):
+    lab.volume("create", "first", group=1)
+    eventually(lambda: b"first" in (lab.folder / "server-2/data/volumes/table").read_bytes())
+    give_back = leave_descriptors(lab, 2, free)
+    making = lab.adopt(Job(f"exec {BIN}/ahead volume create {lab.folder} chip --group 2", "."))
+    eventually(lambda: "to start another volume" in log(lab, 2) or not is_running(lab, 2), 30)
+    assert is_running(lab, 2), last_words(lab, 2)
+    give_back()
+    making.finish()
+    fresh_client(lab).plain("echo served >chip/f")
+
+
+@pytest.mark.lab(servers=3)
+def test_a_server_that_has_no_descriptor_outlasts_the_death_of_its_etcd_member(lab):
+    await_spare(lab.folder, 1)
+    follower = lab.leader() % 3 + 1
+    etcd, = members(lab, follower)
+    give_back = leave_descriptors(lab, follower, 0)
+    os.kill(etcd, 9)
+    eventually(lambda: "its etcd member was ended" in log(lab, follower))
+    assert not within(5, lambda: not is_running(lab, follower)), last_words(lab, follower)
+    give_back()
+    await_spare(lab.folder, 1)

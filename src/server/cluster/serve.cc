@@ -1,12 +1,15 @@
 #include "server/cluster/serve.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <condition_variable>
 #include <future>
 
 #include "base/clock.h"
+#include "base/fd.h"
 #include "base/log.h"
+#include "base/program.h"
 #include "server/cluster/peers.h"
 #include "server/log/local_log.h"
 
@@ -130,6 +133,14 @@ Status reinstate_in_store(const std::string& folder, const Membership& founders)
 
 }  // namespace
 
+bool has_descriptors_to_start(size_t volumes) {
+  constexpr size_t kForEach = 24;
+  size_t lacking = kForEach * volumes;
+  for (size_t number = 0, all = most_descriptors(); number < all && lacking > 0; number++)
+    lacking -= ::fcntl(static_cast<int>(number), F_GETFD) < 0;
+  return lacking == 0;
+}
+
 Status serve_alone(const Instance& instance, std::stop_token stop) {
   return serve(instance, stop, [&](Store&) -> Result<std::unique_ptr<Log>> {
     const auto epoch = take_next_epoch(instance.config.data + "/epoch");
@@ -166,6 +177,9 @@ Status absorb_local_log(const std::string& data, const Membership& founders) {
 
 Status serve_in_cluster(const Instance& instance, Node& node, std::stop_token stop) {
   for (auto pause = 100ms; !stop.stop_requested();) {
+    while (!has_descriptors_to_start(1) && !stop.stop_requested() &&
+           has_waited_for_descriptor(EMFILE))
+      continue;
     const Status served =
         serve(instance, stop, [&](Store& store) { return Result(node.open_log(store)); });
     if (served) break;

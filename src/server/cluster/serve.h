@@ -29,4 +29,7 @@ bool reinstate(VolumeTable& table, const Membership& founders);
 // A store that is damaged or too old is replaced with a copy of a peer's.
 Status serve_in_cluster(const Instance& instance, Node& node, std::stop_token stop);
 
+// The libraries that a volume starts cannot wait for a descriptor, as the rest of the server does.
+bool has_descriptors_to_start(size_t volumes);
+
 }  // namespace ahead::server::cluster

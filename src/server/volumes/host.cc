@@ -301,7 +301,7 @@ void Host::match(const VolumeTable& table, bool trusts_disk) {
     const auto& [entry, role] = wish;
     // An earlier resident of the volume has its route, or its store, until it has ended.
     const auto is_of_it = [id = entry->id](const auto& one) { return one.second->volume() == id; };
-    if (std::ranges::none_of(present, is_of_it)) {
+    if (std::ranges::none_of(present, is_of_it) && can_start_another(present)) {
       present[name] = std::make_shared<Resident>(premises_, *entry, role);
     }
     if (role == Role::serving)
@@ -310,6 +310,19 @@ void Host::match(const VolumeTable& table, bool trusts_disk) {
   if (premises_.node) premises_.node->set_guests(wanted.size(), have_all_caught_up);
   const std::lock_guard lock(mutex_);
   residents_.swap(present);
+}
+
+bool Host::can_start_another(const Residents& present) {
+  const size_t starting = std::ranges::count_if(present, [](const auto& one) {
+    return one.second->role() == Role::serving &&
+           !one.second->with_server([](Server&, Store&) { return Status(); });
+  });
+  if (cluster::has_descriptors_to_start(starting + 1)) return true;
+  if (starting == 0 && Clock::now() > next_word_of_descriptors_) {
+    log_warning("it has too many files open to start another volume, and waits: raise its limit");
+    next_word_of_descriptors_ = Clock::now() + 10s;
+  }
+  return false;
 }
 
 // Only what the table shows to be past goes, so a server with an old table removes nothing in use.

@@ -49,6 +49,7 @@ class Host final : private Directory {
   Status keep_residents(std::stop_token stop);
   void read_true_table();
   void match(const VolumeTable& table, bool trusts_disk);
+  bool can_start_another(const Residents& present);
   void remove_obsolete(const VolumeTable& table);
   void mend_true_table();
   void keep_walls(std::stop_token stop);
@@ -68,6 +69,7 @@ class Host final : private Directory {
   std::shared_ptr<const VolumeTable> table_at_start_;  // as its disk had it
   std::atomic<bool> has_asked_for_table_ = false;      // and been answered, since it started
   bool has_dropped_table_ = false;                     // because its disk was from another founding
+  Clock::time_point next_word_of_descriptors_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
