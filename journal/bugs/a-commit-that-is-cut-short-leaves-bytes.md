@@ -15,4 +15,5 @@ log is next trimmed. `./dev history` still reports such a value, marked B12, sin
 
 **Cost.** None.
 
-**Test.** `test_the_bytes_of_a_commit_that_was_cut_short_cannot_be_read_and_are_collected` in `test_cut_short_commits.py`.
+**Test.** `test_the_bytes_of_a_commit_that_was_cut_short_cannot_be_read_and_are_collected` in `test_cut_short_commits.py`. The test after it
+is the expected failure.

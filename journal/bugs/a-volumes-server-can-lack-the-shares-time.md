@@ -17,6 +17,9 @@ The client itself could also lag. An object was restamped by the new clock befor
 only now and then. So the root volume's verdicts now carry the time, and jobs read the offset in the daemon's shared memory. An edit by a
 machine that has not heard of the step is restamped if its volume's server has, which takes 0.1 s.
 
+**Still open.** If neither has heard, the edit keeps the old time. Only the root volume knows of the step, so every write to another volume would
+have to ask it, and fail while it is down.
+
 Waiting for the root volume at the start would keep every group from starting while the first is down. Keeping the
 offset on disk is wrong when a reboot has changed the clock, which is when it matters.
 
@@ -24,4 +27,4 @@ offset on disk is wrong when a reboot has changed the clock, which is when it ma
 of the share's gets ten batches a second there.
 
 **Test.** `test_a_server_that_starts_while_the_root_volume_is_down_hides_no_edit` and `test_a_step_of_the_root_volumes_clock_hides_no_edit`
-in `tests/system/test_leases_and_order.py`.
+in `tests/system/test_leases_and_order.py`. The test after them is the expected failure.

@@ -10,9 +10,14 @@ root then got `ESTALE` in that volume. The other way round, a folder that was cl
 
 **Fix.** Each second the folder's sequencer asks for each ghost. If one differs, it repeats the last step of a change, with a
 number above the ghost's. That mends any cause, a restored volume too. For that second or so after the volume is back, the ghost
-is still wrong.
+is still wrong, and for longer if the volume above is down.
+
+That stays open. A single server cannot tell that its disk is an old one, so after every start its volumes would have to wait for all those
+above them, and a later group could no longer restart without the first. A cluster does know of a new founding, and could wait then. That has
+not been tried.
 
 **Cost.** One small request between servers each second, for each folder above each volume. Two messages are new in version 8:
 `AskGhost` and `SettleAgain`.
 
 **Test.** `test_a_volume_goes_by_the_true_mode_of_the_folder_above_after_a_new_founding` in `tests/system/test_ghosts.py`.
+`test_a_volume_that_has_lost_the_closing_of_a_folder_above_stays_closed` is the expected failure.

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 from cluster_rig import await_spare, data
-from harness import ahead, eventually
+from harness import ahead, eventually, local
 from operator_rig import HASTY
 
 
@@ -112,3 +112,21 @@ def test_two_lost_volumes_are_restored_above_those_that_have_survived(lab, way, 
     root.plain("chmod 700 teams; echo later >teams/projects/chip/rtl/later")
     inside.tell()
     assert inside.finish(None).output == ""
+
+
+@pytest.mark.known_bug("tops9")
+@pytest.mark.lab(servers=3, groups=3)
+def test_a_volume_that_has_lost_the_closing_of_a_folder_above_stays_closed(lab):
+    """With the volume above down, so that it lasts."""
+    root = lab.client("root", user="0:0")
+    lab.volume("create", "teams", group=3)
+    lab.volume("create", "teams/chip", group=2)
+    number = root.plain("cd teams/chip; echo secret >f; chmod 644 f; stat -c %i f").output.strip()
+    lab.server(2, "stop"), local(f"cp -a {data(lab, 2)} copy", lab.scratch), lab.server(2, "start")
+    root.plain("chmod 700 teams")
+    lab.server("2,3", "kill")
+    local(f"rm -r {data(lab, 2)}; mv copy {data(lab, 2)}", lab.scratch)
+    lab.server(2, "start")
+    eventually(lambda: lab.volumes()["/teams/chip"]["sequencer"])
+    bob = lab.client("bob", user="1002:1002", settings=["patience = '10s'"])
+    assert bob.plain(f"cat .ahead-inodes/{number}", status=None).output == ""
