@@ -134,3 +134,15 @@ def test_a_backup_holds_a_volume_that_is_made_before_its_snapshots(lab):
     with Lab() as new:
         ahead(f"restore {new.folder} next", lab.scratch)
         assert new.client("ann").plain("find . -name f").output != ""
+
+
+def test_a_chain_whose_files_a_tape_has_padded_with_zeros_is_restored(lab):
+    ann = lab.client("ann")
+    ann.plain("echo sunday >a")
+    ahead(f"backup {lab.folder} sunday", lab.scratch)
+    ann.plain("echo monday >b")
+    ahead(f"backup {lab.folder} monday --since sunday", lab.scratch)
+    local("truncate -s %10240 sunday monday", lab.scratch)
+    with Lab() as new:
+        ahead(f"restore {new.folder} monday", lab.scratch)
+        assert new.client("ann").plain("cat a b").output == "sunday\nmonday\n"

@@ -129,11 +129,17 @@ Status BackupReader::each_piece(const std::function<Status(const BackupPiece&)>&
   }
 }
 
-Hash BackupReader::fingerprint() const {
+bool BackupReader::has_fingerprint(const Hash& wanted) const {
+  // An earlier release counted the padding, and may have made an incremental backup on this.
+  return fingerprint() == wanted || fingerprint(Padding::counted) == wanted;
+}
+
+Hash BackupReader::fingerprint(Padding padding) const {
   Hash all;
   for (Decoder records(pieces_); !records.at_end();) {
     Record record;
     records(record);
+    if (record.piece.empty() && padding == Padding::ignored) break;
     all = hash_chunk(encode(all) + encode(record.checksum));
   }
   return all;

@@ -81,6 +81,7 @@ class BackupWriter {
 class BackupReader {
  public:
   enum class Check : uint8_t { checksums, nothing };
+  enum class Padding : uint8_t { ignored, counted };  // zeros after the last piece, as from a tape
 
   static Result<BackupReader> open(const std::string& path);
 
@@ -91,7 +92,8 @@ class BackupReader {
   const std::string& path() const { return path_; }
   uint64_t bytes() const { return pieces_.size(); }
   // Tells it from any other backup.
-  Hash fingerprint() const;
+  Hash fingerprint(Padding padding = Padding::ignored) const;
+  bool has_fingerprint(const Hash& wanted) const;
 
  private:
   Result<BackupPiece> next_piece(Decoder& records, Check check) const;

@@ -88,14 +88,14 @@ class Needs {
 
 Result<BackupReader> find_on_shelf(const std::string& path, const Hash& fingerprint) {
   auto named = BackupReader::open(path);
-  if (named && named->fingerprint() == fingerprint) return named;
+  if (named && named->has_fingerprint(fingerprint)) return named;
   const std::string own_name = stdfs::path(path).filename();
   const auto names = list_folder(folder_of(path));
   for (const std::string& name : names ? *names : std::vector<std::string>()) {
     if (label_in(name) != label_of(fingerprint) && !name.starts_with(concat(own_name, kForGood)))
       continue;
     auto kept = BackupReader::open(folder_of(path) / name);
-    if (!kept || kept->fingerprint() != fingerprint) continue;
+    if (!kept || !kept->has_fingerprint(fingerprint)) continue;
     std::cerr << path << " has been replaced, so " << name << " is read instead." << std::endl;
     return kept;
   }
