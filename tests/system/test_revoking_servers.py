@@ -152,3 +152,7 @@ def test_servers_that_are_added_to_two_groups_at_once_get_two_numbers(lab, at_on
     local(f"{commands[0]} {'&' if at_once else ';'} {commands[1]} || :; wait")
     for number in 1, 4:
         ahead(f"cluster remove {lab.folder} {number}")
+
+
+def test_a_server_cannot_seem_to_be_revoked_as_a_user(lab):
+    assert "cluster remove" in ahead(f"user revoke {lab.folder} server-1 --unlisted", status=1).errors

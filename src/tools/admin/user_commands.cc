@@ -144,6 +144,12 @@ std::optional<uint64_t> as_user_serial(const std::string& word) {
   return is_number && serial > UINT32_MAX ? std::optional(serial) : std::nullopt;
 }
 
+bool is_name_of_server(std::string_view word) {
+  constexpr std::string_view kStart = "server-";
+  return word.starts_with(kStart) && word.size() > kStart.size() &&
+         word.find_first_not_of("0123456789", kStart.size()) == word.npos;
+}
+
 Result<Revoke> order_to_revoke(const std::string& word, const std::string& authority,
                                client::DirectLink& servers) {
   const auto here = read_generation(authority, word);
@@ -160,6 +166,12 @@ Status revoke(const Arguments& arguments) {
   std::erase_if(*listed, [&](const Issued& one) {
     return one.name != word && static_cast<uint64_t>(one.serial) != as_user_serial(word);
   });
+  // Revoking a name does nothing to a server that bears it.
+  if (listed->empty() && is_name_of_server(word)) {
+    return Error{EINVAL, word +
+                             " is a server: `ahead cluster remove` revokes those. If it is a user, "
+                             "give the certificate's serial number"};
+  }
   // A mistyped name must not look like success.
   if (listed->empty() && !arguments.has("--unlisted")) {
     return Error{ENOENT, "this folder issued no credentials to " + word +
