@@ -1,6 +1,6 @@
 # A resumed restore left a volume empty, and succeeded
 
-Bug: sops1
+Bug: sops1, sops15 (b)
 Found by: a tester of the operator's tools
 
 **How it showed.** A disk of the new cluster was lost after a restore had begun its volume. The restore was run again, and exited with 0.
@@ -9,7 +9,10 @@ The volume was empty.
 **Cause.** A volume counted as done if it had begun and had no folder of progress. The new root of a lost volume has none.
 
 **Fix.** A volume whose root has never been changed is not done, since a restore changes it first of all.
+Nor is one whose root is still closed, when the backup's is not: the operator has then removed its folder of progress by hand. If the backup's
+is closed too, that cannot be told, and it counts as done.
 
 **Cost.** None.
 
-**Test.** `test_a_resumed_restore_fills_a_volume_that_has_been_lost_since_it_began` in `test_restores_of_volumes.py`.
+**Test.** `test_a_resumed_restore_fills_a_volume_that_has_been_lost_since_it_began` and
+`test_a_volume_whose_record_of_progress_was_removed_is_not_taken_for_done` in `test_restores_of_volumes.py`.

@@ -194,3 +194,21 @@ def test_no_backup_is_made_of_a_snapshot_of_a_half_restored_volume(lab):
     root.plain("rm -r .ahead-restore")
     ahead(f"user add {lab.folder} tape --backup", lab.scratch)
     assert "half restored" in ahead("backup tape next", lab.scratch, status=1).errors
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("mode", [755, 700])
+def test_a_volume_whose_record_of_progress_was_removed_is_not_taken_for_done(lab, mode):
+    """Unless the backup has its root closed too, the operator has cleared it as it was while it was being filled."""
+    lab.volume("create", "board", group=1), lab.volume("create", "chip", group=2)
+    lab.client("root", user="0:0").plain(f"echo kept >board/f; chown 0 board; chmod {mode} board")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab(servers=2, groups=2) as new:
+        new.server(2, "stop")
+        eventually(lambda: ahead(f"restore {new.folder} file --patience 3s", lab.scratch, status=1) and "/chip" in new.volumes())
+        new.server(2, "start")
+        root = new.client("root", user="0:0")
+        if mode == 755:
+            root.plain("rm board/f; chmod 700 board")
+        ahead(f"restore {new.folder} file", lab.scratch)
+        assert root.plain("stat -c %a board; cat board/f").output == f"{mode}\nkept\n"

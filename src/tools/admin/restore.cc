@@ -15,9 +15,9 @@
 //
 //   /.ahead-restore-HASH/begun-ROOT   that volume, by its number in the backup, has had its folder
 //
-// So a volume is done if it has begun and has no folder, unless it has been lost since and has a
-// root that nobody has changed. What it holds says nothing: users may have emptied it since, or
-// filled one that the restore has not come to.
+// So a volume is done if it has begun and has no folder, unless its root shows otherwise: see
+// has_been_finished(). What it holds says nothing: users may have emptied it since, or filled one
+// that the restore has not come to.
 #include "tools/admin/restore.h"
 
 #include <deque>
@@ -380,6 +380,24 @@ class ShareRestore {
     return {};
   }
 
+  // For a volume that has begun, and has no folder of progress.
+  Result<bool> has_been_finished(const Inode& root, const BackupVolume& volume) const {
+    if (root.version == 0) return false;  // it has been lost since
+    const auto is_closed = [](const Inode& one) {
+      return one.uid == 0 && one.mode == (S_IFDIR | 0700);
+    };
+    if (root.ino == Ino::root || !is_closed(root)) return true;
+    // The last batch opens the root, so the operator may have removed the folder by hand.
+    Inode saved;
+    const auto take = [&](const BackupPiece& piece) {
+      const auto found = std::ranges::find(piece.inodes, volume.root, &Inode::ino);
+      if (found != piece.inodes.end()) saved = *found;
+      return Status();
+    };
+    AHEAD_TRY(backup_.newest().each_piece(take, BackupReader::Check::nothing));
+    return is_closed(saved);
+  }
+
   Status fill(VolumeId id, const BackupVolume& volume) {
     const auto had_begun = has_begun(volume);
     AHEAD_TRY(had_begun);
@@ -388,8 +406,11 @@ class ShareRestore {
     client::DirectLink& link = **opened;
     const auto progress = find_progress_folder(link, root_of(id));
     AHEAD_TRY(progress);
-    const bool has_new_root = link.welcome().root.version == 0;
-    if (*progress == Ino::none && *had_begun && has_several_ && !has_new_root) return {};
+    if (*progress == Ino::none && *had_begun && has_several_) {
+      const auto is_done = has_been_finished(link.welcome().root, volume);
+      AHEAD_TRY(is_done);
+      if (*is_done) return {};
+    }
     if (*progress == Ino::none) AHEAD_TRY(check_empty(link));
 
     ResumableStream stream(link);
