@@ -53,6 +53,29 @@ const char* reason_for(const Miss& miss) {
   return miss.kind == Miss::Kind::content ? "fetching content" : "fetching names";
 }
 
+long ask_for(const Miss& miss) {
+  return ask_supervisor({.kind = Note::Kind::miss, .miss = miss}, reason_for(miss));
+}
+
+// A refusal is no guess, so nothing would take it back. It may be of a fetch that has overtaken the
+// job's own chmod, and must not come before the process's earlier steps either.
+[[gnu::noinline]] long ask_again_in_turn(Position last_change) {
+  Miss miss = thread().need.miss;
+  miss.fresh |= miss.kind != Miss::Kind::content;
+  AHEAD_PASS(wait_until_committed("a fetch that was refused", last_change));
+  thread().need.miss = miss;
+  need(Need::Kind::cache);
+  return ask_for(miss);
+}
+
+long fetch_missing() {
+  const Position last_change = job().journal.last_change;
+  const bool is_in_turn = last_change <= job().journal.confirmed && is_committed();
+  const long result = ask_for(thread().need.miss);
+  return is_in_turn || (result != -EACCES && result != -ESTALE) ? result
+                                                                : ask_again_in_turn(last_change);
+}
+
 // The answer takes microseconds, and the process that owes it may be waiting for ours. A stall is
 // only for one that is stopped, or has stalled itself.
 long await_recall(EventCount::Ticket ticket, const char* reason) {
@@ -143,8 +166,7 @@ long satisfy_need() {
     case Need::Kind::checkpoint:
       return take_checkpoint();
     case Need::Kind::cache:
-      return ask_supervisor({.kind = Note::Kind::miss, .miss = needed.miss},
-                            reason_for(needed.miss));
+      return fetch_missing();
     case Need::Kind::event: {
       thread().has_blocked = true;
       const long result =
