@@ -13,3 +13,24 @@ def test_a_job_may_use_the_folder_that_it_has_just_opened(lab, mode, script, out
     lab.client("desk", user="1001:1001").plain(f"mkdir -p closed/sub; echo text | tee closed/file >closed/sub/file; chmod {mode} closed")
     office = lab.client("office", rtt="200ms", user="1001:1001")  # its cache is cold
     assert office.run(f"chmod 700 closed; {script}").output == output
+
+
+@pytest.mark.parametrize("script", [
+    "cd top/sub; chmod 600 ..; /bin/pwd -P", "cd top/sub; chmod 0 ..; /bin/pwd -P", "cd link; chmod 600 .; /bin/pwd -P",
+    "cd top/sub; mkdir a b; chmod 600 ..; mv a b/; ls b", "exec 3<top/sub; mkdir a; chmod 600 top; mv a /proc/self/fd/3/; ls /proc/self/fd/3/"],
+    ids=["getcwd below", "getcwd below an unlisted one", "getcwd by a link", "rename below", "rename into"])
+def test_a_job_finds_its_way_up_through_a_closed_folder_of_its_own(lab, script):
+    lab.client("root").plain("chmod 777 .")
+    office = lab.client("office", rtt="10ms", user="1001:1001")
+    office.plain("mkdir -p top/sub; ln -s top/sub link")
+    assert office.run(script, timeout=60).output == (f"{office.mount}/top/sub\n" if "pwd" in script else "a\n")
+
+
+def test_a_job_knows_its_working_folder_once_a_colleague_has_closed_that(lab):
+    owner, office = lab.client("owner"), lab.client("office", rtt="10ms", user="1001:1001")
+    owner.plain("mkdir -p top/sub; ln -s top/sub link")
+    job = office.start("cd link; echo entered; read; /bin/pwd -P", stdin=subprocess.PIPE)
+    assert job.read_line() == "entered\n"
+    owner.plain("chmod 700 top/sub")
+    job.tell()
+    assert job.finish(timeout=60).output == f"{office.mount}/top/sub\n"

@@ -44,7 +44,7 @@ long refuse_if_above(const Target& upper, const Target& lower, int error) {
   }
   for (Ino at = lower.folder; at != upper.inode.ino;) {
     if (at == Ino::root || at == Ino::none) return 0;
-    AHEAD_PASS(look_up_and_guess(at, "..", {}, at));
+    AHEAD_PASS(guess_parent(at, at));
   }
   return -error;
 }

@@ -1,5 +1,7 @@
 #include "run/runtime/vfs/facts.h"
 
+#include <unistd.h>
+
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/memo.h"
 
@@ -179,6 +181,18 @@ long look_up_and_guess(Ino folder, std::string_view name, std::string_view path,
   }
   return with_job_lock(
       [&]() REQUIRES_JOB_LOCK { return look_up_and_guess_locked(folder, name, path, found); });
+}
+
+bool can_guess_dot_dot(const Inode& folder) {
+  return job().settings.user.may(X_OK, folder) && !job().contended.has(key_of(folder.ino, ".."));
+}
+
+long guess_parent(Ino folder, Ino& parent) {
+  Inode inode;
+  AHEAD_PASS(read_unguessed(folder, inode));
+  if (can_guess_dot_dot(inode)) return look_up_and_guess(folder, "..", {}, parent);
+  AHEAD_PASS(read_and_guess(folder, Aspect::attributes, inode));
+  return parent = inode.parent, 0;
 }
 
 }  // namespace ahead::run

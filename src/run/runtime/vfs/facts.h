@@ -13,6 +13,10 @@ bool read_folder_unguessed(Ino ino, Inode& inode);
 long read_and_guess(Ino ino, Aspect aspect, Inode& inode);
 // `path` starts with the name; the rest tells the daemon what else to fetch. The name may be "..".
 long look_up_and_guess(Ino folder, std::string_view name, std::string_view path, Ino& found);
+// Unlike a look-up of "..", this needs no right to search the folder.
+long guess_parent(Ino folder, Ino& parent);
+// Whether that can go by the name, which unlike the folder's attributes hardly ever changes.
+bool can_guess_dot_dot(const Inode& folder);
 
 // Without the job's lock, if it can. `after` is from before the overlay was found not to have the
 // fact.

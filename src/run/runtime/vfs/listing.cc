@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <bit>
 
@@ -207,12 +208,26 @@ long append_name_of(SharedFile file, Path& path) {
   return -ENOENT;
 }
 
+// The servers confirm no name in a folder that the user may not search.
+Ino last_known(Ino folder, std::string_view name) {
+  if (const JobLock lock; const Overlay::Name* changed = job().overlay.find(folder, name))
+    return changed->leads_to;
+  return program().cache.find_name(folder, name).value_or(Ino::none);
+}
+
 // For a folder that no listing shows. It tries the names by which the job may have come there.
 [[gnu::noinline]] long append_unlisted_name_of(Ino folder, Ino parent, Path& path, long error) {
+  Inode above;
+  AHEAD_PASS(read_unguessed(parent, above));
   const auto try_names = [&](std::string_view names) -> long {
     for (std::string_view name; !(name = next_name(names)).empty();) {
       Ino found = Ino::none;
-      if (!plain_last_name(name).empty()) AHEAD_PASS(look_up_and_guess(parent, name, name, found));
+      if (plain_last_name(name).empty()) continue;
+      if (job().settings.user.may(X_OK, above)) {
+        AHEAD_PASS(look_up_and_guess(parent, name, name, found));
+      } else {
+        found = last_known(parent, name);
+      }
       if (found == folder) return path.append("/") && path.append(name) ? 0 : -ENAMETOOLONG;
     }
     return error;
@@ -232,7 +247,7 @@ long append_path_of_folder(Ino folder, ShareMount::Id mount, Path& path, size_t 
   if (folder == Ino::root) return -ENOENT;  // it has been moved out of a bind mount
   if (depth == kMaxDepth) return -ENAMETOOLONG;
   Ino parent;
-  AHEAD_PASS(look_up_and_guess(folder, "..", {}, parent));
+  AHEAD_PASS(guess_parent(folder, parent));
   AHEAD_PASS(append_path_of_folder(parent, mount, path, depth + 1));
   const long listed = append_name_of({folder, parent}, path);
   const bool is_unlisted = listed == -EACCES || (listed == -ENOENT && is_snapshots_folder(folder));

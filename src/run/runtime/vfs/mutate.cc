@@ -23,7 +23,10 @@ class GuessingView final : public View {
                  : look_up_and_guess_locked(folder, name, name, found));
   }
   int parent_of(Ino folder, Ino& parent) override REQUIRES_JOB_LOCK {
-    return find(folder, "..", parent);
+    Inode inode;
+    if (const long unread = read_unguessed_locked(folder, inode)) return -unread;
+    if (can_guess_dot_dot(inode)) return find(folder, "..", parent);
+    return get(folder, Aspect::attributes, inode) ?: (parent = inode.parent, 0);
   }
 
  private:
