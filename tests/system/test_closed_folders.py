@@ -34,3 +34,30 @@ def test_a_job_knows_its_working_folder_once_a_colleague_has_closed_that(lab):
     owner.plain("chmod 700 top/sub")
     job.tell()
     assert job.finish(timeout=60).output == f"{office.mount}/top/sub\n"
+
+
+LOOKER = r'''
+import errno, os, time
+seen, end = set(), time.monotonic() + 10
+calls = {"stat": lambda: os.stat("top/sub/file"), "open": lambda: os.close(os.open("top/sub/file", os.O_RDONLY)),
+         "opendir": lambda: os.close(os.open("top/sub", os.O_DIRECTORY)), "mkdir": lambda: os.mkdir("top/sub/new"), "rmdir": lambda: os.rmdir("top/sub/new")}
+while time.monotonic() < end:
+    for name, call in calls.items():
+        try:
+            call()
+        except OSError as error:
+            if error.errno not in (errno.EACCES, errno.EEXIST) and (name, error.errno) != ("rmdir", errno.ENOENT):
+                seen.add(f"{name}:{errno.errorcode[error.errno]}")
+        time.sleep(0.005)
+print(*sorted(seen))
+'''
+
+
+@pytest.mark.parametrize("how", ["run", "plain"])
+@pytest.mark.lab(leases=True)
+def test_a_folder_that_is_being_closed_gives_eacces_or_the_file(lab, how):
+    owner, office = lab.client("owner"), lab.client("office", rtt="20ms", user="1001:1001")
+    owner.plain("mkdir -p top/sub; chmod 777 top/sub; touch top/sub/file")
+    (lab.scratch / "looker.py").write_text(LOOKER)
+    owner.start_plain("while :; do chmod 700 top; sleep 0.04; chmod 755 top; sleep 0.06; done")
+    assert getattr(office, how)(f"{PYTHON} {lab.scratch}/looker.py").output.split() == []

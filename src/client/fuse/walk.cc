@@ -182,6 +182,14 @@ Result<bool> Walk::has_left_path(Ino folder, size_t depth) {
   return now.error().code == ESTALE ? has_left_path(way->folder, depth + 1) : now.error();
 }
 
+Result<bool> Walk::has_folder_left_path(const Mutation& refused) {
+  if (refused.verb != Verb::create && refused.verb != Verb::remove && refused.verb != Verb::rename)
+    return Error{ESTALE};
+  const Result<bool> has_left = has_left_path(refused.folder);
+  const bool has_second = refused.verb == Verb::rename && refused.to_folder != refused.folder;
+  return has_left && !*has_left && has_second ? has_left_path(refused.to_folder) : has_left;
+}
+
 Result<bool> Walk::may_move_folder() {
   if (!call_ || call_->changes_folder) return true;
   if (careful_ || paths_.empty() || paths_[0].goal != Goal::none) return false;
@@ -259,6 +267,7 @@ Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& delive
   std::vector<Guess> guesses = open_guesses_.take();
   const std::optional<Guess> victim = guess_about_victim(mutations[0]);
   if (victim) guesses.push_back(*victim);
+  const bool is_last_walk = careful_;
   const bool victim_was_full = answer_ == Answer::confirmed && last_found_.size > 0;
   answer_ = Answer::none;
   moved_victim_ = {};
@@ -288,6 +297,16 @@ Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& delive
     } else {
       moved_victim_ = {folder_, name_};
     }
+  }
+  for (int tries = 0; verdict && first_error(*verdict) == ESTALE && tries < kTriesOfAReopenedFolder;
+       tries++) {
+    const Result<bool> has_left = has_folder_left_path(mutations[0]);
+    if (!has_left && has_left.error().code == ESTALE) break;
+    if (!has_left || *has_left) {
+      open_guesses_ = {};
+      return !has_left ? has_left.error() : is_last_walk ? Error{ENOENT} : start_again();
+    }
+    verdict = submit();
   }
   if (!verdict) return Error{EIO};
   open_guesses_ = {};

@@ -75,6 +75,8 @@ class Walk {
   // After ESTALE from a folder. True if its path has ceased to lead to it, and false if it has come
   // back within reach. Otherwise the error that the path now meets.
   Result<bool> has_left_path(Ino folder, size_t depth = 0);
+  // The same after ESTALE from a change of names.
+  Result<bool> has_folder_left_path(const Mutation& refused);
   bool may_be_victim() const;
   // For a caller whose call cannot be seen.
   Result<Inode> notice_move(const Place& before, const Inode& found);

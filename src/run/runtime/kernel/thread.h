@@ -124,8 +124,8 @@ struct Thread {
   bool has_waited_to_look;       // this call has, and has started over: see vfs/looks.cc
   bool outlasted_undated, outlasted_output;  // likewise: see restart_if_overtaken()
   bool has_waited_for_times;                 // likewise: see await_real_times()
-  bool names_by_inode;                       // this try of the call: see Target::use_mount()
-  uint8_t stale_tries;                       // of this call, that did so and got ESTALE
+  bool is_worth_a_new_walk;                  // this try, if it gets ESTALE: see must_walk_again()
+  uint8_t stale_tries;                       // how many of those this call has had
   bool was_cut_short;                        // this call, by the runtime: see syscalls/transfers.h
   bool has_blocked;  // this call, where Linux's would have; it may have started over
   std::optional<long> restarted_call;  // such a call, until it is made again: see handle_signal()

@@ -64,13 +64,17 @@ long apply_rule(const SyscallArgs& call) {
 
 // The kernel keeps a folder of the mount in one place, where it was last reached: by its number, or
 // by its name in a folder that was. It cannot move it while another call has that folder locked,
-// and then gives ESTALE, having done nothing. So it does if the folder has gone, and another walk
-// finds that out.
+// and then gives ESTALE, having done nothing. So do the servers if a folder on the way has gone or
+// been closed since the walk passed it. Another walk, which guesses nothing, finds out which.
 bool must_walk_again(long result) {
   constexpr int kMostTries = 50;
+  constexpr uint32_t kFactsToAsk = 12;
   Thread& me = thread();
-  const bool is_stale = std::exchange(me.names_by_inode, false) && result == -ESTALE;
-  if (is_stale && ++me.stale_tries < kMostTries) return true;
+  const bool is_stale = std::exchange(me.is_worth_a_new_walk, false) && result == -ESTALE;
+  if (is_stale && ++me.stale_tries < kMostTries) {
+    actor().back_off_for = std::max(actor().back_off_for, kFactsToAsk);
+    return true;
+  }
   if (result != kRestart) me.stale_tries = 0;
   return false;
 }

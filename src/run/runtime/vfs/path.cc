@@ -64,7 +64,7 @@ void Target::start_looking() {
 
 void Target::use_mount() {
   if (!in_share) return;
-  thread().names_by_inode = true;
+  thread().is_worth_a_new_walk |= fd < 0 || inode.is_folder();
   // The name may be in either buffer.
   char last[kMaxName];
   const std::string_view copy(last, has_plain_name() ? name.copy(last, sizeof last) : 0);

@@ -19,7 +19,9 @@ long require_snapshot(Ino folder, uint32_t id) {
   if (id == 0 || !is_frozen(folder)) return 0;
   uint32_t now;
   AHEAD_PASS(guess_snapshot_id(folder, now));
-  return now == id ? 0 : -ESTALE;
+  if (now == id) return 0;
+  thread().is_worth_a_new_walk = false;
+  return -ESTALE;
 }
 
 bool reads_deleted_snapshot(const SyscallArgs& call) {

@@ -84,6 +84,7 @@ long Walk::look_up(Ino folder, std::string_view name) {
   } else if (name != ".") {
     const std::string_view path(name.data(), rest_.data() + rest_.size());
     AHEAD_PASS(look_up_and_guess(folder, name, path, found));
+    thread().is_worth_a_new_walk = true;
   }
   target_.folder = folder;
   target_.name = name;
@@ -106,14 +107,15 @@ long Walk::in_share() {
   const bool guesses_all = job().contended.empty() && actor().back_off_for == 0;
   // The memo does not know the mount, on which depends where ".." leads, nor what covers a name.
   const bool may_meet_mount = !job().mounts.inner().empty();
-  const bool may_recall =
-      !may_meet_mount && (target_.mount == ShareMount::Id{} || rest_.find("..") == rest_.npos);
+  const bool may_recall = !may_meet_mount && thread().stale_tries == 0 &&
+                          (target_.mount == ShareMount::Id{} || rest_.find("..") == rest_.npos);
   const Ino recalled = last.empty() || !may_recall ? Ino::none : memo.recall();
   if (recalled == Ino::none) {
     AHEAD_PASS(arrive_at(folder_));
   } else {
     target_.inode.ino = recalled;
     rest_ = last;
+    thread().is_worth_a_new_walk = true;
   }
   for (std::string_view name; !(name = next_name(rest_)).empty();) {
     if (!target_.present) return -ENOENT;
