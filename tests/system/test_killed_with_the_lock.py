@@ -70,9 +70,8 @@ def test_a_process_that_is_killed_as_it_gives_a_pipe_to_the_kernel_neither_loses
     assert set(Victims(lab, channel).sweep()) == {1}
 
 
-@pytest.mark.known_bug("lead1")
 def test_a_process_that_is_killed_as_it_gives_the_kernel_a_pipe_that_an_outsider_has_written_to(lab):
-    """The outsider's bytes are taken out of the kernel's pipe, to go behind the job's. A kill just then ends the job."""
+    """The outsider's bytes are taken out of the kernel's pipe, to go behind the job's."""
     def write_through_proc(pid, pipe):
         Path(f"/proc/{pid}/fd/{pipe}").write_bytes((10).to_bytes(8, "little"))
 

@@ -185,7 +185,8 @@ class Pipe {
   Pipe* partner = nullptr;         // the other direction of a connection
   Socket* socket = nullptr;        // of the end that reads this one
   Terminal* terminal = nullptr;
-  // The supervisor's O_PATH descriptor for a local FIFO, or for the file of a listener.
+  // The supervisor's O_PATH descriptor for a local FIFO, for the file of a listener, or for a pipe
+  // that an outsider has written to.
   int path_fd = -1;
   uint32_t supervisor_files = 0;  // that one, and those with which a FIFO is watched
   pid_t watched = 0;              // by a pidfd

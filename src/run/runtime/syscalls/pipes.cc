@@ -119,27 +119,34 @@ long copy_count_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   return hand_over_bytes(pipe, fd, &sum, sizeof sum);
 }
 
+// An outsider's bytes must follow ours, so they are taken out for a moment. They would be lost with
+// a process that was killed just then, and the supervisor cannot be without the job.
+long have_supervisor_move_bytes(const Path& path, Pipe& pipe) REQUIRES_JOB_LOCK {
+  if (pipe.supervisor_files == 0) {
+    AHEAD_PASS(admit_supervisor_file());
+    const OwnedFd file(open_own(path.c_str(), O_PATH));
+    AHEAD_PASS(file.get());
+    job().wakeups.supervisor = true;
+    const long sent = send_to_supervisor({.slot = &pipe.path_fd}, static_cast<int>(file.get()));
+    if (sent < 0 && sent != -EAGAIN) return sent;
+    if (sent >= 0) job().supervisor_files.add(pipe.supervisor_files = 1), pipe.publish();
+  }
+  return need_progress("a pipe that the kernel must know");
+}
+
 long copy_bytes_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   Path path;
   set_path_by_descriptor(path, fd);
   const OwnedFd real(open_own(path.c_str(), O_RDWR | O_NONBLOCK));
   AHEAD_PASS(real.get());
-  const bool is_empty = !has_bytes(real.get());
-  if (!is_empty && pipe.may_have_moved) return 0;
-  const std::span<char> room = scratch<char>(Thread::kScratchBytes);
-  const size_t ours = pipe.unread();
-  pipe.peek(room.first(ours));
-  long theirs = 0;
-  if (!is_empty) {
-    // An outsider's bytes must follow ours, and for a moment only this process has them.
-    job().stores.spoil();
-    theirs = std::max(0L, sys(SYS_read, real.get(), &room[ours], room.size() - ours));
-  }
+  if (has_bytes(real.get()) || pipe.supervisor_files > 0)
+    return pipe.may_have_moved ? 0 : have_supervisor_move_bytes(path, pipe);
+  const std::span<char> bytes = scratch<char>(pipe.unread());
+  pipe.peek(bytes);
   // The kernel gives a user who has very many pipes small ones, which would take only a part.
-  if (static_cast<long>(ours) + theirs > sys(SYS_fcntl, real.get(), F_GETPIPE_SZ))
-    AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, ours + theirs));
-  return is_empty ? hand_over_bytes(pipe, real.get(), room.data(), ours)
-                  : sys(SYS_write, real.get(), room.data(), ours + theirs);
+  if (std::ssize(bytes) > sys(SYS_fcntl, real.get(), F_GETPIPE_SZ))
+    AHEAD_PASS(sys(SYS_fcntl, real.get(), F_SETPIPE_SZ, bytes.size()));
+  return hand_over_bytes(pipe, real.get(), bytes.data(), bytes.size());
 }
 
 long move_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {

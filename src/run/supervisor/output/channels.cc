@@ -51,6 +51,27 @@ std::string drain(Pipe& pipe) REQUIRES_JOB_LOCK {
   return bytes;
 }
 
+// What an outsider has written to the real pipe meanwhile goes behind.
+void put_in_front(const Fd& both, std::string bytes) {
+  if (bytes.empty()) return;
+  int theirs = 0;
+  ::ioctl(both.get(), FIONREAD, &theirs);
+  const size_t ours = bytes.size();
+  bytes.resize(ours + theirs);
+  bytes.resize(ours + std::max<ssize_t>(::read(both.get(), &bytes[ours], theirs), 0));
+  if (std::ssize(bytes) > ::fcntl(both.get(), F_GETPIPE_SZ))
+    ::fcntl(both.get(), F_SETPIPE_SZ, std::max(bytes.size(), kPipeBytes));
+  if (::write(both.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) required({});
+}
+
+// The process that is making it real does the rest.
+void move_bytes_into_kernel(Pipe& pipe) REQUIRES_JOB_LOCK {
+  const Fd both(::open(link_to(pipe.path_fd).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  if (!both) required({});
+  put_in_front(both, drain(pipe));
+  job().journal.progress.notify();
+}
+
 void give_to(Description& end, Fd real) REQUIRES_JOB_LOCK {
   end.count_kernel_fd();
   ::fcntl(real.get(), F_SETFL, end.state.flags);
@@ -482,18 +503,7 @@ void Channels::replace_fifo(Pipe& fifo) {
                       (!waits(*end) && (end->state.flags & O_ACCMODE) == O_WRONLY);
   if (has_had_writer) {
     const Fd both = required(reopen(mirror.path, O_RDWR));
-    std::string bytes = drain(fifo);
-    if (!bytes.empty()) {
-      // What an outsider has written meanwhile goes behind.
-      int theirs = 0;
-      ::ioctl(both.get(), FIONREAD, &theirs);
-      const size_t ours = bytes.size();
-      bytes.resize(ours + theirs);
-      bytes.resize(ours + std::max<ssize_t>(::read(both.get(), &bytes[ours], theirs), 0));
-      if (bytes.size() > kPipeBytes / 2)
-        ::fcntl(both.get(), F_SETPIPE_SZ, std::max(bytes.size(), kPipeBytes));
-      if (::write(both.get(), bytes.data(), bytes.size()) != std::ssize(bytes)) required({});
-    }
+    put_in_front(both, drain(fifo));
     open_ends(O_RDWR, false);
     open_ends(O_WRONLY, false);
   }
@@ -518,6 +528,8 @@ void Channels::tend(Position through) {
                          pipe.kind != Pipe::Kind::fifo && !may_be_queued(pipe);
       if (pipe.kind == Pipe::Kind::process && (turns || pipe.nature == Pipe::Nature::real))
         tend_pidfd(pipe);
+      if (pipe.kind == Pipe::Kind::pipe && pipe.path_fd >= 0 && pipe.unread() > 0)
+        move_bytes_into_kernel(pipe);
       if (turns && pipe.socket) replace_connection(pipe);
       if (turns && pipe.terminal) keep_slave(refill_terminal(pipe));
       if (turns) pipe.finish_turning_real();
