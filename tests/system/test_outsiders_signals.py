@@ -93,8 +93,10 @@ except OSError as error: print(errno.errorcode[error.errno])"""
 
 
 @pytest.mark.parametrize("jobs, outsiders", [(["ab"], ["ba"]), (["ab", "ba"], []),
-                                             pytest.param(["ab bc"], ["ca"], marks=pytest.mark.known_bug("k16"))],
-                         ids=["with an outsider", "between two jobs", "through two processes of a job"])
+                                             (["ab bc"], ["ca"]), (["ab bc cd"], ["de ea"]), (["ab bc", "cd da"], []),
+                                             pytest.param(["ab cd"], ["bc da"], marks=pytest.mark.known_bug("k16"))],
+                         ids=["with an outsider", "between two jobs", "through two processes of a job", "through three",
+                              "through two of each of two jobs", "through a job twice"])
 def test_a_deadlock_over_several_local_files_is_reported(lab, jobs, outsiders):
     """In "ab", a process holds the file a and asks for the file b."""
     def script(pairs):

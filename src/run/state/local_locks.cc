@@ -41,6 +41,16 @@ const Held* LocalLocks::in_way_of(const Mutation& lock) const {
   return found;
 }
 
+const Held* LocalLocks::awaited_by(const Process& waiter) const {
+  if (waiter.awaited_lock.since <= job().journal.last_rollback) return nullptr;
+  const LockRange& wanted = waiter.awaited_lock.range;
+  return in_way_of({.ino = wanted.ino,
+                    .mode = wanted.type,
+                    .offset = wanted.offset,
+                    .length = wanted.length,
+                    .owner = wanted.owner});
+}
+
 bool LocalLocks::holds_any(Ino ino, uint64_t owner) const {
   const File* file = find(ino);
   for (const Held& held : file ? file->now : List<Held>{}) {

@@ -33,9 +33,12 @@ class LocalLocks {
     bool exclusive = false;
   };
   static constexpr uint64_t kEndless = UINT64_MAX;
+  static constexpr int kLongestCycle = 10;  // that Linux looks for
 
   bool empty() const { return files_.empty(); }
   const Held* in_way_of(const Mutation& lock) const REQUIRES_JOB_LOCK;
+  // The lock of another process of the job that this one is waiting for, if any.
+  const Held* awaited_by(const Process& waiter) const REQUIRES_JOB_LOCK;
   bool holds_any(Ino file, uint64_t owner) const REQUIRES_JOB_LOCK;
   // The process learns whether this lock can be had. False if it must first take a checkpoint.
   [[nodiscard]] bool observe(const Mutation& lock, Process& observer) REQUIRES_JOB_LOCK;

@@ -40,17 +40,10 @@ bool is_job_at_rest() REQUIRES_JOB_LOCK {
 
 // Follows the holders of the locks that processes are waiting for, as Linux does.
 bool leads_back_to_us(const LocalLocks::Held* held) REQUIRES_JOB_LOCK {
-  constexpr int kLongestCycle = 10;
-  for (int step = 0; step < kLongestCycle && held && held->pid > 0; step++) {
+  for (int step = 0; step < LocalLocks::kLongestCycle && held && held->pid > 0; step++) {
     if (held->pid == process().pid) return true;
     const Process* holder = job().processes.find(held->pid);
-    if (!holder || holder->awaited_lock.since <= job().journal.last_rollback) return false;
-    const LockRange& wanted = holder->awaited_lock.range;
-    held = job().local_locks.in_way_of({.ino = wanted.ino,
-                                        .mode = wanted.type,
-                                        .offset = wanted.offset,
-                                        .length = wanted.length,
-                                        .owner = wanted.owner});
+    held = holder ? job().local_locks.awaited_by(*holder) : nullptr;
   }
   return false;
 }

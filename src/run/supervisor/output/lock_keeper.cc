@@ -2,20 +2,40 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <csignal>
 #include <future>
+#include <vector>
+
+#include "run/supervisor/start/region.h"
 
 namespace ahead::run {
 namespace {
 
-auto run_on(Worker& thread, auto task) {
+auto start_on(Worker& thread, auto task) {
   const auto work = std::make_shared<std::packaged_task<decltype(task())()>>(std::move(task));
   auto result = work->get_future();
   thread.post([work] { (*work)(); });
-  return result.get();
+  return result;
+}
+
+auto run_on(Worker& thread, auto task) { return start_on(thread, std::move(task)).get(); }
+
+// Whether one process of the job waits for another, perhaps by way of more, and no rollback can
+// change that.
+bool waits_for(pid_t waiter, pid_t holder) {
+  const JobLock lock;
+  for (int step = 0; step < LocalLocks::kLongestCycle; step++) {
+    const Process* process = job().processes.find(waiter);
+    if (!process || process->horizon > job().journal.released) return false;
+    const LocalLocks::Held* held = job().local_locks.awaited_by(*process);
+    if (!held) return false;
+    if ((waiter = held->pid) == holder) return true;
+  }
+  return false;
 }
 
 LockAnswer lock_range(int fd, const Mutation& lock, int set_command, int test_command) {
@@ -97,6 +117,45 @@ LockKeeper::Holder* LockKeeper::holder_for(const Description& owner, pid_t proce
   return by_owner_[&owner] = &*found;
 }
 
+// Returns its number in the holder's table, or an error.
+int LockKeeper::lend(Holder& holder, const Fd& file) {
+  if (!file || send_descriptor(sender_.get(), "", 1, file.get(), 0) < 0) return -ENOLCK;
+  return run_on(holder.thread, [&] {
+    char byte;
+    return static_cast<int>(receive_descriptor(receiver_.get(), &byte, sizeof byte));
+  });
+}
+
+// The kernel does not know who waits for whom within the job. So the holders of those who wait for
+// this process block meanwhile on a file that its holder has locked for the purpose.
+LockAnswer LockKeeper::block_with_waiters(Holder& holder, int fd, const Mutation& lock) {
+  std::vector<Holder*> waiters;
+  for (Holder& other : holders_) {
+    if (&other != &holder && !other.open.empty() && waits_for(other.process, holder.process))
+      waiters.push_back(&other);
+  }
+  const Fd file(waiters.empty() ? -1 : ::memfd_create("ahead-waiters", MFD_CLOEXEC));
+  const int gate = lend(holder, file);
+  std::vector<std::future<int>> errors;
+  if (gate >= 0) {
+    run_on(holder.thread, [&] { return lock_range(gate, {.mode = F_WRLCK}, F_SETLK, F_GETLK); });
+    for (Holder* waiter : waiters) {
+      errors.push_back(start_on(waiter->thread, [own = lend(*waiter, file)] {
+        const Fd closed(std::max(own, -1));
+        return lock_range(own, {.mode = F_RDLCK}, F_SETLKW, F_GETLK).error;
+      }));
+    }
+  }
+  LockAnswer answer = run_on(holder.thread, [&] {
+    const Fd closed(std::max(gate, -1));
+    return lock_or_find_deadlock(fd, lock);
+  });
+  for (std::future<int>& error : errors) {
+    if (error.get() == EDEADLK && answer.error == EAGAIN) answer.error = EDEADLK;
+  }
+  return answer;
+}
+
 LockAnswer LockKeeper::lock_as_process(const LocalChange& change) {
   const Description& through = *change.locked_through;
   Holder* const holder = holder_for(*change.opened, static_cast<pid_t>(change.mutation.author));
@@ -104,14 +163,14 @@ LockAnswer LockKeeper::lock_as_process(const LocalChange& change) {
   std::map<Position, int>& open = holder->open[change.opened->locked];
   const bool is_new = !open.contains(through.opened_at);
   if (is_new && send_descriptor(sender_.get(), "", 1, through.kernel_fd, 0) < 0) return {ENOLCK};
+  if (change.may_deadlock && holder->process != 0 && !is_new)
+    return block_with_waiters(*holder, open[through.opened_at], change.mutation);
   return run_on(holder->thread, [&]() -> LockAnswer {
     if (char byte; is_new) {
       const long fd = receive_descriptor(receiver_.get(), &byte, sizeof byte);
       if (fd < 0) return {ENOLCK};
       open[through.opened_at] = static_cast<int>(fd);
     }
-    if (change.may_deadlock && holder->process != 0)
-      return lock_or_find_deadlock(open[through.opened_at], change.mutation);
     return lock_range(open[through.opened_at], change.mutation, F_SETLK, F_GETLK);
   });
 }

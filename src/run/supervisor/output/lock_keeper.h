@@ -39,6 +39,8 @@ class LockKeeper {
 
   bool make_ready(Holder& holder);
   Holder* holder_for(const Description& owner, pid_t process);
+  int lend(Holder& holder, const Fd& file);
+  LockAnswer block_with_waiters(Holder& holder, int fd, const Mutation& lock);
   LockAnswer lock_as_process(const LocalChange& change);
 
   Fd sender_, receiver_;  // a pair of sockets that take descriptors to the holders
