@@ -17,8 +17,11 @@ signal that the rollback delivered again.
 
 **Fix.** Those calls wait, and are left to the kernel. A held signal is known by its number in the log.
 
-Three rare cases are left, as local10. The kernel cannot be given a one-shot that is spent. A child no longer has the descriptor by
-which it could give the kernel a member that it has closed. And the kernel does not know that a signalfd wants signal 63 or 64.
+Rare cases were left, as local10. The kernel cannot be given a one-shot that is spent, so it gets one with marked data, whose
+one report `epoll_wait` drops. A signalfd now carries, as its `F_SETSIG`, whether it wants signal 63 or 64, so whoever receives it knows.
+
+Two remain. A poll of the set itself, or an outsider, still sees that report. And a child no longer has the descriptor by which it could
+give the kernel a member that it has closed. Doing that at the close would cost every `go build` its waits, which a test forbids.
 
 **Cost.** A round trip for a Unix datagram to an outsider, as to syslog, and for the first write to an outside stream after
 the closing of another.

@@ -24,6 +24,8 @@ def test_random_calls_on_channels_match_the_kernels(lab, rtt, flags):
 DEVIATIONS = {
     "a spent one-shot": """events.register(writer, select.EPOLLOUT | select.EPOLLONESHOT), events.poll(0), os.close(reader)
 os.dup(writer), os.close(writer), print(events.poll(0))""",
+    "a spent one-shot in a set that is polled": """events.register(writer, select.EPOLLOUT | select.EPOLLONESHOT), events.poll(0)
+os.close(reader), print(len(select.select([events], [], [], 0)[0]))""",
     "a member that a child has closed": """events.register(writer, select.EPOLLOUT)
 os.wait() if os.fork() else (os.close(writer), print(len(events.poll(0))))""",
     "a signalfd that has been sent": """signal.pthread_sigmask(signal.SIG_BLOCK, [63]), os.kill(os.getpid(), 63)
@@ -34,9 +36,10 @@ print(len(select.select(socket.recv_fds(other, 1, 1)[1], [], [], 0)[0]))""",
 for _ in range(2): ctypes.CDLL(None).syscall(129, os.getpid(), 64, ctypes.pointer((ctypes.c_int * 32)(64, 5, -1)))
 print([bool(signal.sigtimedwait([64], 0)) for _ in range(2)])""",
 }
+OPEN = {"a spent one-shot in a set that is polled", "a member that a child has closed"}
 
 
-@pytest.mark.parametrize("case", [case if "errno" in case else pytest.param(case, marks=pytest.mark.known_bug("local10"))
+@pytest.mark.parametrize("case", [pytest.param(case, marks=pytest.mark.known_bug("local10")) if case in OPEN else case
                                   for case in DEVIATIONS])
 def test_what_the_random_calls_found_and_is_still_open(lab, case):
     check_against_local_disk(lab, python(f"""import ctypes, os, select, signal, socket

@@ -27,9 +27,19 @@ uint64_t membership_bit(int epoll, int fd) {
   return uint64_t{1} << mix(descriptor(epoll).shared->opened_at, fd) % 64;
 }
 
+// The data of a one-shot that was spent before the kernel got it.
+constexpr uint64_t kSpent = 0xdead'a4ea'd5be'd701;
+
+// Takes a count of events or an error, and returns the same.
+long drop_spent(std::span<epoll_event> events, long count) {
+  if (count <= 0) return count;
+  const auto is_spent = [](const epoll_event& event) { return event.data.u64 == kSpent; };
+  return std::remove_if(events.begin(), events.begin() + count, is_spent) - events.begin();
+}
+
 // Forgets those that have been closed, and gives the kernel those of this set that have turned
 // real. The kernel cannot be given a one-shot that is spent without its reporting a hang-up again,
-// so that stays here until it is `named`, or all are.
+// so that stays here until it is `named`, or all are. That report is then dropped.
 constexpr int kNone = -1, kAll = -2;
 long tidy(int epoll, int named) {
   for (size_t i = interests().size(); i-- > 0;) {
@@ -39,7 +49,8 @@ long tidy(int epoll, int named) {
       continue;
     if (end.in_epoll && interest.events == 0 && named != kAll && named != interest.fd) continue;
     if (end.in_epoll) {
-      epoll_event event{interest.events ?: EPOLLONESHOT, {.u64 = interest.data}};
+      epoll_event event{interest.events ?: EPOLLONESHOT,
+                        {.u64 = interest.events ? interest.data : kSpent}};
       AHEAD_PASS(wait_until_committed("epoll"));
       const long added = sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event);
       if (added != -EEXIST) AHEAD_PASS(added);
@@ -114,9 +125,10 @@ long sleep_in_kernel(int epoll, std::span<epoll_event> events, timespec* timeout
   const Time start = read_clock();
   uint64_t real_mask;
   program().calls_outside++;
-  const long got = sleep_with_mask(
-      syscall_args(SYS_epoll_pwait2, epoll, events.data(), events.size(), timeout, &real_mask, 8),
-      real_mask, mask);
+  const long got =
+      drop_spent(events, sleep_with_mask(syscall_args(SYS_epoll_pwait2, epoll, events.data(),
+                                                      events.size(), timeout, &real_mask, 8),
+                                         real_mask, mask));
   program().calls_outside--;
   if (got == 0 && timeout && timeout->tv_sec < INT32_MAX)
     *timeout = to_span(std::max<Time>(to_time(*timeout) - (read_clock() - start), 0));
@@ -125,7 +137,10 @@ long sleep_in_kernel(int epoll, std::span<epoll_event> events, timespec* timeout
 
 long take_events(int epoll, std::span<epoll_event> events) {
   const ShownSignals shown;
-  return sys(SYS_epoll_wait, epoll, events.data(), events.size(), 0);
+  for (;;) {
+    const long taken = sys(SYS_epoll_wait, epoll, events.data(), events.size(), 0);
+    if (const long kept = drop_spent(events, taken); kept != 0 || taken == 0) return kept;
+  }
 }
 
 // Returns how many events there are; perhaps 0 before the time is up.

@@ -89,10 +89,18 @@ uint64_t kernel_mask_of(int signalfd) {
 }
 
 // The kernel is not told of the shared signals, or the runtime's own would make it readable.
+// It keeps which of them are wanted as the description's F_SETSIG, which a signalfd never uses.
+constexpr int kWantsNeither = 60, kSharedShift = 62;
+static_assert(kSharedSignals == uint64_t{3} << kSharedShift);
+
+void note_shared_signals(long signalfd, uint64_t given) {
+  sys(SYS_fcntl, signalfd, F_SETSIG, kWantsNeither + (given >> kSharedShift));
+}
+
 uint64_t mask_of(int signalfd) {
-  const uint64_t given = descriptor(signalfd).own.offset;
-  if (!job().has_changed_signalfd) return given;
-  return (kernel_mask_of(signalfd) & ~kSharedSignals) | (given & kSharedSignals);
+  if (!job().has_changed_signalfd) return descriptor(signalfd).own.offset;
+  const uint64_t shared = sys(SYS_fcntl, signalfd, F_GETSIG) - kWantsNeither;
+  return (kernel_mask_of(signalfd) & ~kSharedSignals) | shared << kSharedShift;
 }
 
 // Adds `more` to the kernel's mask of each signalfd that wants one of `held`. False if none does.
@@ -363,6 +371,7 @@ long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags) {
   const SyscallArgs call = syscall_args(SYS_signalfd4, fd, &wanted, size, flags);
   if (fd != -1) {
     AHEAD_PASS(pass(call, "", "signalfd"));
+    note_shared_signals(fd, given);
     // Others may have the description too, so from now on the kernel is asked.
     job().has_changed_signalfd = true;
     const pid_t me = thread().real_tid;
@@ -374,9 +383,20 @@ long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags) {
     return fd;
   }
   OwnedFd made(call_now(call));
+  note_shared_signals(made.get(), given);
   return install(
       made,
       {.cloexec = (flags & SFD_CLOEXEC) != 0, .reads_signals = true, .own = {.offset = given}});
+}
+
+void adopt_if_signalfd(int fd, bool cloexec) {
+  const long noted = sys(SYS_fcntl, fd, F_GETSIG) - kWantsNeither;
+  if (noted < 0 || noted > 3 || fd >= kMaxDescriptors) return;
+  const uint64_t kernels = kernel_mask_of(fd) & ~kSharedSignals;
+  if (sys(SYS_signalfd4, fd, &kernels, sizeof kernels, 0) < 0) return;  // it is something else
+  job().has_changed_signalfd = true;
+  OwnedFd received(fd);
+  install(received, {.cloexec = cloexec, .reads_signals = true, .own = {.offset = mask_of(fd)}});
 }
 
 ShownSignals::ShownSignals() {

@@ -11,6 +11,8 @@ long sys_rt_sigpending(uint64_t* set);
 long sys_rt_sigsuspend(const uint64_t* mask);
 long sys_rt_sigtimedwait(const uint64_t* set, siginfo_t* info, const timespec* timeout);
 long sys_signalfd4(int fd, const uint64_t* set, size_t size, int flags);
+// For a descriptor that has come over a socket.
+void adopt_if_signalfd(int fd, bool cloexec);
 // A read of a signalfd, whose records must name the job's own pids and children.
 long read_signals(int fd, std::span<char> room);
 

@@ -14,6 +14,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/process_ids.h"
+#include "run/runtime/syscalls/signals.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/local.h"
@@ -120,6 +121,7 @@ void count_received(msghdr& message, bool cloexec) {
     struct stat status;
     sys(SYS_fstat, fd, &status);
     if (S_ISSOCK(status.st_mode) || S_ISFIFO(status.st_mode)) count_holders(fd, cloexec, true);
+    adopt_if_signalfd(fd, cloexec);
     return 0L;
   });
 }
