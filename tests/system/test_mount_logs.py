@@ -1,4 +1,6 @@
 """What programs on one mount see of a log that only grows."""
+import subprocess
+
 import pytest
 from outsider_rig import python
 from test_mount_syncfs import KERNEL
@@ -56,3 +58,26 @@ log.write(b"two")
 pages[1:2] = b"N"
 print(os.pread(log.fileno(), 9, 0)), pages.flush()""")).output == "b'ONetwo'\n"
     assert there.plain("cat log").output == "ONetwo"
+
+
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+@pytest.mark.parametrize("when", ["in the cut", "afterwards"])
+def test_a_fenced_holder_of_another_files_lock_costs_a_bystander_no_line(lab, when):
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    centre.plain("touch log lock")
+    logger = python("""import os
+log = os.open("log", os.O_WRONLY | os.O_APPEND)
+while print() or (line := input()): os.write(log, line.encode() + b"\\n")
+os.close(log)""")
+    holder, bystander = (office.start_plain(way + logger, stdin=subprocess.PIPE) for way in ["flock lock ", ""])
+    holder.read_line(), bystander.read_line()
+    office.link("--cut")
+    holder.tell("fenced\n"), holder.read_line()
+    if when == "in the cut":
+        bystander.tell("first\n")
+    centre.plain("flock lock true")
+    office.link("--heal")
+    holder.tell()
+    assert "Input/output error" in holder.finish(1).errors
+    bystander.tell("first\n" * (when == "afterwards") + "second\n\n"), bystander.finish()
+    assert centre.plain("cat log").output == "first\nsecond\n"

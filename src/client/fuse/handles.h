@@ -28,7 +28,7 @@ struct PageDrop {
 };
 
 struct Handle {
-  Status report_loss() const { return inode->report_loss_since(earlier_losses, id); }
+  Status report_loss() const { return inode->report_loss_since(earlier_losses, id, !reads); }
 
   HandleId id{};
   uint64_t node = 0;  // the FUSE node that it was opened through

@@ -193,6 +193,9 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   const Lock turn(turn_);
   const bool waits = drain_if_near_quota(write);
   lock.lock();
+  // The pages of a mapping may come in the middle of a call.
+  if (write.thread == 0 ? call_.left == 0 : !continues_call(write, call))
+    drain_if_guarded_otherwise(lock, guards);
   AHEAD_TRY(need_stream(lock));
   // From here on it is made. A caller that dies leaves it behind like any other unsaved write.
   AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));
@@ -209,6 +212,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   // Other clients may be waiting for this.
   const bool finishes_call = write.flags == Mutation::kContinues && write.append;
   if (write.barrier) unsent_.barriers.insert(std::exchange(write.barrier, nullptr));
+  unsent_.handles.insert(write.handle);
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
   const bool continues = last && last->append == write.append && end_of(*last) == write.offset &&
                          last->may_be_append == write.may_be_append &&
@@ -504,6 +508,7 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
     losses_++;
     if (!verdict) {
       loss_error_ = EIO;
+      fenced_losses_ += verdict.error().code == ENOLCK && lock_owners_.empty();
       lose_stream();
     } else if (!verdict->conflicts.empty()) {  // one that was skipped keeps the first error
       loss_error_ = would_overwrite ? ESTALE : first_error(*verdict) ?: EIO;
@@ -518,10 +523,6 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
   if (sent_.empty() && call_.left == 0) send_unsent();
   budget_.count_batches(-1);
   changed_.notify_all();
-}
-
-void OpenInode::note_loss(const Parcel& parcel) const {
-  for (const auto& barrier : parcel.barriers) barrier->error = loss_error_;
 }
 
 void OpenInode::lose_stream() {
@@ -552,18 +553,6 @@ void OpenInode::drain_if_guarded_by(StreamId guard) {
   Lock lock(mutex_);
   const auto is_guarded = [&](const Parcel& parcel) { return parcel.guards.contains(guard); };
   if (is_guarded(unsent_) || std::ranges::any_of(sent_, is_guarded)) drain(lock);
-}
-
-uint64_t OpenInode::losses() {
-  const Lock lock(mutex_);
-  return losses_;
-}
-
-Status OpenInode::report_loss_since(uint64_t losses, HandleId handle) {
-  const Lock lock(mutex_);
-  if (robbed_.contains(handle)) return Error{EIO};
-  if (losses == losses_) return {};
-  return Error{loss_error_};
 }
 
 // Sends a batch that may fail, with no write before or behind it.

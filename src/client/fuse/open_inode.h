@@ -95,9 +95,10 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool drain(uint64_t batches, std::chrono::nanoseconds at_most);
   // The same as the first, if any of them counts on that stream's locks.
   void drain_if_guarded_by(StreamId guard);
-  // How often writes have been lost.
-  uint64_t losses();
-  Status report_loss_since(uint64_t losses, HandleId handle);
+  // How often writes have been lost. A descriptor that only writes cannot have built on those of a
+  // fenced holder of some other file's lock, so for it they count only if they were its own.
+  uint64_t losses(bool only_writes = false);
+  Status report_loss_since(uint64_t losses, HandleId handle, bool only_writes = false);
   // Whoever made the handle's writes in so many batches is leaving without them, in an outage. A
   // colleague may then save the file afresh. So each batch of writes expires, unless nobody else
   // has changed the file. One that has expired is sent again, but without what has been abandoned,
@@ -157,6 +158,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     std::vector<Write> writes;
     size_t bytes = 0;
     std::set<StreamId> guards;
+    std::set<HandleId> handles;
     std::vector<std::shared_ptr<void>> jobs_held_up;  // see HeldLocks
     std::optional<std::shared_ptr<void>> note;        // see Client::note_unsaved_writes
     std::set<std::shared_ptr<SyncBarrier>> barriers;
@@ -185,7 +187,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void on_verdict(const Result<Verdict>& verdict, uint64_t attempt);
   void note_saved(const Parcel& parcel, const Verdict& verdict);
   void lose_stream();
-  void note_loss(const Parcel& parcel) const;
+  void note_loss(const Parcel& parcel);
+  void drain_if_guarded_otherwise(Lock& lock, const Guards& guards);
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
                            const std::function<void()>& if_passed = {}, Expires expires = {});
   Status unlock(const Mutation& request);
@@ -221,7 +224,10 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Version next_version_ = 0;              // of the content after sent_, if nobody else changes it
   std::optional<Version> paged_version_;  // see note_pages_show
   std::set<HandleId> robbed_;             // whose abandoned writes have been dropped
+  std::set<HandleId> losers_;             // whose writes were in a lost batch
+  Guards guards_;                         // of the latest call
   uint64_t losses_ = 0;
+  uint64_t fenced_losses_ = 0;  // those of them that came of another file's lock
   int loss_error_ = EIO;
   bool was_over_quota_ = false;  // the awaited parcel
   std::map<LockOwner, HandleId> lock_owners_;

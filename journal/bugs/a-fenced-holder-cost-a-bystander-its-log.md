@@ -1,0 +1,16 @@
+# A fenced holder cost a bystander its lines in a log
+
+Bug: sclient8
+Found by: a tester of the clients
+
+**How it showed.** `flock L cmd >>log` lost its lock in an outage. Another program on that mount, which only appended to the same log, lost its lines too, and
+its descriptor gave `EIO` from then on.
+
+**Cause.** All of a file's writes go in one stream, and a batch had the guards of all its writers. Each loss was charged to every open descriptor.
+
+**Fix.** A write waits for the file's unsaved ones if they count on other locks than it does. A loss that comes of another file's lock is not charged to a descriptor that
+only writes, and had no part in it. One that reads too still gets `EIO`, since it may have built on the lost bytes, or could save them again through a mapping.
+
+**Cost.** A round trip whenever writers under different locks take turns at one file of one mount.
+
+**Test.** `test_a_fenced_holder_of_another_files_lock_costs_a_bystander_no_line` in `tests/system/test_mount_logs.py`.
