@@ -9,8 +9,8 @@ The first mapping kept the old bytes.
 **Cause.** Such a mapping is the kernel's, and the job's writes do not pass through the kernel. Only a file that was inherited for writing
 was kept on the mount.
 
-**Fix.** So is one that is mapped shared, as long as the job keeps fewer than 128 files there.
+**Fix.** So is one that is mapped shared. Once the job keeps 128 files there, a further one stays only while it is mapped, like one that the job has opened itself.
 
-**Cost.** The job's later uses of that file wait, as on the mount.
+**Cost.** The job's later uses of that file wait, as on the mount. With 256 files on the mount at once, such an `mmap` fails with `ENFILE`, as others do.
 
-**Test.** The `mapping, then` cases in `tests/system/test_inherited_files.py`.
+**Test.** The `mapping, then` cases in `tests/system/test_inherited_files.py`, alone and with many other files.

@@ -27,3 +27,11 @@ def test_an_inherited_descriptor_shows_the_jobs_own_changes(lab, case):
     redirection, script, expected = CASES[case]
     for run in f"{BIN}/ahead run --wait --", f"{BIN}/ahead run --":
         assert client.plain(f'echo first >file; {run} bash -c "$SCRIPT" {redirection}', env={"SCRIPT": script}).output == expected, run
+
+
+@pytest.mark.parametrize("case", ["mapping, then a write", "mapping, then a store"])
+def test_so_does_its_mapping_in_a_job_that_has_inherited_many_other_files(lab, case):
+    redirection, script, expected = CASES[case]
+    others = " ".join(f"{number}>other{number}" for number in range(10, 140))
+    command = f'echo first >file; {BIN}/ahead run -- bash -c "$SCRIPT" {redirection} {others}'
+    assert lab.client("client", "4ms").plain(command, env={"SCRIPT": script}).output == expected

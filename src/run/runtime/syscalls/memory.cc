@@ -193,7 +193,8 @@ long establish(Mapping& mapping, const SyscallArgs& call, int fd) {
     return 0;
   }
   constexpr int kHarmless = MAP_NORESERVE | MAP_POPULATE | kPlacing;
-  const bool is_ordinary = mapping.is_of_share() && (flags & ~kHarmless) == MAP_SHARED;
+  const bool is_ordinary = mapping.is_of_share() && descriptor(fd).kind == Kind::share &&
+                           (flags & ~kHarmless) == MAP_SHARED;
   if (is_ordinary && !mapping.may_write && mapping.length <= kMaxCopiedMapping &&
       !mapping_summary().has_real_share_files) {
     if (const long held = hold_shared_copy(mapping.ino); held != kUseMount) {
@@ -339,13 +340,18 @@ long advise_about_fork(char* start, size_t length, int advice) {
 }
 
 // The kernel's mapping of an inherited file shows only writes that pass through the mount.
-long keep_inherited_on_mount(Ino ino) {
+long keep_inherited_on_mount(Ino ino, Mapping& mapping) {
   if (is_frozen(ino)) return 0;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  bool is_kept = false;
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(break_leases(ino));
-    job().overlay.keep_on_mount_if_spare(ino);
+    is_kept = job().overlay.keep_on_mount_if_spare(ino);
     return 0;
-  });
+  }));
+  if (is_kept) return 0;
+  // Otherwise it stays there for as long as it is mapped, like a file that the job has opened.
+  mapping.ino = ino;
+  return hold_real_file(ino);
 }
 
 }  // namespace
@@ -372,7 +378,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
     return -EACCES;
   if (file.kind == Kind::inherited && S_ISREG(file.stream_type)) {
     if (is_shared && is_inherited_from_share(file))
-      AHEAD_PASS(keep_inherited_on_mount(Ino{file.id.inode}));
+      AHEAD_PASS(keep_inherited_on_mount(Ino{file.id.inode}, mapping));
     if (job().sinks.might_have(file.id))
       AHEAD_PASS(wait_until_files_committed("mapping an inherited file"));
     if (struct stat status; is_inherited_from_share(file))
