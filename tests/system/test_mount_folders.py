@@ -166,3 +166,10 @@ def test_a_caller_that_cannot_be_inspected_follows_moves_and_wins_no_race_twice(
             assert worker.read_line() == "No such file or directory\n"
         except FileNotFoundError:
             assert worker.read_line() == "None\n"
+
+
+@pytest.mark.known_bug("sclient9")
+@pytest.mark.parametrize("path", ["closed/.", "closed/.."])
+def test_dots_cannot_be_looked_up_in_a_closed_folder(lab, path):
+    lab.client("centre", user="0:0").plain("mkdir -m 700 closed")
+    lab.client("office", user="4201:4201").plain(f"test -d {path}", status=1)

@@ -130,3 +130,14 @@ def test_a_store_outlasts_a_write_whose_page_was_read_meanwhile_by_a_reader_that
     client.daemon("resume"), client.link("--heal")
     assert writer.finish().output == "w\n"
     assert (lab.client("colleague").mount / "file").read_bytes()[8190:8192] == b"sw"
+
+
+@pytest.mark.parametrize("then", ['os.utime(file, (5, 5)), pages.close(), os.close(file); assert os.stat("file").st_mtime == 5',
+                                  "assert os.lseek(file, 0, os.SEEK_DATA) <= 500000"], ids=["time", "hole"])
+def test_a_store_comes_before_a_later_call(lab, then):
+    lab.client("client").plain(python(f"""import mmap, os
+file = os.open("file", os.O_RDWR | os.O_CREAT)
+os.ftruncate(file, 1 << 20)
+pages = mmap.mmap(file, 0)
+pages[500000] = 1
+{then}"""))

@@ -62,3 +62,12 @@ def test_processes_that_set_attributes_side_by_side_lose_none(lab):
     client = lab.client("client", "4ms")
     client.run(": >file; for n in {1..40}; do setfattr -n user.$n -v $n file & done; wait", "--chaos", "10")
     assert client.plain("getfattr -d file | grep -c =").output == "40\n"
+
+
+@pytest.mark.known_bug("score6")
+@pytest.mark.parametrize("how", ["run", "plain"])
+def test_whoever_may_write_a_file_and_not_read_it_may_add_an_attribute(lab, how):
+    def setting(name):
+        return f"""{PYTHON} -c 'import os; os.setxattr("file", "user.{name}", b"1")'"""
+    lab.client("owner").plain(f"touch file; chmod 622 file; {setting('first')}")
+    getattr(lab.client("office", user="1001:1001"), how)(setting("second"))

@@ -120,6 +120,7 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
   } else if (change.flags == 0) {
     AHEAD_TRY(request.walk().settle());
   } else {
+    if (change.has(Mutation::kSetMtime)) take_stores(request.mount, ino);
     request.mount.handles.drain(ino);
     AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));
   }
@@ -185,6 +186,12 @@ void tell_size(MountState& mount, Ino file) {
   const auto open = mount.handles.open_inode(file);
   if (!open || !tell_of_growth(mount, *open, saved->size))
     tell_size_of_at_least(mount, file, saved->size);
+}
+
+void take_stores(MountState& mount, Ino file) {
+  // This fails only once the mount has gone.
+  if (mount.handles.may_have_stores(file) && mount.all_users().front()->can_skip_flush)
+    std::ignore = mount.self_access.drop_pages(file);
 }
 
 Result<Inode> presume_access(Request& request, Ino ino, int wanted) {

@@ -463,6 +463,7 @@ Result<uint64_t> find_edge(Client& client, const Inode& file, uint64_t offset, i
 
 Status seek(Request& request, fuse_ino_t node, off_t offset, int whence, fuse_file_info*) {
   Share& share = request.mount.share;
+  take_stores(request.mount, ino_of(node));
   request.mount.handles.drain(ino_of(node));
   for (;;) {
     const Result<Inode> file = share.inode(ino_of(node));

@@ -1,0 +1,17 @@
+# On the mount, later calls overtook a store to a mapping
+
+Bug: sclient9. **Fixed, but for the dots.**
+Found by: a tester of the clients
+
+**How it showed.** A time that was set after a store was lost, and `SEEK_DATA` gave `ENXIO` for a file that had been stored to. Also, `closed/.` and `closed/..`
+were found without the right to search `closed`.
+
+**Cause.** The kernel sent the page later. As for the dots, it resolves them itself, and `fuse_permission` asks the daemon nothing about a search unless the mount has `default_permissions`.
+
+**Fix.** Those two calls first have the pages written, if the file is open for reading and writing. Before Linux 5.16 that is not safe, and is not done.
+
+The dots stay. They reach only what the caller can reach without them. The daemon hears of no look-up there, and `default_permissions` has [faults of its own](a-searchable-folder-can-be-watched.md).
+
+**Cost.** Such a call drops the file's pages.
+
+**Test.** `test_a_store_comes_before_a_later_call` in `tests/system/test_mount_pages.py`, and `test_dots_cannot_be_looked_up_in_a_closed_folder` in `test_mount_folders.py`, an expected failure.
