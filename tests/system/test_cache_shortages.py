@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, PYTHON, Job, eventually
+from harness import BIN, PYTHON, Job, eventually, local
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -117,3 +117,14 @@ def test_a_job_maps_many_small_files_whose_blocks_lie_apart(lab, flags):
         views = [mmap.mmap(file, 0, mmap.{flags}, mmap.PROT_READ) for _ in range(640)]
         print(sum(view[65536] + view[-1] for view in views), len(open("/proc/self/maps").readlines()) < 40000)""")
     assert client.run(program).output == f"{640 * 256} True\n"
+
+
+def test_a_jobs_read_outlasts_somebody_who_keeps_deleting_the_cache(lab):
+    lab.client("centre").plain("head -c 100K /dev/urandom >file; cksum <file >sum")
+    local(f"""cc -shared -fPIC '-DLOSE_IF="{lab.scratch}/lose"' -o lose.so {Path(__file__).parent}/programs/lose_segments.c""", lab.scratch)
+    lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/lose.so"]
+    office = lab.client("office")
+    (lab.scratch / "lose").touch()
+    for segment in (office.folder / "state/cache").glob("[0-9]*"):
+        segment.unlink()
+    assert office.run("set -o pipefail; cat file | cksum").output == office.plain("cat sum").output

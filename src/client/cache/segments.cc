@@ -181,6 +181,7 @@ bool Segments::check(uint32_t number) {
   const bool whole = stat(path_of(number).c_str(), &status) == 0 &&
                      static_cast<uint64_t>(status.st_size) == found->second.size;
   if (!whole) evict(number);
+  lost_ += !whole;
   return whole;
 }
 

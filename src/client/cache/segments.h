@@ -39,6 +39,7 @@ class Segments {
   void touch(uint32_t number);
   // Evicts a segment whose file has been deleted or cut short, and says whether it is whole.
   bool check(uint32_t number);
+  uint64_t lost() const { return lost_; }  // how many that has evicted
   bool sync();
 
   const std::string& folder() const { return folder_; }
@@ -70,6 +71,7 @@ class Segments {
   uint64_t capacity_;
   Index& index_;
   uint64_t bytes_ = 0;
+  uint64_t lost_ = 0;
   uint32_t last_number_ = 0;
   uint32_t head_ = 0;  // the segment that is growing, if any
   std::string buffer_;

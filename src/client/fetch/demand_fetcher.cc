@@ -10,7 +10,7 @@
 namespace ahead::client {
 namespace {
 
-// An answer can be lost again at once, as when somebody is deleting the cache.
+// An answer can be evicted again at once.
 constexpr int kMaxAnswers = 200;
 constexpr uint64_t kUrgentBytes = 256 * kKiB;
 
@@ -35,6 +35,7 @@ void DemandFetcher::want(Want want, Done done, Extent extent, Reader reader) {
         std::min({want.length, want.size - want.offset, cache_.segments().capacity() / 4});
   }
   const auto waiter = std::make_shared<Waiter>(std::move(want), std::move(done), extent, reader);
+  waiter->lost_segments = cache_.segments().lost();
   if (!waiter->want.fresh) {
     const bool content = waiter->want.kind == Want::Kind::content;
     if (content ? !first_missing(waiter->want) : has_metadata(waiter->want)) return waiter->done(0);
@@ -126,6 +127,15 @@ void DemandFetcher::ask(const std::shared_ptr<Waiter>& waiter, Fetcher::Order or
   });
 }
 
+// Somebody who is deleting the cache can take away any number of answers, and is waited for.
+bool DemandFetcher::has_asked_enough(Waiter& waiter) {
+  if (waiter.answers < kMaxAnswers) return false;
+  const uint64_t lost = cache_.segments().lost();
+  if (std::exchange(waiter.lost_segments, lost) == lost) return true;
+  waiter.answers = 1;
+  return false;
+}
+
 std::optional<int> DemandFetcher::advance(const std::shared_ptr<Waiter>& waiter) {
   const Want& want = waiter->want;
   const bool names_only = want.kind == Want::Kind::name;
@@ -146,7 +156,7 @@ std::optional<int> DemandFetcher::advance(const std::shared_ptr<Waiter>& waiter)
     // What is asked for by itself would cross the office's link once for each client.
     if (fetcher_.is_shared() && fetcher_.is_coming(want.ino)) return std::nullopt;
   }
-  if (waiter->answers == kMaxAnswers) return ESTALE;
+  if (has_asked_enough(*waiter)) return ESTALE;
   if (!waiter->asking) ask(waiter, {question_for(want)}, !want.fresh);
   return std::nullopt;
 }
@@ -186,7 +196,7 @@ std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>&
   if (waiter->answers > 0) {
     const auto inode = cache_.index().last_known(want.ino);
     if (inode && inode->content != want.root) return inode->content == kHiddenContent ? EACCES : 0;
-    if (waiter->answers == kMaxAnswers) return ENOSPC;
+    if (has_asked_enough(*waiter)) return ENOSPC;
   }
 
   const Content content{want.ino, want.root, want.size};

@@ -44,11 +44,13 @@ class DemandFetcher {
     Reader reader;
     uint64_t first_offset = want.offset;
     bool asking = false;
-    int answers = 0;  // since it last got further
+    int answers = 0;             // since it last got further
+    uint64_t lost_segments = 0;  // see Segments::lost
     int error = 0;
   };
   using Question = std::tuple<Want::Kind, Ino, std::string>;
 
+  bool has_asked_enough(Waiter& waiter);
   // Each returns the outcome once there is one.
   std::optional<int> advance(const std::shared_ptr<Waiter>& waiter);
   std::optional<int> advance_content(const std::shared_ptr<Waiter>& waiter);
