@@ -17,6 +17,9 @@ found while fixing s11.
 - Refusing such users altogether breaks the FIFOs that are meant for them, and every FIFO that `mkfifo` makes is 0644.
 - `default_permissions`: see [host1](a-searchable-folder-can-be-watched.md).
 
+**In the kernel's source.** `fuse_init_inode` (`fs/fuse/inode.c`) hands a FIFO to `init_special_inode`, so its open is the kernel's own. `/proc/self/fd` needs no look-up on the mount, and
+`fuse_permission` (`fs/fuse/dir.c`) allows reading and writing without a request.
+
 **Cost.** None.
 
 **Test.** `test_a_fifo_that_is_open_for_writing_cannot_be_opened_again_for_reading`, an expected failure.

@@ -13,6 +13,12 @@ that is under way does not.
 That leaves older kernels; shared hosts, where that flag would let one user map another's pages; and `O_APPEND` that is set later by `fcntl`. Dropping the pages before the write is
 answered would wait for ever for the last of them, which the kernel may keep locked until then.
 
+**In the kernel's source** (`fs/fuse/file.c`). `fuse_fill_write_pages` copies the bytes before any request, and keeps the last page locked unless it is up to date. `FOPEN_DIRECT_IO` can be chosen only at
+the open. A drop that stops short of the last page takes `FUSE_NOTIFY_INVAL_INODE`, whose sender holds `/dev/fuse` while it waits for a page, so that a killed daemon would never end. Nor can the
+daemon see how far a whole drop has come: `fuse_retrieve` shows nothing beyond the old size, and in Linux 6.12 does not tell a page that is up to date from one that is not. An error would have the
+pages forgotten, but would fail the write. What is left is to pass every descriptor that can write by the page cache. That changes every program's way through the mount, and would not help
+before Linux 6.6 or on a shared host.
+
 **Cost.** Each read through such a descriptor goes to the daemon.
 
 **Test.** `test_a_follower_reads_what_the_log_holds_while_two_clients_append` in `tests/system/test_mount_logs.py`, whose case *r+b* is an expected failure.

@@ -17,6 +17,9 @@ allows that to a process in whose own mount namespace neither is a mount point, 
 `fusermount3`. That refuses both a dead mount and a folder that cannot be written, so the folder is bare for the milliseconds that it takes. It is
 unwritable at all other times, and the log says if the mount hides files. They are not destroyed.
 
+**In libfuse's source.** `check_perm` (`util/fusermount.c`) needs `lstat` of the mount point to succeed, which it does not on a dead mount, and then `access(W_OK)`, as the user. So for that moment
+the folder must be bare, and writable for every process of that user.
+
 **Cost.** An empty mount point of a user other than root stays read-only after the daemon has stopped. After a swap it is a new folder, and any local files
 that the mount hid are in `.NAME.next` beside it.
 

@@ -16,6 +16,9 @@ not built it, since the kernel would still refuse `chgrp` to a group joined sinc
 of every folder in every path. Refusing `chdir` into such a folder is not enough, since `..` leads to it from any folder below, and refusing those too would close
 every home folder of mode 0711. What would work is a mount for each user.
 
+**In the kernel's source.** The only check is `path_permission(path, MAY_READ)` in `inotify_find_inode` (`fs/notify/inotify/inotify_user.c`). Without `default_permissions`, `fuse_permission`
+(`fs/fuse/dir.c`) asks the daemon only for `access`, `chdir` and the running of a file, and allows all else.
+
 **Cost.** None.
 
 **Test.** `test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside`, an expected failure.

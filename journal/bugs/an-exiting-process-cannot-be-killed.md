@@ -16,6 +16,8 @@ With a second opener, the pages may hold the stores of a process that is alive, 
 For a process that was exiting already there is no fix. The kernel discards the signal before it is queued, so the daemon sees just the same whether it was sent or not. It
 could let every exit go in an outage, but a program would then end with status 0 and its writes might be dropped, which is worse than the wait.
 
+**In the kernel's source.** `prepare_signal` (`kernel/signal.c`) drops every signal for a process with `SIGNAL_GROUP_EXIT`, unless it is dumping core. `exit_group` sets that before any file is closed.
+
 **Cost.** None.
 
 **Test.** `test_a_process_can_be_killed_with_stores_to_a_mapping_or_as_it_exits` in `tests/system/test_mount_outages.py`, whose case *exiting* is an expected

@@ -14,6 +14,10 @@ know where the bytes belong. Such a write now says that it is meant for the end,
 at what is there. Into a hole it writes after all, since several machines may be filling their own parts of one file. Otherwise the writer gets ESTALE, and the
 colleague's bytes stay. Waiting would not help, since the kernel has chosen the offset before it asks anything.
 
+**In the kernel's source.** `fuse_write_flags` (`fs/fuse/file.c`) sends the open file's flags, and of the call's own only `O_DSYNC` and `O_SYNC`. `generic_write_checks` has by then turned an append
+into an offset. One could guess at `RWF_NOAPPEND` from an offset below every size that the kernel was given. But it ignores some replies and shrinks a file after a short read, and one wrong
+guess would put an ordinary `>>` over a colleague's bytes, so we do not.
+
 **Cost.** See [the entry on long writes](a-long-write-never-ended.md). An unseen caller gets that error also from a plain write that starts at the old end and would
 overwrite what a colleague has added since the file was opened or locked, as when two run `echo >file` at once. Writing into a colleague's hole takes two more round
 trips. An unseen `RWF_APPEND` that meets a hole is put there, and not at the end. An unseen `RWF_NOAPPEND` still appends, since it cannot be told from a write at a stale end. With servers before version 8 the bug remains.

@@ -13,6 +13,9 @@ lock on the mount or she calls `msync`, he works from that, and a store of that 
 user's inode have a page at a time, by dropping it from the others at each fault. Each would take a round trip, two faults at once would wait
 for each other's page locks, and a futex in the page would still wake nobody of the other user's.
 
+**In the kernel's source.** Pages belong to one inode, and a shared futex is known by its inode. `fuse_page_mkwrite` (`fs/fuse/file.c`) sends no request, so the daemon does not hear of a store
+until the page is written back. It would therefore have to take a page from everybody else even for a load, and two readers would pass it back and forth for ever.
+
 **Cost.** None.
 
 **Test.** `test_a_store_shows_in_another_users_mapping_at_once`, an expected failure.
