@@ -17,7 +17,7 @@ subprocess._USE_VFORK = False
 class Job:
     """A bash script, started at once. finish() sets `output`, `errors`, `status` and `seconds`."""
 
-    def __init__(self, script, cwd, launcher=(), stats_file=None, env=None, stdin=subprocess.DEVNULL):
+    def __init__(self, script, cwd, launcher=(), stats_file=None, env=None, stdin=subprocess.DEVNULL, wrapper=()):
         self.script, self.stats_file = script, stats_file
         self._errors = tempfile.TemporaryFile("w+", errors="replace")
         self._started = time.monotonic()
@@ -25,7 +25,7 @@ class Job:
         # command that another thread is starting, such as the one that resumes those servers. So `env` does it.
         settings = [f"{name}={os.fsdecode(value)}" for name, value in (env or {}).items()]
         self.process = subprocess.Popen(
-            [ENV, "-C", cwd, *settings, *launcher, "bash", "-eo", "pipefail", "-c", script],
+            [ENV, "-C", cwd, *settings, *wrapper, *launcher, "bash", "-eo", "pipefail", "-c", script],
             stdin=stdin, stdout=subprocess.PIPE, stderr=self._errors, errors="replace", start_new_session=True)
         self._await_entry()
 

@@ -1,0 +1,75 @@
+"""The known deviations of docs/system-calls.md that concern channels, processes and signals."""
+import os
+
+import pytest
+from harness import PYTHON, Job, local
+from harness.stale import Stale, proc_file, processes
+from outsider_rig import python
+from process_rig import PROGRAMS
+
+CASES = {
+    "chan1": "writer_through_proc reader_through_proc addresses_of_a_passed_connection credentials_of_a_passed_connection "
+             "passed_pidfd outsider_first_in_the_queue outsider_at_a_fifo",
+    "chan2": "high_descriptor sigsys last_signal_to_a_thread many_of_the_last_signal last_signal_through_execve edge_for_a_writer",
+    "chan3": "program_of_another files_of_a_zombie low_limit_on_files core_limit_of_another",
+}
+
+
+@pytest.mark.parametrize("case", [
+    *(pytest.param(case, marks=pytest.mark.known_bug("chan1", race="fifo" in case)) for case in CASES["chan1"].split()),
+    *(pytest.param(case, marks=pytest.mark.known_bug("chan2")) for case in CASES["chan2"].split()),
+    *(pytest.param(case, marks=pytest.mark.known_bug("chan3")) for case in CASES["chan3"].split())])
+def test_a_job_gives_what_linux_gives(lab, case):
+    program = f"exec {PYTHON} -u {PROGRAMS}/deviations.py {lab.scratch}/outsider"
+    assert lab.adopt(Job(f"{program} serve", lab.scratch)).read_line() == "ready\n"
+    expected = local(f"{program} {case}", lab.scratch, env={"TMPDIR": str(lab.scratch)}).output
+    assert lab.client("client", "20ms").run(f"{program} {case}", timeout=60).output == expected
+
+
+@pytest.mark.known_bug("chan4")
+def test_a_pid_that_ps_has_shown_outlasts_a_second_rollback(lab):
+    stale = Stale(lab, "exec " + python("""print("ready")
+for _ in range(2): input(), print(open("header").read().strip())
+input()"""))
+    stale.office.link("--heal")
+    assert stale.job.read_line() == "fresh-value\n"
+    shown, = (pid for pid in processes(stale.job) if proc_file(pid, "comm").startswith("python"))
+    stale.office.link("--cut")
+    stale.centre.plain("echo later-value >header")
+    stale.go_on()
+    stale.office.link("--heal")
+    assert stale.job.read_line() == "later-value\n"
+    assert proc_file(shown, "cmdline")
+
+
+WITHOUT_PTRACE = [*PYTHON.split(), "-c", """import ctypes, os, struct, sys
+load_number, if_equal, give, ptrace, refuse, allow = 0x20, 0x15, 0x06, 101, 0x5_0001, 0x7fff_0000
+steps = [(load_number, 0, 0, 0), (if_equal, 0, 1, ptrace), (give, 0, 0, refuse), (give, 0, 0, allow)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+assert ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0  # PR_SET_SECCOMP
+os.execv(sys.argv[1], sys.argv[1:])"""]
+
+
+@pytest.mark.known_bug("chan4", controls=["allowed"])
+@pytest.mark.parametrize("wrapper", [[], WITHOUT_PTRACE], ids=["allowed", "forbidden"])
+def test_pending_signals_are_counted_through_a_rollback_whether_or_not_ptrace_is_allowed(lab, wrapper):
+    stale = Stale(lab, python("""import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [40])
+open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input(), open("header").read()
+input(), print(sum(bool(signal.sigtimedwait([40], 0.2)) for _ in range(4)))"""),
+                  env={"PID": str(lab.scratch / "pid")}, wrapper=wrapper)
+    for _ in range(3):
+        os.kill(int((lab.scratch / "pid").read_text()), 40)
+    stale.job.tell()
+    assert stale.heal().output == "3\n"
+
+
+@pytest.mark.known_bug("chan4", controls=["privileged"])
+@pytest.mark.parametrize("wrapper", [[], ["setpriv", "--bounding-set", "-sys_nice"]], ids=["privileged", "ordinary"])
+def test_a_thread_keeps_a_higher_priority_than_the_one_that_guessed_wrong(lab, wrapper):
+    stale = Stale(lab, python("""import os, threading
+(other := threading.Thread(target=threading.Event().wait, daemon=True)).start()
+before = os.getpriority(os.PRIO_PROCESS, other.native_id)
+os.nice(1), print("ready"), input(), open("header").read()
+print(os.getpriority(os.PRIO_PROCESS, other.native_id) - before)"""), wrapper=wrapper)
+    assert stale.heal().output == "0\n"
