@@ -257,3 +257,14 @@ def test_a_file_that_awaits_its_name_gets_one_through_any_descriptor(lab):
     start = f"""{PYTHON} -c 'import os, sys; os.dup2(os.open(".", os.O_RDWR | os.O_TMPFILE), 0); os.execvp(sys.argv[1], sys.argv[1:])'"""
     for launcher in "", RUN:
         assert client.plain(f"{start} {launcher} {PYTHON} {script_file(lab, UNNAMED)}").output == "linked\nENOENT\n" * 4
+
+
+@pytest.mark.parametrize("effect", ["os.write(2, b'warning'), os.path.exists('header')", "os.mkdir(sys.argv[1])"],
+                         ids=["output", "local change"])
+def test_the_offset_follows_an_append_to_a_log_whose_batch_has_an_effect(lab, effect):
+    """As make 4.4 does, the job sets the append mode for its run, and takes it off at its end."""
+    program = script_file(lab, f"""import fcntl, os, sys, time
+fcntl.fcntl(1, fcntl.F_SETFL, os.O_APPEND); os.mkdir("first"); time.sleep(0.5)
+os.write(1, b"the build's log\\n"); {effect}; fcntl.fcntl(1, fcntl.F_SETFL, 0)""")
+    script = f"{{ {RUN} {PYTHON} {program} {lab.scratch}/made; echo done; }} 2>&1 >log | cat >/dev/null; cat log"
+    assert lab.client("client", "60ms").plain(script).output == "the build's log\ndone\n"

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "run/supervisor/start/region.h"
+
 namespace ahead::run {
 namespace {
 
@@ -61,6 +63,12 @@ void publish_append_end(const Writing& write) REQUIRES_JOB_LOCK {
   if (write.appends && write.description) write.description->appended.end = write.append_end;
 }
 
+void take_append_end(Change& change, std::span<const uint64_t>& ends) {
+  if (!change.mutation.is_append()) return;
+  change.append_end = ends.empty() ? Description::kEndLost : ends.front();
+  if (!ends.empty()) ends = ends.subspan(1);
+}
+
 template <>
 struct Rules<Change> {
   static void add_history(Change& change, Dependents& dependents) {
@@ -81,11 +89,7 @@ struct Rules<Change> {
   static void confirm(Change& change, Confirmation& batch) REQUIRES_JOB_LOCK {
     if (std::exchange(change.is_saved, true)) return;
     job().has_changed_volume[static_cast<size_t>(volume_of(change.mutation))] = true;
-    if (change.mutation.is_append()) {
-      std::span<const uint64_t>& ends = batch.append_ends;
-      change.append_end = ends.empty() ? Description::kEndLost : ends.front();
-      if (!ends.empty()) ends = ends.subspan(1);
-    }
+    take_append_end(change, batch.append_ends);
     job().overlay.confirm(change);
   }
   static void retire(Change& change, Retirement&) REQUIRES_JOB_LOCK { publish_append_end(change); }
@@ -287,6 +291,13 @@ void retire(Record& record, Retirement& batch) {
   AHEAD_CHECK(is_confirmed(record) && record.at > job().journal.released);
   visit(record,
         [&]<class Kind>(Kind& typed) REQUIRES_JOB_LOCK { Rules<Kind>::retire(typed, batch); });
+}
+
+void note_append_ends(Record& after, const Record& last, std::span<const uint64_t> ends) {
+  for_each_record(after, last, [&](Record& record) {
+    if (Change* change = record.as<Change>(); change && !change->is_saved)
+      take_append_end(*change, ends);
+  });
 }
 
 std::vector<Record*> records_to_confirm(Record& after, const Record& last) {

@@ -47,6 +47,10 @@ void redo(Record& record) REQUIRES_JOB_LOCK;
 void confirm(Record& record, Confirmation& batch) REQUIRES_JOB_LOCK;
 void retire(Record& record, Retirement& batch) REQUIRES_JOB_LOCK;
 
+// For a batch whose output is made before it is confirmed. Some of that sets an offset to where an
+// append has ended.
+void note_append_ends(Record& after, const Record& last, std::span<const uint64_t> ends);
+
 // The records after the boundary `after`, up to and including `last`, for which confirm() or
 // retire() has work. Most have none, and this needs no lock, so the whole job does not wait while a
 // large batch is gone through.

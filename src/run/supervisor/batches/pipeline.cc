@@ -84,7 +84,10 @@ bool Pipeline::advance_oldest() {
 bool Pipeline::attempt_effects(const Pending& batch) {
   if (end_of(batch.range).last_effect <= batch.range.after->at) return true;
   if (recheck_ && send_recheck()) return false;
-  if (!std::exchange(is_attempting_, true)) parts_.releaser.attempt(batch.range, batch.held_until);
+  if (!std::exchange(is_attempting_, true)) {
+    note_append_ends(*batch.range.after, *batch.range.boundary, batch.verdict.append_ends);
+    parts_.releaser.attempt(batch.range, batch.held_until);
+  }
   const std::optional<Releaser::Outcome> outcome = parts_.releaser.take_outcome();
   if (!outcome) return false;
   is_attempting_ = false;
