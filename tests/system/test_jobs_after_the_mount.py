@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 from harness import PYTHON, eventually
+from test_mount_killed_callers import python
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -66,3 +67,24 @@ def test_a_job_sees_what_its_running_plain_program_has_written(lab):
     job = lab.client("office", rtt="40ms", mbit=20).run(
         f"coproc setpriv {PYTHON} {lab.scratch}/tool.py; read -u ${{COPROC[0]}}; cp results copy; echo >&${{COPROC[1]}}; wait; wc -c <copy")
     assert job.output == "2000000\n"
+
+
+@pytest.mark.parametrize("sibling", ["os.stat('log')", "os.write(log, b'o')"], ids=["looks", "appends"])
+def test_a_jobs_long_write_stays_whole_while_the_mount_and_a_sibling_use_the_file(lab, sibling):
+    """The servers keep the file for the job meanwhile, so the mount's writes wait for its last part."""
+    size = 20_000_000
+    office = lab.client("office", rtt="40ms", mbit=400)
+    office.plain("touch log")
+    office.start_plain(python(lab, """
+        log = os.open("log", os.O_WRONLY | os.O_APPEND)
+        while True: os.write(log, b"m"); time.sleep(0.01)"""))
+    job = office.run(python(lab, f"""
+        log = os.open("log", os.O_WRONLY | os.O_APPEND)
+        if not os.fork():
+            for _ in range(30): {sibling}; time.sleep(0.02)
+            os._exit(0)
+        print(*[os.write(log, bytes([letter]) * {size}) for letter in b"ABC"])
+        os.wait()"""), timeout=100)
+    assert job.output.split() == [str(size)] * 3
+    saved = (lab.client("centre").mount / "log").read_bytes()
+    assert all([bytes([letter]) * size in saved for letter in b"ABC"])

@@ -297,11 +297,11 @@ void JobServer::send_barred() {
   for (const JobPtr& job : std::exchange(barred_jobs_, {})) send_unsent(job);
 }
 
-bool JobServer::is_barred(const UnsentBatch& unsent) const {
+bool JobServer::is_barred(const Job& job, const UnsentBatch& unsent) const {
   if (barred_files_.empty() && unsaved_writes_.empty()) return false;
   const auto follows_writes = [&](Ino file) {
     const auto writes = unsaved_writes_.find(file);
-    return writes != unsaved_writes_.end() &&
+    return writes != unsaved_writes_.end() && !job.may_be_in_long_write() &&
            writes->second.front().serial <= unsent.follows_writes;
   };
   bool is_guessed = false;
@@ -327,7 +327,7 @@ void JobServer::send_unsent(const JobPtr& job) {
   barred_jobs_.insert(job);
   for (; !job->unsent.empty(); job->unsent.pop_front()) {
     UnsentBatch& next = job->unsent.front();
-    if (is_barred(next) || !locks.may_job_release(*job->stream, next.follows, wake)) return;
+    if (is_barred(*job, next) || !locks.may_job_release(*job->stream, next.follows, wake)) return;
     submit(job, std::move(next));
   }
   if (!job->socket && !locks.end_job(*job->stream, wake)) return;
@@ -338,11 +338,24 @@ void JobServer::send_unsent(const JobPtr& job) {
 void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   Usage unnoted;
   const size_t uses_before = job->usage.size();
+  std::map<Ino, bool> parts;  // whether the file's last is unfinished
+  for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
+    const auto* write = std::get_if<Mutation>(step);
+    if (write && write->verb == Verb::write &&
+        (write->has(Mutation::kUnfinished) || write->has(Mutation::kContinues)))
+      parts[write->ino] = write->has(Mutation::kUnfinished);
+  }
+  job->unjudged_parts += parts.size();
   engine_.submit(
       std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
-      [this, job, charged = unsent.charge, number = unsent.number,
+      [this, job, parts, charged = unsent.charge, number = unsent.number,
        takes_lock = unsent.takes_lock](Result<Verdict> verdict) {
         engine_.held_locks().note_verdict(number);
+        job->unjudged_parts -= parts.size();
+        for (const auto& [file, is_unfinished] : parts) {
+          if (!verdict || verdict->outcome != Verdict::Outcome::passed) break;
+          is_unfinished ? void(job->kept_files.insert(file)) : void(job->kept_files.erase(file));
+        }
         if (takes_lock && job->socket && verdict && verdict->outcome == Verdict::Outcome::passed)
           engine_.held_locks().add_job(job->status.pid, *job->stream);
         job->status.open_batches--;
@@ -361,7 +374,8 @@ void JobServer::handle(const JobPtr& job, Want want) {
     engine_.prefetcher().survey(job->hello.folder);
   }
   // A fresh answer stands in place of a guess.
-  const auto writes = want.fresh ? unsaved_writes_.find(want.ino) : unsaved_writes_.end();
+  const auto writes = want.fresh && !job->may_be_in_long_write() ? unsaved_writes_.find(want.ino)
+                                                                 : unsaved_writes_.end();
   auto ask = [this, job, want = std::move(want), charged = charge(job, kQuestionBytes)] {
     engine_.want(
         want,

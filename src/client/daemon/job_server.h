@@ -87,6 +87,10 @@ class JobServer {
     uint64_t undo_share = 0;
     uint64_t last_batch = 0;
     std::deque<UnsentBatch> unsent;
+    // The servers keep the file for it between the parts of a write, and the mount's writes wait.
+    bool may_be_in_long_write() const { return unjudged_parts > 0 || !kept_files.empty(); }
+    size_t unjudged_parts = 0;
+    std::set<Ino> kept_files;
     size_t unanswered_bytes = 0, arriving_bytes = 0, unread_bytes = 0;
     bool is_paused = false;
     std::vector<Ino> open_files;
@@ -104,7 +108,7 @@ class JobServer {
   void count_unread(Job& job);
   void resume_paused();
   void finish(Job& job);
-  bool is_barred(const UnsentBatch& unsent) const;
+  bool is_barred(const Job& job, const UnsentBatch& unsent) const;
   void send_unsent(const JobPtr& job);
   void send_barred();
   void submit(const JobPtr& job, UnsentBatch unsent);
