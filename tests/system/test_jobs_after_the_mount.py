@@ -88,3 +88,14 @@ def test_a_jobs_long_write_stays_whole_while_the_mount_and_a_sibling_use_the_fil
     assert job.output.split() == [str(size)] * 3
     saved = (lab.client("centre").mount / "log").read_bytes()
     assert all([bytes([letter]) * size in saved for letter in b"ABC"])
+
+
+def test_a_colleague_who_finds_the_name_that_a_job_gave_a_folder_finds_the_mounts_bytes_there(lab):
+    office, centre = lab.client("office", rtt="60ms", mbit=20), lab.client("centre")
+    centre.plain("mkdir new")
+    job = office.start(python(lab, 'print(); input(); os.rename("new", "out"); print(); input()'), stdin=subprocess.PIPE)
+    job.read_line()
+    with open(office.mount / "new/netlist", "wb", 0) as file:
+        file.write(os.urandom(4_000_000))
+        job.tell(), job.read_line()
+        assert len((centre.mount / "out/netlist").read_bytes()) == 4_000_000

@@ -304,16 +304,30 @@ bool JobServer::is_barred(const Job& job, const UnsentBatch& unsent) const {
     return writes != unsaved_writes_.end() && !job.may_be_in_long_write() &&
            writes->second.front().serial <= unsent.follows_writes;
   };
-  bool is_guessed = false;
+  // It is not known which files are in a folder.
+  const auto moves_such_files = [&](Ino folder, std::string_view name) {
+    const CacheView cache = engine_.cache().view();
+    const std::optional<Ino> moved = cache.find_name(folder, name);
+    Inode inode;
+    return moved && cache.find_inode(*moved, inode) && inode.is_folder() &&
+           std::ranges::any_of(unsaved_writes_, [&](const auto& writes) {
+             return volume_of(writes.first) == volume_of(folder) && follows_writes(writes.first);
+           });
+  };
+  bool must_wait = false;
   for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
+    if (const auto* move = std::get_if<Mutation>(step); move && move->verb == Verb::rename) {
+      must_wait |= moves_such_files(move->folder, move->name) ||
+                   moves_such_files(move->to_folder, move->to_name);
+    }
     const Ino ino = std::visit([](const auto& one) { return one.ino; }, *step);
     if (!barred_files_.contains(ino) && !follows_writes(ino)) continue;
     // The rest of a write that began earlier goes first, since the file's other writes wait for it.
     if (const auto* mutation = std::get_if<Mutation>(step))
       return !mutation->has(Mutation::kContinues);
-    is_guessed = true;
+    must_wait = true;
   }
-  return is_guessed;
+  return must_wait;
 }
 
 void JobServer::send_unsent(const JobPtr& job) {
