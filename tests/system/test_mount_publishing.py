@@ -2,6 +2,7 @@
 import subprocess
 
 import pytest
+from harness import eventually
 from test_mount_killed_callers import python
 
 NEW = 'os.open("new", os.O_WRONLY | os.O_CREAT)'
@@ -52,3 +53,41 @@ def test_a_file_that_has_been_replaced_twice_can_be_given_the_same_name_in_anoth
             (centre.mount / "done/report").write_text("an older one")
         mover.tell()
         assert mover.read_line() == "\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_folder_is_renamed_while_a_write_to_a_group_that_is_down_is_unsaved(lab):
+    lab.volume("create", "tools", group=2)
+    client = lab.client("office")
+    client.plain("mkdir a; echo text >tools/log")
+    neighbour = client.start_plain(python(lab, """
+        file = os.open("tools/log", os.O_WRONLY); print(); input()
+        os.write(file, b"x"); print(); input()"""), stdin=subprocess.PIPE)
+    neighbour.read_line()
+    lab.server(2, "pause")
+    try:
+        neighbour.tell(), neighbour.read_line()
+        client.plain("mv a b", timeout=30)
+    finally:
+        lab.server(2, "resume")
+
+
+def test_a_file_whose_writes_were_lost_earlier_replaces_nothing_but_others_may_move_it(lab):
+    office, centre = lab.client("office", settings=['patience = "2s"']), lab.client("centre")
+    centre.plain("echo old >netlist")
+    publisher = office.start_plain(python(lab, """
+        file = os.open("new", os.O_WRONLY | os.O_CREAT); os.write(file, b"ne"); os.fsync(file); print(); input()
+        os.write(file, b"w"); print(); input()
+        try: os.rename("new", "netlist"); print("renamed")
+        except OSError as error: print(error.strerror)
+        input()"""), stdin=subprocess.PIPE)
+    publisher.read_line()
+    office.link("--cut")
+    publisher.tell(), publisher.read_line()
+    eventually(lambda: "were not saved" in lab.logs()["office"])
+    office.link("--heal")
+    eventually(lambda: office.plain("mkdir -p back", status=None).status == 0)
+    publisher.tell()
+    assert publisher.read_line() == "Input/output error\n"
+    assert (centre.mount / "netlist").read_text() == "old\n"
+    eventually(lambda: office.plain("mv new rotated", status=None).status == 0)

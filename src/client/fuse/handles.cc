@@ -60,6 +60,17 @@ bool Handles::may_have_stores(Ino ino) {
          });
 }
 
+Status Handles::report_writers_loss(Ino ino) {
+  std::vector<std::shared_ptr<Handle>> writers;
+  std::unique_lock lock(mutex_);
+  for (const auto& [id, handle] : handles_) {
+    if (handle->writes && handle->inode->ino() == ino) writers.push_back(handle);
+  }
+  lock.unlock();
+  for (const auto& writer : writers) AHEAD_TRY(writer->report_loss());
+  return {};
+}
+
 bool Handles::is_only_handle(const Handle& handle) {
   const std::lock_guard lock(mutex_);
   return std::ranges::none_of(handles_, [&](const auto& open) {

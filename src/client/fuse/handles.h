@@ -67,6 +67,8 @@ class Handles {
   bool is_open_for_writing(Ino ino);
   // It is open for both reading and writing, so the kernel may have stores that it has not sent.
   bool may_have_stores(Ino ino);
+  // That of any handle that is open for writing to it.
+  Status report_writers_loss(Ino ino);
   bool is_only_handle(const Handle& handle);  // of its inode
   bool has_node_open(uint64_t node);
   // Waits for the inode's unsaved writes, if it has any.

@@ -161,24 +161,34 @@ Status make_symlink(Request& request, const char* target, fuse_ino_t folder, con
 
 // A new version is often given its name while it is still open. Whoever finds the name must find
 // the bytes, and an old version must not give way to one whose writes are being lost.
-Status save_before_naming(MountState& mount, Ino ino) {
+Status save_before_naming(Request& request, Ino ino) {
+  MountState& mount = request.mount;
   const auto open = mount.handles.open_inode(ino);
   if (!open) return {};
   const uint64_t losses = open->losses();
   open->drain();
-  return open->report_loss_since(losses, {});
+  AHEAD_TRY(open->report_loss_since(losses, {}));
+  // An earlier loss stops only the writer, so that a log can still be rotated.
+  Status saved = mount.handles.report_writers_loss(ino);
+  if (!saved && mount.share.client().held_locks().is_open_in_family(request.thread, ino))
+    return saved;
+  return {};
 }
 
-Status save_before_moving(MountState& mount, Ino folder, const char* name) {
-  const std::optional<Ino> ino = mount.share.cache().find_name(folder, name);
-  if (Inode moved; ino && mount.share.cache().find_inode(*ino, moved) && !moved.is_folder())
-    return save_before_naming(mount, *ino);
-  mount.handles.drain_each();  // it is not known which files are in a folder
+Status save_before_moving(Request& request, Ino folder, const char* name) {
+  const CacheView cache = request.mount.share.cache();
+  const std::optional<Ino> ino = cache.find_name(folder, name);
+  if (Inode moved; ino && cache.find_inode(*ino, moved) && !moved.is_folder())
+    return save_before_naming(request, *ino);
+  // It is not known which files are in a folder. Another volume may be down.
+  for (const auto& open : request.mount.handles.open_inodes()) {
+    if (volume_of(open->ino()) == volume_of(folder)) open->drain();
+  }
   return {};
 }
 
 Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {
-  AHEAD_TRY(save_before_naming(request.mount, ino_of(node)));
+  AHEAD_TRY(save_before_naming(request, ino_of(node)));
   AHEAD_TRY(request.change(
       {{.verb = Verb::link, .ino = ino_of(node), .folder = ino_of(folder), .name = name}}));
   return reply_entry(request, folder, name, request.mount.share.inode(ino_of(node)));
@@ -194,9 +204,8 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
                  const char* to_name, unsigned flags) {
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return Error{EINVAL};
   if (to_folder == FUSE_ROOT_ID && strcmp(to_name, kByInodeFolder) == 0) return Error{EPERM};
-  AHEAD_TRY(save_before_moving(request.mount, ino_of(folder), name));
-  if (flags & RENAME_EXCHANGE)
-    AHEAD_TRY(save_before_moving(request.mount, ino_of(to_folder), to_name));
+  AHEAD_TRY(save_before_moving(request, ino_of(folder), name));
+  if (flags & RENAME_EXCHANGE) AHEAD_TRY(save_before_moving(request, ino_of(to_folder), to_name));
   AHEAD_TRY(request.change({{.verb = Verb::rename,
                              .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                       (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),
