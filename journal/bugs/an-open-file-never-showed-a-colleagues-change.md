@@ -12,6 +12,6 @@ the colleague's earlier write too, and the same time.
 **Fix.** The daemon keeps the version that the pages show, and advances it with its own writes. When the kernel asks for the attributes, as it does before each read, any
 other change has the pages dropped. Before Linux 5.16 that is not safe, and the kernel's comparison is all there is.
 
-**Cost.** The first read or `fstat` after another's change, or after a truncation, takes a few more exchanges with the kernel.
+**Cost.** The first read or `fstat` after another's change takes a few more exchanges with the kernel.
 
 **Test.** `test_an_open_file_shows_a_colleagues_change_that_leaves_its_size_and_time` in `tests/system/test_mount_reading.py`.

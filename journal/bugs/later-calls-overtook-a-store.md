@@ -8,7 +8,7 @@ were found without the right to search `closed`.
 
 **Cause.** The kernel sent the page later. As for the dots, it resolves them itself, and `fuse_permission` asks the daemon nothing about a search unless the mount has `default_permissions`.
 
-**Fix.** Those two calls first have the pages written, if the file is open for reading and writing. Before Linux 5.16 that is not safe, and is not done.
+**Fix.** Those two calls first have the pages written, if the file is open for reading and writing, and for a time if its caller has it mapped. Before Linux 5.16 that is not safe, and is not done.
 
 The dots stay. They reach only what the caller can reach without them. The daemon hears of no look-up there, and `default_permissions` has [faults of its own](a-searchable-folder-can-be-watched.md).
 

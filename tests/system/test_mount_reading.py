@@ -151,3 +151,28 @@ def test_an_open_file_shows_a_colleagues_change_that_leaves_its_size_and_time(la
         else:
             office.run("cat status")  # so that the kernel is never told of the time in between
         eventually(lambda: os.pread(file.fileno(), 4, 0) == b"done", 15)
+
+
+@pytest.mark.parametrize("change", ["os.ftruncate(file, 2)", "os.posix_fallocate(file, 0, 9999)", "os.utime(file, (5, 5))",
+                                    pytest.param("os.lseek(file, 0, os.SEEK_DATA)", marks=pytest.mark.known_bug("bmount3"))],
+                         ids=["truncate", "allocate", "time", "seek"])
+def test_the_holder_of_a_kernel_lease_does_not_break_it_itself(lab, change):
+    lab.client("office").plain(python(lab, f"""
+        import fcntl
+        file = os.open("file", os.O_RDWR | os.O_CREAT)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        os.write(file, b"text"), os.fsync(file)
+        {change}
+        os.fstat(file)"""))
+
+
+@pytest.mark.known_bug("bmount6")
+def test_a_reader_that_stays_open_and_only_uses_sendfile_sees_a_colleagues_change(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("printf wait >status")
+    with open(office.mount / "status", "rb", 0) as file, open(lab.scratch / "sent", "w+b", 0) as sent:
+        def look():
+            return os.pread(sent.fileno(), os.sendfile(sent.fileno(), file.fileno(), 0, 4), sent.seek(0, os.SEEK_CUR) - 4)
+        assert look() == b"wait"
+        centre.plain("printf done 1<>status")
+        eventually(lambda: look() == b"done", 4)

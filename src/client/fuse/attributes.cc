@@ -120,7 +120,9 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
   } else if (change.flags == 0) {
     AHEAD_TRY(request.walk().settle());
   } else {
-    if (change.has(Mutation::kSetMtime)) take_stores(request.mount, ino);
+    if (change.has(Mutation::kSetMtime) && request.mount.handles.may_have_stores(ino) &&
+        maps_for_writing(request.thread, uint64_t(ino)))
+      take_stores(request.mount, ino);
     request.mount.handles.drain(ino);
     AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));
   }

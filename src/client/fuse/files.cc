@@ -487,6 +487,7 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   }
   const ByteRange zeroed = zeroed_by(mutations.front());
   const Mutation& last = mutations.back();
+  const size_t count = mutations.size();
   const bool resizes = last.verb == Verb::resize;
   const uint64_t new_size = last.offset;
   const uint64_t least_size = last.verb == Verb::write ? last.offset : 0;
@@ -508,6 +509,7 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   const uint64_t rises = open->kernel_size.rises();
   const Result<Inode> changed = open->attributes();
   AHEAD_TRY(changed);
+  open->note_own_changes(count, changed->content_version);
   open->kernel_size.note_known(changed->size, rises);
   return {};
 }

@@ -72,6 +72,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // The kernel's pages lack no change up to that version. This mount's own writes keep it so.
   // With `only_first`, it counts only if nothing has been noted before.
   void note_pages_show(Version content, bool only_first = false);
+  // So do so many other changes of this mount's, if they alone have led to that version.
+  void note_own_changes(size_t count, Version content);
   // False while nobody has opened the file for reading.
   bool may_pages_lack(Version content);
 

@@ -11,6 +11,11 @@ void OpenInode::note_pages_show(Version content, bool only_first) {
   if (!paged_version_ || (!only_first && content > *paged_version_)) paged_version_ = content;
 }
 
+void OpenInode::note_own_changes(size_t count, Version content) {
+  const Lock lock(mutex_);
+  if (paged_version_ == content - count) paged_version_ = content;
+}
+
 bool OpenInode::may_pages_lack(Version content) {
   const Lock lock(mutex_);
   return paged_version_ && content > *paged_version_;
