@@ -212,3 +212,21 @@ def test_a_volume_whose_record_of_progress_was_removed_is_not_taken_for_done(lab
             root.plain("rm board/f; chmod 700 board")
         ahead(f"restore {new.folder} file", lab.scratch)
         assert root.plain("stat -c %a board; cat board/f").output == f"{mode}\nkept\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_restore_that_was_refused_works_once_the_place_has_been_cleared(lab):
+    """The name of the survivor could not be cleared away."""
+    lab.volume("create", "chip", group=2)
+    ann = lab.client("ann")
+    ann.plain("echo kept | tee f chip/f")
+    ann.daemon("stop")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    eventually(lambda: len({(data(lab, number) / "volumes/table").read_bytes() for number in (1, 2)}) == 1)
+    lose_disk(lab, 1)
+    root = lab.client("root", user="0:0")
+    root.plain("touch stray")
+    assert "not empty" in ahead(f"restore {lab.folder} file --volume /", lab.scratch, status=1).errors
+    root.plain("rm stray")
+    ahead(f"restore {lab.folder} file --volume /", lab.scratch)
+    assert lab.client("bob").plain("cat f chip/f").output == "kept\nkept\n"

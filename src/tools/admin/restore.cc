@@ -207,7 +207,11 @@ class ShareRestore {
         continue;
       }
       // An earlier run may have filled it, and been interrupted before it had named the survivors.
-      if (!has_several_ && filled.error().code == ENOTEMPTY) AHEAD_TRY(name_volumes_in(volume));
+      if (id && !has_several_ && filled.error().code == ENOTEMPTY) {
+        const auto is_restored = seems_restored(*id, volume);
+        AHEAD_TRY(is_restored);
+        if (*is_restored) AHEAD_TRY(name_volumes_in(volume));
+      }
       if (volume.path.empty()) return filled.error();
       const Error why{filled.error().code, "/" + volume.path + ": " + filled.error().message};
       // What users have done in the place of one volume must not hold up the others.
@@ -217,7 +221,7 @@ class ShareRestore {
       passed_over.push_back(volume.path);
     }
     // Not sooner, since a volume that holds a name is not empty, and its folders are pinned.
-    AHEAD_TRY(name_volumes_in(volumes.front()));
+    AHEAD_TRY(name_volumes_in(volumes.front(), passed_over));
     if (!passed_over.empty()) {
       return Error{EEXIST, format_count(passed_over.size(), "volume") +
                                " could not be restored: clear the way, and run this again"};
@@ -297,14 +301,28 @@ class ShareRestore {
     return read_volume_table(arguments_, **link);
   }
 
+  bool has_its_name(const VolumeEntry& volume) const {
+    const auto names = names_on(volume.path);
+    const auto root = reach_as_administrator(arguments_);
+    if (!names || !root) return false;
+    const auto found = look_up_folder(**root, *names);
+    return found && found->ino == root_of(volume.id);
+  }
+
   // Those that have outlived it. One that is lost too gets its name when it is restored itself.
-  Status name_volumes_in(const BackupVolume& restored) const {
+  // Nor is a name put in a volume that was passed over, which could then never be emptied.
+  Status name_volumes_in(const BackupVolume& restored,
+                         std::span<const std::string> passed_over = {}) const {
     const auto all = table();
     AHEAD_TRY(all);
     for (const VolumeEntry& volume : all->volumes) {
       const bool is_below = restored.path.empty() || volume.path.starts_with(restored.path + "/");
       if (!volume.is_attached || volume.id == VolumeId::root || !is_below) continue;
       if (done_.contains(volume.id)) continue;
+      const auto is_above = [&](const std::string& path) {
+        return volume.path.starts_with(path + "/");
+      };
+      if (std::ranges::any_of(passed_over, is_above) && !has_its_name(volume)) continue;
       const auto link = reach_as_administrator(arguments_, volume.id);
       if (link && !(*link)->welcome().root.is_folder()) continue;
       if (const Status mended = link ? mend_volume(arguments_, volume) : link.error(); !mended) {
@@ -388,6 +406,22 @@ class ShareRestore {
     };
     if (root.ino == Ino::root || !is_closed(root)) return true;
     // The last batch opens the root, so the operator may have removed the folder by hand.
+    const auto saved = root_in_backup(volume);
+    AHEAD_TRY(saved);
+    return is_closed(*saved);
+  }
+
+  // The last batch gives the root the backup's time. One that merely holds a stray file has
+  // another.
+  Result<bool> seems_restored(VolumeId id, const BackupVolume& volume) const {
+    const auto saved = root_in_backup(volume);
+    AHEAD_TRY(saved);
+    const auto link = reach_as_administrator(arguments_, id);
+    AHEAD_TRY(link);
+    return (*link)->welcome().root.mtime == saved->mtime;
+  }
+
+  Result<Inode> root_in_backup(const BackupVolume& volume) const {
     Inode saved;
     const auto take = [&](const BackupPiece& piece) {
       const auto found = std::ranges::find(piece.inodes, volume.root, &Inode::ino);
@@ -395,7 +429,7 @@ class ShareRestore {
       return Status();
     };
     AHEAD_TRY(backup_.newest().each_piece(take, BackupReader::Check::nothing));
-    return is_closed(saved);
+    return saved;
   }
 
   Status fill(VolumeId id, const BackupVolume& volume) {
