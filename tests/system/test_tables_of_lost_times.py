@@ -242,5 +242,27 @@ def test_a_volume_with_files_keeps_its_path_though_no_table_says_that_it_was_fin
     local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
     lab.server("all", "start")
     eventually(lambda: lab.volumes().get("/board", {}).get("sequencer"))
+    if copied == "before it was begun":
+        eventually(lambda: b"board" in (data(lab, 1) / "volumes/table").read_bytes())
+        lab.volume("create", "later", group=1)  # which waits until group 1 has that table for good
+        lab.server(2, "stop")
+        assert "may have files" in ahead(f"volume create {lab.folder} board --group 1 --patience 3s", status=1).errors
+        lab.server(2, "start")
     assert "had lost its name" in lab.volume("create", "board", group=1).output
     assert fresh_client(lab).plain("cat board/f").output == "saved\n"
+
+
+@pytest.mark.lab(servers=2, groups=2, seconds=170)
+def test_a_volume_that_was_only_begun_in_a_lost_time_does_not_stop_the_backups(lab):
+    lab.volume("create", "chip", group=1)
+    copy_first_disk(lab)
+    lab.volume("create", "other", group=2)  # which waits until group 2 has been heard
+    lab.server(2, "stop")
+    ahead(f"volume create {lab.folder} board --group 2 --patience 3s", status=1)
+    lab.server(2, "start")
+    start_first_alone_on_the_copy(lab)
+    revoke(lab, "eve")
+    lab.server(2, "start")
+    eventually(lambda: b"board" in (data(lab, 1) / "volumes/table").read_bytes())
+    lab.volume("create", "other")
+    ahead(f"backup {lab.folder} file", lab.scratch)

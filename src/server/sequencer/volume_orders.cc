@@ -78,6 +78,11 @@ Reply obey(StateCache& state, const WriteVolumeTable& order, Time now, bool may_
     if (present && table.volumes.size() > present->volumes.size() && !may_add_volumes)
       return {.error = EBUSY};
     table.advance_to(now);
+  } else {
+    // One of the lost time may have been finished, and written to, before that copy was told.
+    for (size_t id = present ? present->volumes.size() : 0; id < table.volumes.size(); id++)
+      table.volumes[id].is_disputed |=
+          !table.volumes[id].is_attached && table.volumes[id].group != 0;
   }
   state.change(volume_table_key()) = table;
   state.keep();

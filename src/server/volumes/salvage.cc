@@ -20,10 +20,9 @@ void salvage_entry(VolumeEntry& entry, const VolumeEntry& held) {
 }
 
 // For a volume that the newer table has never heard of.
-VolumeEntry put_back(VolumeEntry entry, GroupId group, const VolumeTable& table) {
+VolumeEntry put_back(VolumeEntry entry, const VolumeTable& table) {
   if (entry.path.ends_with(kAbandoned)) return entry;
-  // It may have been finished, and written to, before this group heard so.
-  entry.is_attached |= entry.group == group;
+  entry.is_disputed |= !entry.is_attached;  // it may have been finished, and written to
   if (std::ranges::count(table.volumes, entry.path, &VolumeEntry::path) > 0)
     entry.path += ".found-" + std::to_string(static_cast<uint32_t>(entry.id));
   return entry;
@@ -44,7 +43,7 @@ std::optional<VolumeTable> salvage(const VolumeTable& newer, const VolumeTable& 
     if (id == table.volumes.size()) table.volumes.push_back({.group = 0});
     VolumeEntry& entry = table.volumes[id];
     if (entry.group == 0) {
-      entry = put_back(known, group, table);
+      entry = put_back(known, table);
     } else if (!entry.is_attached && known.path == entry.path + std::string(kAbandoned)) {
       entry.path = known.path;
     } else if (known.group == group) {

@@ -277,11 +277,16 @@ Result<bool> mend_volumes_below(const Arguments& arguments, const VolumeEntry& t
 }
 
 // A half-made volume without a name has files only if group 1 has gone back in time since it was
-// finished. One whose group is down must not keep its path from being used, so the wait is short.
-bool has_files(const Arguments& arguments, const VolumeEntry& volume) {
+// finished. Unless that is known to have happened, one whose group is down must not keep its path
+// from being used.
+Result<bool> has_files(const Arguments& arguments, const VolumeEntry& volume) {
   const Arguments hasty({{"DIR", {arguments.text("DIR")}}, {"--patience", {"5s"}}});
-  const auto link = reach_as_administrator(hasty, volume.id);
-  return link && (*link)->welcome().root.size > 0;
+  const auto link = reach_as_administrator(volume.is_disputed ? arguments : hasty, volume.id);
+  if (link) return (*link)->welcome().root.size > 0;
+  if (!volume.is_disputed) return false;
+  return Error{link.error().code,
+               concat("group ", volume.group, " may have files in /", volume.path,
+                      ": start that group, or remove it (", link.error().message, ")")};
 }
 
 Status create(const Arguments& arguments, ParentTime parent_time) {
@@ -307,9 +312,12 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
   const auto site = look_at_site(**link, *names);
   AHEAD_TRY(site);
   AHEAD_TRY(check_whole(arguments, *site));
-  if (const auto old = std::ranges::find(unchanged->volumes, path, &VolumeEntry::path);
-      old != unchanged->volumes.end() && site->occupant != root_of(old->id) &&
-      unchanged->find_group(old->group) && has_files(arguments, *old)) {
+  const auto old = std::ranges::find(unchanged->volumes, path, &VolumeEntry::path);
+  const bool is_nameless = old != unchanged->volumes.end() && site->occupant != root_of(old->id) &&
+                           unchanged->find_group(old->group);
+  const Result<bool> was_finished = is_nameless ? has_files(arguments, *old) : false;
+  AHEAD_TRY(was_finished);
+  if (*was_finished) {
     AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) {
       for (VolumeEntry& one : table.volumes) one.is_attached |= one.path == path;
       return Status();
