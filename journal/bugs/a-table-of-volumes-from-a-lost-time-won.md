@@ -1,6 +1,6 @@
 # A table of volumes from a lost time won, and a volume made since vanished
 
-Bug: tops11
+Bug: tops11, bserv3
 Found by: a tester of operations
 
 **How it showed.** Group 1 was founded again, and a volume was made and written. Then a disk from before the founding came
@@ -19,7 +19,8 @@ volumes that such a group knew of.
   differ is marked, and its old copies are then set aside and not deleted, in a cluster too.
 - A single server makes no volume until it has heard from every group since it started, since the number may be in use.
 - A founding that was told not to wait for a group keeps the next 32 numbers free, and that group puts its volumes back there. One whose
-  path has been taken gets `.found-NUMBER` after it. The tools wait for a group that group 1 has [forgotten](restore-before-the-table-is-back.md).
+  path has been taken gets `.found-NUMBER` after it, and the volumes in it go along. At first they did not, and were given names in the new volume, outside their walls (bserv3).
+  The tools wait for a group that group 1 has [forgotten](restore-before-the-table-is-back.md).
 
 **Cost.** That refusal, after 10 s. One added member in the table. If a move was lost and both copies were then written, the moved
 one is served, and the operator must take the rest from the one that was set aside. Up to 32 of the 256 numbers, for each founding that does not wait.

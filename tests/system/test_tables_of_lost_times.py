@@ -141,6 +141,25 @@ def test_a_volume_of_the_lost_time_comes_back_beside_one_that_has_taken_its_path
     ahead(f"fsck {lab.folder}"), ahead(f"backup {lab.folder} file", lab.scratch)
 
 
+@pytest.mark.lab(servers=6, groups=2, seconds=170)
+def test_a_volume_within_one_that_has_lost_its_path_stays_behind_its_wall(lab):
+    def lost_work():
+        ahead(f"volume create {lab.folder} chip --group 2 --owner 1001:1001 --mode 700")
+        ahead(f"volume create {lab.folder} chip/rtl --group 2 --owner 1001:1001 --mode 755")
+        lab.client("ann", user="1001:1001").plain("echo secret >chip/rtl/f")
+        eventually(lambda: len({(data(lab, number) / "volumes/table").read_bytes() for number in (1, 2, 4, 5, 6)}) == 1)
+
+    go_back_in_time(lab, lost_work)
+    found_again_without_group_2(lab)
+    lab.volume("create", "chip", group=1)
+    lab.server("4,5,6", "start")
+    eventually(lambda: lab.volumes().get("/chip.found-1", {}).get("sequencer"))
+    lab.volume("create", "chip.found-1")
+    assert lab.client("eve", user="1003:1003").plain("cat chip*/rtl/f", status=None).output == ""
+    assert fresh_client(lab, user="1001:1001").run("cat chip.found-1/rtl/f | tee chip/g chip.found-1/rtl/g").output == "secret\n"
+    ahead(f"backup {lab.folder} file", lab.scratch)
+
+
 @pytest.mark.known_bug("tops11")
 @pytest.mark.lab(servers=2, groups=2, seconds=170)
 def test_a_volume_is_served_again_though_the_operator_vouched_for_a_disk_that_was_older(lab):

@@ -3,6 +3,8 @@
 namespace ahead::server::volumes {
 namespace {
 
+constexpr char kFound[] = ".found-";
+
 // A group's word counts for the volumes that it holds.
 void salvage_entry(VolumeEntry& entry, const VolumeEntry& held) {
   const bool is_same_volume = entry.path == held.path;
@@ -20,11 +22,17 @@ void salvage_entry(VolumeEntry& entry, const VolumeEntry& held) {
 }
 
 // For a volume that the newer table has never heard of.
-VolumeEntry put_back(VolumeEntry entry, const VolumeTable& table) {
+VolumeEntry put_back(VolumeEntry entry, const VolumeTable& older, const VolumeTable& table) {
   if (entry.path.ends_with(kAbandoned)) return entry;
   entry.is_disputed |= !entry.is_attached;  // it may have been finished, and written to
+  // The volume that it lies in may have come back under another path.
+  const VolumeId outer = entry.above.empty() ? VolumeId::root : volume_of(entry.above.front());
+  const VolumeEntry *const was = older.find(outer), *const is = table.find(outer);
+  if (was && is && is->path.find(kFound) != std::string::npos &&
+      entry.path.starts_with(was->path + "/"))
+    entry.path.replace(0, was->path.size(), is->path);
   if (std::ranges::count(table.volumes, entry.path, &VolumeEntry::path) > 0)
-    entry.path += ".found-" + std::to_string(static_cast<uint32_t>(entry.id));
+    entry.path += kFound + std::to_string(static_cast<uint32_t>(entry.id));
   return entry;
 }
 
@@ -43,7 +51,7 @@ std::optional<VolumeTable> salvage(const VolumeTable& newer, const VolumeTable& 
     if (id == table.volumes.size()) table.volumes.push_back({.group = 0});
     VolumeEntry& entry = table.volumes[id];
     if (entry.group == 0) {
-      entry = put_back(known, table);
+      entry = put_back(known, older, table);
     } else if (!entry.is_attached && known.path == entry.path + std::string(kAbandoned)) {
       entry.path = known.path;
     } else if (known.group == group) {
