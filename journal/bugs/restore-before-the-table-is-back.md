@@ -1,6 +1,6 @@
 # A restore just after a founding left surviving volumes without names
 
-Bug: lead8
+Bug: lead8, bserv2
 Found by: the system tests
 
 **How it showed.** Once in about 30 runs, a restore that began as soon as group 1's wiped server was up succeeded, and the volumes of group
@@ -10,7 +10,8 @@ Found by: the system tests
 table by then.
 
 **Fix.** The cluster's folder knows the groups. `restore`, `volume create` and `group add` wait for each that the table has never had,
-unless its servers say that they have no table either. The groups that the backup names would not do, since a new cluster need not have
+unless most of its servers answer, and none has a table
+that knows it. At first any table counted, even group 1's new one (bserv2). The groups that the backup names would not do, since a new cluster need not have
 them.
 
 **Cost.** If such a group is gone for good, the operator must delete its addresses from the folder. The message says so.

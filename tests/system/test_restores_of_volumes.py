@@ -1,6 +1,6 @@
 """Restores that meet volumes which have survived, or are lost meanwhile."""
 import pytest
-from cluster_rig import data, log
+from cluster_rig import data, log, spare_host
 from harness import BIN, Job, Lab, ahead, eventually, local
 from operator_rig import HASTY
 
@@ -230,3 +230,15 @@ def test_a_restore_that_was_refused_works_once_the_place_has_been_cleared(lab):
     root.plain("rm stray")
     ahead(f"restore {lab.folder} file --volume /", lab.scratch)
     assert lab.client("bob").plain("cat f chip/f").output == "kept\nkept\n"
+
+
+@pytest.mark.lab(servers=9, groups=3, settings=["threads = 2"])
+def test_a_blank_group_that_has_taken_the_new_table_holds_up_no_command(lab):
+    lab.server("all", "stop")
+    lab.server("all", "wipe")
+    for server in range(1, 10):
+        (data(lab, server) / "found").touch()
+    lab.server("all", "start")
+    ahead(f"group add {lab.folder} {spare_host(lab, 0)}")
+    eventually((data(lab, 7) / "volumes/table").exists)
+    ahead(f"volume create {lab.folder} board --group 1 --patience 15s")

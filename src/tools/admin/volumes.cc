@@ -72,8 +72,9 @@ VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::strin
   return row;
 }
 
-// Whether all those servers have lost their tables too, or have been removed.
-Result<bool> have_nothing_to_tell(const Arguments& arguments, const std::set<ServerId>& ids) {
+// Whether most servers of that group have lost their tables too, or all have been removed.
+Result<bool> have_nothing_to_tell(const Arguments& arguments, GroupId group,
+                                  const std::set<ServerId>& ids) {
   std::vector<std::string> servers;
   for (const ServerId id : ids) {
     const auto address = read_file(concat(arguments.text("DIR"), "/addresses/", id));
@@ -82,9 +83,13 @@ Result<bool> have_nothing_to_tell(const Arguments& arguments, const std::set<Ser
   if (servers.empty()) return true;
   const auto tls = strongest_tls(arguments.text("DIR"));
   AHEAD_TRY(tls);
-  return std::ranges::all_of(
-      Caller(*tls).ask_all(control_addresses(servers), server::cluster::ExchangeTables{}, 2s),
-      [](const auto& table) { return table && table->last_group == kFirstGroup; });
+  size_t blank = 0;
+  for (const auto& table :
+       Caller(*tls).ask_all(control_addresses(servers), server::cluster::ExchangeTables{}, 2s)) {
+    if (table && table->last_group >= group) return false;
+    blank += bool(table);
+  }
+  return blank > servers.size() / 2;
 }
 
 // A group that was not waited for may have just come back, and be about to fill numbers that were
@@ -160,7 +165,7 @@ Status await_forgotten_groups(const Arguments& arguments, client::DirectLink& ro
       const auto table = read_volume_table(arguments, root);
       AHEAD_TRY(table);
       if (group <= table->last_group) break;
-      const auto is_blank = have_nothing_to_tell(arguments, ids);
+      const auto is_blank = have_nothing_to_tell(arguments, group, ids);
       AHEAD_TRY(is_blank);
       if (*is_blank) break;
       const std::string why = concat(
