@@ -12,6 +12,7 @@ than the backup, unless it had passed one over.
 
 **Fix.** A volume is mended if its share's id differs. `volume create` looks at every volume below the one that it is given, and every
 restore at the survivors.
+That includes one that has its name, but is half made in the table that came back.
 
 **Cost.** `volume create` of an existing volume waits for those below it.
 

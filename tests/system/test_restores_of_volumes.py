@@ -242,3 +242,28 @@ def test_a_blank_group_that_has_taken_the_new_table_holds_up_no_command(lab):
     ahead(f"group add {lab.folder} {spare_host(lab, 0)}")
     eventually((data(lab, 7) / "volumes/table").exists)
     ahead(f"volume create {lab.folder} board --group 1 --patience 15s")
+
+
+@pytest.mark.lab(servers=3, groups=3)
+@pytest.mark.parametrize("way", ["restore --volume /", "volume create"])
+def test_a_nested_survivor_works_though_no_table_says_that_it_was_finished(lab, way):
+    """The survivors get an earlier table back, as if group 1 had died before they heard."""
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lab.volume("create", "projects", group=2)
+    lab.server(3, "stop")
+    eventually(lambda: ahead(f"volume create {lab.folder} projects/chip --group 3 --patience 2s", status=1) and "/projects/chip" in lab.volumes())
+    half_made = eventually(lambda: b"projects/chip" in (saved := (data(lab, 2) / "volumes/table").read_bytes()) and saved)
+    lab.server(3, "start")
+    lab.volume("create", "projects/chip", group=3)
+    ann = lab.client("ann")
+    ann.plain("echo kept >projects/chip/f")
+    ann.daemon("stop")
+    lab.server("all", "stop")
+    for server in 2, 3:
+        (data(lab, server) / "volumes/table").write_bytes(half_made)
+    lose_disk(lab, 1), lab.server("2,3", "start")
+    if way == "volume create":
+        lab.volume("create", "projects")
+    else:
+        ahead(f"restore {lab.folder} file --volume /", lab.scratch)
+    assert lab.client("bob", settings=HASTY).plain("cat projects/chip/f").output == "kept\n"

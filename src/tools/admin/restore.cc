@@ -301,14 +301,6 @@ class ShareRestore {
     return read_volume_table(arguments_, **link);
   }
 
-  bool has_its_name(const VolumeEntry& volume) const {
-    const auto names = names_on(volume.path);
-    const auto root = reach_as_administrator(arguments_);
-    if (!names || !root) return false;
-    const auto found = look_up_folder(**root, *names);
-    return found && found->ino == root_of(volume.id);
-  }
-
   // Those that have outlived it. One that is lost too gets its name when it is restored itself.
   // Nor is a name put in a volume that was passed over, which could then never be emptied.
   Status name_volumes_in(const BackupVolume& restored,
@@ -317,12 +309,12 @@ class ShareRestore {
     AHEAD_TRY(all);
     for (const VolumeEntry& volume : all->volumes) {
       const bool is_below = restored.path.empty() || volume.path.starts_with(restored.path + "/");
-      if (!volume.is_attached || volume.id == VolumeId::root || !is_below) continue;
-      if (done_.contains(volume.id)) continue;
+      if (volume.id == VolumeId::root || !is_below || done_.contains(volume.id)) continue;
       const auto is_above = [&](const std::string& path) {
         return volume.path.starts_with(path + "/");
       };
-      if (std::ranges::any_of(passed_over, is_above) && !has_its_name(volume)) continue;
+      const bool may_be_named = volume.is_attached && std::ranges::none_of(passed_over, is_above);
+      if (!may_be_named && !has_its_name(arguments_, volume)) continue;
       const auto link = reach_as_administrator(arguments_, volume.id);
       if (link && !(*link)->welcome().root.is_folder()) continue;
       if (const Status mended = link ? mend_volume(arguments_, volume) : link.error(); !mended) {

@@ -264,7 +264,8 @@ Result<bool> mend_volumes_below(const Arguments& arguments, const VolumeEntry& t
   AHEAD_TRY(table);
   bool has_mended = false;
   for (const VolumeEntry& below : table->volumes) {
-    if (!below.is_attached || std::ranges::count(below.above, root_of(top.id)) == 0) continue;
+    if (std::ranges::count(below.above, root_of(top.id)) == 0) continue;
+    if (!below.is_attached && !has_its_name(arguments, below)) continue;
     const auto mended = mend(arguments, below, std::nullopt);
     if (mended) {
       has_mended |= *mended;
@@ -492,6 +493,15 @@ Status list(const Arguments& arguments) {
 
 Status create_volume(const Arguments& arguments, ParentTime parent_time) {
   return create(arguments, parent_time);
+}
+
+bool has_its_name(const Arguments& arguments, const VolumeEntry& volume) {
+  if (volume.path.ends_with(kAbandoned)) return false;
+  const auto names = names_on(volume.path);
+  const auto root = reach_as_administrator(arguments);
+  if (!names || !root) return false;
+  const auto found = look_up_folder(**root, *names);
+  return found && found->ino == root_of(volume.id);
 }
 
 Status mend_volume(const Arguments& arguments, const VolumeEntry& volume) {

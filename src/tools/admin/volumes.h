@@ -35,6 +35,8 @@ Result<VolumeEntry> volume_at(const VolumeTable& table, const std::string& path)
 // As `ahead volume create`, whose parameters `arguments` must have.
 enum class ParentTime : uint8_t { now, kept };  // the mtime of the folder in which it gets its name
 Status create_volume(const Arguments& arguments, ParentTime parent_time);
+// Whether its path leads to it, whatever the table says.
+bool has_its_name(const Arguments& arguments, const VolumeEntry& volume);
 // For a volume that the table has. Gives it its name again if the volume above has lost that. If it
 // is lost itself, it gets an empty root, which is closed to users.
 Status mend_volume(const Arguments& arguments, const VolumeEntry& volume);
