@@ -173,3 +173,26 @@ def test_a_caller_that_cannot_be_inspected_follows_moves_and_wins_no_race_twice(
 def test_dots_cannot_be_looked_up_in_a_closed_folder(lab, path):
     lab.client("centre", user="0:0").plain("mkdir -m 700 closed")
     lab.client("office", user="4201:4201").plain(f"test -d {path}", status=1)
+
+
+@pytest.mark.parametrize("cwd, calls", [(".", ["os.link('top/a/x', 'top/b/x')", "os.unlink('top/b/x')"]),
+                                        pytest.param("top/b", ["os.mkdir('../a/y')", "os.rmdir('../a/y')"], marks=pytest.mark.known_bug("bmount7", race=True))],
+                         ids=["link", "from below"])
+def test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works(lab, cwd, calls):
+    owner, office = lab.client("owner"), lab.client("office", rtt="6ms", user="1001:1001")
+    owner.plain("mkdir -p top/a top/b; chmod 777 top/a top/b"), office.plain("touch top/a/x")
+    changer = office.start_plain(python(lab, f"""
+        import os, time
+        print(); input()
+        end = time.time() + 10
+        while time.time() < end:
+            for call in {calls}:
+                try: eval(call)
+                except (PermissionError, FileExistsError, FileNotFoundError): pass
+                except OSError as error: print(call, error)"""), cwd=cwd, stdin=subprocess.PIPE)
+    changer.read_line()
+    owner.start_plain(python(lab, """
+        import os, random, time
+        while True: os.chmod("top", 0o700); time.sleep(random.random() / 100); os.chmod("top", 0o755); time.sleep(random.random() / 50)"""))
+    changer.tell()
+    assert changer.finish().output == ""

@@ -183,9 +183,11 @@ Result<bool> Walk::has_left_path(Ino folder, size_t depth) {
 }
 
 Result<bool> Walk::has_folder_left_path(const Mutation& refused) {
-  if (refused.verb != Verb::create && refused.verb != Verb::remove && refused.verb != Verb::rename)
+  if (refused.verb != Verb::create && refused.verb != Verb::remove &&
+      refused.verb != Verb::rename && refused.verb != Verb::link)
     return Error{ESTALE};
   const Result<bool> has_left = has_left_path(refused.folder);
+  if (has_left && !*has_left && refused.verb == Verb::link) return has_left_path(refused.ino);
   const bool has_second = refused.verb == Verb::rename && refused.to_folder != refused.folder;
   return has_left && !*has_left && has_second ? has_left_path(refused.to_folder) : has_left;
 }
