@@ -11,11 +11,10 @@ could not read the table of mounts, it went on with the old one.
 
 **Fix.** They borrow a hidden number, as the others do.
 
-**Still open (limits3).** `execve` gives `EMFILE` if every number is in use up to a hard limit of over 1,024. The loader
-needs the program as one of the process's ordinary descriptors, which a hidden number cannot be, and those that close at
-`execve` must stay until it cannot fail. Under a lower limit, or a higher hard one, the runtime raises the soft limit.
+`execve` gave `EMFILE` too, if every number was in use up to a hard limit of over 1,024 (limits3). The program now has a borrowed number until
+`execve` has closed others, and is closed before its dynamic linker is opened. If none closes, the process exits with a message, as the dynamic linker makes it on Linux.
 
 **Cost.** None.
 
 **Test.** `test_a_process_with_no_descriptor_left_sees_a_new_mount`,
-`test_calls_need_no_more_free_descriptors_than_on_linux`.
+`test_calls_need_no_more_free_descriptors_than_on_linux` and the one after it.

@@ -397,9 +397,7 @@ for place in ".", os.environ["TMPDIR"], os.environ["LOCAL"]:
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="another user's files need root")
-@pytest.mark.parametrize("limit, free, calls", [
-    pytest.param(*case, marks=[pytest.mark.known_bug("limits3")] * (case == (1100, 0, "programs")))
-    for case in itertools.product([64, 1100], [0, 1, 2], ["files", "programs"])])
+@pytest.mark.parametrize("limit, free, calls", list(itertools.product([64, 1100], [0, 1, 2], ["files", "programs"])))
 def test_calls_need_no_more_free_descriptors_than_on_linux(lab, limit, free, calls):
     """The limits lie below and above the numbers that the runtime hides."""
     client, program = lab.client("client", "2ms"), python(lab, WITH_FEW_DESCRIPTORS)
@@ -410,3 +408,25 @@ def test_calls_need_no_more_free_descriptors_than_on_linux(lab, limit, free, cal
         env = {"TMPDIR": f"{lab.scratch}/{name}/tmp", "LOCAL": f"{lab.scratch}/{name}/local", "PLAIN": f"{lab.scratch}/plain"}
         return run(f"mkdir {name}; cd {name}; {program} {limit} {free} {calls} 2>&1", env=env).output.splitlines()
     assert outcome("job", client.run) == outcome("mount", client.plain)
+
+
+ONE_CLOSES = """
+import os, resource, sys
+resource.setrlimit(resource.RLIMIT_NOFILE, (1100, 1100))
+try:
+    while True:
+        os.set_inheritable(last := os.dup(2), True)
+except OSError:
+    os.set_inheritable(last, False)
+try:
+    os.execv("./text", ["text"])
+except OSError as error:
+    print(error.strerror, flush=True)
+os.execv(sys.argv[1], ["echo", "started"])
+"""
+
+
+@pytest.mark.parametrize("echo", ["./echo", "/bin/echo", "$TMPDIR/echo"])
+def test_a_program_starts_with_the_one_descriptor_that_execve_frees(lab, echo):
+    script = f"echo text >text; chmod +x text; cp /bin/echo .; cp echo $TMPDIR; {python(lab, ONE_CLOSES)} {echo}"
+    assert lab.client("client", "20ms").run(script).output == "Exec format error\nstarted\n"

@@ -43,14 +43,51 @@ long require_executable(Target& target) {
   return target.in_share ? require(X_OK, target) : require_local(X_OK, target, AT_EACCESS);
 }
 
+// The program has it only until execve has closed others: see take_ordinary_number().
+long open_at_borrowed_number(const Target& target) {
+  if (!target.in_share) AHEAD_PASS(wait_until_files_committed("a process with no descriptor left"));
+  AHEAD_PASS(await_verdict());
+  if (target.in_share) {
+    OwnedFd placeholder(open_own([] { return sys(SYS_dup, kPlaceholderFd); }));
+    return install(placeholder, {.kind = Descriptor::Kind::share,
+                                 .mount = target.mount,
+                                 .ino = target.inode.ino,
+                                 .folder = target.folder});
+  }
+  OwnedFd file(open_own([&] { return sys(SYS_openat, target.base, target.path, O_RDONLY); }));
+  struct stat status;
+  AHEAD_PASS(file.get() < 0 ? file.get() : sys(SYS_fstat, file.get(), &status));
+  return install(file, {.kind = Descriptor::Kind::local,
+                        .zone = target.zone,
+                        .found_at = target.found_at,
+                        .id = FileId::of(status)});
+}
+
+// After execve, when no number is borrowed any more.
+int take_ordinary_number(int fd) {
+  const RaisedFileLimit limit;
+  OwnedFd moved(sys(SYS_dup, fd));
+  sys(SYS_dup3, kPlaceholderFd, fd, 0);
+  return static_cast<int>(install(moved, std::exchange(descriptor(fd), {})));
+}
+
+void close_program(int fd) {
+  if (!is_hidden(fd)) return void(sys_close(fd));
+  descriptor(fd) = {};
+  close_own(fd);
+}
+
 long open_program(Target& target) {
   const auto open = [&] {
     return target.in_share ? open_shared(target, O_RDONLY) : open_local_file(target, O_RDONLY);
   };
   if (const long fd = open(); fd != -EMFILE) return fd;
   // Linux needs no number for it, and those that close at execve may leave the new program plenty.
-  const RaisedFileLimit limit;
-  return open();
+  {
+    const RaisedFileLimit limit;
+    if (const long fd = open(); fd != -EMFILE) return fd;
+  }
+  return open_at_borrowed_number(target);
 }
 
 // The arguments, with room in front for the interpreters of scripts.
@@ -183,7 +220,7 @@ long sys_execveat(int base, const char* path, const char* const* given,
                    ? start_plain(target, name, launch.program_fd, arguments.list(), environment)
                    : -ENOEXEC;
     }
-    sys_close(launch.program_fd);
+    close_program(launch.program_fd);
     AHEAD_PASS(result);
     target.~Target();
     new (&target) Target;
@@ -237,6 +274,7 @@ bool receive_handoff(Launch& launch) {
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (mine.descriptors[fd].cloexec) forget(fd);
   }
+  if (is_hidden(launch.program_fd)) launch.program_fd = take_ordinary_number(launch.program_fd);
   return true;
 }
 

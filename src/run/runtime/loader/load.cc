@@ -45,6 +45,7 @@ long map_segment(int fd, const ElfImage::Segment& segment, uint64_t bias) {
 }
 
 long load(int fd, Loaded& loaded) {
+  AHEAD_PASS(fd);
   char head[kHeadBytes];
   const long got = retry_on_restart([&] { return read_at(fd, head, 0); });
   AHEAD_PASS(got);
@@ -63,6 +64,7 @@ long load(int fd, Loaded& loaded) {
   return 0;
 }
 
+// Closes the program first, whose number may be the only one left.
 long load_interpreter(int program_fd, const ElfImage& image, Loaded& loaded) {
   Path path;
   const long got = retry_on_restart([&] {
@@ -70,6 +72,7 @@ long load_interpreter(int program_fd, const ElfImage& image, Loaded& loaded) {
   });
   AHEAD_PASS(got);
   path.cut_to(got);
+  sys_close(program_fd);
   const long fd = retry_on_restart([&] { return sys_openat(AT_FDCWD, path.c_str(), O_RDONLY, 0); });
   AHEAD_PASS(fd);
   const long result = load(static_cast<int>(fd), loaded);
@@ -103,10 +106,12 @@ void load_and_enter(const Launch& launch, const InitialStack& stack) {
   if (result == 0 && dynamic) result = load_interpreter(launch.program_fd, main.image, linker);
   if (result < 0) {
     complain("cannot load ", launch.name.text(),
-             result == -ENOENT ? ": its dynamic linker is missing" : "");
+             result == -ENOENT   ? ": its dynamic linker is missing"
+             : result == -EMFILE ? ": too many open files"
+                                 : "");
     sys(SYS_exit_group, result == -ENOENT ? 127 : 126);
   }
-  sys_close(launch.program_fd);
+  if (!dynamic) sys_close(launch.program_fd);
 
   // The name goes just below the arguments, which move down to make room.
   long* end = stack.auxiliary;

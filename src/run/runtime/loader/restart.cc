@@ -30,6 +30,7 @@ void start_again(Handoff& handoff) {
 }  // namespace
 
 void checkpoint_before_loading(Launch& launch, const InitialStack& stack) {
+  if (launch.program_fd < 0) return;
   if (program().touches_outside && holds_nothing_outside(launch.program_fd))
     program().touches_outside = false;
   if (actor().may_guess() || job().processes.are_pids_scarce()) return;
