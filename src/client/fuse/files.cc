@@ -9,6 +9,7 @@
 #include "fs/blocks.h"
 #include "fs/content/walk.h"
 #include "fs/snapshot.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -67,6 +68,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
   handle->advisory_lock = std::move(*locked);
   handle->writer = request.thread;
+  handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks;
   handle->inode->note_size_given(inode.size);
   file.fh = static_cast<uint64_t>(handle->id);
   // The page cache would keep an append where the kernel takes the end to be, though a colleague's
@@ -369,7 +371,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   Handle& handle = **found;
   // The kernel names an owner by an address, which the next process may get as soon as this ends.
   const LockOwner owner{file->lock_owner};
-  const auto releasing = handle.inode->announce_release(owner);
+  const auto releasing = handle.keeps_locks ? nullptr : handle.inode->announce_release(owner);
   if (handle.writes) request.note_unsaved(*found);
   AHEAD_TRY(request.set_interruptible(Interruptible::when_cut_off));
   Status saved;

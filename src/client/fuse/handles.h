@@ -36,6 +36,7 @@ struct Handle {
   std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it could be mapped for writing
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
   bool reads = false, writes = false;
+  bool keeps_locks = false;                        // at its close: see kKeepsLocks
   bool direct = false;                             // its writes pass by the page cache
   std::atomic<bool> writes_synchronously = false;  // it has, as with O_SYNC or RWF_SYNC
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.

@@ -1,11 +1,17 @@
 // Freestanding.
 #pragma once
 
+#include <fcntl.h>
+
 namespace ahead::inline wire {
 
 // On the mount, "<this>/<decimal inode number>" reaches that inode, removed or not, as far as its
 // own mode allows or the user owns it. The name is in no listing. A job uses it for calls that it
 // cannot run ahead of.
 inline constexpr char kByInodeFolder[] = ".ahead-inodes";
+
+// A job opens a file there for the length of one call, and its program must not lose its fcntl
+// locks when that is closed. It says so with these flags, which mean nothing else for such a file.
+inline constexpr int kKeepsLocks = O_ASYNC | O_NOFOLLOW;
 
 }  // namespace ahead::inline wire

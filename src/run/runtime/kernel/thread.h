@@ -126,8 +126,9 @@ struct Thread {
   bool has_waited_for_times;                 // likewise: see await_real_times()
   bool is_worth_a_new_walk;                  // this try, if it gets ESTALE: see must_walk_again()
   uint8_t stale_tries;                       // how many of those this call has had
-  bool was_cut_short;                        // this call, by the runtime: see syscalls/transfers.h
-  bool has_blocked;  // this call, where Linux's would have; it may have started over
+  bool is_on_files;    // the system call that it is making: see call_on_files()
+  bool was_cut_short;  // this call, by the runtime: see syscalls/transfers.h
+  bool has_blocked;    // this call, where Linux's would have; it may have started over
   std::optional<long> restarted_call;  // such a call, until it is made again: see handle_signal()
   struct FastCallEnd {
     long result;

@@ -290,7 +290,9 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken, timespec* timeout) {
     const Asleep asleep(thread().shared_signals.blocked & ~thread().about_to_take);
     if (taken) taken->si_signo = 0;
     thread().awaited = taken;
-    set_signal_mask(program_mask());
+    set_signal_mask(
+        program_mask() |
+        (thread().is_on_files ? program().caught & ~kInterrupts & ~kReservedSignals : 0));
     const long result = guarded_syscall(&call);
     set_signal_mask(kAllSignals);
     if (taken && result > 0) log_signal(*taken, LoggedSignal::Met::by_waiting);
@@ -346,6 +348,13 @@ long call_outside(const SyscallArgs& call) {
   const long result = sleep_in(call);
   program().calls_outside--;
   return result == -EIO ? stop_if_in_background(call) : result;
+}
+
+long call_on_files(const SyscallArgs& call) {
+  thread().is_on_files = true;
+  const long result = call_outside(call);
+  thread().is_on_files = false;
+  return result;
 }
 
 }  // namespace ahead::run

@@ -133,5 +133,8 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken = nullptr, timespec* tim
 long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_t* program_mask);
 // A system call that the world can see. It follows wait_until_committed().
 long call_outside(const SyscallArgs& call);
+// The same for one that no signal would interrupt on a local disk. Only those that ask the program
+// to end do so here. Otherwise a timer that is faster than the link would start it over for ever.
+long call_on_files(const SyscallArgs& call);
 
 }  // namespace ahead::run

@@ -7,6 +7,7 @@
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/path.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
 namespace {
@@ -47,7 +48,7 @@ Description* find_real_file(Ino ino) {
 long open_through_mount(Ino ino, int access) {
   Path path;
   set_path_by_inode(path, ino);
-  return open_own(path.c_str(), access);
+  return open_own(path.c_str(), access | kKeepsLocks);
 }
 
 // The writer and the reader then take turns at the pages, and neither waits for the server.

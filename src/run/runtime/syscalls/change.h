@@ -14,10 +14,10 @@ inline long rename_on_mount(std::initializer_list<Target*> targets, const Syscal
     struct stat status;
     for (const Target* target : targets) {
       if (target->present && target->is_folder())
-        call_outside(
+        call_on_files(
             syscall_args(SYS_newfstatat, target->base, target->path, &status, AT_SYMLINK_NOFOLLOW));
     }
-    const long result = call_outside(call);
+    const long result = call_on_files(call);
     if (result != -ESTALE || tries == kMostTries) return result;
   }
 }
@@ -28,7 +28,9 @@ long change(Mutation mutation, std::initializer_list<Target*> targets, const cha
             auto by_kernel) {
   if ((*targets.begin())->in_share) {
     if (is_read_only((*targets.begin())->mount)) return -EROFS;
-    const long result = mutate(mutation);
+    // The kernel names only those files that it has made without a name itself.
+    const long result =
+        mutate(mutation, mutation.verb == Verb::link && awaits_name(**targets.begin()));
     if (result != kUseMount) return result;
     reason = "a file that keeps changing";
   } else if (mutation.verb <= Verb::rename) {
@@ -48,7 +50,7 @@ long change(Mutation mutation, std::initializer_list<Target*> targets, const cha
   AHEAD_PASS(concerns_no_held_change ? wait_until_committed(reason)
                                      : wait_until_files_committed(reason));
   const long result = mutation.verb == Verb::rename ? rename_on_mount(targets, by_kernel())
-                                                    : call_outside(by_kernel());
+                                                    : call_on_files(by_kernel());
 
   return result;
 }

@@ -70,10 +70,10 @@ long link_by_kernel(const char* path, Target& added) {
   AHEAD_PASS(wait_until_files_committed("a link to an inherited file"));
   // It has not heard of the job's removals.
   struct statx status;
-  AHEAD_PASS(call_outside(
+  AHEAD_PASS(call_on_files(
       syscall_args(SYS_statx, AT_FDCWD, path, AT_STATX_FORCE_SYNC, STATX_NLINK, &status)));
   added.use_mount();
-  return call_outside(
+  return call_on_files(
       syscall_args(SYS_linkat, AT_FDCWD, path, added.base, added.path, AT_SYMLINK_FOLLOW));
 }
 
@@ -119,8 +119,8 @@ long note_move(const Target& moved, const Target& to) {
       return kUseMount;
     paths[i].assign(targets[i]->name);
   }
-  return call_outside(syscall_args(SYS_renameat2, folders[0].get(), paths[0].c_str(),
-                                   folders[1].get(), paths[1].c_str(), flags));
+  return call_on_files(syscall_args(SYS_renameat2, folders[0].get(), paths[0].c_str(),
+                                    folders[1].get(), paths[1].c_str(), flags));
 }
 
 }  // namespace
@@ -182,7 +182,7 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
   if (needs_kernel && !is_read_only(old.mount)) {
     AHEAD_PASS(wait_until_files_committed("a link to another user's file"));
     old.use_mount(), added.use_mount();
-    return call_outside(by_kernel());
+    return call_on_files(by_kernel());
   }
   AHEAD_PASS(
       change({.verb = Verb::link, .ino = old.inode.ino, .folder = added.folder, .name = added.name},

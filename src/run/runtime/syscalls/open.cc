@@ -125,7 +125,7 @@ long truncate_through_mount(Ino ino) {
   AHEAD_PASS(wait_until_files_committed("a mapped file"));
   Path path;
   set_path_by_inode(path, ino);
-  return call_outside(syscall_args(SYS_truncate, path.c_str(), 0));
+  return call_on_files(syscall_args(SYS_truncate, path.c_str(), 0));
 }
 
 long open_in_share(Target& target, int flags, mode_t mode) {

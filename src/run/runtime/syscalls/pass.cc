@@ -8,6 +8,7 @@
 #include <linux/magic.h>
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signal_log.h"
+#include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/io.h"
@@ -21,6 +22,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
 #include "run/runtime/vfs/streams.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
 namespace {
@@ -56,7 +58,7 @@ class StandIn {
     if (file.kind == Kind::share) {
       Path path;
       set_path_by_inode(path, file.ino);
-      const long opened = open_own(path.c_str(), file.flags());
+      const long opened = open_own(path.c_str(), file.flags() | kKeepsLocks);
       AHEAD_PASS(opened);
       argument = real_ = opened;
     }
@@ -131,6 +133,31 @@ class Translation {
   StandIn stand_ins_[2];
   Target targets_[2];
 };
+
+// Whether it concerns the share, and nothing that could keep it waiting, such as a pipe or a lock.
+bool is_only_on_files(const SyscallArgs& call, std::string_view roles) {
+  if (call.number == SYS_fcntl || call.number == SYS_flock) return false;
+  bool is_on_share = roles.find_first_of("pl") != roles.npos;
+  for (size_t i = 0; i < roles.size(); i++) {
+    if (roles[i] != 'f') continue;
+    const auto fd = static_cast<int>(call.arguments[i]);
+    if (!is_file(fd) && !S_ISREG(descriptor(fd).stream_type)) return false;
+    is_on_share |= descriptor(fd).kind == Kind::share || is_inherited_from_share(descriptor(fd));
+  }
+  return is_on_share;
+}
+
+// A StandIn takes the offset before the call and gives it back after, so no other thread may run.
+long call_alone(const SyscallArgs& call) {
+  block_signals();
+  return call_now(call);
+}
+
+bool may_move_offset(long number) {
+  constexpr long kCalls[] = {SYS_write, SYS_preadv2, SYS_pwritev2, SYS_sendfile,
+                             SYS_copy_file_range};
+  return std::ranges::count(kCalls, number) > 0;
+}
 
 // Whether a read of it may end without its becoming readable.
 bool times_out(int fd) {
@@ -237,6 +264,9 @@ long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
   AHEAD_PASS(translation.prepare());
   AHEAD_PASS(roles.find_first_of("fpl") == roles.npos ? wait_until_committed(reason)
                                                       : wait_until_files_committed(reason));
+  if (is_only_on_files(call, roles))
+    return translation.run(program().is_threaded() && may_move_offset(call.number) ? call_alone
+                                                                                   : call_on_files);
   const size_t which = roles.find('i');
   return which == roles.npos ? translation.run(call_outside)
                              : pass_to_process(call, which, translation);

@@ -1,0 +1,51 @@
+"""Calls that a job makes through the mount, as all of a process do whose fcntl lock is the kernel's."""
+import subprocess
+
+import pytest
+from file_rig import RUN, script_file
+from harness import PYTHON
+
+HEAD = "import fcntl, os, signal, threading; fcntl.lockf(9, fcntl.LOCK_EX)"
+
+
+def run(lab, program):
+    return lab.client("client", "20ms").plain(
+        f"echo text >old; timeout -s KILL 60 {RUN} {PYTHON} {script_file(lab, HEAD + program)} 8<old 9<>{lab.scratch}/lock").output
+
+
+def test_threads_that_write_through_one_descriptor_lose_nothing(lab):
+    run(lab, """
+log = os.open("log", os.O_WRONLY | os.O_CREAT)
+threads = [threading.Thread(target=lambda: [os.write(log, b"line\\n") for _ in range(10)]) for _ in range(4)]
+[one.start() for one in threads], [one.join() for one in threads], os.fsync(log)""")
+    assert lab.client("centre").plain("wc -l <log").output == "40\n"
+
+
+def test_an_unnamed_file_can_be_given_a_name(lab):
+    assert run(lab, """
+file = os.open(".", os.O_RDWR | os.O_TMPFILE, 0o600)
+os.write(file, b"text"), os.link(f"/proc/self/fd/{file}", "named", src_dir_fd=os.open(".", os.O_RDONLY))
+print(open("named").read())""") == "text\n"
+
+
+@pytest.mark.parametrize("call", ["os.write(file, b'x')", "os.mkdir(f'd{n}')", "os.copy_file_range(8, file, 2, 0)",
+                                  "os.pwritev(file, [b'x'], 0, os.RWF_APPEND)", "os.rename(f'n{n}', f'n{n + 1}')"])
+def test_a_timer_that_is_faster_than_the_link_starves_no_change(lab, call):
+    assert run(lab, f"""
+file = os.open("file", os.O_WRONLY | os.O_CREAT); os.mkdir("n0")
+signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+for n in range(3):
+    {call}
+signal.setitimer(signal.ITIMER_REAL, 0), print("done")""") == "done\n"
+
+
+@pytest.mark.parametrize("call", ["os.write(other, b'x')", "os.ftruncate(other, 0)"])
+def test_a_write_through_another_descriptor_keeps_the_lock(lab, call):
+    office, centre = lab.client("office"), lab.client("centre")
+    program = script_file(lab, f"""import fcntl, os
+other = os.open("data", os.O_RDWR); fcntl.lockf(9, fcntl.LOCK_EX); {call}; print(flush=True); input()""")
+    job = office.start_plain(f"{RUN} {PYTHON} {program} 9<>data", stdin=subprocess.PIPE)
+    job.read_line()
+    rival = centre.plain(f"""{PYTHON} -c 'import fcntl; fcntl.lockf(open("data", "r+"), fcntl.LOCK_EX | fcntl.LOCK_NB)'""", status=None)
+    job.tell(), job.finish()
+    assert "BlockingIOError" in rival.errors
