@@ -146,3 +146,13 @@ def test_a_chain_whose_files_a_tape_has_padded_with_zeros_is_restored(lab):
     with Lab() as new:
         ahead(f"restore {new.folder} monday", lab.scratch)
         assert new.client("ann").plain("cat a b").output == "sunday\nmonday\n"
+
+
+def test_a_padded_backup_that_is_replaced_is_kept(lab):
+    """Nothing on the shelf shows by its label that an incremental backup of an earlier release needs it."""
+    lab.client("ann").plain("head -c 100000 /dev/urandom >big")
+    ahead(f"backup {lab.folder} full", lab.scratch)
+    local("head -c 10240 /dev/zero >>full", lab.scratch)
+    padded = (lab.scratch / "full").read_bytes()
+    ahead(f"backup {lab.folder} full", lab.scratch)
+    assert (lab.scratch / "full.older-1").read_bytes() == padded

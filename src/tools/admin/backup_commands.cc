@@ -244,7 +244,11 @@ Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
                     const std::optional<Replaced>& old) {
   // The nightly backup after a mistaken `rm -rf` must not destroy the one that is now needed.
   const bool has_shrunk = old && writer.bytes() < old->file.bytes() / 2;
-  const bool keeps_old = has_shrunk || (old && moment < old->moment);
+  const bool is_earlier = old && moment < old->moment;
+  // The incremental backups of an earlier release know a padded base by another fingerprint.
+  const bool is_padded =
+      old && old->file.fingerprint() != old->file.fingerprint(BackupReader::Padding::counted);
+  const bool keeps_old = has_shrunk || is_earlier || is_padded;
   const std::string kept = !old        ? ""
                            : keeps_old ? name_for_good(old->file)
                                        : name_while_needed(old->file);
@@ -252,9 +256,12 @@ Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
   std::cout << "Wrote " << format_size(writer.bytes()) << " to " << path << ".\n";
   if (const Status cleared = clear_shelf(path); !cleared)
     std::cerr << "Replaced backups could not be cleared away: " << cleared.error().message << ".\n";
-  if (keeps_old) {
+  if (has_shrunk || is_earlier) {
     std::cerr << "That is " << (has_shrunk ? "less than half of" : "of an earlier moment than")
               << " the backup before it, which has been kept as " << kept << ".\n";
+  } else if (is_padded) {
+    std::cout << "The backup before it is padded with zeros, and has been kept as " << kept
+              << ".\n";
   } else if (old && ::access(kept.c_str(), F_OK) == 0) {
     std::cout << "The backup before it stays as " << kept << " while incremental ones need it.\n";
   }
