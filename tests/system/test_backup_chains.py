@@ -156,3 +156,9 @@ def test_a_padded_backup_that_is_replaced_is_kept(lab):
     padded = (lab.scratch / "full").read_bytes()
     ahead(f"backup {lab.folder} full", lab.scratch)
     assert (lab.scratch / "full.older-1").read_bytes() == padded
+
+
+def test_a_user_cannot_stop_the_backups_by_renaming_a_folder_of_roots(lab):
+    lab.client("root", user="0:0").plain("chmod 777 .; mkdir -m 700 lost+found")
+    lab.client("eve", user="1003:1003").plain("mv lost+found .ahead-restore-" + "0" * 64)
+    ahead(f"backup {lab.folder} file", lab.scratch)

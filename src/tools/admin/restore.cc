@@ -114,6 +114,10 @@ class ResumableStream final : public MutationSink {
       creation.folder = root_;
       creation.mode = S_IFDIR | 0700;
       link_.add(creation);
+      // A user could give an empty folder of root's that name.
+      Mutation first_record = creation_of("begun-root");
+      first_record.folder = creation.ino;
+      link_.add(first_record);
     }
     record_count();
     records_.push_back(count_name(recorded_));
@@ -550,7 +554,7 @@ Result<std::string> marker_of_unfinished_restore(client::DirectLink& link, Ino r
     const auto records = names_in(link, found->ino);
     AHEAD_TRY(records);
     const auto is_record = [](const Name& one) { return one.name.starts_with("begun-"); };
-    if (std::ranges::all_of(*records, is_record)) return name.name;
+    if (!records->empty() && std::ranges::all_of(*records, is_record)) return name.name;
   }
   return std::string();
 }
