@@ -1,6 +1,6 @@
 # A volume that came back as half made lost its path
 
-Bug: alate3, bserv4
+Bug: alate3, bserv4, bserv5, bserv9
 Found by: a tester of the fixes to the servers
 
 **How it showed.** Group 2 stopped within 0.2 s of the making of a volume on it, and group 1 went back in time. Group 2 put the volume back
@@ -14,6 +14,9 @@ name again. If the volume has come back from a lost time and its group is down, 
 is kept. Waiting at the end of `volume create` would not have been enough, since users can write as soon as the name exists.
 
 At first such a volume was put back as finished. One that had only been begun then counted as lost, and stopped every backup (bserv4).
+
+`volume create` also ends by giving the finished table to the volume's group, so that a restore finds it finished (bserv5, bserv9).
+If that group was cut off just then, the restore says that the volume is half made, and `volume create` gives it its name.
 
 **Cost.** `volume create` waits 5 s longer for a half-made volume whose group is down.
 

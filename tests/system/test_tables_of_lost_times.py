@@ -285,3 +285,15 @@ def test_a_volume_that_was_only_begun_in_a_lost_time_does_not_stop_the_backups(l
     eventually(lambda: b"board" in (data(lab, 1) / "volumes/table").read_bytes())
     lab.volume("create", "other")
     ahead(f"backup {lab.folder} file", lab.scratch)
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_volumes_group_has_heard_that_it_is_finished_when_the_command_ends(lab):
+    """Group 1 is lost at once. A restore gives names only to volumes that were finished."""
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    local(f"{BIN}/ahead volume create {lab.folder} board --group 2 && kill -9 {lab.pid('server-1')}")
+    lab.server(1, "wipe")
+    (data(lab, 1) / "found").touch()
+    lab.server(1, "start")
+    ahead(f"restore {lab.folder} file", lab.scratch)
+    assert fresh_client(lab).plain("ls").output == "board\n"

@@ -318,7 +318,13 @@ class ShareRestore {
         return volume.path.starts_with(path + "/");
       };
       const bool may_be_named = volume.is_attached && std::ranges::none_of(passed_over, is_above);
-      if (!may_be_named && !has_its_name(arguments_, volume)) continue;
+      if (volume.path.ends_with(kAbandoned)) continue;
+      if (!may_be_named && !has_its_name(arguments_, volume)) {
+        if (!volume.is_attached)
+          std::cerr << "/" << volume.path
+                    << " is half made, and may have files: `ahead volume create` finishes it.\n";
+        continue;
+      }
       const auto link = reach_as_administrator(arguments_, volume.id);
       if (link && !(*link)->welcome().root.is_folder()) continue;
       if (const Status mended = link ? mend_volume(arguments_, volume) : link.error(); !mended) {

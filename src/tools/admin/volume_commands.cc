@@ -378,6 +378,7 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
     table.volumes[static_cast<size_t>(made.id)].is_attached = true;
     return {};
   }));
+  if (made.group != kFirstGroup) offer_table(arguments, **link, made.id);
   std::cout << "/" << path << " is volume " << uint32_t(made.id) << ", on group " << made.group
             << ".\n";
   return {};

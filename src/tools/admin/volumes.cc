@@ -178,6 +178,14 @@ Status await_forgotten_groups(const Arguments& arguments, client::DirectLink& ro
   return groups->size() > 1 ? await_salvage(arguments, root) : Status();
 }
 
+void offer_table(const Arguments& arguments, client::DirectLink& root, VolumeId volume) {
+  const auto table = read_volume_table(arguments, root);
+  const auto tls = strongest_tls(arguments.text("DIR"));
+  if (!table || !tls) return;
+  Caller(*tls).ask_all(control_addresses(table->servers_of(volume)),
+                       server::cluster::ExchangeTables{table->version, *table}, 1s);
+}
+
 Status check_descriptors(const Arguments& arguments, const GroupEntry& group) {
   const auto tls = administrator_tls(authority_of(arguments));
   AHEAD_TRY(tls);

@@ -41,6 +41,10 @@ bool has_its_name(const Arguments& arguments, const VolumeEntry& volume);
 // is lost itself, it gets an empty root, which is closed to users.
 Status mend_volume(const Arguments& arguments, const VolumeEntry& volume);
 
+// Gives the servers of that volume the table now, and not when they next ask. Theirs is the only
+// one left if group 1 is lost meanwhile. Any that does not answer gets it later.
+void offer_table(const Arguments& arguments, client::DirectLink& root, VolumeId volume);
+
 // Fails if a server of the group says that it has too few descriptors for one more volume.
 Status check_descriptors(const Arguments& arguments, const GroupEntry& group);
 
