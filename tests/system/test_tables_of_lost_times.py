@@ -160,6 +160,21 @@ def test_a_volume_within_one_that_has_lost_its_path_stays_behind_its_wall(lab):
     ahead(f"backup {lab.folder} file", lab.scratch)
 
 
+@pytest.mark.lab(servers=6, groups=2, seconds=170)
+def test_a_volume_that_the_first_group_lost_and_has_made_again_does_not_come_back_as_lost(lab):
+    def lost_work():
+        lab.volume("create", "chip", group=1)
+        lab.volume("create", "board", group=2)  # which tells group 2 of both
+
+    go_back_in_time(lab, lost_work)
+    found_again_without_group_2(lab)
+    lab.volume("create", "chip", group=1)
+    lab.server("4,5,6", "start")
+    eventually(lambda: lab.volumes().get("/board", {}).get("sequencer"))
+    lab.volume("create", "board")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+
+
 @pytest.mark.known_bug("tops11")
 @pytest.mark.lab(servers=2, groups=2, seconds=170)
 def test_a_volume_is_served_again_though_the_operator_vouched_for_a_disk_that_was_older(lab):

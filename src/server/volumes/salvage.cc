@@ -31,8 +31,12 @@ VolumeEntry put_back(VolumeEntry entry, const VolumeTable& older, const VolumeTa
   if (was && is && is->path.find(kFound) != std::string::npos &&
       entry.path.starts_with(was->path + "/"))
     entry.path.replace(0, was->path.size(), is->path);
-  if (std::ranges::count(table.volumes, entry.path, &VolumeEntry::path) > 0)
+  if (std::ranges::count(table.volumes, entry.path, &VolumeEntry::path) > 0) {
     entry.path += kFound + std::to_string(static_cast<uint32_t>(entry.id));
+    // Its store has probably gone with that time. It would count as lost, and no backup has this
+    // path.
+    entry.is_attached &= entry.group != kFirstGroup;
+  }
   return entry;
 }
 
