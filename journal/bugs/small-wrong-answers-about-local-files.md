@@ -20,4 +20,5 @@ waits a round trip every 5 s.
 
 **Test.** `test_a_job_that_watches_its_own_folder_hears_what_linux_would_tell` and the two after it in
 `tests/system/test_outsiders_view.py`, and `test_a_descriptor_tells_the_size_of_its_own_volume` in
-`tests/system/test_quotas.py`. local7 was not seen again, and has no test.
+`tests/system/test_quotas.py`.
+For local7, `test_an_open_that_waits_does_not_make_a_name_that_has_been_promised_meanwhile` in `tests/system/test_local_files.py`.

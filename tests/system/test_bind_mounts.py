@@ -125,3 +125,9 @@ def test_a_mount_moves_with_a_folder_above_it(lab, move):
 def test_each_mount_of_the_share_has_its_own_options_and_files(lab, change, after, error):
     output = compare_across(lab, "cp /bin/echo /lib/x86_64-linux-gnu/libc.so.6 .; ln -s echo link", ":", change, after)
     assert error in output
+
+
+@pytest.mark.known_bug("files3")
+def test_a_mount_on_which_a_job_has_a_file_open_for_writing_cannot_be_made_read_only(lab):
+    compare_across(lab, "mkdir -p $L/alias; mount --bind . $L/alias", "exec 3>$L/alias/file", "mount -o remount,bind,ro $L/alias 2>/dev/null || :",
+                   "echo text >&3")

@@ -1,10 +1,12 @@
 """A job's changes to local disk: in its own temporary folder, and where outsiders can see them."""
+import contextlib
 import ctypes
 import os
 import select
 import struct
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -371,3 +373,27 @@ REMOVED = {
 def test_a_link_in_proc_tells_the_name_of_what_has_been_removed(lab, what):
     job = lab.client("client", rtt="200ms").run(f": >guess; {REMOVED[what]}", env={"LOCAL": lab.scratch})
     assert job.output.endswith("/a (deleted)\n")
+
+
+REMADE = """
+import os, time
+name = os.environ["TMPDIR"] + "/tool"
+os.close(os.open(name, os.O_CREAT, 0o755)), print(name, flush=True), input()
+child = os.fork()
+if child:
+    time.sleep(0.6)
+os.mkdir(f"guess{child}"), os.write(os.open(name, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o755), b"x")
+if child:
+    os.wait()
+"""
+
+
+def test_an_open_that_waits_does_not_make_a_name_that_has_been_promised_meanwhile(lab):
+    """The child's open of a program waits for its guess. Meanwhile the file is removed, and its parent makes it anew ahead of the server."""
+    (lab.scratch / "remade.py").write_text(REMADE)
+    job = lab.client("client", rtt="1s").start(f"{PYTHON} {lab.scratch}/remade.py", stdin=subprocess.PIPE)
+    name = job.read_line().strip()
+    job.tell(), time.sleep(0.3)
+    with contextlib.suppress(FileNotFoundError):  # on a busy machine the job may have ended by now
+        os.remove(name)
+    job.finish()

@@ -1,9 +1,10 @@
 """Uncommon calls on files, each made on the plain mount and in a job."""
 import subprocess
+import time
 
 import pytest
 from file_rig import RUN, script_file
-from harness import PYTHON
+from harness import PYTHON, ahead
 
 PREAMBLE = """
 import errno, fcntl, os, resource, subprocess, sys
@@ -114,3 +115,82 @@ def test_a_file_can_be_linked_by_an_outsiders_descriptor(lab):
 def test_a_file_can_be_linked_by_the_descriptor_of_another_process_of_the_job(lab):
     """That process's table of descriptors is in its private memory, and the kernel has only a placeholder."""
     compare(lab, "share", f"""os.dup2(os.open("old", os.O_RDONLY), 7); in_child(lambda: ({LINK.format('{os.getppid()}')}))""")
+
+
+RACE = """
+import ctypes, errno, os, time
+libc, ROUNDS, NOREPLACE = ctypes.CDLL(None, use_errno=True), 1500, 1
+deep = "/".join(["d"] * 100)  # so that the second look takes a while
+os.makedirs(deep)
+for turn in range(ROUNDS):
+    open(f"{turn}", "w").close()
+start, child, errors = time.monotonic() + 0.2, os.fork(), set()
+for turn in range(ROUNDS):
+    while time.monotonic() < start + turn * 0.001 + bool(child) * (turn % 40 - 20) * 2e-6:
+        pass
+    if libc.renameat2(-100, b"%d" % turn, -100, f"{deep}/{turn}".encode(), NOREPLACE) < 0:
+        errors.add(errno.errorcode[ctypes.get_errno()])
+print(*errors, flush=True), child and os.wait()
+"""
+
+
+def test_the_loser_of_a_race_to_rename_finds_the_source_gone(lab):
+    assert set(lab.client("client").run(f"{PYTHON} {script_file(lab, RACE)}").output.split()) == {"ENOENT"}
+
+
+def test_df_shows_the_room_that_the_job_has_just_taken(lab):
+    lab.volume("create", "small")
+    ahead(f"quota set {lab.folder} small 4MiB")
+    before, after = lab.client("client").run("stat -fc %a small; head -c 2M /dev/urandom >small/big; stat -fc %a small").output.split()
+    assert int(after) < int(before)
+
+
+def test_fstatfs_takes_a_new_file_of_another_volume(lab):
+    lab.volume("create", "small")
+    lab.client("client", "200ms").run(f"""{PYTHON} -c 'import os; os.fstatvfs(os.open("small/new", os.O_CREAT))'""")
+
+
+SMALL_DIFFERENCES = {
+    "an inherited folder has its own offset": ("ctypes.CDLL(None).syscall(217, 3, bytes(999), 999)\n"
+                                               "print(open(f'/proc/{os.environ[\"HOLDER\"]}/fdinfo/3').readline() == 'pos:\\t0\\n')"),
+    "the share cannot be watched": ("attempt(fcntl.fcntl, os.open('.', 0), fcntl.F_NOTIFY, fcntl.DN_CREATE)"),
+    "a locked file cannot be sent": ("fcntl.flock(file := os.open('old', 0), fcntl.LOCK_EX); one, other = socket.socketpair()\n"
+                                     "attempt(socket.send_fds, one, [b'x'], [file])"),
+}
+
+
+@pytest.mark.known_bug("files3")
+@pytest.mark.parametrize("case", SMALL_DIFFERENCES)
+def test_a_job_does_as_the_mount_in_small_things(lab, case):
+    """Each is among the known deviations of docs/system-calls.md."""
+    compare(lab, "share", f"import ctypes, socket\n{SMALL_DIFFERENCES[case]}", before="exec 3<.; export HOLDER=$$")
+
+
+@pytest.mark.known_bug("files3")
+def test_fstatfs_shows_the_room_that_the_job_has_just_taken(lab):
+    lab.volume("create", "small")
+    ahead(f"quota set {lab.folder} small 4MiB")
+    program = script_file(lab, """import os
+file = os.open("small/big", os.O_WRONLY | os.O_CREAT)
+for _ in range(3):
+    before, _, _, after = os.fstatvfs(file), os.write(file, os.urandom(1 << 20)), os.fsync(file), os.fstatvfs(file)
+    assert after.f_bavail < before.f_bavail""")
+    lab.client("client").run(f"{PYTHON} {program}")
+
+
+@pytest.mark.known_bug("files4", race=True)
+def test_an_outsider_finds_the_change_time_that_the_job_was_shown_in_its_temporary_folder(lab):
+    output = lab.client("client", "200ms").run(": >guess; cd $TMPDIR; echo text >file; stat -c %z file; setpriv stat -c %z file").output
+    assert len(set(output.splitlines())) == 1
+
+
+@pytest.mark.known_bug("files4", race=True)
+def test_the_size_of_an_inherited_log_counts_a_line_that_comes_before_the_jobs(lab):
+    log = lab.scratch / "log"
+    program = script_file(lab, """import os
+print(os.getpid(), flush=True), input(), os.mkdir("guess"), os.write(3, b"job\\n"), print(os.fstat(3).st_size)""")
+    job = lab.client("client", "1s").start_plain(f"{RUN} {PYTHON} {program} 3>>{log}", stdin=subprocess.PIPE)
+    job.read_line(), job.tell(), time.sleep(0.3)
+    with open(log, "a") as outsider:
+        outsider.write("outsider\n")
+    assert int(job.finish().output) >= log.read_text().index("job\n") + 4

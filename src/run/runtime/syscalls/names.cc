@@ -228,7 +228,12 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
   if (!old.has_plain_name()) return -EBUSY;
   if (!fresh.has_plain_name()) return flags & RENAME_NOREPLACE ? -EEXIST : -EBUSY;
   if (!old.present) return -ENOENT;
-  if (fresh.present && flags == RENAME_NOREPLACE) return -EEXIST;
+  if (fresh.present && flags == RENAME_NOREPLACE) {
+    // Somebody may have made this very rename between our two looks.
+    old.~Target();
+    new (&old) Target;
+    return resolve_name(from_base, from, old) ?: old.present ? -EEXIST : -ENOENT;
+  }
   if (!fresh.present && flags == RENAME_EXCHANGE) return -ENOENT;
   const bool slash_after_file =
       (old.ends_in_slash && !old.is_folder()) ||

@@ -384,7 +384,8 @@ long sys_statfs(const SyscallArgs& call) {
   const auto is_fresh = [](const auto& space) {
     return space.asked != 0 && read_clock() - space.asked < kFreshFor;
   };
-  if (const JobLock lock; is_fresh(job().asked_space) && job().asked_space.volume == volume) {
+  if (const JobLock lock; is_fresh(job().asked_space) && call.number == SYS_fstatfs &&
+                          job().asked_space.volume == volume) {
     *answer = job().asked_space.answer;
     return 0;
   }
@@ -394,7 +395,9 @@ long sys_statfs(const SyscallArgs& call) {
     return 0;
   }
   // After `rm big`, df must show the room that this has made in a quota.
-  if (call.number == SYS_statfs) AHEAD_PASS(wait_until_files_committed("free space"));
+  // And another volume is asked about by the file itself, which may be new.
+  if (call.number == SYS_statfs || volume != VolumeId::root)
+    AHEAD_PASS(wait_until_files_committed("free space"));
   const Time start = read_clock();
   Path path;
   set_path_by_inode(path, volume == VolumeId::root ? Ino::root : target.inode.ino);
