@@ -364,11 +364,12 @@ REMOVED = {
     "temporary folder": f"cd $TMPDIR; {REMOVED_FOLDER}",
     "local folder": f"cd $LOCAL; {REMOVED_FOLDER}",
     "folder of the share": REMOVED_FOLDER,
+    "folder of the share and its parent": "mkdir -p top/a; cd top/a; rm -r ../../top; readlink /proc/self/cwd",
     "temporary file": "exec 5>$TMPDIR/a; rm $TMPDIR/a; readlink /proc/self/fd/5",
 }
 
 
-@pytest.mark.known_bug("alast3", controls=["temporary folder", "local folder"], race=True)
+@pytest.mark.known_bug("alast3", controls=["temporary folder", "local folder", "folder of the share"], race=True)
 @pytest.mark.parametrize("what", REMOVED)
 def test_a_link_in_proc_tells_the_name_of_what_has_been_removed(lab, what):
     job = lab.client("client", rtt="200ms").run(f": >guess; {REMOVED[what]}", env={"LOCAL": lab.scratch})

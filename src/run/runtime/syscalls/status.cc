@@ -129,7 +129,8 @@ long show_cwd(Path& path) {
 // Unlike getcwd, the link still tells where a removed folder was.
 long read_cwd_link(Path& text) {
   const long result = show_cwd(text);
-  if (result != -ENOENT || program().cwd != Ino::none) return result;
+  if (result != -ENOENT) return result;
+  if (program().cwd != Ino::none) return get_removed_cwd(text);
   AHEAD_PASS(wait_until_files_committed("the name of a local file"));
   const long length = sys(SYS_readlink, "/proc/thread-self/cwd", text.bytes, sizeof text.bytes - 1);
   AHEAD_PASS(length);

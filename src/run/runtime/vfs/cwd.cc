@@ -106,6 +106,24 @@ long get_cwd(Path& path) {
   return 0;
 }
 
+long get_removed_cwd(Path& path) {
+  const Program& mine = program();
+  const std::string_view hint = mine.cwd_path.text(), name = plain_last_name(hint);
+  Inode folder;
+  AHEAD_PASS(read_and_guess(mine.cwd, Aspect::access, folder));
+  if (folder.links > 0 || name.empty()) return -ENOENT;
+  const long was_there =
+      leads_straight_to(hint.substr(0, hint.size() - name.size()), folder.parent, mine.cwd_mount);
+  if (was_there <= 0) return was_there ?: -ENOENT;
+  // If something has that name, it may be a link by which the process came, or its earlier folder.
+  Inode parent;
+  AHEAD_PASS(read_unguessed(folder.parent, parent));
+  if (!job().settings.user.may(X_OK, parent)) return -ENOENT;
+  Ino present;
+  AHEAD_PASS(look_up_and_guess(folder.parent, name, name, present));
+  return present == Ino::none && path.assign(hint) && path.append(" (deleted)") ? 0 : -ENOENT;
+}
+
 long enter_real_cwd() {
   if (program().cwd == Ino::none) return 0;
   Path path;

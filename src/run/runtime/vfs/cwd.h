@@ -10,6 +10,8 @@ namespace ahead::run {
 // `path` is how the program named it, if it did.
 long enter_folder(Target& folder, const char* path);
 long get_cwd(Path& path);
+// As /proc shows a folder of the share that has been removed, going by how the process entered it.
+long get_removed_cwd(Path& path);
 
 // Enters it by its name if that still leads there, since the kernel's getcwd and /proc go by the
 // name that was used.
