@@ -1,6 +1,6 @@
 # What an outsider does to the job itself is not ordered with the job's changes
 
-Bug: order8. **Open.**
+Bug: order8. **Open in part.**
 Found by: a reading of the fix for outputb4, which tried thirty ways to look
 
 **How it showed.** A job raises a flag on the share, and then lists its `$TMPDIR`, or asks for its pending signals or its priority. An outsider puts a file
@@ -8,10 +8,19 @@ there, or sends a signal, or renices it, and then finds no flag. The job has mis
 
 **Cause.** The job's `$TMPDIR` and its processes count as its own, so looks at them are neither logged nor waited for.
 
-**Fix.** None was tried. For `$TMPDIR`, looks could be logged as elsewhere, but a repeat must then tell the job's own later changes from an outsider's.
-For a signal, every instruction is a look: a process that goes on has not been signalled. So a signal would have to roll its target back to before its
-unconfirmed changes.
+**Fix.** Looks in `$TMPDIR` are now logged and repeated like any other. The supervisor remembers a path's state between two checks, and now forgets
+it at the job's own sure changes too: without that, half of a build's processes were rolled back.
 
-**Cost.** None.
+Three kinds of look there are still not logged. The kernel knows no name for the descriptor that made a file, since that began as an `O_TMPFILE`, and a
+load from a mapping is no call. Waiting at each was tried for the first: 50 reads between changes to the share took 3.5 s for 0.2 s. And a file
+that has changed within the last tick of the clock is compared all the same, since nearly all there have.
 
-**Test.** `test_a_look_at_what_an_outsider_has_done_to_the_job_...` in `tests/system/test_uncommon_looks.py`, an expected failure.
+For a signal, every instruction is a look: a process that goes on has not been signalled. A late batch could roll its target back, but a batch that
+keeps being late goes without a date, and then each later look needs a check. For this one that means waiting at every change, which is `ahead run --wait`.
+Making only `sigpending` and `getpriority` wait would pass the test and leave handlers, limits and the like as they are.
+
+**Cost.** A look in `$TMPDIR` that follows held output can take a checkpoint. Unpacking a small archive there, reading it and removing it, 20 times across
+60 ms, took 3.1 s for 2.7 s. A build is no slower. If a sibling changes a file there just as it is looked at, the looker can be rolled back, as elsewhere on local disk.
+
+**Test.** The cases for `$TMPDIR` of `test_a_look_follows_the_change_before_it` in `tests/system/test_uncommon_looks.py`. What is left is in
+`test_a_look_at_what_an_outsider_has_done_to_the_job_...`, an expected failure.

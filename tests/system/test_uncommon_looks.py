@@ -9,6 +9,7 @@ from harness.stale import await_rest
 
 GROW, SEND, MOVE = "printf 11 1<>file", "echo >fifo", "mv folder moved"
 FIFO = 'fifo = os.open("fifo", os.O_RDWR)'
+OWN_FILE = 'file = os.open(temp + "/file", os.O_RDWR | os.O_CREAT); os.write(file, b"0")'
 # What the job does beforehand, its look, and what the outsider does.
 LOOKS = {
     "select": (FIFO, "len(select.select([fifo], [], [], 0)[0])", SEND),
@@ -21,9 +22,14 @@ LOOKS = {
     "getcwd": ('os.chdir("folder")', "os.getcwd()", MOVE),
     "link to the working folder": ('os.chdir("folder")', 'os.readlink("/proc/self/cwd")', MOVE),
     "link to an open file": ('file = os.open("file", os.O_RDONLY)', 'os.readlink(f"/proc/self/fd/{file}")', "mv file moved"),
+    "listing of $TMPDIR": ("", "os.listdir(temp)", ": >$TEMP/theirs"),
+    "name in $TMPDIR": ("", 'os.path.exists(temp + "/theirs")', ": >$TEMP/theirs"),
+    "size in $TMPDIR": (OWN_FILE, 'os.stat(temp + "/file").st_size', f"cd $TEMP; {GROW}"),
+    "open file in $TMPDIR": (f'{OWN_FILE}; os.sync(); file = os.open(temp + "/file", os.O_RDONLY)', "os.pread(file, 9, 0)",
+                             f"cd $TEMP; {GROW}"),
 }
 OWN_LOOKS = {
-    "$TMPDIR": ("", 'os.listdir(os.environ["TMPDIR"])', ": >$TEMP/theirs"),
+    "file that it has made in $TMPDIR": (OWN_FILE, "os.pread(file, 9, 0)", f"cd $TEMP; {GROW}"),
     "signal": ("signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])", "len(signal.sigpending())", "kill -USR1 $PID"),
     "priority": ("", "os.getpriority(os.PRIO_PROCESS, 0)", "renice -n 19 $PID"),
 }
@@ -35,7 +41,7 @@ def check_order(lab, first, prepare, look, outsider):
     (place / "folder").mkdir(parents=True), (place / "file").write_text("0"), os.mkfifo(place / "fifo")
     client.run(": >old; ls -l")
     (lab.scratch / "program.py").write_text(f"""import ctypes, fcntl, os, select, signal, termios
-share, place = os.getcwd(), "{place}"
+share, place, temp = os.getcwd(), "{place}", os.environ["TMPDIR"]
 os.chdir(place)
 {prepare}
 print(os.environ["TMPDIR"], os.getpid(), flush=True), input()

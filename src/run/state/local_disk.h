@@ -37,7 +37,7 @@ enum class Zone : uint8_t {
   // The parts that tell what outsiders have done: their processes, locks, sockets and devices, the
   // mounts, and all other settings. A look there waits until its process is committed.
   live,
-  // Only the job, as in its $TMPDIR. Nothing needs confirming.
+  // Only the job, as in its $TMPDIR. A change needs no confirming, but a look is repeated.
   own,
   // The user has declared it private. It counts as the job's own while no other job is using it.
   declared,

@@ -102,7 +102,7 @@ bool are_on_one_mount(const Target& one, const Target& other);
 long is_within_local(const Target& target, FileId folder);
 long read_local_link(const Target& link, Path& text);
 
-// looks.cc: every look at local disk outside the job's own folders goes through one of these, which
+// looks.cc: every look at local disk outside the declared folders goes through one of these, which
 // log it if it follows anything unconfirmed (run/state/looks.h).
 
 // After the kernel has said which file a name leads to, and with what mode, or given that `error`.

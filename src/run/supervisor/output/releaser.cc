@@ -99,7 +99,7 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     const bool was_attempted = error == 0;
     if (was_attempted) error = outside_.make(*output);
     if (output->risk != Risk::check) {
-      if (output->risk != Risk::none) repeater.forget_answers();
+      if (output->risk != Risk::none || as_local_change(*output)) repeater.forget_answers();
     } else if (output->guesses_follow && hold_clock() >= held_until) {
       outcome = {.failed = output, .needs_recheck = true};
       break;
