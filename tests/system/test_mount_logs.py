@@ -81,3 +81,15 @@ os.close(log)""")
     assert "Input/output error" in holder.finish(1).errors
     bystander.tell("first\n" * (when == "afterwards") + "second\n\n"), bystander.finish()
     assert centre.plain("cat log").output == "first\nsecond\n"
+
+
+@pytest.mark.lab(settings=['lock_lease = "2s"'])
+def test_fsync_through_another_descriptor_tells_of_a_fenced_holders_lost_writes(lab):
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    centre.plain("touch log lock")
+    holder = office.start_plain("flock lock " + python("""import os
+first, second = os.open("log", os.O_WRONLY), os.open("log", os.O_WRONLY)
+print(), input(), os.write(first, b"text"), print(), input(), os.fsync(second)"""), stdin=subprocess.PIPE)
+    holder.read_line(), office.link("--cut"), holder.tell(), holder.read_line()
+    centre.plain("flock lock true"), office.link("--heal"), holder.tell()
+    assert "Input/output error" in holder.finish(1).errors

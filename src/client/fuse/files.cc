@@ -398,6 +398,7 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   // written.
   if ((*handle)->inode->locked_while_mapped) request.mount.handles.drain_each();
   AHEAD_TRY(save(**handle));
+  AHEAD_TRY((*handle)->inode->report_loss_since((*handle)->all_earlier_losses, (*handle)->id));
   show_to_other_users(request.mount, *(*handle)->inode);
   return {};
 }

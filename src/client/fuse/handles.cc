@@ -19,6 +19,7 @@ std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, int access_mode) {
     inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, ino);
   handle->inode->mark_fresh();
   handle->earlier_losses = handle->inode->losses(!handle->reads);
+  handle->all_earlier_losses = handle->inode->losses();
   return handles_[handle->id] = handle;
 }
 

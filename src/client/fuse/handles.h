@@ -41,6 +41,7 @@ struct Handle {
   std::atomic<bool> writes_synchronously = false;  // it has, as with O_SYNC or RWF_SYNC
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.
   uint64_t earlier_losses = 0;
+  uint64_t all_earlier_losses = 0;  // for fsync, which answers for everybody's writes
   std::mutex mutex;
   std::optional<Snapshot> snapshot;
   bool listed_by_open = false;  // see Walk::has_listed
