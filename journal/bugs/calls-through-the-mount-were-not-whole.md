@@ -1,6 +1,6 @@
 # A job's calls through the mount lost writes, locks and progress
 
-Bug: bfiles1, bfiles2, bfiles3, bfiles4
+Bug: bfiles1, bfiles2, bfiles3, bfiles4; bfiles6 is **still open** in part
 Found by: a tester of the fixes to a job's files
 
 **How it showed.** Threads overwrote each other's writes to one descriptor (bfiles1). An unnamed file could not be linked (bfiles2). With a timer that was faster than the
@@ -12,6 +12,10 @@ that it has made. A signal that came during the open started the call over. And 
 
 **Fix.** No other thread runs during a call that uses the offset. The job links its unnamed files itself. Handlers wait for the end of a call on files, as on a local disk, but
 for those of signals that ask the program to end. The open has flags that tell the mount to keep the locks at its close.
+
+The offset of a local file is kept in the same way, and a copy heeds a mount that has been made read-only (bfiles6).
+
+**Still open (bfiles6).** Such a timer can still starve a `splice` between the share and an outsider's pipe. Handlers cannot wait for a call that may block for good.
 
 **Cost.** A process's other threads stand still for such a write, if they make a call.
 

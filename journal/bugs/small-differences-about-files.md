@@ -15,4 +15,4 @@ would cost each a round trip. None has been tried.
 
 **Cost.** A round trip for each `statfs` of the share.
 
-**Test.** The last seven in `tests/system/test_rare_file_calls.py`, and the last in `tests/system/test_bind_mounts.py`.
+**Test.** The last seven in `tests/system/test_rare_file_calls.py`, and the last but one in `tests/system/test_bind_mounts.py`.

@@ -2,7 +2,8 @@
 import subprocess
 
 import pytest
-from harness import BIN, local
+from file_rig import RUN, in_own_mounts, script_file
+from harness import BIN, PYTHON, local
 
 pytestmark = pytest.mark.skipif(subprocess.run(["unshare", "-m", "true"], stderr=subprocess.DEVNULL).returncode != 0,
                                 reason="bind mounts need root")
@@ -131,3 +132,14 @@ def test_each_mount_of_the_share_has_its_own_options_and_files(lab, change, afte
 def test_a_mount_on_which_a_job_has_a_file_open_for_writing_cannot_be_made_read_only(lab):
     compare_across(lab, "mkdir -p $L/alias; mount --bind . $L/alias", "exec 3>$L/alias/file", "mount -o remount,bind,ro $L/alias 2>/dev/null || :",
                    "echo text >&3")
+
+
+def test_the_kernel_copies_nothing_for_a_job_through_a_mount_that_has_been_made_read_only(lab):
+    """The remount succeeds only because of files3."""
+    client, mounts = lab.client("client"), f"{lab.scratch}/alias"
+    program = script_file(lab, f"""import os
+out = os.open("{mounts}/out", os.O_WRONLY)
+if os.system("setpriv mount -o remount,bind,ro {mounts}") == 0:
+    os.sendfile(out, 0, 0, 3)""")
+    job = in_own_mounts(client, f"mkdir {mounts}; echo old >in; : >out; mount --bind . {mounts}; {RUN} {PYTHON} {program} <in", status=None)
+    assert "Read-only" in job.errors

@@ -49,3 +49,22 @@ other = os.open("data", os.O_RDWR); fcntl.lockf(9, fcntl.LOCK_EX); {call}; print
     rival = centre.plain(f"""{PYTHON} -c 'import fcntl; fcntl.lockf(open("data", "r+"), fcntl.LOCK_EX | fcntl.LOCK_NB)'""", status=None)
     job.tell(), job.finish()
     assert "BlockingIOError" in rival.errors
+
+
+def test_threads_that_copy_to_one_local_descriptor_lose_nothing(lab):
+    (lab.scratch / "lock").write_bytes(bytes(1 << 20))
+    run(lab, f"""
+out = os.open("{lab.scratch}/out", os.O_WRONLY | os.O_CREAT)
+threads = [threading.Thread(target=lambda: [os.sendfile(out, 9, 0, 1 << 18) for _ in range(25)]) for _ in range(4)]
+[one.start() for one in threads], [one.join() for one in threads]""")
+    assert (lab.scratch / "out").stat().st_size == 100 << 18
+
+
+@pytest.mark.known_bug("bfiles6", race=True)
+def test_a_fast_timer_does_not_starve_a_splice_from_an_outsiders_pipe(lab):
+    """A handler must be able to run while the pipe is empty, and one is due each time that the file has been opened on the mount."""
+    program = script_file(lab, """import os, signal
+file = os.open("file", os.O_WRONLY | os.O_CREAT)
+signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(signal.ITIMER_REAL, 0.005, 0.005)
+os.splice(0, file, 4), os._exit(0)""")
+    lab.client("client", "40ms").plain(f"echo text | timeout -s KILL 8 {RUN} {PYTHON} {program}")

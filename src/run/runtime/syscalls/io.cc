@@ -416,6 +416,9 @@ long is_appending_file(int fd) {
 }
 
 long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, const char* reason) {
+  if (const Descriptor& file = descriptor(to);
+      file.kind == Kind::share && file.may_write() && is_read_only(file.mount))
+    return -EROFS;
   const bool is_on_share = is_inherited_from_share(descriptor(to));
   if (is_on_share) job().has_output_on_share = program().has_held_output = true;
   const long copied = pass(call, roles, reason);

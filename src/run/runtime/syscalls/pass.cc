@@ -134,17 +134,16 @@ class Translation {
   Target targets_[2];
 };
 
-// Whether it concerns the share, and nothing that could keep it waiting, such as a pipe or a lock.
+// Whether it concerns files, and nothing that could keep it waiting, such as a pipe or a lock.
 bool is_only_on_files(const SyscallArgs& call, std::string_view roles) {
-  if (call.number == SYS_fcntl || call.number == SYS_flock) return false;
-  bool is_on_share = roles.find_first_of("pl") != roles.npos;
+  if (call.number == SYS_fcntl || call.number == SYS_flock || call.number == SYS_ioctl)
+    return false;
   for (size_t i = 0; i < roles.size(); i++) {
     if (roles[i] != 'f') continue;
     const auto fd = static_cast<int>(call.arguments[i]);
     if (!is_file(fd) && !S_ISREG(descriptor(fd).stream_type)) return false;
-    is_on_share |= descriptor(fd).kind == Kind::share || is_inherited_from_share(descriptor(fd));
   }
-  return is_on_share;
+  return roles.find_first_of("fpl") != roles.npos;
 }
 
 // A StandIn takes the offset before the call and gives it back after, so no other thread may run.
