@@ -153,9 +153,14 @@ def test_an_open_file_shows_a_colleagues_change_that_leaves_its_size_and_time(la
         eventually(lambda: os.pread(file.fileno(), 4, 0) == b"done", 15)
 
 
+STORE = "import mmap; os.ftruncate(file, 1 << 20); pages = mmap.mmap(file, 0); pages[500000] = 1; "
+
+
 @pytest.mark.parametrize("change", ["os.ftruncate(file, 2)", "os.posix_fallocate(file, 0, 9999)", "os.utime(file, (5, 5))",
-                                    pytest.param("os.lseek(file, 0, os.SEEK_DATA)", marks=pytest.mark.known_bug("bmount3"))],
-                         ids=["truncate", "allocate", "time", "seek"])
+                                    "assert os.lseek(file, 0, os.SEEK_DATA) == 0 and os.lseek(file, 0, os.SEEK_HOLE) == 4",
+                                    STORE + "assert os.lseek(file, 400000, os.SEEK_DATA) <= 500000", STORE + "os.utime(file, (5, 5))",
+                                    pytest.param("fcntl.flock(file, fcntl.LOCK_EX)", marks=pytest.mark.known_bug("bmount3"))],
+                         ids=["truncate", "allocate", "time", "seek", "seek after a store", "time after a store", "lock"])
 def test_the_holder_of_a_kernel_lease_does_not_break_it_itself(lab, change):
     lab.client("office").plain(python(lab, f"""
         import fcntl

@@ -122,7 +122,7 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
   } else {
     if (change.has(Mutation::kSetMtime) && request.mount.handles.may_have_stores(ino) &&
         maps_for_writing(request.thread, uint64_t(ino)))
-      take_stores(request.mount, ino);
+      take_stores(request, ino);
     request.mount.handles.drain(ino);
     AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));
   }
@@ -190,10 +190,14 @@ void tell_size(MountState& mount, Ino file) {
     tell_size_of_at_least(mount, file, saved->size);
 }
 
-void take_stores(MountState& mount, Ino file) {
+bool take_stores(Request& request, Ino file) {
+  MountState& mount = request.mount;
+  if (!mount.handles.may_have_stores(file) || !mount.all_users().front()->can_skip_flush)
+    return true;
+  if (holds_write_lease(request.thread, uint64_t(file))) return false;
   // This fails only once the mount has gone.
-  if (mount.handles.may_have_stores(file) && mount.all_users().front()->can_skip_flush)
-    std::ignore = mount.self_access.drop_pages(file);
+  std::ignore = mount.self_access.drop_pages(file);
+  return true;
 }
 
 Result<Inode> presume_access(Request& request, Ino ino, int wanted) {

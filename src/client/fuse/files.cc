@@ -466,12 +466,15 @@ Result<uint64_t> find_edge(Client& client, const Inode& file, uint64_t offset, i
 
 Status seek(Request& request, fuse_ino_t node, off_t offset, int whence, fuse_file_info*) {
   Share& share = request.mount.share;
-  take_stores(request.mount, ino_of(node));
+  const bool knows_holes = take_stores(request, ino_of(node));
   request.mount.handles.drain(ino_of(node));
   for (;;) {
     const Result<Inode> file = share.inode(ino_of(node));
     AHEAD_TRY(file);
-    const Result<uint64_t> edge = find_edge(share.client(), *file, offset, whence);
+    // Any part of a file may be called data.
+    const Result<uint64_t> edge = knows_holes || uint64_t(offset) >= file->size
+                                      ? find_edge(share.client(), *file, offset, whence)
+                                      : Result<uint64_t>(whence == SEEK_DATA ? offset : file->size);
     if (!edge && edge.error().code == ESTALE) continue;
     AHEAD_TRY(edge);
     request.reply(fuse_reply_lseek, *edge);

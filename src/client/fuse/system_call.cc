@@ -10,6 +10,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -284,6 +285,21 @@ bool maps_for_writing(pid_t thread, uint64_t inode) {
   for (uint64_t mapped; maps >> range >> rights >> offset >> device >> mapped;
        std::getline(maps, path)) {
     if (mapped == inode && rights[1] == 'w' && rights[3] == 's') return true;
+  }
+  return false;
+}
+
+bool holds_write_lease(pid_t thread, uint64_t inode) {
+  const std::string file = ":" + std::to_string(inode) + " 0 EOF";
+  std::error_code error;
+  for (std::filesystem::directory_iterator at("/proc/" + std::to_string(thread) + "/fdinfo", error);
+       !error && at != std::filesystem::directory_iterator(); at.increment(error)) {
+    std::ifstream info(at->path());
+    for (std::string line; std::getline(info, line);) {
+      if (line.ends_with(file) && line.find(" LEASE ") != line.npos &&
+          line.find(" WRITE ") != line.npos)
+        return true;
+    }
   }
   return false;
 }
