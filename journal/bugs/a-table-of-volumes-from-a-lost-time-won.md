@@ -1,6 +1,6 @@
 # A table of volumes from a lost time won, and a volume made since vanished
 
-Bug: tops11, bserv3, bserv6
+Bug: tops11, bserv3, bserv6, cserv1
 Found by: a tester of operations
 
 **How it showed.** Group 1 was founded again, and a volume was made and written. Then a disk from before the founding came
@@ -20,7 +20,7 @@ volumes that such a group knew of.
 - A single server makes no volume until it has heard from every group since it started, since the number may be in use.
 - A founding that was told not to wait for a group keeps the next 32 numbers free, and that group puts its volumes back there. One whose
   path has been taken gets `.found-NUMBER` after it, and the volumes in it go along. At first they did not, and were given names in the new volume, outside their walls (bserv3).
-  If it was group 1's own it comes back as half made, since as a lost one it stopped every backup (bserv6).
+  If it was group 1's own it comes back as half made, since as a lost one it stopped every backup (bserv6, cserv1).
   The tools wait for a group that group 1 has [forgotten](restore-before-the-table-is-back.md).
 
 **Cost.** That refusal, after 10 s. One added member in the table. If a move was lost and both copies were then written, the moved

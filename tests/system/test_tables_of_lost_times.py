@@ -163,8 +163,8 @@ def test_a_volume_within_one_that_has_lost_its_path_stays_behind_its_wall(lab):
 @pytest.mark.lab(servers=6, groups=2, seconds=170)
 def test_a_volume_that_the_first_group_lost_and_has_made_again_does_not_come_back_as_lost(lab):
     def lost_work():
-        lab.volume("create", "chip", group=1)
-        lab.volume("create", "board", group=2)  # which tells group 2 of both
+        lab.volume("create", "chip", group=1), lab.volume("create", "chip/rtl", group=1)
+        lab.volume("create", "board", group=2)  # which tells group 2 of all
 
     go_back_in_time(lab, lost_work)
     found_again_without_group_2(lab)

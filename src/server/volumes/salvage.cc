@@ -25,18 +25,17 @@ void salvage_entry(VolumeEntry& entry, const VolumeEntry& held) {
 VolumeEntry put_back(VolumeEntry entry, const VolumeTable& older, const VolumeTable& table) {
   if (entry.path.ends_with(kAbandoned)) return entry;
   entry.is_disputed |= !entry.is_attached;  // it may have been finished, and written to
+  const std::string old_path = entry.path;
   // The volume that it lies in may have come back under another path.
   const VolumeId outer = entry.above.empty() ? VolumeId::root : volume_of(entry.above.front());
   const VolumeEntry *const was = older.find(outer), *const is = table.find(outer);
   if (was && is && is->path.find(kFound) != std::string::npos &&
       entry.path.starts_with(was->path + "/"))
     entry.path.replace(0, was->path.size(), is->path);
-  if (std::ranges::count(table.volumes, entry.path, &VolumeEntry::path) > 0) {
+  if (std::ranges::count(table.volumes, entry.path, &VolumeEntry::path) > 0)
     entry.path += kFound + std::to_string(static_cast<uint32_t>(entry.id));
-    // Its store has probably gone with that time. It would count as lost, and no backup has this
-    // path.
-    entry.is_attached &= entry.group != kFirstGroup;
-  }
+  // Group 1 has probably lost its store too. It would count as lost, and no backup has this path.
+  if (entry.path != old_path && entry.group == kFirstGroup) entry.is_attached = false;
   return entry;
 }
 
