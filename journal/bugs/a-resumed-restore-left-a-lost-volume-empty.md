@@ -1,6 +1,6 @@
 # A resumed restore left a volume empty, and succeeded
 
-Bug: sops1, sops15 (b)
+Bug: sops1, sops15 (b), cserv4, cserv5
 Found by: a tester of the operator's tools
 
 **How it showed.** A disk of the new cluster was lost after a restore had begun its volume. The restore was run again, and exited with 0.
@@ -10,7 +10,11 @@ The volume was empty.
 
 **Fix.** A volume whose root has never been changed is not done, since a restore changes it first of all.
 Nor is one whose root is still closed, when the backup's is not: the operator has then removed its folder of progress by hand. If the backup's
-is closed too, that cannot be told, and it counts as done.
+is closed too, that cannot be told, and it counts as done. So does a closed root that has the backup's time, and for any other that is not empty
+the restore asks the operator to open it or empty it (cserv5).
+
+**Still open** (cserv4). If the lost volume was given up with `--empty`, and its new root has changed since, as by the name of a volume in it, it counts
+as done. `--empty` could remove the restore's record; that has not been tried. Its expected failure is in the file below.
 
 **Cost.** None.
 

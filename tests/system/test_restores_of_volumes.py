@@ -267,3 +267,39 @@ def test_a_nested_survivor_works_though_no_table_says_that_it_was_finished(lab, 
     else:
         ahead(f"restore {lab.folder} file --volume /", lab.scratch)
     assert lab.client("bob", settings=HASTY).plain("cat projects/chip/f").output == "kept\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("changed", [False, True])
+def test_a_restore_ends_though_a_finished_volume_was_closed_meanwhile(lab, changed):
+    lab.volume("create", "board", group=1), lab.volume("create", "chip", group=2)
+    lab.client("root", user="0:0").plain("echo kept >board/f; chown 0 board")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab(servers=2, groups=2) as new:
+        new.server(2, "stop")
+        eventually(lambda: ahead(f"restore {new.folder} file --patience 3s", lab.scratch, status=1) and "/chip" in new.volumes())
+        new.server(2, "start")
+        root = new.client("root", user="0:0")
+        root.plain("chmod 700 board")
+        if changed:
+            root.plain("touch board/new")
+            assert "open it if the volume is whole" in ahead(f"restore {new.folder} file", lab.scratch, status=1).errors
+            root.plain("chmod 755 board")
+        ahead(f"restore {new.folder} file", lab.scratch)
+
+
+@pytest.mark.known_bug("cserv4")
+@pytest.mark.lab(servers=3, groups=3)
+def test_a_resumed_restore_does_not_silently_skip_a_volume_that_was_given_up_and_holds_another(lab):
+    for path, group in ("board", 2), ("board/sub", 1), ("chip", 3):
+        lab.volume("create", path, group=group)
+    lab.client("ann").plain("echo kept >board/f")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab(servers=3, groups=3) as new:
+        new.server(3, "stop")
+        eventually(lambda: ahead(f"restore {new.folder} file --patience 3s", lab.scratch, status=1) and "/chip" in new.volumes())
+        new.server(3, "start")
+        lose_disk(new, 2)
+        ahead(f"volume create {new.folder} board --empty")
+        if ahead(f"restore {new.folder} file", lab.scratch, status=None).status == 0:
+            assert new.client("ann").plain("cat board/f", status=None).output == "kept\n"

@@ -410,7 +410,7 @@ class ShareRestore {
     // The last batch opens the root, so the operator may have removed the folder by hand.
     const auto saved = root_in_backup(volume);
     AHEAD_TRY(saved);
-    return is_closed(*saved);
+    return is_closed(*saved) || root.mtime == saved->mtime;
   }
 
   // The last batch gives the root the backup's time. One that merely holds a stray file has
@@ -446,6 +446,10 @@ class ShareRestore {
       const auto is_done = has_been_finished(link.welcome().root, volume);
       AHEAD_TRY(is_done);
       if (*is_done) return {};
+      if (!check_empty(link))
+        return Error{ENOTEMPTY,
+                     "its root is closed, as during a restore: open it if the volume is whole, or "
+                     "else empty it"};
     }
     if (*progress == Ino::none) AHEAD_TRY(check_empty(link));
 
