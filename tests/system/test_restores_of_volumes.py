@@ -52,15 +52,14 @@ def test_a_resumed_restore_fills_a_volume_that_has_been_lost_since_it_began(lab,
 
 
 @pytest.mark.lab(servers=2, groups=2)
-@pytest.mark.parametrize("flags", ["", "--volume chip"])
-def test_a_restore_revokes_in_the_whole_share(lab, flags):
+def test_a_restore_revokes_in_the_whole_share(lab):
     lab.volume("create", "chip", group=2)
     for name in "leaver", "alice":
         ahead(f"user revoke {lab.folder} {name} --unlisted")
     ahead(f"backup {lab.folder} file", lab.scratch)
     with Lab(servers=3, groups=3) as new:
         leaver = new.client("leaver", settings=["patience = '3s'"])
-        ahead(f"restore {new.folder} file {flags}", lab.scratch)
+        ahead(f"restore {new.folder} file", lab.scratch)
         assert local(f"echo in >{leaver.mount}/f", status=None).status != 0
         eventually(lambda: b"leaver" in (data(new, 3) / "volumes/table").read_bytes(), 20)
         ahead(f"user add {new.folder} alice --ids 1002:1002", new.scratch)
@@ -303,3 +302,23 @@ def test_a_resumed_restore_does_not_silently_skip_a_volume_that_was_given_up_and
         ahead(f"volume create {new.folder} board --empty")
         if ahead(f"restore {new.folder} file", lab.scratch, status=None).status == 0:
             assert new.client("ann").plain("cat board/f", status=None).output == "kept\n"
+
+
+def test_a_restore_of_one_volume_revokes_in_the_whole_share(lab):
+    lab.volume("create", "chip")
+    ahead(f"user revoke {lab.folder} leaver --unlisted")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    lose_disk(lab, 1)
+    ahead(f"restore {lab.folder} file --volume chip", lab.scratch)
+    eventually(lambda: b"leaver" in (data(lab, 1) / "volumes/table").read_bytes(), 20)
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_volume_from_another_cluster_locks_out_no_namesake_of_its_leavers(lab):
+    lab.volume("create", "chip", group=2)
+    ahead(f"user revoke {lab.folder} alice --unlisted")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab(servers=2, groups=2) as live:
+        alice = live.client("alice", settings=HASTY)
+        ahead(f"restore {live.folder} file --volume chip", lab.scratch)
+        alice.plain("echo mine | tee f >chip/f; sync f chip/f")

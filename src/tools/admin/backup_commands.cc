@@ -350,8 +350,12 @@ Result<std::vector<Revoke>> revocations_to_repeat(const Arguments& arguments,
   AHEAD_TRY(head);
   const auto authority = authority_fingerprint(arguments);
   AHEAD_TRY(authority);
+  // The users of another cluster's volume are not those who bear their names here.
+  const bool is_foreign =
+      arguments.has("--volume") && !head->authority.empty() && head->authority != *authority;
   std::set<ServerId> servers;
   for (const Revoke& order : head->revocations) {
+    if (is_foreign) break;
     if (!order.is_of_server()) {
       orders->push_back(order);
     } else if (head->authority == *authority || head->authority.empty()) {
