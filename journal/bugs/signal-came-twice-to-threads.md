@@ -15,7 +15,7 @@ guess ignored overwrote the ring without any wait, and so lost a handled one bef
 first. A serial number is marked as one, so a sender's own `si_errno` now arrives (part of local10).
 
 With more than 28 signals in its threads' hands at once, a process logs no more, and waits as it takes each. A rollback just
-then can still lose one.
+then can still lose one ([chan6](deviations-that-had-no-test.md)).
 
 **Cost.** A kilobyte of the job's memory for each process.
 

@@ -311,6 +311,21 @@ def test_a_folders_time_is_ordered_when_the_jobs_own_machine_reads_it_under_a_le
     assert (seen, job.finish().output) != ("2001\n", "none\n")
 
 
+@pytest.mark.known_bug("order10")
+@pytest.mark.parametrize("what", ["load", "libc's cache"])
+def test_a_look_at_what_nearly_every_program_reads_follows_the_change_before_it(lab, what):
+    """A plain file stands in for /proc/loadavg."""
+    client, other, text = lab.client("client"), lab.client("other"), lab.scratch / "gconv/gconv-modules.cache"
+    text.parent.mkdir(), text.write_text("0 0 0 0/1 1\n")
+    look = 'open("/proc/loadavg").read(1)' if what == "load" else "chr(mapping[0])"
+    job = job_with_mounts_of_its_own(lab, client, f"mount --bind {text} /proc/loadavg; mount --bind {lab.scratch} /usr/local", python(f"""import mmap, os
+mapping = mmap.mmap(os.open("/usr/local/gconv/{text.name}", os.O_RDONLY), 1, prot=mmap.PROT_READ)
+print("ready"), input(), os.mkdir("mine"), print({look})"""))
+    assert other.plain(f"printf 1 1<>{text}; [ -e mine ] || echo first").output == "first\n"
+    client.link("--heal")
+    assert job.finish().output == "1\n"
+
+
 @pytest.mark.lab(leases=False)
 def test_a_counter_of_the_kernels_rolls_nobody_back(lab):
     counter = "/sys/devices/system/node/node0/numastat"

@@ -1,9 +1,12 @@
 """The known deviations of docs/system-calls.md that concern channels, processes and signals."""
 import os
+import signal
+import time
+from pathlib import Path
 
 import pytest
 from harness import PYTHON, Job, local
-from harness.stale import Stale, proc_file, processes
+from harness.stale import OLD, PAUSE, Stale, await_rest, proc_file, processes
 from outsider_rig import python
 from process_rig import PROGRAMS
 
@@ -73,3 +76,77 @@ before = os.getpriority(os.PRIO_PROCESS, other.native_id)
 os.nice(1), print("ready"), input(), open("header").read()
 print(os.getpriority(os.PRIO_PROCESS, other.native_id) - before)"""), wrapper=wrapper)
     assert stale.heal().output == "0\n"
+
+
+def thread_deviations(lab, case):
+    local(f"cc -pthread -o program {PROGRAMS}/thread_deviations.c", lab.scratch)
+    return f"exec {lab.scratch}/program {case}"
+
+
+def run(lab, how, script):
+    client = lab.client("client", "20ms")
+    return (client.run if how == "job" else client.plain)(script, timeout=60).output
+
+
+in_a_job_and_on_the_mount = pytest.mark.parametrize("how", ["job", "mount"])
+
+
+@pytest.mark.known_bug("chan2", controls=["mount"])
+@in_a_job_and_on_the_mount
+def test_a_handler_for_the_last_signal_is_not_entered_again_while_it_runs(lab, how):
+    assert run(lab, how, thread_deviations(lab, "nesting")) == "1\n"
+
+
+@pytest.mark.known_bug("chan5", controls=["mount"])
+@in_a_job_and_on_the_mount
+def test_the_holder_of_a_mutex_inherits_the_priority_of_its_waiter(lab, how):
+    if local("chrt -f 1 true", status=None).status != 0:
+        pytest.skip("real-time priorities are not allowed")
+    assert run(lab, how, thread_deviations(lab, "inheritance")) == "1\n"
+
+
+@pytest.mark.known_bug("chan3", controls=["mount"])
+@pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
+@in_a_job_and_on_the_mount
+def test_a_fault_whose_signal_is_blocked_leaves_a_core_file(lab, how):
+    crash = python("import ctypes, signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGSEGV]); ctypes.string_at(0)")
+    assert "core" in run(lab, how, f"cd {lab.scratch}; ulimit -c unlimited; {crash} || ls")
+
+
+@pytest.mark.known_bug("chan4", controls=["asleep"], race=True)
+@pytest.mark.parametrize("state", ["asleep", "stuck"])
+def test_a_pid_outlasts_a_rollback_that_finds_its_process_stuck_on_a_mount(lab, state):
+    """The mount is another client's, whose daemon is paused."""
+    third = lab.client("third")
+    daemon, call = third.pid, f'os.stat("{third.mount}/absent")' if state == "stuck" else "0"
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        stale = Stale(lab, "exec " + python(f"""import os, time
+print("ready"), input()
+if "{OLD}" in open("header").read(): {call}, time.sleep(600)
+print(os.getpid()), input()"""))
+        stale.office.link("--heal")
+        pid = int(stale.job.read_line())
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    assert pid in processes(stale.job)
+
+
+@pytest.mark.parametrize("flags", [(), ("--wait",)], ids=["job", "waiting"])
+def test_a_signal_that_only_a_wrong_guess_would_have_caught_ends_a_run_that_waits_too(lab, flags):
+    stale = Stale(lab, f"""{PAUSE}; read v <header; if [ $v = {OLD} ]; then trap : USR1; while :; do sleep 100 & wait || :; done; fi""", *flags)
+    stale.job.process.send_signal(signal.SIGUSR1)
+    await_rest(stale.job), stale.office.link("--heal")
+    assert stale.job.finish(status=None, timeout=60).status in (-signal.SIGUSR1, 128 + signal.SIGUSR1)
+
+
+@pytest.mark.known_bug("chan6", race=True)
+def test_no_signal_is_lost_though_a_crowd_of_threads_has_them_in_hand_at_a_rollback(lab):
+    job = lab.client("client", "10ms").start(thread_deviations(lab, "crowd"), "--chaos", "20")
+    pid = int(job.read_line())
+    for _ in range(20):
+        for _ in range(100):
+            os.kill(pid, 62)
+        time.sleep(0.1)
+    os.kill(pid, 61)
+    assert job.finish(timeout=30).output == "2000\n"
