@@ -148,5 +148,6 @@ def test_a_folder_that_a_user_has_given_the_name_of_an_unfinished_copy_is_not_de
     ahead(f"backup {lab.folder} file", lab.scratch)
     lab.client("eve", user="1003:1003").plain(f"rmdir w/f; mv w/records w/.f.{command}")
     words = f"restore {lab.folder} {lab.scratch}/file --path w/f" if command == "restoring" else "clone source w/f"
-    assert "is in the way" in ahead(words, root.mount, status=1).errors
+    refusal = "is in the way" + ": remove it if an interrupted clone left it" * (command == "cloning")
+    assert refusal in ahead(words, root.mount, status=1).errors
     assert root.plain(f"cat w/.f.{command}/log").output == "precious\n"

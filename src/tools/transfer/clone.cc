@@ -73,7 +73,9 @@ Status remove_unfinished(const Destination& to) {
     if (top->ino == Ino::none) return {};
     if (!top->is_folder() || top->uid != conveyor.welcome().user.uid ||
         (top->mode & (S_ISVTX | 0777)) != kUnfinishedMode)
-      return Error{EEXIST, path + " is in the way"};
+      return Error{
+          EEXIST,
+          path + " is in the way: remove it if an interrupted clone left it, or else rename it"};
     AHEAD_TRY(conveyor.add(lock_on(top->ino), path));
     if (const Status locked = conveyor.save(); !locked) {
       if (conveyor.refusal() != EAGAIN) return locked;
