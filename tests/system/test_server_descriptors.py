@@ -141,7 +141,9 @@ def test_a_server_that_has_no_descriptor_outlasts_the_death_of_its_etcd_member(l
     etcd, = members(lab, follower)
     give_back = leave_descriptors(lab, follower, 0)
     os.kill(etcd, 9)
-    eventually(lambda: "its etcd member was ended" in log(lab, follower))
+    # The thread that watches the member may itself be waiting for a descriptor.
+    eventually(lambda: any(line in log(lab, follower) for line in ("its etcd member was ended", "waits for some to close")))
     assert not within(5, lambda: not is_running(lab, follower)), last_words(lab, follower)
     give_back()
+    eventually(lambda: "its etcd member was ended" in log(lab, follower))
     await_spare(lab.folder, 1)
