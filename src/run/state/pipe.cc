@@ -104,16 +104,6 @@ uint32_t Pipe::count_queued() const {
   return count;
 }
 
-Description* Pipe::accepting_end() const {
-  if (!socket || !partner) return nullptr;
-  return socket->listener ? reader_ : partner->socket->listener ? writer_ : nullptr;
-}
-
-Pipe* Pipe::queued_at() const {
-  const Description* listener = listener_of(accepting_end());
-  return listener && listener->holders > 0 ? listener->pipe : nullptr;
-}
-
 std::optional<Description*> Pipe::many_ends(bool writes) const {
   if (kind == Kind::fifo) return more_ends_;
   if (terminal && writes == (this != terminal->input)) return terminal->input->more_ends_;

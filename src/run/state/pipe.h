@@ -95,10 +95,6 @@ class Pipe {
   // A listener's oldest connection that has yet to be accepted, and how many there are.
   Description* next_queued() const;
   uint32_t count_queued() const;
-  // Of a connection that was made to a listener which is still known: its end on that side.
-  Description* accepting_end() const;
-  // That listener, if it is open and has yet to accept the connection.
-  Pipe* queued_at() const;
 
   bool has_readers() const { return open_end(false); }
   bool has_writers() const { return open_end(true); }

@@ -77,7 +77,7 @@ struct Socket {
   bool was_refused = false;  // its listener closed before accepting it
   // What has become of it, if it was queued as its listener turned real: see
   // run/runtime/syscalls/accepting.h.
-  enum class Queueing : uint8_t { by_job, to_be_made_again, made_again, left_over };
+  enum class Queueing : uint8_t { by_job, to_be_made_again, made_again, stood_in_for, left_over };
   Queueing queueing{};
   SocketAddress seen_from{};  // the supervisor's socket that is in the kernel's queue for it
 };

@@ -96,7 +96,8 @@ long accept_from_kernel(int fd, Description& listener, long address, long length
   socklen_t size = sizeof maker;
   sys(SYS_getsockopt, made.get(), SOL_SOCKET, SO_PEERCRED, &maker, &size);
   const auto is_made_for = [&](const Socket& one) {
-    if (one.queueing != Queueing::made_again) return false;
+    if (one.queueing != Queueing::made_again && one.queueing != Queueing::stood_in_for)
+      return false;
     if (one.is_tcp()) return peer.ipv4.sin_port == one.seen_from.ipv4.sin_port;
     return maker.pid == program().supervisor && peer.length == one.seen_from.length &&
            memcmp(&peer, &one.seen_from, peer.length) == 0;
@@ -110,8 +111,11 @@ long accept_from_kernel(int fd, Description& listener, long address, long length
   if (found < 0)
     return with_address(count_holders(made.keep(), cloexec, true), peer, address, length);
   program().touches_outside = true;
-  return with_address(install(made, {.cloexec = cloexec, .shared = accepted}),
-                      accepted->pipe->socket->peer, address, length);
+  const Socket& socket = *accepted->pipe->socket;
+  return with_address(socket.queueing == Queueing::made_again
+                          ? install(made, {.cloexec = cloexec, .shared = accepted})
+                          : install_accepted(made, *accepted, flags),
+                      socket.peer, address, length);
 }
 
 bool has_queued(const Pipe& listener) {

@@ -2,9 +2,8 @@
 // queue, and outsiders' in the kernel's.
 //
 // When the listener turns real, the supervisor makes each queued connection again through the
-// kernel, in order. One that does not fit there stays in the job's queue. The listener turns real
-// with any connection that is still queued, and before the job connects to it through the kernel
-// while some are.
+// kernel. One that does not fit there, or that has turned real already, stays in the job's queue.
+// For the latter the kernel's gets an empty connection in its stead, so that a poll sees it.
 #pragma once
 
 #include "run/runtime/kernel/waiting.h"

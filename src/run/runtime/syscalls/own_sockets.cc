@@ -131,24 +131,13 @@ long find_listener(const Socket& client, const Destination& to, Pipe*& found) RE
       if (!pipe.observe_readers(actor())) return need_checkpoint();
       continue;
     }
-    const Socket& listener = *pipe.socket;
-    if (listener.is_public || pipe.nature != Pipe::Nature::ours || listener.type != client.type ||
-        client.is_bound || pipe.count_queued() > listener.backlog)
+    Socket& listener = *pipe.socket;
+    listener.is_public |= client.is_bound || pipe.count_queued() > listener.backlog;
+    if (listener.is_public || pipe.nature != Pipe::Nature::ours || listener.type != client.type)
       break;
     return found = &pipe, 0;
   }
   return kUseMount;
-}
-
-// Whether the job has, or may yet get, a connection in a queue of its own.
-bool has_own_queue() {
-  const JobLock lock;
-  for (const Pipe& pipe : job().channels) {
-    if (pipe.kind == Kind::listener && pipe.nature != Pipe::Nature::real &&
-        (!pipe.socket->is_public || pipe.next_queued()))
-      return true;
-  }
-  return false;
 }
 
 // Returns the client's new end. The other waits in the listener's queue.
@@ -429,7 +418,7 @@ long connect_own(int fd, const sockaddr* address, socklen_t length) {
   AHEAD_PASS(with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(find_listener(*pipe.socket, to, listener));
     // Another process that has the socket would not see it connected.
-    if (end.holders > 1) return kUseMount;
+    if (end.holders > 1) return listener->socket->is_public = true, kUseMount;
     if (!end.released.observe(actor())) return need_checkpoint();
     AHEAD_PASS(observe_state(end));
     Socket client = *pipe.socket;
@@ -441,26 +430,6 @@ long connect_own(int fd, const sockaddr* address, socklen_t length) {
   AHEAD_PASS(await_verdict());
   replace_socket(*old, *connected, placeholder);
   return connected->state.offset & Pipe::kConnecting ? -EINPROGRESS : 0;
-}
-
-long join_queues(const sockaddr* address, socklen_t length) {
-  Destination to;
-  if (length > sizeof(sockaddr_un) || readable_bytes(address, length) < length || !has_own_queue())
-    return 0;
-  memcpy(&to.address, address, length);
-  to.address.length = length;
-  if (const long found = has_path(to.address) ? find_socket_file(to.address, to.file) : 0)
-    return found == kRestart ? found : 0;
-  AHEAD_PASS(wait_until_committed("a socket"));
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    for (Pipe& pipe : job().channels) {
-      if (pipe.kind != Kind::listener || !pipe.has_readers() || !listens_at(*pipe.socket, to))
-        continue;
-      pipe.socket->is_public = true;
-      if (pipe.next_queued()) AHEAD_PASS(make_listener_real(pipe));
-    }
-    return 0;
-  });
 }
 
 long shut_down_own(int fd, int how) {

@@ -24,9 +24,6 @@ long open_own_pair(OwnedFd& one, OwnedFd& other, int type);
 long bind_own(int fd, long (*bind_now)(const SyscallArgs&), const SyscallArgs& call);
 long listen_own(int fd, int backlog);
 long connect_own(int fd, const sockaddr* address, socklen_t length);
-// Before the kernel is asked to connect. If the listener is the job's, this connection must come
-// behind those in the job's queue, and before later ones.
-long join_queues(const sockaddr* address, socklen_t length);
 long shut_down_own(int fd, int how);
 
 long set_own_option(const SyscallArgs& call);

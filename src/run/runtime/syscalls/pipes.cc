@@ -183,10 +183,12 @@ bool reconnect_queued(const Pipe& listener) REQUIRES_JOB_LOCK {
   bool is_done = true;
   for (Description* end = listener.more_ends(); end; end = end->next_end) {
     if (!(end->state.offset & Pipe::kQueued)) continue;
-    if (end->pipe->nature == Pipe::Nature::real) continue;
-    end->pipe->socket->queueing = Socket::Queueing::to_be_made_again;
-    if (end->pipe->nature == Pipe::Nature::ours) end->pipe->begin_turning_real();
-    is_done = false;
+    if (end->pipe->nature == Pipe::Nature::ours) {
+      end->pipe->socket->queueing = Socket::Queueing::to_be_made_again;
+      end->pipe->begin_turning_real();
+    }
+    is_done &= end->pipe->nature == Pipe::Nature::real &&
+               end->pipe->socket->queueing != Socket::Queueing::by_job;
   }
   return is_done;
 }
@@ -210,8 +212,6 @@ long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
     pipe.begin_turning_real();
   }
   if (!pipe.is_replaced()) note_real_ends(pipe);
-  // The kernel can have a connection that is yet to be accepted only in its listener's queue.
-  if (Pipe* listener = pipe.queued_at()) AHEAD_PASS(try_to_turn_real(-1, *listener));
   if (pipe.is_made_real_by_supervisor()) return need_progress(kReason);
   if (!pipe.may_turn_real() || !reconnect_queued(pipe)) return need_progress(kReason);
   AHEAD_PASS(move_into_kernel(fd, pipe));
@@ -522,8 +522,6 @@ long pipe_events(int fd, short wanted) {
 long make_pipe_real(int fd) {
   return turn_real(fd, [&] { return own_pipe(fd); });
 }
-
-long make_listener_real(Pipe& listener) { return try_to_turn_real(-1, listener); }
 
 long make_reopened_pipe_real(int fd, uint64_t inode) {
   return turn_real(fd, [&]() REQUIRES_JOB_LOCK {

@@ -25,9 +25,7 @@ inline constexpr long kTurningReal = -1010;
 long require_settled(Description& end) REQUIRES_JOB_LOCK;
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);
-// An attempt at the same, after wait_until_committed(), by a process that need not have it open.
-long make_listener_real(Pipe& listener) REQUIRES_JOB_LOCK;
-// Like make_pipe_real(), for one that `fd` has been opened on through /proc, if it is the job's.
+// The same for one that `fd` has been opened on through /proc, if it is the job's.
 long make_reopened_pipe_real(int fd, uint64_t inode);
 
 // Runs `attempt(pipe, end)` under the job's lock. If the pipe is to be the kernel's, it sees to

@@ -191,7 +191,6 @@ long sys_connect(int fd, const sockaddr* address, socklen_t length) {
   if (const long own = connect_own(fd, address, length); own != kUseMount) return own;
   AHEAD_PASS(require_socket(fd));
   AHEAD_PASS(prepare_address(as_word(address), length));
-  AHEAD_PASS(join_queues(address, length));
   note_peer(fd);
   return pass(syscall_args(SYS_connect, fd, address, length), "", "a socket");
 }

@@ -177,17 +177,35 @@ bool reconnect(Pipe& to_server) REQUIRES_JOB_LOCK {
   Fd real = new_socket(client.domain, client.type);
   client.apply_options(real.get());
   if (!connect_for(*to_server.socket, client.peer, real)) return false;
-  // After EINPROGRESS, the next connect succeeds once. That is left to a client which was told so.
-  const Description* end = to_client.reader();
-  if (client.is_tcp() && !(end && end->state.offset & Pipe::kConnecting))
-    std::ignore = ::connect(real.get(), as_sockaddr(client.peer), client.peer.length);
   refill(real, to_server);
   finish_end(std::move(real), to_client);
   return true;
 }
 
+// For those in the queue of a listener that is turning real which have turned real before it.
+void stand_in_for_queued(const Pipe& listener) REQUIRES_JOB_LOCK {
+  for (const Description* end = listener.more_ends(); end; end = end->next_end) {
+    Socket& server = *end->pipe->socket;
+    if (!(end->state.offset & Pipe::kQueued) || end->pipe->nature != Pipe::Nature::real ||
+        server.queueing != Socket::Queueing::by_job)
+      continue;
+    const Fd empty = new_socket(server.domain, server.type);
+    // This gives it a name, by which it is known when it is accepted.
+    if (const sockaddr unnamed{AF_UNIX}; !server.is_tcp())
+      std::ignore = ::bind(empty.get(), &unnamed, sizeof unnamed.sa_family);
+    server.queueing = connect_for(server, server.name, empty) ? Socket::Queueing::stood_in_for
+                                                              : Socket::Queueing::left_over;
+    job().journal.progress.notify();
+  }
+}
+
 void replace_connection(Pipe& one) REQUIRES_JOB_LOCK {
   Pipe& other = *one.partner;
+  if (Socket::Queueing& queueing = one.socket->queueing;
+      queueing == Socket::Queueing::to_be_made_again) {
+    queueing = reconnect(one) ? Socket::Queueing::made_again : Socket::Queueing::left_over;
+    if (queueing == Socket::Queueing::made_again) return;
+  }
   auto [ones, others] = make_pair(*one.socket, *other.socket);
   one.socket->apply_options(ones.get());
   other.socket->apply_options(others.get());
@@ -198,32 +216,6 @@ void replace_connection(Pipe& one) REQUIRES_JOB_LOCK {
   refill(ones, other);
   finish_end(std::move(ones), one);
   finish_end(std::move(others), other);
-}
-
-bool is_ready_to_turn(const Pipe& pipe) {
-  return pipe.nature == Pipe::Nature::turning_real && pipe.may_turn_real();
-}
-
-// Whether the connection is in its listener's queue, or a rollback may yet put it back there.
-bool may_be_queued(const Pipe& connection) {
-  const Description* end = connection.accepting_end();
-  if (!end) return false;
-  if (!(end->state.offset & Pipe::kQueued)) return end->moved.at() > job().journal.released;
-  const Description* listener = end->pipe->socket->listener->reader();
-  return listener && (listener->holders > 0 || listener->released.at() > job().journal.released);
-}
-
-void move_queue_into_kernel(const Pipe& listener) REQUIRES_JOB_LOCK {
-  using enum Socket::Queueing;
-  for (const Description* end = listener.more_ends(); end; end = end->next_end) {
-    Pipe& connection = *end->pipe;
-    if (connection.socket->queueing != to_be_made_again || connection.nature == Pipe::Nature::real)
-      continue;
-    if (!is_ready_to_turn(connection) || !connection.queued_at()) return;
-    connection.socket->queueing = reconnect(connection) ? made_again : left_over;
-    if (connection.socket->queueing == left_over) replace_connection(connection);
-    connection.finish_turning_real();
-  }
 }
 
 // ---- Pseudo-terminals.
@@ -317,6 +309,10 @@ void close_adopted_ends() REQUIRES_JOB_LOCK {
     ::close(end->kernel_fd.exchange(-1));
     job().supervisor_files.remove(std::exchange(end->is_counted, false));
   }
+}
+
+bool is_ready_to_turn(const Pipe& pipe) {
+  return pipe.nature == Pipe::Nature::turning_real && pipe.may_turn_real();
 }
 
 }  // namespace
@@ -525,7 +521,7 @@ void Channels::tend(Position through) {
       if (pipe.kind == Pipe::Kind::fifo && pipe.nature != Pipe::Nature::real)
         fifos.push_back(&pipe);
       const bool turns = is_ready_to_turn(pipe) && pipe.is_made_real_by_supervisor() &&
-                         pipe.kind != Pipe::Kind::fifo && !may_be_queued(pipe);
+                         pipe.kind != Pipe::Kind::fifo;
       if (pipe.kind == Pipe::Kind::process && (turns || pipe.nature == Pipe::Nature::real))
         tend_pidfd(pipe);
       if (pipe.kind == Pipe::Kind::pipe && pipe.path_fd >= 0 && pipe.unread() > 0)
@@ -535,7 +531,7 @@ void Channels::tend(Position through) {
       if (turns) pipe.finish_turning_real();
     }
     for (const Pipe& pipe : job().channels) {
-      if (pipe.kind == Pipe::Kind::listener && is_ready_to_turn(pipe)) move_queue_into_kernel(pipe);
+      if (pipe.kind == Pipe::Kind::listener && is_ready_to_turn(pipe)) stand_in_for_queued(pipe);
     }
   }
 

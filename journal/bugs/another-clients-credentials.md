@@ -1,0 +1,17 @@
+# Workers that accept at once get another client's credentials
+
+Bug: bchan2
+Found by: a tester of the fixes to channels
+
+**How it showed.** A Unix listener with 16 queued connections turned real, and four workers accepted them. The pid in `SO_PEERCRED`
+was at times another client's. At first one client's timeout was enough, through an attempt at arun3, which has been
+[taken back](queued-connection-that-turned-real.md).
+
+**Cause.** The supervisor makes each queued connection again through the kernel, and whoever accepts one knows it by its peer's address.
+The supervisor's Unix sockets had none, so two workers that reached the job's lock in the other order swapped theirs.
+
+**Fix.** None for a listener that itself turns real.
+
+**Cost.** None.
+
+**Test.** `test_workers_that_accept_at_once_get_each_clients_own_credentials` in `tests/system/test_queued_connections.py`.

@@ -1,0 +1,19 @@
+# A long queue of connections ends the job as its listener turns real
+
+Bug: bchan1
+Found by: a tester of the fixes to channels
+
+**How it showed.** Three processes had 500 connections each in a Unix listener's queue, under a hard limit of 1,024 open files. When the
+listener turned real, the job was ended with "Too many open files". At first one client's timeout was enough, through an attempt at arun3, which has been
+[taken back](queued-connection-that-turned-real.md).
+
+**Cause.** The supervisor makes each queued connection again through the kernel, and keeps a descriptor for each client.
+`reconnect_queued` does not count those against its limit.
+
+**Fix.** None for a listener that itself turns real. The queue would have to be counted before the listener begins to turn, and
+kept from growing until it has.
+
+**Cost.** None.
+
+**Test.** `test_a_queue_may_be_longer_than_the_limit_on_descriptors` in `tests/system/test_queued_connections.py`. Its `listener` case is
+expected to fail.

@@ -1,0 +1,18 @@
+# A queue that is longer than its backlog is accepted out of order
+
+Bug: bchan4
+Found by: a tester of the fixes to channels
+
+**How it showed.** A listener with three queued connections lowered its backlog to 0, and turned real. They were accepted in the order
+1, 2, 0. At first one client's timeout was enough, through an attempt at arun3, which has been
+[taken back](queued-connection-that-turned-real.md).
+
+**Cause.** The supervisor moves the queue into the kernel oldest first, so those that do not fit are the newest. `accept_own` takes
+them first, since a poll sees only the kernel's queue, which must not be emptied before they have gone.
+
+**Fix.** None for a listener that itself turns real. The kernel's backlog would have to be raised for the move.
+
+**Cost.** None.
+
+**Test.** `test_connections_keep_their_order_when_the_backlog_is_lowered` in `tests/system/test_queued_connections.py`. Its `listener` case
+is expected to fail.
