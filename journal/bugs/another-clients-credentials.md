@@ -10,8 +10,9 @@ was at times another client's. At first one client's timeout was enough, through
 **Cause.** The supervisor makes each queued connection again through the kernel, and whoever accepts one knows it by its peer's address.
 The supervisor's Unix sockets had none, so two workers that reached the job's lock in the other order swapped theirs.
 
-**Fix.** None for a listener that itself turns real.
+**Fix.** The kernel is asked for a name for each, as it already was for a stand-in.
 
-**Cost.** None.
+**Cost.** An outsider who accepts such a connection sees that name, and so does `recvfrom`, where Linux gives none (chan1).
+`accept`, `getpeername` and `getsockname` in the job answer as before.
 
 **Test.** `test_workers_that_accept_at_once_get_each_clients_own_credentials` in `tests/system/test_queued_connections.py`.

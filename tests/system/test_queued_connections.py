@@ -33,7 +33,6 @@ print([os.wait()[1] for _ in range(3)])""")
     assert lab.client("client", "2ms").run(script, wrapper=wrapper, timeout=100).output == "[0, 0, 0]\n"
 
 
-@pytest.mark.known_bug("bchan2", race=True, controls=["client"])
 @either_turns_real
 def test_workers_that_accept_at_once_get_each_clients_own_credentials(lab, real):
     check_against_local_disk(lab, python(PRELUDE % real + """wrong = 0

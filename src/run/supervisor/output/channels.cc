@@ -158,6 +158,9 @@ void finish_end(Fd real, const Pipe& pipe) REQUIRES_JOB_LOCK {
 // For a connection that has not been accepted. False if its listener cannot be reached any more, or
 // has no room.
 bool connect_for(Socket& server, SocketAddress address, const Fd& real) {
+  // This gives it a name, by which it is known when it is accepted.
+  if (const sockaddr unnamed{AF_UNIX}; !server.is_tcp())
+    std::ignore = ::bind(real.get(), &unnamed, sizeof unnamed.sa_family);
   // A path may have been relative, or have been removed since.
   if (const Pipe* listener = server.listener; listener && listener->path_fd >= 0) {
     address = {.local = {AF_UNIX}, .length = sizeof(sockaddr_un)};
@@ -190,9 +193,6 @@ void stand_in_for_queued(const Pipe& listener) REQUIRES_JOB_LOCK {
         server.queueing != Socket::Queueing::by_job)
       continue;
     const Fd empty = new_socket(server.domain, server.type);
-    // This gives it a name, by which it is known when it is accepted.
-    if (const sockaddr unnamed{AF_UNIX}; !server.is_tcp())
-      std::ignore = ::bind(empty.get(), &unnamed, sizeof unnamed.sa_family);
     server.queueing = connect_for(server, server.name, empty) ? Socket::Queueing::stood_in_for
                                                               : Socket::Queueing::left_over;
     job().journal.progress.notify();
