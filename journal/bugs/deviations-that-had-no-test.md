@@ -15,7 +15,7 @@ Found by: a reading of the known deviations of docs/system-calls.md
 | chan3 | No core file for a fault whose signal is blocked | The limit is raised only once a crash is confirmed, and this one cannot be caught | Never really blocking those signals |
 | chan4 | A process's first pid is gone after a rollback | Only `SIGKILL` reaches it on a mount that does not answer, so it cannot become a relay | Holding the rollback up until that mount answers |
 | chan5 | The holder of a mutex keeps its own priority | Such mutexes are made of plain waits | The kernel's ids in the mutex, which a rollback changes |
-| chan6 | 1,999 of 2,000 signals, with sixty threads under `--chaos` | [The log has 32 slots](signal-came-twice-to-threads.md) | A slot for each thread |
+| chan6 | 1,999 of 2,000 signals, with sixty threads under `--chaos` | [The log has 64 slots, and had 32 then](signal-came-twice-to-threads.md) | A slot for each thread |
 
 **Three are what a run that waited gives**, and tests now show both: a signal whose handler only a wrong guess had set ends the program; a deadlock on the share is not
 detected; and a long `write` that a colleague overtakes after 15 s of silence does not succeed.

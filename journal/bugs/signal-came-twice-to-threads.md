@@ -11,13 +11,13 @@ others took eight more, and its slot was overwritten. A rollback then lost it, o
 guess ignored overwrote the ring without any wait, and so lost a handled one before them. And a signal that came on the way into
 `sigprocmask` was put back for that thread alone, which then blocked it, perhaps until it ended.
 
-**Fix.** A signal keeps its slot, of 32, until it has been taken for good. Ignored ones merge. `sigprocmask` lets such a signal in
+**Fix.** A signal keeps its slot, of 64, until it has been taken for good. Ignored ones merge. `sigprocmask` lets such a signal in
 first. A serial number is marked as one, so a sender's own `si_errno` now arrives (part of local10).
 
-With more than 28 signals in its threads' hands at once, a process logs no more, and waits as it takes each. A rollback just
+With more than 60 signals held or in its threads' hands at once, a process logs no more, and waits as it takes each. A rollback just
 then can still lose one ([chan6](deviations-that-had-no-test.md)).
 
-**Cost.** A kilobyte of the job's memory for each process.
+**Cost.** Two kilobytes of the job's memory for each process.
 
 **Test.** `test_threads_that_go_back_again_and_again_get_each_signal_once` and the three after it, in
 `tests/system/test_outsiders_signals.py`.

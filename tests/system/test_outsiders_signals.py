@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON, Job, local
-from harness.stale import OLD, PAUSE, Stale
+from harness.stale import OLD, PAUSE, Stale, await_rest
 from outsider_rig import python
 from process_rig import FAULTLESS, check_against_local_disk
 
@@ -228,6 +228,21 @@ print(len(heard))"""), env={"PID": str(lab.scratch / "pid")})
         os.kill(int((lab.scratch / "pid").read_text()), number)
         time.sleep(0.01)
     assert stale.heal().output == "2\n"
+
+
+@pytest.mark.parametrize("sent", [32, 70])
+def test_a_handled_signal_outlasts_a_rollback_beside_all_the_blocked_ones_that_can_be_held(lab, sent):
+    stale = Stale(lab, "exec " + python("""import os, signal, time
+heard = []
+signal.pthread_sigmask(signal.SIG_BLOCK, [64]), signal.signal(signal.SIGTERM, lambda *_: heard.append(1))
+open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
+if "%s" in open("header").read(): time.sleep(600)
+for _ in range(100): heard or time.sleep(0.1)
+print(len(heard), sum(bool(signal.sigtimedwait([64], 5)) for _ in range(32)))""" % OLD), env={"PID": str(lab.scratch / "pid")})
+    pid = int((lab.scratch / "pid").read_text())
+    for number in [64] * sent + [signal.SIGTERM]:
+        os.kill(pid, number), await_rest(stale.job)
+    assert stale.heal().output == "1 32\n"
 
 
 def test_a_signal_is_not_lost_with_a_thread_that_blocks_it_and_ends(lab):

@@ -225,11 +225,11 @@ void Process::keep_queued(siginfo_t info) {
   queued.push(kept);
 }
 
-size_t Process::oldest_signal_of(uint32_t slots) const {
+size_t Process::oldest_signal_of(uint64_t slots) const {
   const auto age = [&](size_t slot) { return signals_logged - signal_log[slot].arrival; };
-  size_t oldest = __builtin_ctz(slots);
+  size_t oldest = __builtin_ctzll(slots);
   for (size_t slot = oldest; slot < kSignalLogSize; slot++) {
-    if (slots & 1u << slot && age(slot) > age(oldest)) oldest = slot;
+    if (slots & slot_bit(slot) && age(slot) > age(oldest)) oldest = slot;
   }
   return oldest;
 }

@@ -166,7 +166,7 @@ struct Process {
   // Adds a pending signal to `queued`, unless a rollback sees to it in another way.
   void keep_queued(siginfo_t info) REQUIRES_JOB_LOCK;
   // Of some slots of `signal_log`, a bit for each.
-  size_t oldest_signal_of(uint32_t slots) const;
+  size_t oldest_signal_of(uint64_t slots) const;
 
   Checkpoint& add_checkpoint(Checkpoint::Kind kind, uint64_t cost) REQUIRES_JOB_LOCK;
   void remove_checkpoint(Checkpoint& checkpoint) REQUIRES_JOB_LOCK;
@@ -206,7 +206,7 @@ struct Process {
   uint64_t raised = 0;         // the signals that it or its timers have sent it
   std::atomic<uint32_t> signals_logged = 0;
   LoggedSignal signal_log[kSignalLogSize];
-  std::atomic<uint32_t> awaiting_redelivery = 0;  // since its last rollback; a bit for each
+  std::atomic<uint64_t> awaiting_redelivery = 0;  // since its last rollback; a bit for each
   Time redelivery_planned_at = 0;
   List<QueuedSignal> queued;
   List<SentSignal> sent_signals;              // to it, until their taking is released

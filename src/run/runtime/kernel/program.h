@@ -181,9 +181,9 @@ struct Program : SpawnInheritedState {
   size_t held_signal_count;
 
   // The rest is large, and touched sparsely.
-  siginfo_t held_signals[32];  // see kernel/shared_signals.h
-  Path cwd_path;               // in the share; a hint until it is checked
-  Path executable_path;        // on local disk
+  siginfo_t held_signals[kMaxHeldSignals];  // see kernel/shared_signals.h
+  Path cwd_path;                            // in the share; a hint until it is checked
+  Path executable_path;                     // on local disk
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
   Descriptor descriptors[kMaxDescriptors];

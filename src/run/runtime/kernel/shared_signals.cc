@@ -28,8 +28,11 @@ void hold(const siginfo_t& info, bool is_awaited_here) {
     return;
   if (!is_awaited_here && pass_to_other_thread(info)) return;
   Program& mine = program();
-  if (mine.held_signal_count < std::size(mine.held_signals))
+  if (mine.held_signal_count < std::size(mine.held_signals)) {
     mine.held_signals[mine.held_signal_count++] = info;
+  } else {
+    drop_logged_signal(info);  // or it would keep its slot for ever
+  }
   for (const Thread& other : mine.threads) {
     if (other.shared_signals.is_polling && &other != &thread())
       sys(SYS_tgkill, mine.real_pid, other.real_tid, kWakeSignal);

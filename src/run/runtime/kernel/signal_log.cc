@@ -13,7 +13,7 @@ bool is_taken(size_t slot) {
 }
 
 void mark_taken(int serial) {
-  process().awaiting_redelivery &= ~(1u << slot_of(serial));
+  process().awaiting_redelivery &= ~slot_bit(slot_of(serial));
   program().signals_taken[slot_of(serial)] = serial;
 }
 
@@ -133,7 +133,7 @@ void plan_redelivery() {
     LoggedSignal& logged = process().signal_log[slot];
     if (!is_serial(logged.serial)) logged.serial = 0;  // the rollback has found it in hand
     if (logged.serial == 0 || is_taken(slot)) continue;
-    process().awaiting_redelivery |= 1u << slot;
+    process().awaiting_redelivery |= slot_bit(slot);
     drop_copy(logged.signal);
   }
   const JobLock lock;
@@ -172,16 +172,16 @@ void keep_pending_signals() {
 
 void redeliver_signals(uint64_t awaited) {
   Program& mine = program();
-  std::atomic<uint32_t>& awaiting = process().awaiting_redelivery;
-  for (uint32_t left = awaiting; left;) {
+  std::atomic<uint64_t>& awaiting = process().awaiting_redelivery;
+  for (uint64_t left = awaiting; left;) {
     const size_t slot = process().oldest_signal_of(left);
     const LoggedSignal logged = process().signal_log[slot];
-    left &= ~(1u << slot);
+    left &= ~slot_bit(slot);
     const uint64_t bit = bit_of(logged.signal);
     const bool ready = logged.met == LoggedSignal::Met::by_default ||
                        mine.actions[logged.signal].handler || awaited & bit ||
                        (logged.met == LoggedSignal::Met::by_waiting && program_mask() & bit);
-    if (!ready || !(awaiting.fetch_and(~(1u << slot)) & 1u << slot)) continue;
+    if (!ready || !(awaiting.fetch_and(~slot_bit(slot)) & slot_bit(slot))) continue;
     if (merges_with_pending(logged.signal) || bit & mine.ignored & ~program_mask()) {
       mark_taken(logged.serial);
       continue;

@@ -276,9 +276,9 @@ void send_overdue_signals(Time now) {
         now < process.redelivery_planned_at + kLongestRedeliveryWait)
       return;
     await_wakeups();
-    for (uint32_t awaiting = process.awaiting_redelivery.exchange(0); awaiting;) {
+    for (uint64_t awaiting = process.awaiting_redelivery.exchange(0); awaiting;) {
       const size_t slot = process.oldest_signal_of(awaiting);
-      awaiting &= ~(1u << slot);
+      awaiting &= ~slot_bit(slot);
       siginfo_t info = process.signal_log[slot].describe();
       if (!is_serial(info.si_errno)) continue;
       if (info.si_code >= 0 || info.si_code == SI_TKILL) info.si_code = kRelayedUserCode;
