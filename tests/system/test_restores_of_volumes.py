@@ -306,10 +306,14 @@ def test_a_resumed_restore_does_not_silently_skip_a_volume_that_was_given_up_and
 
 def test_a_restore_of_one_volume_revokes_in_the_whole_share(lab):
     lab.volume("create", "chip")
+    leaver = lab.client("leaver", settings=["patience = '3s'"])
+    leaver.daemon("stop")
     ahead(f"user revoke {lab.folder} leaver --unlisted")
     ahead(f"backup {lab.folder} file", lab.scratch)
     lose_disk(lab, 1)
+    leaver.daemon("start"), leaver.plain("echo in >before; rm before")
     ahead(f"restore {lab.folder} file --volume chip", lab.scratch)
+    assert local(f"echo in >{leaver.mount}/f", status=None).status != 0
     eventually(lambda: b"leaver" in (data(lab, 1) / "volumes/table").read_bytes(), 20)
 
 
