@@ -48,6 +48,24 @@ attempt(os.copy_file_range, os.open(".", os.O_RDONLY), 4, 1)
 """, "3<old 4<>out") == "3\n4\n5\n text\nEINVAL\nEBADF\nEINVAL\nEINVAL\nEISDIR\noldtext"
 
 
+SENDFILE = f"{PYTHON} -c 'import os; os.sendfile(1, 0, None, 9)'"
+
+
+@pytest.mark.known_bug("cfiles2", controls=["cat"], race=True)
+@pytest.mark.parametrize("copier", ["cat", SENDFILE], ids=["cat", "sendfile"])
+def test_a_copy_from_an_inherited_file_overwrites_no_siblings_write(lab, copier):
+    client = lab.client("client", "60ms")
+    script = f"for n in 3 4 5 6 7; do {{ {copier} <&$n & sleep 0.0$((n * 2 - 5)); echo two; wait; }} >out$n; done"
+    client.plain(f'echo one >old; {RUN} bash -c "$SCRIPT" 3<old 4<old 5<old 6<old 7<old', env={"SCRIPT": script})
+    assert [sorted((client.mount / f"out{n}").read_text().split()) for n in range(3, 8)] == [["one", "two"]] * 5
+
+
+@pytest.mark.known_bug("cfiles2")
+def test_copy_file_range_takes_an_inherited_file_to_a_descriptor_that_a_child_shares(lab):
+    compare(lab, "share", """new = os.open("new", os.O_WRONLY | os.O_CREAT)
+in_child(lambda: 0), attempt(os.copy_file_range, 3, new, 9)""", "3<old")
+
+
 COPIES = """
 reader, writer = os.pipe()
 os.write(writer, b"p"), attempt(os.splice, reader, 4, 1)
