@@ -172,3 +172,30 @@ def test_what_an_interrupted_command_has_shown_is_saved_and_nothing_follows_the_
     terminal.type("exit\n")
     os.waitpid(terminal.pid, 0)
     assert sorted(centre.plain("ls | grep ^made").output.split()) == sorted(sum(saved.values(), []))
+
+
+LOCK = "fcntl.lockf(9, fcntl.LOCK_EX)"
+THROUGH_THE_MOUNT = {
+    "a write under the kernel's lock": f"{LOCK}, ready(), os.write(file, b'x')",
+    "a creation under it": f"{LOCK}, ready(), os.open('new', os.O_CREAT)",
+    "an append": "ready(), os.pwritev(file, [b'x'], 0, os.RWF_APPEND)",
+    "with threads": "threading.Thread(target=signal.pause).start(), ready(), os.pwritev(file, [b'x'], 0, os.RWF_APPEND)",
+    "a copy to an inherited file": "ready(), os.sendfile(7, 8, 0, 2)",
+}
+
+
+@pytest.mark.parametrize("call", THROUGH_THE_MOUNT)
+def test_one_sigterm_ends_a_job_that_is_cut_off_in_a_call_through_the_mount(lab, call):
+    office = lab.client("office")
+    office.plain("echo text >data; echo text >old")
+    (lab.scratch / "program.py").write_text(f"""import fcntl, os, signal, threading
+file = os.open("data", os.O_RDWR); os.pread(8, 2, 0), os.listdir(".")
+def ready(): print(flush=True), input()
+{THROUGH_THE_MOUNT[call]}, signal.pause()""")
+    job = office.start_plain(f"exec {BIN}/ahead run -- {PYTHON} {lab.scratch}/program.py 7>out 8<old 9<>{lab.scratch}/lock", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), job.tell(), time.sleep(0.5)
+    job.process.terminate()
+    try:
+        assert eventually(job.process.poll, seconds=40) == -signal.SIGTERM
+    finally:
+        office.link("--heal")

@@ -41,6 +41,15 @@ void keep_watch(const Delivery& delivery, Fd set) REQUIRES_JOB_LOCK {
   }
 }
 
+bool is_in_call_on_mount() {
+  const JobLock lock;
+  bool is_found = false;
+  job().processes.for_each([&](const Process& process) {
+    is_found |= process.state == Process::State::running && process.calls_on_mount > 0;
+  });
+  return is_found;
+}
+
 }  // namespace
 
 Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
@@ -192,6 +201,8 @@ void Supervisor::keep_house(Time now) {
   if (trouble_since_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0)) {
     if (now - trouble_since_ > kTroubleWorthTelling && !std::exchange(told_of_trouble_, true))
       tell_user("waiting: " + trouble_);
+    give_up_if_told_to(now);
+  } else if (trouble_since_ && is_in_call_on_mount()) {
     give_up_if_told_to(now);
   }
   if (status_ == kRunning) send(AskLink{});

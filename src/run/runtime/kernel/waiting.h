@@ -137,4 +137,13 @@ long call_outside(const SyscallArgs& call);
 // to end do so here. Otherwise a timer that is faster than the link would start it over for ever.
 long call_on_files(const SyscallArgs& call);
 
+// Around calls in which the mount may wait for the servers while our signals are blocked. The
+// supervisor has nothing on its way then, but must still give up if the job is told to end.
+class MayWaitOnMount {
+ public:
+  MayWaitOnMount() { process().calls_on_mount++; }
+  MayWaitOnMount(const MayWaitOnMount&) = delete;
+  ~MayWaitOnMount() { process().calls_on_mount--; }
+};
+
 }  // namespace ahead::run

@@ -32,6 +32,11 @@ namespace {
 using Kind = Descriptor::Kind;
 using Offset = std::optional<uint64_t>;
 
+long save_on_mount(long fd) {
+  const MayWaitOnMount waiting;
+  return sys(SYS_fsync, fd);
+}
+
 bool has_rare_flags(const SyscallArgs& call) {
   return (call.number == SYS_preadv2 || call.number == SYS_pwritev2) &&
          static_cast<int>(call.arguments[5]) & ~(RWF_HIPRI | RWF_DSYNC | RWF_SYNC);
@@ -188,7 +193,7 @@ long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0])));
   const long written = pass(call, "", "writing outside");
   // The mount saves in the background, and what the job does next does not pass through it.
-  if (written > 0 && is_on_share) AHEAD_PASS(sys(SYS_fsync, call.arguments[0]));
+  if (written > 0 && is_on_share) AHEAD_PASS(save_on_mount(call.arguments[0]));
   if (written <= 0 || !job().sinks.might_have(id)) return written;
   const bool appends = sys(SYS_fcntl, call.arguments[0], F_GETFL) & O_APPEND;
   // Others have output held for it, and stream_offset() counts from there.
@@ -423,7 +428,7 @@ long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, con
   if (is_on_share) job().has_output_on_share = program().has_held_output = true;
   const long copied = pass(call, roles, reason);
   // See write_stream_now().
-  if (copied > 0 && is_on_share) AHEAD_PASS(sys(SYS_fsync, to));
+  if (copied > 0 && is_on_share) AHEAD_PASS(save_on_mount(to));
   return copied;
 }
 

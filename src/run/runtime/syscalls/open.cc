@@ -88,6 +88,7 @@ long open_outside(Target& target, int flags, mode_t mode) {
 long create_on_mount(OwnedFd& placeholder, Target& target, int flags, mode_t mode) {
   target.use_mount();
   AHEAD_PASS(wait_until_files_committed("a lock that would end with its process"));
+  const MayWaitOnMount waiting;
   const OwnedFd made(open_own([&] {
     return sys(SYS_openat, target.base, target.path, O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
   }));

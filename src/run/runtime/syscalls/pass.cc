@@ -263,9 +263,11 @@ long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
   AHEAD_PASS(translation.prepare());
   AHEAD_PASS(roles.find_first_of("fpl") == roles.npos ? wait_until_committed(reason)
                                                       : wait_until_files_committed(reason));
-  if (is_only_on_files(call, roles))
+  if (is_only_on_files(call, roles)) {
+    const MayWaitOnMount waiting;
     return translation.run(program().is_threaded() && may_move_offset(call.number) ? call_alone
                                                                                    : call_on_files);
+  }
   const size_t which = roles.find('i');
   return which == roles.npos ? translation.run(call_outside)
                              : pass_to_process(call, which, translation);
