@@ -1,6 +1,6 @@
 # More calls needed a free descriptor
 
-Bug: limits2, limits3
+Bug: limits2, limits3; cfiles5 is **still open**
 Found by: a review of the fix for e7, and a comparison of 32 calls with the plain mount
 
 **How it showed.** A process at its limit on open files still saw the files below a new mount inside the share. It got
@@ -13,8 +13,9 @@ could not read the table of mounts, it went on with the old one.
 
 `execve` gave `EMFILE` too, if every number was in use up to a hard limit of over 1,024 (limits3). The program now has a borrowed number until
 `execve` has closed others, and is closed before its dynamic linker is opened. If none closes, the process exits with a message, as the dynamic linker makes it on Linux.
+But its status is 126 for 127, and Linux runs a static program (cfiles5). Loading from the borrowed number has not been tried.
 
 **Cost.** None.
 
 **Test.** `test_a_process_with_no_descriptor_left_sees_a_new_mount`,
-`test_calls_need_no_more_free_descriptors_than_on_linux` and the one after it.
+`test_calls_need_no_more_free_descriptors_than_on_linux` and the one after it. `test_a_static_program_starts_with_no_descriptor_left` is an expected failure.

@@ -1,6 +1,6 @@
 # What an outsider does to the job itself is not ordered with the job's changes
 
-Bug: order8. **Open in part.**
+Bug: order8, cfiles4. **Open in part.**
 Found by: a reading of the fix for outputb4, which tried thirty ways to look
 
 **How it showed.** A job raises a flag on the share, and then lists its `$TMPDIR`, or asks for its pending signals or its priority. An outsider puts a file
@@ -13,7 +13,8 @@ it at the job's own sure changes too: without that, half of a build's processes 
 
 Three kinds of look there are still not logged. The kernel knows no name for the descriptor that made a file, since that began as an `O_TMPFILE`, and a
 load from a mapping is no call. Waiting at each was tried for the first: 50 reads between changes to the share took 3.5 s for 0.2 s. And a file
-that has changed within the last tick of the clock is compared all the same, since nearly all there have.
+that has changed within the last tick of the clock is compared all the same, since nearly all there have. Nor are the links and times of `$TMPDIR` itself
+compared, and a FIFO that the job has made there is a private object, whose poll is no look (cfiles4).
 
 For a signal, every instruction is a look: a process that goes on has not been signalled. A late batch could roll its target back, but a batch that
 keeps being late goes without a date, and then each later look needs a check. For this one that means waiting at every change, which is `ahead run --wait`.

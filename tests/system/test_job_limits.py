@@ -430,3 +430,22 @@ os.execv(sys.argv[1], ["echo", "started"])
 def test_a_program_starts_with_the_one_descriptor_that_execve_frees(lab, echo):
     script = f"echo text >text; chmod +x text; cp /bin/echo .; cp echo $TMPDIR; {python(lab, ONE_CLOSES)} {echo}"
     assert lab.client("client", "20ms").run(script).output == "Exec format error\nstarted\n"
+
+
+NONE_LEFT = """
+import os, resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (1100, 1100))
+try:
+    while True:
+        os.set_inheritable(os.dup(2), True)
+except OSError:
+    os.execv("./static", ["static"])
+"""
+
+
+@pytest.mark.known_bug("cfiles5", controls=["mount"])
+@pytest.mark.parametrize("where", ["job", "mount"])
+def test_a_static_program_starts_with_no_descriptor_left(lab, where):
+    client = lab.client("client")
+    client.plain("echo 'int main() {}' | cc -static -xc - -o static")
+    (client.run if where == "job" else client.plain)(python(lab, NONE_LEFT))

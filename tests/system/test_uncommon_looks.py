@@ -30,6 +30,8 @@ LOOKS = {
 }
 OWN_LOOKS = {
     "file that it has made in $TMPDIR": (OWN_FILE, "os.pread(file, 9, 0)", f"cd $TEMP; {GROW}"),
+    "links of $TMPDIR": ("", "os.stat(temp).st_nlink", "mkdir $TEMP/theirs"),
+    "FIFO in $TMPDIR": ('os.mkfifo(temp + "/own"); fifo = os.open(temp + "/own", os.O_RDWR)', LOOKS["select"][1], "echo >$TEMP/own"),
     "signal": ("signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])", "len(signal.sigpending())", "kill -USR1 $PID"),
     "priority": ("", "os.getpriority(os.PRIO_PROCESS, 0)", "renice -n 19 $PID"),
 }
