@@ -95,3 +95,16 @@ def test_one_read_may_be_larger_than_the_cache(lab, read):
     office = lab.client("office", settings=['cache_size = "4MiB"'])
     job = office.run(f"""{PYTHON} -c "import mmap, os, zlib; f = os.open('large', os.O_RDWR); print(zlib.crc32({read}))" """, timeout=60)
     assert int(job.output) == zlib.crc32(data)
+
+
+@pytest.mark.known_bug("B14", race=True)
+def test_no_write_passes_the_cap(lab):
+    job = lab.client("client", rtt="20ms").run("ls; dd if=/dev/zero bs=900K count=6 status=none >big", "--max-undo", "1MiB")
+    assert job.stats["peak_undo_bytes"] <= MIB
+
+
+@pytest.mark.known_bug("B14", race=True)
+def test_the_cap_counts_batches_that_are_on_their_way(lab):
+    stale = Stale(lab, f"{PAUSE}; exec cat /dev/urandom >big", "--max-undo", "64MiB")
+    idle = memory_of([stale.centre.pid])
+    assert memory_of([*processes(stale.job), stale.office.pid]) - idle < (64 + 16) * MIB

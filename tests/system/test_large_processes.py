@@ -1,6 +1,7 @@
 """A process that is larger than the cap on unconfirmed state runs ahead all the same (run/state/large_checkpoints.h)."""
 import re
 
+import pytest
 from harness import PYTHON, eventually
 from harness.stale import NEW, Stale, proc_file, processes
 
@@ -36,3 +37,10 @@ def test_it_is_stopped_at_the_cap_though_it_makes_no_call(lab):
     copied = int(re.search(r"Private_Dirty: *(\d+)", proc_file(pid, "smaps_rollup"))[1]) >> 10
     assert 200 < copied < 450
     assert stale.heal().output == f"{NEW} 1 1\n"
+
+
+@pytest.mark.known_bug("B14", race=True)
+def test_it_copies_no_more_than_the_cap(lab):
+    stale = Slow(lab, LARGE % 'name(b"copying")\nfor at in range(0, len(heap), 4096): heap[at] += 1\nprint(value)')
+    [pid] = eventually(lambda: named(stale.job, "copying"))
+    assert int(re.search(r"Private_Dirty: *(\d+)", proc_file(pid, "smaps_rollup"))[1]) >> 10 <= 256

@@ -19,8 +19,10 @@ def configure(client, line):
 
 
 @pytest.mark.unsanitized
-@pytest.mark.parametrize("line", ["", "clock_keeps_running = false"])
+@pytest.mark.parametrize("line", ["", "clock_keeps_running = false",
+                                  pytest.param("clock_keeps_running = true", marks=pytest.mark.known_bug("B7", race=True))])
 def test_a_machine_whose_clock_has_stood_still_reads_nothing_stale(lab, line):
+    """The last case is how a machine that is not virtual behaves by default."""
     if not line and not IS_VIRTUAL:
         pytest.skip("this is no virtual machine")
     office, centre, pause = lab.client("office", "20ms"), lab.client("centre"), lab.scratch / "pause"

@@ -1,0 +1,19 @@
+# The kernel gives three stale answers on the mount
+
+Bug: B8 (open)
+Found by: the review that listed the promises
+
+**How it showed.** With the link cut, and after a colleague's change was saved: `getcwd` gave a folder's old name, a `rename` off the share from a removed folder gave `EXDEV` for `ENOENT`,
+and the offset after an append was 10 where its bytes ended at 16. `ETXTBSY` can stand for `ENOENT` in the same way, which has no test.
+
+**Cause.** `getcwd` and `lseek(SEEK_CUR)` send FUSE no request, and the reply to a write cannot say where the bytes went. The look-ups on a path are answered from the cache and checked
+with the call's last request, which never comes if the kernel refuses the call itself.
+
+**Fix.** None has been tried. `getcwd` would need a change to the kernel, or a lease on every folder above each working folder, which each move would have to wait for. The offset would need
+the file's end to be fetched and held before each append begins, and the refusals a round trip for each name of a path that may end in one.
+
+The list of promises also said that `splice` and `sendfile` could split an append. They cannot append at all: Linux gives `EINVAL`, on any file system.
+
+**Cost.** None.
+
+**Test.** `tests/system/test_mount_stale_answers.py`. Its first three are expected to fail.

@@ -1,0 +1,57 @@
+"""Answers that the kernel gives on the mount without asking the daemon (B8 in docs/promises.md)."""
+import contextlib
+import errno
+import subprocess
+
+import pytest
+from outsider_rig import python
+
+pytestmark = pytest.mark.lab(leases=False)
+
+
+def answer_after(lab, change, prepare, call):
+    """What a call gives after a colleague has saved a change of which this client has had no news."""
+    office, centre = lab.client("office"), lab.client("centre")
+    office.plain("mkdir old; : >old/file; printf first >log")
+    program = office.start_plain(python(f"""import os
+{prepare}
+print(), input()
+try: print({call})
+except OSError as error: print(error.errno)"""), stdin=subprocess.PIPE)
+    program.read_line(), office.link("--cut")
+    centre.plain(change)
+    program.tell()
+    with contextlib.suppress(subprocess.TimeoutExpired):  # A call that asks the servers waits for the link.
+        program.process.wait(2)
+    office.link("--heal")
+    return program.finish().output.strip()
+
+
+@pytest.mark.known_bug("B8", race=True)
+def test_getcwd_shows_a_colleagues_move(lab):
+    assert answer_after(lab, "mv old new", 'os.chdir("old")', "os.path.basename(os.getcwd())") == "new"
+
+
+@pytest.mark.known_bug("B8", race=True)
+def test_the_offset_after_an_append_is_where_its_bytes_end(lab):
+    offset = answer_after(lab, "printf second >>log", 'log = os.open("log", os.O_WRONLY | os.O_APPEND)',
+                          'os.write(log, b"third") and os.lseek(log, 0, os.SEEK_CUR)')
+    assert lab.client("reader").plain("cat log").output == "firstsecondthird"
+    assert offset == "16"
+
+
+@pytest.mark.known_bug("B8", race=True)
+def test_a_move_off_the_share_from_a_removed_folder_finds_no_folder(lab):
+    error = answer_after(lab, "rm -r old", 'os.stat("old/file")', f'os.rename("old/file", "{lab.scratch}/file")')
+    assert errno.errorcode[int(error)] == "ENOENT"
+
+
+@pytest.mark.parametrize("call", ["os.splice(pipe[0], log, 3)", 'os.sendfile(log, os.open("source", os.O_RDONLY), 0, 3)'], ids=["splice", "sendfile"])
+def test_the_kernels_copies_cannot_append(lab, call):
+    """Linux refuses them on any file system, so they split no append."""
+    client = lab.client("client")
+    client.plain("printf first >log; printf new >source")
+    program = client.plain(python(f"""import os
+log, pipe = os.open("log", os.O_WRONLY | os.O_APPEND), os.pipe()
+os.write(pipe[1], b"new"), {call}"""), status=1)
+    assert "Invalid argument" in program.errors and client.plain("cat log").output == "first"
