@@ -7,7 +7,7 @@ Found by: a tester of the fix for sclient1, which had brought it
 
 **Cause.** The mount's write waited at the servers for the rest of the job's. That was queued behind the sibling's batch, which [waited for the mount](a-job-overtook-the-writes-of-its-starter.md).
 
-**Fix.** From the sending of a long write's first part to the verdict on its last, nothing of that job's waits for the mount's writes.
+**Fix.** From the sending of a long write's first part to the verdict on its last, nothing of that job's waits for the mount's writes. That has since been [narrowed](a-long-write-let-a-job-overtake-the-mount.md).
 
 **Cost.** In that time the job's other processes can overtake those writes, as they all could before.
 

@@ -99,3 +99,21 @@ def test_a_colleague_who_finds_the_name_that_a_job_gave_a_folder_finds_the_mount
         file.write(os.urandom(4_000_000))
         job.tell(), job.read_line()
         assert len((centre.mount / "out/netlist").read_bytes()) == 4_000_000
+
+
+@pytest.mark.parametrize("when", ["earlier", pytest.param("meanwhile", marks=pytest.mark.known_bug("bmount9", race=True))])
+def test_a_job_with_a_long_write_elsewhere_reads_what_the_mount_has_written(lab, when):
+    office = lab.client("office", rtt="60ms", mbit=40)
+    job = office.start(python(lab, f"""
+        other = os.open("other", os.O_WRONLY | os.O_CREAT)
+        if "{when}" == "earlier": os.write(other, os.urandom(3_000_000)), os.fsync(other)
+        print(); input()
+        if "{when}" == "meanwhile" and not os.fork(): os.write(other, os.urandom(20_000_000)), os._exit(0)
+        time.sleep(0.1)
+        print(len(open("data", "rb").read()))"""), stdin=subprocess.PIPE)
+    job.read_line()
+    with open(office.mount / "data", "wb", 0) as data:
+        for _ in range(40):
+            data.write(os.urandom(1_000_000))
+        job.tell()
+        assert int(job.read_line()) == 40_000_000

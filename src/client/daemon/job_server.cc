@@ -297,11 +297,18 @@ void JobServer::send_barred() {
   for (const JobPtr& job : std::exchange(barred_jobs_, {})) send_unsent(job);
 }
 
+// A last part that has been submitted may yet be refused, and have to be sent again.
+bool JobServer::may_hold_up_mount(const Job& job) const {
+  return std::ranges::any_of(job.long_writes, [&](const auto& write) {
+    return write.second || unsaved_writes_.contains(write.first);
+  });
+}
+
 bool JobServer::is_barred(const Job& job, const UnsentBatch& unsent) const {
   if (barred_files_.empty() && unsaved_writes_.empty()) return false;
   const auto follows_writes = [&](Ino file) {
     const auto writes = unsaved_writes_.find(file);
-    return writes != unsaved_writes_.end() && !job.may_be_in_long_write() &&
+    return writes != unsaved_writes_.end() && !may_hold_up_mount(job) &&
            writes->second.front().serial <= unsent.follows_writes;
   };
   // It is not known which files are in a folder.
@@ -355,11 +362,15 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   std::map<Ino, bool> parts;  // whether the file's last is unfinished
   for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
     const auto* write = std::get_if<Mutation>(step);
-    if (write && write->verb == Verb::write &&
-        (write->has(Mutation::kUnfinished) || write->has(Mutation::kContinues)))
+    if (!write || write->verb != Verb::write) continue;
+    // The very last part may have neither flag.
+    const auto begun = job->long_writes.find(write->ino);
+    if (write->has(Mutation::kUnfinished) || write->has(Mutation::kContinues) ||
+        parts.contains(write->ino) || (begun != job->long_writes.end() && begun->second))
       parts[write->ino] = write->has(Mutation::kUnfinished);
   }
   job->unjudged_parts += parts.size();
+  for (const auto& [file, is_unfinished] : parts) job->long_writes[file] = is_unfinished;
   engine_.submit(
       std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
       [this, job, parts, charged = unsent.charge, number = unsent.number,
@@ -367,9 +378,14 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
         engine_.held_locks().note_verdict(number);
         job->unjudged_parts -= parts.size();
         for (const auto& [file, is_unfinished] : parts) {
-          if (!verdict || verdict->outcome != Verdict::Outcome::passed) break;
-          is_unfinished ? void(job->kept_files.insert(file)) : void(job->kept_files.erase(file));
+          if (verdict && verdict->outcome == Verdict::Outcome::passed) {
+            is_unfinished ? void(job->kept_files.insert(file)) : void(job->kept_files.erase(file));
+          } else {
+            job->long_writes[file] = true;
+            asio::post(retry_.get_executor(), [this] { send_barred(); });
+          }
         }
+        if (job->unjudged_parts == 0 && job->kept_files.empty()) job->long_writes.clear();
         if (takes_lock && job->socket && verdict && verdict->outcome == Verdict::Outcome::passed)
           engine_.held_locks().add_job(job->status.pid, *job->stream);
         job->status.open_batches--;
@@ -388,8 +404,8 @@ void JobServer::handle(const JobPtr& job, Want want) {
     engine_.prefetcher().survey(job->hello.folder);
   }
   // A fresh answer stands in place of a guess.
-  const auto writes = want.fresh && !job->may_be_in_long_write() ? unsaved_writes_.find(want.ino)
-                                                                 : unsaved_writes_.end();
+  const auto writes = want.fresh && !may_hold_up_mount(*job) ? unsaved_writes_.find(want.ino)
+                                                             : unsaved_writes_.end();
   auto ask = [this, job, want = std::move(want), charged = charge(job, kQuestionBytes)] {
     engine_.want(
         want,

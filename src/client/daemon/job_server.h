@@ -88,7 +88,7 @@ class JobServer {
     uint64_t last_batch = 0;
     std::deque<UnsentBatch> unsent;
     // The servers keep the file for it between the parts of a write, and the mount's writes wait.
-    bool may_be_in_long_write() const { return unjudged_parts > 0 || !kept_files.empty(); }
+    std::map<Ino, bool> long_writes;  // whether a part may be yet to be submitted
     size_t unjudged_parts = 0;
     std::set<Ino> kept_files;
     size_t unanswered_bytes = 0, arriving_bytes = 0, unread_bytes = 0;
@@ -108,6 +108,7 @@ class JobServer {
   void count_unread(Job& job);
   void resume_paused();
   void finish(Job& job);
+  bool may_hold_up_mount(const Job& job) const;
   bool is_barred(const Job& job, const UnsentBatch& unsent) const;
   void send_unsent(const JobPtr& job);
   void send_barred();
