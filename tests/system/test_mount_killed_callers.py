@@ -271,3 +271,12 @@ def test_a_holder_is_fenced_through_two_restarts_until_it_closes_and_nobody_else
     holder.tell()
     assert holder.finish().output == ""
     assert client.plain("ls").output.split() == ["afterwards", "bystander", "lock", "other"]
+
+
+def test_a_close_ends_the_locks_whatever_flags_the_file_was_opened_with(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    office.start_plain(python(lab, """
+        fcntl.lockf(os.open("data", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+        os.close(os.open("data", os.O_RDWR | os.O_ASYNC | os.O_NOFOLLOW)); print(); input()"""), stdin=subprocess.PIPE).read_line()
+    with open(centre.mount / "data", "r+") as data:
+        fcntl.lockf(data, fcntl.LOCK_EX | fcntl.LOCK_NB)

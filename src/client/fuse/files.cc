@@ -60,6 +60,12 @@ Result<std::unique_ptr<AdvisoryLocks::Held>> lock_against_jobs(Request& request,
   return made;
 }
 
+bool may_open_by_number(Request& request) {
+  const std::optional<SystemCall>& call = request.walk().call();
+  return !call || call->paths.empty() ||
+         call->paths[0].text.find(kByInodeFolder) != std::string::npos;
+}
+
 Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fuse_file_info& file) {
   auto locked = (file.flags & O_ACCMODE) == O_RDWR ? lock_against_jobs(request, inode)
                                                    : std::unique_ptr<AdvisoryLocks::Held>();
@@ -68,7 +74,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
   handle->advisory_lock = std::move(*locked);
   handle->writer = request.thread;
-  handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks;
+  handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks && may_open_by_number(request);
   handle->inode->note_size_given(inode.size);
   file.fh = static_cast<uint64_t>(handle->id);
   // The page cache would keep an append where the kernel takes the end to be, though a colleague's
