@@ -175,9 +175,9 @@ def test_dots_cannot_be_looked_up_in_a_closed_folder(lab, path):
     lab.client("office", user="4201:4201").plain(f"test -d {path}", status=1)
 
 
-@pytest.mark.parametrize("cwd, calls", [(".", ["os.link('top/a/x', 'top/b/x')", "os.unlink('top/b/x')"]),
+@pytest.mark.parametrize("cwd, calls", [(".", ["os.link('top/a/x', 'top/b/x')", "os.unlink('top/b/x')"]), (".", ["os.mkdir('top/b/x')", "os.rmdir('top/b/x')"]),
                                         pytest.param("top/b", ["os.mkdir('../a/y')", "os.rmdir('../a/y')"], marks=pytest.mark.known_bug("bmount7", race=True))],
-                         ids=["link", "from below"])
+                         ids=["link", "rmdir", "from below"])
 def test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works(lab, cwd, calls):
     owner, office = lab.client("owner"), lab.client("office", rtt="6ms", user="1001:1001")
     owner.plain("mkdir -p top/a top/b; chmod 777 top/a top/b"), office.plain("touch top/a/x")

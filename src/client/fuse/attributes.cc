@@ -167,6 +167,8 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
   const auto open = inode.is_file() ? request.mount.handles.open_inode(inode.ino) : nullptr;
   // The cache never goes back, and may have gained this client's own writes since `inode`.
   const Result<Inode> shown = open ? open->attributes() : request.mount.share.inode(inode.ino);
+  // It does forget what is out of reach, as when a folder above has been closed since `inode`.
+  if (!shown && shown.error().code == ESTALE && !inode.is_file()) return to_stat(inode, 0);
   AHEAD_TRY(shown);
   if (inode.is_file()) request.mount.handles.note_size_given(inode.ino, shown->size);
   return to_stat(*shown, 0);
