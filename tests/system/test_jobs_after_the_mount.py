@@ -105,11 +105,11 @@ def test_a_colleague_who_finds_the_name_that_a_job_gave_a_folder_finds_the_mount
 def test_a_job_with_a_long_write_elsewhere_reads_what_the_mount_has_written(lab, when):
     office = lab.client("office", rtt="60ms", mbit=40)
     job = office.start(python(lab, f"""
-        other = os.open("other", os.O_WRONLY | os.O_CREAT)
+        other, filler = os.open("other", os.O_WRONLY | os.O_CREAT), b"x" * 100_000_000
         if "{when}" == "earlier": os.write(other, os.urandom(3_000_000)), os.fsync(other)
         print(); input()
-        if "{when}" == "meanwhile" and not os.fork(): os.write(other, os.urandom(20_000_000)), os._exit(0)
-        time.sleep(0.1)
+        if "{when}" == "meanwhile" and not os.fork(): os.write(other, filler), os._exit(0)
+        time.sleep(0.02)
         print(len(open("data", "rb").read()))"""), stdin=subprocess.PIPE)
     job.read_line()
     with open(office.mount / "data", "wb", 0) as data:
