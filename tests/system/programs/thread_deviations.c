@@ -59,7 +59,7 @@ static int crowd(void) {
   pthread_t thread;
   sigset_t set, pending;
   sigemptyset(&set), sigaddset(&set, 61), sigprocmask(SIG_BLOCK, &set, 0), signal(62, count_one);
-  for (int made = 0; made < 60; made++) pthread_create(&thread, 0, sleep_on, 0);
+  for (int made = 0; made < 100; made++) pthread_create(&thread, 0, sleep_on, 0);
   printf("%d\n", getpid()), fflush(stdout);
   while (sigpending(&pending), !sigismember(&pending, 61)) close(creat("file", 0644)), usleep(5000);
   for (int before = -1; before != calls;) {
