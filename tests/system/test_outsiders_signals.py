@@ -165,6 +165,21 @@ def test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it(lab, the
     assert stale.heal().output == "handled\n"
 
 
+@pytest.mark.known_bug("signals7", controls=["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX"])
+@pytest.mark.parametrize("name", ["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX", "SIGPIPE"])
+def test_an_outsiders_rarer_signal_outlasts_a_wrong_guess_that_ignores_it(lab, name):
+    stale = Stale(lab, "exec " + python(f"""import os, signal, time
+heard = []
+signal.signal(signal.{name}, lambda *_: heard.append(1))
+open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
+if "{OLD}" in open("header").read(): signal.signal(signal.{name}, signal.SIG_IGN), time.sleep(600)
+for _ in range(50): heard or time.sleep(0.1)
+print(bool(heard))"""), env={"PID": str(lab.scratch / "pid")})
+    os.kill(int((lab.scratch / "pid").read_text()), getattr(signal, name))
+    await_rest(stale.job)
+    assert stale.heal().output == "True\n"
+
+
 def test_a_signal_that_a_right_guess_ignores_disturbs_nothing(lab):
     """One is pending as it comes to be ignored, and one comes during a sleep."""
     check_against_local_disk(lab, python("""import ctypes, os, signal, time
