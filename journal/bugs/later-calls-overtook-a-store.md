@@ -12,6 +12,9 @@ were found without the right to search `closed`.
 
 The dots stay. They reach only what the caller can reach without them. The daemon hears of no look-up there, and `default_permissions` has [faults of its own](a-searchable-folder-can-be-watched.md).
 
+One attempt refused the look-up of `closed` itself when the caller's path ended in `closed/.` or `closed/..`. That hid `closed/.`, but `.` in a closed working folder was still found,
+and it can do nothing for a caller that cannot be inspected. It was not kept: it is partial, and a kernel may drop a refused name for everybody, which breaks `getcwd` there (not seen on 7.3).
+
 **Cost.** Such a call drops the file's pages.
 
 **Test.** `test_a_store_comes_before_a_later_call` in `tests/system/test_mount_pages.py`, and `test_dots_cannot_be_looked_up_in_a_closed_folder` in `test_mount_folders.py`, an expected failure.

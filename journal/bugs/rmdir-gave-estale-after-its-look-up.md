@@ -10,6 +10,8 @@ That was on the kernel's last walk.
 
 **Fix.** The reply then has the attributes that the look-up found. Regular files are left as they were, since the kernel must not hear an old size.
 
+The same report suspected that `link` of a file that a colleague keeps replacing now gives `ENOENT` more often. In two runs each, 7 and 9% succeeded, against 8 and 12% before.
+
 **Cost.** None.
 
 **Test.** The case *rmdir* of `test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works` in `tests/system/test_mount_folders.py`. It is a race: at twice the length it failed
