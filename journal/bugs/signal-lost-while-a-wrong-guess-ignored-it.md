@@ -1,6 +1,6 @@
 # A signal was lost while a wrong guess ignored it
 
-Bug: signals6, signals7 (bchan5)
+Bug: signals6, signals7 (bchan5), dlast1
 Found by: a developer who was fixing or testing that area
 
 **How it showed.** A script ran `trap '' USR1` under a wrong guess, and an outsider sent it that signal. After the rollback its
@@ -11,12 +11,13 @@ cost gcc a round trip, since it ignores four signals for a moment as it starts.
 
 **Fix.** For the six signals that people send (`HUP`, `INT`, `QUIT`, `TERM`, `USR1`, `USR2`), the runtime catches and logs what
 the program ignores, until its guesses are confirmed. `execve` waits for that, except for `INT` and `QUIT`, which a terminal sends
-to the checkpoint too. A process waits before it ignores `SIGALRM` or a real-time signal (bchan5).
+to the checkpoint too.
 
 `INT` and `QUIT` after an `execve`, and all other signals, remain open as signals7. Shells and interpreters ignore `PIPE`, `XFSZ` and the
-terminal's stops as they start, so a wait for those would cost a round trip in nearly every script.
+terminal's stops as they start, so a wait for those would cost a round trip in nearly every script. We tried a wait for `SIGALRM` and the
+real-time signals alone (bchan5), and took it back: a tester's program that set an alarm, and ignored it in its next call, died of it during the wait (dlast1).
 
 **Cost.** A round trip for `nohup` and its like, if there are open guesses. Meanwhile `/proc` shows the signal as caught.
 
-**Test.** `test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it` and the next two, in
+**Test.** `test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it` and the next three, in
 `tests/system/test_outsiders_signals.py`.

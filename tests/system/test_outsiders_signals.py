@@ -165,7 +165,7 @@ def test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it(lab, the
     assert stale.heal().output == "handled\n"
 
 
-@pytest.mark.known_bug("signals7", controls=["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX"])
+@pytest.mark.known_bug("signals7", controls=["SIGUSR1"])
 @pytest.mark.parametrize("name", ["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX", "SIGPIPE"])
 def test_an_outsiders_rarer_signal_outlasts_a_wrong_guess_that_ignores_it(lab, name):
     stale = Stale(lab, "exec " + python(f"""import os, signal, time
@@ -178,6 +178,16 @@ print(bool(heard))"""), env={"PID": str(lab.scratch / "pid")})
     os.kill(int((lab.scratch / "pid").read_text()), getattr(signal, name))
     await_rest(stale.job)
     assert stale.heal().output == "True\n"
+
+
+def test_an_alarm_that_is_ignored_by_the_next_call_does_not_ring_while_the_servers_are_away(lab):
+    stale = Stale(lab, "exec " + python("""import signal, time
+print("ready"), input(), open("header").read()
+signal.alarm(2), signal.signal(signal.SIGALRM, signal.SIG_IGN)
+print("alive")"""), change=":")
+    time.sleep(2.5)
+    stale.office.link("--heal")
+    assert stale.job.finish().output == "alive\n"
 
 
 def test_a_signal_that_a_right_guess_ignores_disturbs_nothing(lab):

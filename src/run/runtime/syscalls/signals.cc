@@ -334,12 +334,6 @@ long sys_rt_sigaction(int signal, const SignalAction* action, SignalAction* old,
     };
     if (has_running_children()) AHEAD_PASS(wait_until_committed("ignoring children"));
   }
-  // The kernel would forget an outsider's, for good. The first two real-time signals are glibc's,
-  // which posix_spawn ignores.
-  const bool is_rare = signal == SIGALRM || (signal >= kFirstRealTimeSignal + 2 && signal <= 64);
-  if (is_rare && action && action->handler == reinterpret_cast<void*>(SIG_IGN) &&
-      !(program().ignored & bit_of(signal)))
-    AHEAD_PASS(wait_until_committed("ignoring a signal"));
   return set_action(signal, action, old);
 }
 
