@@ -13,6 +13,7 @@ a FUSE daemon of leases. The other way to drop pages, `FUSE_NOTIFY_INVAL_INODE`,
 `SEEK_DATA`, `SEEK_HOLE` and `utimens` drop pages to [take in stores](later-calls-overtook-a-store.md). They now look for a write lease in the caller's `/proc/PID/fdinfo` first,
 and if there is one they drop nothing. The seek then calls the whole file data, which POSIX allows, and which can miss no store.
 
-**Cost.** The holder of a write lease is shown no holes, and a time that it sets after a store can be overtaken by that store. Those calls read `fdinfo` if the file is open for reading and writing.
+**Cost.** The holder of a write lease is shown no holes, and a time that it sets after a store can be overtaken by that store. Those calls read `fdinfo` if the file is open for reading and writing,
+which takes about 20 ms if the caller has 1,000 descriptors (dlast3).
 
 **Test.** `test_the_holder_of_a_kernel_lease_does_not_break_it_itself` in `tests/system/test_mount_reading.py`, whose case *lock* is an expected failure.

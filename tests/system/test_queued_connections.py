@@ -67,3 +67,15 @@ clients = [socket.create_connection(listener.getsockname()) for _ in range(3)]
 for number, client in enumerate(clients): client.send(b"%d" % number)
 listener.listen(0), set_timeout("client", clients[2]), set_timeout("listener", listener)
 print([listener.accept()[0].recv(1) for _ in clients])"""))
+
+
+@pytest.mark.known_bug("chan1", controls=["nothing"])
+@pytest.mark.parametrize("real", ["nothing", "listener"])
+def test_a_queued_unix_client_that_has_no_name_is_given_none(lab, real):
+    check_against_local_disk(lab, python(PRELUDE % real + """
+listener, client = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+listener.bind("\\0queue" + str(os.getpid())), listener.listen(8)
+client.connect(listener.getsockname()), client.send(b"xy")
+set_timeout("listener", listener)
+server = listener.accept()[0]
+print(server.recvfrom(1), server.recvmsg(1))"""))
