@@ -8,6 +8,7 @@
 
 #include <sys/wait.h>
 
+#include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/supervisor.h"
@@ -111,10 +112,10 @@ int await_child(pid_t child, DaemonSocket& daemon, const Signals& signals) {
 
 Result<int> run_waiting(const JobOptions& options, JobClient& client, const Signals& signals) {
   Account account{.start = read_clock(), .processes = 1};
-  const pid_t child = ::fork();
+  const pid_t parent = ::getpid(), child = ::fork();
   if (child < 0) return system_error("fork");
   if (child == 0) {
-    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    end_with_parent(parent);
     ::sigprocmask(SIG_SETMASK, &signals.original_mask(), nullptr);
     execute(options.command);
   }

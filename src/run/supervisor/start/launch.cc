@@ -189,9 +189,9 @@ class RaisedLimit {
   rlimit original_;
 };
 
-[[noreturn]] void become_runtime(std::vector<std::string> command,
+[[noreturn]] void become_runtime(pid_t supervisor, std::vector<std::string> command,
                                  std::span<const RaisedLimit> limits) {
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  end_with_parent(supervisor);
   for (const RaisedLimit& limit : limits) limit.restore();
   command.insert(command.begin(), "ahead-runtime");
   ::fexecve(kRuntimeFd, pointers_to(command).data(), environ);
@@ -208,6 +208,12 @@ void note_space(const Space& space) {
                             .f_namelen = kMaxName,
                             .f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME}};
   describe_space(space, job().space.answer);
+}
+
+void end_with_parent(pid_t parent) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  // It is 0 for the first process of a new pid namespace, which cannot tell.
+  if (const pid_t now = ::getppid(); now != parent && now != 0) ::_exit(125);
 }
 
 Result<Launched> launch(const JobOptions& options, const JobClient& client,
@@ -243,8 +249,8 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   Record& first_boundary = job().journal.close_batch();
   Process& first = *(job().first_process = &job().processes.create_first());
   first.group = ::getpgrp();
-  const pid_t pid = ::fork();
-  if (pid == 0) become_runtime(options.command, limits);
+  const pid_t supervisor = ::getpid(), pid = ::fork();
+  if (pid == 0) become_runtime(supervisor, options.command, limits);
   if (pid < 0) return system_error("fork");
   first.real_pid = pid;
   job().processes.name(first);

@@ -30,4 +30,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
 // Gives the job the share's free space, as the kernel would for the mount.
 void note_space(const Space& space) REQUIRES_JOB_LOCK;
 
+// For a child that has just been forked. It ends at once if its parent has gone already.
+void end_with_parent(pid_t parent);
+
 }  // namespace ahead::run

@@ -1,0 +1,16 @@
+# A job that was ended as it started ran on, and hung
+
+Bug: ccheck2
+Found by: the promise check (seed 21)
+
+**How it showed.** A daemon was stopped just as a job started. `ahead run` ended with 125, but the job's first process ran its program with no
+supervisor, and then waited for ever with the job's output open, against P15.
+
+**Cause.** The first process asked to be killed with its parent, and did not check that the parent was still there, as every later one does.
+`ahead run --wait` had the same gap.
+
+**Fix.** Both check.
+
+**Cost.** None.
+
+**Test.** `tests/system/test_jobs_ended_at_their_start.py`.
