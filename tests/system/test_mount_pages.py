@@ -141,3 +141,16 @@ os.ftruncate(file, 1 << 20)
 pages = mmap.mmap(file, 0)
 pages[500000] = 1
 {then}"""))
+
+
+@pytest.mark.known_bug("sclient9", race=True)
+def test_a_store_comes_before_a_later_time_though_its_mapping_is_read_only_by_then(lab):
+    lab.client("client").plain(python("""import ctypes, mmap, os
+file = os.open("file", os.O_RDWR | os.O_CREAT)
+os.ftruncate(file, 4096)
+pages = mmap.mmap(file, 0)
+pages[0] = 1
+address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(pages)))
+assert ctypes.CDLL(None).mprotect(address, 4096, mmap.PROT_READ) == 0
+os.utime(file, (5, 5)), pages.close(), os.close(file)
+assert os.stat("file").st_mtime == 5, "the time was lost" """))
