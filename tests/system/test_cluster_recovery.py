@@ -2,7 +2,10 @@
 import contextlib
 import os
 import shutil
+import struct
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from cluster_rig import await_spare, data, log, server, spare_host, state
@@ -23,6 +26,29 @@ def test_an_empty_disk_rejoins_after_its_first_peers_have_been_replaced(lab):
         lab.server(1, "wipe")
         with server(lab.folder, 1):
             assert within(40, lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output), state(lab.folder, 1)
+
+
+def add_learner(lab, url):
+    """Calls MemberAdd on server 1's etcd member, with that member's own credentials."""
+    children = "".join(path.read_text() for path in Path(f"/proc/{lab.pid('server-1')}/task").glob("*/children")).split()
+    options = dict(word.split("=", 1) for pid in children for word in Path(f"/proc/{pid}/cmdline").read_text().split("\0") if "=" in word)
+    request = b"\x0a" + bytes([len(url)]) + url.encode() + b"\x10\x01"
+    reply = subprocess.run(["curl", "-sk", "--http2", "--noproxy", "*", "--cert", options["--cert-file"], "--key", options["--key-file"],
+                            "-H", "content-type: application/grpc", "-H", "te: trailers", "--data-binary", "@-",
+                            options["--advertise-client-urls"] + "/etcdserverpb.Cluster/MemberAdd"],
+                           input=struct.pack(">BI", 0, len(request)) + request, capture_output=True)
+    return url.encode() in reply.stdout
+
+
+@pytest.mark.lab(servers=3)
+def test_a_server_joins_though_a_removed_one_has_left_its_learner_in_etcd(lab):
+    """A server whose member has just been removed rejoins, unless it hears in time that it has been removed itself."""
+    await_spare(lab.folder, 1)
+    ahead(f"cluster remove {lab.folder} 2")
+    eventually(lambda: add_learner(lab, f"https://{spare_host(lab, 9)}:7443"))
+    ahead(f"cluster add {lab.folder} {spare_host(lab, 4)}")
+    with server(lab.folder, 4):
+        await_spare(lab.folder, 1)
 
 
 class SmallDisks:

@@ -172,6 +172,7 @@ Result<std::string> LocalMember::rejoin() {
   AHEAD_TRY(remove_members(context_, [&](const std::string& other) { return other == url; }));
   const auto added =
       context_.etcd.any([&](auto& member) { return member.add_learner(url, kCallTimeout); });
+  if (!added) std::ignore = remove_stray_learners(context_);  // for the next try
   AHEAD_TRY(added);
   log_warning(doubt_, ", so it joins as a new member");
   std::string members;

@@ -131,4 +131,22 @@ Status remove_members(const Context& context,
   });
 }
 
+Status remove_stray_learners(const Context& context) {
+  // In this order, since a server is in the membership before its learner is made.
+  const auto list = context.etcd.any([](auto& endpoint) { return endpoint.members(kCallTimeout); });
+  AHEAD_TRY(list);
+  const auto control = context.etcd_log.control(kCallTimeout);
+  AHEAD_TRY(control);
+  for (const etcd::api::Member& learner : list->members()) {
+    const auto owns_it = [&](const Member& server) {
+      return etcd_peer_url(server) == learner.peer_urls(0);
+    };
+    if (!learner.is_learner() || std::ranges::any_of(control->membership.members, owns_it))
+      continue;
+    AHEAD_TRY(context.etcd.any(
+        [&](auto& endpoint) { return endpoint.remove(learner.id(), kCallTimeout); }));
+  }
+  return {};
+}
+
 }  // namespace ahead::server::cluster

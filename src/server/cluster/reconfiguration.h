@@ -22,5 +22,7 @@ Status set_votes(const Context& context, bool votes);
 
 // Removes the etcd members with these peer URLs.
 Status remove_members(const Context& context, const std::function<bool(const std::string&)>& which);
+// A server that rejoins just as it is removed leaves its learner behind, and etcd allows only one.
+Status remove_stray_learners(const Context& context);
 
 }  // namespace ahead::server::cluster
