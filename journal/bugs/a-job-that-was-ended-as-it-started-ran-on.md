@@ -9,7 +9,8 @@ supervisor, and then waited for ever with the job's output open, against P15.
 **Cause.** The first process asked to be killed with its parent, and did not check that the parent was still there, as every later one does.
 `ahead run --wait` had the same gap.
 
-**Fix.** Both check.
+**Fix.** Both check. The first process of a new pid namespace cannot see its parent, so under `unshare --pid` without `--fork` the gap remains (efinal1,
+which a tester of this fix found; it has an expected failure).
 
 **Cost.** None.
 

@@ -65,3 +65,10 @@ def test_no_seed_lets_a_client_read_stale_under_a_lease():
     counts = totals(simulate("servers", 1, 200, leases="on"))
     exercised = ["inodes leased", "leases recalled", "recalls unanswered", "elections", "batches given up"]
     assert [what for what in exercised if not counts.get(what)] == []
+
+
+@pytest.mark.known_bug("lead11", race=True)
+@pytest.mark.parametrize("seed", [305948, 311692, 314204])
+def test_the_job_simulator_rolls_back_no_bystander_on_a_rare_seed(seed):
+    """Any change to the runtime may change what a seed does. About one seed in 2,000 fails so."""
+    simulate("job", seed)
