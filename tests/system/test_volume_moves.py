@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -54,18 +55,20 @@ def test_a_volume_moves_there_and_back_under_load(lab):
 
 @pytest.mark.lab(servers=6, groups=2)
 def test_a_move_rolls_nobody_back(lab):
-    """The new group's etcd has seen fewer writes, so its first epoch is the lower one."""
+    """The new group's etcd has seen fewer writes, so its first epoch is the lower one.
+    The job makes its own stop file: one that an outsider made could rightly roll back the look for it."""
     lab.volume("create", "busy", group=1)
     ann = lab.client("ann", rtt="2ms")
     ann.plain("for i in $(seq 50); do touch $i; done", cwd="busy")
     lab.volume("create", "work", group=1)
-    job = ann.start(f"for ((i = 0; ; i++)); do [ -e {lab.scratch}/stop ] && break; touch $i; echo $i; sleep 0.02; done", cwd="work")
+    job = ann.start(f"""for ((i = 0; ; i++)); do [ -e {lab.scratch}/stop ] && break; touch $i; echo $i; sleep 0.02; done &
+                        read; touch {lab.scratch}/stop; wait $!""", "--explain", cwd="work", stdin=subprocess.PIPE)
     job.read_line()
     lab.volume("move", "work", group=2)
     while int(job.read_line()) < 100:
         pass
-    (lab.scratch / "stop").touch()
-    assert job.finish().stats["processes_rolled_back"] == 0
+    job.tell()
+    assert job.finish().stats["processes_rolled_back"] == 0, job.errors
 
 
 # What some server logs as each step of a move begins.
