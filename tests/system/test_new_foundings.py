@@ -407,7 +407,12 @@ def test_a_later_groups_single_server_whose_device_has_gone_back_saves_nothing_i
     lab.server(2, "stop"), local(f"cp -a {volumes} copy", lab.scratch), lab.server(2, "start")
     lab.volume("move", "chip", group=1), lab.server("all", "kill")
     local(f"rm -r {volumes}/*; cp -a copy/* {volumes}", lab.scratch)
-    lab.server(2, "start"), client.link("--heal"), writer.tell(), writer.finish(status=None)
+    lab.server(2, "start")
+    # The writer can fail for other reasons too, as when it needs the root volume, so the server itself must have held back.
+    holds_back = lambda: "holds its volumes back" in log(lab, 2)
+    eventually(lambda: holds_back() or lab.volumes()["/chip"]["sequencer"])
+    assert holds_back()
+    client.link("--heal"), writer.tell(), writer.finish(status=None)
     lab.server(1, "start")
     assert writer.status != 0 or fresh_client(lab).plain("cat chip/f").output == "saved\n"
 
