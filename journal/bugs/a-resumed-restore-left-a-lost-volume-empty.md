@@ -13,10 +13,12 @@ Nor is one whose root is still closed, when the backup's is not: the operator ha
 is closed too, that cannot be told, and it counts as done. So does a closed root that has the backup's time, and for any other that is not empty
 the restore asks the operator to open it or empty it (cserv5).
 
-**Still open** (cserv4). If the lost volume was given up with `--empty`, and its new root has changed since, as by the name of a volume in it, it counts
-as done. `--empty` could remove the restore's record; that has not been tried. Its expected failure is in the file below.
+If the lost volume was given up with `--empty`, and its new root had changed since, as by the name of a volume in it, it still counted as done (cserv4).
+So whatever gives a lost volume a new root first notes that in the folder of an unfinished restore. The restore then treats it as one that it has not
+come to: it fills it if it is empty, and otherwise fails and says so. If a volume's name keeps it from being emptied, its files come back with `--path`.
 
-**Cost.** None.
+**Cost.** A listing of the share's root, when a lost volume gets a new one.
 
 **Test.** `test_a_resumed_restore_fills_a_volume_that_has_been_lost_since_it_began` and
-`test_a_volume_whose_record_of_progress_was_removed_is_not_taken_for_done` in `test_restores_of_volumes.py`.
+`test_a_volume_whose_record_of_progress_was_removed_is_not_taken_for_done` in `test_restores_of_volumes.py`, and the two there on a volume
+that was given up.

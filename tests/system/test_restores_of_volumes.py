@@ -287,7 +287,6 @@ def test_a_restore_ends_though_a_finished_volume_was_closed_meanwhile(lab, chang
         ahead(f"restore {new.folder} file", lab.scratch)
 
 
-@pytest.mark.known_bug("cserv4")
 @pytest.mark.lab(servers=3, groups=3)
 def test_a_resumed_restore_does_not_silently_skip_a_volume_that_was_given_up_and_holds_another(lab):
     for path, group in ("board", 2), ("board/sub", 1), ("chip", 3):
@@ -302,6 +301,25 @@ def test_a_resumed_restore_does_not_silently_skip_a_volume_that_was_given_up_and
         ahead(f"volume create {new.folder} board --empty")
         if ahead(f"restore {new.folder} file", lab.scratch, status=None).status == 0:
             assert new.client("ann").plain("cat board/f", status=None).output == "kept\n"
+
+
+@pytest.mark.lab(servers=3, groups=3)
+def test_a_resumed_restore_fills_a_volume_that_was_given_up_and_used_once_that_is_empty_again(lab):
+    lab.volume("create", "board", group=2), lab.volume("create", "chip", group=3)
+    lab.client("ann").plain("echo kept | tee board/f chip/f")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    with Lab(servers=3, groups=3) as new:
+        new.server(3, "stop")
+        eventually(lambda: ahead(f"restore {new.folder} file --patience 3s", lab.scratch, status=1) and "/chip" in new.volumes())
+        new.server(3, "start")
+        lose_disk(new, 2)
+        ahead(f"volume create {new.folder} board --empty")
+        root = new.client("root", user="0:0")
+        root.plain("echo new >board/g")
+        assert "/board: the volume is not empty" in ahead(f"restore {new.folder} file", lab.scratch, status=1).errors
+        root.plain("mv board/g chip")
+        ahead(f"restore {new.folder} file", lab.scratch)
+        assert root.plain("cat board/f chip/f chip/g; ls -A").output == "kept\nkept\nnew\nboard\nchip\n"
 
 
 def test_a_restore_of_one_volume_revokes_in_the_whole_share(lab):

@@ -14,6 +14,7 @@
 // until they are all done:
 //
 //   /.ahead-restore-HASH/begun-ROOT   that volume, by its number in the backup, has had its folder
+//                        begun-lost-ID  but this one, by its number here, has been lost since
 //
 // So a volume is done if it has begun and has no folder, unless its root shows otherwise: see
 // has_been_finished(). What it holds says nothing: users may have emptied it since, or filled one
@@ -36,6 +37,24 @@ constexpr char kProgressFolder[] = ".ahead-restore";
 const std::string kReservedNames[] = {kProgressFolder, std::string(kSnapshotsFolder)};
 
 Time now() { return wall_time().count(); }
+
+std::string record_of_loss(VolumeId id) { return concat("begun-lost-", static_cast<uint32_t>(id)); }
+
+// Makes or removes that record in the marker, unless it is so already.
+Status set_record(client::DirectLink& root, Ino marker, const std::string& name, bool is_present) {
+  const auto found = look_up(root, marker, name);
+  AHEAD_TRY(found);
+  if ((found->ino != Ino::none) == is_present) return {};
+  const Result<Ino> ino = is_present ? root.lease() : Ino::none;
+  AHEAD_TRY(ino);
+  root.add({.verb = is_present ? Verb::create : Verb::remove,
+            .time = now(),
+            .ino = *ino,
+            .folder = marker,
+            .name = name,
+            .mode = is_present ? S_IFREG : 0u});
+  return root.save();
+}
 
 // Ino::none if there is none.
 Result<Ino> find_progress_folder(client::DirectLink& link, Ino root) {
@@ -245,7 +264,7 @@ class ShareRestore {
     return concat("begun-", static_cast<uint64_t>(volume.root));
   }
 
-  Result<bool> has_begun(const BackupVolume& volume) const {
+  Result<bool> has_begun(VolumeId id, const BackupVolume& volume) const {
     const auto root = reach_as_administrator(arguments_);
     AHEAD_TRY(root);
     const auto marker = find_marker(**root);
@@ -253,25 +272,20 @@ class ShareRestore {
     if (*marker == Ino::none || volume.path.empty()) return *marker != Ino::none;
     const auto record = look_up(**root, *marker, record_of(volume));
     AHEAD_TRY(record);
-    return record->ino != Ino::none;
+    const auto loss = look_up(**root, *marker, record_of_loss(id));
+    AHEAD_TRY(loss);
+    return record->ino != Ino::none && loss->ino == Ino::none;
   }
 
   // Also with --volume, which may be used to bring an urgent one forward.
-  Status note_begun(const BackupVolume& volume) const {
+  Status note_begun(VolumeId id, const BackupVolume& volume) const {
     const auto root = reach_as_administrator(arguments_);
     AHEAD_TRY(root);
     const auto marker = find_marker(**root);
     AHEAD_TRY(marker);
     if (*marker == Ino::none) return {};
-    const auto ino = (*root)->lease();
-    AHEAD_TRY(ino);
-    (*root)->add({.verb = Verb::create,
-                  .time = now(),
-                  .ino = *ino,
-                  .folder = *marker,
-                  .name = record_of(volume),
-                  .mode = S_IFREG});
-    return (*root)->save();
+    AHEAD_TRY(set_record(**root, *marker, record_of(volume), true));
+    return set_record(**root, *marker, record_of_loss(id), false);
   }
 
   // In one batch, so that no interruption leaves the root with the time of it.
@@ -435,7 +449,7 @@ class ShareRestore {
   }
 
   Status fill(VolumeId id, const BackupVolume& volume) {
-    const auto had_begun = has_begun(volume);
+    const auto had_begun = has_begun(id, volume);
     AHEAD_TRY(had_begun);
     const auto opened = reach_as_administrator(arguments_, id);
     AHEAD_TRY(opened);
@@ -455,7 +469,7 @@ class ShareRestore {
 
     ResumableStream stream(link);
     AHEAD_TRY(stream.begin(fingerprint_, *progress));
-    if (!*had_begun) AHEAD_TRY(note_begun(volume));
+    if (!*had_begun) AHEAD_TRY(note_begun(id, volume));
     for (const Revoke& order : revoked_) AHEAD_TRY(link.ask(order));
     AHEAD_TRY(revoke_in_rest_of_share());
     Restorer restorer(backup_, stream);
@@ -567,6 +581,15 @@ Result<std::string> marker_of_unfinished_restore(client::DirectLink& link, Ino r
     if (!records->empty() && std::ranges::all_of(*records, is_record)) return name.name;
   }
   return std::string();
+}
+
+Status tell_restore_of_loss(client::DirectLink& root, VolumeId lost) {
+  const auto name = marker_of_unfinished_restore(root, Ino::root);
+  AHEAD_TRY(name);
+  if (name->empty()) return {};
+  const auto marker = look_up(root, Ino::root, *name);
+  AHEAD_TRY(marker);
+  return set_record(root, marker->ino, record_of_loss(lost), true);
 }
 
 }  // namespace ahead::tools
