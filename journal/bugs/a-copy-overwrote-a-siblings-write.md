@@ -1,18 +1,17 @@
 # A copy from an inherited file overwrote a sibling's write
 
-Bug: cfiles2; **still open** for `sendfile` and `splice`
+Bug: cfiles2
 Found by: a tester of the fixes to a job's files
 
 **How it showed.** `{ cat <&3 & echo two; wait; } >out`, with descriptor 3 inherited and all on the share, lost "two".
 
 **Cause.** Since [rare calls are left to the kernel](rare-calls-on-files-were-refused.md), `copy_file_range` from an inherited file goes through the mount.
-It takes the shared offset before that and sets it after, a round trip or more later.
+It takes the shared offset before that and sets it after, a round trip or more later. `sendfile` and `splice` had always done so.
 
-**Fix.** That part is undone: if the target's description is shared and no offset is given, the call gives `EXDEV` again, on which `cat` and `cp` read and write.
+**Fix.** At first `copy_file_range` refused such a copy with `EXDEV`. Now the copier makes itself the description's `writer`, as a direct write does, and all who want the
+offset wait until it has been given back. That must not last for good, so a `splice` first waits for its pipe alone, and is then made with `SPLICE_F_NONBLOCK`.
+Other threads stand still meanwhile. A long write that has begun is let finish first, since the servers keep the file for it.
 
-**Still open.** That refusal, and the same race in `sendfile` and `splice`, which have always gone this way. Linux takes no lock on the offset for these either, but its window is
-microseconds. A fix would have to reserve a range whose length only the kernel knows, and has not been tried.
+**Cost.** Those who share the descriptor wait for the copy's few round trips.
 
-**Cost.** None.
-
-**Test.** `test_a_copy_from_an_inherited_file_overwrites_no_siblings_write` and the next, in `tests/system/test_rare_file_calls.py`.
+**Test.** `test_a_copy_from_an_inherited_file_overwrites_no_siblings_write` and the three after it, in `tests/system/test_rare_file_calls.py`.

@@ -1,6 +1,6 @@
 # A job's calls through the mount lost writes, locks and progress
 
-Bug: bfiles1, bfiles2, bfiles3, bfiles4; bfiles6 is **still open** in part
+Bug: bfiles1, bfiles2, bfiles3, bfiles4, bfiles6
 Found by: a tester of the fixes to a job's files
 
 **How it showed.** Threads overwrote each other's writes to one descriptor (bfiles1). An unnamed file could not be linked (bfiles2). With a timer that was faster than the
@@ -15,7 +15,8 @@ for those of signals that ask the program to end. The open has flags that tell t
 
 The offset of a local file is kept in the same way, and a copy heeds a mount that has been made read-only (bfiles6).
 
-**Still open (bfiles6).** Such a timer can still starve a `splice` between the share and an outsider's pipe. Handlers cannot wait for a call that may block for good.
+Such a timer also starved a `splice` between the share and an outsider's pipe, since handlers cannot wait for a call that may block for good (bfiles6). The wait for the pipe
+now comes first and by itself, and handlers wait only for the rest.
 
 **Cost.** A process's other threads stand still for such a write, if they make a call.
 

@@ -60,7 +60,6 @@ threads = [threading.Thread(target=lambda: [os.sendfile(out, 9, 0, 1 << 18) for 
     assert (lab.scratch / "out").stat().st_size == 100 << 18
 
 
-@pytest.mark.known_bug("bfiles6", race=True)
 def test_a_fast_timer_does_not_starve_a_splice_from_an_outsiders_pipe(lab):
     """A handler must be able to run while the pipe is empty, and one is due each time that the file has been opened on the mount."""
     program = script_file(lab, """import os, signal
@@ -68,3 +67,12 @@ file = os.open("file", os.O_WRONLY | os.O_CREAT)
 signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(signal.ITIMER_REAL, 0.005, 0.005)
 os.splice(0, file, 4), os._exit(0)""")
     lab.client("client", "40ms").plain(f"echo text | timeout -s KILL 8 {RUN} {PYTHON} {program}")
+
+
+@pytest.mark.parametrize("call", ["os.splice(os.open('old', os.O_RDONLY), 7, 4)", "os.splice(8, 7, 4)", "os.splice(0, 6, 4)"])
+def test_nor_one_to_such_a_pipe_or_of_an_inherited_file(lab, call):
+    program = script_file(lab, f"""import os, signal
+signal.signal(signal.SIGALRM, lambda *_: None), signal.setitimer(signal.ITIMER_REAL, 0.005, 0.005)
+{call}, os._exit(0)""")
+    script = f"echo text >old; echo text | timeout -s KILL 20 {RUN} {PYTHON} {program} 6>out 7>&1 8<old | cat; cat out"
+    assert lab.client("client", "40ms").plain(script).output == "text"

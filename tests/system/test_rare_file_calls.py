@@ -51,7 +51,6 @@ attempt(os.copy_file_range, os.open(".", os.O_RDONLY), 4, 1)
 SENDFILE = f"{PYTHON} -c 'import os; os.sendfile(1, 0, None, 9)'"
 
 
-@pytest.mark.known_bug("cfiles2", controls=["cat"], race=True)
 @pytest.mark.parametrize("copier", ["cat", SENDFILE], ids=["cat", "sendfile"])
 def test_a_copy_from_an_inherited_file_overwrites_no_siblings_write(lab, copier):
     client = lab.client("client", "60ms")
@@ -60,7 +59,53 @@ def test_a_copy_from_an_inherited_file_overwrites_no_siblings_write(lab, copier)
     assert [sorted((client.mount / f"out{n}").read_text().split()) for n in range(3, 8)] == [["one", "two"]] * 5
 
 
-@pytest.mark.known_bug("cfiles2")
+WRITERS = """
+import os, sys, threading
+call, sibling, size = sys.argv[1:]
+out, line = os.open("out", os.O_WRONLY | os.O_CREAT), b"w" * int(size)
+def copy():
+    for _ in range(8):
+        assert {"sendfile": lambda: os.sendfile(out, 3, 0, 4), "copy_file_range": lambda: os.copy_file_range(3, out, 4, 0),
+                "splice": lambda: os.splice(0, out, 4)}[call]() == 4
+if sibling == "thread":
+    (copier := threading.Thread(target=copy)).start()
+    is_copying = copier.is_alive
+else:
+    os.fork() or (copy(), os._exit(0))
+    is_copying = lambda: os.waitpid(-1, os.WNOHANG) == (0, 0)
+written = 0
+while is_copying():
+    written += os.write(out, line) if written < 20 << 20 else 0
+    threading.Event().wait(0.003)
+print(written)
+"""
+
+
+@pytest.mark.parametrize("call", ["sendfile", "copy_file_range", "splice"])
+@pytest.mark.parametrize("sibling, size", [("process", 3), ("thread", 3), ("process", 3 << 20)])
+def test_a_copy_by_the_kernel_and_a_siblings_writes_through_one_descriptor_are_all_kept(lab, call, sibling, size):
+    client = lab.client("client", "20ms")
+    job = client.plain(f"printf cccc >old; printf %32s | tr ' ' c | {RUN} {PYTHON} {script_file(lab, WRITERS)} {call} {sibling} {size} 3<old")
+    saved = (client.mount / "out").read_bytes()
+    assert (saved.count(b"c"), len(saved)) == (32, 32 + int(job.output))
+
+
+@pytest.mark.parametrize("place", PLACES)
+def test_a_splice_waits_for_an_outsiders_pipe_only_where_linux_does(lab, place):
+    """Nor does it keep others from the file meanwhile."""
+    assert compare(lab, place, """
+import signal, time
+new = os.open("new", os.O_RDWR | os.O_CREAT)
+attempt(os.splice, 3, new, 0), attempt(os.splice, 3, new, 1, flags=os.SPLICE_F_NONBLOCK), attempt(os.splice, 3, new, 1, flags=256)
+attempt(os.splice, 3, new, 1, 0), attempt(os.splice, 3, new, 1, None, -1), attempt(os.splice, 3, os.open("old", os.O_RDONLY), 1)
+attempt(os.splice, 3, os.open("old", os.O_WRONLY | os.O_APPEND), 1), attempt(os.splice, 3, os.open(".", os.O_RDONLY), 1)
+def interrupt(*_): raise OSError(errno.EINTR, "")
+signal.signal(signal.SIGALRM, interrupt), signal.setitimer(signal.ITIMER_REAL, 0.3), attempt(os.splice, 3, new, 1), sys.stdout.flush()
+os.fork() or (time.sleep(0.3), os.lseek(new, 0, os.SEEK_CUR), os.write(3, b"piped"), os._exit(0))
+attempt(os.splice, 3, new, 9), os.wait(), attempt(os.splice, new, 3, 9, 1), print(os.read(3, 9), os.lseek(new, 0, os.SEEK_CUR))
+""", "3<>$FIFO", "mkfifo ${FIFO:=$(mktemp -up $LOCAL)}").endswith("EINTR\n5\n4\nb'iped' 5\n12345")
+
+
 def test_copy_file_range_takes_an_inherited_file_to_a_descriptor_that_a_child_shares(lab):
     compare(lab, "share", """new = os.open("new", os.O_WRONLY | os.O_CREAT)
 in_child(lambda: 0), attempt(os.copy_file_range, 3, new, 9)""", "3<old")

@@ -268,6 +268,28 @@ FileId id_of_regular_file(int fd) {
              : FileId{};
 }
 
+// The kernel gets a copy of the offset, so its other users wait until that has been given back. No
+// guess of theirs is open by the time it is taken, and no other thread runs: see call_alone().
+long pass_with_offset_claimed(const SyscallArgs& call, int to, std::string_view roles,
+                              const char* reason) {
+  AHEAD_PASS(wait_until_files_committed(reason));
+  const Descriptor& file = descriptor(to);
+  Description& description = *file.shared;
+  Position last_use = 0;
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(require_offset(description));
+    // Its next piece would wait for us, and the servers would keep us waiting for that.
+    if (file.kind == Kind::share) AHEAD_PASS(await_long_write(file.ino));
+    description.writer = process().pid;
+    last_use = description.last_use;
+    return 0;
+  }));
+  const long result = wait_until_committed(reason, last_use) ?: pass(call, roles, reason);
+  const JobLock lock;
+  description.end_write(process());
+  return result;
+}
+
 }  // namespace
 
 long join(std::span<iovec> parts, bool copy, std::span<char>& bytes) {
@@ -426,7 +448,12 @@ long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, con
     return -EROFS;
   const bool is_on_share = is_inherited_from_share(descriptor(to));
   if (is_on_share) job().has_output_on_share = program().has_held_output = true;
-  const long copied = pass(call, roles, reason);
+  const bool moves_shared_offset =
+      is_file(to) && descriptor(to).shared && (call.number == SYS_sendfile || !call.arguments[3]);
+  const auto from = static_cast<int>(call.arguments[call.number == SYS_sendfile]);
+  const long copied = moves_shared_offset && !is_file(from)
+                          ? pass_with_offset_claimed(call, to, roles, reason)
+                          : pass(call, roles, reason);
   // See write_stream_now().
   if (copied > 0 && is_on_share) AHEAD_PASS(save_on_mount(to));
   return copied;
@@ -464,8 +491,6 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
   if (!source.may_read() || (target.kind != Kind::outside && !target.may_write()) || appends)
     return -EBADF;
   if ((!is_file(from) || !is_file(to)) && from_id.device != to_id.device) return -EXDEV;
-  // The kernel would get a copy of the offset, and overwrite what its other users write meanwhile.
-  if (!is_file(from) && is_file(to) && target.shared && !to_offset) return -EXDEV;
   // The kernel knows whether the ranges overlap.
   if (from_id == to_id || !is_file(from) || target.kind == Kind::outside)
     return copy_in_kernel(

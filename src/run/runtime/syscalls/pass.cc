@@ -134,10 +134,23 @@ class Translation {
   Target targets_[2];
 };
 
+// A copy to a file can wait only for a pipe, and so can a splice from one.
+bool is_copy_that_cannot_block(const SyscallArgs& call) {
+  const auto is_regular = [&](size_t which) {
+    const auto fd = static_cast<int>(call.arguments[which]);
+    return is_file(fd) || is_inherited_from_share(descriptor(fd));
+  };
+  if (call.number == SYS_splice)
+    return call.arguments[5] & SPLICE_F_NONBLOCK && (is_regular(0) || is_regular(2));
+  return (call.number == SYS_sendfile && is_regular(0)) ||
+         (call.number == SYS_copy_file_range && is_regular(2));
+}
+
 // Whether it concerns files, and nothing that could keep it waiting, such as a pipe or a lock.
 bool is_only_on_files(const SyscallArgs& call, std::string_view roles) {
   if (call.number == SYS_fcntl || call.number == SYS_flock || call.number == SYS_ioctl)
     return false;
+  if (is_copy_that_cannot_block(call)) return true;
   for (size_t i = 0; i < roles.size(); i++) {
     if (roles[i] != 'f') continue;
     const auto fd = static_cast<int>(call.arguments[i]);
@@ -153,8 +166,8 @@ long call_alone(const SyscallArgs& call) {
 }
 
 bool may_move_offset(long number) {
-  constexpr long kCalls[] = {SYS_write, SYS_preadv2, SYS_pwritev2, SYS_sendfile,
-                             SYS_copy_file_range};
+  constexpr long kCalls[] = {SYS_write,    SYS_preadv2, SYS_pwritev2,
+                             SYS_sendfile, SYS_splice,  SYS_copy_file_range};
   return std::ranges::count(kCalls, number) > 0;
 }
 
@@ -193,6 +206,11 @@ bool may_not_need_input(const SyscallArgs& call) {
          S_ISFIFO(status.st_mode) && has_no_writer(static_cast<int>(fd));
 }
 
+long sleep_until_ready(pollfd polled) {
+  const long result = sys_ppoll(&polled, 1, nullptr, nullptr);
+  return result == -EINTR && thread().restarts ? kRestart : std::min(result, 0L);
+}
+
 // 0 once there is something to read.
 long await_input(const SyscallArgs& call, bool nonblocking) {
   const int fd = static_cast<int>(call.arguments[0]);
@@ -204,8 +222,7 @@ long await_input(const SyscallArgs& call, bool nonblocking) {
   if (nonblocking || flags & O_NONBLOCK) return -EAGAIN;
   // While one thread is in the call itself, the others cannot run ahead.
   if (!program().is_threaded() || times_out(fd)) return 0;
-  const long result = sys_ppoll(&input, 1, nullptr, nullptr);
-  return result == -EINTR && thread().restarts ? kRestart : std::min(result, 0L);
+  return sleep_until_ready(input);
 }
 
 bool sends_signal(const SyscallArgs& call) {
@@ -303,6 +320,14 @@ long await_saving_before_close(int fd) {
          std::ranges::any_of(std::span(program().descriptors, program().descriptor_end),
                              is_locked_by_kernel))));
   return is_seen ? await_saving_before_exit() : 0;
+}
+
+long await_real_pipe(int fd, short events) {
+  pollfd polled{.fd = fd, .events = events};
+  if (sys(SYS_poll, &polled, 1, 0) != 0 ||
+      (events == POLLIN && may_not_need_input(syscall_args(SYS_read, fd, 0, 1))))
+    return 0;
+  return sleep_until_ready(polled) ?: kRestart;
 }
 
 long take_input(const SyscallArgs& call, const char* reason, bool nonblocking) {

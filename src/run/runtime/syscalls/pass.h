@@ -26,6 +26,10 @@ long pass_at_once(const SyscallArgs& call, std::string_view roles);
 long await_saving_before_close(int fd);
 long await_saving_before_exit();
 
+// 0 if a read (POLLIN) or a write (POLLOUT) of a pipe of the kernel's would not block now.
+// Otherwise it sleeps as that call would, and the caller must start over or fail with EINTR.
+long await_real_pipe(int fd, short events);
+
 // A call that consumes input from its first argument, which a rollback could not give back.
 long take_input(const SyscallArgs& call, const char* reason, bool nonblocking = false);
 

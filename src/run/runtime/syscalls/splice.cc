@@ -1,5 +1,7 @@
 #include "run/runtime/syscalls/splice.h"
 
+#include <poll.h>
+
 #include <climits>
 
 #include "run/runtime/kernel/pointers.h"
@@ -7,6 +9,8 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/transfers.h"
+#include "run/runtime/vfs/inherited.h"
+#include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
 namespace {
@@ -78,6 +82,51 @@ long splice_from_pipe(int from, int to, int64_t* to_offset, size_t count, int fl
   return written;
 }
 
+bool is_regular(int fd) { return is_file(fd) || is_inherited_from_share(descriptor(fd)); }
+
+// Whether a splice from it (`O_RDONLY`) or to it (`O_WRONLY`) could wait for a pipe of the
+// kernel's.
+bool is_blocking_real_pipe(int fd, int access) {
+  struct stat status;
+  if (descriptor(fd).is_ours() || is_hidden(fd) || stat_without_asking(fd, status) < 0 ||
+      !S_ISFIFO(status.st_mode))
+    return false;
+  const long flags = sys(SYS_fcntl, fd, F_GETFL);
+  return !(flags & (O_NONBLOCK | O_PATH)) &&
+         ((flags & O_ACCMODE) == access || (flags & O_ACCMODE) == O_RDWR);
+}
+
+// Between a file and a pipe of the kernel's, the wait for the pipe comes first and by itself. What
+// is left cannot block, so it can keep the file's offset to itself, and let signal handlers wait.
+long splice_in_kernel(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
+                      unsigned flags) {
+  const auto splice = [&](unsigned with) {
+    return copy_in_kernel(syscall_args(SYS_splice, from, from_offset, to, to_offset, count, with),
+                          to, "f-f", "splice");
+  };
+  if (!is_regular(from) && !is_regular(to)) return splice(flags);
+  const bool reads_pipe = is_regular(to);
+  const int pipe = reads_pipe ? from : to;
+  if (own_pipe(pipe)) return make_pipe_real(pipe) ?: kRestart;
+  const bool blocks =
+      !(flags & SPLICE_F_NONBLOCK) && is_blocking_real_pipe(pipe, reads_pipe ? O_RDONLY : O_WRONLY);
+  // The kernel gives its errors before it waits.
+  const Descriptor& file = descriptor(reads_pipe ? to : from);
+  const int64_t* const offset = reads_pipe ? to_offset : from_offset;
+  const long appends = reads_pipe ? is_appending_file(to) : 0;
+  AHEAD_PASS(appends);
+  const bool is_valid = count > 0 && count <= SSIZE_MAX && !(flags & ~kKnownFlags) &&
+                        !(reads_pipe ? from_offset : to_offset) && !file.is_folder && !appends &&
+                        (reads_pipe ? file.may_write() : file.may_read()) &&
+                        (!offset || (readable(offset) && *offset >= 0));
+  if (blocks && is_valid) {
+    AHEAD_PASS(wait_until_committed("splice"));
+    AHEAD_PASS(await_real_pipe(pipe, reads_pipe ? POLLIN : POLLOUT));
+  }
+  const long moved = splice(flags | SPLICE_F_NONBLOCK);
+  return moved == -EAGAIN && blocks ? kRestart : moved;
+}
+
 }  // namespace
 
 long sys_splice(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
@@ -90,8 +139,7 @@ long sys_splice(int from, int64_t* from_offset, int to, int64_t* to_offset, size
   const bool gives_it = is_own_pipe(from) || is_own_stream(from) || is_file(from);
   if (appends_unknown_to_kernel(to) && count > 0 && source.may_read()) return -EINVAL;
   if (!(is_own_pipe(from) && takes_it) && !(is_own_pipe(to) && gives_it))
-    return copy_in_kernel(syscall_args(SYS_splice, from, from_offset, to, to_offset, count, flags),
-                          to, "f-f", "splice");
+    return splice_in_kernel(from, from_offset, to, to_offset, count, flags);
 
   if (count == 0) return 0;
   if (flags & ~kKnownFlags) return -EINVAL;

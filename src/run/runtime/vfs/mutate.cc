@@ -137,17 +137,17 @@ bool is_anothers_long_write() REQUIRES_JOB_LOCK {
   return writer && !is_own_long_write() && job().processes.find_real(writer);
 }
 
+}  // namespace
+
 // Once a long write is in two batches, the server keeps its file for this job. If the job's next
 // batch then had to wait for a file that is kept for another job, each could wait for the other.
 // So until the write is finished, the job changes no other file's bytes either.
-long await_long_write(Ino file) REQUIRES_JOB_LOCK {
+long await_long_write(Ino file) {
   const bool is_in_the_way =
       job().long_write.ino == file || job().long_write.began <= job().journal.last_boundary();
   return is_in_the_way && is_anothers_long_write() ? need_progress("another process's long write")
                                                    : 0;
 }
-
-}  // namespace
 
 long mutate(Mutation& mutation, bool insist, std::optional<Version> access_version) {
   if (!insist && holds_local_locks()) return kUseMount;

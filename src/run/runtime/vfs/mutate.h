@@ -26,6 +26,9 @@ class LongWrite {
   Position began_ = 0;
 };
 
+// 0 unless a change to the file's bytes must wait for another's LongWrite.
+long await_long_write(Ino file) REQUIRES_JOB_LOCK;
+
 // At `offset`, or else where the descriptor is. Returns how many bytes were written. If the
 // servers refuse them, the call gets the error.
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset);
