@@ -331,10 +331,15 @@ Result<std::vector<Revoke>> revocations_in_folder(const std::string& authority) 
   AHEAD_TRY(issued);
   std::vector<Revoke> orders;
   for (const Issued& one : *issued) {
-    const auto generation = read_generation(authority, one.name);
-    AHEAD_TRY(generation);
     if (one.revoked) orders.push_back({.serial = static_cast<uint64_t>(one.serial)});
-    if (*generation > 0) orders.push_back({.name = one.name, .generation = *generation});
+  }
+  const auto unlisted = read_unlisted_revocations(authority);
+  AHEAD_TRY(unlisted);
+  for (const Serial serial : *unlisted) orders.push_back({.serial = static_cast<uint64_t>(serial)});
+  const auto generations = read_generations(authority);
+  AHEAD_TRY(generations);
+  for (const auto& [name, generation] : *generations) {
+    if (generation > 0) orders.push_back({.name = name, .generation = generation});
   }
   return orders;
 }

@@ -57,8 +57,10 @@ class Revocations {
   bool are_the_servers() const { return are_the_servers_; }
   bool cover(const Issued& one) const { return one.revoked || have_heard_of(one); }
   bool have_heard_of(const Issued& one) const {
-    return one.generation < generation_of(one.name) ||
-           std::ranges::count(all_, static_cast<uint64_t>(one.serial), &Revoke::serial) > 0;
+    return one.generation < generation_of(one.name) || have_heard_of(one.serial);
+  }
+  bool have_heard_of(Serial serial) const {
+    return std::ranges::count(all_, static_cast<uint64_t>(serial), &Revoke::serial) > 0;
   }
 
  private:
@@ -196,6 +198,7 @@ Status revoke(const Arguments& arguments) {
 
   // Only now, so that no certificate is ever of a later generation than the servers know.
   if (!orders[0].name.empty()) AHEAD_TRY(raise_generation(authority, word, orders[0].generation));
+  if (serial && listed->empty()) AHEAD_TRY(note_unlisted_revocation(authority, Serial{*serial}));
   for (Issued& one : *listed) {
     one.revoked = true;
     AHEAD_TRY(write_to_register(authority, one));
@@ -220,15 +223,20 @@ Status revoke(const Arguments& arguments) {
 Status repeat_lost_revocations(const Arguments& arguments, const std::vector<Issued>& all,
                                const Revocations& known) {
   std::vector<Revoke> lost;
+  auto generations = read_generations(authority_of(arguments));
+  AHEAD_TRY(generations);
+  for (const auto& [name, generation] : *generations) {
+    if (generation > known.generation_of(name))
+      lost.push_back({.name = name, .generation = generation});
+  }
   for (const Issued& one : all) {
-    const auto generation = read_generation(authority_of(arguments), one.name);
-    AHEAD_TRY(generation);
-    Revoke order{.name = one.name, .generation = *generation};
-    if (*generation <= known.generation_of(one.name)) {
-      if (!one.revoked || known.have_heard_of(one)) continue;
-      order = {.serial = static_cast<uint64_t>(one.serial)};
-    }
-    if (std::ranges::count(lost, order) == 0) lost.push_back(order);
+    if (one.revoked && !known.have_heard_of(one) && one.generation >= (*generations)[one.name])
+      lost.push_back({.serial = static_cast<uint64_t>(one.serial)});
+  }
+  const auto unlisted = read_unlisted_revocations(authority_of(arguments));
+  AHEAD_TRY(unlisted);
+  for (const Serial serial : *unlisted) {
+    if (!known.have_heard_of(serial)) lost.push_back({.serial = static_cast<uint64_t>(serial)});
   }
   if (lost.empty()) return {};
   const auto servers = reach_as_administrator(arguments);

@@ -38,6 +38,21 @@ std::string generation_path(const std::string& authority, const std::string& nam
   return generations_folder(authority) + name + ".txt";
 }
 
+std::string unlisted_folder(const std::string& authority) { return authority + "/unlisted/"; }
+
+// The NAME of each NAME.txt. The folder need not exist.
+Result<std::vector<std::string>> notes_in(const std::string& folder) {
+  const auto files = list_folder(folder);
+  if (!files && files.error().code != ENOENT) return files.error();
+  std::vector<std::string> names;
+  for (const std::string& file : files ? *files : std::vector<std::string>()) {
+    if (!file.ends_with(".txt")) continue;
+    std::string name = file.substr(0, file.rfind('.'));
+    if (check_user_name(name)) names.push_back(std::move(name));
+  }
+  return names;
+}
+
 }  // namespace
 
 Status check_user_name(const std::string& name) {
@@ -69,6 +84,33 @@ Status raise_generation(const std::string& authority_folder, const std::string& 
   if (generation <= *known) return {};
   AHEAD_TRY(make_folder(generations_folder(authority_folder)));
   return replace_file(generation_path(authority_folder, name), concat(generation, "\n"));
+}
+
+Result<std::map<std::string, Generation>> read_generations(const std::string& authority_folder) {
+  const auto names = notes_in(generations_folder(authority_folder));
+  AHEAD_TRY(names);
+  std::map<std::string, Generation> all;
+  for (const std::string& name : *names)
+    AHEAD_TRY(assign(all[name], read_generation(authority_folder, name)));
+  return all;
+}
+
+Status note_unlisted_revocation(const std::string& authority_folder, Serial serial) {
+  const std::string folder = unlisted_folder(authority_folder);
+  AHEAD_TRY(make_folder(folder));
+  return replace_file(concat(folder, static_cast<uint64_t>(serial), ".txt"), "revoked\n");
+}
+
+Result<std::vector<Serial>> read_unlisted_revocations(const std::string& authority_folder) {
+  const auto names = notes_in(unlisted_folder(authority_folder));
+  AHEAD_TRY(names);
+  std::vector<Serial> all;
+  for (const std::string& name : *names) {
+    // A small number would be a server's.
+    if (uint64_t serial = 0; std::istringstream(name) >> serial && serial > UINT32_MAX)
+      all.push_back(Serial{serial});
+  }
+  return all;
 }
 
 Result<Credentials> issue_and_register(const std::string& authority_folder, const std::string& name,

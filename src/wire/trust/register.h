@@ -4,6 +4,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,12 @@ Status write_to_register(const std::string& authority_folder, const Issued& issu
 Result<Generation> read_generation(const std::string& authority_folder, const std::string& name);
 Status raise_generation(const std::string& authority_folder, const std::string& name,
                         Generation generation);
+
+// A certificate that another copy of the folder issued has no place in the register.
+Status note_unlisted_revocation(const std::string& authority_folder, Serial serial);
+Result<std::vector<Serial>> read_unlisted_revocations(const std::string& authority_folder);
+// All names that have a generation, whether or not this copy has issued anything to them.
+Result<std::map<std::string, Generation>> read_generations(const std::string& authority_folder);
 
 Status check_user_name(const std::string& name);
 

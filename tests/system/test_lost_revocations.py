@@ -1,0 +1,29 @@
+"""Revocations that the servers have lost in a disaster."""
+import shutil
+
+import pytest
+from harness import ahead
+from test_restores_of_volumes import lose_disk
+
+
+def is_admitted(lab, name):
+    return "it is the sequencer" in ahead(f"doctor --config {name}/client.toml", lab.scratch, status=None).output
+
+
+def copy_folder(lab):
+    for part in "authority", "addresses":
+        shutil.copytree(lab.folder / part, lab.scratch / "copy" / part)
+
+
+@pytest.mark.parametrize("way", ["restore {} file", "user list {}"], ids=["restore", "list"])
+@pytest.mark.parametrize("by", ["name", "serial"])
+def test_a_revocation_of_an_unlisted_user_is_repeated(lab, by, way):
+    copy_folder(lab)
+    ahead("user add copy eve --ids 5:5", lab.scratch), ahead("user add copy ann --ids 6:6", lab.scratch)
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    serial = ahead("user list copy", lab.scratch).output.split("eve ")[1].split()[0]
+    ahead(f"user revoke {lab.folder} {'eve' if by == 'name' else serial} --unlisted")
+    lose_disk(lab, 1)
+    ahead(way.format(lab.folder), lab.scratch)
+    assert is_admitted(lab, "ann") and not is_admitted(lab, "eve")
+    assert "had lost" not in ahead(f"user list {lab.folder}").errors
