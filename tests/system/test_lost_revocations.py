@@ -1,8 +1,9 @@
 """Revocations that the servers have lost in a disaster."""
 import shutil
+import time
 
 import pytest
-from harness import ahead
+from harness import ahead, eventually
 from test_restores_of_volumes import lose_disk
 
 
@@ -27,3 +28,18 @@ def test_a_revocation_of_an_unlisted_user_is_repeated(lab, by, way):
     ahead(way.format(lab.folder), lab.scratch)
     assert is_admitted(lab, "ann") and not is_admitted(lab, "eve")
     assert "had lost" not in ahead(f"user list {lab.folder}").errors
+
+
+def test_a_revocation_covers_a_certificate_that_was_issued_anew_in_a_lost_time(lab):
+    ahead(f"user add {lab.folder} eve --ids 5:5 --out first", lab.scratch)
+    copy_folder(lab), ahead(f"backup {lab.folder} file", lab.scratch)
+    ahead(f"user revoke {lab.folder} eve")
+    revoked_in = int(time.time())
+    ahead(f"user add {lab.folder} eve --ids 5:5 --out second", lab.scratch)
+    lose_disk(lab, 1)
+    ahead("restore copy file", lab.scratch)
+    assert is_admitted(lab, "second")
+    eventually(lambda: int(time.time()) > revoked_in)
+    ahead("user revoke copy eve", lab.scratch)
+    ahead("user add copy eve --ids 5:5 --out third", lab.scratch)
+    assert [is_admitted(lab, name) for name in ("first", "second", "third")] == [False, False, True]

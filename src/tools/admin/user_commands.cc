@@ -158,7 +158,10 @@ Result<Revoke> order_to_revoke(const std::string& word, const std::string& autho
   AHEAD_TRY(here);
   const auto revoked = Revocations::ask(servers);
   AHEAD_TRY(revoked);
-  return Revoke{.name = word, .generation = std::max(*here, revoked->generation_of(word)) + 1};
+  // Both may have come back from a backup, and not know of later generations. Those were times too.
+  const auto now = static_cast<Generation>(wall_time() / std::chrono::seconds(1));
+  return Revoke{.name = word,
+                .generation = std::max({*here, revoked->generation_of(word), now}) + 1};
 }
 
 Status revoke(const Arguments& arguments) {
