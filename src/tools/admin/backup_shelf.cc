@@ -51,13 +51,15 @@ Result<std::set<stdfs::path>> dependent_folders(const stdfs::path& shelf) {
 // What the files in some folders need.
 class Needs {
  public:
-  void add_folder(const stdfs::path& folder) {
+  // Returns false if it shows no backup.
+  bool add_folder(const stdfs::path& folder) {
     const auto names = list_folder(folder);
-    if (!names) {
-      newest_unread_ = INT64_MAX;  // its disk may not be mounted
-      return;
-    }
-    for (const std::string& name : *names) add_file(folder / name);
+    bool has_backup = false;
+    for (const std::string& name : names ? *names : std::vector<std::string>())
+      has_backup |= add_file(folder / name);
+    // Its disk may not be mounted, and then the folder is absent or a bare mount point.
+    if (!has_backup) newest_unread_ = INT64_MAX;
+    return has_backup;
   }
 
   // A file that could not be read may build on any backup that is no younger.
@@ -66,18 +68,20 @@ class Needs {
   }
 
  private:
-  void add_file(const std::string& path) {
+  // Returns whether it is a backup that can be read.
+  bool add_file(const std::string& path) {
     struct stat status;
     if (::stat(path.c_str(), &status) != 0) {
       if (errno != ENOENT) newest_unread_ = INT64_MAX;
-      return;
+      return false;
     }
-    if (!S_ISREG(status.st_mode)) return;
+    if (!S_ISREG(status.st_mode)) return false;
     const auto file = BackupReader::open(path);
-    if (!file && file.error().code == EINVAL) return;  // it is no backup
+    if (!file && file.error().code == EINVAL) return false;
     const auto head = file ? file->first_piece() : file.error();
     if (head) labels_.insert(label_of(head->base));
     if (!head) newest_unread_ = std::max(newest_unread_, status.st_mtime);
+    return bool(head);
   }
 
   std::set<std::string> labels_;
@@ -141,7 +145,12 @@ Status clear_shelf(const std::string& path) {
     std::erase_if(*names, [](const std::string& name) { return label_in(name).empty(); });
     if (names->empty()) break;
     Needs needs;
-    for (const stdfs::path& folder : *folders) needs.add_folder(folder);
+    for (const stdfs::path& folder : *folders) {
+      if (needs.add_folder(folder)) continue;
+      std::cerr << "Replaced backups are kept, since " << folder.string()
+                << " shows none that can be read, and may not be mounted. If its backups are gone, "
+                << "delete its line in " << (shelf / kDependentsFile).string() << "." << std::endl;
+    }
     for (const std::string& name : *names) {
       const std::string kept = shelf / name;
       struct stat status;
