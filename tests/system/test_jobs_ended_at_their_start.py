@@ -57,7 +57,6 @@ def test_a_job_that_is_ended_as_it_starts_leaves_no_process(lab, victim, flags):
         assert job.returncode == (125 if victim == "daemon" else -signal.SIGKILL)
 
 
-@pytest.mark.known_bug("efinal1", race=True)
 def test_a_waiting_job_that_is_killed_as_it_starts_in_a_new_pid_namespace_runs_nothing(lab):
     with delayed_job(lab, ["unshare", "--pid"], ["--wait"]) as (_, job, go):
         job.kill(), job.wait(), go.touch()

@@ -112,10 +112,16 @@ int await_child(pid_t child, DaemonSocket& daemon, const Signals& signals) {
 
 Result<int> run_waiting(const JobOptions& options, JobClient& client, const Signals& signals) {
   Account account{.start = read_clock(), .processes = 1};
+  // The first process of a new pid namespace cannot see its parent, but can see this pipe end.
+  int ends[2];
+  if (::pipe2(ends, O_CLOEXEC) < 0) return system_error("pipe");
+  Fd watched(ends[0]), held_by_parent(ends[1]);
   const pid_t parent = ::getpid(), child = ::fork();
   if (child < 0) return system_error("fork");
   if (child == 0) {
+    held_by_parent = Fd();
     end_with_parent(parent);
+    if (pollfd hang_up{.fd = watched.get()}; ::poll(&hang_up, 1, 0) > 0) ::_exit(125);
     ::sigprocmask(SIG_SETMASK, &signals.original_mask(), nullptr);
     execute(options.command);
   }
