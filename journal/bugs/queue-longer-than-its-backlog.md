@@ -1,6 +1,6 @@
 # A queue that is longer than its backlog is accepted out of order
 
-Bug: bchan4
+Bug: bchan4. **Open in part.**
 Found by: a tester of the fixes to channels
 
 **How it showed.** A listener with three queued connections lowered its backlog to 0, and turned real. They were accepted in the order
@@ -10,9 +10,10 @@ Found by: a tester of the fixes to channels
 **Cause.** The supervisor moves the queue into the kernel oldest first, so those that do not fit are the newest. `accept_own` takes
 them first, since a poll sees only the kernel's queue, which must not be emptied before they have gone.
 
-**Fix.** None for a listener that itself turns real. The kernel's backlog would have to be raised for the move.
+**Fix.** If the queue is longer than the backlog, the kernel's is raised for the move, and then set back. On a Unix socket `listen` also
+gives later clients the caller's credentials, so there it is done only by the process that listened. For any other the bug remains.
 
-**Cost.** None.
+**Cost.** During the move an outsider can connect who would have had to wait.
 
-**Test.** `test_connections_keep_their_order_when_the_backlog_is_lowered` in `tests/system/test_queued_connections.py`. Its `listener` case
-is expected to fail.
+**Test.** `test_connections_keep_their_order_when_the_backlog_is_lowered` in `tests/system/test_queued_connections.py`, and the next,
+whose `child` case is expected to fail.

@@ -59,7 +59,6 @@ for turn in range(20):
 print(wrong, "connections had the credentials of another client")"""))
 
 
-@pytest.mark.known_bug("bchan4", controls=["client"])
 @either_turns_real
 def test_connections_keep_their_order_when_the_backlog_is_lowered(lab, real):
     check_against_local_disk(lab, python(PRELUDE % real + """listener = socket.create_server(("127.0.0.1", 0), backlog=16)
@@ -67,6 +66,20 @@ clients = [socket.create_connection(listener.getsockname()) for _ in range(3)]
 for number, client in enumerate(clients): client.send(b"%d" % number)
 listener.listen(0), set_timeout("client", clients[2]), set_timeout("listener", listener)
 print([listener.accept()[0].recv(1) for _ in clients])"""))
+
+
+@pytest.mark.known_bug("bchan4", controls=["itself"])
+@pytest.mark.parametrize("who", ["itself", "child"])
+def test_a_unix_listener_keeps_its_order_and_its_lowered_backlog(lab, who):
+    check_against_local_disk(lab, python(PRELUDE % "listener" + f"""listener = socket.socket(socket.AF_UNIX)
+listener.bind("\\0queue%d" % os.getpid()), listener.listen(16)
+clients = [socket.socket(socket.AF_UNIX) for _ in range(7)]
+for number, client in enumerate(clients[:4]): client.connect(listener.getsockname()), client.send(b"%d" % number)
+listener.listen(1)
+if "{who}" == "itself": set_timeout("listener", listener)
+else: os.wait() if os.fork() else (set_timeout("listener", listener), os._exit(0))
+print([listener.accept()[0].recv(1) for _ in range(4)])
+print([client.setblocking(False) or client.connect_ex(listener.getsockname()) for client in clients[4:]])"""))
 
 
 @pytest.mark.known_bug("chan1", controls=["nothing"])

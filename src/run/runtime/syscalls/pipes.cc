@@ -193,6 +193,14 @@ bool reconnect_queued(const Pipe& listener) REQUIRES_JOB_LOCK {
   return is_done;
 }
 
+// A queue can be longer than a backlog that has been lowered. All of it must fit into the kernel's,
+// or the newest would be left over, and be accepted first. On a Unix socket, listen() also takes
+// the caller's credentials for the clients to see.
+bool must_lift_backlog(const Pipe& pipe) REQUIRES_JOB_LOCK {
+  return pipe.kind == Kind::listener && pipe.count_queued() > pipe.socket->backlog + 1 &&
+         (pipe.socket->is_tcp() || pipe.socket->peer_pid == process().pid);
+}
+
 long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   constexpr char kReason[] = "a pipe that the kernel must know";
   if (pipe.nature == Pipe::Nature::real) return 0;
@@ -213,7 +221,11 @@ long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   }
   if (!pipe.is_replaced()) note_real_ends(pipe);
   if (pipe.is_made_real_by_supervisor()) return need_progress(kReason);
-  if (!pipe.may_turn_real() || !reconnect_queued(pipe)) return need_progress(kReason);
+  if (!pipe.may_turn_real()) return need_progress(kReason);
+  const bool lifts_backlog = must_lift_backlog(pipe);
+  if (lifts_backlog) sys(SYS_listen, fd, SOMAXCONN);
+  if (!reconnect_queued(pipe)) return need_progress(kReason);
+  if (lifts_backlog) sys(SYS_listen, fd, pipe.socket->backlog);
   AHEAD_PASS(move_into_kernel(fd, pipe));
   return pipe.finish_turning_real(), 0;
 }
