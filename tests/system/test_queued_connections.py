@@ -11,7 +11,6 @@ def set_timeout(which, one):
 either_turns_real = pytest.mark.parametrize("real", ["client", "listener"])
 
 
-@pytest.mark.known_bug("bchan1", controls=["client"])
 @either_turns_real
 def test_a_queue_may_be_longer_than_the_limit_on_descriptors(lab, real):
     script = python(PRELUDE % real + """listener = socket.socket(socket.AF_UNIX)

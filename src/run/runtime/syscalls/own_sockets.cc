@@ -122,6 +122,16 @@ bool listens_at(const Socket& listener, const Destination& to) {
          (bound == wanted || (bound == Host::any && takes_family));
 }
 
+// If a listener turns real, the supervisor needs a descriptor for each connection in its queue.
+bool may_queue_another() REQUIRES_JOB_LOCK {
+  uint32_t queued = 0;
+  for (const Pipe& pipe : job().channels) {
+    if (pipe.kind == Kind::listener && pipe.nature != Pipe::Nature::real)
+      queued += pipe.count_queued();
+  }
+  return queued == 0 || job().supervisor_files.has_room(SupervisorFiles::Claim::needed, queued);
+}
+
 // kUseMount if the kernel is to make the connection, or refuse it.
 long find_listener(const Socket& client, const Destination& to, Pipe*& found) REQUIRES_JOB_LOCK {
   for (Pipe& pipe : job().channels) {
@@ -132,7 +142,8 @@ long find_listener(const Socket& client, const Destination& to, Pipe*& found) RE
       continue;
     }
     Socket& listener = *pipe.socket;
-    listener.is_public |= client.is_bound || pipe.count_queued() > listener.backlog;
+    listener.is_public |=
+        client.is_bound || pipe.count_queued() > listener.backlog || !may_queue_another();
     if (listener.is_public || pipe.nature != Pipe::Nature::ours || listener.type != client.type)
       break;
     return found = &pipe, 0;
