@@ -3,7 +3,7 @@
 Bug: files6, files7, files8, order10, chan5 and chan6, and parts of chan2, chan3 and chan4; all are **still open**
 Found by: a reading of the known deviations of docs/system-calls.md
 
-**How it showed.** Each was tried in a job, and on the mount or with the cause taken away. No fix has been tried for any.
+**How it showed.** Each was tried in a job, and on the mount or with the cause taken away. At first no fix was tried. [order10](load-from-before-a-change.md) has since been fixed in part.
 
 | Bug | What the test sees | Cause | What a fix would take |
 |---|---|---|---|

@@ -311,7 +311,7 @@ def test_a_folders_time_is_ordered_when_the_jobs_own_machine_reads_it_under_a_le
     assert (seen, job.finish().output) != ("2001\n", "none\n")
 
 
-@pytest.mark.known_bug("order10")
+@pytest.mark.known_bug("order10", controls=["load"])
 @pytest.mark.parametrize("what", ["load", "libc's cache"])
 def test_a_look_at_what_nearly_every_program_reads_follows_the_change_before_it(lab, what):
     """A plain file stands in for /proc/loadavg."""

@@ -28,14 +28,13 @@ enum class Zone : uint8_t {
   outside,
   // Installed software. It is like any other outside folder, but jobs hardly ever write there.
   system,
-  // /proc and /sys. What they show is a measurement of the machine, like the time of day, and could
-  // not be repeated.
+  // /proc and /sys, where they describe the machine or the job's own processes, or tell the time.
   kernel,
   // The few settings there that libraries read as nearly every program starts. A look is repeated
   // by reading the text again.
   setting,
   // The parts that tell what outsiders have done: their processes, locks, sockets and devices, the
-  // mounts, and all other settings. A look there waits until its process is committed.
+  // mounts, the load, and all other settings. A look there waits until its process is committed.
   live,
   // Only the job, as in its $TMPDIR. A change needs no confirming, but a look is repeated.
   own,

@@ -22,6 +22,10 @@ Zone zone_in_proc(std::string_view path) {
                            "partitions", "swaps", "sys", "sysvipc"}) {
     if (name == live) return Zone::live;
   }
+  for (const char* measurement : {"buddyinfo", "diskstats", "loadavg", "meminfo", "pressure",
+                                  "schedstat", "slabinfo", "stat", "vmstat", "zoneinfo"}) {
+    if (name == measurement) return Zone::live;
+  }
   return Zone::kernel;
 }
 
