@@ -105,6 +105,13 @@ class Daemon final : public Client {
               });
             }};
   }
+  std::shared_ptr<void> note_lossy_file(Ino file) override {
+    // At once if this is the verdict, for which a job's batch may be waiting.
+    asio::dispatch(io_, [this, file] { jobs_.lossy_files().add(file); });
+    return {nullptr, [this, file](void*) {
+              asio::post(io_, [this, file] { jobs_.lossy_files().remove(file); });
+            }};
+  }
   void let_jobs_know() override {
     if (has_jobs()) call<bool>([](auto done) { done(true); });
   }

@@ -61,6 +61,8 @@ class Client {
   // the file from the end of the next let_jobs_know() on comes after them. Only that may wait.
   virtual std::shared_ptr<void> note_unsaved_writes(Ino file) = 0;
   virtual void let_jobs_know() = 0;
+  // While the result lasts, the file is one of the LossyFiles.
+  virtual std::shared_ptr<void> note_lossy_file(Ino file) = 0;
   // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
   // that jobs and other clients change, once the cache shows them. An empty one ends that.
   virtual void hear_of_names(std::function<void(const Names&)> hear) = 0;

@@ -357,6 +357,8 @@ void JobServer::send_unsent(const JobPtr& job) {
 }
 
 void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
+  const std::optional<uint32_t> spoiled = lossy_files_.spoil(
+      unsent.batch, job->status.pid, engine_.cache().view(), engine_.held_locks());
   Usage unnoted;
   const size_t uses_before = job->usage.size();
   std::map<Ino, bool> parts;  // whether the file's last is unfinished
@@ -373,7 +375,7 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   for (const auto& [file, is_unfinished] : parts) job->long_writes[file] = is_unfinished;
   engine_.submit(
       std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
-      [this, job, parts, charged = unsent.charge, number = unsent.number,
+      [this, job, parts, spoiled, charged = unsent.charge, number = unsent.number,
        takes_lock = unsent.takes_lock](Result<Verdict> verdict) {
         engine_.held_locks().note_verdict(number);
         job->unjudged_parts -= parts.size();
@@ -390,6 +392,7 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
           engine_.held_locks().add_job(job->status.pid, *job->stream);
         job->status.open_batches--;
         if (!verdict) return send(*job, JobRefused{verdict.error().message});
+        if (spoiled) LossyFiles::send_to_mount(*verdict, *spoiled);
         send(*job, std::move(*verdict));
       },
       job->lease_reader);

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "client/daemon/engine.h"
+#include "client/daemon/lossy_files.h"
 #include "client/fetch/warmer.h"
 #include "wire/net/plain_socket.h"
 
@@ -47,6 +48,7 @@ class JobServer {
   // a busy writer starves no job. The second is false if the first has yet to be called.
   void note_unsaved_writes(Ino file, uint64_t number);
   bool note_judged_writes(Ino file, uint64_t number);
+  LossyFiles& lossy_files() { return lossy_files_; }
   uint64_t running() const { return running_; }  // for any thread
 
  private:
@@ -138,6 +140,7 @@ class JobServer {
   std::list<JobPtr> jobs_;
   std::multiset<Ino> barred_files_;
   std::map<Ino, std::deque<UnsavedWrites>> unsaved_writes_;
+  LossyFiles lossy_files_;
   uint64_t last_serial_ = 0;
   std::set<JobPtr> barred_jobs_;  // with unsent batches, or ended with their streams still open
   // Outlived by charges that the engine's callbacks hold.

@@ -102,6 +102,11 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   return handle->id;
 }
 
+void note_place(Request& request, Ino file, Place place) {
+  const auto open = request.mount.handles.open_inode(file);
+  if (open && place.folder != Ino::none) open->note_place(std::move(place));
+}
+
 // The caller was interrupted, so the kernel will neither release the handle nor drop old pages.
 void undo_open(Handles& handles, HandleId id, Ino ino) {
   handles.forget_pages(ino);
@@ -127,6 +132,8 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
                            (inode->size > 0 && request.mount.handles.may_lack_size(*inode)));
   const Result<HandleId> id = open_handle(request, node, *inode, *file);
   AHEAD_TRY(id);
+  if ((file->flags & O_ACCMODE) != O_RDONLY)
+    note_place(request, inode->ino, request.walk().place_of(inode->ino));
   if (needs_size) tell_size(request.mount, inode->ino);
   if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, *id, inode->ino);
   return {};
@@ -154,6 +161,7 @@ Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t
   AHEAD_TRY(entry);
   const Result<HandleId> id = open_handle(request, entry->ino, *inode, *file);
   AHEAD_TRY(id);
+  if (*name) note_place(request, inode->ino, {ino_of(folder), name});
   if (!request.reply(fuse_reply_create, &*entry, file))
     undo_open(request.mount.handles, *id, inode->ino);
   return {};

@@ -159,20 +159,24 @@ Status make_symlink(Request& request, const char* target, fuse_ino_t folder, con
                      create_inode(request, folder, name, S_IFLNK | 0777, target));
 }
 
-// A new version is often given its name while it is still open. Whoever finds the name must find
-// the bytes, and an old version must not give way to one whose writes are being lost.
-Status save_before_naming(Request& request, Ino ino) {
+// An earlier loss stops only the writer, so that a log can still be rotated.
+Status report_own_loss(Request& request, Ino ino) {
   MountState& mount = request.mount;
-  const auto open = mount.handles.open_inode(ino);
-  if (!open) return {};
-  const uint64_t losses = open->losses();
-  open->drain();
-  AHEAD_TRY(open->report_loss_since(losses, {}));
-  // An earlier loss stops only the writer, so that a log can still be rotated.
   Status saved = mount.handles.report_writers_loss(ino);
   if (!saved && mount.share.client().held_locks().is_open_in_family(request.thread, ino))
     return saved;
   return {};
+}
+
+// A new version is often given its name while it is still open. Whoever finds the name must find
+// the bytes, and an old version must not give way to one whose writes are being lost.
+Status save_before_naming(Request& request, Ino ino) {
+  const auto open = request.mount.handles.open_inode(ino);
+  if (!open) return {};
+  const uint64_t losses = open->losses();
+  open->drain();
+  AHEAD_TRY(open->report_loss_since(losses, {}));
+  return report_own_loss(request, ino);
 }
 
 Status save_before_moving(Request& request, Ino folder, const char* name) {
@@ -182,7 +186,12 @@ Status save_before_moving(Request& request, Ino folder, const char* name) {
     return save_before_naming(request, *ino);
   // It is not known which files are in a folder. Another volume may be down.
   for (const auto& open : request.mount.handles.open_inodes()) {
-    if (volume_of(open->ino()) == volume_of(folder)) open->drain();
+    if (volume_of(open->ino()) != volume_of(folder)) continue;
+    open->drain();
+    Status saved = open->losses() == 0 ? Status() : report_own_loss(request, open->ino());
+    if (saved) continue;
+    const Result<Inode> moved = request.mount.share.name(folder, name);
+    if (!moved || open->may_be_within(moved->ino)) return saved;
   }
   return {};
 }
@@ -214,6 +223,9 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
                              .to_folder = ino_of(to_folder),
                              .to_name = to_name}}));
   const Place from{ino_of(folder), name}, to{ino_of(to_folder), to_name};
+  if (const std::optional<Ino> moved = request.mount.share.cache().find_name(to.folder, to.name)) {
+    if (const auto open = request.mount.handles.open_inode(*moved)) open->note_place(to);
+  }
   if (alias_of(folder) || alias_of(to_folder)) {
     for (const Place& place : {from, to}) request.mount.dentries.saw(place, Ino::none);
   } else {

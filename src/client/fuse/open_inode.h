@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "client/fuse/dentry_tracker.h"
 #include "client/fuse/kernel_size.h"
 #include "client/fuse/share.h"
 #include "client/fuse/stale_pages.h"
@@ -101,6 +102,10 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // fenced holder of some other file's lock, so for it they count only if they were its own.
   uint64_t losses(bool only_writes = false);
   Status report_loss_since(uint64_t losses, HandleId handle, bool only_writes = false);
+  // The name that it was last opened by, or given on this mount. It may have lost that since.
+  void note_place(Place place);
+  // False only if it is known not to be that inode, nor to have a name anywhere below it.
+  bool may_be_within(Ino moved);
   // Whoever made the handle's writes in so many batches is leaving without them, in an outage. A
   // colleague may then save the file afresh. So each batch of writes expires, unless nobody else
   // has changed the file. One that has expired is sent again, but without what has been abandoned,
@@ -231,6 +236,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   uint64_t losses_ = 0;
   uint64_t fenced_losses_ = 0;  // those of them that came of another file's lock
   int loss_error_ = EIO;
+  std::optional<std::shared_ptr<void>> loss_note_;  // see Client::note_lossy_file
+  Place place_;
   bool was_over_quota_ = false;  // the awaited parcel
   std::map<LockOwner, HandleId> lock_owners_;
   std::optional<std::pair<LockOwner, HandleId>> asking_;  // whose LockTurn it is

@@ -13,6 +13,34 @@ void OpenInode::drain_if_guarded_otherwise(Lock& lock, const Guards& guards) {
 void OpenInode::note_loss(const Parcel& parcel) {
   for (const auto& barrier : parcel.barriers) barrier->error = loss_error_;
   losers_.insert(parcel.handles.begin(), parcel.handles.end());
+  if (!parcel.writes.empty() && !loss_note_) loss_note_ = share_.client().note_lossy_file(ino_);
+}
+
+void OpenInode::note_place(Place place) {
+  const Lock lock(mutex_);
+  place_ = std::move(place);
+}
+
+bool OpenInode::may_be_within(Ino moved) {
+  if (moved == ino_) return true;
+  const Result<Inode> file = share_.inode(ino_);
+  if (file && file->links == 0) return false;
+  Lock lock(mutex_);
+  const Place place = place_;
+  lock.unlock();
+  if (!file || file->links > 1 || place.folder == Ino::none) return true;
+  if (const Result<Inode> named = share_.name(place.folder, place.name);
+      !named || named->ino != ino_)
+    return true;
+  // The cache can be stale enough to hold a cycle.
+  Ino at = place.folder;
+  for (size_t depth = 0; at != moved && depth < kMaxPath; depth++) {
+    if (is_volume_root(at)) return false;
+    const Result<Inode> folder = share_.inode(at);
+    if (!folder) return true;
+    at = folder->parent;
+  }
+  return true;
 }
 
 uint64_t OpenInode::losses(bool only_writes) {

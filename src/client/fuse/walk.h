@@ -44,6 +44,10 @@ class Walk {
   bool met_last_victim() const { return met_last_victim_; }
   // Whether the latest look-up found this inode by its number.
   bool came_by_number(Ino ino) const { return by_number_ && found_.ino == ino; }
+  // The latest look-up's name, if it found this inode.
+  Place place_of(Ino ino) const {
+    return !by_number_ && found_.ino == ino ? Place{folder_, name_} : Place{};
+  }
   // Whether another name is sure to be looked up in what the latest look-up found.
   bool passes_through() const { return goes_on(folder_, name_, found_); }
   // The kernel is about to walk the target of the symlink that was looked up last.
