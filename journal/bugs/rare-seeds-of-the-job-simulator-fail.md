@@ -1,14 +1,23 @@
-# Rare seeds of the job's simulator fail
+# A sibling's change failed the recheck of a right guess
 
-Bug: lead11 (open)
+Bug: lead11
 Found by: a developer, with about 40,000 new seeds of `simulate-job` from 300,001
 
-**How it showed.** 21 seeds rolled back a bystander, 4 ran out of CPU time, and in 3 the search for an order gave up. None reported a wrong answer,
-but those last seven went unchecked. The machine was busy, and one of them passed when it was run again. At 6c077ac7 seed 301,075 rolls back a bystander too.
+**How it showed.** 21 seeds rolled back a bystander, 4 ran out of CPU time, and in 3 the search for an order gave up. The first shows on the real
+programs too, wherever holds run out or are not used, as on a virtual machine: a process makes a local file and finds no `theirs` on the share,
+its child makes `theirs` a moment later, and the parent is rolled back.
 
-**Cause.** Not established. In seed 305,948 a batch with a guess that a name is absent fails just after the job's own later batch has made that name,
-so a [recheck](../../src/run/supervisor/batches/rechecks.h) that the job's own change has overtaken is the first suspect.
+**Cause.** There were two.
 
-**Fix.** None has been tried.
+- A change to a fact that a sibling has guessed waited for the effect before that guess (k14), but not for the guess's check, which can lie in a later batch.
+  So it could be saved first, and the [recheck](../../src/run/supervisor/batches/rechecks.h) then found the guess wrong.
+- The other seeds were the simulator's own weakness, and the CPU time went to its search, after the job had ended. It pruned a wrong order of appends only
+  by the files at the end. For a file that was removed before then, it learnt of a wrong order hundreds of calls later.
 
-**Test.** `test_the_job_simulator_rolls_back_no_bystander_on_a_rare_seed`, an expected failure.
+**Fix.** Such a change also waits for the check. The search also takes a write's place from every read of a whole file. That only rules orders out,
+so it accepts no job that it would have refused.
+
+**Cost.** Such a change can take one more round trip. `make -j4` of 40 files at 60 ms takes as long as before, with holds and without.
+
+**Test.** `test_a_guess_that_is_checked_again_is_not_failed_by_a_siblings_later_change` in `tests/system/test_paused_machines.py`, and eight seeds
+at the end of `tests/unit/test_simulator.py`.

@@ -1,10 +1,12 @@
 """A client whose clock may stand still relies on nothing that ends by that clock (docs/leases.md)."""
 import re
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from harness import BIN, local
+from outsider_rig import python
 
 pytestmark = pytest.mark.lab(leases=True)
 
@@ -50,6 +52,20 @@ def test_such_a_machine_has_a_guess_checked_again_after_the_local_change_before_
     office.run(": >old; ls")
     job = office.run(f"[ -e old ]; : >{lab.scratch}/mine; [ -e theirs ] || echo first")
     assert job.output == "first\n" and job.stats["rechecks"] > 0, job.stats
+
+
+def test_a_guess_that_is_checked_again_is_not_failed_by_a_siblings_later_change(lab):
+    """The local change, the guess and the sibling's change go into three batches. The last must not overtake the second check."""
+    office = lab.client("office", "600ms", settings=["clock_keeps_running = false"])
+    office.run(": >old")
+    job = office.start(python(f"""import os, time
+os.listdir("."), os.stat("old"), os.path.exists("theirs"), print("ready"), input()
+if not os.fork(): time.sleep(0.4), open("theirs", "w").close(), os._exit(0)
+os.stat("old"), open("{lab.scratch}/mine", "w").close(), time.sleep(0.2)
+os.path.exists("theirs"), os.wait()"""), stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    job.tell()
+    assert job.finish().stats["processes_rolled_back"] == 0, job.stats
 
 
 @pytest.mark.parametrize("flags, line, warns", [("fpu hypervisor lahf_lm", "", True), ("fpu hypervisor", "clock_keeps_running = true", False),

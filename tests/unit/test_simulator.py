@@ -67,8 +67,12 @@ def test_no_seed_lets_a_client_read_stale_under_a_lease():
     assert [what for what in exercised if not counts.get(what)] == []
 
 
-@pytest.mark.known_bug("lead11", race=True)
 @pytest.mark.parametrize("seed", [305948, 311692, 314204])
 def test_the_job_simulator_rolls_back_no_bystander_on_a_rare_seed(seed):
-    """Any change to the runtime may change what a seed does. About one seed in 2,000 fails so."""
+    """Any change to the runtime may change what a seed does. About one seed in 2,000 failed so."""
+    simulate("job", seed)
+
+
+@pytest.mark.parametrize("seed", [305518, 312236, 316063, 317616, 331921])
+def test_the_search_finds_an_order_of_appends_to_a_file_that_does_not_survive(seed):
     simulate("job", seed)

@@ -248,7 +248,7 @@ struct Job {
   PatchedCode patched_code[256];
   uint64_t patched_bytes;
   ContendedFacts contended;
-  // By the hash of a fact: the last effect on local disk after which some process has guessed it.
+  // By the hash of a fact: the last effect or check after which some process has guessed it.
   Position effects_before_guesses[16384];
   Processes processes;
   Table<Zygote> zygotes;

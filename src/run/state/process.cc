@@ -89,6 +89,10 @@ bool Process::must_check_guesses() const {
   return effect != 0 && !ordered_guesses.covers(effect);
 }
 
+Position Process::check_of_next_guess() const {
+  return guess_check.covers(job().journal.released + 1) ? guess_check.at : 0;
+}
+
 bool Process::Ordering::covers(Position wanted) const {
   return effect >= wanted && at > job().journal.last_boundary();
 }

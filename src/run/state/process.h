@@ -125,6 +125,8 @@ struct Process {
   // Whether it must open a check for that before it next guesses: see
   // run/supervisor/batches/rechecks.h. Like the last two, it needs no lock.
   bool must_check_guesses() const;
+  // The check that may have its next guess asked again, or 0. Needs no lock.
+  Position check_of_next_guess() const;
   // What it has done since this position is sent, and undone, exactly when a new effect would be.
   Position merges_after() const;
   bool has_metered_checkpoint() const REQUIRES_JOB_LOCK;
@@ -263,6 +265,7 @@ struct Process {
 
     Position at = 0, effect = 0;
   } ordered_guesses, ordered_looks;
+  Ordering guess_check;  // the last `ordered_guesses` that was a check, and not a barrier
   // Its last check that this output has been taken: see check_streams().
   Position last_stream_check = 0;
   Streamed checked_streams;

@@ -141,6 +141,12 @@ class Search {
     for (const auto& [name, bytes] : final_files_) {
       if (bytes) write.lands_at = std::min(write.lands_at, bytes->find(write.bytes));
     }
+    for (const Track& track : tracks_) {
+      for (const Call& call : track.calls) {
+        if (call.kind == Call::Kind::read && call.argument == kWholeFile)
+          write.lands_at = std::min(write.lands_at, call.bytes.find(write.bytes));
+      }
+    }
   }
 
   void note_obstacle(const std::vector<Track*>& choices, size_t depth) {

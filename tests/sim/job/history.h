@@ -52,9 +52,12 @@ struct Call {
   Ino ino{};                  // on the share, that was opened or that the colleague wrote
   Time start = 0, end = 0;    // in History::tick()s
   uint64_t likely_place = 0;  // twice a position in the journal; it only guides the search
-  size_t lands_at = std::string::npos;  // where a write's bytes are in the end, if they survive
+  size_t lands_at = std::string::npos;  // where a write's bytes are, if anybody saw that
   int previous = -1;
 };
+
+// Only a read from the start of a file asks for so much.
+inline constexpr long kWholeFile = 4096;
 
 std::string describe(const Call& call);
 

@@ -202,7 +202,7 @@ class Script {
     if (percent(50)) size(fd);
     const Time start = start_;
     if (percent(50)) Kernel::instance().sleep(delay_of(2 * kMillisecond));
-    read(fd, 4096);
+    read(fd, kWholeFile);
     history().calls.back().start = start;
   }
 
@@ -328,7 +328,7 @@ class Script {
   }
 
   void read(int fd, long size) {
-    char bytes[4096];
+    char bytes[kWholeFile];
     const long got = invoke(SYS_read, fd, bytes, size);
     const size_t length = std::max(got, 0L);
     note({.kind = Kind::read, .fd = fd, .argument = size, .bytes{bytes, length}, .result = got});

@@ -145,15 +145,16 @@ long open_guess_check() {
   me.flush_guesses();
   LocalChange& check = append_local_change(me, Output::Action::check_local, {}, Risk::check);
   check.guesses_follow = effect;
-  me.ordered_guesses = {check.at, effect};
+  me.guess_check = me.ordered_guesses = {check.at, effect};
   return 0;
 }
 
 void note_guess_after_effect(const Guess& guess) {
   auto& effects = job().effects_before_guesses;
-  const auto note = [&, local = actor().effect_before_guesses()](Key fact) {
+  const Position last = std::max(actor().effect_before_guesses(), actor().check_of_next_guess());
+  const auto note = [&](Key fact) {
     Position& effect = effects[fact % std::size(effects)];
-    effect = std::max(effect, local);
+    effect = std::max(effect, last);
   };
   note(key_of(guess));
   if (guess.aspect == Aspect::name) note(key_of(guess.ino, Aspect::access));

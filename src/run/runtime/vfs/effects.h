@@ -23,8 +23,11 @@ long open_guess_check() REQUIRES_JOB_LOCK;
 
 // Whoever changes a fact that a sibling has guessed comes after that guess, and so after the effect
 // on local disk before it, without having heard of either. The servers' hold binds only other jobs.
-// So such guesses are noted, and admit_change() puts the change behind that effect.
-inline bool follows_local_effect() { return actor().effect_before_guesses() != 0; }
+// So such guesses are noted, and admit_change() puts the change behind that effect. It also goes
+// behind the guess's check, which may ask the servers again and must not find the change there.
+inline bool follows_local_effect() {
+  return actor().effect_before_guesses() != 0 || actor().check_of_next_guess() != 0;
+}
 void note_guess_after_effect(const Guess& guess) REQUIRES_JOB_LOCK;
 
 // Comes before a change to the share is journaled. If the change follows from an effect in the open
