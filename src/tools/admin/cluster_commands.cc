@@ -3,12 +3,17 @@
 //   authority/   the keys that issue credentials; no server needs them
 //   addresses/N  where clients reach each server, for `ahead user`
 //   server-N/    server.toml, credentials/ and data/, to be copied to that server's machine
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <iomanip>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <thread>
 
 #include "base/durable.h"
+#include "base/fd.h"
 #include "base/log.h"
 #include "base/units.h"
 #include "server/cluster/peers/config.h"
@@ -22,6 +27,7 @@
 namespace ahead::tools {
 namespace {
 
+using namespace std::chrono_literals;
 using namespace server::cluster;
 using server::Position;
 
@@ -261,7 +267,25 @@ Result<ServerId> reserve_number(const Arguments& arguments, client::DirectLink& 
   return id;
 }
 
+// Each change is checked against the servers that it finds, and notes those that it leaves, so two
+// must not overlap. The turn lasts until the result is closed.
+Result<Fd> await_turn(const Arguments& arguments) {
+  const auto patience = arguments.duration("--patience");
+  AHEAD_TRY(patience);
+  Fd folder(::open(arguments.text("DIR").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // A folder that cannot be opened is reported later, and one that cannot be locked goes without.
+  for (const auto end = Clock::now() + *patience;
+       ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+       std::this_thread::sleep_for(100ms)) {
+    if (Clock::now() > end)
+      return Error{EBUSY, "another `ahead cluster add` or `remove` is still using this folder"};
+  }
+  return folder;
+}
+
 Status add(const Arguments& arguments) {
+  const auto turn = await_turn(arguments);
+  AHEAD_TRY(turn);
   const std::string folder = arguments.text("DIR");
   const auto address = peer_address_for(arguments.text("HOST"));
   AHEAD_TRY(address);
@@ -340,6 +364,8 @@ Status remove(const Arguments& arguments) {
   const auto number = arguments.number("SERVER", 1, UINT32_MAX);
   AHEAD_TRY(number);
   const auto id = static_cast<ServerId>(*number);
+  const auto turn = await_turn(arguments);
+  AHEAD_TRY(turn);
   auto place = find_server(arguments, id);
   AHEAD_TRY(place);
   Survey& survey = place->survey;
