@@ -312,3 +312,21 @@ def test_a_volumes_group_has_heard_that_it_is_finished_when_the_command_ends(lab
     lab.server(1, "start")
     ahead(f"restore {lab.folder} file", lab.scratch)
     assert fresh_client(lab).plain("ls").output == "board\n"
+
+
+@pytest.mark.lab(servers=6, groups=2, seconds=170)
+def test_a_backup_says_how_to_give_up_a_lost_volume_whose_path_is_in_no_backup(lab):
+    """It lies in a volume that has outlived group 1, and comes back under another name."""
+    def lost_work():
+        lab.volume("create", "chip", group=2), lab.volume("create", "chip/rtl", group=1)
+        lab.volume("create", "board", group=2)  # which tells group 2 of all
+
+    go_back_in_time(lab, lost_work)
+    found_again_without_group_2(lab)
+    lab.volume("create", "chip", group=1)
+    lab.server("4,5,6", "start")
+    eventually(lambda: lab.volumes().get("/chip.found-1", {}).get("sequencer"))
+    lab.volume("create", "board"), lab.volume("create", "chip.found-1")
+    assert "volume create --empty" in ahead(f"backup {lab.folder} file", lab.scratch, status=1).errors
+    ahead(f"volume create {lab.folder} chip.found-1/rtl --empty")
+    ahead(f"backup {lab.folder} file", lab.scratch)

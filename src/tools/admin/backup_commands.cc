@@ -107,8 +107,10 @@ class BackupSource {
     AHEAD_TRY(link);
     client::DirectLink& servers = **link;
     // A backup's own credentials are not shown a root that lies below a closed folder.
-    if (is_cluster_folder(arguments_) && !servers.welcome().root.is_folder())
-      return Error{ENOENT, "/" + volume_.path + " is " + kVolumeIsLost};
+    if (is_cluster_folder(arguments_) && !servers.welcome().root.is_folder()) {
+      return Error{ENOENT, "/" + volume_.path + " is " + kVolumeIsLost +
+                               "; if no backup has it, `ahead volume create --empty` gives it up"};
+    }
     const auto progress = sign_of_restore(servers);
     AHEAD_TRY(progress);
     if (!progress->empty())
