@@ -18,10 +18,13 @@ compared, and a FIFO that the job has made there is a private object, whose poll
 
 For a signal, every instruction is a look: a process that goes on has not been signalled. A late batch could roll its target back, but a batch that
 keeps being late goes without a date, and then each later look needs a check. For this one that means waiting at every change, which is `ahead run --wait`.
-Making only `sigpending` and `getpriority` wait would pass the test and leave handlers, limits and the like as they are.
+Making only `sigpending` wait would pass the test and leave handlers as they are.
 
-**Cost.** A look in `$TMPDIR` that follows held output can take a checkpoint. Unpacking a small archive there, reading it and removing it, 20 times across
+`getpriority` and `ioprio_get` now wait for the caller's unseen steps, as a poll for outside input does. Limits and the processors that a process may use
+are asked for by nearly every program as it starts, so those calls do not wait, and nor does the process's own `/proc/PID/stat`.
+
+**Cost.** `nice` takes a round trip if it follows a change or held output. A look in `$TMPDIR` that follows held output can take a checkpoint. Unpacking a small archive there, reading it and removing it, 20 times across
 60 ms, took 3.1 s for 2.7 s. A build is no slower. If a sibling changes a file there just as it is looked at, the looker can be rolled back, as elsewhere on local disk.
 
-**Test.** The cases for `$TMPDIR` of `test_a_look_follows_the_change_before_it` in `tests/system/test_uncommon_looks.py`. What is left is in
+**Test.** The cases for `$TMPDIR` and the priority of `test_a_look_follows_the_change_before_it` in `tests/system/test_uncommon_looks.py`. What is left is in
 `test_a_look_at_what_an_outsider_has_done_to_the_job_...`, an expected failure.

@@ -22,6 +22,7 @@ LOOKS = {
     "getcwd": ('os.chdir("folder")', "os.getcwd()", MOVE),
     "link to the working folder": ('os.chdir("folder")', 'os.readlink("/proc/self/cwd")', MOVE),
     "link to an open file": ('file = os.open("file", os.O_RDONLY)', 'os.readlink(f"/proc/self/fd/{file}")', "mv file moved"),
+    "priority": ("", "os.getpriority(os.PRIO_PROCESS, 0)", "renice -n 19 $PID"),
     "listing of $TMPDIR": ("", "os.listdir(temp)", ": >$TEMP/theirs"),
     "name in $TMPDIR": ("", 'os.path.exists(temp + "/theirs")', ": >$TEMP/theirs"),
     "size in $TMPDIR": (OWN_FILE, 'os.stat(temp + "/file").st_size', f"cd $TEMP; {GROW}"),
@@ -33,7 +34,6 @@ OWN_LOOKS = {
     "links of $TMPDIR": ("", "os.stat(temp).st_nlink", "mkdir $TEMP/theirs"),
     "FIFO in $TMPDIR": ('os.mkfifo(temp + "/own"); fifo = os.open(temp + "/own", os.O_RDWR)', LOOKS["select"][1], "echo >$TEMP/own"),
     "signal": ("signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])", "len(signal.sigpending())", "kill -USR1 $PID"),
-    "priority": ("", "os.getpriority(os.PRIO_PROCESS, 0)", "renice -n 19 $PID"),
 }
 
 

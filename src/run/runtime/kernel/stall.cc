@@ -97,7 +97,8 @@ bool is_never_restarted(const SyscallArgs& call) {
 long result_for_signal(const SyscallArgs& call) {
   const Thread& me = thread();
   if (is_never_restarted(call)) return -EINTR;
-  const bool cannot_fail = call.number == SYS_getppid;
+  const bool cannot_fail =
+      call.number == SYS_getppid || call.number == SYS_getpriority || call.number == SYS_ioprio_get;
   return !me.restarts && !cannot_fail && (me.got_control_c || is_slow(call)) ? -EINTR : kRestart;
 }
 
