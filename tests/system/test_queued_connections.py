@@ -81,7 +81,6 @@ print([listener.accept()[0].recv(1) for _ in range(4)])
 print([client.setblocking(False) or client.connect_ex(listener.getsockname()) for client in clients[4:]])"""))
 
 
-@pytest.mark.known_bug("chan1", controls=["nothing"])
 @pytest.mark.parametrize("real", ["nothing", "listener"])
 def test_a_queued_unix_client_that_has_no_name_is_given_none(lab, real):
     check_against_local_disk(lab, python(PRELUDE % real + """

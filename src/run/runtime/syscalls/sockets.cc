@@ -126,6 +126,25 @@ void count_received(msghdr& message, bool cloexec) {
   });
 }
 
+// The supervisor has given a name to the client of a Unix connection that it has made again.
+bool has_made_up_peer(int fd) {
+  const Description* end = descriptor(fd).shared;
+  const Socket* socket = end && end->pipe ? end->pipe->socket : nullptr;
+  return socket && !socket->is_tcp() && socket->queueing == Socket::Queueing::made_again;
+}
+
+// After a call that has received `count` bytes or messages.
+void hide_sender(const SyscallArgs& call, long count) {
+  const long* a = call.arguments;
+  const auto hide = [](msghdr& message) {
+    if (writable(&message) && message.msg_name) message.msg_namelen = 0;
+  };
+  if (call.number == SYS_recvfrom && a[4]) give(reinterpret_cast<socklen_t*>(a[5]), socklen_t{0});
+  if (call.number == SYS_recvmsg) hide(*reinterpret_cast<msghdr*>(a[1]));
+  if (call.number != SYS_recvmmsg) return;
+  for (mmsghdr& one : std::span(reinterpret_cast<mmsghdr*>(a[1]), count)) hide(one.msg_hdr);
+}
+
 long bind_now(const SyscallArgs& call) {
   const auto length = static_cast<socklen_t>(call.arguments[2]);
   if (SocketPath path; read_socket_path(call.arguments[1], length, path))
@@ -264,7 +283,9 @@ long sys_receive(const SyscallArgs& call) {
   const bool accepts = call.number == SYS_accept || call.number == SYS_accept4;
   const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
   if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");
+  const bool hides_sender = has_made_up_peer(fd);
   const long result = take_input(call, "a socket", flags & MSG_DONTWAIT);
+  if (hides_sender && result >= 0) hide_sender(call, result);
   if (accepts)
     return count_holders(result, call.number == SYS_accept4 && a[3] & SOCK_CLOEXEC, true);
   if (result >= 0 && call.number == SYS_recvmsg)
