@@ -142,6 +142,12 @@ def low_limit_on_files():
     return [line for line in open("/proc/self/limits") if "open files" in line]
 
 
+def own_limits_in_proc():
+    resource.setrlimit(resource.RLIMIT_CORE, (0, resource.getrlimit(resource.RLIMIT_CORE)[1]))
+    paths = "self", "thread-self", os.getpid(), f"self/task/{os.getpid()}"
+    return [[line for line in open(f"/proc/{path}/limits") if "core" in line or "Limit" in line] for path in paths]
+
+
 def core_limit_of_another():
     return attempt(resource.prlimit, sleeping_child(lambda: resource.setrlimit(resource.RLIMIT_CORE, (0, 0))), resource.RLIMIT_CORE)
 

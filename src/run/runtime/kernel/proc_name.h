@@ -17,7 +17,8 @@ struct ProcName {
     stat,
     status,
     children,
-    comm,  // these two only of a zombie
+    limits,  // only of the process that opens it
+    comm,    // these two only of a zombie
     cmdline,
   };
 

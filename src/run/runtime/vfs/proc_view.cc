@@ -3,6 +3,7 @@
 #include <dirent.h>
 #include <sys/mman.h>
 
+#include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 
@@ -65,12 +66,13 @@ ProcName name_below(pid_t pid, pid_t tid, std::string_view rest) {
     if ((tid = to_pid(thread)) == 0) return {};
     name = next_name(rest);
   }
-  const Kind kind = !next_name(rest).empty() ? Kind::none
-                    : name.empty()           ? Kind::process
-                    : name == "stat"         ? Kind::stat
-                    : name == "status"       ? Kind::status
-                    : name == "children"     ? Kind::children
-                                             : Kind::none;
+  const Kind kind = !next_name(rest).empty()                   ? Kind::none
+                    : name.empty()                             ? Kind::process
+                    : name == "stat"                           ? Kind::stat
+                    : name == "status"                         ? Kind::status
+                    : name == "children"                       ? Kind::children
+                    : name == "limits" && pid == process().pid ? Kind::limits
+                                                               : Kind::none;
   return {.kind = kind, .pid = pid, .tid = tid};
 }
 
@@ -168,6 +170,30 @@ void translate_status(std::string_view real, const ProcName& name, const Standin
   }
 }
 
+// The kernel has the limits that the runtime needs. Only a process itself knows those it has set.
+void translate_limits(std::string_view real, const ProcName& name, const Standing&, Text& text) {
+  constexpr size_t kLabelWidth = 26, kValueWidth = 21;
+  constexpr std::string_view kSpaces = "                     ";
+  while (!real.empty()) {
+    std::string_view line = next_word(real, '\n');
+    const auto get = line.starts_with("Max core file size") ? change_core_limit
+                     : line.starts_with("Max open files")   ? change_file_limit
+                                                            : nullptr;
+    if (rlimit limit; get && name.pid == process().pid &&
+                      line.size() > kLabelWidth + 2 * kValueWidth && get(nullptr, &limit) == 0) {
+      text.add(line.substr(0, kLabelWidth));
+      for (const rlim_t value : {limit.rlim_cur, limit.rlim_max}) {
+        const Decimal number(value);
+        const std::string_view word =
+            value == RLIM_INFINITY ? "unlimited" : std::string_view(number);
+        text.add(word, kSpaces.substr(word.size()));
+      }
+      line.remove_prefix(kLabelWidth + 2 * kValueWidth);
+    }
+    text.add(line, "\n");
+  }
+}
+
 // The supervisor has reaped the real process long ago, so this is all that is known of it.
 void describe_zombie(const ProcName& name, const Standing& who, Text& text) {
   const std::string_view comm = who.name;
@@ -222,10 +248,15 @@ long generate(const ProcName& name, Text& text) {
     set_path(path, {"/proc/", Decimal(who.real_pid)});
     if (name.tid)
       path.append("/task/"), path.append(Decimal(real_tid(name.tid, name.pid, who.real_pid)));
-    path.append(name.kind == Kind::stat ? "/stat" : "/status");
+    path.append(name.kind == Kind::stat     ? "/stat"
+                : name.kind == Kind::limits ? "/limits"
+                                            : "/status");
     if (real.read(path.c_str()) > 0) break;
   }
-  (name.kind == Kind::stat ? translate_stat : translate_status)(real.view(), name, who, text);
+  const auto translate = name.kind == Kind::stat     ? translate_stat
+                         : name.kind == Kind::limits ? translate_limits
+                                                     : translate_status;
+  translate(real.view(), name, who, text);
   return 0;
 }
 
