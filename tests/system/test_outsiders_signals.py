@@ -156,6 +156,28 @@ input(), print([bool(signal.sigtimedwait([{number}], wait)) for wait in (20, 0.5
     assert stale.heal().output == "[True, False]\n"
 
 
+@pytest.mark.parametrize("sender", ["itself", "outsider"])
+def test_one_of_the_last_two_signals_stays_pending_through_execve_and_a_rollback(lab, sender):
+    """A child that is spawned meanwhile does not get it."""
+    (lab.scratch / "next.py").write_text("""import signal, subprocess, sys
+open("header").read(), input()
+subprocess.run([sys.executable, "-c", "import signal; print(signal.sigpending())"])
+print([bool(signal.sigtimedwait([64], wait)) for wait in (5, 0.5)])""")
+    job = lab.client("client", "5ms")
+    job.plain("echo >header")
+    job = job.start("exec " + python(f"""import os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [64])
+if "{sender}" == "itself": os.kill(os.getpid(), 64)
+print(os.getpid())
+while not signal.sigpending(): pass
+os.path.exists("absent"), os.execl(sys.executable, "python3", "{lab.scratch}/next.py")"""), "--chaos", "50", stdin=subprocess.PIPE)
+    pid = int(job.read_line())
+    if sender == "outsider":
+        os.kill(pid, 64)
+    job.tell()
+    assert job.finish(timeout=100).output == "set()\n[True, False]\n"
+
+
 @pytest.mark.parametrize("then", ["read", "exec sleep 600"])
 def test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it(lab, then):
     stale = Stale(lab, f"""trap 'echo handled; exit' USR1; echo $$ >{lab.scratch}/pid; {PAUSE}; read v <header

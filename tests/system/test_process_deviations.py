@@ -13,13 +13,13 @@ from process_rig import PROGRAMS
 CASES = {
     "chan1": "writer_through_proc reader_through_proc addresses_of_a_passed_connection credentials_of_a_passed_connection "
              "passed_pidfd outsider_first_in_the_queue outsider_at_a_fifo",
-    "chan2": "high_descriptor sigsys last_signal_to_a_thread many_of_the_last_signal last_signal_through_execve edge_for_a_writer",
+    "chan2": "high_descriptor sigsys last_signal_to_a_thread many_of_the_last_signal edge_for_a_writer",
     "chan3": "program_of_another files_of_a_zombie core_limit_of_another",
 }
 
 
 @pytest.mark.parametrize("case", [
-    "low_limit_on_files", "own_limits_in_proc",
+    "low_limit_on_files", "own_limits_in_proc", "last_signal_through_execve",
     *(pytest.param(case, marks=pytest.mark.known_bug("chan1", race="fifo" in case)) for case in CASES["chan1"].split()),
     *(pytest.param(case, marks=pytest.mark.known_bug("chan2")) for case in CASES["chan2"].split()),
     *(pytest.param(case, marks=pytest.mark.known_bug("chan3")) for case in CASES["chan3"].split())])

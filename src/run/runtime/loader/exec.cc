@@ -33,6 +33,8 @@ void handed_over(Program& mine, Launch& launch, auto move) {
     move(&path->length, sizeof path->length);
     move(path->bytes, path->length + 1);
   }
+  move(&mine.held_signal_count, sizeof mine.held_signal_count);
+  move(mine.held_signals, mine.held_signal_count * sizeof(siginfo_t));
   move(&mine.descriptor_end, sizeof mine.descriptor_end);
   move(mine.descriptors, mine.descriptor_end * sizeof(Descriptor));
 }

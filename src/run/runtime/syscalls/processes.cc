@@ -172,7 +172,7 @@ Thread* lend_thread() {
   copy.threads.push(*spawn);
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
   copy.start_afresh();
-  copy.timer_count = 0;
+  copy.timer_count = copy.held_signal_count = 0;
   copy.inherited_epoll_sets = copy.epoll_sets;
   std::copy_n(mine.interests, mine.interest_count, copy.interests);
   copy.borrows_memory = true;
