@@ -64,10 +64,28 @@ def test_processes_that_set_attributes_side_by_side_lose_none(lab):
     assert client.plain("getfattr -d file | grep -c =").output == "40\n"
 
 
-@pytest.mark.known_bug("score6")
 @pytest.mark.parametrize("how", ["run", "plain"])
 def test_whoever_may_write_a_file_and_not_read_it_may_add_an_attribute(lab, how):
     def setting(name):
         return f"""{PYTHON} -c 'import os; os.setxattr("file", "user.{name}", b"1")'"""
     lab.client("owner").plain(f"touch file; chmod 622 file; {setting('first')}")
     getattr(lab.client("office", user="1001:1001"), how)(setting("second"))
+
+
+@pytest.mark.parametrize("how", ["run", "plain"])
+def test_whoever_may_not_read_the_attributes_gets_linuxs_answers_and_keeps_the_others(lab, how):
+    owner, office = lab.client("owner"), lab.client("office", user="1001:1001")
+    owner.plain("touch file closed; for f in file closed; do setfattr -n user.a -v 1 $f; setfattr -n user.b -v 2 $f; done; chmod 622 file; chmod 600 closed")
+    (lab.scratch / "changes.py").write_text("""import errno
+from os import *
+for call in ['setxattr("file", "user.a", b"3", XATTR_CREATE)', 'setxattr("file", "user.c", b"3", XATTR_REPLACE)', 'removexattr("file", "user.c")',
+             'setxattr("file", "user.c", b"3", XATTR_CREATE)', 'setxattr("file", "user.c", b"4", XATTR_REPLACE)', 'removexattr("file", "user.b")',
+             'setxattr("file", "user.d", bytes(65530))', 'setxattr("file", "user.", b"")', 'getxattr("file", "user.a")',
+             'setxattr("closed", "user.a", b"", XATTR_CREATE)', 'removexattr("closed", "user.c")']:
+    try: eval(call); print(0, end=" ")
+    except OSError as failure: print(errno.errorcode[failure.errno], end=" ")
+""")
+    assert getattr(office, how)(f"{PYTHON} {lab.scratch}/changes.py").output == "EEXIST ENODATA ENODATA 0 0 0 ENOSPC EINVAL EACCES EACCES EACCES "
+    owner.plain("chmod 644 file")
+    for reading in office.run, owner.run, owner.plain:
+        assert reading("getfattr -d file").output.split()[3:] == ['user.a="1"', 'user.c="4"']

@@ -49,6 +49,36 @@ Status list_all(Request& request, fuse_ino_t node, size_t room) {
   return reply_value(request, names, room);
 }
 
+// With a guess of their version, if `bytes` were made from the old ones. ERESTART if that is wrong.
+Status save(Request& request, Ino ino, std::string_view bytes, std::optional<Guess> guess) {
+  Share& share = request.mount.share;
+  const Mutation change{
+      .verb = Verb::set_xattrs, .time = share.client().now(), .ino = ino, .data = bytes};
+  return share.change_access(change, [&]() -> Status {
+    StepWriter steps;
+    if (guess) steps.add(*guess);
+    steps.add(change);
+    AHEAD_TRY(request.await_servers(ino));
+    const Guards guards = share.client().held_locks().guards_of(request.thread);
+    const Result<Verdict> verdict = request.deliver(
+        ino, [&](const Expires& expires) { return share.submit(steps, guards, expires).get(); });
+    if (!verdict) return Error{EIO};
+    return passed(*verdict) ? Status() : Error{first_error(*verdict) ?: ERESTART};
+  });
+}
+
+// For a user who may not read the others.
+Status put_blindly(Request& request, Ino ino, const char* name,
+                   std::optional<std::string_view> value, int flags) {
+  const XattrChange change{.name = name,
+                           .value = std::optional<std::string>(value),
+                           .must_be_new = (flags & XATTR_CREATE) != 0,
+                           .must_exist = (flags & XATTR_REPLACE) != 0};
+  Status made = save(request, ino, encode_xattr_change(change), std::nullopt);
+  const bool are_servers_older = !made && made.error().code == EINVAL && name != kXattrPrefix;
+  return are_servers_older ? Error{EACCES} : made;
+}
+
 // They are stored together, so this starts again if another client has changed one meanwhile.
 Status put(Request& request, Ino ino, const char* name, std::optional<std::string_view> value,
            int flags) {
@@ -56,26 +86,15 @@ Status put(Request& request, Ino ino, const char* name, std::optional<std::strin
   Share& share = request.mount.share;
   for (Result<Inode> inode = request.walk().confirmed(ino);; inode = share.inode(ino, true)) {
     Result<Xattrs> all = fetch_all(share, inode);
+    if (inode && !all && all.error().code == EACCES)
+      return put_blindly(request, ino, name, value, flags);
     AHEAD_TRY(all);
     const bool existed = std::erase_if(*all, [&](const Xattr& old) { return old.name == name; });
     if (existed && (flags & XATTR_CREATE)) return Error{EEXIST};
     if (!existed && (flags & XATTR_REPLACE)) return Error{ENODATA};
     if (value) all->push_back({name, std::string(*value)});
 
-    const std::string bytes = encode_xattrs(*all);
-    const Mutation change{
-        .verb = Verb::set_xattrs, .time = share.client().now(), .ino = ino, .data = bytes};
-    Status made = share.change_access(change, [&]() -> Status {
-      StepWriter steps;
-      steps.add(guess_about(*inode, Aspect::access));
-      steps.add(change);
-      AHEAD_TRY(request.await_servers(ino));
-      const Guards guards = share.client().held_locks().guards_of(request.thread);
-      const Result<Verdict> verdict = request.deliver(
-          ino, [&](const Expires& expires) { return share.submit(steps, guards, expires).get(); });
-      if (!verdict) return Error{EIO};
-      return passed(*verdict) ? Status() : Error{first_error(*verdict) ?: ERESTART};
-    });
+    Status made = save(request, ino, encode_xattrs(*all), guess_about(*inode, Aspect::access));
     if (made || made.error().code != ERESTART) return made;
   }
 }

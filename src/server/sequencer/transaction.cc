@@ -182,7 +182,18 @@ int Transaction::make(const Mutation& proposed) {
   // One who may not even search the folder learns nothing, and must not slow down those who may.
   if (refusal != ESTALE && refusal != EACCES) date_check_.note_attempt(proposed);
   if (refusal) return refusal;
-  if (proposed.verb == Verb::set_xattrs && !are_valid_xattrs(proposed.data)) return EINVAL;
+  if (proposed.verb == Verb::set_xattrs && !are_valid_xattrs(proposed.data)) {
+    // It may be an XattrChange, whose other attributes cost the client no bytes.
+    const XattrsRow* const row = state_.find(xattrs_key(proposed.ino));
+    const std::string_view old = row ? row->bytes : std::string_view();
+    state_.charge(old.size() / kXattrBytesCopiedPerWork);
+    const Result<std::string> all = apply_xattr_change(old, proposed.data);
+    if (!all) return all.error().code;
+    Mutation whole = proposed;
+    whole.data = *all;
+    mutations_--;
+    return make(whole);
+  }
   if (disk_full_ && takes_room(proposed)) return ENOSPC;
   if (proposed.verb == Verb::lock) return lock(proposed);
   if (proposed.verb == Verb::create) {

@@ -11,6 +11,7 @@
 #include "server/cluster/peers/messages.h"
 #include "server/sequencer/change.h"
 #include "server/store/entry.h"
+#include "wire/protocol/xattrs.h"
 
 namespace ahead::server::cluster {
 namespace {
@@ -91,7 +92,7 @@ std::set<std::string> layouts_of_today() {
   ADD(NumbersTakenRow), ADD(UsedNumbersRow);
   // Sent.
   ADD(ToServer), ADD(ToClient), ADD(Request::Question);
-  ADD(VolumeQuestion::Body), ADD(Crossing);
+  ADD(VolumeQuestion::Body), ADD(Crossing), ADD(XattrChange);
   ADD(PeerCall), ADD(PeerReply), ADD(PeerRequest), ADD(Report), ADD(Snapshot);
 #undef ADD
   return all.lines;
