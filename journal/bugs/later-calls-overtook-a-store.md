@@ -15,8 +15,8 @@ The dots stay. They reach only what the caller can reach without them. The daemo
 One attempt refused the look-up of `closed` itself when the caller's path ended in `closed/.` or `closed/..`. That hid `closed/.`, but `.` in a closed working folder was still found,
 and it can do nothing for a caller that cannot be inspected. It was not kept: it is partial, and a kernel may drop a refused name for everybody, which breaks `getcwd` there (not seen on 7.3).
 
-A store to a mapping that `mprotect` has since made read-only still overtakes a later time. A tester found that, no fix has been tried, and it has an expected failure.
+A store to a mapping that `mprotect` had since made read-only still overtook a later time, as a tester found. Any shared mapping now counts, writable or not.
 
 **Cost.** Such a call drops the file's pages.
 
-**Test.** `test_a_store_comes_before_a_later_call` in `tests/system/test_mount_pages.py`, and `test_dots_cannot_be_looked_up_in_a_closed_folder` in `test_mount_folders.py`, an expected failure.
+**Test.** `test_a_store_comes_before_a_later_call` and the test after it in `tests/system/test_mount_pages.py`, and `test_dots_cannot_be_looked_up_in_a_closed_folder` in `test_mount_folders.py`, an expected failure.

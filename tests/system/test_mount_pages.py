@@ -143,7 +143,6 @@ pages[500000] = 1
 {then}"""))
 
 
-@pytest.mark.known_bug("sclient9", race=True)
 def test_a_store_comes_before_a_later_time_though_its_mapping_is_read_only_by_then(lab):
     lab.client("client").plain(python("""import ctypes, mmap, os
 file = os.open("file", os.O_RDWR | os.O_CREAT)

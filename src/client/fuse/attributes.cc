@@ -121,7 +121,7 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
     AHEAD_TRY(request.walk().settle());
   } else {
     if (change.has(Mutation::kSetMtime) && request.mount.handles.may_have_stores(ino) &&
-        maps_for_writing(request.thread, uint64_t(ino)))
+        maps_shared(request.thread, uint64_t(ino)))
       take_stores(request, ino);
     request.mount.handles.drain(ino);
     AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));

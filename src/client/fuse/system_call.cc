@@ -160,6 +160,16 @@ uint64_t signal_set(const std::string& status, const char* key) {
   return at == std::string::npos ? 0 : strtoull(&status[at + strlen(key)], nullptr, 16);
 }
 
+bool has_shared_mapping(pid_t thread, uint64_t inode, bool only_writable) {
+  std::ifstream maps("/proc/" + std::to_string(thread) + "/maps");
+  std::string range, rights, offset, device, path;
+  for (uint64_t mapped; maps >> range >> rights >> offset >> device >> mapped;
+       std::getline(maps, path)) {
+    if (mapped == inode && (rights[1] == 'w' || !only_writable) && rights[3] == 's') return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string Caller::read_registers(int attempts) {
@@ -280,14 +290,10 @@ std::set<Ino> working_folders(dev_t device) {
 }
 
 bool maps_for_writing(pid_t thread, uint64_t inode) {
-  std::ifstream maps("/proc/" + std::to_string(thread) + "/maps");
-  std::string range, rights, offset, device, path;
-  for (uint64_t mapped; maps >> range >> rights >> offset >> device >> mapped;
-       std::getline(maps, path)) {
-    if (mapped == inode && rights[1] == 'w' && rights[3] == 's') return true;
-  }
-  return false;
+  return has_shared_mapping(thread, inode, true);
 }
+
+bool maps_shared(pid_t thread, uint64_t inode) { return has_shared_mapping(thread, inode, false); }
 
 bool holds_write_lease(pid_t thread, uint64_t inode) {
   const std::string file = ":" + std::to_string(inode) + " 0 EOF";

@@ -105,6 +105,8 @@ std::set<Ino> working_folders(dev_t device);
 inline constexpr Ino kByInodeIno{uint64_t{1} << 63};
 // Whether its process has a shared, writable mapping of a file with this inode number.
 bool maps_for_writing(pid_t thread, uint64_t inode);
+// Likewise, but writable or not: mprotect leaves the earlier stores unsent.
+bool maps_shared(pid_t thread, uint64_t inode);
 // Whether one of its descriptors has a write lease (F_SETLEASE) on a file with this inode number.
 bool holds_write_lease(pid_t thread, uint64_t inode);
 
