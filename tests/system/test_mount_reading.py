@@ -159,8 +159,10 @@ STORE = "import mmap; os.ftruncate(file, 1 << 20); pages = mmap.mmap(file, 0); p
 @pytest.mark.parametrize("change", ["os.ftruncate(file, 2)", "os.posix_fallocate(file, 0, 9999)", "os.utime(file, (5, 5))",
                                     "assert os.lseek(file, 0, os.SEEK_DATA) == 0 and os.lseek(file, 0, os.SEEK_HOLE) == 4",
                                     STORE + "assert os.lseek(file, 400000, os.SEEK_DATA) <= 500000", STORE + "os.utime(file, (5, 5))",
-                                    pytest.param("fcntl.flock(file, fcntl.LOCK_EX)", marks=pytest.mark.known_bug("bmount3"))],
-                         ids=["truncate", "allocate", "time", "seek", "seek after a store", "time after a store", "lock"])
+                                    "fcntl.flock(file, fcntl.LOCK_EX)", "fcntl.lockf(file, fcntl.LOCK_EX, 2, 1)",
+                                    pytest.param(STORE + "os.utime(file, (5, 5)); pages.flush(); assert os.fstat(file).st_mtime == 5",
+                                                 marks=pytest.mark.known_bug("bmount3", race=True))],
+                         ids=["truncate", "allocate", "time", "seek", "seek after a store", "time after a store", "lock", "lock of a range", "time is kept"])
 def test_the_holder_of_a_kernel_lease_does_not_break_it_itself(lab, change):
     lab.client("office").plain(python(lab, f"""
         import fcntl
@@ -169,6 +171,27 @@ def test_the_holder_of_a_kernel_lease_does_not_break_it_itself(lab, change):
         os.write(file, b"text"), os.fsync(file)
         {change}
         os.fstat(file)"""))
+
+
+@pytest.mark.parametrize("own", ["", 'os.pwrite(file, b"!", 3), os.fsync(file)'], ids=["alone", "behind its own write"])
+def test_the_holder_of_a_kernel_lease_still_finds_a_colleagues_change_under_a_lock(lab, own):
+    office, centre = lab.client("office"), lab.client("centre")
+    holder = office.start_plain(python(lab, f"""
+        import fcntl, mmap, signal, threading
+        file = os.open("file", os.O_RDWR | os.O_CREAT)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+        threading.Thread(target=lambda: (signal.sigwait([signal.SIGIO]), fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)), daemon=True).start()
+        os.write(file, b"old."), os.fsync(file)
+        pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); pages[0]
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        print(); input()
+        {own}
+        fcntl.flock(file, fcntl.LOCK_EX)
+        print(pages[:3].decode())"""), stdin=subprocess.PIPE)
+    holder.read_line()
+    centre.plain("printf new 1<>file")
+    holder.tell()
+    assert holder.finish().output == "new\n"
 
 
 @pytest.mark.known_bug("bmount6")

@@ -170,6 +170,17 @@ bool has_shared_mapping(pid_t thread, uint64_t inode, bool only_writable) {
   return false;
 }
 
+bool shows_write_lease(const std::string& fdinfo, uint64_t inode) {
+  const std::string file = ":" + std::to_string(inode) + " 0 EOF";
+  std::ifstream info(fdinfo);
+  for (std::string line; std::getline(info, line);) {
+    if (line.ends_with(file) && line.find(" LEASE ") != line.npos &&
+        line.find(" WRITE ") != line.npos)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string Caller::read_registers(int attempts) {
@@ -296,18 +307,21 @@ bool maps_for_writing(pid_t thread, uint64_t inode) {
 bool maps_shared(pid_t thread, uint64_t inode) { return has_shared_mapping(thread, inode, false); }
 
 bool holds_write_lease(pid_t thread, uint64_t inode) {
-  const std::string file = ":" + std::to_string(inode) + " 0 EOF";
   std::error_code error;
   for (std::filesystem::directory_iterator at("/proc/" + std::to_string(thread) + "/fdinfo", error);
        !error && at != std::filesystem::directory_iterator(); at.increment(error)) {
-    std::ifstream info(at->path());
-    for (std::string line; std::getline(info, line);) {
-      if (line.ends_with(file) && line.find(" LEASE ") != line.npos &&
-          line.find(" WRITE ") != line.npos)
-        return true;
-    }
+    if (shows_write_lease(at->path(), inode)) return true;
   }
   return false;
+}
+
+bool locks_under_write_lease(pid_t thread, uint64_t inode) {
+  const std::optional<SystemCall> call = Caller(thread).system_call();
+  long number = -1;
+  Arguments arguments{};
+  if (!call || !parse_registers(call->registers, number, arguments)) return false;
+  const std::string descriptor = std::to_string(static_cast<int>(arguments[0]));
+  return shows_write_lease("/proc/" + std::to_string(thread) + "/fdinfo/" + descriptor, inode);
 }
 
 uint64_t pending_signals(pid_t thread) {
