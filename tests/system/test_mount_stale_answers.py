@@ -46,6 +46,13 @@ def test_a_move_off_the_share_from_a_removed_folder_finds_no_folder(lab):
     assert errno.errorcode[int(error)] == "ENOENT"
 
 
+@pytest.mark.parametrize("call, expected", [('os.open("old/cat", os.O_WRONLY | os.O_TRUNC)', "2"), ('os.truncate("old/cat", 0)', "2"),
+                                            ('open("old/cat", "w").write("new")', "3")], ids=["open", "truncate", "create"])
+def test_a_running_program_that_has_been_removed_is_not_busy(lab, call, expected):
+    running = 'import shutil, subprocess; shutil.copy("/bin/cat", "old/cat"); cat = subprocess.Popen("old/cat", stdin=subprocess.PIPE); os.stat("old/cat")'
+    assert answer_after(lab, "rm old/cat", running, call) == expected  # ENOENT, or the bytes written
+
+
 @pytest.mark.parametrize("call", ["os.splice(pipe[0], log, 3)", 'os.sendfile(log, os.open("source", os.O_RDONLY), 0, 3)'], ids=["splice", "sendfile"])
 def test_the_kernels_copies_cannot_append(lab, call):
     """Linux refuses them on any file system, so they split no append."""

@@ -53,6 +53,8 @@ bool goes_on(const Occurrence& place, const Lookup& lookup) {
   const bool absent = found.ino == Ino::none;
   // The kernel itself refuses to move a folder into itself.
   const bool may_receive = std::ranges::count(lookup.lineage, source.ino) == 0;
+  // And to truncate a program that is running.
+  const bool reaches_truncation = found.is_file() && !(found.mode & (S_IXUSR | S_IXGRP | S_IXOTH));
   switch (place.goal) {
     case Goal::none:
       return false;
@@ -61,10 +63,11 @@ bool goes_on(const Occurrence& place, const Lookup& lookup) {
     case Goal::create:
       return absent;
     case Goal::truncate:
+      return reaches_truncation;
     case Goal::link_source:
       return found.is_file();
     case Goal::create_or_truncate:
-      return absent || found.is_file();
+      return absent || reaches_truncation;
     case Goal::remove_file:
       return !absent && !found.is_folder();
     case Goal::remove_folder:
