@@ -107,7 +107,7 @@ long add_own_output(Target& target, Position& until) REQUIRES_JOB_LOCK {
 }
 
 // The part of the file that no held write covers is read first, without the job's lock.
-long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
+long read_held(int fd, FileId id, bool is_public, std::span<char> bytes, uint64_t offset) {
   constexpr long kReadKernel = -1100;
   const Ino ino = local_ino(id);
   UserBuffer room(bytes);
@@ -118,6 +118,10 @@ long read_held(int fd, FileId id, std::span<char> bytes, uint64_t offset) {
       AHEAD_PASS(await_own_output(id));
       Overlay::Node* node = job().overlay.find(ino);
       if (!node) return kNothingHeld;
+      // Its writes have been made, perhaps after an outsider's, and no check is left to notice.
+      if (is_public && node->last_change > job().journal.released &&
+          node->last_change <= job().journal.confirmed)
+        return need_progress("held output", job().journal.progress);
       AHEAD_PASS(observe_file(*node));
       const long size = room.fit(node->now.size - std::min(node->now.size, offset));
       AHEAD_PASS(size);
@@ -452,14 +456,14 @@ long read_local(int fd, const Descriptor& file, std::span<char> bytes, uint64_t 
   AHEAD_PASS(note_look_through(fd));
   size_t done = 0;
   while (job().sinks.might_have(file.id)) {
-    const Position known = actor().horizon;
+    const auto known = std::pair(actor().horizon, actor().antecedents.undated);
     const uint64_t asked_at = job().overlay.retired().now();
     const std::span<char> piece = bytes.subspan(done, std::min(bytes.size() - done, kLargestHeld));
-    const long got = read_held(fd, file.id, piece, offset + done);
+    const long got = read_held(fd, file.id, !is_private(file), piece, offset + done);
     if (got == kNothingHeld) break;
     if (got < 0) return got == -EFAULT && done > 0 ? static_cast<long>(done) : got;
     // The reader has only now come to depend on a held write, which an outsider's may precede.
-    if (actor().horizon != known && !is_private(file)) {
+    if (std::pair(actor().horizon, actor().antecedents.undated) != known && !is_private(file)) {
       AHEAD_PASS(note_look_through(fd));
       if (job().overlay.retired().has_changed(local_ino(file.id), asked_at)) return kRestart;
     }
