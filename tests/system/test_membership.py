@@ -128,3 +128,23 @@ def test_an_existing_etcd_serves_as_the_log(lab):
                 work.goes_on()
                 lab.server("all", "start")
         assert not (data(lab, 1) / "cluster/etcd").exists()
+
+
+@pytest.mark.lab(servers=3)
+def test_the_first_volume_does_not_bring_back_a_server_that_was_removed_by_way_of_anothers_folder(lab):
+    await_spare(lab.folder, 1)
+    ahead("cluster", "remove", lab.folder / "server-1", 3)
+    lab.volume("create", "chip")
+    ahead("group", "add", lab.folder, spare_host(lab, 5))
+
+
+@pytest.mark.lab(servers=3)
+def test_the_first_volume_lists_the_servers_that_an_older_copy_of_the_folder_lacks(lab):
+    """One that is not in the table is never asked, when a volume that it leads is moved or a folder above is closed."""
+    older = lab.scratch / "older"
+    shutil.copytree(lab.folder, older, ignore=lambda _, names: {name for name in names if name in ("data", "mnt") or name.endswith("sock")})
+    ahead("cluster", "add", lab.folder, spare_host(lab, 4))
+    with server(lab.folder, 4):
+        eventually(lambda: state(lab.folder, 4) == "follower")
+        ahead("volume", "create", older, "chip")
+        eventually(lambda: "1 volume" not in (listed := ahead("group", "list", lab.folder)) and spare_host(lab, 4) in listed)

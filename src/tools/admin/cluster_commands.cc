@@ -58,12 +58,6 @@ Result<std::vector<std::string>> peer_addresses_for(const std::vector<std::strin
   return addresses;
 }
 
-std::string client_address_for(const std::string& peer_address) {
-  Address address = *Address::parse(peer_address);
-  address.port--;
-  return address.text();
-}
-
 // The lines of a server.toml that put it in a group other than the first.
 std::string group_settings(const VolumeTable& table, GroupId group) {
   if (group == kFirstGroup) return "";

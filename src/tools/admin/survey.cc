@@ -11,6 +11,12 @@ namespace ahead::tools {
 
 using namespace std::chrono_literals;
 
+std::string client_address_for(const std::string& peer_address) {
+  Address address = *Address::parse(peer_address);
+  address.port--;
+  return address.text();
+}
+
 Result<std::map<GroupId, std::set<ServerId>>> Survey::groups_in(const std::string& folder) {
   auto names = list_folder(folder);
   AHEAD_TRY(names);

@@ -9,6 +9,8 @@ namespace ahead::tools {
 
 using namespace server::cluster;
 
+std::string client_address_for(const std::string& peer_address);
+
 // One running group, as reached with the server.toml files in a folder or its subfolders.
 class Survey {
  public:

@@ -92,6 +92,19 @@ Result<bool> have_nothing_to_tell(const Arguments& arguments, GroupId group,
   return blank > servers.size() / 2;
 }
 
+// The folder's own list may be out of date: it may be a copy, or a server may have been removed by
+// way of another folder. It is all there is for a single server.
+void list_first_group(const Arguments& arguments, GroupEntry& group) {
+  const auto survey = Survey::take(arguments.text("DIR"), kFirstGroup);
+  if (!survey || survey->membership().members.empty()) return;
+  group.servers.clear();
+  for (const Member& member : survey->membership().members) {
+    const auto listed = read_file(concat(arguments.text("DIR"), "/addresses/", member.id));
+    group.servers.push_back(listed ? listed->substr(0, listed->find('\n'))
+                                   : client_address_for(member.address));
+  }
+}
+
 // A group that was not waited for may have just come back, and be about to fill numbers that were
 // kept free.
 Status await_salvage(const Arguments& arguments, client::DirectLink& root) {
@@ -140,6 +153,7 @@ Result<VolumeTable> change_volume_table(const Arguments& arguments, client::Dire
   for (const auto end = Clock::now() + 10s;;) {
     auto table = read_volume_table(arguments, root);
     AHEAD_TRY(table);
+    if (table->version == 0) list_first_group(arguments, table->groups.front());
     const std::string before = encode(*table);
     AHEAD_TRY(change(*table));
     if (encode(*table) == before) return table;
