@@ -1,11 +1,12 @@
 """Commands and votes count every volume, and only its real copies."""
 import contextlib
+import re
 import shutil
 import socket
 import ssl
 
 import pytest
-from cluster_rig import await_spare, data, fresh_client, server, state
+from cluster_rig import await_spare, data, fresh_client, roles, server, state
 from harness import BIN, Job, ahead, eventually
 from harness.faulty_disks import FaultyDisks
 from replica_rig import HASTY, SAVE, address_of, is_running, within
@@ -154,3 +155,15 @@ def test_a_server_that_lags_in_one_volume_is_no_spare(lab):
     assert "1 more may fail" not in ahead(f"cluster status {lab.folder}", status=None).output
     disks.heal(laggard)
     await_spare(lab.folder, 1)
+
+
+@pytest.mark.lab(servers=3, peer_rtt="2ms")
+@pytest.mark.parametrize("flag", ["--deaf", "--mute"])
+def test_a_server_that_is_cut_off_one_way_is_no_spare(lab, flag):
+    await_spare(lab.folder, 1)
+    _, cut_off, _ = roles(lab)
+    log = lab.folder / f"server-{cut_off}/log"
+    before = log.stat().st_size
+    lab.partition(cut_off, flag)
+    eventually(lambda: len(set(re.findall(rb"warning: (?:lost )?server (\d)(?::| has fallen silent)", log.read_bytes()[before:]))) >= 2)
+    assert "1 more may fail" not in ahead(f"cluster status {lab.folder}", status=None).output

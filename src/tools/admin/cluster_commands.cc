@@ -129,9 +129,10 @@ std::string state_of(const Report* report, Position head) {
 }
 
 // A server that votes may still be copying a store, or far behind. It is no spare until it could
-// take over, and an operator who upgrades one server at a time waits for just that.
+// take over, and an operator who upgrades one server at a time waits for just that. One that
+// nobody hears votes and keeps up for some seconds, but gets no answer from the sequencer.
 bool could_take_over(const Report* report, Position head) {
-  return report && report->votes && report->holds(head);
+  return report && report->votes && report->holds(head) && report->sequencer != 0;
 }
 
 void say_versions(const Survey& survey, const Report& sequencer) {

@@ -90,7 +90,8 @@ Result<server::Position> Survey::let_followers_reach_head() {
   };
   const auto is_behind = [&](const auto& entry) {
     const Report& report = entry.second;
-    return report.votes && report.store_open && (!report.holds(head) || lags_in_a_volume(report));
+    return report.votes && report.store_open &&
+           (!report.holds(head) || lags_in_a_volume(report) || report.sequencer == 0);
   };
   for (const auto end = Clock::now() + 1s;
        std::ranges::any_of(reports_, is_behind) && Clock::now() < end;) {
