@@ -3,8 +3,9 @@ import os
 import subprocess
 
 import pytest
-from harness import PYTHON, eventually
+from harness import BIN, PYTHON, eventually
 from test_mount_killed_callers import python
+from test_mount_syncfs import needs_sync_barriers
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -117,3 +118,14 @@ def test_a_job_with_a_long_write_elsewhere_reads_what_the_mount_has_written(lab,
             data.write(os.urandom(1_000_000))
         job.tell()
         assert int(job.read_line()) == 40_000_000
+
+
+@needs_sync_barriers
+@pytest.mark.parametrize("command", ["export run {copy}", "clone run clone && cp -r clone {copy}"], ids=["export", "clone"])
+def test_a_copy_of_a_tree_has_what_was_written_on_its_own_mount(lab, command):
+    office, copy, content = lab.client("office", rtt="60ms", mbit=2), lab.scratch / "copy", os.urandom(900_000)
+    office.plain("mkdir run")
+    with open(office.mount / "run/waves", "wb", 0) as file:
+        file.write(content)
+        office.plain(f"{BIN}/ahead {command.format(copy=copy)}")
+    assert (copy / "waves").read_bytes() == content
