@@ -86,6 +86,23 @@ Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
   return {};
 }
 
+// A descriptor that one user of a shared host has handed to another, as by `sudo cat <in`, is read
+// and written as its opener. But fstat names only the node, to which nothing else leads the second.
+MountState* lender_of(fuse_req_t raw, fuse_ino_t node) {
+  const SharedHost* const host = static_cast<MountState*>(fuse_req_userdata(raw))->host;
+  const std::optional<uint32_t> user = host ? node_at(node).user : std::nullopt;
+  if (!user) return nullptr;
+  MountState* const owner = host->users().at(*user);
+  const Result<MountState*> caller = user_of(raw, 0);
+  return !(caller && *caller == owner) && owner->handles.has_node_open(node) ? owner : nullptr;
+}
+
+void serve_attributes(fuse_req_t raw, fuse_ino_t node, fuse_file_info* file) {
+  MountState* const lender = file ? nullptr : lender_of(raw, node);
+  if (!lender) return serve<get_attributes>(raw, node, file);
+  serve_as<get_attributes>(raw, *lender, node, file);
+}
+
 Mutation attribute_change(Ino ino, const struct stat& wanted, int which, Time now) {
   constexpr int kBothNow = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
   const auto flag_if = [&](int bit, Mutation::Flag flag) { return which & bit ? flag : 0u; };
@@ -213,7 +230,7 @@ Result<Inode> presume_access(Request& request, Ino ino, int wanted) {
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.getattr = serve<get_attributes>;
+  operations.getattr = serve_attributes;
   operations.setattr = serve<set_attributes>;
   operations.access = serve<check_access>;
   operations.statfs = serve<report_space>;

@@ -1,0 +1,18 @@
+"""On a shared host, one user hands a descriptor to another's program, as by `sudo tool <in >out`."""
+import os
+
+import pytest
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+ALICE, BOB = (f"setpriv --reuid={uid} --regid={uid} --clear-groups" for uid in (4201, 4202))
+
+
+@pytest.mark.parametrize("mode, then", [(755, "true"), (700, "true"), (755, "rm home/in")], ids=["control", "closed folder", "removed"])
+def test_another_users_program_can_use_what_it_was_handed_and_no_more(lab, mode, then):
+    centre = lab.client("centre", user="0:0")
+    centre.plain("chmod 1777 .")
+    host = lab.shared_host("farm", policy="host;users=0-9999;root;local-users")
+    host.plain(f"{ALICE} sh -c 'mkdir -m {mode} home; seq 3 >home/in; : >home/out'")
+    by_name = host.plain(f"exec 3<home/in 4>home/out; {then}; {BOB} cat <&3 >&4 && {BOB} stat -c %s - <&4 && {BOB} stat -c %s home/out", status=None)
+    assert centre.plain("cat home/out").output == "1\n2\n3\n"
+    assert by_name.output == ("6\n" if mode == 700 else "6\n6\n")
