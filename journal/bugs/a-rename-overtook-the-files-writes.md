@@ -11,7 +11,7 @@ version was gone and the new one stayed empty. A `link` of an `O_TMPFILE`, which
 **Fix.** It does, and fails if they are lost meanwhile. The `rename` of a folder waits for the mount's unsaved writes in its volume, since nothing says which files are below it.
 At first it waited for those of all volumes, and so for a group that was down (bmount2).
 
-Writes that were lost earlier stop it only if the caller or an ancestor has the file open (bmount5), or a log could never be rotated after one `EDQUOT`. No loss stops a folder's. Stores to a mapping need an `msync` first.
+Writes that were lost earlier stop it only if the caller or an ancestor has the file open (bmount5), or a log could never be rotated after one `EDQUOT`. See also [folders and jobs](a-file-with-lost-writes-can-be-published.md), and [stores to a mapping](a-rename-overtook-the-stores-to-a-mapping.md).
 
 **Cost.** A round trip or more for such a call, while there are unsaved writes.
 

@@ -2,7 +2,7 @@
 import subprocess
 
 import pytest
-from harness import eventually
+from harness import PYTHON, eventually
 from test_mount_killed_callers import python
 
 NEW = 'os.open("new", os.O_WRONLY | os.O_CREAT)'
@@ -91,3 +91,27 @@ def test_a_file_whose_writes_were_lost_earlier_replaces_nothing_but_others_may_m
     assert publisher.read_line() == "Input/output error\n"
     assert (centre.mount / "netlist").read_text() == "old\n"
     eventually(lambda: office.plain("mv new rotated", status=None).status == 0)
+
+
+NAMINGS = {"rename": ("out/new", 'os.rename("out/new", "out/netlist")'),
+           "root": ("new", 'os.rename("new", "out/netlist")'),
+           "exchange": ("new", 'open("out/netlist", "w").close(); assert ctypes.CDLL(None).renameat2(-100, b"out/netlist", -100, b"new", 2) == 0'),
+           "link": ("new", 'os.link("new", "out/netlist")'),
+           "folder": ("next/netlist", 'os.rename("next", "out")')}
+
+
+@pytest.mark.parametrize("way", [pytest.param(way, marks=pytest.mark.known_bug("uclient9", race=True)) if way == "folder" else way for way in NAMINGS])
+@pytest.mark.parametrize("how, size", [("start_plain", 4096), ("start", 40 << 20)])  # too large for a job to lease
+def test_whoever_finds_the_new_name_finds_the_stores(lab, how, size, way):
+    office, centre = lab.client("office", rtt="20ms"), lab.client("centre")
+    office.plain("mkdir out next")
+    path, naming = NAMINGS[way]
+    (lab.scratch / "tool.py").write_text(f"""import ctypes, mmap, os
+file = os.open("{path}", os.O_RDWR | os.O_CREAT)
+os.ftruncate(file, {size})
+pages = mmap.mmap(file, 0)
+pages[:3] = b"new"
+{naming}
+print(flush=True), input()""")
+    getattr(office, how)(f"{PYTHON} {lab.scratch}/tool.py", stdin=subprocess.PIPE).read_line()
+    assert centre.plain("head -c 3 out/netlist").output == "new"
