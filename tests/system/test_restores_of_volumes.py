@@ -344,3 +344,15 @@ def test_a_volume_from_another_cluster_locks_out_no_namesake_of_its_leavers(lab)
         alice = live.client("alice", settings=HASTY)
         ahead(f"restore {live.folder} file --volume chip", lab.scratch)
         alice.plain("echo mine | tee f >chip/f; sync f chip/f")
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_lost_volume_is_restored_though_its_group_knows_only_servers_that_are_gone(lab):
+    lab.volume("create", "chip", group=2)
+    lab.client("ann").plain("echo kept >chip/f")
+    ahead(f"backup {lab.folder} file", lab.scratch)
+    config = lab.folder / "server-2/server.toml"
+    config.write_text(config.read_text().replace(lab.server_config(1)["listen"], f"{spare_host(lab, 1)}:7440"))
+    lose_disk(lab, 2)
+    ahead(f"restore {lab.folder} file --volume chip --patience 20s", lab.scratch)
+    assert lab.client("bob").plain("cat chip/f").output == "kept\n"

@@ -215,6 +215,8 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
   AHEAD_TRY(names);
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
+  // A group that has lost its disks may know only servers that have been replaced since.
+  if (volume.group != kFirstGroup) offer_table(arguments, **link, volume.id);
   const auto own = reach_as_administrator(arguments, volume.id);
   AHEAD_TRY(own);
   const auto site = look_at_site(**link, *names);
