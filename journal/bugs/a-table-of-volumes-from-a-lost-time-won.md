@@ -22,11 +22,13 @@ volumes that such a group knew of.
   path has been taken gets `.found-NUMBER` after it, and the volumes in it go along. At first they did not, and were given names in the new volume, outside their walls (bserv3).
   If it was group 1's own it comes back as half made, since as a lost one it stopped every backup (bserv6, cserv1).
   The tools wait for a group that group 1 has [forgotten](restore-before-the-table-is-back.md).
+- A single server that has been vouched for does the same, but only if a volume is made while a group is still silent. It does so once for
+  each start, and not if 64 numbers are being kept already.
 
 **Cost.** That refusal, after 10 s. One added member in the table. If a move was lost and both copies were then written, the moved
-one is served, and the operator must take the rest from the one that was set aside. Up to 32 of the 256 numbers, for each founding that does not wait.
+one is served, and the operator must take the rest from the one that was set aside. Up to 32 of the 256 numbers, for each founding that does not wait, and for each such start.
 
-**Still open.** A number can go to two volumes if the lost time made more than 32, if the operator vouches for a disk that is not the latest, or if
+**Still open.** A number can go to two volumes if the lost time made more than 32, if the operator vouches for a cluster's disk that is not the latest, or for a single server's when 64 are kept already, or if
 the cluster's folder lacks a forgotten group too. The older volume's group then keeps the store but does not serve it. It cannot be given another
 number, since that is part of every inode's. Keeping numbers free at each `vouch` would use them up in a few ordinary outages.
 

@@ -175,11 +175,13 @@ def test_a_volume_that_the_first_group_lost_and_has_made_again_does_not_come_bac
     ahead(f"backup {lab.folder} file", lab.scratch)
 
 
-@pytest.mark.known_bug("tops11")
+@pytest.mark.parametrize("others", [0, pytest.param(32, marks=pytest.mark.known_bug("tops11"))])
 @pytest.mark.lab(servers=2, groups=2, seconds=170)
-def test_a_volume_is_served_again_though_the_operator_vouched_for_a_disk_that_was_older(lab):
+def test_a_volume_is_served_again_though_the_operator_vouched_for_a_disk_that_was_older(lab, others):
     lab.volume("create", "chip", group=1)
     copy_first_disk(lab)
+    for number in range(others):
+        lab.volume("create", f"lost{number}", group=1)
     lab.volume("create", "board", group=2)
     fresh_client(lab).plain("echo saved >board/f")
     start_first_alone_on_the_copy(lab)

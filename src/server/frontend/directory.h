@@ -24,6 +24,8 @@ class Directory {
   // False while a single server cannot rule out that its disk is an old one.
   virtual bool trusts_its_disk() const { return true; }
   virtual bool has_heard_every_group() const { return true; }
+  // True while a single server serves only because it was vouched for, and a group is still silent.
+  virtual bool rests_on_operators_word() const { return false; }
   // Of those that the other volumes had seen when they were asked.
   virtual uint64_t highest_lease() const { return 0; }
   // True while some volume has yet to say that to a single server, whose disk may be an old one.

@@ -19,6 +19,7 @@
 #include "server/frontend/volume_links.h"
 #include "server/log/stages.h"
 #include "server/sequencer/number_leases.h"
+#include "server/sequencer/volume_orders.h"
 #include "server/store/history.h"
 #include "server/store/usage.h"
 #include "wire/net/audit.h"
@@ -65,16 +66,6 @@ Inode new_root(const ServerConfig& config) {
           .atime = now,
           .mtime = now,
           .ctime = now};
-}
-
-// For volumes that a silent group may have been given in the lost time. An inode's number names its
-// volume, so one whose number had gone to another could never be served again.
-void keep_numbers_free(VolumeTable& table) {
-  constexpr size_t kMostKept = 32;
-  for (size_t left = std::min(kMostKept, (kMaxVolumes - table.volumes.size()) / 2); left > 0;
-       left--)
-    table.volumes.push_back(
-        {.id = VolumeId(table.volumes.size()), .path = std::string(kAbandoned), .group = 0});
 }
 
 class RunningServer final : public Server, private LogListener {
@@ -405,6 +396,7 @@ class RunningServer final : public Server, private LogListener {
                directory_.table()->version <=
                    store_.latest().get(volume_table_key()).value_or(VolumeTable{}).version;
       };
+      options.may_have_lost_volumes = [this] { return directory_.rests_on_operators_word(); };
       options.highest_lease = [this, guess = std::optional<uint64_t>()]() mutable {
         // Clients must be able to start while a group is down, so this cannot wait to hear.
         if (!guess && directory_.may_have_lost_leases()) {

@@ -5,6 +5,8 @@
 namespace ahead::server {
 namespace {
 
+constexpr size_t kMostKeptFree = 32;
+
 using Stage = WallChange::Stage;
 
 // The mount asks again, or makes its change, within two round trips. It gives up after 15 s.
@@ -236,6 +238,27 @@ std::optional<int> guard_pinned_folders(StateCache& state, WallTurns& turns, uin
       return refusal;
   }
   return std::nullopt;
+}
+
+void keep_numbers_free(VolumeTable& table) {
+  for (size_t left = std::min(kMostKeptFree, (kMaxVolumes - table.volumes.size()) / 2); left > 0;
+       left--)
+    table.volumes.push_back(
+        {.id = VolumeId(table.volumes.size()), .path = std::string(kAbandoned), .group = 0});
+}
+
+bool keep_numbers_free_before(StateCache& state, const ManageVolumes& request, Time now) {
+  const auto* const order = std::get_if<WriteVolumeTable>(&request.order);
+  if (!order || order->is_recovered) return false;
+  const VolumeTable* const present = state.find(volume_table_key());
+  if (!present || order->table.volumes.size() <= present->volumes.size()) return false;
+  // A group may stay down through many starts, which must not use all the numbers up.
+  const size_t kept = std::ranges::count(present->volumes, GroupId{0}, &VolumeEntry::group);
+  if (kept >= 2 * kMostKeptFree) return false;
+  VolumeTable table = *present;
+  keep_numbers_free(table);
+  table.version++;
+  return !manage_volumes(state, {WriteVolumeTable{std::move(table)}}, now, true).error;
 }
 
 Reply manage_volumes(StateCache& state, const ManageVolumes& request, Time now,

@@ -13,6 +13,13 @@ namespace ahead::server {
 Reply manage_volumes(StateCache& state, const ManageVolumes& request, Time now,
                      bool may_add_volumes);
 
+// For volumes that a silent group may have been given in the lost time. An inode's number names its
+// volume, so one whose number had gone to another could never be served again.
+void keep_numbers_free(VolumeTable& table);
+// Does that if the order would add a volume, and returns whether it did. The order then meets a
+// newer table, and its sender tries again with a later number.
+bool keep_numbers_free_before(StateCache& state, const ManageVolumes& request, Time now);
+
 // A volume has one WallChange at a time, and anybody who may set an extended attribute of a pinned
 // folder can propose one and never make it. So users take turns, first root and then those who own
 // their folders, and a change that keeps another waiting must be made soon. This is in memory only:

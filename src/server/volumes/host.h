@@ -37,6 +37,7 @@ class Host final : private Directory {
   bool may_serve() const override { return inquiry_.may_serve(); }
   bool trusts_its_disk() const override { return inquiry_.may_serve_stored_volumes(); }
   bool has_heard_every_group() const override { return inquiry_.has_heard_every_group(); }
+  bool rests_on_operators_word() const override { return inquiry_.rests_on_operators_word(); }
   uint64_t highest_lease() const override { return inquiry_.highest_lease(); }
   bool may_have_lost_leases() const override {
     return !premises_.cluster && table()->version > 0 && !inquiry_.has_heard_every_volume();

@@ -48,7 +48,8 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     const GroupId silent = silent_group(*table);
     has_heard_every_group_ = silent == 0;
     if (silent == 0 || !must_hear_all) may_serve_ = true;
-    if (take_operators_word() || silent == 0) may_serve_stored_volumes_ = true;
+    if (take_operators_word()) was_vouched_for_ = true;
+    if (was_vouched_for_ || silent == 0) may_serve_stored_volumes_ = true;
     if (!(may_serve_ && may_serve_stored_volumes_) && std::exchange(said, silent) != silent) {
       log_warning(may_serve_ ? "it holds its volumes back" : "it serves nothing",
                   " until it has heard from group ", silent,

@@ -34,6 +34,7 @@ class Inquiry {
   uint64_t highest_lease() const { return highest_lease_; }
   bool has_heard_every_group() const { return has_heard_every_group_; }
   bool has_heard_every_volume() const { return has_heard_every_volume_; }
+  bool rests_on_operators_word() const { return was_vouched_for_ && !has_heard_every_group_; }
   // The disk is no longer a mere copy. Call it once all that was heard has been saved.
   Status note_birth() const;
 
@@ -53,6 +54,7 @@ class Inquiry {
   std::set<VolumeId> volumes_heard_;            // from their sequencers
   std::atomic<bool> may_serve_ = false, may_serve_stored_volumes_ = false;
   std::atomic<bool> has_heard_every_group_ = false, has_heard_every_volume_ = false;
+  std::atomic<bool> was_vouched_for_ = false;
   std::atomic<uint64_t> highest_lease_ = 0;
 };
 
