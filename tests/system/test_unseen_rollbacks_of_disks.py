@@ -1,9 +1,11 @@
 """Disks that go back in time without a sign, beyond what a group survives (B16 in docs/promises.md)."""
+import shlex
 import shutil
 
 import pytest
-from cluster_rig import data, fresh_client, vouch
-from harness import local
+from cluster_rig import await_spare, data, fresh_client, vouch
+from harness import BIN, PYTHON, Job, ahead, local
+from test_install import LOOPBACK_UP
 
 pytestmark = pytest.mark.lab(servers=3)
 
@@ -38,3 +40,19 @@ def test_a_saved_write_outlasts_an_operator_who_vouches_for_an_old_disk(lab):
     lab.server("1,3", "start")
     vouch(lab, 1, 3)
     assert fresh_client(lab).plain("cat file").output == "saved\n"
+
+
+@pytest.mark.known_bug("B16", race=True)
+def test_a_saved_change_outlasts_a_server_that_is_resumed_from_a_snapshot_of_its_memory(lab):
+    """Server 1, paused, is the snapshot. Its lost future is a twin with a copy of its disk, which saves a change with server 2, at the same
+    addresses in a network of their own. Server 3 misses that. The twin and server 2 then die, and the snapshot is resumed."""
+    await_spare(lab.folder, 1)
+    lab.server("1,3", "pause"), lab.server(2, "kill")
+    local(f"cp -a {lab.folder}/server-1 twin; touch twin/data/vouch {data(lab, 2)}/vouch", lab.scratch)
+    lab.adopt(Job(f"""{PYTHON} -c {shlex.quote(LOOPBACK_UP)}
+                      for folder in twin {lab.folder}/server-2; do {BIN}/ahead server --config $folder/server.toml 2>>lost-log & done
+                      {BIN}/ahead snapshot create {lab.folder} / saved""",
+                  lab.scratch, ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"])).finish()
+    lab.server("1,3", "resume")
+    listed = ahead(f"snapshot list {lab.folder} / --patience 10s", status=None)
+    assert listed.status != 0 or "saved" in listed.output
