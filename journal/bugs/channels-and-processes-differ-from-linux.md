@@ -17,7 +17,7 @@ now have a case that gives one answer on Linux and another in a job.
   that the runtime needs.
 - chan4. Only root can choose a pid or raise a priority, and only a tracer can read another process's pending signals whole.
 
-**Fix.** Three cases have been fixed: [a client's name](queued-client-had-a-made-up-name.md), [signals at `execve`](last-signals-lost-at-execve.md) and
+**Fix.** Four cases have been fixed: [another process's program](another-process-seemed-to-run-the-runtime.md), [a client's name](queued-client-had-a-made-up-name.md), [signals at `execve`](last-signals-lost-at-execve.md) and
 [a process's own limits](own-limits-in-proc.md). None was tried for the rest. chan1 would go only if every channel were the kernel's from the start, which is `--wait`. chan3 could be
 mended file by file in `run/runtime/vfs/proc_view.cc`.
 

@@ -14,12 +14,12 @@ CASES = {
     "chan1": "writer_through_proc reader_through_proc addresses_of_a_passed_connection credentials_of_a_passed_connection "
              "passed_pidfd outsider_first_in_the_queue outsider_at_a_fifo",
     "chan2": "high_descriptor sigsys last_signal_to_a_thread many_of_the_last_signal edge_for_a_writer",
-    "chan3": "program_of_another files_of_a_zombie core_limit_of_another",
+    "chan3": "files_of_a_zombie core_limit_of_another",
 }
 
 
 @pytest.mark.parametrize("case", [
-    "low_limit_on_files", "own_limits_in_proc", "last_signal_through_execve",
+    "program_of_another", "low_limit_on_files", "own_limits_in_proc", "last_signal_through_execve",
     *(pytest.param(case, marks=pytest.mark.known_bug("chan1", race="fifo" in case)) for case in CASES["chan1"].split()),
     *(pytest.param(case, marks=pytest.mark.known_bug("chan2")) for case in CASES["chan2"].split()),
     *(pytest.param(case, marks=pytest.mark.known_bug("chan3")) for case in CASES["chan3"].split())])
@@ -28,6 +28,19 @@ def test_a_job_gives_what_linux_gives(lab, case):
     assert lab.adopt(Job(f"{program} serve", lab.scratch)).read_line() == "ready\n"
     expected = local(f"{program} {case}", lab.scratch, env={"TMPDIR": str(lab.scratch)}).output
     assert lab.client("client", "20ms").run(f"{program} {case}", timeout=60).output == expected
+
+
+@pytest.mark.parametrize("flags", [(), ("--chaos", "20")], ids=["calm", "chaos"])
+@pytest.mark.parametrize("place", ["share", "local disk"])
+def test_a_scripts_children_can_name_read_and_run_its_shell(lab, place, flags):
+    client = lab.client("client", "5ms")
+    shell = (client.mount if place == "share" else lab.scratch) / "shell"
+    client.plain(f"cp /bin/dash {shell}; ln -s shell {shell}.link")
+    script = f"""{shell}.link -c 'readlink /proc/$$/exe; realpath /proc/$$/exe; cmp /proc/$$/exe /bin/dash; stat -c %F /proc/$$/exe
+        /proc/$$/exe -c "echo ran"; rm {shell}; /bin/test -e /proc/$$/exe; echo $?; cp /bin/dash {shell}
+        exec bash -c "readlink /proc/$$/exe; :"'"""
+    expected = client.plain(script).output
+    assert client.run(script, *flags, timeout=60).output == expected
 
 
 @pytest.mark.known_bug("chan4")

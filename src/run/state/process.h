@@ -15,6 +15,7 @@
 #include "run/state/notes.h"
 #include "run/state/open_files.h"
 #include "run/state/sent_signals.h"
+#include "run/state/share_mounts.h"
 #include "run/state/signals.h"
 #include "run/state/statistics.h"
 #include "run/state/writer_stamp.h"
@@ -32,6 +33,10 @@ struct RunningProgram {
   FileId id;
   // Set if the process may have only a copy of the file, whose number a new one can then take.
   std::optional<Time> born;
+  // For other processes' looks at /proc/PID/exe. A file of the share has these three.
+  Ino ino{}, folder{};
+  ShareMount::Id mount{};
+  char local_path[128] = {};  // empty if it is too long
 };
 
 // A place to go back to: a parked clone or, for a process that cannot be cloned, the start of the

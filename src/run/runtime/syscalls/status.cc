@@ -15,6 +15,7 @@
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/running_programs.h"
 #include "run/runtime/vfs/xattrs.h"
 
 namespace ahead::run {
@@ -149,6 +150,12 @@ long read_own_link(const Target& link, Path& text) {
     if (file.ino != Ino::none) return path_of({file.ino, file.folder, file.mount}, text);
     AHEAD_PASS(link_text_of_local(link.fd, text));
     return file.kind == Descriptor::Kind::local ? note_look_at_place(text) : 0;
+  }
+  if (link.own_link == Target::OwnLink::anothers_executable) {
+    const auto runs = program_of(link.proc.pid);
+    if (!runs) return -ENOENT;
+    return runs->ino == Ino::none ? canonical_local_path(runs->local_path, text)
+                                  : path_of({runs->ino, runs->folder, runs->mount}, text);
   }
   if (mine.executable.ino != Ino::none) return path_of(mine.executable, text);
   return canonical_local_path(mine.executable_path.c_str(), text);

@@ -51,7 +51,14 @@ struct Target {
   int inherited_fd = -1;        // or this one of the kernel's, and in the share
 
   // A link in /proc whose text only the runtime knows.
-  enum class OwnLink : uint8_t { none, cwd, executable, descriptor, self } own_link{};
+  enum class OwnLink : uint8_t {
+    none,
+    cwd,
+    executable,
+    anothers_executable,
+    descriptor,
+    self
+  } own_link{};
 
   ProcName proc;
 

@@ -9,6 +9,8 @@ namespace ahead::run {
 
 // For the descriptor from which a program is about to be loaded.
 RunningProgram identify_program(int fd);
+// Of a process of the job, if it is known where that lies.
+std::optional<RunningProgram> program_of(pid_t pid);
 
 // Before a file, which exists, is opened for writing or truncated. -ETXTBSY if the job runs it.
 long refuse_if_running(Target& file);

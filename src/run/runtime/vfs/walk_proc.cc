@@ -1,5 +1,6 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/proc_view.h"
+#include "run/runtime/vfs/running_programs.h"
 #include "run/runtime/vfs/walk.h"
 
 namespace ahead::run {
@@ -27,6 +28,13 @@ Zone zone_in_proc(std::string_view path) {
     if (name == measurement) return Zone::live;
   }
   return Zone::kernel;
+}
+
+// A program may be removed while it runs, and its link must still lead somewhere.
+bool is_at_local_path(const RunningProgram& runs) {
+  if (const JobLock lock; job().overlay.find(local_ino(runs.id))) return false;
+  struct stat status;
+  return sys(SYS_stat, runs.local_path, &status) == 0 && FileId::of(status) == runs.id;
 }
 
 }  // namespace
@@ -110,6 +118,18 @@ long Walk::in_proc() {
     target_.zone = Zone::live;
   bool is_own;
   AHEAD_PASS(locate_process(static_cast<pid_t>(pid), path, real, target_.proc, is_own));
+  // To the kernel, every process of the job runs the runtime.
+  const auto runs = !is_own && path == "/exe" ? program_of(target_.proc.pid) : std::nullopt;
+  if (runs && !follow_) {
+    target_.own_link = Target::OwnLink::anothers_executable;
+  } else if (runs && is_at_local_path(*runs)) {
+    target_.proc = {};
+    return go_on({runs->local_path});
+  } else if (runs && runs->ino != Ino::none) {
+    target_.in_share = target_.present = true;
+    target_.folder = runs->folder;
+    return read_unguessed(runs->ino, target_.inode);
+  }
   AHEAD_PASS(go_on({real.text()}));
   return is_own ? in_own_proc(rest_.substr(rest_.size() - path.size())) : leave_to_kernel();
 }
