@@ -72,6 +72,29 @@ def test_a_job_that_used_no_file_of_that_group_is_not_rolled_back(lab, directory
     assert job.finish().stats["processes_rolled_back"] == 0
 
 
+@pytest.mark.parametrize("named", [PROJECT - 64, pytest.param(PROJECT, marks=pytest.mark.known_bug("ucore3", race=True))],
+                         ids=["another", "the same"])
+def test_nor_is_one_that_tried_long_ago_to_give_a_file_to_a_group(lab, directory, named):  # noqa: F811
+    fill(lab)
+    alice, call = lab.client("alice", user=USER), 'open("public/own", "r+").write("mine")'
+    job = alice.start(ASK, stdin=subprocess.PIPE)
+    ask(job, f'os.chown("public/own", -1, {named})')
+    assert ask(job, call) == "4"
+    assert across_a_cut(directory, alice, "add", [(job, call)]) == ["4"]
+    assert job.finish().stats["processes_rolled_back"] == 0
+
+
+@pytest.mark.parametrize("others", [0, 40])
+def test_a_refused_chown_is_made_again_however_many_other_groups_the_job_has_named(lab, directory, others):  # noqa: F811
+    fill(lab)
+    alice, call = lab.client("alice", user=USER), f'os.chown("public/own", -1, {PROJECT})'
+    job = alice.start(ASK, stdin=subprocess.PIPE)
+    for group in range(PROJECT + 65, PROJECT + 65 + others):
+        assert ask(job, f'os.chown("public/own", -1, {group})') == "EPERM"
+    assert ask(job, call) == "EPERM"
+    assert across_a_cut(directory, alice, "add", [(job, call)]) == ["None"]
+
+
 def test_a_job_that_has_not_heard_of_the_new_groups_uses_no_lease(lab, directory):  # noqa: F811
     """Its supervisor is stopped, while the client takes new leases."""
     directory.project("add")

@@ -7,6 +7,7 @@
 // connection, so a batch that was on its way is sent again, after the Welcome that tells of it.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -31,7 +32,8 @@ class GroupHistory {
     std::vector<uint32_t> doubted;
     for (const auto& [group, generation] : changed_in_) {
       if (generation <= assumed.generation) continue;
-      if (group == Batch::kEveryGroup || assumed.named & bit_of_group(group))
+      if (group == Batch::kEveryGroup || std::ranges::count(assumed.named, group) > 0 ||
+          assumed.more_named & bit_of_group(group))
         return {Batch::kEveryGroup};
       doubted.push_back(group);
     }

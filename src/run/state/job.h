@@ -98,7 +98,8 @@ struct Settings {
   size_t job_size;  // tells the runtime that it was built with this supervisor
   pid_t supervisor;
   Identity user;
-  std::atomic<uint64_t> groups_generation, named_groups;  // see AssumedGroups
+  // See AssumedGroups. A slot holds its group plus one, or 0 while it is free.
+  std::atomic<uint64_t> groups_generation, named_groups[32], more_named_groups;
   uint64_t max_undo;  // but this follows the client's other jobs
   Policies policies;
   bool patches_code;

@@ -72,9 +72,13 @@ struct PastRead {
 // client/daemon/group_history.h.
 struct AssumedGroups {
   uint64_t generation = 0;
-  uint64_t named = 0;  // bit_of_group() of each that the job has tried to give to a file
+  // Those that the job has tried to give to a file. The first few are listed, and each of the rest
+  // has its bit_of_group().
+  uint64_t more_named = 0;
+  std::vector<uint32_t> named;
 
-  AHEAD_FIELDS(generation, named)
+  AHEAD_FIELDS(generation, more_named)
+  AHEAD_ADDED_FIELDS(named)
 };
 
 // So that a client which is cut off knows when a change that it has sent can do no more harm.

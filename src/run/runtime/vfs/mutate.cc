@@ -110,7 +110,13 @@ bool is_own_long_write() REQUIRES_JOB_LOCK {
 
 // Whether a file can be given to a group depends on no inode of that group.
 void note_named(uint32_t group) {
-  if (group != job().settings.user.gid) job().settings.named_groups |= bit_of_group(group);
+  Settings& settings = job().settings;
+  if (group == settings.user.gid) return;
+  const uint64_t entry = uint64_t{group} + 1;
+  for (std::atomic<uint64_t>& slot : settings.named_groups) {
+    if (uint64_t found = 0; slot.compare_exchange_strong(found, entry) || found == entry) return;
+  }
+  settings.more_named_groups |= bit_of_group(group);
 }
 
 // The group for the files that the process makes. After `newgrp` it is not the client's.

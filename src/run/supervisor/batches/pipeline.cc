@@ -44,6 +44,14 @@ bool awaits_effects(const BatchRange& range) {
   return job().streams.holds_up(streamed);
 }
 
+AssumedGroups assumed_groups(uint64_t generation) {
+  AssumedGroups assumed{generation, job().settings.more_named_groups};
+  for (const uint64_t entry : job().settings.named_groups) {
+    if (entry != 0) assumed.named.push_back(entry - 1);
+  }
+  return assumed;
+}
+
 }  // namespace
 
 void Pipeline::collect(Position boundary) {
@@ -127,7 +135,7 @@ bool Pipeline::send_recheck() {
   }
   if (recheck_->id != 0 || (unanswered_id_ != 0 && !has_failed_batch_)) return true;
   Batch message{parts_.stream, recheck_->id = ++last_id_, 0, recheck_->steps()};
-  message.assumed_groups = {pending_.front().groups_generation, job().settings.named_groups};
+  message.assumed_groups = assumed_groups(pending_.front().groups_generation);
   message.hold = hold_for(round_trip_);
   recheck_->sent = hold_clock();
   parts_.account.rechecks++;
@@ -238,7 +246,7 @@ void Pipeline::send(Pending& batch) {
       may_revive ? std::unordered_set<Ino>() : dead_temporaries(batch.range, all_steps);
   const std::vector<JournalStep> steps = without_repeats(std::move(all_steps), batch.spoiled);
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id)};
-  message.assumed_groups = {batch.groups_generation, job().settings.named_groups};
+  message.assumed_groups = assumed_groups(batch.groups_generation);
   add_date(batch, steps, message);
   if (settle_guess_checks(batch.range)) message.hold = hold_for(round_trip_);
   batch.hold_asked_at = hold_clock();
