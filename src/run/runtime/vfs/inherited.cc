@@ -6,6 +6,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/vfs/effects.h"
+#include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
@@ -33,6 +34,17 @@ uint64_t number_description(int fd, FileId id) {
   }
   const JobLock lock;
   return job().journal.tick();
+}
+
+// The servers judge the job's changes as its user. On a shared host another may have opened the
+// descriptor, as in `sudo -u build ahead run make >log`, and only the mount writes as that one.
+long require_own_right_to_write(Ino file) {
+  Inode inode;
+  const long unread = read_unguessed(file, inode);
+  if (unread == -ESTALE || unread == -EACCES) return kMustWait;
+  AHEAD_PASS(unread);
+  const Identity& user = job().settings.user;
+  return user.owns(inode) || user.may(W_OK, inode) ? 0 : kMustWait;
 }
 
 }  // namespace
@@ -66,6 +78,7 @@ long append_to_log(int fd, std::span<const char> bytes) {
   if (!(flags & O_APPEND) || flags & O_DSYNC || !log.may_write() || bytes.empty() ||
       !readable(bytes.data(), bytes.size()))
     return kMustWait;
+  AHEAD_PASS(require_own_right_to_write(Ino{log.id.inode}));
   // What has been written through the mount comes first, whether by the job or by whoever shares
   // the description with it. With nothing unsaved, the fsync asks no server.
   if (const Position held = job().journal.last_on_mount; held > job().journal.released)
