@@ -114,10 +114,10 @@ def test_two_lost_volumes_are_restored_above_those_that_have_survived(lab, way, 
     assert inside.finish(None).output == ""
 
 
-@pytest.mark.known_bug("tops9")
 @pytest.mark.lab(servers=3, groups=3)
-def test_a_volume_that_has_lost_the_closing_of_a_folder_above_stays_closed(lab):
-    """With the volume above down, so that it lasts."""
+@pytest.mark.parametrize("disk", ["a copy", pytest.param("rolled back", marks=pytest.mark.known_bug("tops9"))])
+def test_a_volume_that_has_lost_the_closing_of_a_folder_above_stays_closed(lab, disk):
+    """With the volume above down, so that it lasts. A device that is rolled back keeps its inodes."""
     root = lab.client("root", user="0:0")
     lab.volume("create", "teams", group=3)
     lab.volume("create", "teams/chip", group=2)
@@ -125,8 +125,13 @@ def test_a_volume_that_has_lost_the_closing_of_a_folder_above_stays_closed(lab):
     lab.server(2, "stop"), local(f"cp -a {data(lab, 2)} copy", lab.scratch), lab.server(2, "start")
     root.plain("chmod 700 teams")
     lab.server("2,3", "kill")
-    local(f"rm -r {data(lab, 2)}; mv copy {data(lab, 2)}", lab.scratch)
+    volumes = data(lab, 2) / "volumes"
+    local(f"rm -r {data(lab, 2)}; mv copy {data(lab, 2)}" if disk == "a copy" else f"rm -r {volumes}/*; cp -a copy/volumes/* {volumes}", lab.scratch)
     lab.server(2, "start")
-    eventually(lambda: lab.volumes()["/teams/chip"]["sequencer"])
+    holds_back = lambda: "holds its volumes back until it has heard from group 3" in lab.logs()["server-2"]
+    eventually(lambda: holds_back() or lab.volumes()["/teams/chip"]["sequencer"])
     bob = lab.client("bob", user="1002:1002", settings=["patience = '10s'"])
     assert bob.plain(f"cat .ahead-inodes/{number}", status=None).output == ""
+    assert holds_back()
+    lab.server(3, "start")
+    assert lab.client("root2", user="0:0").plain("cat teams/chip/f").output == "secret\n"

@@ -23,6 +23,18 @@ bool has_no_table_by(const Resident& base, Position position) {
   return has_none && *has_none;
 }
 
+// Only that group can put right a ghost of such a folder that has gone back in time.
+bool holds_folder_above(const VolumeTable& table, GroupId group, GroupId below) {
+  const auto is_held = [&](Ino folder) {
+    const VolumeEntry* const volume = table.find(volume_of(folder));
+    return volume && volume->group == group;
+  };
+  return std::ranges::any_of(table.volumes, [&](const VolumeEntry& volume) {
+    return volume.group == below && volume.is_attached &&
+           std::ranges::any_of(volume.above, is_held);
+  });
+}
+
 }  // namespace
 
 void Inquiry::run(const Resident& base, std::stop_token stop) {
@@ -53,7 +65,7 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
     if (!(may_serve_ && may_serve_stored_volumes_) && std::exchange(said, silent) != silent) {
       log_warning(may_serve_ ? "it holds its volumes back" : "it serves nothing",
                   " until it has heard from group ", silent,
-                  ", which may know of moves that this group has lost",
+                  ", which may know of changes that this group has lost",
                   may_serve_ ? ". If this disk is its latest, say so: touch " + vouch_file_ : "");
     }
     const auto has_answered = [&](const VolumeEntry& volume) {
@@ -124,8 +136,9 @@ void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table) {
 GroupId Inquiry::silent_group(const VolumeTable& table) const {
   const GroupId own = premises_.config.group;
   for (const GroupEntry& group : table.groups) {
-    const bool matters = group.id != own && (own == kFirstGroup || group.id == kFirstGroup);
-    if (!matters) continue;
+    const bool matters =
+        own == kFirstGroup || group.id == kFirstGroup || holds_folder_above(table, group.id, own);
+    if (group.id == own || !matters) continue;
     const auto heard = versions_heard_.find(group.id);
     if (heard == versions_heard_.end()) return group.id;
     if (needs_its_table_checked() && heard->second < table.version) return group.id;
