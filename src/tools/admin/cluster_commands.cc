@@ -426,6 +426,8 @@ Status add_group(const Arguments& arguments) {
     for (const GroupEntry& group : now.groups) {
       for (const ServerId id : group.numbers) *first = std::max(*first, id + 1);
     }
+    // The servers of a group that the table has forgotten still answer to its number.
+    if (!groups->empty()) now.last_group = std::max(now.last_group, groups->rbegin()->first);
     added.id = ++now.last_group;
     added.numbers.resize((*link)->welcome().version >= kServerNumbersVersion ? given->size() : 0);
     std::iota(added.numbers.begin(), added.numbers.end(), *first);

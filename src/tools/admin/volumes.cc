@@ -72,13 +72,18 @@ VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::strin
   return row;
 }
 
+std::optional<std::string> listed_address(const Arguments& arguments, ServerId id) {
+  const auto text = read_file(concat(arguments.text("DIR"), "/addresses/", id));
+  if (!text) return std::nullopt;
+  return text->substr(0, text->find('\n'));
+}
+
 // Whether most servers of that group have lost their tables too, or all have been removed.
 Result<bool> have_nothing_to_tell(const Arguments& arguments, GroupId group,
                                   const std::set<ServerId>& ids) {
   std::vector<std::string> servers;
   for (const ServerId id : ids) {
-    const auto address = read_file(concat(arguments.text("DIR"), "/addresses/", id));
-    if (address) servers.push_back(address->substr(0, address->find('\n')));
+    if (const auto address = listed_address(arguments, id)) servers.push_back(*address);
   }
   if (servers.empty()) return true;
   const auto tls = strongest_tls(arguments.text("DIR"));
@@ -99,9 +104,21 @@ void list_first_group(const Arguments& arguments, GroupEntry& group) {
   if (!survey || survey->membership().members.empty()) return;
   group.servers.clear();
   for (const Member& member : survey->membership().members) {
-    const auto listed = read_file(concat(arguments.text("DIR"), "/addresses/", member.id));
-    group.servers.push_back(listed ? listed->substr(0, listed->find('\n'))
-                                   : client_address_for(member.address));
+    group.servers.push_back(
+        listed_address(arguments, member.id).value_or(client_address_for(member.address)));
+  }
+}
+
+// The folder has later groups though there is no table if every disk has been lost.
+void leave_out_later_groups(const Arguments& arguments, std::vector<std::string>& servers) {
+  const auto groups = Survey::groups_in(arguments.text("DIR"));
+  if (!groups) return;
+  for (const auto& [group, ids] : *groups) {
+    if (group == kFirstGroup) continue;
+    for (const ServerId id : ids) {
+      const auto listed = std::ranges::find(servers, listed_address(arguments, id).value_or(""));
+      if (listed != servers.end()) servers.erase(listed);
+    }
   }
 }
 
@@ -137,8 +154,9 @@ Result<VolumeTable> read_volume_table(const Arguments& arguments, client::Direct
     AHEAD_TRY(reply);
     table = std::move(reply->volumes).value_or(VolumeTable{});
   }
-  const auto servers = client_addresses(arguments);
+  auto servers = client_addresses(arguments);
   AHEAD_TRY(servers);
+  if (table.version == 0) leave_out_later_groups(arguments, *servers);
   fill_in_if_empty(table, *servers);
   return table;
 }
