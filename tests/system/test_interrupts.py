@@ -175,12 +175,18 @@ def test_what_an_interrupted_command_has_shown_is_saved_and_nothing_follows_the_
 
 
 LOCK = "fcntl.lockf(9, fcntl.LOCK_EX)"
+MAP = "import mmap; os.ftruncate(file, 40 << 20); pages = mmap.mmap(file, 0); pages[0]"  # too large for a lease
 THROUGH_THE_MOUNT = {
     "a write under the kernel's lock": f"{LOCK}, ready(), os.write(file, b'x')",
     "a creation under it": f"{LOCK}, ready(), os.open('new', os.O_CREAT)",
     "an append": "ready(), os.pwritev(file, [b'x'], 0, os.RWF_APPEND)",
     "with threads": "threading.Thread(target=signal.pause).start(), ready(), os.pwritev(file, [b'x'], 0, os.RWF_APPEND)",
     "a copy to an inherited file": "ready(), os.sendfile(7, 8, 0, 2)",
+    "df": "ready(), os.statvfs('.')",
+    "msync": f"{MAP}; ready(); pages[0] = 1; pages.flush()",
+    "an exit with stores": f"{MAP}; ready(); pages[0] = 1; os._exit(0)",
+    "the status of a mapped file": f"{MAP}; ready(), os.fstat(file)",
+    "a lock on it": f"{MAP}; ready(), fcntl.flock(file, fcntl.LOCK_UN)",
 }
 
 
@@ -197,5 +203,31 @@ def ready(): print(flush=True), input()
     job.process.terminate()
     try:
         assert eventually(job.process.poll, seconds=40) == -signal.SIGTERM
+    finally:
+        office.link("--heal")
+
+
+def test_one_sigterm_ends_a_job_whose_log_has_an_outsiders_unsaved_line(lab):
+    office, go = lab.client("office"), lab.scratch / "go"
+    job = office.start_plain(f"""exec 3>>log; {{ until [ -e {go} ]; do sleep 0.05; done; echo outsider >&3; }} &>/dev/null &
+        exec {BIN}/ahead run -- bash -c 'echo; read; echo job >&3; read'""", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), go.touch(), time.sleep(0.3), job.tell(), time.sleep(0.5), job.process.terminate()
+    try:
+        assert eventually(job.process.poll, seconds=40) == -signal.SIGTERM
+    finally:
+        office.link("--heal")
+
+
+def test_a_handler_may_take_its_time_in_an_outage_though_execve_has_ended_a_call_through_the_mount(lab):
+    office = lab.client("office", "100ms")
+    (lab.scratch / "program.py").write_text("""import os, threading, time
+def allocate():
+    for size in range(1, 1000): os.posix_fallocate(7, 0, size)
+threading.Thread(target=allocate).start(), time.sleep(0.5), os.chdir("/")
+os.execv("/bin/sh", ["sh", "-c", "trap 'sleep 15; exit 3' TERM; echo; read line"])""")
+    job = office.start_plain(f"exec {BIN}/ahead run -- {PYTHON} -I {lab.scratch}/program.py 7>out", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), job.process.terminate()
+    try:
+        assert eventually(job.process.poll, seconds=40) == 3
     finally:
         office.link("--heal")

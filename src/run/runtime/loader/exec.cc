@@ -270,6 +270,7 @@ bool receive_handoff(Launch& launch) {
     discard(me.handoff);
     job().processes.end_vfork(me);
     me.is_copy_of_parent = false;
+    me.calls_on_mount = 0;  // another thread may have ended in one
     me.reaps_automatically = mine.ignored & bit_of(SIGCHLD);  // SA_NOCLDWAIT ends here
     release_mappings_at_exec();
   }

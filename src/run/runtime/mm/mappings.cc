@@ -125,6 +125,7 @@ void save_real_stores(const SyscallArgs& call) {
   for (const Mapping& mapping : is_about_file ? all_mappings() : mappings_ended_by(call)) {
     if (mapping.state != State::real || !mapping.is_of_share() || !mapping.may_write) continue;
     if (is_about_file && mapping.ino != file.ino) continue;
+    const MayWaitOnMount waiting;
     long saved;
     do saved = sys(SYS_msync, mapping.start, mapping.length, MS_SYNC);
     while (saved == -EINTR);
@@ -211,6 +212,7 @@ long save_real_mappings() {
   for (const Hold& hold : process().holds) {
     const Ino ino = hold.description->mapped;
     if (ino == Ino::none) continue;
+    const MayWaitOnMount waiting;
     const long writable = open_through_mount(ino, O_RDWR);
     const OwnedFd file(writable == -EACCES ? open_through_mount(ino, O_RDONLY) : writable);
     if (file.get() == -ENOENT || file.get() == -ESTALE) continue;  // removed long ago
@@ -374,6 +376,7 @@ void release_unmapped_files() {
 void map_through_mount(Mapping& mapping) {
   AHEAD_CHECK(mapping.only_seems_shared() && find_real_file(mapping.ino));
   const int access = mapping.may_write ? O_RDWR : O_RDONLY;
+  const MayWaitOnMount waiting;
   const OwnedFd file(open_through_mount(mapping.ino, access));
   const long result = sys(SYS_mmap, mapping.start, mapping.length, mapping.protection,
                           MAP_SHARED | MAP_FIXED, file.get(), mapping.offset);

@@ -97,6 +97,8 @@ long sys_close(int fd) {
   const long saved = file.has_unsaved_writes ? sys(SYS_fsync, fd)
                      : file.may_write()      ? lost_stores_of(file)
                                              : 0;
+  std::optional<MayWaitOnMount> waiting;
+  if (is_inherited_from_share(file)) waiting.emplace();
   const long result = sys(SYS_close, fd);
   if (result != -EBADF) forget(fd);
   return result < 0 || saved == -EINVAL ? result : saved;

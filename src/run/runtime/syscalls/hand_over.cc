@@ -30,6 +30,7 @@ long open_for_real(int fd, uint64_t offset, int extra_flags) {
   const Descriptor& file = descriptor(fd);
   Path path;
   if (file.kind == Kind::share) set_path_by_inode(path, file.ino);
+  const MayWaitOnMount waiting;
   const long real = open_own([&] {
     return file.kind == Kind::share ? sys(SYS_open, path.c_str(), file.flags() | extra_flags)
                                     : sys(SYS_fcntl, fd, F_DUPFD, 0);
@@ -51,6 +52,7 @@ void replace(int fd, long real) {
 
 // Opened by number, it would have the folder of all numbers for its "..".
 long open_folder_by_path(const Descriptor& folder, const Path& path) {
+  const MayWaitOnMount waiting;
   const long real = open_own(path.c_str(), folder.flags() | O_DIRECTORY);
   struct stat status;
   if (real < 0 ||

@@ -30,7 +30,10 @@ long lend_folder(const Descriptor& folder) {
   const long named = append_path_of({.ino = folder.ino, .mount = folder.mount}, path);
   if (named < 0) return named == kRestart ? named : 0;
   AHEAD_PASS(wait_until_files_committed(kFolderLock));
-  const OwnedFd real(open_own(path.c_str(), O_RDONLY | O_DIRECTORY));
+  const OwnedFd real([&] {
+    const MayWaitOnMount waiting;
+    return open_own(path.c_str(), O_RDONLY | O_DIRECTORY);
+  }());
   if (real.get() == -ENOENT || real.get() == -ENOTDIR || real.get() == -EACCES) return 0;
   struct stat status;
   if (real.get() < 0 || stat_without_asking(static_cast<int>(real.get()), status) < 0)

@@ -424,6 +424,11 @@ long sys_munmap(char* address, size_t length) {
   return 0;
 }
 
+long sys_msync(const SyscallArgs& call) {
+  const MayWaitOnMount waiting;
+  return call_now(call);
+}
+
 long sys_mremap(const SyscallArgs& call) {
   auto* const start = reinterpret_cast<char*>(call.arguments[0]);
   const size_t length = whole_pages(call.arguments[1]), wanted = whole_pages(call.arguments[2]);

@@ -7,6 +7,7 @@
 namespace ahead::run {
 
 long sys_mmap(void* address, size_t length, int protection, int flags, int fd, int64_t offset);
+long sys_msync(const SyscallArgs& call);
 long sys_mremap(const SyscallArgs& call);
 // These are trapped only for the arena (mm/table.h), and madvise also if it is about fork.
 long sys_munmap(char* address, size_t length);

@@ -78,7 +78,7 @@ using enum Rule::Treatment;
 constexpr Rule kRules[] = {
     // Memory. The filter lets private anonymous mmap through, and munmap, mprotect, msync and madvise nearly always.
     UNTRAPPED(brk), OWN(undoable, munmap), OWN(harmless, mprotect), OWN(harmless, mremap), Rule{SYS_mincore, "mincore", untrapped, handle<sys_mincore>, "", true},
-    BY(undoable, msync, call_now), BY(waits, mlock, claim_for_real_process), BY(waits, mlock2, claim_for_real_process),
+    BY(undoable, msync, sys_msync), BY(waits, mlock, claim_for_real_process), BY(waits, mlock2, claim_for_real_process),
     BY(waits, mlockall, claim_for_real_process), UNTRAPPED(munlock),
     UNTRAPPED(munlockall), UNTRAPPED(membarrier), UNTRAPPED(mbind), STORES(get_mempolicy),
     UNTRAPPED(set_mempolicy), UNTRAPPED(pkey_alloc), UNTRAPPED(pkey_free), BY(harmless, pkey_mprotect, sys_mprotect),

@@ -41,6 +41,7 @@ long get_status(Target& target, unsigned wanted = STATX_BASIC_STATS) {
   if (job().overlay.is_mapped(target.inode.ino)) {
     AHEAD_PASS(wait_until_files_committed("a mapped file"));
     target.use_mount();
+    const MayWaitOnMount waiting;
     return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
   }
   AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::attributes, target.inode));
@@ -409,6 +410,7 @@ long sys_statfs(const SyscallArgs& call) {
   const Time start = read_clock();
   Path path;
   set_path_by_inode(path, volume == VolumeId::root ? Ino::root : target.inode.ino);
+  const MayWaitOnMount waiting;
   AHEAD_PASS(sys(SYS_statfs, path.c_str(), answer));
   const JobLock lock;
   job().asked_space = {.asked = read_clock(), .volume = volume, .answer = *answer};

@@ -83,7 +83,7 @@ long append_to_log(int fd, std::span<const char> bytes) {
   // the description with it. With nothing unsaved, the fsync asks no server.
   if (const Position held = job().journal.last_on_mount; held > job().journal.released)
     AHEAD_PASS(wait_until_committed("earlier output to a log on the share", held));
-  if (sys(SYS_fsync, fd) < 0) return kMustWait;
+  if (const MayWaitOnMount waiting; sys(SYS_fsync, fd) < 0) return kMustWait;
 
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(require_known_quota(Ino{log.id.inode}));
@@ -117,6 +117,7 @@ long catch_up_inherited(int fd, struct stat& status) {
   } else if (job().overlay.might_have(Ino{descriptor(fd).id.inode})) {
     AHEAD_PASS(wait_until_files_committed(kReason));
   }
+  const MayWaitOnMount waiting;
   return sys(SYS_fstat, fd, &status);
 }
 
