@@ -163,6 +163,7 @@ long hand_over_descriptor(int fd, Recipient recipient) {
 bool may_hold_for_handed_over(int fd) {
   const JobLock lock;
   const Ino ino{descriptor(fd).id.inode};
+  job().has_output_on_share = true;
   return program().descriptors[fd].holds_output = job().overlay.keep_on_mount_if_spare(ino);
 }
 

@@ -104,8 +104,9 @@ long append_to_log(int fd, std::span<const char> bytes) {
 
 // Nearly every program asks this of its standard output as it starts, to choose a buffer. The mount
 // would ask the servers, so until the job has written there, it gets what the kernel remembers.
+// One that it has handed over may have changed by its name without that being noted.
 long stat_inherited_from_share(int fd, struct stat& status) {
-  if (descriptor(fd).may_write() && !job().has_output_on_share)
+  if (descriptor(fd).may_write() && descriptor(fd).holds_output && !job().has_output_on_share)
     return stat_without_asking(fd, status);
   return catch_up_inherited(fd, status);
 }
