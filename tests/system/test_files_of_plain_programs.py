@@ -7,3 +7,22 @@ from harness import PYTHON
 def test_fstat_shows_the_jobs_own_changes_to_a_file_that_a_plain_program_has_had(lab):
     script = "exec 8<>db; setpriv true; seq 9999 >db; chmod 600 db; stat -c '%s %a' - <&8; rm db; stat -c %h - <&8"
     assert lab.client("office", "10ms").run(script).output == "48888 600\n0\n"
+
+
+LOCKS = {"unlocked again": "{ flock 1; flock -u 1; both; } >log",
+         "by another descriptor": """flock log bash -c 'exec >log; both'""",
+         "held": "{ flock 1; both; } >log"}
+
+
+@pytest.mark.known_bug("uclient3", controls=["unlocked again", "by another descriptor"])
+@pytest.mark.parametrize("lock", LOCKS)
+def test_the_job_does_not_overwrite_what_a_plain_program_wrote_to_a_file_with_a_lock(lab, lock):
+    office = lab.client("office", "10ms")
+    office.run(f"both() {{ setpriv echo one; echo two; }}; export -f both; {LOCKS[lock]}")
+    assert office.plain("cat log").output == "one\ntwo\n"
+
+
+def test_locks_keep_others_out_after_a_plain_program_has_had_their_file(lab):
+    assert lab.client("office", "10ms").run("""try() { flock -n "$@" && echo free || echo busy; }
+        exec 8>lock 9>lock; flock 8; flock -u 8; flock 9; setpriv true; try 8; try lock true
+        exec 9>&-; try 8; try lock true; exec 8>&-; flock -w 60 lock echo free""").output.split() == ["busy", "busy", "free", "busy", "free"]

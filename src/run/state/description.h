@@ -84,7 +84,8 @@ struct Description {
   Pipe* pipe = nullptr;
   Description* next_end = nullptr;  // of its FIFO or its listener
   Ino mapped{};
-  Ino locked{};  // its locks on this file end with its last holder
+  Ino locked{};              // its locks on this file end with its last holder
+  Position unlocked_at = 0;  // if the last that was asked for ended its flock
   // For fcntl locks, and for flocks.
   struct {
     bool taken = false;

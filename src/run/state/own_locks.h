@@ -32,6 +32,8 @@ class OwnLocks {
   void apply(Change& lock) REQUIRES_JOB_LOCK;
   // One of its locks or unlocks has been undone.
   void forget_owner(uint64_t owner) REQUIRES_JOB_LOCK;
+  // Errs towards true.
+  bool has_undone_any_of(uint64_t owner) REQUIRES_JOB_LOCK { return has_forgotten(owner); }
   // It has asked for one on the mount, through a descriptor from outside.
   void note_untracked() REQUIRES_JOB_LOCK { is_unsure_ = true; }
   // Needs no lock, and errs towards true.

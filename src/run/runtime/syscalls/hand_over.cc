@@ -17,10 +17,22 @@ using Kind = Descriptor::Kind;
 
 constexpr char kReason[] = "a file that is shared with a process outside the job";
 
-bool is_locked_by_job(Ino ino) REQUIRES_JOB_LOCK {
-  bool locked = false;
+bool may_own_locks(const Description& description) REQUIRES_JOB_LOCK {
+  if (description.locked == Ino::none) return false;
+  const bool is_unlocked = description.unlocked_at != 0 &&
+                           description.unlocked_at <= job().journal.released &&
+                           !job().locks.has_undone_any_of(description.opened_at);
+  return description.locks[false].taken || !is_unlocked;
+}
+
+// Whether it owns a lock, or its closing would end a process's.
+bool bears_on_locks(const Descriptor& file) REQUIRES_JOB_LOCK {
+  bool locked = may_own_locks(*file.shared);
   job().processes.for_each([&](const Process& process) {
-    for (const Hold& hold : process.holds) locked |= hold.description->locked == ino;
+    for (const Hold& hold : process.holds) {
+      const Description& held = *hold.description;
+      locked |= held.role == Description::Role::process_locks && held.locked == file.ino;
+    }
   });
   return locked;
 }
@@ -113,7 +125,7 @@ long hand_over_file(int fd, int extra_flags) {
     share_description(file);
     AHEAD_PASS(require_offset(*file.shared));
     const bool stays = file.is_folder || file.flags() & O_PATH ||
-                       (file.kind == Kind::share && is_locked_by_job(file.ino));
+                       (file.kind == Kind::share && bears_on_locks(file));
     if (stays) return 0;
     if (!file.shared->is_counted) AHEAD_PASS(admit_supervisor_file());
     file.shared->count_kernel_fd();

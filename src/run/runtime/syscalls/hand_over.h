@@ -21,8 +21,8 @@ namespace ahead::run {
 enum class Recipient : uint8_t { plain_program, anybody };
 
 // Makes the kernel's descriptor `fd` usable by itself, whatever it stands for. A folder, and a file
-// of the share on which the job has a lock, stay the job's, since the lock could not go along. For
-// these the kernel gets a description of its own, at the same offset.
+// of the share with a lock of its own or of a process's, stay the job's, since the lock could not
+// go along. For these the kernel gets a description of its own, at the same offset.
 long hand_over_descriptor(int fd, Recipient recipient);
 
 // Before a process of the job writes to a file of the share that has been handed over. Such a write

@@ -79,6 +79,7 @@ long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits)
     if (!by_process) share_description(file);
     Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
     owner.locked = file.ino;
+    owner.unlocked_at = 0;
     owner.locks[lock.has(Mutation::kFlock)].taken = true;
     lock.owner = owner.opened_at;
     return 0;
@@ -93,6 +94,10 @@ long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits)
     thread().cautious = lock.mode != F_UNLCK && job().contended.has(key_of_locks(lock.ino));
     if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
     const long result = try_on_share(file, lock);
+    if (result == 0 && lock.mode == F_UNLCK && lock.has(Mutation::kFlock)) {
+      const JobLock job_lock;
+      file.shared->unlocked_at = job().journal.last_change;
+    }
     if (result == 0 && lock.mode != F_UNLCK)
       return retry_on_restart([&] { return refresh_mappings(); });
     if (result != -EAGAIN || !waits) return result;
