@@ -26,3 +26,22 @@ def test_locks_keep_others_out_after_a_plain_program_has_had_their_file(lab):
     assert lab.client("office", "10ms").run("""try() { flock -n "$@" && echo free || echo busy; }
         exec 8>lock 9>lock; flock 8; flock -u 8; flock 9; setpriv true; try 8; try lock true
         exec 9>&-; try 8; try lock true; exec 8>&-; flock -w 60 lock echo free""").output.split() == ["busy", "busy", "free", "busy", "free"]
+
+
+MAPPER = """import mmap
+file = open("table", "r+b")
+table = mmap.mmap(file.fileno(), 0)
+table[0] = ord("A")
+print(flush=True), input()
+table[1] = ord("B")
+"""
+
+
+@pytest.mark.known_bug("uclient4", controls=["later"], race=True)
+@pytest.mark.parametrize("opened", ["later", "earlier"])
+def test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file(lab, opened):
+    open_it = {opened: "exec 8<>table"}
+    job = lab.client("office", "10ms").run(f"""printf ...... >table; {open_it.get("earlier", ":")}
+        coproc setpriv {PYTHON} {script_file(lab, MAPPER)} 8<&-; read -u ${{COPROC[0]}}; {open_it.get("later", ":")}
+        head -c 4 <&8; printf XX >&8; echo >&${{COPROC[1]}}; wait""")
+    assert (job.output, lab.client("centre").plain("cat table").output) == ("A...", "AB..XX")

@@ -252,6 +252,8 @@ void Regions::unlock_if_free(Ino ino) {
   if (!is_leased) sys(SYS_fcntl, kIndexFd, F_OFD_SETLK, &lock);
 }
 
+bool is_mappable_on_mount(Ino ino) { return is_locked_by_others(AdvisoryLock::open_on_mount, ino); }
+
 void Regions::revoke(Region& lease) {
   AHEAD_CHECK(lease.is_breaking && lease.grants.empty());
   lease.is_revoked = true;

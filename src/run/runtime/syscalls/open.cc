@@ -4,6 +4,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/fifos.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -129,6 +130,17 @@ long truncate_through_mount(Ino ino) {
   return call_on_files(syscall_args(SYS_truncate, path.c_str(), 0));
 }
 
+// A plain program of the job may have mapped the file. Only the mount shows its stores, and saves
+// them in whole pages over any write that has gone round it.
+long share_pages_with_plain_programs(Ino ino) {
+  if (job().processes.outside == 0 || job().overlay.is_mapped(ino) || !is_mappable_on_mount(ino))
+    return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(break_leases(ino));
+    return job().overlay.keep_on_mount_if_spare(ino), 0;
+  });
+}
+
 long open_in_share(Target& target, int flags, mode_t mode) {
   if (!target.present || is_unnamed(flags)) return create_shared(target, flags, mode);
   if (flags & O_PATH) return open_shared(target, flags);
@@ -141,6 +153,7 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   const long needs_kernel = flags & O_CREAT ? might_refuse_to_create(target) : 0;
   AHEAD_PASS(needs_kernel);
   if (needs_kernel) AHEAD_PASS(check_creation_on_mount(target, flags, mode));
+  if (inode.is_file()) AHEAD_PASS(share_pages_with_plain_programs(inode.ino));
   if (!(flags & O_TRUNC)) return open_shared(target, flags);
 
   OwnedFd placeholder(make_placeholder(flags));

@@ -1,0 +1,18 @@
+# A mapping on the mount undid a job's write
+
+Bug: uclient4; **still open** in part
+Found by: a tester of the clients
+
+**How it showed.** While a job's plain program had a file mapped, the job did not see its stores, and the job's write to other bytes of the page was undone when that was saved.
+
+**Cause.** The job went through the mount only for a file that one of its own processes had mapped. Nothing tells the daemon of a store.
+
+**Fix.** While a plain program of the job runs, each `open` asks whether the file is open on the mount for reading and writing, by the advisory lock that leases go by.
+If so the job goes through the mount for it from then on.
+
+**Still open.** A mapper outside the job, and a descriptor from before the mapper's `open`. Asking at each read and write of every job would cost a system call each, and
+put each file that an editor has open on the slow path. If the daemon took the stores before a job's batch, one that came during the batch would still undo it. Neither was built.
+
+**Cost.** That question, and round trips for such a file until the job ends.
+
+**Test.** `test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file` in `tests/system/test_files_of_plain_programs.py`.
