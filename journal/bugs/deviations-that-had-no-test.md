@@ -1,6 +1,6 @@
 # Known deviations that had no test
 
-Bug: files6, files7, files8, order10, chan5 and chan6, and parts of chan2, chan3 and chan4; all are **still open**
+Bug: files6, files7, order10, chan5 and chan6, and parts of chan2, chan3 and chan4; all are **still open**
 Found by: a reading of the known deviations of docs/system-calls.md
 
 **How it showed.** Each was tried in a job, and on the mount or with the cause taken away. At first no fix was tried. [order10](load-from-before-a-change.md) has since been fixed in part.
@@ -9,7 +9,6 @@ Found by: a reading of the known deviations of docs/system-calls.md
 |---|---|---|---|
 | files6 | A reader that calls `fstat` between its reads never meets the end of a fast log. On the mount it does | Any call but a copy drops `Program::still`, so each read asks the server and finds more | Keeping that content for the descriptor until an `open` or a lock |
 | files7 | `find -newer stamp` misses a local edit that had not been made when the stamp was | The file keeps the time of the call. inotify reports no `stat`, and joins two opens in a row | The time at which the change is made, and a wait at each `stat` of such a file ([why not](../times.md#local-files)) |
-| files8 | The old size of standard output after a new `open`; no pid from `F_GETLK` for a holder on the same mount | The job's `open` does not pass through the kernel, and the server knows no pids | A round trip as each program starts, or a note of that `open`; asking the daemon |
 | order10 | A load figure, or a byte of libc's cache, from before the job's `mkdir` was real | They are exempt from the order of looks | A wait in every program that has a locale, and at each look of `make -l` |
 | chan2 | A handler of signal 64 is entered three deep | The runtime needs that signal, so the kernel never blocks it | A mask of the runtime's own for handlers |
 | chan3 | No core file for a fault whose signal is blocked | The limit is raised only once a crash is confirmed, and this one cannot be caught | Never really blocking those signals |

@@ -78,9 +78,8 @@ os.close(log)""")
 LOOKS = {"at once": "0", "after an open": "os.open('log', os.O_RDONLY)", "under a lock": "fcntl.flock(1, fcntl.LOCK_EX)"}
 
 
-@pytest.mark.parametrize("where, first", [
-    pytest.param(where, first, marks=[pytest.mark.known_bug("files8", race=True)] * ((where, first) == ("job", "after an open")))
-    for where in LAUNCHERS for first in LOOKS])
+@in_a_job_and_on_the_mount
+@pytest.mark.parametrize("first", LOOKS)
 def test_the_size_of_standard_output_counts_what_a_colleague_had_added_by_the_last_open_or_lock(lab, where, first):
     office, centre = lab.client("office", "20ms"), lab.client("centre")
     office.plain("printf 1 >log; stat log"), centre.plain("printf 2 >>log")
@@ -93,7 +92,6 @@ tell(), input(), {LOOKS[first]}, tell()""")
     assert job.finish().output in (["2\n", "3\n"] if first == "at once" else ["3\n"])
 
 
-@pytest.mark.known_bug("files8", controls=["same machine-mount", "another machine-mount", "another machine-job"])
 @in_a_job_and_on_the_mount
 @pytest.mark.parametrize("holder", ["office", "centre"], ids=["same machine", "another machine"])
 def test_f_getlk_names_only_a_holder_on_this_machine(lab, where, holder):

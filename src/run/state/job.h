@@ -242,7 +242,7 @@ struct Job {
   Time writes_refused_until;  // the servers have refused a write, so until then each one waits
   // By CLOCK_BOOTTIME. The daemon learns from guesses what a job with a cold cache will need next.
   std::atomic<Time> leases_paused_until;
-  std::atomic<bool> has_output_on_share;  // it has changed an inherited file there
+  std::atomic<bool> has_output_on_share;  // it has changed or opened an inherited file there
   Position quota_probe;                   // see require_known_quota()
   bool is_near_quota;  // in some volume that the job has changed, which `space` need not describe
   bool has_changed_volume[kMaxVolumes];  // and had the verdict, which tells of any quota there

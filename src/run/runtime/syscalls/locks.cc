@@ -16,6 +16,7 @@
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
 namespace {
@@ -134,7 +135,6 @@ pid_t process_owning(uint64_t owner) {
   return found;
 }
 
-// A holder outside the job has no pid here, as on NFS.
 long describe(const LockRange& conflict, bool by_process, struct flock& range) {
   if (conflict.type == F_UNLCK) {
     range.l_type = F_UNLCK;
@@ -147,6 +147,21 @@ long describe(const LockRange& conflict, bool by_process, struct flock& range) {
                     : by_process   ? 0
                                    : -1};
   return 0;
+}
+
+// The servers know no pids, but the mount knows those of its own holders. Any other has none, as on
+// NFS. The question is for that very range, in case the mount would find another lock first.
+void add_pid_from_mount(Ino ino, struct flock& conflict) {
+  Path path;
+  set_path_by_inode(path, ino);
+  const MayWaitOnMount waiting;
+  const OwnedFd file(open_own(path.c_str(), O_RDONLY | O_NONBLOCK | kKeepsLocks));
+  struct flock found {
+    .l_type = F_WRLCK, .l_start = conflict.l_start, .l_len = conflict.l_len
+  };
+  if (sys(SYS_fcntl, file.get(), F_GETLK, &found) == 0 && found.l_type == conflict.l_type &&
+      found.l_start == conflict.l_start && found.l_len == conflict.l_len && found.l_pid > 0)
+    conflict.l_pid = found.l_pid;
 }
 
 // Only a whole lock will do: the server joins those that touch.
@@ -177,7 +192,11 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
                          lock.length};
   AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
-  return describe(process().answers.last.conflict, by_process, range);
+  const LockRange conflict = process().answers.last.conflict;
+  describe(conflict, by_process, range);
+  if (by_process && conflict.type != F_UNLCK && !conflict.owner)
+    add_pid_from_mount(file.ino, range);
+  return 0;
 }
 
 long test_local(int fd, Mutation lock, bool by_process, struct flock& range) {

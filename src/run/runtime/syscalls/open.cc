@@ -153,6 +153,8 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   const long needs_kernel = flags & O_CREAT ? might_refuse_to_create(target) : 0;
   AHEAD_PASS(needs_kernel);
   if (needs_kernel) AHEAD_PASS(check_creation_on_mount(target, flags, mode));
+  // It may be the job's standard output, whose status the kernel would now bring up to date.
+  if (job().overlay.is_mapped(inode.ino)) job().has_output_on_share = true;
   if (inode.is_file()) AHEAD_PASS(share_pages_with_plain_programs(inode.ino));
   if (!(flags & O_TRUNC)) return open_shared(target, flags);
 
