@@ -433,19 +433,26 @@ def test_a_program_starts_with_the_one_descriptor_that_execve_frees(lab, echo):
 
 
 NONE_LEFT = """
-import os, resource
+import os, resource, sys
 resource.setrlimit(resource.RLIMIT_NOFILE, (1100, 1100))
 try:
     while True:
         os.set_inheritable(os.dup(2), True)
 except OSError:
-    os.execv("./static", ["static"])
+    os.execv(sys.argv[1] if sys.argv[1:] else "./static", ["static"])
 """
 
 
-@pytest.mark.known_bug("cfiles5", controls=["mount"])
 @pytest.mark.parametrize("where", ["job", "mount"])
 def test_a_static_program_starts_with_no_descriptor_left(lab, where):
     client = lab.client("client")
     client.plain("echo 'int main() {}' | cc -static -xc - -o static")
     (client.run if where == "job" else client.plain)(python(lab, NONE_LEFT))
+
+
+@pytest.mark.parametrize("flags", [(), ("--chaos", "20")], ids=["calm", "chaos"])
+def test_so_does_a_large_or_a_new_one_and_a_dynamic_one_gives_127(lab, flags):
+    client, start = lab.client("client", "4ms"), python(lab, NONE_LEFT)
+    client.plain("""echo 'char big[9 << 20] = {7}; int main() { return big[0]; }' | cc -static -xc - -o static; cp static $L""", env={"L": lab.scratch})
+    script = f"cp static $TMPDIR; for program in ./static {lab.scratch}/static $TMPDIR/static /bin/true; do {start} $program || echo $?; done"
+    assert client.run(script, *flags).output.split() == ["7", "7", "7", "127"]

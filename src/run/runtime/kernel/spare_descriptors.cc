@@ -65,6 +65,8 @@ long SpareNumbers::keep(long made) {
 
 bool is_borrowed(long fd) { return is_spare(fd) && borrowed(fd); }
 
+void borrow_again(long fd) { borrowed(fd) = true; }
+
 long close_own(long fd) {
   const long result = sys(SYS_close, fd);
   if (!is_borrowed(fd)) return result;

@@ -39,6 +39,8 @@ class SpareNumbers {
 };
 
 bool is_borrowed(long fd);
+// After execve, for one that has stayed open through it.
+void borrow_again(long fd);
 
 // Returns the descriptor or the error that `make` gives. It is for an OwnedFd, and must never
 // become the program's.

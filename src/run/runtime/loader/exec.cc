@@ -65,18 +65,13 @@ long open_at_borrowed_number(const Target& target) {
                         .id = FileId::of(status)});
 }
 
-// After execve, when no number is borrowed any more.
+// After execve, when no number is borrowed any more. If none has come free, it keeps that one.
 int take_ordinary_number(int fd) {
   const RaisedFileLimit limit;
   OwnedFd moved(sys(SYS_dup, fd));
+  if (moved.get() < 0) return borrow_again(fd), fd;
   sys(SYS_dup3, kPlaceholderFd, fd, 0);
   return static_cast<int>(install(moved, std::exchange(descriptor(fd), {})));
-}
-
-void close_program(int fd) {
-  if (!is_hidden(fd)) return void(sys_close(fd));
-  descriptor(fd) = {};
-  close_own(fd);
 }
 
 long open_program(Target& target) {
@@ -179,6 +174,12 @@ long start_plain(Target& target, const char* name, int fd, const char* const* ar
 }
 
 }  // namespace
+
+void close_program(int fd) {
+  if (!is_hidden(fd)) return void(sys_close(fd));
+  descriptor(fd) = {};
+  close_own(fd);
+}
 
 long sys_execveat(int base, const char* path, const char* const* given,
                   const char* const* environment, int flags) {

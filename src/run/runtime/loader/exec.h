@@ -22,6 +22,9 @@ struct Launch {
   Path name;  // as execve was given it
 };
 
+// With no other free, its number is a borrowed one: see kernel/spare_descriptors.h.
+void close_program(int fd);
+
 // The first needs the job's lock, and the second is better off without.
 Handoff& reserve_handoff(Launch& launch, std::string_view strings = {}) REQUIRES_JOB_LOCK;
 void fill_handoff(Handoff& handoff, Launch& launch, std::string_view strings = {});

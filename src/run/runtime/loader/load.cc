@@ -72,7 +72,7 @@ long load_interpreter(int program_fd, const ElfImage& image, Loaded& loaded) {
   });
   AHEAD_PASS(got);
   path.cut_to(got);
-  sys_close(program_fd);
+  close_program(program_fd);
   const long fd = retry_on_restart([&] { return sys_openat(AT_FDCWD, path.c_str(), O_RDONLY, 0); });
   AHEAD_PASS(fd);
   const long result = load(static_cast<int>(fd), loaded);
@@ -109,9 +109,9 @@ void load_and_enter(const Launch& launch, const InitialStack& stack) {
              result == -ENOENT   ? ": its dynamic linker is missing"
              : result == -EMFILE ? ": too many open files"
                                  : "");
-    sys(SYS_exit_group, result == -ENOENT ? 127 : 126);
+    sys(SYS_exit_group, result == -ENOENT || result == -EMFILE ? 127 : 126);
   }
-  if (!dynamic) sys_close(launch.program_fd);
+  if (!dynamic) close_program(launch.program_fd);
 
   // The name goes just below the arguments, which move down to make room.
   long* end = stack.auxiliary;

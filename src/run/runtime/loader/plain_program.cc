@@ -248,7 +248,7 @@ void receive_descriptors() {
 }  // namespace
 
 void leave_job(const Launch& launch, const InitialStack& stack) {
-  if (launch.program_fd >= 0) sys_close(launch.program_fd);
+  if (launch.program_fd >= 0) close_program(launch.program_fd);
   Request request{};
   if (retry_on_restart([&] { return become_real(request.cwd); }) < 0)
     give_up(launch, "one of its open files cannot be opened there");

@@ -369,7 +369,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
     if (!MappingTable::with_room()) return -ENOMEM;
   }
   if (is_anonymous) return is_shared ? map_and_track(call, mapping, -1) : map_untracked(call, {});
-  if (is_hidden(fd)) return -EBADF;
+  if (is_hidden(fd) && !is_file(fd)) return -EBADF;  // see close_program()
   const Descriptor& file = descriptor(fd);
   // The real descriptor may allow more than the program asked for.
   if (file.flags() & O_PATH) return -EBADF;
