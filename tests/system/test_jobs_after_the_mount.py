@@ -3,6 +3,7 @@ import os
 import subprocess
 
 import pytest
+from file_rig import script_file
 from harness import BIN, PYTHON, eventually
 from test_mount_killed_callers import python
 from test_mount_syncfs import needs_sync_barriers
@@ -129,3 +130,16 @@ def test_a_copy_of_a_tree_has_what_was_written_on_its_own_mount(lab, command):
         file.write(content)
         office.plain(f"{BIN}/ahead {command.format(copy=copy)}")
     assert (copy / "waves").read_bytes() == content
+
+
+@pytest.mark.parametrize("offset, expected", [(3, "oldnew"), (0, "new")], ids=["append", "overwrite"])
+def test_a_job_comes_after_writes_to_a_file_that_it_has_read_before(lab, offset, expected):
+    office = lab.client("office", "200ms")
+    reader = script_file(lab, """import os
+file = os.open("results", os.O_RDONLY)
+print(os.pread(file, 9, 0), flush=True), input(), print(os.pread(file, 9, 0).decode())""")
+    with open(office.mount / "results", "wb", 0) as file:
+        file.write(b"old"), os.fsync(file.fileno())
+        job = office.start(f"{PYTHON} {reader}", stdin=subprocess.PIPE)
+        job.read_line(), os.pwrite(file.fileno(), b"new", offset), job.tell()
+        assert job.read_line() == expected + "\n"

@@ -276,6 +276,7 @@ void JobServer::allow(Ino file) {
 
 void JobServer::note_unsaved_writes(Ino file, uint64_t number) {
   unsaved_writes_[file].push_back({number, ++last_serial_, engine_.leases().withhold(file)});
+  engine_.leases().count_unsaved_writes(file, 1);
 }
 
 bool JobServer::note_judged_writes(Ino file, uint64_t number) {
@@ -285,6 +286,7 @@ bool JobServer::note_judged_writes(Ino file, uint64_t number) {
   if (judged == all->second.end()) return false;
   const Judgement nothing_new;
   engine_.leases().judged(judged->withheld, &nothing_new);
+  engine_.leases().count_unsaved_writes(file, -1);
   // Not at once, since the engine may be in the middle of something.
   for (auto& next : judged->next) asio::post(retry_.get_executor(), std::move(next));
   if (!barred_jobs_.empty()) asio::post(retry_.get_executor(), [this] { send_barred(); });

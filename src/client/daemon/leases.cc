@@ -72,6 +72,7 @@ Leases::Leases(asio::io_context& io, bool enabled, Fetcher& fetcher, LinkOf link
       view_(table_, index_.view()),
       timer_(io) {
   note_clock_offset(0);
+  for (auto& word : table_.unsaved.words) word = 0;
   if (!enabled) return;
   uses_file_ = Fd(memfd_create("ahead-lease-uses", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   const int file = uses_file_.get();

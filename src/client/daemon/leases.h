@@ -40,6 +40,11 @@ class Leases {
   void receive(VolumeId volume, const LeaseNews& news);
   // A program is about to use the share, or is using it.
   void note_groups(uint64_t generation) { table_.groups_generation = generation; }
+  // `change` is 1 when the mount has taken writes to the file, and -1 once those have been judged.
+  void count_unsaved_writes(Ino file, int change) {
+    for (const uint32_t bit : UnsavedFiles::bits_of(file))
+      table_.unsaved.set(bit, (unsaved_counts_[bit] += change) > 0);
+  }
   void note_clock_offset(Time offset) { table_.clock_offset = offset; }
   void note_activity();
   // A program has had to ask the servers about the inode, or about a name in it.
@@ -80,6 +85,7 @@ class Leases {
   Index& index_;
   const LinkOf link_of_;
   LeaseTable& table_;
+  int unsaved_counts_[UnsavedFiles::kBits]{};
   const LeaseView view_;
   Fd uses_file_;
   LeaseUses* uses_ = nullptr;

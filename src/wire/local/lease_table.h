@@ -11,6 +11,7 @@
 // whether one of its other programs has read those facts meanwhile.
 #pragma once
 
+#include <array>
 #include <atomic>
 
 #include "fs/volume.h"
@@ -19,6 +20,26 @@
 namespace ahead::inline wire {
 
 inline constexpr uint32_t kLeaseSlots = 2 * kMaxLeasedInodes;
+
+// A Bloom filter of the files to which the mount has taken writes that the cache does not show yet.
+struct UnsavedFiles {
+  static constexpr uint32_t kBits = 256;
+
+  static std::array<uint32_t, 2> bits_of(Ino ino) {
+    const uint64_t hash = static_cast<uint64_t>(ino) * 0x9e3779b97f4a7c15;
+    return {static_cast<uint32_t>(hash >> 56), static_cast<uint32_t>(hash >> 48) % kBits};
+  }
+  bool has(uint32_t bit) const { return words[bit / 64] >> bit % 64 & 1; }
+  void set(uint32_t bit, bool value) {
+    if (has(bit) != value) words[bit / 64] ^= uint64_t{1} << bit % 64;
+  }
+  bool might_have(Ino ino) const {
+    const auto [first, second] = bits_of(ino);
+    return has(first) && has(second);
+  }
+
+  std::atomic<uint64_t> words[kBits / 64];
+};
 
 struct LeaseTable {
   // A slot keeps its inode until the whole table is emptied.
@@ -55,6 +76,7 @@ struct LeaseTable {
   // Add it to the kernel's time of day for the share's. It is here so that jobs and the mount
   // follow a step of the share's clock at the same moment.
   std::atomic<Time> clock_offset;
+  UnsavedFiles unsaved;
   alignas(64) Entry entries[kLeaseSlots];
 };
 

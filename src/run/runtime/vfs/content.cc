@@ -234,6 +234,9 @@ long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, u
   Progress done;
   std::optional<Version> version = validated.version;
   bool in_overlay = validated.in_overlay;
+  // Only a guess makes the job come after those writes.
+  const bool is_unsaved = lease_table().unsaved.might_have(ino);
+  if (is_unsaved) version.reset(), in_overlay = false;
   // Trying memory is cheap only until the job's lock is first taken, which is before we know the
   // size.
   UserBuffer room(bytes);
@@ -274,7 +277,7 @@ long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, u
   });
   AHEAD_PASS(result);
   // A path of forty links must not take forty verdicts, of which any could start it over.
-  if (validated != ValidatedVersion{version, in_overlay}) AHEAD_PASS(await_verdict());
+  if (is_unsaved || validated != ValidatedVersion{version, in_overlay}) AHEAD_PASS(await_verdict());
   validated = {version, in_overlay};
   return result;
 }
