@@ -69,6 +69,7 @@ void Overlay::set_name(Writing& change, Time time, Ino folder, std::string_view 
   name->time = time;
   note_writer(name->stamp, change);
   if (!is_local) return;
+  name->is_public = static_cast<const LocalChange&>(change).risk != Risk::none;
   if (leads_to != Ino::none) find(leads_to)->home = name;
   if (moves_paths && !std::exchange(name->moves_paths, true)) local_path_names_++;
 }

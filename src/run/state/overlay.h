@@ -25,6 +25,7 @@ class Overlay {
     Ino leads_to{};
     uint8_t length = 0;
     bool moves_paths = false;  // a local name that has led to a folder or link, or does now
+    bool is_public = false;    // a local name that outsiders may change too
     Time time = 0;             // of its last change
     WriterStamp stamp;
 

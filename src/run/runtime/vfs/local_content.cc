@@ -118,10 +118,7 @@ long read_held(int fd, FileId id, bool is_public, std::span<char> bytes, uint64_
       AHEAD_PASS(await_own_output(id));
       Overlay::Node* node = job().overlay.find(ino);
       if (!node) return kNothingHeld;
-      // Its writes have been made, perhaps after an outsider's, and no check is left to notice.
-      if (is_public && node->last_change > job().journal.released &&
-          node->last_change <= job().journal.confirmed)
-        return need_progress("held output", job().journal.progress);
+      if (is_public) AHEAD_PASS(await_release_if_made(node->last_change));
       AHEAD_PASS(observe_file(*node));
       const long size = room.fit(node->now.size - std::min(node->now.size, offset));
       AHEAD_PASS(size);
@@ -323,6 +320,8 @@ long add_held_changes(Target& target) {
     Overlay::Node* node = job().overlay.find(local_ino(id));
     if (!node) return target.held ? kRestart : add_own_output(target, output_until);
     if (node->is_busy) return lay_over_busy(*node, status);
+    if (node->now.is_file() && !is_private(target))
+      AHEAD_PASS(await_release_if_made(node->last_change));
     if (!target.has_held_changes) AHEAD_PASS(notice_outsiders(*node, target));
     AHEAD_PASS(observe_file(*node));
     AHEAD_PASS(rely_on_time(id));

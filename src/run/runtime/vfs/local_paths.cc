@@ -129,6 +129,7 @@ long find_held_name(FileId folder_id, std::string_view text, HeldName& held, str
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Overlay::Name* name = job().overlay.find(folder, text);
     if (!name) return 0;
+    if (name->is_public) AHEAD_PASS(await_release_if_made(name->stamp.at()));
     AHEAD_PASS(observe(*name));
     held = {.is_held = true, .is_present = name->leads_to != Ino::none};
     if (held.is_present) status = job().sinks.find(job().local.inos.id_of(name->leads_to))->status;

@@ -44,6 +44,13 @@ long observe(Overlay::Name& name) {
   return name.stamp.observe(actor(), key_of(name.folder, name.text())) ? 0 : need_checkpoint();
 }
 
+long await_release_if_made(Position change) {
+  Journal& journal = job().journal;
+  return change > journal.released && change <= journal.confirmed
+             ? need_progress("held output", journal.progress)
+             : 0;
+}
+
 long observe_names(Overlay::Node& folder) {
   if (!folder.is_busy) return observe(folder);
   for (Overlay::Name& name : folder.names) AHEAD_PASS(observe(name));

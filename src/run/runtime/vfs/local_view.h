@@ -11,6 +11,9 @@ namespace ahead::run {
 long observe(Overlay::Node& node) REQUIRES_JOB_LOCK;
 long observe(Overlay::Name& name) REQUIRES_JOB_LOCK;
 // All of a folder's held names, and that it has no others.
+// For a change that outsiders can see. Once confirmed it has been made, and an outsider may have
+// made another since, which the overlay would hide until the release. No check is left to notice.
+long await_release_if_made(Position change) REQUIRES_JOB_LOCK;
 long observe_names(Overlay::Node& folder) REQUIRES_JOB_LOCK;
 
 // See LocalDisk::name_changer. That process may have been killed.
