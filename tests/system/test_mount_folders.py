@@ -176,7 +176,7 @@ def test_dots_cannot_be_looked_up_in_a_closed_folder(lab, path):
 
 
 @pytest.mark.parametrize("cwd, calls", [(".", ["os.link('top/a/x', 'top/b/x')", "os.unlink('top/b/x')"]), (".", ["os.mkdir('top/b/x')", "os.rmdir('top/b/x')"]),
-                                        pytest.param("top/b", ["os.mkdir('../a/y')", "os.rmdir('../a/y')"], marks=pytest.mark.known_bug("bmount7", race=True))],
+                                        ("top/b", ["os.mkdir('../a/y')", "os.rmdir('../a/y')"])],
                          ids=["link", "rmdir", "from below"])
 def test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works(lab, cwd, calls):
     owner, office = lab.client("owner"), lab.client("office", rtt="6ms", user="1001:1001")

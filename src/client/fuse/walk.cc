@@ -331,7 +331,14 @@ std::optional<Guess> Walk::guess_about_victim(const Mutation& mutation) const {
 // They go with every batch, since one call cannot be told from the next that is just like it.
 void Walk::guess_dot_dots() {
   if (!call_ || !open_guesses_.empty()) return;
-  for (const Guess& guess : dot_dot_.guess(*call_, paths_)) open_guesses_.add(guess);
+  for (const Guess& guess : dot_dot_.guess(*call_, paths_)) {
+    // A guess also fails while a folder above is closed. The last walk must not, so it asks.
+    if (careful_) {
+      const Result<Inode> now = share_.inode(guess.ino, true);
+      if (now ? now->parent == Ino{guess.value} : now.error().code == ESTALE) continue;
+    }
+    open_guesses_.add(guess);
+  }
 }
 
 bool Walk::is_astray(Ino ino) const {
