@@ -1,7 +1,8 @@
 // How the users of one client tell each other that they may map a file of the share for writing. A
 // job leases such a file only while nobody else on the machine could share its pages: see
 // run/state/regions.h. Each advisory lock is a read lock on one byte of the cache's index,
-// so it ends with its maker. Both sides lock first and look afterwards.
+// so it ends with its maker. Both sides lock first and look afterwards. A program that runs on the
+// mount has that lock too, so that a job knows when to ask the kernel about ETXTBSY.
 #pragma once
 
 #include <fcntl.h>

@@ -1,4 +1,6 @@
 """Files that a job shares with a program that it has started on the plain mount, which `setpriv` is."""
+import subprocess
+
 import pytest
 from file_rig import script_file
 from harness import PYTHON
@@ -45,3 +47,16 @@ def test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file(lab, opened):
         coproc setpriv {PYTHON} {script_file(lab, MAPPER)} 8<&-; read -u ${{COPROC[0]}}; {open_it.get("later", ":")}
         head -c 4 <&8; printf XX >&8; echo >&${{COPROC[1]}}; wait""")
     assert (job.output, lab.client("centre").plain("cat table").output) == ("A...", "AB..XX")
+
+
+@pytest.mark.parametrize("runner", ["mount", "plain program"])
+def test_a_job_cannot_write_to_a_program_that_runs_on_the_mount(lab, runner):
+    office = lab.client("office", "10ms")
+    office.plain("cp /bin/bash sim; ln sim other")
+    start = office.start_plain if runner == "mount" else office.start
+    running = start("setpriv ./sim -c 'echo; read; help >/dev/null; printf %q done'", stdin=subprocess.PIPE)
+    running.read_line()
+    assert office.run("{ : >>other; } 2>&1 || cp -f /bin/true sim; ./sim").output.endswith("Text file busy\n")
+    running.tell()
+    assert running.finish().output == "done"
+    office.run(": >>other")

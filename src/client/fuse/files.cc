@@ -70,6 +70,9 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   auto locked = (file.flags & O_ACCMODE) == O_RDWR ? lock_against_jobs(request, inode)
                                                    : std::unique_ptr<AdvisoryLocks::Held>();
   AHEAD_TRY(locked);
+  if (file.flags & kOpenedToExecute) {
+    if (auto made = request.mount.advisory_locks.add(inode.ino)) locked = std::move(made);
+  }
   Handles& handles = request.mount.handles;
   const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
   handle->advisory_lock = std::move(*locked);

@@ -33,7 +33,7 @@ struct Handle {
   HandleId id{};
   uint64_t node = 0;  // the FUSE node that it was opened through
   std::shared_ptr<OpenInode> inode;
-  std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it could be mapped for writing
+  std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it runs, or could be mapped for writing
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
   bool reads = false, writes = false;
   bool keeps_locks = false;                        // at its close: see kKeepsLocks

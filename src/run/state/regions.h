@@ -232,7 +232,8 @@ class Regions {
 // Sends the signal on which a process's runtime looks after its mappings, unless one is on its way.
 void remind(Process& process) REQUIRES_JOB_LOCK;
 
-// Whether somebody on this machine has the file open on the mount for reading and writing.
+// Whether somebody on this machine has the file open on the mount for reading and writing, or runs
+// it.
 bool is_mappable_on_mount(Ino ino);
 
 }  // namespace ahead::run

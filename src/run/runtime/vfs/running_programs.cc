@@ -2,12 +2,28 @@
 
 #include <unistd.h>
 
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/mounts.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
 namespace {
 
 FileId id_on_share(Ino ino) { return {job().settings.device, static_cast<uint64_t>(ino)}; }
+
+// Only the kernel knows. It is asked if somebody has the file open there, and might be running it.
+[[gnu::noinline]] long refuse_if_running_on_mount(const Target& file) {
+  if (!file.inode.is_file() || !(file.inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) ||
+      is_read_only(file.mount) || !is_mappable_on_mount(file.inode.ino))
+    return 0;
+  AHEAD_PASS(wait_until_files_committed("a program that may be running"));
+  Path path;
+  set_path_by_inode(path, file.inode.ino);
+  const MayWaitOnMount waiting;
+  const OwnedFd opened(open_own(path.c_str(), O_WRONLY | kKeepsLocks));
+  return opened.get() == -ETXTBSY ? -ETXTBSY : 0;
+}
 
 // 0 if the file system keeps none.
 Time time_of_birth(long base, const char* path, int flags) {
@@ -71,6 +87,7 @@ std::optional<RunningProgram> program_of(pid_t pid) {
 // The answer is as of one moment, and is given once no rollback can change what was true then.
 long refuse_if_running(Target& file) {
   const FileId id = file.in_share ? id_on_share(file.inode.ino) : FileId::of(file.status);
+  if (file.in_share) AHEAD_PASS(refuse_if_running_on_mount(file));
   if (!job().processes.may_have_run(id)) return 0;
   Time born = 0;
   if (!file.in_share) {
