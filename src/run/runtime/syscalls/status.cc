@@ -390,23 +390,23 @@ long sys_statfs(const SyscallArgs& call) {
   const VolumeId volume = volume_of(target.inode.ino);
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;
+  // One that asks by a file which it writes wants to know how much room is left.
+  const bool may_be_old = call.number == SYS_fstatfs && !descriptor(target.fd).may_write();
   const auto is_fresh = [](const auto& space) {
     return space.asked != 0 && read_clock() - space.asked < kFreshFor;
   };
-  if (const JobLock lock; is_fresh(job().asked_space) && call.number == SYS_fstatfs &&
-                          job().asked_space.volume == volume) {
+  if (const JobLock lock;
+      is_fresh(job().asked_space) && may_be_old && job().asked_space.volume == volume) {
     *answer = job().asked_space.answer;
     return 0;
   }
-  if (const JobLock lock;
-      is_fresh(job().space) && call.number == SYS_fstatfs && volume == VolumeId::root) {
+  if (const JobLock lock; is_fresh(job().space) && may_be_old && volume == VolumeId::root) {
     *answer = job().space.answer;
     return 0;
   }
   // After `rm big`, df must show the room that this has made in a quota.
   // And another volume is asked about by the file itself, which may be new.
-  if (call.number == SYS_statfs || volume != VolumeId::root)
-    AHEAD_PASS(wait_until_files_committed("free space"));
+  if (!may_be_old || volume != VolumeId::root) AHEAD_PASS(wait_until_files_committed("free space"));
   const Time start = read_clock();
   Path path;
   set_path_by_inode(path, volume == VolumeId::root ? Ino::root : target.inode.ino);
