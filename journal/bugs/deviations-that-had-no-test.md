@@ -7,7 +7,7 @@ Found by: a reading of the known deviations of docs/system-calls.md
 
 | Bug | What the test sees | Cause | What a fix would take |
 |---|---|---|---|
-| files6 | A reader that calls `fstat` between its reads never meets the end of a fast log. On the mount it does | Any call but a copy drops `Program::still`, so each read asks the server and finds more | Keeping that content for the descriptor until an `open` or a lock |
+| files6 | A reader that calls `fstat` between its reads never meets the end of a fast log. On the mount it does | Any call but a copy drops `Program::still`, so each read asks the server and finds more | Keeping that content for the descriptor until an `open` or a lock. Merely keeping it through `fstat` was tried, and the test still failed |
 | files7 | `find -newer stamp` misses a local edit that had not been made when the stamp was | The file keeps the time of the call. inotify reports no `stat`, and joins two opens in a row | The time at which the change is made, and a wait at each `stat` of such a file ([why not](../times.md#local-files)) |
 | order10 | A load figure, or a byte of libc's cache, from before the job's `mkdir` was real | They are exempt from the order of looks | A wait in every program that has a locale, and at each look of `make -l` |
 | chan2 | A handler of signal 64 is entered three deep | The runtime needs that signal, so the kernel never blocks it | A mask of the runtime's own for handlers |

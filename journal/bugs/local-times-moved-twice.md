@@ -14,7 +14,8 @@ folders the job remembers the time that it has shown, for as long as the kernel'
 
 Still open: `fstat` of a folder, or of a descriptor that has yet to be written, does not wait. libc asks that of every stream and
 folder that it opens, so every local file would cost a round trip, and the first write moves the time anyway. What is left is a
-file that stays empty.
+file that stays empty. Letting the latter wait was tried. The test then passes, and a Python loop that makes 40 files on the share and 40 on local disk took 3.0 s for 2.5 s across 60 ms. It was not
+kept: no program that opens a local file for writing through Python would run ahead of that `open`, for the sake of a time that git only takes as a reason to look again.
 
 **Cost.** A round trip for such a `stat`, which `rm`, `mv`, `cp`, `chmod` and `cat` all make. A build on the share makes none, since its local
 files are in `$TMPDIR`. One that puts its objects on local disk waits once for each command, since a shell asks about its working folder:

@@ -12,7 +12,7 @@ how much more it can write (part of files3).
 
 **Still open.** Those of files3 come of the kernel's having only placeholders for a job's files of the share. Real descriptors would cost a round trip for each `open`, and `find` calls `fstatfs`
 on every folder. For files4, every program asks for the size of its standard output as it starts and every compiler for the times of its temporary files, so the fix, which is to wait,
-would cost each a round trip. None has been tried.
+would cost each a round trip. For the times that was tried: the test then passes, and 20 small compilations across 60 ms took 5.8 s for 1.3 s. It was not kept. The rest has not been tried.
 
 **Cost.** A round trip for each `statfs` of the share, and each such `fstatfs`.
 

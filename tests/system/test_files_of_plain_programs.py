@@ -60,3 +60,15 @@ def test_a_job_cannot_write_to_a_program_that_runs_on_the_mount(lab, runner):
     running.tell()
     assert running.finish().output == "done"
     office.run(": >>other")
+
+
+@pytest.mark.known_bug("uclient2", controls=["true"], race=True)
+@pytest.mark.parametrize("program", ["true", "setpriv true"])
+def test_a_write_only_temporary_file_stays_so(lab, program):
+    assert lab.client("office", "100ms").run(f": >guess; exec 8>$TMPDIR/new; {program}; cat <&8 || echo refused").output == "refused\n"
+
+
+@pytest.mark.known_bug("uclient5", controls=["plain"], race=True)
+@pytest.mark.parametrize("how", ["plain", "run"])
+def test_a_plain_program_starts_in_a_removed_folder(lab, how):
+    assert getattr(lab.client("office", "10ms"), how)("mkdir build; cd build; rmdir ../build; setpriv echo ran").output == "ran\n"
