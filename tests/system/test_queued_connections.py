@@ -32,6 +32,24 @@ print([os.wait()[1] for _ in range(3)])""")
     assert lab.client("client", "2ms").run(script, wrapper=wrapper, timeout=100).output == "[0, 0, 0]\n"
 
 
+@pytest.mark.known_bug("bchan4", controls=["closed"])
+@pytest.mark.parametrize("clients", ["closed", "open"])
+def test_a_queue_that_is_longer_than_the_limit_on_descriptors_keeps_its_order(lab, clients):
+    script = python(PRELUDE % "listener" + f"""listener = socket.socket(socket.AF_UNIX)
+listener.bind("\\0queue%d" % os.getpid()), listener.listen(4096)
+address, (ready, says), (life, giver) = listener.getsockname(), os.pipe(), os.pipe()
+for first in 0, 400, 800:
+    if not os.fork():
+        clients = [socket.socket(socket.AF_UNIX) for _ in range(400)]
+        for number, client in enumerate(clients, first):
+            client.connect(address), client.send(b"%d" % number), "{clients}" == "closed" and client.close()
+        os.close(giver), os.write(says, b"."), os.read(life, 1), os._exit(0)
+    os.read(ready, 1)
+set_timeout("listener", listener)
+print([int(listener.accept()[0].recv(9)) for _ in range(1200)] == list(range(1200)))""")
+    assert lab.client("client", "2ms").run(script, wrapper=["prlimit", "--nofile=1024"], timeout=100).output == "True\n"
+
+
 @either_turns_real
 def test_workers_that_accept_at_once_get_each_clients_own_credentials(lab, real):
     check_against_local_disk(lab, python(PRELUDE % real + """wrong = 0

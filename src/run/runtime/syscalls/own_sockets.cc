@@ -122,12 +122,13 @@ bool listens_at(const Socket& listener, const Destination& to) {
          (bound == wanted || (bound == Host::any && takes_family));
 }
 
-// If a listener turns real, the supervisor needs a descriptor for each connection in its queue.
+// If a listener turns real, the supervisor needs a descriptor for each queued client that is open.
 bool may_queue_another() REQUIRES_JOB_LOCK {
   uint32_t queued = 0;
   for (const Pipe& pipe : job().channels) {
-    if (pipe.kind == Kind::listener && pipe.nature != Pipe::Nature::real)
-      queued += pipe.count_queued();
+    if (pipe.kind != Kind::listener || pipe.nature == Pipe::Nature::real) continue;
+    for (const Description* end = pipe.more_ends(); end; end = end->next_end)
+      queued += end->state.offset & Pipe::kQueued && end->pipe->has_writers();
   }
   return queued == 0 || job().supervisor_files.has_room(SupervisorFiles::Claim::needed, queued);
 }
