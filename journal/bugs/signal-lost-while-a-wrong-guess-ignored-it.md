@@ -13,14 +13,14 @@ cost gcc a round trip, since it ignores four signals for a moment as it starts.
 the program ignores, until its guesses are confirmed. `execve` waits for that, except for `INT` and `QUIT`, which a terminal sends
 to the checkpoint too.
 
-`ALRM` and the real-time signals from 34 to 62 are now caught in the same way, which takes no wait at the call. Several of one number can share a slot of the log,
-and then come back as one. A real-time signal that is blocked is left to the kernel, which alone can discard its queue.
-
 `INT` and `QUIT` after an `execve`, and all other signals, remain open as signals7. Shells and interpreters ignore `PIPE`, `XFSZ` and the
 terminal's stops as they start, so a wait for those would cost a round trip in nearly every script. We tried a wait for `SIGALRM` and the
 real-time signals alone (bchan5), and took it back: a tester's program that set an alarm, and ignored it in its next call, died of it during the wait (dlast1).
 
+We then tried catching those too, with no wait, and took that back as well (vjob1). An ignored interval timer kept starting a `recv` with `SO_RCVTIMEO` over, so that it
+never timed out. Three queued real-time signals became one at `execve`, and ignoring one no longer emptied another thread's queue. `tests/system/test_ignored_signals.py` has those cases.
+
 **Cost.** A round trip for `nohup` and its like, if there are open guesses. Meanwhile `/proc` shows the signal as caught.
 
-**Test.** `test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it` and the next four, in
+**Test.** `test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it` and the next three, in
 `tests/system/test_outsiders_signals.py`.

@@ -187,7 +187,7 @@ def test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it(lab, the
     assert stale.heal().output == "handled\n"
 
 
-@pytest.mark.known_bug("signals7", controls=["SIGUSR1", "SIGALRM", "SIGRTMIN"])
+@pytest.mark.known_bug("signals7", controls=["SIGUSR1"])
 @pytest.mark.parametrize("name", ["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX", "SIGPIPE"])
 def test_an_outsiders_rarer_signal_outlasts_a_wrong_guess_that_ignores_it(lab, name):
     stale = Stale(lab, "exec " + python(f"""import os, signal, time
@@ -210,19 +210,6 @@ print("alive")"""), change=":")
     time.sleep(2.5)
     stale.office.link("--heal")
     assert stale.job.finish().output == "alive\n"
-
-
-def test_a_timer_or_a_queue_of_signals_that_a_right_guess_ignores_disturbs_nothing(lab):
-    check_against_local_disk(lab, "exec " + python("""import ctypes, os, select, signal, time
-libc = ctypes.CDLL(None)
-def ignore(number): os.path.exists(str(time.time())), signal.signal(number, signal.SIG_IGN)
-signal.pthread_sigmask(signal.SIG_BLOCK, [40]), os.kill(os.getpid(), 40), os.kill(os.getpid(), 40)
-ignore(40), print(signal.sigpending())
-ignore(41), [os.kill(os.getpid(), 41) for _ in range(100)]
-ignore(signal.SIGALRM), signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
-print(libc.usleep(300000), libc.poll(None, 0, 100), flush=True)
-signal.signal(signal.SIGALRM, lambda *_: None), ignore(signal.SIGALRM)
-os.execlp("sh", "sh", "-c", "kill -41 $$; sleep 0.1; echo still ignored")"""))
 
 
 def test_a_signal_that_a_right_guess_ignores_disturbs_nothing(lab):

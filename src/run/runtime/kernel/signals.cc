@@ -35,15 +35,7 @@ constexpr uint64_t kDumpCore =
 
 // What users and batch systems send.
 constexpr uint64_t kSentByOutsiders = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGQUIT) |
-                                      bit_of(SIGTERM) | bit_of(SIGUSR1) | bit_of(SIGUSR2) |
-                                      bit_of(SIGALRM);
-
-// Whether it is caught while only a guess ignores it. Of the real-time signals, libc has the first
-// two and the runtime the last two, and only the kernel can discard the queue of a blocked one.
-bool is_worth_catching(int signal) {
-  if (signal < kFirstRealTimeSignal + 2) return bit_of(signal) & kSentByOutsiders;
-  return !(bit_of(signal) & (kSharedSignals | program_mask()));
-}
+                                      bit_of(SIGTERM) | bit_of(SIGUSR1) | bit_of(SIGUSR2);
 
 uint64_t caught_by_default() { return kDumpCore | kSharedSignals | program().endings_caught; }
 
@@ -412,8 +404,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   const SignalAction before = mine.actions[signal];
   if (action) {
     if (signal == SIGSEGV && is_ignored(*action)) open_shared_memory();
-    const bool is_guess = is_ignored(*action) && actor().speculative() &&
-                          is_worth_catching(signal) &&
+    const bool is_guess = is_ignored(*action) && bit & kSentByOutsiders && actor().speculative() &&
                           (!is_ignored(before) || mine.ignored_on_a_guess & bit);
     mine.ignored_on_a_guess =
         is_guess ? mine.ignored_on_a_guess | bit : mine.ignored_on_a_guess & ~bit;

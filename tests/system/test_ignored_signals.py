@@ -1,0 +1,31 @@
+"""Signals that are ignored while a right guess is open. No fault, no rollback."""
+import pytest
+from harness import PYTHON, local
+
+PRELUDE = r'''import ctypes, errno, os, signal, socket, struct, sys, threading, time
+libc = ctypes.CDLL(None, use_errno=True)
+def ignore(number): os.path.exists(str(time.time())), signal.signal(number, signal.SIG_IGN)
+'''
+TIMEOUT = r'''
+ours, theirs = socket.socketpair()
+ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 0, 200000))
+%s(signal.SIGALRM), signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+print(libc.recv(ours.fileno(), ctypes.create_string_buffer(4), 4, 0), errno.errorcode[ctypes.get_errno()])'''
+CASES = {
+    "timeout": TIMEOUT % "ignore",
+    "timeout-control": "signal.signal(signal.SIGALRM, signal.SIG_IGN), os.sync(), time.sleep(1)" + TIMEOUT % "ignore",
+    "queue-through-execve": r'''ignore(41), signal.pthread_sigmask(signal.SIG_BLOCK, [41]), [os.kill(os.getpid(), 41) for _ in range(3)]
+os.execl(sys.executable, "python3", "-c", "import signal; print([bool(signal.sigtimedwait([41], 0)) for _ in range(4)])")''',
+    "another-threads-queue": r'''go, done = threading.Event(), threading.Event()
+def other():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [41]), signal.pthread_kill(threading.get_ident(), 41), go.set(), done.wait(), print(signal.sigpending())
+thread = threading.Thread(target=other)
+thread.start(), go.wait(), ignore(41), done.set(), thread.join()''',
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_an_ignored_signal_disturbs_nothing(lab, case):
+    (lab.scratch / "program.py").write_text(PRELUDE + CASES[case])
+    script = f"exec {PYTHON} -u {lab.scratch}/program.py"
+    assert lab.client("client", "60ms").run(script, timeout=15).output == local(script, lab.scratch).output
