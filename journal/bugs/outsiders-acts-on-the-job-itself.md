@@ -16,6 +16,9 @@ load from a mapping is no call. Waiting at each was tried for the first: 50 read
 that has changed within the last tick of the clock is compared all the same, since nearly all there have. Nor are the links and times of `$TMPDIR` itself
 compared, and a FIFO that the job has made there is a private object, whose poll is no look (cfiles4).
 
+We tried comparing the times of `$TMPDIR` itself too. Its case passed once, and neither a build of 60 tiny files nor a script with a busy sibling was rolled back. But every compiler
+makes that look, and no large build was run with it, so it was not kept.
+
 For a signal, every instruction is a look: a process that goes on has not been signalled. A late batch could roll its target back, but a batch that
 keeps being late goes without a date, and then each later look needs a check. For this one that means waiting at every change, which is `ahead run --wait`.
 Making only `sigpending` wait would pass the test and leave handlers as they are.

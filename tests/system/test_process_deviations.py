@@ -43,6 +43,14 @@ def test_a_scripts_children_can_name_read_and_run_its_shell(lab, place, flags):
     assert client.run(script, *flags, timeout=60).output == expected
 
 
+@pytest.mark.known_bug("chan3", controls=["limits-0", "limits-1"])
+@pytest.mark.parametrize("blocks", [0, 1])
+@pytest.mark.parametrize("name", ["limits", "status"])
+def test_proc_can_be_read_under_a_small_limit_on_file_size(lab, name, blocks):
+    script = f"(ulimit -f {blocks}; cat /proc/self/{name} | wc -l) || echo status $?"
+    assert lab.client("client", "5ms").run(script).output == local(script, lab.scratch).output
+
+
 @pytest.mark.known_bug("chan4")
 def test_a_pid_that_ps_has_shown_outlasts_a_second_rollback(lab):
     stale = Stale(lab, "exec " + python("""print("ready")

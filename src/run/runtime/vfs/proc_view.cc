@@ -440,6 +440,9 @@ void note_proc_file(int fd, const Target& target) {
 long generate_proc_text(int fd, uint64_t offset) {
   Descriptor& file = descriptor(fd);
   if (offset > 0 && file.proc.is_generated) return 0;
+  // The limit on file size applies to our copy too, and it is after ulimit that this file is read.
+  if (file.proc.kind == Kind::limits && program().size_limit.value_or(kLongestText) < kLongestText)
+    return 0;
   Text text;
   AHEAD_PASS(generate(file.proc, text));
   AHEAD_PASS(await_verdict());
