@@ -89,3 +89,13 @@ for call in ['setxattr("file", "user.a", b"3", XATTR_CREATE)', 'setxattr("file",
     owner.plain("chmod 644 file")
     for reading in office.run, owner.run, owner.plain:
         assert reading("getfattr -d file").output.split()[3:] == ['user.a="1"', 'user.c="4"']
+
+
+@pytest.mark.parametrize("how, mode", [("run", 777), ("plain", 777), ("plain", 733)])
+def test_a_guest_may_set_an_attribute_of_a_folder_above_a_volume(lab, how, mode):
+    root = lab.client("root", user="0:0")
+    root.plain(f"mkdir -m {mode} top; setfattr -n user.a -v 1 top")
+    lab.volume("create", "top/volume")
+    root.plain("touch -d @5 top")
+    getattr(lab.client("guest", user="1001:1001"), how)(f"""{PYTHON} -c 'import os; os.setxattr("top", "user.b", b"2")'""")
+    assert root.plain("getfattr -d top; stat -c %Y top").output.split()[3:] == ['user.a="1"', 'user.b="2"', "5"]
