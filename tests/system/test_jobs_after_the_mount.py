@@ -121,7 +121,6 @@ def test_a_job_with_a_long_write_elsewhere_reads_what_the_mount_has_written(lab,
         assert int(job.read_line()) == 40_000_000
 
 
-@needs_sync_barriers
 @pytest.mark.parametrize("command", ["export run {copy}", "clone run clone && cp -r clone {copy}"], ids=["export", "clone"])
 def test_a_copy_of_a_tree_has_what_was_written_on_its_own_mount(lab, command):
     office, copy, content = lab.client("office", rtt="60ms", mbit=2), lab.scratch / "copy", os.urandom(900_000)
@@ -143,3 +142,46 @@ print(os.pread(file, 9, 0), flush=True), input(), print(os.pread(file, 9, 0).dec
         job = office.start(f"{PYTHON} {reader}", stdin=subprocess.PIPE)
         job.read_line(), os.pwrite(file.fileno(), b"new", offset), job.tell()
         assert job.read_line() == expected + "\n"
+
+
+@needs_sync_barriers
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_copy_of_a_tree_waits_for_no_write_to_a_volume_that_is_down(lab):
+    lab.volume("create", "chip", group=2)
+    office = lab.client("office")
+    office.plain("mkdir other; echo text >other/file")
+    writer = office.start_plain(python(lab, """
+        file = os.open("chip/file", os.O_WRONLY | os.O_CREAT); print(); input()
+        os.write(file, b"x"); print(); input()"""), stdin=subprocess.PIPE)
+    writer.read_line()
+    lab.server(2, "pause")
+    try:
+        writer.tell(), writer.read_line()
+        office.plain(f"{BIN}/ahead export other {lab.scratch}/copy && {BIN}/ahead clone other clone", timeout=30)
+    finally:
+        lab.server(2, "resume")
+
+
+@needs_sync_barriers
+def test_sync_reports_a_lost_write_though_a_tree_was_copied_meanwhile(lab):
+    office = lab.client("office", settings=['patience = "2s"'])
+    office.plain("mkdir other; echo text >other/file")
+    writer = office.start_plain(python(lab, """
+        file = os.open("file", os.O_WRONLY | os.O_CREAT); print(); input()
+        os.write(file, b"x"); print(); input()"""), stdin=subprocess.PIPE)
+    writer.read_line(), office.link("--cut")
+    writer.tell(), writer.read_line()
+    eventually(lambda: "were not saved" in lab.logs()["office"])
+    office.link("--heal")
+    eventually(lambda: office.plain("mkdir -p back", status=None).status == 0)
+    office.plain(f"{BIN}/ahead clone other clone")
+    office.plain("sync -f .", status=1)
+
+
+def test_an_export_comes_after_a_large_write(lab):
+    office, content = lab.client("office", rtt="60ms", mbit=40), os.urandom(20_000_000)
+    office.plain("mkdir run")
+    with open(office.mount / "run/waves", "wb", 0) as file:
+        file.write(content)
+        office.plain(f"{BIN}/ahead export run {lab.scratch}/copy")
+    assert (lab.scratch / "copy/waves").read_bytes() == content

@@ -26,6 +26,15 @@ std::optional<ucred> peer_of(int socket) {
   return peer;
 }
 
+bool reads_tree_in(const Request::Question& question, VolumeId volume) {
+  if (const auto* tree = std::get_if<FetchTree>(&question))
+    return std::ranges::any_of(tree->folders, [&](Ino top) { return volume_of(top) == volume; });
+  const auto* report = std::get_if<ReportReads>(&question);
+  return report && std::ranges::any_of(report->reads, [&](const PastRead& read) {
+           return read.name == ReportReads::kWholeTree && volume_of(read.ino) == volume;
+         });
+}
+
 }  // namespace
 
 std::vector<Ancestor> lineage_of(pid_t thread) {
@@ -79,6 +88,7 @@ void JobServer::serve(asio::local::stream_protocol::socket socket, pid_t pid) {
   if (jobs_.size() >= kMaxJobsOfUser) return log_warning("a user has too many jobs");
   const auto job = std::make_shared<Job>(std::make_shared<PlainSocket>(std::move(socket)));
   job->status.pid = pid;
+  job->earlier_writes = last_serial_;
   const auto place = jobs_.insert(jobs_.end(), job);
   const auto on_close = [this, place] {
     finish(**place);
@@ -495,6 +505,14 @@ void JobServer::handle(const JobPtr& tool, AskServers ask) {
   if (!std::holds_alternative<ReportReads>(ask.question) && engine_.link().version() < 7) {
     return send(*tool,
                 JobRefused{"the servers were of an older release when this client connected"});
+  }
+  // A clone or an export comes after what the mount had taken for that volume when it began.
+  for (auto& [file, writes] : unsaved_writes_) {
+    if (writes.front().serial > tool->earlier_writes ||
+        !reads_tree_in(ask.question, volume_of(file)) || may_hold_up_mount(*tool))
+      continue;
+    return writes.front().next.push_back(
+        [this, tool, ask, charged = charge(tool, kMiB)] { handle(tool, ask); });
   }
   engine_.router().ask(
       std::move(ask.question), Lane::bulk,

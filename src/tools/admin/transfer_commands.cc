@@ -1,12 +1,9 @@
-#include <fcntl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <filesystem>
 #include <iostream>
 #include <ranges>
 
-#include "base/fd.h"
 #include "base/units.h"
 #include "tools/admin/commands.h"
 #include "tools/transfer/clone.h"
@@ -36,13 +33,6 @@ Status make_destination(const std::string& path) {
   return stdfs::is_directory(path, error) ? Status() : Error{ENOTDIR, path + " is not a folder"};
 }
 
-// These commands ask the servers themselves, and would overtake what the mount has yet to save.
-// A write that is lost is reported to its writer, and a path that cannot be opened is met again.
-void await_unsaved_writes(const std::string& folder_on_mount) {
-  const Fd folder(::open(folder_on_mount.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (folder) ::syncfs(folder.get());
-}
-
 Status copy_tree(const Arguments& arguments, Direction direction) {
   const TransferOptions options = {.overwrite = arguments.has("--overwrite"),
                                    .verify_only = arguments.has("--verify-only")};
@@ -62,7 +52,6 @@ Status copy_tree(const Arguments& arguments, Direction direction) {
   AHEAD_TRY(share);
   LocalTree local(inward ? *from : *to);
   if (!options.verify_only) AHEAD_TRY(make_destination(*to));
-  await_unsaved_writes(inward ? *to : *from);
 
   const Result<TransferReport> report =
       inward ? transfer(local, **share, options) : transfer(**share, local, options);
@@ -83,7 +72,6 @@ Status copy_tree(const Arguments& arguments, Direction direction) {
 
 Status clone(const Arguments& arguments) {
   constexpr size_t kMostNamed = 10;
-  await_unsaved_writes(arguments.text("FROM"));
   const auto report =
       clone_tree(arguments.text("FROM"), arguments.text("TO"), arguments.has("--skip-unreadable"));
   AHEAD_TRY(report);
