@@ -1,6 +1,6 @@
 # A new founding left a volume's ghosts wrong for good
 
-Bug: tops9
+Bug: tops9, vserv3
 Found by: a tester of the operator's tools
 
 **How it showed.** A group was founded again from a disk that had missed a `chmod` of a folder above a volume. Every user but
@@ -13,7 +13,8 @@ number above the ghost's. That mends any cause, a restored volume too. For that 
 is still wrong, and for longer if the volume above is down.
 
 So a later group that knows that it may have gone back, since it has been founded again or its single server's files are copies, now waits for the groups that
-hold folders above its volumes, as it does for the first.
+hold folders above its volumes, as it does for the first. One server's answer ends that, even if the volume above is not served (vserv3). To wait for that volume
+would stop two groups for good whose volumes nest both ways.
 
 The second stays open, and so does a single server whose whole device is rolled back. That cannot tell that its disk is an old one, so after every start its volumes
 would have to wait for all those above them, and a later group could no longer restart without the first. To close the second, users would have to be kept out until each

@@ -135,3 +135,18 @@ def test_a_volume_that_has_lost_the_closing_of_a_folder_above_stays_closed(lab, 
     assert holds_back()
     lab.server(3, "start")
     assert lab.client("root2", user="0:0").plain("cat teams/chip/f").output == "secret\n"
+
+
+@pytest.mark.known_bug("tops9", race=True)
+@pytest.mark.lab(servers=3, groups=3)
+def test_it_stays_closed_while_the_group_above_answers_but_holds_that_volume_back(lab):
+    root = lab.client("root", user="0:0")
+    lab.volume("create", "teams", group=1), lab.volume("create", "teams/chip", group=2)
+    number = root.plain("cd teams/chip; echo secret >f; chmod 644 f; stat -c %i f").output.strip()
+    lab.server(2, "stop"), local(f"cp -a {data(lab, 2)} copy", lab.scratch), lab.server(2, "start")
+    root.plain("chmod 700 teams")
+    lab.server("all", "kill")
+    local(f"rm -r {data(lab, 2)}; mv copy {data(lab, 2)}", lab.scratch)
+    lab.server("1,2", "start")
+    bob = lab.client("bob", user="1002:1002", settings=["patience = '10s'"])
+    assert bob.plain(f"cat .ahead-inodes/{number}", status=None).output == ""
