@@ -1,6 +1,6 @@
 # A resumed restore left a volume empty, and succeeded
 
-Bug: sops1, sops15 (b), cserv4, cserv5
+Bug: sops1, sops15 (b), cserv4, cserv5, vserv2
 Found by: a tester of the operator's tools
 
 **How it showed.** A disk of the new cluster was lost after a restore had begun its volume. The restore was run again, and exited with 0.
@@ -16,6 +16,7 @@ the restore asks the operator to open it or empty it (cserv5).
 If the lost volume was given up with `--empty`, and its new root had changed since, as by the name of a volume in it, it still counted as done (cserv4).
 So whatever gives a lost volume a new root first notes that in the folder of an unfinished restore. The restore then treats it as one that it has not
 come to: it fills it if it is empty, and otherwise fails and says so. If a volume's name keeps it from being emptied, its files come back with `--path`.
+A restore of that volume from any backup removes the note. At first only one from the same backup did, and the first restore could then never end (vserv2).
 
 **Cost.** A listing of the share's root, when a lost volume gets a new one.
 

@@ -356,3 +356,18 @@ def test_a_lost_volume_is_restored_though_its_group_knows_only_servers_that_are_
     lose_disk(lab, 2)
     ahead(f"restore {lab.folder} file --volume chip --patience 20s", lab.scratch)
     assert lab.client("bob").plain("cat chip/f").output == "kept\n"
+
+
+@pytest.mark.lab(servers=3, groups=3)
+def test_a_resumed_restore_ends_though_a_lost_volume_has_come_back_from_another_backup(lab):
+    lab.volume("create", "board", group=2), lab.volume("create", "chip", group=3)
+    lab.client("ann").plain("echo kept | tee board/f chip/f")
+    ahead(f"backup {lab.folder} file", lab.scratch), ahead(f"backup {lab.folder} second", lab.scratch)
+    with Lab(servers=3, groups=3) as new:
+        new.server(3, "stop")
+        eventually(lambda: ahead(f"restore {new.folder} file --patience 3s", lab.scratch, status=1) and "/chip" in new.volumes())
+        new.server(3, "start")
+        lose_disk(new, 2)
+        ahead(f"restore {new.folder} second --volume board", lab.scratch)
+        ahead(f"restore {new.folder} file", lab.scratch)
+        assert new.client("ann").plain("cat board/f chip/f; ls -A").output == "kept\nkept\nboard\nchip\n"

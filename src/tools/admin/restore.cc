@@ -283,9 +283,9 @@ class ShareRestore {
     AHEAD_TRY(root);
     const auto marker = find_marker(**root);
     AHEAD_TRY(marker);
-    if (*marker == Ino::none) return {};
-    AHEAD_TRY(set_record(**root, *marker, record_of(volume), true));
-    return set_record(**root, *marker, record_of_loss(id), false);
+    if (*marker != Ino::none) AHEAD_TRY(set_record(**root, *marker, record_of(volume), true));
+    // The marker may be another backup's.
+    return id == VolumeId::root ? Status() : tell_restore_of_loss(**root, id, false);
   }
 
   // In one batch, so that no interruption leaves the root with the time of it.
@@ -583,13 +583,13 @@ Result<std::string> marker_of_unfinished_restore(client::DirectLink& link, Ino r
   return std::string();
 }
 
-Status tell_restore_of_loss(client::DirectLink& root, VolumeId lost) {
+Status tell_restore_of_loss(client::DirectLink& root, VolumeId id, bool is_lost) {
   const auto name = marker_of_unfinished_restore(root, Ino::root);
   AHEAD_TRY(name);
   if (name->empty()) return {};
   const auto marker = look_up(root, Ino::root, *name);
   AHEAD_TRY(marker);
-  return set_record(root, marker->ino, record_of_loss(lost), true);
+  return set_record(root, marker->ino, record_of_loss(id), is_lost);
 }
 
 }  // namespace ahead::tools

@@ -22,7 +22,8 @@ Result<bool> has_unfinished_restore(client::DirectLink& link, Ino root);
 // The name that is in the share's root while a restore has other volumes still to do, or "".
 Result<std::string> marker_of_unfinished_restore(client::DirectLink& link, Ino root);
 // Call it before a lost volume gets a new root, which such a restore would take for its own work.
-Status tell_restore_of_loss(client::DirectLink& root, VolumeId lost);
+// Whatever then restores that volume takes the word back.
+Status tell_restore_of_loss(client::DirectLink& root, VolumeId id, bool is_lost);
 
 // An Inode without a number if the name is absent. It follows no symlink.
 Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name);

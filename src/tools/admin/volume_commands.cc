@@ -233,7 +233,7 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
   if (!is_lost && (*own)->welcome().version < kLineageVersion)
     return Error{EPROTONOSUPPORT, "upgrade every server first"};
   AHEAD_TRY(check_whole(arguments, *site));
-  if (is_lost) AHEAD_TRY(tell_restore_of_loss(**link, volume.id));
+  if (is_lost) AHEAD_TRY(tell_restore_of_loss(**link, volume.id, true));
   const auto note_above = [&](const std::vector<Ino>& above) {
     return change_volume_table(arguments, **link, [&](VolumeTable& table) {
       table.volumes[static_cast<size_t>(volume.id)].above = above;
