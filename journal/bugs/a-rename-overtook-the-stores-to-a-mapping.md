@@ -1,6 +1,6 @@
 # A rename overtook the stores to a mapping
 
-Bug: uclient9. **Fixed for a file that the caller itself has mapped.**
+Bug: uclient9. **Fixed only in a job, for a file that the caller itself has mapped.**
 Found by: a tester of the clients
 
 **How it showed.** After `mmap`, a store and `rename("new", "netlist")`, the old version was gone and colleagues read zeros, until the writer unmapped or closed the file. That was on the mount,
@@ -8,14 +8,12 @@ and in a job for a mapping that is too large to be leased.
 
 **Cause.** `rename` and `link` waited only for the writes that the daemon had. The kernel still had the dirty pages.
 
-**Fix.** If the caller has the file mapped, the mount first has its pages written, as it does before it sets a time. A job syncs its real mappings.
+**Fix.** A job syncs its real mappings first. Nothing was built for another process's mapping, or a folder's rename.
 
-The daemon does that by opening the file in its private folder. A rename in the root holds the lock that a look-up of that folder would need, if the kernel has forgotten it. So there it is
-opened with `RESOLVE_CACHED`, and if that fails the stores are left: a deadlock would be worse.
+On the mount a fix was made and taken back. It had the pages written by the daemon's own open of the file, as before a time is set. That passed the test, but a tester found three worse faults.
+The kernel writes such pages one at a time, so 2 MiB took 28 s at 60 ms (vmount5). In an outage the caller could not be killed (vmount1). And once the kernel had forgotten the daemon's
+private folder, the open needed the root's lock, and deadlocked with a second rename that held it (vmount6).
 
-Another process's mapping, and a folder's rename, are left too, and nothing was built for them. The daemon hears of no `mmap`, so it would have to drop the pages of every file that is open for
-reading and writing at each such call, which breaks kernel leases and slows every `mkstemp` and `rename`.
+**Cost.** In a job, such a call waits for the stores to be saved.
 
-**Cost.** Such a call drops the file's pages, and waits for them to be saved. The rename of a file that is open for reading and writing reads the caller's `/proc/PID/maps`.
-
-**Test.** `test_whoever_finds_the_new_name_finds_the_stores` in `tests/system/test_mount_publishing.py`, whose case *folder* is an expected failure.
+**Test.** `test_whoever_finds_the_new_name_finds_the_stores` in `tests/system/test_mount_publishing.py`. Its cases on the mount, and *folder*, are expected failures.

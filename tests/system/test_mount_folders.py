@@ -196,3 +196,17 @@ def test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works(lab,
         while True: os.chmod("top", 0o700); time.sleep(random.random() / 100); os.chmod("top", 0o755); time.sleep(random.random() / 50)"""))
     changer.tell()
     assert changer.finish().output == ""
+
+
+@pytest.mark.known_bug("vmount7", race=True)
+def test_dot_dot_does_not_lead_to_the_old_parent_of_a_folder_that_was_moved_out_of_reach(lab):
+    owner, office = lab.client("owner"), lab.client("office", rtt="20ms", user="1001:1001")
+    owner.plain("umask 0; mkdir -p top/b private; chmod 700 private; touch top/file")
+    remover = office.start_plain(python(lab, """
+        os.stat("../file"); print(); input()
+        try: os.unlink("../file")
+        except OSError: pass"""), cwd="top/b", stdin=subprocess.PIPE)
+    remover.read_line()
+    owner.plain("mv top/b private/b")
+    remover.tell(), remover.finish()
+    assert (owner.mount / "top/file").exists()

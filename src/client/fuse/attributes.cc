@@ -209,12 +209,11 @@ void tell_size(MountState& mount, Ino file) {
     tell_size_of_at_least(mount, file, saved->size);
 }
 
-bool take_stores(Request& request, Ino file, bool holds_root) {
+bool take_stores(Request& request, Ino file) {
   MountState& mount = request.mount;
   if (!mount.handles.may_have_stores(file) || !mount.all_users().front()->can_skip_flush)
     return true;
   if (holds_write_lease(request.thread, uint64_t(file))) return false;
-  if (holds_root) return bool(mount.self_access.drop_pages_past_root(file));
   // This fails only once the mount has gone.
   std::ignore = mount.self_access.drop_pages(file);
   return true;

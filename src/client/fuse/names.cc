@@ -170,22 +170,20 @@ Status report_own_loss(Request& request, Ino ino) {
 
 // A new version is often given its name while it is still open. Whoever finds the name must find
 // the bytes, and an old version must not give way to one whose writes are being lost.
-Status save_before_naming(Request& request, Ino ino, bool holds_root) {
+Status save_before_naming(Request& request, Ino ino) {
   const auto open = request.mount.handles.open_inode(ino);
   if (!open) return {};
   const uint64_t losses = open->losses();
-  if (request.mount.handles.may_have_stores(ino) && maps_shared(request.thread, uint64_t(ino)))
-    take_stores(request, ino, holds_root);
   open->drain();
   AHEAD_TRY(open->report_loss_since(losses, {}));
   return report_own_loss(request, ino);
 }
 
-Status save_before_moving(Request& request, Ino folder, const char* name, bool holds_root) {
+Status save_before_moving(Request& request, Ino folder, const char* name) {
   const CacheView cache = request.mount.share.cache();
   const std::optional<Ino> ino = cache.find_name(folder, name);
   if (Inode moved; ino && cache.find_inode(*ino, moved) && !moved.is_folder())
-    return save_before_naming(request, *ino, holds_root);
+    return save_before_naming(request, *ino);
   // It is not known which files are in a folder. Another volume may be down.
   for (const auto& open : request.mount.handles.open_inodes()) {
     if (volume_of(open->ino()) != volume_of(folder)) continue;
@@ -199,7 +197,7 @@ Status save_before_moving(Request& request, Ino folder, const char* name, bool h
 }
 
 Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const char* name) {
-  AHEAD_TRY(save_before_naming(request, ino_of(node), folder == FUSE_ROOT_ID));
+  AHEAD_TRY(save_before_naming(request, ino_of(node)));
   AHEAD_TRY(request.change(
       {{.verb = Verb::link, .ino = ino_of(node), .folder = ino_of(folder), .name = name}}));
   return reply_entry(request, folder, name, request.mount.share.inode(ino_of(node)));
@@ -215,10 +213,8 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
                  const char* to_name, unsigned flags) {
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return Error{EINVAL};
   if (to_folder == FUSE_ROOT_ID && strcmp(to_name, kByInodeFolder) == 0) return Error{EPERM};
-  const bool holds_root = folder == FUSE_ROOT_ID || to_folder == FUSE_ROOT_ID;
-  AHEAD_TRY(save_before_moving(request, ino_of(folder), name, holds_root));
-  if (flags & RENAME_EXCHANGE)
-    AHEAD_TRY(save_before_moving(request, ino_of(to_folder), to_name, holds_root));
+  AHEAD_TRY(save_before_moving(request, ino_of(folder), name));
+  if (flags & RENAME_EXCHANGE) AHEAD_TRY(save_before_moving(request, ino_of(to_folder), to_name));
   AHEAD_TRY(request.change({{.verb = Verb::rename,
                              .flags = (flags & RENAME_NOREPLACE ? Mutation::kNoReplace : 0u) |
                                       (flags & RENAME_EXCHANGE ? Mutation::kExchange : 0u),

@@ -1,8 +1,6 @@
 #include "client/fuse/self_access.h"
 
 #include <fcntl.h>
-#include <linux/openat2.h>
-#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <asio/post.hpp>
@@ -75,21 +73,6 @@ std::string SelfAccess::path_of(Ino file, std::string_view prefix) const {
 Status SelfAccess::drop_pages(Ino file, std::string_view prefix) {
   const std::string path = path_of(file, prefix);
   return run([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
-}
-
-Status SelfAccess::drop_pages_past_root(Ino file) {
-  constexpr int kTries = 100;  // any mount on the machine meanwhile gives EAGAIN too
-  const std::string path = concat(mount_path_, "/", private_folder()),
-                    name = concat(uint64_t(file));
-  return run([&] {
-    open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_CACHED};
-    for (int tries = 0; tries < kTries; tries++) {
-      const Fd folder(
-          static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
-      if (folder) return bool(Fd(openat(folder.get(), name.c_str(), O_RDONLY | O_CLOEXEC)));
-    }
-    return false;
-  });
 }
 
 bool SelfAccess::ask_between_writes(Ino file) {

@@ -45,9 +45,6 @@ class SelfAccess {
   Result<uint64_t> look_up(Ino file);
   // Mapped ones too. `prefix` may be kAtOnce.
   Status drop_pages(Ino file, std::string_view prefix = {});
-  // For a request that holds the kernel's lock on the root. EAGAIN, rather than wait for that, if
-  // the kernel has forgotten private_folder().
-  Status drop_pages_past_root(Ino file);
   // Has the kernel send a REMOVEXATTR. It holds the file's lock meanwhile, as it does throughout a
   // write(), so that request never comes between the parts of one. False if it was not sent.
   bool ask_between_writes(Ino file);
