@@ -2,6 +2,7 @@
 import os
 
 import pytest
+from harness import PYTHON
 from test_shared_host import Login
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
@@ -30,3 +31,11 @@ def test_another_users_job_can_append_to_the_log_that_it_was_handed(lab, folder,
     bob.run("ls -l; touch first; cat first")  # a first job does not know the free space yet, and writes through the mount
     host.plain(f"PATH={bob.programs}:$PATH; {' '.join(bob.become)} ahead run -- make >home/log")
     assert centre.plain("cat home/log").output == "built\ndone\n"
+
+
+def test_fstat_of_a_handed_descriptor_shows_the_callers_own_change(lab):
+    lab.client("centre", user="0:0").plain("chmod 1777 .")
+    host = lab.shared_host("farm", rtt="20ms", policy="host;users=0-9999;root;local-users")
+    host.plain(f"{BOB} touch file")
+    host.plain(f"""exec 3>>file; {BOB} {PYTHON} -c 'import os
+for mode in range(0o600, 0o660): os.fchmod(3, mode); assert os.fstat(3).st_mode & 0o777 == mode'""")

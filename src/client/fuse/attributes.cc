@@ -88,19 +88,28 @@ Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
 
 // A descriptor that one user of a shared host has handed to another, as by `sudo cat <in`, is read
 // and written as its opener. But fstat names only the node, to which nothing else leads the second.
-MountState* lender_of(fuse_req_t raw, fuse_ino_t node) {
-  const SharedHost* const host = static_cast<MountState*>(fuse_req_userdata(raw))->host;
-  const std::optional<uint32_t> user = host ? node_at(node).user : std::nullopt;
-  if (!user) return nullptr;
-  MountState* const owner = host->users().at(*user);
-  const Result<MountState*> caller = user_of(raw, 0);
-  return !(caller && *caller == owner) && owner->handles.has_node_open(node) ? owner : nullptr;
-}
-
-void serve_attributes(fuse_req_t raw, fuse_ino_t node, fuse_file_info* file) {
-  MountState* const lender = file ? nullptr : lender_of(raw, node);
-  if (!lender) return serve<get_attributes>(raw, node, file);
-  serve_as<get_attributes>(raw, *lender, node, file);
+// So the opener answers if the file is out of the caller's reach.
+Status get_attributes_or_openers(Request& request, fuse_ino_t node, fuse_file_info* file) {
+  Status own = get_attributes(request, node, file);
+  if (own || own.error().code != ESTALE || !request.mount.host) return own;
+  const std::optional<uint32_t> user = node_at(node).user;
+  if (!user) return own;
+  MountState& opener = *request.mount.host->users().at(*user);
+  const auto open = opener.handles.open_inode(ino_of(node));
+  if (&opener == &request.mount || !open || !opener.handles.has_node_open(node)) return own;
+  open->drain();
+  AHEAD_TRY(open->keep_fresh());
+  const Result<Inode> saved = opener.share.inode(open->ino());
+  AHEAD_TRY(saved);
+  drop_old_pages(opener, *open, saved->content_version);
+  const uint64_t rises = open->kernel_size.rises();
+  const Result<Inode> shown = open->attributes();
+  AHEAD_TRY(shown);
+  opener.handles.note_size_given(open->ino(), shown->size);
+  if (!tell_of_growth(opener, *open, shown->size)) open->kernel_size.note_known(shown->size, rises);
+  const struct stat status = to_stat(*shown, 0);
+  request.reply(fuse_reply_attr, &status, 0.0);
+  return {};
 }
 
 Mutation attribute_change(Ino ino, const struct stat& wanted, int which, Time now) {
@@ -230,7 +239,7 @@ Result<Inode> presume_access(Request& request, Ino ino, int wanted) {
 }
 
 void add_attribute_operations(fuse_lowlevel_ops& operations) {
-  operations.getattr = serve_attributes;
+  operations.getattr = serve<get_attributes_or_openers>;
   operations.setattr = serve<set_attributes>;
   operations.access = serve<check_access>;
   operations.statfs = serve<report_space>;

@@ -19,21 +19,15 @@ uint64_t handle_in(const auto&) { return 0; }
 fuse_ino_t first_node(fuse_ino_t node, const auto&...) { return node; }
 fuse_ino_t first_node(const char*, fuse_ino_t folder, const auto&...) { return folder; }  // symlink
 
-// The operation's Status is the answer, unless it has given another.
-template <auto operation, Interruptible interruptible = Interruptible::yes, class... Arguments>
-void serve_as(fuse_req_t raw, MountState& user, Arguments... arguments) {
-  Request request(raw, user, interruptible);
-  request.node = first_node(arguments...);
-  const Status status = operation(request, arguments...);
-  request.reply(fuse_reply_err, status ? 0 : status.error().code);
-}
-
-// Makes an operation fit for libfuse.
+// Makes an operation fit for libfuse. Its Status is the answer, unless it has given another.
 template <auto operation, Interruptible interruptible = Interruptible::yes, class... Arguments>
 void serve(fuse_req_t raw, Arguments... arguments) {
   const Result<MountState*> user = user_of(raw, (handle_in(arguments) | ... | 0));
   if (!user) return void(fuse_reply_err(raw, user.error().code));
-  serve_as<operation, interruptible>(raw, **user, arguments...);
+  Request request(raw, **user, interruptible);
+  request.node = first_node(arguments...);
+  const Status status = operation(request, arguments...);
+  request.reply(fuse_reply_err, status ? 0 : status.error().code);
 }
 
 inline struct stat by_inode_status() {
