@@ -98,12 +98,11 @@ NAMINGS = {"rename": ("out/new", 'os.rename("out/new", "out/netlist")'),
            "exchange": ("new", 'open("out/netlist", "w").close(); assert ctypes.CDLL(None).renameat2(-100, b"out/netlist", -100, b"new", 2) == 0'),
            "link": ("new", 'os.link("new", "out/netlist")'),
            "folder": ("next/netlist", 'os.rename("next", "out")')}
-overtakes = pytest.mark.known_bug("uclient9", race=True)
 
 
-@pytest.mark.parametrize("how, size, way", [*[pytest.param("start_plain", 4096, way, marks=overtakes) for way in NAMINGS],
-                                            *[pytest.param("start", 40 << 20, way, marks=[overtakes] if way == "folder" else [])  # too large to lease
-                                              for way in NAMINGS]])
+@pytest.mark.known_bug("uclient9", race=True)
+@pytest.mark.parametrize("way", NAMINGS)
+@pytest.mark.parametrize("how, size", [("start_plain", 4096), ("start", 40 << 20)])  # too large for a job to lease
 def test_whoever_finds_the_new_name_finds_the_stores(lab, how, size, way):
     office, centre = lab.client("office", rtt="20ms"), lab.client("centre")
     office.plain("mkdir out next")

@@ -4,7 +4,6 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/change.h"
 #include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/listing.h"
@@ -88,14 +87,6 @@ void note_named(Ino ino) {
   for (Descriptor& file : std::span(program().descriptors, program().descriptor_end)) {
     if (file.ino == ino || Ino{file.id.inode} == ino) file.awaits_name = false;
   }
-}
-
-// Whoever finds a file's new name must find the bytes. The kernel keeps those of a real mapping.
-long save_stores_to(const Target& file) {
-  const bool may_have_any = file.in_share && file.present &&
-                            job().overlay.is_mapped(file.inode.ino) &&
-                            is_mapped_for_writing(file.inode.ino);
-  return may_have_any ? save_real_mappings() : 0;
 }
 
 // Somebody may be working in it, or below it.
@@ -184,7 +175,6 @@ long sys_linkat(int from_base, const char* from, int to_base, const char* to, in
   if (refusal == -ENOENT && old.inherited_fd >= 0 && !is_read_only(added.mount))
     return link_inherited(old.inherited_fd, added);
   AHEAD_PASS(refusal);
-  AHEAD_PASS(save_stores_to(old));
   const long needs_kernel = might_refuse_to_link(old);
   AHEAD_PASS(needs_kernel);
   if (needs_kernel && !old.in_share)
@@ -257,8 +247,6 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
     AHEAD_PASS(refuse_if_above(fresh, old, flags == RENAME_EXCHANGE ? EINVAL : ENOTEMPTY));
   }
   if (slash_after_file) return -ENOTDIR;
-  AHEAD_PASS(save_stores_to(old));
-  if (flags == RENAME_EXCHANGE) AHEAD_PASS(save_stores_to(fresh));
   AHEAD_PASS(note_move(old, fresh));
   if (flags == RENAME_EXCHANGE) AHEAD_PASS(note_move(fresh, old));
   const bool may_move_mounts = old.in_share && has_inner_mounts() &&
