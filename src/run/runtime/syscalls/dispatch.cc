@@ -21,6 +21,7 @@
 #include "run/runtime/vfs/leased_reads.h"
 #include "run/runtime/vfs/lock_free_stat.h"
 #include "run/runtime/vfs/snapshots.h"
+#include "run/state/relay.h"
 
 extern "C" const char __executable_start[];
 
@@ -261,8 +262,11 @@ extern "C" [[gnu::used]] long handle_fast_call(const SyscallArgs* call) {
       program().is_threaded() &&
       (call->number == SYS_wait4 || (transfers && !is_file(static_cast<int>(call->arguments[0]))));
   const long result = may_be_cancelled ? kRestart : dispatch(*call);
-  unlock_program();
   Thread& me = thread();
+  // As in leave_runtime(): the signal for this may have come as the call woke, and been used up.
+  if (me.masked && process().needs_attention && !program().borrows_memory)
+    send_runtime_signal(program().real_pid, kFreezeSignal);
+  unlock_program();
   if (!me.masked || (result != -EINTR && (result != kRestart || !me.restarted_call))) return result;
   // The signal must find the thread at the program's own instruction, where handle_signal() can
   // change how the call ends. So it stays blocked, and the call ends by way of the trap.
