@@ -7,12 +7,12 @@ Found by: a tester of the clients
 
 **Cause.** The job went through the mount only for a file that one of its own processes had mapped. Nothing tells the daemon of a store.
 
-**Fix.** While a plain program of the job runs, each `open` asks whether the file is open on the mount for reading and writing, by the advisory lock that leases go by.
+**Fix.** While a plain program of the job runs, each `open`, read and write asks whether the file is open on the mount for reading and writing, by the advisory lock that leases go by.
 If so the job goes through the mount for it from then on.
 
-**Still open.** A mapper outside the job, and a descriptor from before the mapper's `open`. Asking at each read and write of every job would cost a system call each, and
+**Still open.** A mapper outside the job. Asking at each read and write of every job would cost a system call each, and
 put each file that an editor has open on the slow path. If the daemon took the stores before a job's batch, one that came during the batch would still undo it. Neither was built.
 
-**Cost.** That question, and round trips for such a file until the job ends.
+**Cost.** That question, and round trips for such a file until the job ends. Such a call opens the file anew, which fails if it is somebody else's and they have taken the right away.
 
-**Test.** `test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file` in `tests/system/test_files_of_plain_programs.py`.
+**Test.** `test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file` and the next, an expected failure, in `tests/system/test_files_of_plain_programs.py`.

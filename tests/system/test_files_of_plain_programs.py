@@ -39,7 +39,6 @@ table[1] = ord("B")
 """
 
 
-@pytest.mark.known_bug("uclient4", controls=["later"], race=True)
 @pytest.mark.parametrize("opened", ["later", "earlier"])
 def test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file(lab, opened):
     open_it = {opened: "exec 8<>table"}
@@ -47,6 +46,18 @@ def test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file(lab, opened):
         coproc setpriv {PYTHON} {script_file(lab, MAPPER)} 8<&-; read -u ${{COPROC[0]}}; {open_it.get("later", ":")}
         head -c 4 <&8; printf XX >&8; echo >&${{COPROC[1]}}; wait""")
     assert (job.output, lab.client("centre").plain("cat table").output) == ("A...", "AB..XX")
+
+
+@pytest.mark.known_bug("uclient4", controls=["plain"], race=True)
+@pytest.mark.parametrize("how", ["plain", "run"])
+def test_a_job_agrees_with_an_outsider_that_has_mapped_a_file(lab, how):
+    office = lab.client("office", "10ms")
+    office.plain("printf ...... >table")
+    mapper = office.start_plain(f"{PYTHON} {script_file(lab, MAPPER)}", stdin=subprocess.PIPE)
+    mapper.read_line()
+    seen = getattr(office, how)("exec 8<>table; head -c 4 <&8; printf XX >&8").output
+    mapper.tell(), mapper.finish()
+    assert (seen, lab.client("centre").plain("cat table").output) == ("A...", "AB..XX")
 
 
 @pytest.mark.parametrize("runner", ["mount", "plain program"])
