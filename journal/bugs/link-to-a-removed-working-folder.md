@@ -9,7 +9,7 @@ and " (deleted)". And the link to a removed file that the job had made on local 
 **Cause.** The first link was answered as `getcwd` is. The file was made without a name, and the kernel goes on calling it so.
 
 **Fix.** For a local folder the runtime waits for the removal, and asks the kernel (alast2). A folder of the share is given the path by which the
-process entered it, if that still leads to its parent and the name is free; so one that was renamed before its removal shows its earlier name. Other cases, and such a file,
+process entered it, if that still leads to the nearest folder above it that is left, and the next name is free; so one that was renamed before its removal shows its earlier name. Other cases, and such a file,
 remain open (alast3): nothing keeps their last names, and to note them would cost every removal.
 
 **Cost.** That wait.

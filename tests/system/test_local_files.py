@@ -369,7 +369,7 @@ REMOVED = {
 }
 
 
-@pytest.mark.known_bug("alast3", controls=["temporary folder", "local folder", "folder of the share"], race=True)
+@pytest.mark.known_bug("alast3", controls=["temporary folder", "local folder", "folder of the share", "folder of the share and its parent"], race=True)
 @pytest.mark.parametrize("what", REMOVED)
 def test_a_link_in_proc_tells_the_name_of_what_has_been_removed(lab, what):
     job = lab.client("client", rtt="200ms").run(f": >guess; {REMOVED[what]}", env={"LOCAL": lab.scratch})

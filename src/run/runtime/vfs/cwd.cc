@@ -108,12 +108,20 @@ long get_cwd(Path& path) {
 
 long get_removed_cwd(Path& path) {
   const Program& mine = program();
-  const std::string_view hint = mine.cwd_path.text(), name = plain_last_name(hint);
+  const std::string_view hint = mine.cwd_path.text();
+  std::string_view rest = hint, name = plain_last_name(rest);
   Inode folder;
   AHEAD_PASS(read_and_guess(mine.cwd, Aspect::access, folder));
   if (folder.links > 0 || name.empty()) return -ENOENT;
-  const long was_there =
-      leads_straight_to(hint.substr(0, hint.size() - name.size()), folder.parent, mine.cwd_mount);
+  // Go up to the highest of the folders that have been removed.
+  for (Inode above;; folder = above) {
+    rest.remove_suffix(name.size());
+    AHEAD_PASS(read_and_guess(folder.parent, Aspect::access, above));
+    if (above.links > 0) break;
+    if (rest.ends_with('/')) rest.remove_suffix(1);
+    if ((name = plain_last_name(rest)).empty()) return -ENOENT;
+  }
+  const long was_there = leads_straight_to(rest, folder.parent, mine.cwd_mount);
   if (was_there <= 0) return was_there ?: -ENOENT;
   // If something has that name, it may be a link by which the process came, or its earlier folder.
   Inode parent;
