@@ -73,8 +73,15 @@ def test_a_job_cannot_write_to_a_program_that_runs_on_the_mount(lab, runner):
     office.run(": >>other")
 
 
-@pytest.mark.known_bug("uclient2", controls=["true"], race=True)
-@pytest.mark.parametrize("program", ["true", "setpriv true"])
+@pytest.mark.parametrize("flags", [(), ("--chaos", "0.3")], ids=["calm", "chaos"])
+def test_a_new_temporary_file_keeps_one_offset_and_its_lock_through_a_plain_program(lab, flags):
+    assert lab.client("office", "50ms").run(""": >guess; cd $TMPDIR; exec 8>free 9>locked; flock 9
+        for fd in 8 9; do echo a >&$fd; setpriv echo b >&$fd; echo c >&$fd; done
+        cat free locked; flock -n locked true || echo busy""", *flags).output.split() == [*"abcabc", "busy"]
+
+
+@pytest.mark.known_bug("uclient2", controls=["true", "setpriv true"], race=True)
+@pytest.mark.parametrize("program", ["true", "setpriv true", "flock 8; setpriv true"])
 def test_a_write_only_temporary_file_stays_so(lab, program):
     assert lab.client("office", "100ms").run(f": >guess; exec 8>$TMPDIR/new; {program}; cat <&8 || echo refused").output == "refused\n"
 

@@ -202,6 +202,7 @@ struct LocalDisk {
   // file by its name; or it has moved a folder in or out, through which outsiders can reach files.
   std::atomic<bool> has_lost_privacy;
   std::atomic<bool> has_second_names;  // it has made a hard link in its own folders
+  std::atomic<bool> has_kernel_locks;  // it has asked the kernel for a lock on a local file
   // Rises whenever the job adds, moves or removes a local folder or symbolic link.
   alignas(64) std::atomic<uint64_t> folders_changed;
   alignas(64) std::atomic<uint64_t> last_staged;  // names what is put in a staging folder

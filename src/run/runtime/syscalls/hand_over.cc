@@ -37,6 +37,23 @@ bool bears_on_locks(const Descriptor& file) REQUIRES_JOB_LOCK {
   return locked;
 }
 
+// A file whose creation was held is open both ways, whatever the program asked for. It is opened
+// anew, unless the supervisor already has that description or a lock may depend on it.
+long copy_local_descriptor(int fd) {
+  const Descriptor& file = descriptor(fd);
+  const bool is_too_open =
+      (file.flags() & O_ACCMODE) != O_RDWR && (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDWR;
+  const bool is_needed =
+      file.shared->kernel_fd >= 0 || owns_locks(file) || job().local.has_kernel_locks;
+  if (is_too_open && !is_needed) {
+    Path link;
+    set_path_by_descriptor(link, fd);
+    const long anew = sys(SYS_open, link.c_str(), file.flags() & (O_ACCMODE | O_SYNC));
+    if (anew >= 0) return anew;
+  }
+  return sys(SYS_fcntl, fd, F_DUPFD, 0);
+}
+
 // Returns a new descriptor of the kernel's for the file, with its flags and at this offset.
 long open_for_real(int fd, uint64_t offset, int extra_flags) {
   const Descriptor& file = descriptor(fd);
@@ -45,7 +62,7 @@ long open_for_real(int fd, uint64_t offset, int extra_flags) {
   const MayWaitOnMount waiting;
   const long real = open_own([&] {
     return file.kind == Kind::share ? sys(SYS_open, path.c_str(), file.flags() | extra_flags)
-                                    : sys(SYS_fcntl, fd, F_DUPFD, 0);
+                                    : copy_local_descriptor(fd);
   });
   AHEAD_PASS(real);
   sys(SYS_fcntl, real, F_SETFL, file.flags());

@@ -227,6 +227,7 @@ long lock_on_disk(const SyscallArgs& call) {
   // Replacing a stand-in later would end the process's fcntl locks on its file.
   const Descriptor& file = descriptor(static_cast<int>(call.arguments[0]));
   const FileId id = file.id;
+  if (file.kind == Descriptor::Kind::local) job().local.has_kernel_locks = true;
   for (int fd = 0; fd < program().descriptor_end; fd++) {
     if (descriptor(fd).id == id) AHEAD_PASS(replace_stand_in(fd));
   }
