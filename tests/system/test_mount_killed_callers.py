@@ -280,3 +280,24 @@ def test_a_close_ends_the_locks_whatever_flags_the_file_was_opened_with(lab):
         os.close(os.open("data", os.O_RDWR | os.O_ASYNC | os.O_NOFOLLOW)); print(); input()"""), stdin=subprocess.PIPE).read_line()
     with open(centre.mount / "data", "r+") as data:
         fcntl.lockf(data, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.known_bug("vmount9", race=True)  # anybody's sync may write the pages first
+def test_a_mapper_that_is_setting_a_time_can_be_killed_in_an_outage(lab):
+    client = lab.client("client", rtt="20ms")
+    caller = client.start_plain(python(lab, """
+        file = os.open("file", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(file, 8192)
+        pages = mmap.mmap(file, 8192)
+        pages[:3] = b"new"
+        print(); input()
+        os.utime(file, (5, 5))"""), stdin=subprocess.PIPE)
+    caller.read_line()
+    client.link("--cut")
+    caller.tell()
+    eventually(lambda: "no answer" in lab.logs()["client"])
+    caller.process.terminate()
+    ended = ends(caller, 10)
+    client.link("--heal")
+    caller.finish(None)
+    assert ended
