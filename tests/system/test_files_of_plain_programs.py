@@ -90,3 +90,9 @@ def test_a_write_only_temporary_file_stays_so(lab, program):
 @pytest.mark.parametrize("how", ["plain", "run"])
 def test_a_plain_program_starts_in_a_removed_folder(lab, how):
     assert getattr(lab.client("office", "10ms"), how)("mkdir build; cd build; rmdir ../build; setpriv echo ran").output == "ran\n"
+
+
+def test_a_plain_program_in_a_removed_folder_finds_the_right_file_above_it_or_is_told_why_not(lab):
+    job = lab.client("office", "10ms").run("""mkdir -p x/y/z; echo wrong >note; echo right >x/note; cd x/y/z; rmdir ../z
+        setpriv cat ../../note 2>&1 || true""")
+    assert job.output == "right\n" or job.output.endswith("its working folder cannot be reached by name\n")

@@ -252,6 +252,9 @@ void leave_job(const Launch& launch, const InitialStack& stack) {
   Request request{};
   if (retry_on_restart([&] { return become_real(request.cwd); }) < 0)
     give_up(launch, "one of its open files cannot be opened there");
+  // Entered by its number, the folder would have another "..".
+  if (request.cwd.ino != Ino::none && request.cwd.name.length == 0)
+    give_up(launch, "its working folder cannot be reached by name");
   watch_locked_files();
   const long socket = ask_for_launcher();
   const int to_launcher = static_cast<int>(socket);
@@ -286,7 +289,7 @@ void launch_plain_program() {
   const bool joins_group = request.session == sys(SYS_getsid, 0);
   if ((joins_group ? sys(SYS_setpgid, 0, request.group) : sys(SYS_setsid)) < 0) abandon_launch();
   receive_descriptors();
-  if (request.cwd.ino != Ino::none && enter_share_folder(request.cwd.ino, request.cwd.name) < 0)
+  if (request.cwd.ino != Ino::none && !enter_by_name(request.cwd.ino, request.cwd.name))
     abandon_launch();
   if (request.attributes.apply() < 0) abandon_launch();
 

@@ -79,12 +79,16 @@ long enter_folder(Target& folder, const char* path) {
   return 0;
 }
 
-long enter_share_folder(Ino folder, const Path& name) {
+bool enter_by_name(Ino folder, const Path& name) {
+  constexpr int kFlags = AT_EMPTY_PATH | AT_STATX_DONT_SYNC;
   struct statx entered;
-  if (sys(SYS_chdir, name.c_str()) == 0 &&
-      sys(SYS_statx, AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &entered) == 0 &&
-      Ino{entered.stx_ino} == folder)
-    return 0;
+  return sys(SYS_chdir, name.c_str()) == 0 &&
+         sys(SYS_statx, AT_FDCWD, "", kFlags, STATX_INO, &entered) == 0 &&
+         Ino{entered.stx_ino} == folder;
+}
+
+long enter_share_folder(Ino folder, const Path& name) {
+  if (enter_by_name(folder, name)) return 0;
   Path by_inode;
   set_path_by_inode(by_inode, folder);
   return sys(SYS_chdir, by_inode.c_str());

@@ -16,6 +16,8 @@ long get_removed_cwd(Path& path);
 // Enters it by its name if that still leads there, since the kernel's getcwd and /proc go by the
 // name that was used.
 long enter_share_folder(Ino folder, const Path& name);
+// Only that. It needs no Job, which a launcher lacks.
+bool enter_by_name(Ino folder, const Path& name);
 
 // For a process that has begun to listen. If it leads a session it is a server, which other jobs
 // may ask about: Bazel's client restarts a server whose /proc/PID/cwd is not the workspace. From
