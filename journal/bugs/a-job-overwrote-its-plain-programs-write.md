@@ -10,7 +10,10 @@ of the file had ever been locked.
 
 **Fix.** It is done only for a description that may own a lock now, and for a file on which a process has `fcntl` locks, which any close ends.
 
-**Still open.** Two ways were worked through, and neither was built. If the offset went to the kernel and only the lock stayed, the supervisor would keep the description open, and so could
+**Still open.** We tried handing over a locked description too, if it writes without appending. That saved both lines, but the lock ended at once: after
+`exec 9>lock; flock 9; setpriv true`, `flock -n lock` succeeded, and two tests of locks failed. It was taken back.
+
+Two other ways were worked through, and neither was built. If the offset went to the kernel and only the lock stayed, the supervisor would keep the description open, and so could
 no longer [see its last close](a-jobs-flock-ends-before-its-plain-programs.md). To take the offset back when the program ends, it would have to keep a descriptor and close it, which may wait for
 the servers, before the lock is freed and the parent told; and that would not help writers who run side by side. A refusal would break `exec 9>lock; flock 9; sudo ...`. Open such a file with `>>`.
 

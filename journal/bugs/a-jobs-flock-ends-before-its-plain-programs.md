@@ -14,6 +14,7 @@ description on which the kernel has the lock.
 
 **Still open.** To the plain program, the lock on a file is somebody else's. The lock would have to pass from the job's stream to the mount's in one step, for which the protocol
 has no message; giving it up and taking it again would let a colleague in between. Take it after the plain program has started: `sudo flock ...`.
+Handing over the description [was tried](a-job-overwrote-its-plain-programs-write.md). The test of the release then passed, but only because the lock had already ended.
 
 **Cost.** The supervisor looks every 50 ms while such a child lives, so the lock can end that much later than its last close.
 

@@ -10,8 +10,9 @@ Found by: a tester of the clients
 **Fix.** While a plain program of the job runs, each `open`, read and write asks whether the file is open on the mount for reading and writing, by the advisory lock that leases go by.
 If so the job goes through the mount for it from then on.
 
-**Still open.** A mapper outside the job. Asking at each read and write of every job would cost a system call each, and
-put each file that an editor has open on the slow path. If the daemon took the stores before a job's batch, one that came during the batch would still undo it. Neither was built.
+**Still open.** A mapper outside the job. We tried asking in every job. The test of such a mapper then passed, but any file that an outsider has open both ways went on the slow
+path: ten appends to it took 6.6 s instead of 0.45 s, at a round trip of 200 ms. That also adds a system call to every read and write, and was taken back.
+If the daemon took the stores before a job's batch, one that came during the batch would still undo it. That was not built.
 
 **Cost.** That question, and round trips for such a file until the job ends. Such a call opens the file anew, which fails if it is somebody else's and they have taken the right away.
 

@@ -16,6 +16,9 @@ Found by: a reading of the known deviations of docs/system-calls.md
 | chan5 | The holder of a mutex keeps its own priority | Such mutexes are made of plain waits | The kernel's ids in the mutex, which a rollback changes |
 | chan6 | 1,999 of 2,000 signals, with sixty threads under `--chaos` | [The log has 64 slots, and had 32 then](signal-came-twice-to-threads.md) | A slot for each thread |
 
+**An attempt at files7** gave every held write the time at which it is made. Both of its tests passed. But a file of the share that the job wrote after editing its local source was
+then 0.40 s older than that source, at a round trip of 400 ms, so `make` would build it again. It was taken back.
+
 **Three are what a run that waited gives**, and tests now show both: a signal whose handler only a wrong guess had set ends the program; a deadlock on the share is not
 detected; and a long `write` that a colleague overtakes after 15 s of silence does not succeed.
 

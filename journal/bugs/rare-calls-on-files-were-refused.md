@@ -15,6 +15,9 @@ file of the share is saved before the job goes on, as a write is.
 **Still open (files1).** The descriptors of another process of the job. The kernel has placeholders for them, and what they stand for is in that process's private memory, so
 that using one takes no lock. Under Yama only the supervisor may read that. The call fails, and loses nothing.
 
+We tried reading the other process's table with `process_vm_readv`. As root the test passed, and so did `cat /proc/$$/fd/7` under `--chaos`. It was not kept, for reasons that
+no test was written for: the read leaves no dependency, so a reader would keep a file that the other had opened on a wrong guess; it can meet a half-written entry; and Yama forbids it.
+
 **Cost.** Those waits. A pipe of the job's that is read with `RWF_NOWAIT` becomes the kernel's.
 
 **Test.** `tests/system/test_rare_file_calls.py`.
