@@ -30,6 +30,33 @@ def test_locks_keep_others_out_after_a_plain_program_has_had_their_file(lab):
         exec 9>&-; try 8; try lock true; exec 8>&-; flock -w 60 lock echo free""").output.split() == ["busy", "busy", "free", "busy", "free"]
 
 
+def free_locks(lab, script, names):
+    """Which of the files a colleague can lock while the job, which has locked them all, is still running."""
+    job = lab.client("office", "150ms").start(f"{script}; /bin/true; sleep 1; echo; read", stdin=subprocess.PIPE)
+    assert job.read_line() == "\n"
+    free = lab.client("centre").plain(f"for name in {names}; do flock -n $name echo $name || :; done").output.split()
+    job.tell(), job.finish()
+    return free
+
+
+@pytest.mark.parametrize("before", [":", "flock $fd; flock -u $fd"], ids=["never locked", "unlocked again"])
+def test_a_flock_that_is_taken_while_a_plain_program_starts_is_kept(lab, before):
+    delays = " ".join(f"{n / 20:.2f}" for n in range(4, 14))
+    script = f"for delay in {delays}; do exec {{fd}}>$delay; {before}; setpriv true & sleep $delay; flock $fd; wait; done"
+    assert free_locks(lab, script, delays) == []
+
+
+def test_a_flock_that_was_being_waited_for_during_a_siblings_unlock_is_kept(lab):
+    script = "exec 8>lock 9>lock; flock 8; flock 9 8>&- & sleep 2; flock -u 9; flock -u 8; wait; setpriv true"
+    assert free_locks(lab, script, "lock") == []
+
+
+@pytest.mark.known_bug("vfiles2", race=True)
+def test_a_flock_ends_with_its_subshell_though_a_plain_program_has_had_the_file(lab):
+    script = "for i in $(seq 300); do ( flock -n 9 || echo busy; flock -u 9; setpriv true; flock 9; echo $i >>x ) 9>lock; done"
+    assert lab.client("office").run(script).output == ""
+
+
 MAPPER = """import mmap
 file = open("table", "r+b")
 table = mmap.mmap(file.fileno(), 0)

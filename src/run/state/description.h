@@ -86,6 +86,8 @@ struct Description {
   Ino mapped{};
   Ino locked{};              // its locks on this file end with its last holder
   Position unlocked_at = 0;  // if the last that was asked for ended its flock
+  // Calls. An unlock proves nothing if another overlapped it, or was cut short.
+  uint32_t flocks_begun = 0, flocks_ended = 0;
   // For fcntl locks, and for flocks.
   struct {
     bool taken = false;

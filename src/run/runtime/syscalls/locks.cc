@@ -74,17 +74,7 @@ long try_on_share(const Descriptor& file, Mutation& lock) {
   return result;
 }
 
-long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits) {
-  lock.ino = file.ino;
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
-    if (!by_process) share_description(file);
-    Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
-    owner.locked = file.ino;
-    owner.unlocked_at = 0;
-    owner.locks[lock.has(Mutation::kFlock)].taken = true;
-    lock.owner = owner.opened_at;
-    return 0;
-  }));
+long keep_trying_on_share(const Descriptor& file, Mutation lock, bool waits) {
   if (lock.mode != F_WRLCK) AHEAD_PASS(save_real_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     if (waits)
@@ -95,10 +85,6 @@ long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits)
     thread().cautious = lock.mode != F_UNLCK && job().contended.has(key_of_locks(lock.ino));
     if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
     const long result = try_on_share(file, lock);
-    if (result == 0 && lock.mode == F_UNLCK && lock.has(Mutation::kFlock)) {
-      const JobLock job_lock;
-      file.shared->unlocked_at = job().journal.last_change;
-    }
     if (result == 0 && lock.mode != F_UNLCK)
       return retry_on_restart([&] { return refresh_mappings(); });
     if (result != -EAGAIN || !waits) return result;
@@ -106,6 +92,35 @@ long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits)
     const long slept = sleep_in(syscall_args(SYS_nanosleep, &left, &left));
     if (slept < 0) return thread().restarts ? kRestart : slept;
   }
+}
+
+long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits) {
+  lock.ino = file.ino;
+  uint32_t ended_before = 0;
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    // The lock would end when the description has been handed over.
+    if (file.shared && (file.shared->frozen_by || file.shared->is_kernel_file))
+      AHEAD_PASS(require_offset(*file.shared));
+    if (!by_process) share_description(file);
+    Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
+    owner.locked = file.ino;
+    owner.unlocked_at = 0;
+    owner.locks[lock.has(Mutation::kFlock)].taken = true;
+    lock.owner = owner.opened_at;
+    if (!lock.has(Mutation::kFlock)) return 0;
+    owner.flocks_begun++;
+    ended_before = owner.flocks_ended;
+    return 0;
+  }));
+  const long result = keep_trying_on_share(file, lock, waits);
+  if (!lock.has(Mutation::kFlock)) return result;
+  const JobLock job_lock;
+  if (!file.shared || file.shared->opened_at != lock.owner) return result;  // closed meanwhile
+  file.shared->flocks_ended++;
+  const bool was_alone = file.shared->flocks_begun == ended_before + 1;
+  if (result == 0 && lock.mode == F_UNLCK && was_alone)
+    file.shared->unlocked_at = job().journal.last_change;
+  return result;
 }
 
 long take(int fd, const Mutation& lock, bool by_process, bool waits) {
