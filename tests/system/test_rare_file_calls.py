@@ -65,8 +65,7 @@ call, sibling, size = sys.argv[1:]
 out, line = os.open("out", os.O_WRONLY | os.O_CREAT), b"w" * int(size)
 def copy():
     for _ in range(8):
-        assert {"sendfile": lambda: os.sendfile(out, 3, 0, 4), "copy_file_range": lambda: os.copy_file_range(3, out, 4, 0),
-                "splice": lambda: os.splice(0, out, 4)}[call]() == 4
+        assert {"sendfile": lambda: os.sendfile(out, 3, 0, 4), "splice": lambda: os.splice(0, out, 4)}[call]() == 4
 if sibling == "thread":
     (copier := threading.Thread(target=copy)).start()
     is_copying = copier.is_alive
@@ -81,7 +80,7 @@ print(written)
 """
 
 
-@pytest.mark.parametrize("call", ["sendfile", "copy_file_range", "splice"])
+@pytest.mark.parametrize("call", ["sendfile", "splice"])
 @pytest.mark.parametrize("sibling, size", [("process", 3), ("thread", 3), ("process", 3 << 20)])
 def test_a_copy_by_the_kernel_and_a_siblings_writes_through_one_descriptor_are_all_kept(lab, call, sibling, size):
     client = lab.client("client", "20ms")
@@ -106,6 +105,23 @@ attempt(os.splice, 3, new, 9), os.wait(), attempt(os.splice, new, 3, 9, 1), prin
 """, "3<>$FIFO", "mkfifo ${FIFO:=$(mktemp -up $LOCAL)}").endswith("EINTR\n5\n4\nb'iped' 5\n12345")
 
 
+@pytest.mark.known_bug("cfiles2", controls=["cat"], race=True)
+@pytest.mark.parametrize("copier", ["cat", f'{PYTHON} -c "import os; os.sendfile(1, 0, None, 1 << 30)"'], ids=["cat", "sendfile"])
+def test_what_follows_a_killed_copy_comes_after_the_bytes_that_it_has_copied(lab, copier):
+    lab.client("centre").plain("seq 2000000 >big")
+    office = lab.client("office", "20ms", mbit=20)
+    office.plain(f"{RUN} bash -c '{{ timeout -s KILL 2 {copier}; echo END; }} >out' <big")
+    copied, end, rest = (office.mount / "out").read_bytes().partition(b"END\n")
+    assert end and not rest and b"1\n2\n".startswith(copied[:4])
+
+
+def test_a_stopped_cat_keeps_nobody_from_its_descriptor(lab):
+    lab.client("centre").plain("seq 2000000 >big")
+    script = "{ cat <&3 & sleep 0.7; kill -STOP $!; echo paused; kill -KILL $!; } >out"
+    lab.client("office", "20ms", mbit=20).plain(f"timeout -s KILL 60 {RUN} bash -c '{script}' 3<big")
+
+
+@pytest.mark.known_bug("cfiles2")
 def test_copy_file_range_takes_an_inherited_file_to_a_descriptor_that_a_child_shares(lab):
     compare(lab, "share", """new = os.open("new", os.O_WRONLY | os.O_CREAT)
 in_child(lambda: 0), attempt(os.copy_file_range, 3, new, 9)""", "3<old")

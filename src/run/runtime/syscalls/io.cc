@@ -491,6 +491,8 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
   if (!source.may_read() || (target.kind != Kind::outside && !target.may_write()) || appends)
     return -EBADF;
   if ((!is_file(from) || !is_file(to)) && from_id.device != to_id.device) return -EXDEV;
+  // The kernel would get a copy of the offset, which is lost if this process is killed meanwhile.
+  if (!is_file(from) && is_file(to) && target.shared && !to_offset) return -EXDEV;
   // The kernel knows whether the ranges overlap.
   if (from_id == to_id || !is_file(from) || target.kind == Kind::outside)
     return copy_in_kernel(
