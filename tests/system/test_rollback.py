@@ -1,6 +1,7 @@
 """A wrong guess undoes what depends on it, and nothing else, and nothing of it gets out."""
 import contextlib
 import os
+import random
 import select
 import signal
 import socket
@@ -66,7 +67,7 @@ def test_nothing_leaks(lab):
     for name in "existing", "doomed", OLD + ".gone", NEW + ".gone":
         (outside / name).touch()
     victims = {value: subprocess.Popen(["sleep", "200"]) for value in (OLD, NEW)}
-    unique = os.getpid()
+    unique = random.SystemRandom().randrange(10**8, 10**9)
     ways = {
         "tcp": "echo $v >&3", "udp": f"echo $v >/dev/udp/127.0.0.1/{udp.getsockname()[1]}",
         "terminal": "echo $v >&4", "fifo": "echo $v >&5", "stdout": "echo $v",
@@ -102,7 +103,7 @@ socket.send_fds(s, [b"file"], [os.open("header", os.O_RDONLY)])'""",
         assert keys() == {1} and victims[NEW].wait() and victims[OLD].poll() is None
         assert stale.office.plain(f"ls; cat log {NEW}").output == f"calm\n{NEW}\nheader\nlog\n{NEW}\n{NEW}\n"
     finally:
-        local(f"ipcrm -Q {unique * 2}; ipcrm -Q {unique * 2 + 1}; rm /dev/shm/{unique}*-value", status=None)
+        local(f"set +e; ipcrm -Q {unique * 2}; ipcrm -Q {unique * 2 + 1}; rm /dev/shm/{unique}*-value", status=None)
         for victim in victims.values():
             victim.kill()
 
