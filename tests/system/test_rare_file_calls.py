@@ -108,15 +108,15 @@ attempt(os.splice, 3, new, 9), os.wait(), attempt(os.splice, new, 3, 9, 1), prin
 @pytest.mark.known_bug("cfiles2", controls=["cat"], race=True)
 @pytest.mark.parametrize("copier", ["cat", f'{PYTHON} -c "import os; os.sendfile(1, 0, None, 1 << 30)"'], ids=["cat", "sendfile"])
 def test_what_follows_a_killed_copy_comes_after_the_bytes_that_it_has_copied(lab, copier):
-    lab.client("centre").plain("seq 2000000 >big")
+    lab.client("centre").plain("{ echo FIRST; head -c 30M /dev/urandom; } >big")
     office = lab.client("office", "20ms", mbit=20)
     office.plain(f"{RUN} bash -c '{{ timeout -s KILL 2 {copier}; echo END; }} >out' <big")
-    copied, end, rest = (office.mount / "out").read_bytes().partition(b"END\n")
-    assert end and not rest and b"1\n2\n".startswith(copied[:4])
+    saved = (office.mount / "out").read_bytes()
+    assert saved.endswith(b"END\n") and b"FIRST\n".startswith(saved[:-4][:6])
 
 
 def test_a_stopped_cat_keeps_nobody_from_its_descriptor(lab):
-    lab.client("centre").plain("seq 2000000 >big")
+    lab.client("centre").plain("head -c 30M /dev/urandom >big")
     script = "{ cat <&3 & sleep 0.7; kill -STOP $!; echo paused; kill -KILL $!; } >out"
     lab.client("office", "20ms", mbit=20).plain(f"timeout -s KILL 60 {RUN} bash -c '{script}' 3<big")
 
