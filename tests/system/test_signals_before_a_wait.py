@@ -12,3 +12,16 @@ for _ in range(200):
     os.wait()
     signal.signal(signal.SIGUSR1, signal.SIG_DFL)
 print("alive")"""), timeout=100).output == "alive\n"
+
+
+@pytest.mark.known_bug("vjob5", race=True)
+def test_nor_if_the_parent_has_a_second_thread_that_blocks_it(lab):
+    assert lab.client("client", "20ms").run("exec " + python("""import os, signal, threading, time
+before = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+threading.Thread(target=time.sleep, args=[600], daemon=True).start(), signal.pthread_sigmask(signal.SIG_SETMASK, before)
+for _ in range(400):
+    os.path.exists(str(time.time())), signal.signal(signal.SIGUSR1, lambda *_: None)
+    os.fork() or (os.kill(os.getppid(), signal.SIGUSR1), os._exit(0))
+    os.wait()
+    signal.signal(signal.SIGUSR1, signal.SIG_DFL)
+print("alive")"""), timeout=100).output == "alive\n"
