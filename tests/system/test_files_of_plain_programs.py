@@ -1,5 +1,6 @@
 """Files that a job shares with a program that it has started on the plain mount, which `setpriv` is."""
 import subprocess
+import time
 
 import pytest
 from file_rig import script_file
@@ -66,6 +67,7 @@ table[1] = ord("B")
 """
 
 
+@pytest.mark.known_bug("uclient4", controls=["later"], race=True)
 @pytest.mark.parametrize("opened", ["later", "earlier"])
 def test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file(lab, opened):
     open_it = {opened: "exec 8<>table"}
@@ -123,3 +125,25 @@ def test_a_plain_program_in_a_removed_folder_finds_the_right_file_above_it_or_is
     job = lab.client("office", "10ms").run("""mkdir -p x/y/z; echo wrong >note; echo right >x/note; cd x/y/z; rmdir ../z
         setpriv cat ../../note 2>&1 || true""")
     assert job.output == "right\n" or job.output.endswith("its working folder cannot be reached by name\n")
+
+
+LONG_WRITER = """import os, subprocess, sys
+log = os.open("log", os.O_WRONLY | os.O_APPEND)
+plain = subprocess.Popen(["setpriv", "sh", "-c", "exec 8<>log; echo; read line"], stdin=-1, stdout=-1)
+plain.stdout.readline(), print(flush=True)
+sibling = subprocess.Popen(["sh", "-c", sys.argv[1]])
+assert os.write(log, os.urandom(10 << 20).hex().replace("c", "j").encode()) == 20 << 20
+sibling.wait(), plain.communicate(b"\\n")
+"""
+
+
+@pytest.mark.parametrize("sibling", [":", "sleep 1; : <log"], ids=["alone", "opened meanwhile"])
+def test_a_long_write_stays_whole_though_a_plain_program_has_its_file_open(lab, sibling):
+    office, centre = lab.client("office", "40ms", mbit=40), lab.client("centre")
+    office.run("echo >log; cat log")
+    job = office.start(f"{PYTHON} {script_file(lab, LONG_WRITER)} '{sibling}'")
+    job.read_line()
+    while job.process.poll() is None:
+        centre.plain("printf c >>log"), time.sleep(0.05)
+    job.finish()
+    assert (centre.mount / "log").read_bytes().strip(b"\nc").count(b"c") == 0

@@ -12,7 +12,6 @@
 #include "run/runtime/syscalls/locks.h"
 #include "run/runtime/syscalls/names.h"
 #include "run/runtime/syscalls/offsets.h"
-#include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/terminals.h"
@@ -123,7 +122,6 @@ class ShareOps final : public SeekableOps {
  public:
   long load(int fd, std::span<char> bytes, uint64_t offset) const override {
     Descriptor& file = descriptor(fd);
-    AHEAD_PASS(share_pages_with_plain_programs(file.ino));
     if (!job().overlay.is_mapped(file.ino))
       return before_reading(file.ino) ?: read_share(file.ino, file.validated, bytes, offset);
     return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
@@ -134,7 +132,6 @@ class ShareOps final : public SeekableOps {
     Descriptor& file = descriptor(fd);
     // The kernel does not know that the file is open, and so has not refused the remount.
     if (is_read_only(file.mount)) return -EROFS;
-    AHEAD_PASS(share_pages_with_plain_programs(file.ino));
     if (!job().overlay.is_mapped(file.ino) && !holds_local_locks())
       return write_share(file, bytes.first(std::min(bytes.size(), kLargestWrite)), offset);
     const auto write_on_mount = [&](long number, uint64_t at) {

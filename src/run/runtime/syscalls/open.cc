@@ -130,6 +130,18 @@ long truncate_through_mount(Ino ino) {
   return call_on_files(syscall_args(SYS_truncate, path.c_str(), 0));
 }
 
+// A plain program of the job may have mapped the file. Only the mount shows its stores, and saves
+// them in whole pages over any write that has gone round it.
+long share_pages_with_plain_programs(Ino ino) {
+  if (job().processes.outside == 0 || job().overlay.is_mapped(ino) || !is_mappable_on_mount(ino))
+    return 0;
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(await_long_write(ino));  // whose later parts would each be a write of its own
+    AHEAD_PASS(break_leases(ino));
+    return job().overlay.keep_on_mount_if_spare(ino), 0;
+  });
+}
+
 long open_in_share(Target& target, int flags, mode_t mode) {
   if (!target.present || is_unnamed(flags)) return create_shared(target, flags, mode);
   if (flags & O_PATH) return open_shared(target, flags);
@@ -208,15 +220,6 @@ long open_shared(const Target& target, int flags) {
   OwnedFd placeholder(make_placeholder(flags));
   return install_shared(placeholder, {target.inode.ino, target.folder, target.mount},
                         target.inode.is_folder(), flags);
-}
-
-long share_pages_with_plain_programs(Ino ino) {
-  if (job().processes.outside == 0 || job().overlay.is_mapped(ino) || !is_mappable_on_mount(ino))
-    return 0;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    AHEAD_PASS(break_leases(ino));
-    return job().overlay.keep_on_mount_if_spare(ino), 0;
-  });
 }
 
 long sys_openat(int base, const char* path, int flags, mode_t mode) {

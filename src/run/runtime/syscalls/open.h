@@ -8,9 +8,6 @@ namespace ahead::run {
 long sys_openat(int base, const char* path, int flags, mode_t mode);
 // Of a present file, whose rights have been checked.
 long open_shared(const Target& target, int flags);
-// A plain program of the job may have mapped the file. Only the mount shows its stores, and saves
-// them in whole pages over any write that has gone round it.
-long share_pages_with_plain_programs(Ino ino);
 
 long sys_close(int fd);
 long sys_close_range(unsigned first, unsigned last, unsigned flags);
