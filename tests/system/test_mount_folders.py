@@ -198,7 +198,6 @@ def test_a_change_below_a_folder_that_is_being_closed_gives_eacces_or_works(lab,
     assert changer.finish().output == ""
 
 
-@pytest.mark.known_bug("vmount7", race=True)
 def test_dot_dot_does_not_lead_to_the_old_parent_of_a_folder_that_was_moved_out_of_reach(lab):
     owner, office = lab.client("owner"), lab.client("office", rtt="20ms", user="1001:1001")
     owner.plain("umask 0; mkdir -p top/b private; chmod 700 private; touch top/file")
@@ -210,3 +209,39 @@ def test_dot_dot_does_not_lead_to_the_old_parent_of_a_folder_that_was_moved_out_
     owner.plain("mv top/b private/b")
     remover.tell(), remover.finish()
     assert (owner.mount / "top/file").exists()
+
+
+@pytest.mark.parametrize("change, wanted", [
+    ("mv top/b private/b", "ESTALE ESTALE ESTALE"), ("mv top/b/c private/c", "ESTALE ESTALE ESTALE"),
+    ("chmod 700 top", "ESTALE EACCES above"), ("chmod 700 top/b", "EACCES top above"), ("rmdir top/b/c", "b top above"),
+    pytest.param("mv top/b/c private/c; chmod 700 top/b", "EACCES ESTALE ESTALE", marks=pytest.mark.known_bug("vmount7"))])
+def test_dot_dot_tells_a_folder_that_was_moved_out_of_reach_from_one_that_was_closed_or_removed(lab, change, wanted):
+    owner, office = lab.client("owner"), lab.client("office", rtt="20ms", user="1001:1001")
+    owner.plain("mkdir -p top/b/c private; chmod 700 private; printf above >f; printf top >top/f; printf b >top/b/f")
+    reader = office.start_plain(python(lab, """
+        import errno
+        os.stat("../f"); print(); input()
+        for path in 2 * ["../f", "../../f", "../../../f"]:
+            try: print(open(path).read())
+            except OSError as error: print(errno.errorcode[error.errno])"""), cwd="top/b/c", stdin=subprocess.PIPE)
+    reader.read_line()
+    owner.plain(change)
+    reader.tell()
+    assert reader.finish().output.split() == 2 * wanted.split()
+
+
+@pytest.mark.lab(leases=True, settings=['orphan_grace = "5s"', 'sweep_every = "1s"'])
+@pytest.mark.parametrize("way", ["colleague", "mount", "job", "replaced"])
+def test_dot_dot_leads_out_of_a_removed_folder_that_the_servers_have_forgotten(lab, way):
+    owner, office = lab.client("owner"), lab.client("office", rtt="20ms", user="1001:1001")
+    owner.plain("umask 0; mkdir -p top/b top/new; printf top >top/f")
+    reader = office.start_plain(python(lab, """
+        print(); input()
+        try:
+            while True: os.stat("."); time.sleep(0.2)
+        except OSError: print(open("../f").read())"""), cwd="top/b", stdin=subprocess.PIPE)
+    reader.read_line()
+    remove = {"colleague": owner.plain, "job": office.run}.get(way, office.plain)
+    remove("mv -T top/new top/b" if way == "replaced" else "rmdir top/b")
+    reader.tell()
+    assert reader.finish().output == "top\n"

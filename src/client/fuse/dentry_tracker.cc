@@ -58,6 +58,13 @@ void DentryTracker::renamed(const Place& from, const Place& to, bool exchanged) 
   const Ino moved = take(from), displaced = take(to);
   if (moved != Ino::none) put(moved, to);
   if (displaced != Ino::none && exchanged) put(displaced, from);
+  if (displaced != Ino::none && !exchanged) folders_.at(displaced).is_removed = true;
+}
+
+void DentryTracker::removed(const Place& place) {
+  const std::lock_guard lock(mutex_);
+  if (const auto occupant = occupants_.find(place); occupant != occupants_.end())
+    folders_.at(occupant->second).is_removed = true;
 }
 
 bool DentryTracker::saw(const Place& place, Ino found) {
@@ -94,6 +101,13 @@ bool DentryTracker::has_just_moved(Ino folder) {
   const std::lock_guard lock(mutex_);
   const auto known = folders_.find(folder);
   return known != folders_.end() && known->second.moved_at > Clock::now() - 1min;
+}
+
+std::optional<std::string> DentryTracker::last_name_of(Ino folder) {
+  const std::lock_guard lock(mutex_);
+  const auto known = folders_.find(folder);
+  if (known == folders_.end() || known->second.is_removed) return std::nullopt;
+  return known->second.last_seen.name;
 }
 
 void DentryTracker::doubt(Ino folder) {
@@ -167,6 +181,7 @@ void DentryTracker::correct_doubtful(std::stop_token stop) {
     if (!folders_.contains(folder)) continue;
     Known& known = folders_[folder];
     known.tries++;
+    known.is_removed |= !place && place.error().code == ENOENT;
     changed_.notify_all();
     if (place) {
       put(folder, *place);

@@ -31,6 +31,7 @@ class DentryTracker {
   void forgot(Ino folder, uint64_t times);
   // By a call on the mount, so that the kernel knows.
   void renamed(const Place& from, const Place& to, bool exchanged);
+  void removed(const Place& place);
 
   // What a name was found to lead to, perhaps nothing. True if the kernel has that elsewhere.
   bool saw(const Place& place, Ino found);
@@ -41,11 +42,14 @@ class DentryTracker {
   void correct_now(Ino folder);
   // Whether the kernel may have moved it while a call that we now hear of was on its way.
   bool has_just_moved(Ino folder);
+  // Nothing if it is known to have been removed.
+  std::optional<std::string> last_name_of(Ino folder);
 
  private:
   struct Known {
     Place place;
     Place last_seen;  // which a doubt does not take away
+    bool is_removed = false;
     uint64_t times = 0;
     int tries_left = 0;  // in doubt, unless 0
     uint64_t tries = 0;

@@ -30,11 +30,24 @@ std::vector<Guess> DotDotGuesses::guess(const SystemCall& call, std::span<const 
     for (size_t i = 1; i < folders.size(); i++) {
       // The server confirms no name in a folder that is closed or gone.
       const Result<Inode> folder = share_.inode(folders[i - 1]);
+      if (!folder && folder.error().code == ESTALE) {
+        // This guess fails, as it should: the kernel cannot be shown the true parent.
+        if (has_left(folders[i - 1], folders[i]))
+          guesses_.push_back({Aspect::name, folders[i - 1], "..", uint64_t(folders[i])});
+        continue;
+      }
       if (!folder || !share_.user().may(X_OK, *folder)) break;
       guesses_.push_back({Aspect::name, folder->ino, "..", static_cast<uint64_t>(folders[i])});
     }
   }
   return guesses_;
+}
+
+bool DotDotGuesses::has_left(Ino folder, Ino parent) const {
+  const std::optional<std::string> name = dentries_.last_name_of(folder);
+  if (!name || name->empty()) return false;
+  const Result<Inode> there = share_.fresh_name(parent, *name);
+  return there && there->ino != folder;
 }
 
 bool DotDotGuesses::led_astray(Ino folder, const SystemCall& call,

@@ -15,6 +15,9 @@ class DotDotGuesses {
 
   // `paths` are the call's, and then the targets of the symlinks on its way.
   std::vector<Guess> guess(const SystemCall& call, std::span<const CallPath> paths);
+  // For a folder that is out of reach. Whether it has been moved, and not just closed from above.
+  // Only a parent that is itself within reach can tell.
+  bool has_left(Ino folder, Ino parent) const;
   // Whether the kernel can have come to this folder, without a look-up, only by a climb that it
   // made before the latest move.
   bool led_astray(Ino folder, const SystemCall& call, std::span<const CallPath> paths) const;

@@ -205,8 +205,10 @@ Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const cha
 
 template <uint32_t flags>
 Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
-  return request.change(
-      {{.verb = Verb::remove, .flags = flags, .folder = ino_of(folder), .name = name}});
+  AHEAD_TRY(request.change(
+      {{.verb = Verb::remove, .flags = flags, .folder = ino_of(folder), .name = name}}));
+  if (flags & Mutation::kFolder) request.mount.dentries.removed({ino_of(folder), name});
+  return {};
 }
 
 Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino_t to_folder,

@@ -335,7 +335,9 @@ void Walk::guess_dot_dots() {
     // A guess also fails while a folder above is closed. The last walk must not, so it asks.
     if (careful_) {
       const Result<Inode> now = share_.inode(guess.ino, true);
-      if (now ? now->parent == Ino{guess.value} : now.error().code == ESTALE) continue;
+      const Ino parent{guess.value};
+      if (now && now->parent == parent) continue;
+      if (!now && now.error().code == ESTALE && !dot_dot_.has_left(guess.ino, parent)) continue;
     }
     open_guesses_.add(guess);
   }
