@@ -1,6 +1,6 @@
 # A child's signal came after its parent had waited for it
 
-Bug: vjob3; vjob5 is **still open**
+Bug: vjob3, vjob5
 Found by: a tester of the fixes to signals
 
 **How it showed.** A child signalled its parent and exited. The parent waited for it, put the default action back, and died of that signal.
@@ -8,10 +8,8 @@ Found by: a tester of the fixes to signals
 **Cause.** A signal within the job is left in its memory, and the runtime's own signal tells the target to look. If that came just as `wait4` woke, it was
 used up. A trapped call sends it again as it ends, but one on the fast path did not, so the program's next call found the signal too late.
 
-**Fix.** The fast path sends it again too.
-
-**Still open (vjob5).** In a parent with a second thread the signal is still late in about one turn of twelve. By reading, the runtime's signal goes to the process,
-so the idle thread can take it. The leaving thread would have to look for itself. That has not been tried, since every call passes there.
+**Fix.** The fast path sends it again too. In a parent with a second thread the signal was then still late in one turn of twelve (vjob5), since the idle thread
+could take the runtime's. So that is now sent to the thread that is leaving its call.
 
 **Cost.** None to speak of.
 

@@ -14,7 +14,6 @@ for _ in range(200):
 print("alive")"""), timeout=100).output == "alive\n"
 
 
-@pytest.mark.known_bug("vjob5", race=True)
 def test_nor_if_the_parent_has_a_second_thread_that_blocks_it(lab):
     assert lab.client("client", "20ms").run("exec " + python("""import os, signal, threading, time
 before = signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())

@@ -503,12 +503,20 @@ void enter_runtime(Frame& frame) {
 
 void enter_runtime_fast() { enter(thread().fast_frame); }
 
+void remind_if_needed() {
+  if (!process().needs_attention || program().borrows_memory) return;
+  // To this very thread, or it could go on with the program while an idle one takes the signal.
+  const siginfo_t info{.si_signo = kFreezeSignal, .si_code = kRuntimeCode};
+  if (!program().is_threaded() ||
+      sys(SYS_rt_tgsigqueueinfo, program().real_pid, thread().real_tid, kFreezeSignal, &info) < 0)
+    send_runtime_signal(program().real_pid, kFreezeSignal);
+}
+
 void leave_runtime() {
   // The program must not go on with an answer that may be wrong and cannot be taken back.
   AHEAD_CHECK(!thread().waits_at_end);
   // The signal for this may have come while the thread was waiting for a lock.
-  if (process().needs_attention && !program().borrows_memory)
-    send_runtime_signal(program().real_pid, kFreezeSignal);
+  remind_if_needed();
   unlock_program();
   thread().inside = thread().masked = false;
 }

@@ -76,6 +76,8 @@ void cut_sleep_short(Frame& frame);
 // Every entry to the runtime is between these.
 void enter_runtime(Frame& frame);
 void leave_runtime();
+// With signals blocked, as a call ends: has this thread look again if it may have a signal to take.
+void remind_if_needed();
 // The fast path leaves the rest to entry.S.
 void enter_runtime_fast();
 void lock_program();

@@ -21,7 +21,6 @@
 #include "run/runtime/vfs/leased_reads.h"
 #include "run/runtime/vfs/lock_free_stat.h"
 #include "run/runtime/vfs/snapshots.h"
-#include "run/state/relay.h"
 
 extern "C" const char __executable_start[];
 
@@ -264,8 +263,7 @@ extern "C" [[gnu::used]] long handle_fast_call(const SyscallArgs* call) {
   const long result = may_be_cancelled ? kRestart : dispatch(*call);
   Thread& me = thread();
   // As in leave_runtime(): the signal for this may have come as the call woke, and been used up.
-  if (me.masked && process().needs_attention && !program().borrows_memory)
-    send_runtime_signal(program().real_pid, kFreezeSignal);
+  if (me.masked) remind_if_needed();
   unlock_program();
   if (!me.masked || (result != -EINTR && (result != kRestart || !me.restarted_call))) return result;
   // The signal must find the thread at the program's own instruction, where handle_signal() can
