@@ -52,6 +52,29 @@ def test_a_flock_that_was_being_waited_for_during_a_siblings_unlock_is_kept(lab)
     assert free_locks(lab, script, "lock") == []
 
 
+LOCKER = """import fcntl, os, time
+for n in range(12):
+    inherited, own = os.open(str(n), os.O_RDWR | os.O_CREAT), os.open(str(n), os.O_RDWR)
+    os.set_inheritable(inherited, True)
+    os.fork() or os.execvp("setpriv", ["setpriv", "true"])
+    time.sleep(n / 20), fcntl.lockf(own, fcntl.LOCK_EX), os.wait(), os.set_inheritable(inherited, False)
+time.sleep(1), print(flush=True), input()
+"""
+COLLEAGUE = """import contextlib, fcntl, os
+for n in range(12):
+    with contextlib.suppress(BlockingIOError):
+        fcntl.lockf(os.open(str(n), os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB), print(n)
+"""
+
+
+def test_an_fcntl_lock_is_kept_though_another_descriptor_of_its_file_is_going_to_a_plain_program(lab):
+    job = lab.client("office", "150ms").start(f"{PYTHON} {script_file(lab, LOCKER)}", stdin=subprocess.PIPE)
+    job.read_line()
+    free = lab.client("centre").plain(f"{PYTHON} {script_file(lab, COLLEAGUE, 'colleague.py')}").output
+    job.tell(), job.finish()
+    assert free == ""
+
+
 @pytest.mark.known_bug("vfiles2", race=True)
 def test_a_flock_ends_with_its_subshell_though_a_plain_program_has_had_the_file(lab):
     script = "for i in $(seq 300); do ( flock -n 9 || echo busy; flock -u 9; setpriv true; flock 9; echo $i >>x ) 9>lock; done"

@@ -94,13 +94,21 @@ long keep_trying_on_share(const Descriptor& file, Mutation lock, bool waits) {
   }
 }
 
+// A hand-over ends the description's locks, and like any close those of the process on that file.
+long await_hand_over(const Descriptor& file) REQUIRES_JOB_LOCK {
+  const bool has_begun = file.shared && (file.shared->frozen_by || file.shared->is_kernel_file);
+  return has_begun ? require_offset(*file.shared) : 0;
+}
+
 long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits) {
   lock.ino = file.ino;
   uint32_t ended_before = 0;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    // The lock would end when the description has been handed over.
-    if (file.shared && (file.shared->frozen_by || file.shared->is_kernel_file))
-      AHEAD_PASS(require_offset(*file.shared));
+    AHEAD_PASS(await_hand_over(file));
+    for (int fd = 0; by_process && fd < program().descriptor_end; fd++) {
+      const Descriptor& other = descriptor(fd);
+      if (other.kind == file.kind && other.ino == file.ino) AHEAD_PASS(await_hand_over(other));
+    }
     if (!by_process) share_description(file);
     Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
     owner.locked = file.ino;
