@@ -170,3 +170,8 @@ def test_a_long_write_stays_whole_though_a_plain_program_has_its_file_open(lab, 
         centre.plain("printf c >>log"), time.sleep(0.05)
     job.finish()
     assert (centre.mount / "log").read_bytes().strip(b"\nc").count(b"c") == 0
+
+
+@pytest.mark.parametrize("steps", ["flock 9; setpriv true", "setpriv true; flock 9", "setpriv flock 9"], ids=["before", "afterwards", "by the program"])
+def test_a_lock_on_a_temporary_file_that_a_plain_program_has_had_keeps_the_job_out(lab, steps):
+    assert lab.client("office", "20ms").run(f"cd $TMPDIR; exec 9>lock; {steps}; flock -n lock echo free || echo busy").output == "busy\n"

@@ -144,6 +144,8 @@ long hand_over_file(int fd, int extra_flags) {
     const bool stays = file.is_folder || file.flags() & O_PATH ||
                        (file.kind == Kind::share && bears_on_locks(file));
     if (stays) return 0;
+    // From now on it can be locked in the kernel, even if it lies in a folder of the job's own.
+    if (file.kind == Kind::local) job().local.exposures.note_file(file.id, true);
     if (!file.shared->is_counted) AHEAD_PASS(admit_supervisor_file());
     file.shared->count_kernel_fd();
     file.shared->frozen_by = process().pid;

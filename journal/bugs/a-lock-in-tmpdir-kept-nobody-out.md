@@ -1,0 +1,14 @@
+# A lock in `$TMPDIR` kept nobody out once a plain program had had its descriptor
+
+Bug: wlate2
+Found by: a tester of the fixes to a job's locks
+
+**How it showed.** `exec 9>$TMPDIR/lock; sudo true; flock 9; flock -n $TMPDIR/lock echo free` printed "free".
+
+**Cause.** After the hand-over that descriptor's locks are the kernel's. A later opener still took the file for the job's alone, and did not ask the kernel.
+
+**Fix.** A local file that is handed over counts as one that outsiders can reach.
+
+**Cost.** Locks on it, and looks at it, cost what they do outside `$TMPDIR`.
+
+**Test.** `test_a_lock_on_a_temporary_file_that_a_plain_program_has_had_keeps_the_job_out`.
