@@ -175,3 +175,24 @@ def test_a_long_write_stays_whole_though_a_plain_program_has_its_file_open(lab, 
 @pytest.mark.parametrize("steps", ["flock 9; setpriv true", "setpriv true; flock 9", "setpriv flock 9"], ids=["before", "afterwards", "by the program"])
 def test_a_lock_on_a_temporary_file_that_a_plain_program_has_had_keeps_the_job_out(lab, steps):
     assert lab.client("office", "20ms").run(f"cd $TMPDIR; exec 9>lock; {steps}; flock -n lock echo free || echo busy").output == "busy\n"
+
+
+GATHERER = """import os, subprocess
+plain = subprocess.Popen(["setpriv", "sh", "-c", "exec 8<>log; echo; read line"], stdin=-1, stdout=-1)
+plain.stdout.readline()
+log = os.open("log", os.O_WRONLY | os.O_APPEND)
+for _ in range(4):
+    assert os.writev(log, [b"<", b"j" * (5 << 20), b">"]) == (5 << 20) + 2
+plain.communicate(b"\\n")
+"""
+
+
+def test_a_long_append_in_several_parts_stays_whole_on_its_way_through_the_mount(lab):
+    office, centre = lab.client("office", "40ms"), lab.client("centre")
+    office.run("echo >log; cat log")
+    job = office.start(f"{PYTHON} {script_file(lab, GATHERER)}")
+    while job.process.poll() is None:
+        centre.plain("printf c >>log"), time.sleep(0.01)
+    job.finish()
+    records = [part.partition(b">")[0] for part in (centre.mount / "log").read_bytes().split(b"<")[1:]]
+    assert [len(record) for record in records] == [5 << 20] * 4

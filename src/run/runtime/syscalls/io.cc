@@ -168,8 +168,13 @@ long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) 
       AHEAD_PASS(long_write.claim(descriptor(fd).ino, done == 0, is_last));
     return good > 0 ? ops.write_piece(fd, piece, at) : -EFAULT;
   };
-  const long written = in_pieces(fd, parts, transfer.offset,
-                                 is_for_kernel ? kLargestTransfer : kLargestWrite, write);
+  const bool appends_parts_on_mount = is_for_kernel && is_shared && parts.size() > 1 &&
+                                      !transfer.offset && descriptor(fd).flags() & O_APPEND;
+  const long written =
+      appends_parts_on_mount
+          ? pass(syscall_args(SYS_writev, fd, parts.data(), parts.size()), "f", "a mapped file")
+          : in_pieces(fd, parts, transfer.offset, is_for_kernel ? kLargestTransfer : kLargestWrite,
+                      write);
   // The supervisor may have a local file open through another, ordinary descriptor.
   const bool syncs =
       transfer.syncs || (descriptor(fd).kind == Kind::local && descriptor(fd).flags() & O_DSYNC);
