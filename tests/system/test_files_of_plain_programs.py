@@ -196,3 +196,10 @@ def test_a_long_append_in_several_parts_stays_whole_on_its_way_through_the_mount
     job.finish()
     records = [part.partition(b">")[0] for part in (centre.mount / "log").read_bytes().split(b"<")[1:]]
     assert [len(record) for record in records] == [5 << 20] * 4
+
+
+@pytest.mark.known_bug("vfiles6", race=True)
+def test_a_writer_that_is_stopped_on_its_way_through_the_mount_keeps_nobody_from_its_descriptor(lab):
+    lab.client("office", "40ms").run("""exec 8<>out; coproc setpriv cat; echo >&${COPROC[1]}; read -u ${COPROC[0]}
+        { while :; do echo line; sleep 0.001; done &
+          for i in 1 2 3; do sleep 0.3; kill -STOP $!; echo paused; kill -CONT $!; done; kill $!; } >out""", timeout=20)
