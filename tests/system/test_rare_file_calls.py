@@ -99,7 +99,7 @@ attempt(os.splice, 3, new, 0), attempt(os.splice, 3, new, 1, flags=os.SPLICE_F_N
 attempt(os.splice, 3, new, 1, 0), attempt(os.splice, 3, new, 1, None, -1), attempt(os.splice, 3, os.open("old", os.O_RDONLY), 1)
 attempt(os.splice, 3, os.open("old", os.O_WRONLY | os.O_APPEND), 1), attempt(os.splice, 3, os.open(".", os.O_RDONLY), 1)
 def interrupt(*_): raise OSError(errno.EINTR, "")
-signal.signal(signal.SIGALRM, interrupt), signal.setitimer(signal.ITIMER_REAL, 0.3), attempt(os.splice, 3, new, 1), sys.stdout.flush()
+signal.signal(signal.SIGALRM, interrupt), attempt(lambda: (signal.setitimer(signal.ITIMER_REAL, 0.3), os.splice(3, new, 1))), sys.stdout.flush()
 os.fork() or (time.sleep(0.3), os.lseek(new, 0, os.SEEK_CUR), os.write(3, b"piped"), os._exit(0))
 attempt(os.splice, 3, new, 9), os.wait(), attempt(os.splice, new, 3, 9, 1), print(os.read(3, 9), os.lseek(new, 0, os.SEEK_CUR))
 """, "3<>$FIFO", "mkfifo ${FIFO:=$(mktemp -up $LOCAL)}").endswith("EINTR\n5\n4\nb'iped' 5\n12345")
