@@ -1,6 +1,6 @@
 # `..` led to the old parent of a folder that was moved out of reach
 
-Bug: vmount7. **Fixed, unless the old parent is closed or removed too.**
+Bug: vmount7, wlate3. **vmount7 is fixed, unless the old parent is closed or removed too. wlate3 is open.**
 Found by: a tester of the fix for bmount7
 
 **How it showed.** A colleague moved the working folder into one that is closed to its user. `rm ../file` on the mount then removed the old parent's file. It did so before that fix too.
@@ -13,7 +13,8 @@ A first version did that also to a folder that had been removed on this mount an
 
 A parent that is closed or gone cannot be asked. No file in it can be reached either, but `../..` still climbs through it. To refuse that would stop `..` below a folder that is merely closed.
 
-**Cost.** A round trip more for each folder out of reach that a path climbs from. `..` also gives `ESTALE` in two cases that look like such a move: the folder was renamed within a parent of mode 0711,
-or it was removed and collected without this client's hearing of it, as in an outage longer than `orphan_grace`.
+**Cost.** A round trip more for each folder out of reach that a path climbs from. `..` also gives `ESTALE` in cases that look like such a move (wlate3): the folder was renamed within a parent of mode 0711,
+or removed from one, or lay in a snapshot that has been deleted, or it was removed and collected without this client's hearing of it, as in an outage longer than `orphan_grace`.
+A tester of this fix found those. The fix stays, since an error is better than the wrong file.
 
 **Test.** In `tests/system/test_mount_folders.py`: `test_dot_dot_does_not_lead_to_the_old_parent_of_a_folder_that_was_moved_out_of_reach` and the two after it. What is left is an expected failure there.

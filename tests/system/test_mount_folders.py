@@ -245,3 +245,13 @@ def test_dot_dot_leads_out_of_a_removed_folder_that_the_servers_have_forgotten(l
     remove("mv -T top/new top/b" if way == "replaced" else "rmdir top/b")
     reader.tell()
     assert reader.finish().output == "top\n"
+
+
+@pytest.mark.known_bug("wlate3", race=True)
+@pytest.mark.lab(leases=True)
+def test_dot_dot_leads_out_of_a_folder_that_was_renamed_within_a_parent_that_cannot_be_listed(lab):
+    owner, office = lab.client("owner"), lab.client("office", rtt="20ms", user="1001:1001")
+    owner.plain("mkdir -p top/old; echo found >top/file; chmod 711 top")
+    reader = office.start_plain("ls >/dev/null; echo; read; cat ../file", cwd="top/old", stdin=subprocess.PIPE)
+    reader.read_line(), owner.plain("mv top/old top/new"), reader.tell()
+    assert reader.finish().output == "found\n"
