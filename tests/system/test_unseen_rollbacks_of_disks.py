@@ -3,8 +3,8 @@ import shlex
 import shutil
 
 import pytest
-from cluster_rig import await_spare, data, fresh_client, vouch
-from harness import BIN, PYTHON, Job, ahead, local
+from cluster_rig import await_spare, data, fresh_client, server, vouch
+from harness import BIN, PYTHON, Job, ahead, eventually, local
 from test_install import LOOPBACK_UP
 
 pytestmark = pytest.mark.lab(servers=3)
@@ -16,15 +16,15 @@ def save_a_file_that_is_forgotten_by(lab, *forgetful):
     client = fresh_client(lab)
     client.plain("echo old >file")
     lab.server("1,2", "pause")
-    for server in forgetful:
-        local(f"cp -a {data(lab, server)} {lab.scratch}/{server} || true")  # etcd may remove a file meanwhile
+    for number in forgetful:
+        local(f"cp -a {data(lab, number)} {lab.scratch}/{number} || true")  # etcd may remove a file meanwhile
     lab.server("1,2", "resume")
     client.plain("echo saved >file")
     client.daemon("stop"), lab.server("1,2", "kill")
-    for server in forgetful:
+    for number in forgetful:
         for part in "store", "cluster/etcd", "cluster/parcels":
-            shutil.rmtree(data(lab, server) / part)
-            (lab.scratch / str(server) / part).rename(data(lab, server) / part)
+            shutil.rmtree(data(lab, number) / part)
+            (lab.scratch / str(number) / part).rename(data(lab, number) / part)
 
 
 @pytest.mark.known_bug("B16", race=True)
@@ -40,6 +40,16 @@ def test_a_saved_write_outlasts_an_operator_who_vouches_for_an_old_disk(lab):
     lab.server("1,3", "start")
     vouch(lab, 1, 3)
     assert fresh_client(lab).plain("cat file").output == "saved\n"
+
+
+@pytest.mark.known_bug("B16", race=True)
+def test_the_server_that_knew_better_than_the_operator_votes_again(lab):
+    save_a_file_that_is_forgotten_by(lab, 1)
+    lab.server("1,3", "start")
+    vouch(lab, 1, 3)
+    fresh_client(lab).plain("echo later >other")
+    with server(lab.folder, 2):
+        eventually(lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output, seconds=30)
 
 
 @pytest.mark.known_bug("B16", race=True)
