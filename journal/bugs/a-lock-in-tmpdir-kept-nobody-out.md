@@ -1,6 +1,6 @@
 # A lock in `$TMPDIR` kept nobody out once a plain program had had its descriptor
 
-Bug: wlate2
+Bug: wlate2; wlate4 is **still open** for `fcntl` locks
 Found by: a tester of the fixes to a job's locks
 
 **How it showed.** `exec 9>$TMPDIR/lock; sudo true; flock 9; flock -n $TMPDIR/lock echo free` printed "free".
@@ -9,6 +9,9 @@ Found by: a tester of the fixes to a job's locks
 
 **Fix.** A local file that is handed over counts as one that outsiders can reach.
 
+A `flock` that was taken while the hand-over was waiting was dropped too (wlate4). The hand-over now looks for locks again once it has frozen the description, and a later lock waits for it.
+That mended `flock`, in 486 turns of a random race. It did not mend `lockf`, which was still dropped in 252 turns of 612, for a reason that was not found.
+
 **Cost.** Locks on it, and looks at it, cost what they do outside `$TMPDIR`.
 
-**Test.** `test_a_lock_on_a_temporary_file_that_a_plain_program_has_had_keeps_the_job_out`.
+**Test.** `test_a_lock_on_a_temporary_file_that_a_plain_program_has_had_keeps_the_job_out`, and `test_a_lock_on_a_temporary_file_that_is_taken_while_a_plain_program_starts_is_kept`, whose `lockf` is an expected failure.

@@ -203,3 +203,29 @@ def test_a_writer_that_is_stopped_on_its_way_through_the_mount_keeps_nobody_from
     lab.client("office", "40ms").run("""exec 8<>out; coproc setpriv cat; echo >&${COPROC[1]}; read -u ${COPROC[0]}
         { while :; do echo line; sleep 0.001; done &
           for i in 1 2 3; do sleep 0.3; kill -STOP $!; echo paused; kill -CONT $!; done; kill $!; } >out""", timeout=20)
+
+
+TEMPORARY_LOCKER = """import fcntl, os, sys, time
+lock, pauses = getattr(fcntl, sys.argv[1]), map(float, sys.argv[2:])
+def is_free(name):
+    if not os.fork():
+        try: lock(os.open(name, os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError: os._exit(1)
+        os._exit(0)
+    return os.wait()[1] == 0
+for n, pause in enumerate(pauses):
+    open("guess", "w").write("x")
+    file = os.open(name := f"{os.environ['TMPDIR']}/{n}", os.O_WRONLY | os.O_CREAT)
+    os.set_inheritable(file, True)
+    os.fork() or os.execvp("setpriv", ["setpriv", "true"])
+    time.sleep(pause), lock(file, fcntl.LOCK_EX), os.wait()
+    if is_free(name): print("dropped after", pause)
+    os.close(file)
+"""
+
+
+@pytest.mark.known_bug("wlate4", controls=["flock-100ms"], race=True)
+@pytest.mark.parametrize("call, rtt", [("flock", "100ms"), ("lockf", "2ms")])
+def test_a_lock_on_a_temporary_file_that_is_taken_while_a_plain_program_starts_is_kept(lab, call, rtt):
+    pauses = "0.04 " * 6 if call == "flock" else " ".join(str(n / 4000) for n in range(60))
+    assert lab.client("office", rtt).run(f"{PYTHON} {script_file(lab, TEMPORARY_LOCKER)} {call} {pauses}").output == ""

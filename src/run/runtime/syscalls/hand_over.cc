@@ -155,6 +155,7 @@ long hand_over_file(int fd, int extra_flags) {
   if (frozen_at == 0) return give_separate_description(fd, extra_flags);
 
   Description& description = *file.shared;
+  retry_on_restart([&] { return leave_unlocking_to_kernel(fd); });  // it may have been locked since
   retry_on_restart([&] { return wait_until_committed(kReason, frozen_at); });
   const long result = give_to_supervisor(fd, description, extra_flags);
   const JobLock lock;

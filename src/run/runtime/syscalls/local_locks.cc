@@ -135,6 +135,7 @@ long attempt(Request& request, bool must_ask, bool& awaits_answer) REQUIRES_JOB_
   Mutation& lock = request.lock;
   share_description(file);
   if (file.shared && file.shared->is_kernel_file) return kRestart;
+  if (file.shared && file.shared->frozen_by) AHEAD_PASS(require_offset(*file.shared));
   Description& owner = request.by_process ? process_locks_on(lock.ino) : *file.shared;
   owner.locked = lock.ino;
   lock.owner = owner.opened_at;
