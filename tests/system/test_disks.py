@@ -360,3 +360,23 @@ def test_the_mark_of_a_disk_rises_while_only_a_volume_is_written(lab):
     fresh_client(lab).start_plain("while :; do touch f; sleep 0.05; done", cwd="work")
     memory, seen = data(lab, 4) / "cluster/memory", set()
     eventually(lambda: seen.add(memory.read_bytes()) or len(seen) > 12)
+
+
+@pytest.mark.lab(servers=3)
+def test_a_store_whose_root_inode_is_damaged_is_replaced(lab):
+    """A snapshot's old inodes keep the root's out of the blocks that opening the store reads."""
+    client, root_inode = fresh_client(lab), b"i\0\0\0\0\0\0\0\1"
+    client.run("touch $(seq 300)")
+    ahead("snapshot", "create", lab.folder, "/", "then")
+    client.run("chmod 600 $(seq 300)")
+    eventually(lambda: len({line.split()[2] for line in ahead("cluster", "status", lab.folder, status=None).splitlines()[1:4]}) == 1)
+    lab.server(1, "stop")
+    tables = [path for path in data(lab, 1).glob("store/*.sst") if root_inode in path.read_bytes()]
+    assert tables
+    for path in tables:
+        content = bytearray(path.read_bytes())
+        content[content.index(root_inode) + len(root_inode) + 10] ^= 0x10
+        path.write_bytes(content)
+    lab.server(1, "start")
+    eventually(lambda: "copying the store" in log(lab, 1))
+    await_spare(lab.folder, 1)

@@ -71,6 +71,8 @@ Status serve(const Instance& instance, std::stop_token stop,
                               {.store_damaged = [&](Error why) { alarm.raise(from_store(why)); },
                                .log_failed = [&](Error why) { alarm.raise(why); }});
   AHEAD_TRY(server);
+  // Damage is reported only once, and nobody was listening while the log was opened.
+  if (!(*store)->latest().sound()) alarm.raise(from_store({EIO, "the store is damaged"}));
   instance.announce(server->get(), store->get());
   Status outcome = alarm.wait(stop);
   instance.announce(nullptr, nullptr);
