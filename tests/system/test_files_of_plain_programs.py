@@ -229,3 +229,21 @@ for n, pause in enumerate(pauses):
 def test_a_lock_on_a_temporary_file_that_is_taken_while_a_plain_program_starts_is_kept(lab, call, rtt):
     pauses = "0.04 " * 6 if call == "flock" else " ".join(str(n / 4000) for n in range(60))
     assert lab.client("office", rtt).run(f"{PYTHON} {script_file(lab, TEMPORARY_LOCKER)} {call} {pauses}").output == ""
+
+
+WAITER = """import fcntl, os, threading
+for turn in range(10):
+    open("guess", "w").write("x")
+    file = os.open(name := f"{os.environ['TMPDIR']}/{turn}", os.O_RDWR | os.O_CREAT)
+    os.set_inheritable(file, True)
+    holder = os.open(name, os.O_RDWR)
+    fcntl.flock(holder, fcntl.LOCK_EX)
+    (timer := threading.Timer(.1, fcntl.flock, (holder, fcntl.LOCK_UN))).start()
+    os.fork() or os.execvp("setpriv", ["setpriv", "true"])
+    fcntl.flock(file, fcntl.LOCK_EX)
+    os.wait(), timer.join(), os.close(file), os.close(holder)
+"""
+
+
+def test_a_thread_that_waits_for_a_flock_outlives_a_hand_over(lab):
+    lab.client("office", "4ms").run(f"{PYTHON} {script_file(lab, WAITER)}", timeout=60)

@@ -134,7 +134,8 @@ long attempt(Request& request, bool must_ask, bool& awaits_answer) REQUIRES_JOB_
   Descriptor& file = descriptor(request.fd);
   Mutation& lock = request.lock;
   share_description(file);
-  if (file.shared && file.shared->is_kernel_file) return kRestart;
+  // Another thread may have adopted the kernel's description while this one was waiting.
+  if (file.shared ? file.shared->is_kernel_file.load() : !request.by_process) return kRestart;
   if (file.shared && file.shared->frozen_by) AHEAD_PASS(require_offset(*file.shared));
   Description& owner = request.by_process ? process_locks_on(lock.ino) : *file.shared;
   owner.locked = lock.ino;
