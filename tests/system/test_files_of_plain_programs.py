@@ -247,3 +247,28 @@ for turn in range(10):
 
 def test_a_thread_that_waits_for_a_flock_outlives_a_hand_over(lab):
     lab.client("office", "4ms").run(f"{PYTHON} {script_file(lab, WAITER)}", timeout=60)
+
+
+STOPPER = """import fcntl, os, random, select, signal, time
+end, turn = time.time() + 15, 0
+while time.time() < end:
+    open("guess", "w").write("x")
+    file = os.open(f"{os.environ['TMPDIR']}/{(turn := turn + 1)}", os.O_RDWR | os.O_CREAT)
+    os.set_inheritable(file, True)
+    (go, tell), (done, finish) = os.pipe(), os.pipe()
+    if not (child := os.fork()):
+        os.read(go, 1), os.execvp("setpriv", ["setpriv", "true"])
+    if not (rescuer := os.fork()):
+        is_done = select.select([done], [], [], 5)[0]
+        os.kill(child, signal.SIGCONT), os._exit(not is_done)
+    os.write(tell, b"x"), time.sleep(random.random() * 0.015), os.kill(child, signal.SIGSTOP)
+    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB), os.write(finish, b"x")
+    assert os.waitpid(rescuer, 0)[1] == 0, "the lock waited for the stopped child"
+    os.waitpid(child, 0)
+    for fd in file, go, tell, done, finish: os.close(fd)
+"""
+
+
+@pytest.mark.known_bug("xlast1", race=True)
+def test_a_lock_does_not_wait_for_a_child_that_was_stopped_in_a_hand_over(lab):
+    lab.client("office", "4ms").run(f"{PYTHON} {script_file(lab, STOPPER)}", timeout=60)
