@@ -1,6 +1,6 @@
 # A clone overtook the writes on its own mount
 
-Bug: uclient7, vserv1
+Bug: uclient7, vserv1 (also reported as vmount3 and vmount4)
 Found by: a tester of the clients
 
 **How it showed.** A program wrote 900 KB on the mount and kept the file open. `ahead clone` then succeeded, and the clone's file was empty. With a larger write,
