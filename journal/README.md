@@ -12,7 +12,7 @@ Some words recur:
 - **A bar** is a target that the design set, such as 1.15 times local disk's time for a warm build.
 - **A busy machine** was shared with other heavy work, so its counts are firmer than its times.
 
-[docs/architecture.md](../docs/architecture.md) explains guesses, batches, checkpoints and the other terms. The first
+[docs/architecture.md](../docs/internals/architecture.md) explains guesses, batches, checkpoints and the other terms. The first
 three entries below are the place to start.
 
 [bugs/](bugs) has a short entry for each bug: how it showed, what caused it, how it was fixed and at what cost, and which test shows it.

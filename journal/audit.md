@@ -192,7 +192,7 @@ all faults.
 The second cause is new, and is no bug of the system: a descriptor of a FUSE mount whose daemon has died gives `ENOTCONN` for
 good, and only the kernel can say otherwise. It vanished unnoticed when the load was made to give up after five tries, for
 another reason, and such a job now fails at its daemon's death as any other does. It is worth knowing all the same, since a
-user's program that retries on "database is locked" will spin in just that way: [docs/mount.md](../docs/mount.md) says so.
+user's program that retries on "database is locked" will spin in just that way: [docs/mount.md](../docs/use/mount.md) says so.
 
 The audit now describes every job that hangs, not only those on large files, and tries each of its descriptors.
 

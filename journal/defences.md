@@ -5,7 +5,7 @@
 A review of 0.1 counted no assertion in the 20,500 lines of the runtime, the supervisor and their shared state, and 46
 comments that said "needs the job's lock". All four wrong answers that it found lay in what the job simulator left out.
 These defences went in before the file layer, the mappings and the effects were rewritten, so that they would be there
-during that work. [docs/runtime-rules.md](../docs/runtime-rules.md) says what they are now.
+during that work. [docs/runtime-rules.md](../docs/internals/runtime-rules.md) says what they are now.
 
 ## How an assertion fails in somebody else's process
 

@@ -5,7 +5,7 @@ Every benchmark and fault test goes through the link emulator, so an error in it
 ## A relay, not netem
 
 Kernel queues (`tc netem`) in network namespaces would give real TCP behaviour, but need root. A relay needs nothing, so
-we built only that, and [docs/testing.md](../docs/testing.md) lists the ways in which it is kinder than a real link.
+we built only that, and [docs/testing.md](../docs/internals/testing.md) lists the ways in which it is kinder than a real link.
 Measured with our own TLS connection through it, on a busy machine:
 
 | Setting | Measured |

@@ -2,7 +2,7 @@
 
 **The problem.** A job reads tools in one volume and writes a workspace in another. A wrong guess in the first must keep its
 writes off the second's disks, two clients that each write one and read the other must never both miss, and the order must
-be kept among the servers, never by a trip to the client. [docs/ordering.md](../docs/ordering.md) says how that is done.
+be kept among the servers, never by a trip to the client. [docs/ordering.md](../docs/internals/ordering.md) says how that is done.
 
 ## Does a batch have to commit in two logs?
 

@@ -2,7 +2,7 @@
 
 **The problem.** On the plain mount over 60 ms, with everything cached, a `git status` of 4 ms took 11 s, and in a job each
 command paid a round trip. The mount's 10 ms leases helped only beside the servers, and held up the whole log. We built volume
-leases ([docs/leases.md](../docs/leases.md)) beside guessing, and measured both.
+leases ([docs/leases.md](../docs/internals/leases.md)) beside guessing, and measured both.
 
 ## The choices
 

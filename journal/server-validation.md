@@ -21,7 +21,7 @@ touches no uncommitted row is answered at once, ordered before the entries in fl
 **Batches without mutations are not logged**, which makes "exactly once" subtle: after a failover nobody remembers that
 one passed, and its successor would be skipped. The other danger is a skipped batch sent again after a later one has
 applied, which would look like a duplicate and be called passed. Both are closed by the two rules for clients in
-[docs/protocol.md](../docs/protocol.md), not by more server state.
+[docs/protocol.md](../docs/internals/protocol.md), not by more server state.
 
 **Inode numbers are guessable.** Checking only a file's own mode, as NFS does, would let anybody read a mode 644 file in
 a mode 700 folder by counting. So a row lists the folders that hold its names, and every guess, mutation and fetch walks

@@ -1,7 +1,7 @@
 # Simulating the servers and a job
 
 Fault tests on real processes try a few schedules a second, and cannot repeat one.
-[docs/simulator.md](../docs/simulator.md) says what we built instead. This is why, and how we know that it can fail.
+[docs/simulator.md](../docs/internals/simulator.md) says what we built instead. This is why, and how we know that it can fail.
 
 ## Where to cut a job
 

@@ -2,7 +2,7 @@
 
 **The problem.** Three servers confirmed 550,000 to 630,000 operations a second, six 510,000 and nine 457,000, and each held
 all the data. Both the sequencer and the disks had to be divided, without making the one-server share any harder or slower,
-and with the stores of earlier releases opening as they are. [docs/volumes.md](../docs/volumes.md) says what was built. The
+and with the stores of earlier releases opening as they are. [docs/volumes.md](../docs/operate/volumes.md) says what was built. The
 order between volumes has an entry of its own.
 
 Unless a figure is given, the options below were weighed on paper and not built.

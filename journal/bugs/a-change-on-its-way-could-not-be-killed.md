@@ -8,7 +8,7 @@ back, or for five minutes. That broke P46.
 
 **Cause.** The fix for [m2](a-killed-writers-write-landed-later.md). A change cannot be recalled, so its caller waited for the verdict.
 
-**Fix.** Such a batch [expires](../../docs/protocol.md#expiry). After that it has been made or never will be, and its caller may go.
+**Fix.** Such a batch [expires](../../docs/internals/protocol.md#expiry). After that it has been made or never will be, and its caller may go.
 One whose caller stays is sent again. The date was at first a time of day, so a server whose clock was set back, or a successor whose
 clock was behind, still made the change. It is now by the steady clock of one sequencer, and void at any other.
 

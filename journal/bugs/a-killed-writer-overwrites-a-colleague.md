@@ -8,7 +8,7 @@ and synced it. When the link came back, the copy's writes landed on top.
 
 **Cause.** Writes that have returned are still sent, as on NFS, and the kill does not wait for them (P46).
 
-**Fix.** Each batch that overwrites bytes [expires](../../docs/protocol.md#expiry), but only if somebody else has changed the file. A `close`
+**Fix.** Each batch that overwrites bytes [expires](../../docs/internals/protocol.md#expiry), but only if somebody else has changed the file. A `close`
 is let go only once its batches are past their date. The daemon sends expired writes again, but for those that such a `close` has left behind.
 
 **Cost.** The kill takes about two seconds more, if the writes are that new. A dead writer's unsaved writes are dropped if a colleague

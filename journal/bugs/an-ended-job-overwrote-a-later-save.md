@@ -13,7 +13,7 @@ steps after a job's last look went without a date once its processes had exited.
 sent again with none. If the job is dead, it is dropped.
 
 **Still open.** Steps with no date: that second try, those of a job that has paused its dating, and those of a process with no checkpoint. They cannot be
-given one, since a colleague who polls would then keep them from ever being saved. The mount's [expiry](../../docs/protocol.md#expiry) on every batch would only
+given one, since a colleague who polls would then keep them from ever being saved. The mount's [expiry](../../docs/internals/protocol.md#expiry) on every batch would only
 shorten the time, since `SIGKILL` does not wait for it, and would have long queues sent several times. We did not build that.
 
 We also tried dating a last rename, removal or change of mode. But colleagues poll for what is published by a rename, so that was late, and no longer went

@@ -10,7 +10,7 @@ Two removals or additions that overlapped also left a stale list of servers in t
 and each command noted the membership that its own change had left.
 
 **Fix.** Both commands hold a `flock` on the folder that they are given, and wait for it for up to `--patience`. Commands that are given different copies of the folder
-must still be run one at a time, as [cluster.md](../../docs/cluster.md) says. A claim in etcd would cover those too, but one that an interrupted removal left behind
+must still be run one at a time, as [cluster.md](../../docs/operate/cluster.md) says. A claim in etcd would cover those too, but one that an interrupted removal left behind
 could bar the removal of a server that died afterwards, so it was not built.
 
 **Cost.** A change to one group waits for a change to another.

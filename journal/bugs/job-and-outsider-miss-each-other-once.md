@@ -22,7 +22,7 @@ explain it: both need a wrong guess of attributes, but `names` had never changed
 
 **Fix.** None. The trial's first second was played again 361 times on the same source, 164 of them under that fault, and held each time.
 So did 30 directed tries each on `6784f15` and after the fixes, in which a second job's hold on the listing kept the `mkdir` waiting, with leases and no
-fault. [`simulate-dates`](../../docs/simulator.md#simulate-dates) finds nothing either, but it has neither leases nor volumes, so aim there.
+fault. [`simulate-dates`](../../docs/internals/simulator.md#simulate-dates) finds nothing either, but it has neither leases nor volumes, so aim there.
 After the fixes, 314 *crowd* and 296 *litmus* trials with the same seed held, with the groups parted 41 times, 27 of them with a stalled log. A second
 reading of leases, recalls and new dates found no way to it either.
 

@@ -6,7 +6,7 @@ Found by: a run of the audit with `--only depose_unawares`
 **How it showed.** One case in about 250 had no order. A plain program read what a job under `--wait` on the same client had
 written, but had yet to close. Another client then read the old value, before that `close` returned.
 
-**Cause.** The audit's own. Close-to-open allows that history ([mount.md](../../docs/mount.md)), and 6784f15 gives it too. The
+**Cause.** The audit's own. Close-to-open allows that history ([mount.md](../../docs/use/mount.md)), and 6784f15 gives it too. The
 search cannot judge it, so the plans kept plain jobs apart. They forgot that a job under `--wait` runs on the mount as well.
 
 **Fix.** The plans treat both alike. The checks are as they were.

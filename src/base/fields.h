@@ -1,4 +1,4 @@
-// How a struct tells wire/protocol/codec.h about its members. docs/formats.md has the rules.
+// How a struct tells wire/protocol/codec.h about its members. See docs/internals/formats.md.
 #pragma once
 
 // The members that the struct had when it was first released, in order. Once a release has sent or

@@ -112,9 +112,9 @@ inline constexpr uint32_t kMaxLeasedInodes = 256 * 1024;     // of one client
 inline constexpr uint64_t kMaxLeasedFilesInFolder = 20'000;  // of a larger one, only the names
 inline constexpr size_t kMaxFoldersWantedAtOnce = 2000;
 
-// What one batch may cost the sequencer: see docs/server.md, "Budgets". One that costs more gets
-// E2BIG. A client closes each batch at the targets, which are far enough below for that never to
-// happen to it (fs/batch_cost.h).
+// What one batch may cost the sequencer: see docs/operate/server.md, "Budgets". One that costs more
+// gets E2BIG. A client closes each batch at the targets, which are far enough below for that never
+// to happen to it (fs/batch_cost.h).
 inline constexpr uint64_t kMaxBatchWork = 2'500'000;  // a unit is about one look-up of a cached row
 inline constexpr uint64_t kBatchTargetWork = 1'000'000;
 inline constexpr uint64_t kMaxBatchContentBytes = 256 * kMiB;  // a write of a byte hashes its block

@@ -1,6 +1,6 @@
 // How a file in a snapshot is numbered: its live number, with the snapshot's slot in some spare
 // bits. So it is an inode like any other to a client, which caches it and guesses about it as usual
-// and need know only that it is read-only. See docs/snapshots.md.
+// and need know only that it is read-only. See docs/use/snapshots.md.
 //
 // A slot is used again once its snapshot has been deleted. To a cache that still holds the old one,
 // that looks like the same files at a later time, since their versions only rise. A program must

@@ -1,5 +1,5 @@
-// A volume is a subtree with its own sequencer, log and store: see docs/volumes.md. An inode's
-// number names its volume, so anybody can tell where a step belongs without looking anything up.
+// A volume is a subtree with its own sequencer, log and store: see docs/internals/volumes.md. An
+// inode's number names its volume, so anybody can tell where a step belongs without a look-up.
 #pragma once
 
 #include <cerrno>

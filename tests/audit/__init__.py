@@ -1,1 +1,1 @@
-"""An audit of the promises from outside: see docs/audit.md."""
+"""An audit of the promises from outside: see docs/internals/audit.md."""

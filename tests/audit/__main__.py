@@ -1,4 +1,4 @@
-"""Records clients' histories while nodes fail, and holds them against the promises: docs/audit.md."""
+"""Records clients' histories while nodes fail, and holds them against the promises: docs/internals/audit.md."""
 import argparse
 import random
 import sys

@@ -1,4 +1,4 @@
-"""Checks the order between a job's effects on local disk and on the share, as an outsider sees them: docs/audit.md.
+"""Checks the order between a job's effects on local disk and on the share, as an outsider sees them: docs/internals/audit.md.
 
 It needs real servers, which somebody else harms: python3 -m audit.local_disk --user DIR --record DIR
 """

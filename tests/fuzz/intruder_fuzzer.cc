@@ -287,7 +287,7 @@ class World {
     sequencer_.close_entry();
     sequencer_.committed(share_.last);
     // The log's length, like the count of files in `df`, shows that somebody has worked: see
-    // docs/security.md. Counted from there, an answer's point must show nothing more.
+    // docs/operate/security.md. Counted from there, an answer's point must show nothing more.
     const auto count_from_start = [start](std::optional<LogPoint>& point) {
       if (point) point->position -= start;
     };

@@ -87,7 +87,7 @@ class TrialCheck:
             elif errors:
                 (verb, name, _), report = errors[0]
                 thing = self.things[name]
-                if not (thing.get("pinned") and report["end"] - report["begin"] > 14):  # as docs/volumes.md allows
+                if not (thing.get("pinned") and report["end"] - report["begin"] > 14):  # as docs/operate/volumes.md allows
                     what = " ".join(report["error"].split(": '")[0].split())
                     yield "P1 P10 P16", f"{verb} of a {thing['kind']} failed with {what}", f"{report}, {thing}, {self.context(run)}"
             elif any("killed" in actor for actor in run["actors"]):

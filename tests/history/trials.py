@@ -203,7 +203,7 @@ class Bystander(Trial):
     def plan(self):
         places = self.dice.sample(SHARE, self.dice.randint(1, 2))
         verbs = self.dice.choice([["put"], ["put", "get"], ["put", "get", "look"], ["put", "get", "look"]])
-        # A late rename may change a file's time, and so make a guess of that wrong: see "Times" in docs/protocol.md.
+        # A late rename may change a file's time, and so make a guess of that wrong: see "Times" in docs/internals/protocol.md.
         kinds = "log", "overwrite", "xattr" if "look" in verbs else "replace"
         own = [self.thing(kind, self.dice.choice(places), f"own/{kind}") for kind in kinds]
         choices = [(verb, name) for verb in verbs for name in own]

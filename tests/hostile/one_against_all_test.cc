@@ -193,7 +193,8 @@ TEST(OneAgainstAll, LeasesBelowAFolderCannotKeepItsOwnerFromClosingIt) {
     take_the_next();
     is_closed = ann->receive(150ms).has_value();
   }
-  EXPECT_TRUE(is_closed) << "Ann's chmod has waited for 30 s; docs/leases.md says 0.6 s, once";
+  EXPECT_TRUE(is_closed)
+      << "Ann's chmod has waited for 30 s; docs/internals/leases.md says 0.6 s, once";
 }
 
 // A volume has one WallChange at a time, and anybody who may set an attribute of any folder above

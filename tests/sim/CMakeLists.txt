@@ -1,4 +1,4 @@
-# See docs/simulator.md. They are built with the unit tests, and are no part of any package.
+# See docs/internals/simulator.md. They are built with the unit tests, and are no part of any package.
 # Sanitizers cannot follow stacks that are copied.
 if(CMAKE_CXX_FLAGS MATCHES "sanitize")
   return()

@@ -1,6 +1,6 @@
 """Builds a server and a client as the next release might be, for test_upgrade.py.
 
-It is today's source with the changes that docs/formats.md allows: a higher version, a new member in the messages that
+It is today's source with the changes that docs/internals/formats.md allows: a higher version, a new member in the messages that
 carry most of the traffic, and a new member in a stored row, which it sets only once the cluster version has risen.
 """
 import os

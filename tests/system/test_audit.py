@@ -1,4 +1,4 @@
-"""A short audit. `./dev audit` is the long one, and docs/audit.md says what it checks."""
+"""A short audit. `./dev audit` is the long one, and docs/internals/audit.md says what it checks."""
 from functools import cache
 from itertools import count
 from math import inf

@@ -57,7 +57,7 @@ def test_what_was_in_a_younger_volumes_way_is_restored_beside_it(lab):
 
 
 def test_last_weeks_backups_last_until_each_is_replaced(lab):
-    """With the names of docs/install.md. Wednesday's is kept in another folder."""
+    """With the names of docs/operate/install.md. Wednesday's is kept in another folder."""
     client, shelf = lab.client("client"), lab.scratch / "backups"
     local("mkdir backups elsewhere", lab.scratch)
     days = ["sunday", "monday", "tuesday", "../elsewhere/wednesday"]

@@ -101,7 +101,7 @@ def admits(lab, number, credentials):
 
 @pytest.mark.lab(servers=6, groups=2, seconds=115)
 def test_a_server_that_is_removed_with_another_servers_folder_is_revoked_in_every_group(lab):
-    """docs/cluster.md lets `remove` work with one server's folder, which has no authority and knows no other group."""
+    """docs/operate/cluster.md lets `remove` work with one server's folder, which has no authority and knows no other group."""
     lab.volume("create", "secret", group=2)
     removed = lab.folder / "server-3/credentials"
     removal = ahead(f"cluster remove {lab.folder}/server-1 3", status=None)

@@ -1,4 +1,4 @@
-"""What stands between a bug in the runtime and a wrong answer: docs/runtime-rules.md."""
+"""What stands between a bug in the runtime and a wrong answer: docs/internals/runtime-rules.md."""
 import subprocess
 
 from harness import BIN, PYTHON

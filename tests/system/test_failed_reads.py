@@ -251,7 +251,7 @@ def test_a_move_does_not_turn_a_flipped_bit_that_could_be_mended_into_a_loss(lab
 @pytest.mark.unsanitized
 @pytest.mark.lab(seconds=110)
 def test_a_server_that_cannot_flush_its_store_as_it_stops_does_not_report_success(lab):
-    """docs/cluster.md turns a single server into a cluster by stopping it with SIGTERM and moving `data/store` alone. So status 0
+    """docs/operate/cluster.md turns a single server into a cluster by stopping it with SIGTERM and moving `data/store` alone. So status 0
     must mean that the store has every saved file, even on a full disk."""
     fault = restart_with_faults(lab, 1)
     ann = lab.client("ann")

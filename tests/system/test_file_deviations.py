@@ -1,4 +1,4 @@
-"""The known deviations of docs/system-calls.md that concern files, each beside a run that waits."""
+"""The known deviations of docs/use/differences.md that concern files, each beside a run that waits."""
 import os
 import signal
 import subprocess

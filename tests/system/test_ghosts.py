@@ -9,7 +9,7 @@ from operator_rig import HASTY
 
 
 def found_again(lab, servers):
-    """ "Most disks are lost for good" in docs/cluster.md. The last server's disk survives."""
+    """ "Most disks are lost for good" in docs/operate/recovery.md. The last server's disk survives."""
     *lost, survivor = servers
     lab.server(",".join(map(str, lost)), "wipe")
     shutil.rmtree(data(lab, survivor) / "cluster")

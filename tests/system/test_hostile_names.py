@@ -33,7 +33,7 @@ def test_no_names_of_a_users_keep_a_backup_from_being_restored(lab):
 
 
 def test_an_import_by_root_gives_a_user_no_file_of_roots(lab):
-    """docs/install.md says to import many users' files as root. While it runs, Eve puts a symlink to a folder of root's in place of her
+    """docs/operate/install.md says to import many users' files as root. While it runs, Eve puts a symlink to a folder of root's in place of her
     own."""
     lab.scratch.parent.chmod(0o711)
     local(f"""mkdir -m 700 site; echo 'the secret key' >site/users-ca.key; chmod 600 site/users-ca.key

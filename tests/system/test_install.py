@@ -1,4 +1,4 @@
-"""Follows docs/install.md, line by line, as the unprivileged users that it names.
+"""Follows docs/operate/install.md, line by line, as the unprivileged users that it names.
 
 All the machines are one set of namespaces, in which LDAP knows the users. There is no systemd and no package, so each line for
 root, and each that starts a service, has a stand-in here. Every other line is run as it is written.
@@ -83,7 +83,7 @@ def test_a_new_administrator_gets_from_nothing_to_a_restored_backup(lab):
     services = {"systemctl enable --now ahead-server": site.start_servers, "systemctl enable --now ahead-host": site.start_host,
                 "systemctl --user enable --now ahead-client": site.start_client}
     of_the_machine = "apt ", "scp ", "loginctl ", "systemctl disable ", "chown -R aheadfs: "
-    for prompt, command, remark in re.findall(r"^    (\w+\$|#) (.*?)(?:   +(.*))?$", (ROOT / "docs/install.md").read_text(), re.M):
+    for prompt, command, remark in re.findall(r"^    (\w+\$|#) (.*?)(?:   +(.*))?$", (ROOT / "docs/operate/install.md").read_text(), re.M):
         if command in services:
             services.pop(command)()
         elif not command.startswith(of_the_machine) and (USERS_MAY_MOUNT or command != "ahead doctor"):

@@ -1,4 +1,4 @@
-"""Read leases answer without the servers, and yet never stale (docs/leases.md)."""
+"""Read leases answer without the servers, and yet never stale (docs/internals/leases.md)."""
 import os
 import re
 import signal

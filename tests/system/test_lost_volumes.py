@@ -127,7 +127,7 @@ def test_a_lost_volume_is_restored_above_one_that_has_survived(lab):
 
 @pytest.mark.parametrize("end", ["stop", "kill"])
 def test_a_single_server_becomes_a_cluster_with_all_its_volumes(lab, end):
-    """ "Turn a single server into a cluster" in docs/cluster.md."""
+    """ "Turn a single server into a cluster" in docs/operate/cluster.md."""
     lab.volume("create", "chip")
     ann = lab.client("ann")
     ann.plain("echo a >a; echo b >chip/b")

@@ -184,7 +184,7 @@ def test_a_revoked_user_is_shut_out_from_the_start_of_a_new_founding(lab, surviv
 
 
 def found_again(lab, servers=(1, 2, 3)):
-    """ "Most disks are lost for good" in docs/cluster.md."""
+    """ "Most disks are lost for good" in docs/operate/recovery.md."""
     for number in servers:
         shutil.rmtree(data(lab, number) / "cluster", ignore_errors=True)
         (data(lab, number) / "found").touch()

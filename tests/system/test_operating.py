@@ -19,7 +19,7 @@ PROGRAMS = Path(__file__).with_name("programs")
 
 
 def copy_of_the_clusters_folder(lab):
-    """As docs/install.md says to keep offline."""
+    """As docs/operate/install.md says to keep offline."""
     copy = lab.scratch / "offline"
     for part in "authority", "addresses", *(f"server-{number}" for number in range(1, lab.servers + 1)):
         shutil.copytree(lab.folder / part, copy / part, ignore=shutil.ignore_patterns("data"))
@@ -81,7 +81,7 @@ def put_a_firewall_between_the_servers(lab, clients_port_is_closed):
 @pytest.mark.lab(servers=2, groups=2, seconds=115)
 def test_the_ports_that_the_guide_lists_are_enough(lab):
     """Servers call each other on port 7440, to check guesses in other volumes, pass the table on and move volumes."""
-    row = re.search(r"^\| 7440 \|(.*?)\|", (ROOT / "docs/install.md").read_text(), re.M)[1]
+    row = re.search(r"^\| 7440 \|(.*?)\|", (ROOT / "docs/operate/install.md").read_text(), re.M)[1]
     switch = put_a_firewall_between_the_servers(lab, "servers" not in row)
     job = lab.client("ann").start(ACROSS_VOLUMES)
     has_ended = ends_within(job, 15)
@@ -193,7 +193,7 @@ def test_no_option_of_an_fstab_line_is_dropped_without_a_word(tmp_path, words, s
 
 
 def test_renewed_credentials_are_used(lab):
-    """A daemon runs for longer than its credentials last, and docs/install.md renews them with `ahead user add` alone."""
+    """A daemon runs for longer than its credentials last, and docs/operate/install.md renews them with `ahead user add` alone."""
     skew = lab.scratch / "skew"
     skew.symlink_to("0")
     lab.launcher = ["env", f"LD_PRELOAD={BIN}/ahead-skewed-clock.so", f"AHEAD_SKEW_LINK={skew}"]
@@ -203,7 +203,7 @@ def test_renewed_credentials_are_used(lab):
     ann.plain("echo kept >f")
     ahead(f"user add {lab.folder} ann --ids 0:0 --days 3000 --out renewed", lab.scratch)
     shutil.copytree(lab.scratch / "renewed/credentials", ann.folder / "credentials", dirs_exist_ok=True)
-    if "restart" in re.search(r"^\| Renew credentials.*", (ROOT / "docs/install.md").read_text(), re.M)[0]:
+    if "restart" in re.search(r"^\| Renew credentials.*", (ROOT / "docs/operate/install.md").read_text(), re.M)[0]:
         ann.daemon("stop"), ann.daemon("start")
     skew.unlink(), skew.symlink_to(str(1000 * 86400))
     lab.launcher = skewed

@@ -1,4 +1,4 @@
-"""A client whose clock may stand still relies on nothing that ends by that clock (docs/leases.md)."""
+"""A client whose clock may stand still relies on nothing that ends by that clock (docs/internals/leases.md)."""
 import re
 import subprocess
 import time

@@ -1,4 +1,4 @@
-"""The known deviations of docs/system-calls.md that concern channels, processes and signals."""
+"""The known deviations of docs/use/differences.md that concern channels, processes and signals."""
 import os
 import signal
 import time

@@ -241,7 +241,7 @@ SMALL_DIFFERENCES = {
 @pytest.mark.known_bug("files3")
 @pytest.mark.parametrize("case", SMALL_DIFFERENCES)
 def test_a_job_does_as_the_mount_in_small_things(lab, case):
-    """Each is among the known deviations of docs/system-calls.md."""
+    """Each is among the known deviations of docs/use/differences.md."""
     compare(lab, "share", f"import ctypes, socket\n{SMALL_DIFFERENCES[case]}", before="exec 3<.; export HOLDER=$$")
 
 

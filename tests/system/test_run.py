@@ -188,5 +188,5 @@ def test_another_processes_pipe_can_be_written_through_proc(lab):
 
 
 def test_the_table_of_system_calls_is_current():
-    document = (ROOT / "docs/system-calls.md").read_text()
+    document = (ROOT / "docs/internals/system-calls.md").read_text()
     assert local(f"{BIN}/ahead-runtime --list-calls").output in document

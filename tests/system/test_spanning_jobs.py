@@ -1,4 +1,4 @@
-"""One job in two volumes, on two groups of servers. See docs/ordering.md; tests/sim/volumes has the rarer faults."""
+"""One job in two volumes, on two groups of servers. See docs/internals/ordering.md; tests/sim/volumes has the rarer faults."""
 import subprocess
 import time
 

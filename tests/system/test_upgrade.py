@@ -1,4 +1,4 @@
-"""Upgrades: from what 0.1 and format version 7 left on disk, and one server at a time to a later release. See docs/formats.md."""
+"""Upgrades: from what 0.1 and format version 7 left on disk, and one server at a time to a later release. See docs/operate/upgrades.md."""
 import re
 import subprocess
 from pathlib import Path

@@ -1,4 +1,4 @@
-"""The deterministic simulators: see docs/simulator.md."""
+"""The deterministic simulators: see docs/internals/simulator.md."""
 import os
 import subprocess
 

@@ -1,5 +1,5 @@
-// The index and the segments together, and how they outlast a restart. docs/client.md describes
-// the folder.
+// The index and the segments together, and how they outlast a restart. docs/internals/client.md
+// describes the folder.
 #pragma once
 
 #include <map>

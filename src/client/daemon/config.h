@@ -10,7 +10,7 @@
 
 namespace ahead::client {
 
-// See docs/client.md.
+// See docs/use/client.md.
 struct ClientConfig {
   static constexpr char kUsualFile[] = "~/.config/ahead/client.toml";
   static Result<ClientConfig> load(const std::string& path);

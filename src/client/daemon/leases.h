@@ -1,5 +1,5 @@
-// The client's read leases (docs/leases.md): the tables that the mount and jobs read, a LeaseHolder
-// for each volume, and the choice of what to lease and for how long.
+// The client's read leases (docs/internals/leases.md): the tables that the mount and jobs read, a
+// LeaseHolder for each volume, and the choice of what to lease and for how long.
 //
 // Whatever has to be guessed shows what is in use, so its folder is asked for. A program on the
 // mount waits for each guess, and `git status` would so learn of a tree one folder at a time. So

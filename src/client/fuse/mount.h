@@ -1,4 +1,4 @@
-// The FUSE mount, on which any program works by waiting. docs/mount.md says what it promises.
+// The FUSE mount, on which any program works by waiting. docs/use/mount.md says what it promises.
 #pragma once
 
 #include <functional>

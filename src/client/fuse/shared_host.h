@@ -1,4 +1,4 @@
-// One daemon and one mount for every user of a machine: see docs/shared-hosts.md.
+// One daemon and one mount for every user of a machine: see docs/operate/shared-hosts.md.
 //
 // Each user gets a client of their own inside the daemon, at their first call: its own thread,
 // connection, index and working cache, under a proxy certificate that the host signs for them. So

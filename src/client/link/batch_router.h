@@ -3,7 +3,8 @@
 // A batch changes one volume at most, and its guesses may be about any. One that changes nothing
 // goes where the batch before it went. Batches are pipelined whichever way they go: one that
 // follows a batch of another volume says so, and its sequencer asks the other's for that verdict.
-// So a job that alternates between two volumes makes no extra round trip. See docs/ordering.md.
+// So a job that alternates between two volumes makes no extra round trip. See
+// docs/internals/ordering.md.
 //
 // Verdicts are handed back in the stream's order, and mean what they mean in one volume. Two things
 // can happen only here:

@@ -1,6 +1,6 @@
-// The client's side of read leases with one sequencer (docs/leases.md): which folders it holds, and
-// the true versions of their inodes. Like a Session it has no socket or clock, so that the
-// simulator and the load generator run the real thing.
+// The client's side of read leases with one sequencer (docs/internals/leases.md): which folders it
+// holds, and the true versions of their inodes. Like a Session it has no socket or clock, so that
+// the simulator and the load generator run the real thing.
 //
 // A folder is wanted, then granted, then its versions are fetched, and only then does it count. A
 // recall at any point on that way cancels the rest.

@@ -1,5 +1,5 @@
 // Sends each question and batch to the volume that it is about, over a Link for each volume that
-// has been used. To the rest of the client, the share is one tree. See docs/volumes.md.
+// has been used. To the rest of the client, the share is one tree. See docs/internals/volumes.md.
 #pragma once
 
 #include <set>

@@ -1,6 +1,6 @@
 // What a client and an office cache say to each other, on a PlainSocket. The cache sees only the
-// labels and encrypted blobs of client/office/encryption.h. docs/office-cache.md explains the
-// design.
+// labels and encrypted blobs of client/office/encryption.h. docs/operate/office-cache.md explains
+// the design.
 #pragma once
 
 #include <variant>

@@ -28,7 +28,7 @@ target_link_options(ahead-runtime PRIVATE
     -fsanitize=kernel-address ${stores_only} LINKER:--wrap=memcpy,--wrap=memmove,--wrap=memset)
 set_source_files_properties(kernel/store_hooks.cc PROPERTIES COMPILE_OPTIONS -fno-lto)
 
-# Unit tests of the parts that stand alone. The rest runs in the simulator: docs/simulator.md.
+# Unit tests of the parts that stand alone. The rest runs in the simulator: docs/internals/simulator.md.
 file(GLOB tests CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/tests/unit/runtime/*.cc)
 add_executable(runtime_test EXCLUDE_FROM_ALL ${tests} arch/sites.cc)
 add_library(renamed_libc OBJECT EXCLUDE_FROM_ALL arch/libc.cc)

@@ -1,5 +1,5 @@
-// Named points at which the job simulator (docs/simulator.md) watches or steps in, for the few
-// things that it cannot see at the system call boundary. Otherwise they compile to nothing.
+// Named points at which the job simulator (docs/internals/simulator.md) watches or steps in, for
+// the few things that it cannot see at the system call boundary. Otherwise they compile to nothing.
 #pragma once
 
 #include <string_view>

@@ -9,7 +9,7 @@
 //
 // - What others use without the lock may have to stay: see supervisor/start/dead_holder.cc.
 // - A system call is not taken back. So the job must be right if the call has been made, and the
-//   rest of its section has not. docs/architecture.md goes through the ones that are made.
+//   rest of its section has not. docs/internals/architecture.md lists the ones that are made.
 #pragma once
 
 #include <atomic>

@@ -14,7 +14,7 @@
 
 namespace ahead::run {
 
-#ifdef AHEAD_SIMULATED_KERNEL  // see docs/simulator.md
+#ifdef AHEAD_SIMULATED_KERNEL  // see docs/internals/simulator.md
 long raw_syscall(long number, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0,
                  long f = 0);
 uint64_t read_cycle_counter();

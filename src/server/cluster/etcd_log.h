@@ -1,4 +1,4 @@
-// What the cluster keeps in etcd, and the transactions on it. See docs/cluster.md.
+// What the cluster keeps in etcd, and the transactions on it. See docs/internals/cluster.md.
 //
 //   sequencer    the server that last claimed the office; the key's revision is its epoch
 //   head         where the log ends

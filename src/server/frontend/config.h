@@ -13,7 +13,7 @@
 
 namespace ahead::server {
 
-// See docs/server.md.
+// See docs/operate/server.md.
 struct ServerConfig {
   std::string listen;
   std::string data;

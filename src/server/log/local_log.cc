@@ -112,7 +112,7 @@ Status LocalLog::replay(Position applied, LogListener& listener) {
 Status LocalLog::check_reaches_mark(Position end) const {
   if (end >= saved_.position()) return {};
   return Error{EIO, folder_ + ": entry " + std::to_string(end + 1) +
-                        " is damaged or missing, and had been saved: see docs/log-format.md"};
+                        " is damaged or missing, and had been saved: see docs/operate/recovery.md"};
 }
 
 Status LocalLog::write(const std::vector<std::string>& entries) {

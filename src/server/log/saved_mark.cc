@@ -43,7 +43,7 @@ Result<SavedMark> SavedMark::open(const std::string& path) {
     sound = true;
     mark.position_ = std::max(mark.position_, slot.position);
   }
-  if (!sound) return Error{EIO, path + " is damaged: see docs/log-format.md"};
+  if (!sound) return Error{EIO, path + " is damaged: see docs/operate/recovery.md"};
 
   AHEAD_TRY(replace_file(path, block_for(mark.position_) + block_for(mark.position_)));
   auto file = open_file(path, O_WRONLY | O_DSYNC);

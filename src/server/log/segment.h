@@ -1,4 +1,4 @@
-// One file of the local log: a run of checksummed records. See docs/log-format.md.
+// One file of the local log: a run of checksummed records. See docs/internals/log-format.md.
 #pragma once
 
 #include <string>

@@ -42,7 +42,8 @@ void note_stage(Stage stage, Clock::time_point began, Clock::time_point ended) {
 
 std::string describe_stages() {
   std::string text =
-      "# HELP ahead_stage_seconds Time in each stage of a batch's way: see docs/server.md.\n"
+      "# HELP ahead_stage_seconds Time in each stage of a batch's way: see "
+      "docs/operate/monitoring.md.\n"
       "# TYPE ahead_stage_seconds histogram\n";
   for (size_t stage = 0; stage < kNames.size(); stage++) {
     const auto add = [&](const char* figure, const std::string& labels, auto value) {

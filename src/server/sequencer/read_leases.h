@@ -1,5 +1,6 @@
-// The sequencer's side of read leases (docs/leases.md), after Yin, Alvisi, Dahlin and Lin's volume
-// leases. A connection holds leases on many folders, and one short term that covers them all.
+// The sequencer's side of read leases (docs/internals/leases.md), after Yin, Alvisi, Dahlin and
+// Lin's volume leases. A connection holds leases on many folders, and one short term that covers
+// them all.
 //
 // A batch that would pass, and would change something that is leased, is undone and set aside. The
 // holders are told to give those leases back. When each has done so, or its term has run out, the

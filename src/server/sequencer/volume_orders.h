@@ -1,5 +1,5 @@
 // The rows that tie volumes together: the table in the root volume, the marks on folders that have
-// a volume below them, and a volume's copies of those folders. See docs/volumes.md.
+// a volume below them, and a volume's copies of those folders. See docs/internals/volumes.md.
 #pragma once
 
 #include <deque>

@@ -1,4 +1,4 @@
-// The rows that make up a server's state. See docs/server.md.
+// The rows that make up a server's state. See docs/internals/server.md.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -178,7 +178,7 @@ Status Host::open() {
   }
   if (premises_.cluster && may_found) AHEAD_TRY(take_over_from_single_server());
   if (premises_.cluster && exists(config.data + "/log")) {
-    return Error{EINVAL, config.data + " has a single server's log: see docs/cluster.md"};
+    return Error{EINVAL, config.data + " has a single server's log: see docs/operate/cluster.md"};
   }
   if (const auto saved = read_file(folder_ + "/table")) {
     const auto table = cluster::decode_checksummed<VolumeTable>(*saved, folder_ + "/table");

@@ -1,5 +1,5 @@
 // A whole server: the group's own log, and whichever volumes the table places on its group. See
-// docs/volumes.md.
+// docs/internals/volumes.md.
 //
 //   <data>/store, log or cluster   the group's own log and store; in group 1, the root volume
 //          volumes/table           the newest table of volumes that this server has seen

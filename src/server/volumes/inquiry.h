@@ -3,9 +3,9 @@
 // group asks all the others when it starts, before it serves anything.
 //
 // One that is silent is not waited for, but asked again until it answers. Only after "Most disks
-// are lost for good" (docs/cluster.md), when a loss is to be expected, must every group be heard
-// first. A later group that has been founded again likewise waits for the first, and for
-// any that holds a folder above its volumes.
+// are lost for good" (docs/operate/recovery.md), when a loss is to be expected, must every group be
+// heard first. A later group that has been founded again likewise waits for the first, and for any
+// that holds a folder above its volumes.
 //
 // A single server has no peers to tell it that its disk is old. Whatever it saved in a volume that
 // has moved away would be lost, so it holds the volumes on its disk back until it has heard. In the

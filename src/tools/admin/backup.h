@@ -9,7 +9,7 @@
 
 namespace ahead::tools {
 
-// Copies volumes into a backup file. See docs/backups.md.
+// Copies volumes into a backup file. See docs/operate/backups.md.
 class BackupMaker {
  public:
   explicit BackupMaker(BackupWriter& writer) : writer_(writer) {}

@@ -1,4 +1,4 @@
-// `ahead backup`, `verify-backup` and `restore`. See docs/backups.md.
+// `ahead backup`, `verify-backup` and `restore`. See docs/operate/backups.md.
 #include <sys/stat.h>
 
 #include <filesystem>

@@ -1,5 +1,5 @@
 // A backup is a line that names its format, then pieces, each with its length and SHA-256.
-// See docs/backups.md.
+// See docs/operate/backups.md.
 #pragma once
 
 #include <functional>

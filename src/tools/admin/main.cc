@@ -15,7 +15,7 @@ a program carries on from cached answers while the servers check them, and is ro
 was stale. Its output is held until then, so that nobody sees the result of a wrong guess.
 .PP
 To set up servers and users, follow
-.IR /usr/share/doc/aheadfs/install.md .
+.IR /usr/share/doc/aheadfs/docs/operate/install.md .
 If something does not work, start with
 .BR "ahead doctor" .
 .SH EXIT STATUS

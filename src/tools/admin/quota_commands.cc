@@ -1,4 +1,4 @@
-// `ahead quota ...`. See docs/quotas.md.
+// `ahead quota ...`. See docs/operate/quotas.md.
 #include <pwd.h>
 
 #include <charconv>

@@ -1,4 +1,4 @@
-// `ahead snapshot ...`. See docs/snapshots.md.
+// `ahead snapshot ...`. See docs/use/snapshots.md.
 #include "tools/admin/snapshots.h"
 
 #include <iomanip>

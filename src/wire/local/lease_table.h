@@ -1,5 +1,5 @@
 // What a client holds read leases on, as its mount and every process of its jobs see it.
-// Freestanding, and free of locks and system calls. See docs/leases.md.
+// Freestanding, and free of locks and system calls. See docs/internals/leases.md.
 //
 // There are two tables in shared memory, with the same slots. LeaseTable is at the end of the
 // cache's index, and only the daemon writes it. It gives the true versions of each leased inode, so

@@ -2,7 +2,7 @@
 //
 // Debian's default, CUBIC, takes every lost packet for congestion. Over 60 ms with 0.5% loss it
 // settles at a few Mbit/s, however fast the link. BBR goes by the rate that it measures instead.
-// The choice is the sender's, for each socket, so both ends make it: see docs/connections.md.
+// The choice is the sender's, so both ends make it for each socket: docs/internals/connections.md.
 #pragma once
 
 #include <string>

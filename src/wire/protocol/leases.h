@@ -1,6 +1,6 @@
 // The messages of read leases, with which a client answers reads without asking anybody. See
-// docs/leases.md for the rules, server/sequencer/read_leases.h for the sequencer's side, and
-// client/link/lease_holder.h for the client's.
+// docs/internals/leases.md for the rules, server/sequencer/read_leases.h for the sequencer's side,
+// and client/link/lease_holder.h for the client's.
 #pragma once
 
 #include <vector>

@@ -1,5 +1,5 @@
 // What a client and a server say to each other: each frame is one encoded ToServer or ToClient.
-// docs/protocol.md explains the rules.
+// docs/internals/protocol.md explains the rules.
 #pragma once
 
 #include <string>

@@ -1,5 +1,5 @@
 // Questions about a volume's quotas, from version 7 on. Each names the volume by its `root`.
-// docs/quotas.md says what is counted.
+// docs/operate/quotas.md says what is counted.
 #pragma once
 
 #include <optional>

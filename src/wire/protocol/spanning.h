@@ -1,5 +1,5 @@
 // What the sequencer of one volume asks that of another, so that a job can use both. See
-// docs/ordering.md. Only servers may send these.
+// docs/internals/ordering.md. Only servers may send these.
 #pragma once
 
 #include "wire/protocol/batch.h"

@@ -1,5 +1,5 @@
 // One number says which messages, steps and stored rows a program understands. It is what lets a
-// firm upgrade one server at a time, and its clients whenever they like: see docs/formats.md.
+// firm upgrade one server at a time, and its clients at any time: see docs/internals/formats.md.
 //
 // The servers keep a cluster version in the store, and raise it once every one of them runs a
 // release that understands more. Until then nothing newer is stored, or promised to a client, so

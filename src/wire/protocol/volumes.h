@@ -1,5 +1,5 @@
 // The table that says where each volume is, and what an administrator's commands ask of a volume's
-// sequencer. docs/volumes.md explains how they are used.
+// sequencer. docs/internals/volumes.md explains how they are used.
 #pragma once
 
 #include <algorithm>

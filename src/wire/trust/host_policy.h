@@ -1,5 +1,5 @@
 // What a shared host may do. An administrator writes this into the host's certificate, and the
-// servers hold the host to it: see docs/shared-hosts.md.
+// servers hold the host to it: see docs/operate/shared-hosts.md.
 #pragma once
 
 #include <string>

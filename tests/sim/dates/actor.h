@@ -1,5 +1,5 @@
-// One actor of a trial: a model of a job that follows the rules in docs/dates-and-holds.md, or of a
-// plain program that waits at each step.
+// One actor of a trial: a model of a job that follows the rules in
+// docs/internals/dates-and-holds.md, or of a plain program that waits at each step.
 #pragma once
 
 #include "sim/dates/trial.h"

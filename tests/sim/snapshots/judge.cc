@@ -15,7 +15,7 @@ std::optional<T> value_of(const Row& row) {
 void SnapshotJudge::committed(std::string_view encoded) {
   store_.apply(encoded);
   for (const auto entry = Entry::parse(encoded); const Row& row : entry->rows) follow(row);
-  // By the rule in docs/quotas.md, written again.
+  // By the rule in docs/operate/quotas.md, written again.
   int64_t bytes = 0;
   for (const auto& [ino, inode] : live_.inodes) {
     if (ino == Ino::root) continue;

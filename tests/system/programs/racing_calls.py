@@ -24,7 +24,7 @@ def read():
 
 
 def rename():
-    """Within one folder: see docs/mount.md on folders that move to another."""
+    """Within one folder: see docs/use/mount.md on folders that move to another."""
     source = path()
     os.rename(source, source[:-1] + random.choice("ab"))
 

@@ -173,7 +173,7 @@ def set_append(c):
 
 
 def wrote(fd, count):
-    """See docs/posix.md on the offset of a descriptor that can only append."""
+    """See docs/use/differences.md on the offset of a descriptor that can only append."""
     only_appends = fcntl.fcntl(fd, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY | os.O_APPEND
     return (count, os.lseek(fd, 0, os.SEEK_CUR)) if only_appends else count
 

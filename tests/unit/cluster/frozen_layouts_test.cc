@@ -1,6 +1,6 @@
 // Once a release has sent or stored a struct, its original members may never change: see
-// docs/formats.md. This compares each one's layout with frozen_layouts.txt. A new message or row
-// needs a new line there, but a line that exists must not be edited.
+// docs/internals/formats.md. This compares each one's layout with frozen_layouts.txt. A new message
+// or row needs a new line there, but a line that exists must not be edited.
 #include <gtest/gtest.h>
 
 #include <fstream>

@@ -1,4 +1,4 @@
-// What the sequencer does at the limits in docs/protocol.md.
+// What the sequencer does at the limits in docs/internals/protocol.md.
 #include <fcntl.h>
 
 #include <deque>

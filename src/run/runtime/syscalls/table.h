@@ -22,7 +22,7 @@ struct Rule {
   enum class Treatment : uint8_t {
     untrapped,  // harmless, and needs nothing of us
     harmless,   // needs a translation, but changes nothing that a checkpoint does not restore
-    undoable,   // runs ahead where it can; docs/system-calls.md says where it cannot
+    undoable,   // runs ahead where it can; docs/internals/system-calls.md says where it cannot
     waits,
     refused,  // ENOSYS, as on a kernel without it
   };

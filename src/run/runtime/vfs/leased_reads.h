@@ -1,5 +1,6 @@
-// Reads that need no guess, because the client holds a read lease on them (docs/leases.md). Such a
-// read is simply true now, so it needs no checkpoint, and holds no output back.
+// Reads that need no guess, because the client holds a read lease on them
+// (docs/internals/leases.md). Such a read is simply true now, so it needs no checkpoint, and holds
+// no output back.
 //
 // That is right only if all that the process has done or learned before has happened by now, too:
 //
