@@ -1,4 +1,4 @@
-"""Prints the table of docs/speed.md and draws docs/flows.png, from flows_measured.txt.
+"""Prints the table of journal/speed-runs.md and draws journal/flows.png, from flows_measured.txt.
 
 That file holds the output of flows_at_once.py, each run after a line `version NAME`. The newer version comes first.
 """
@@ -63,7 +63,7 @@ def draw(ratios, order):
         axes.spines[["top", "right"]].set_visible(False)
     figure.get_layout_engine().set(rect=(0, 0.07, 1, 0.93))
     figure.legend(*panels[0].get_legend_handles_labels(), frameon=False, loc="lower center", ncol=2)
-    figure.savefig(HERE.parent / "docs/flows.png")
+    figure.savefig(HERE.parent / "journal/flows.png")
 
 
 if __name__ == "__main__":

@@ -107,4 +107,6 @@ three entries below are the place to start.
 | [read-through](read-through.md) | What was still wrong after all those tests, and which questions found it? |
 | [shared-hosts](shared-hosts.md) | How can one mount and one cache serve users who do not trust each other? |
 | [lossy-links](lossy-links.md) | What does packet loss cost a build, and a verdict? |
+| [audit-runs](audit-runs.md), [exceptions-to-the-promises](exceptions-to-the-promises.md) | What did each run of the promise checks find, and what did the documents once excuse? |
+| [speed-runs](speed-runs.md), [scale-runs](scale-runs.md), [conformance](conformance.md) | What did the benchmarks, the load and the standard test suites show for 0.1 and 0.2? |
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |

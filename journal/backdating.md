@@ -72,7 +72,7 @@ after an edit against 5 s without (single runs on a very busy machine). That cos
 ## What remains
 
 The first version left out `/proc` and `/sys`, loads from a shared mapping, a folder's times, and a cycle that needs a third party inside
-the job. Each was a wrong answer, and [the notes on bugs](bugs) say how it was closed. [The deviations](../docs/internals/system-calls.md#local-files) list
+the job. Each was a wrong answer, and [the notes on bugs](bugs) say how it was closed. [The deviations](../docs/use/differences.md#local-files) list
 what is still not ordered.
 
 [docs/dates-and-holds.md](../docs/internals/dates-and-holds.md) lists what the argument needs.

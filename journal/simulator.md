@@ -96,3 +96,25 @@ Each was put in alone, run on the first 400 or 600 seeds, and taken out. A `+` m
 Two went unnoticed at first, and both showed a defect in the simulators. The simulated server closed a replaced
 connection at once, so hardly any late batch reached the sequencer. And the check on bystanders looked up the process
 that was being killed after the supervisor had forgotten it, so it could not fail at all.
+
+## Counts of the long runs
+
+Seeds 1 to 100,000 of `simulate-servers`, on the source of 0.1 (`36d33a7`), and 1 to 50,000 of `simulate-job`, during the work
+on 0.2. None failed. The job's seeds are those whose earlier failures were fixed, so others may yet fail, as [some did](bugs/rare-seeds-of-the-job-simulator-fail.md).
+
+| simulate-servers | | simulate-job | |
+|---|---|---|---|
+| Steps submitted | 241,872,058 | Calls made | 9,505,229 |
+| Batches passed | 21,733,308 | Calls that stood, and were explained | 6,784,109 |
+| Batches failed | 6,057,485 | Guesses and changes | 4,439,917 |
+| Batches skipped | 11,780,764 | Changes by the colleague | 413,731 |
+| Batches recognised as repeats | 775,695 | Checkpoints | 1,553,886 |
+| Batches from replaced connections | 321,202 | Rollbacks | 100,860 |
+| Elections | 547,871 | Processes rolled back | 227,302 |
+| Appends lost to an election | 223,333 | Contended facts asked of the server | 143,764 |
+| Server crashes | 312,641 | Clones refused | 56,791 |
+| Faults of a connection | 1,265,250 | Writes merged | 42,683 |
+| Streams that lost their locks | 70,753 | Writes to dead temporary files left out | 916 |
+
+Later runs, in which none failed: 120,000 seeds of `simulate-job` (40,000 from 300,001, 60,000 from 2,000,001 and 20,000 from 4,000,001),
+100,000 of `simulate-servers` from 1,000,001, and 20,000 from 3,000,001 of each of the other three, and of `simulate-servers` with leases.

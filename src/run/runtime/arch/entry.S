@@ -1,4 +1,4 @@
-// Every way into and out of the runtime. %gs points at the current Thread (core/thread.h).
+// Every way into and out of the runtime. %gs points at the current Thread (kernel/thread.h).
 #include <asm/unistd.h>
 
 #include "run/runtime/arch/thread_layout.h"

@@ -34,7 +34,7 @@ struct Timer {
   bool deleted;
 };
 
-// One of the job's pipes in an epoll set. See calls/epoll.h.
+// One of the job's pipes in an epoll set. See syscalls/epoll.h.
 struct Interest {
   uint32_t set;
   int fd;
@@ -48,7 +48,7 @@ struct ExecPersistentState {
   // What fork does not pass on.
   void start_afresh();
   // After a call that may have changed something that the kernel keeps for the process, and that
-  // zygote/kernel_state.h does not ask for.
+  // checkpoint/kernel_state.h does not ask for.
   void note_untracked_state();
 
   Ino cwd{};  // none while it is on local disk, where the kernel keeps it
@@ -69,14 +69,14 @@ struct ExecPersistentState {
   uint64_t untracked_state_tag = 0;
   uint64_t last_dup_group = 0;  // see Descriptor
   SharedFile executable;
-  rlimit core_limit{};                    // see core/core_limit.h
+  rlimit core_limit{};                    // see kernel/core_limit.h
   std::optional<rlim_t> hard_file_limit;  // see kernel/spare_descriptors.h
 
-  std::optional<uint64_t> size_limit;  // see calls/limits.h
+  std::optional<uint64_t> size_limit;  // see syscalls/limits.h
   rusage children{};
   rusage used_before{};                    // by the real processes whose place it took in rollbacks
   uint64_t child_news_taken = 0;           // the serial of the last that a SIGCHLD has told it
-  int signals_taken[kSignalLogSize] = {};  // see core/signal_log.h
+  int signals_taken[kSignalLogSize] = {};  // see kernel/signal_log.h
 };
 
 // What a vfork child starts with a copy of, by plain assignment.

@@ -256,7 +256,7 @@ Thread* find_thread(pid_t tid);
 // After fork, only the caller is left.
 void forget_other_threads();
 
-// Until the Program's lock is released, no other thread guesses; see files/lock_free_stat.h.
+// Until the Program's lock is released, no other thread guesses; see vfs/lock_free_stat.h.
 void stop_lock_free_stats();
 
 void catch_freezes();

@@ -1,4 +1,4 @@
-// The limits of setrlimit that the kernel alone would get wrong. See also core/core_limit.h.
+// The limits of setrlimit that the kernel alone would get wrong. See also kernel/core_limit.h.
 #pragma once
 
 #include <sys/resource.h>

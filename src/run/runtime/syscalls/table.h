@@ -31,7 +31,7 @@ struct Rule {
   const char* name;
   Treatment treatment;
   long (*handle)(const SyscallArgs&) = nullptr;
-  const char* roles = "";  // without a handler; see calls/pass.h
+  const char* roles = "";  // without a handler; see syscalls/pass.h
   bool stores = false;     // so it is trapped after all if it points into the arena of mappings
 };
 

@@ -1,0 +1,493 @@
+# Runs of the promise checks
+
+Every run of `./dev audit` and `./dev history`, the failed ones too, with the bugs that they found and those that were planted.
+[docs/internals/audit.md](../docs/internals/audit.md) says how the checks work.
+
+**Random faults find little.** This audit ran through 1,417 of them with no finding on `6784f15`, in which reading the code then
+found 215 bugs, some of which lose saved writes or give stale data. So a run below that lost nothing says only that.
+
+## Results by promise
+
+| Run of `./dev history` | Source | Minutes | Operations | Faults | Wrong guesses | Findings |
+|---|---|--:|--:|--:|--:|--:|
+| `--seed 21` | `6784f15` | 12 | 135,026 | 669 | 20,346 | 77 |
+| `--harsh --seed 22`, before it had the trial *leased* | `6784f15` | 5 | 53,730 | 250 | 8,015 | 45 |
+| Four narrowed runs of the harsh trials and faults | `6784f15` | 6.5 | 125,091 | 231 | 12,269 | 83 |
+| `--seed 21`, by a saved copy of the recorder | `41fcc8c1` | 12 | 75,068 | 478 | 14,473 | 33 |
+| `--harsh --seed 24` | `41fcc8c1` | 12 | 98,735 | 514 | 17,140 | 2 |
+| `--seed 25`, by the saved copy; it broke off before its 8 minutes | `f62d3e4d` | 6.9 | 76,332 | 382 | 12,694 | 39 |
+| `--seed 26 --trials litmus` | `f62d3e4d` | 4 | 35,392 | 238 | 5,961 | 0 |
+| The same, as a control | `6784f15` | 4 | 42,753 | 264 | 5,075 | 0 |
+| `--seed 21`, by the saved copy | `1ac037c2` | 12 | 132,078 | 655 | 20,329 | 1 |
+| `--harsh --seed 31` | `1ac037c2` | 12 | 172,112 | 693 | 23,204 | 2 |
+| `--seed 32`, by the saved copy | `1ac037c2` | 12 | 130,791 | 675 | 21,180 | 1 |
+| `--seed 21`, by the saved copy | `27fa07a0` | 12 | 107,661 | 555 | 16,112 | 2 |
+| `--harsh --seed 41` | `ea7190d0` | 12 | 104,064 | 554 | 16,739 | 8 |
+| `--seed 21`, by the saved copy; it broke off before its 12 minutes | `e659ca23` | 3.4 | 10,753 | 97 | 1,497 | 1 |
+| `--harsh --seed 51` | `e659ca23` | 12 | 67,617 | 424 | 11,178 | 0 |
+| `--seed 21` again, by the saved copy, and shorter | `e659ca23` | 8 | 70,182 | 409 | 11,011 | 0 |
+| `--seed 21`, by the saved copy | `87ad6c96` | 12 | 97,907 | 592 | 15,225 | 0 |
+| `--seed 21`, by the saved copy | `6c077ac7` | 12 | 92,173 | 577 | 13,673 | 0 |
+| `--harsh --seed 61` | `6c077ac7` | 12 | 134,442 | 643 | 20,232 | 1 |
+| `--harsh --seed 71` | `fc0444e0` | 12 | 117,854 | 572 | 16,190 | 0 |
+| `--seed 21`, by the saved copy | `5691e7b7` | 12 | 115,829 | 640 | 15,268 | 1 |
+| `--harsh --seed 61` | `5691e7b7` | 12 | 142,753 | 650 | 18,065 | 0 |
+| `--seed 21`, by the saved copy | `842d6431` | 12 | 117,905 | 644 | 18,286 | 0 |
+| `--seed 21`, by the saved copy | `71b2b262` | 12 | 74,939 | 499 | 13,463 | 0 |
+| `--harsh --seed 101` | `71b2b262` | 12 | 94,467 | 505 | 17,509 | 3 |
+| `--seed 21`, by the saved copy | `997f6e61` | 30 | 203,161 | 1,238 | 32,880 | 0 |
+| `--harsh --seed 101` | `997f6e61` | 12 | 86,657 | 472 | 15,554 | 0 |
+| `--harsh --seed 111` | `997f6e61` | 12 | 120,453 | 588 | 17,892 | 1 |
+| `--seed 121`, by the saved copy | `c09b970a` | 10 | 78,096 | 487 | 12,014 | 0 |
+
+All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
+A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
+
+| Promises | Finding at `6784f15` | Seed 21 | Harsh runs | Bug |
+|---|---|--:|--:|---|
+| P2, P12, P99 | An append with `O_SYNC` had returned, and was lost when its daemon was stopped | | 1 | m1 |
+| P1, P38, P99 | Such an append had returned, and a colleague did not see it yet | | 41 | m1 |
+| P1, P42, P100 | A killed holder's append landed after the next holder had counted the file | | 5 | m3 or m10 |
+| P1, P38, P39 | A leased read was stale after its client's clock had stood still | | 6 | B7 |
+| P1, P20, P21 | A job read content that a local log never had; each counts twice | 6 | 4 | p4 |
+| P1, P20, P21 | A job made a folder on the share and then took the size of a local log. An outsider appended to that log and then listed the share. Each missed the other, while a group's log was stalled | 1 | | checker2: the cause is unknown, and it resembles o1 and o2 |
+| P1, P89, P91 | Two jobs were refused a folder after their user had rejoined its group, each around a long pause of a daemon | 43 | | p2 |
+| P1 | A file was said not to exist while a folder above it was being closed | 19 | 7 | p1 |
+| P1, P10 | The kill of one process ended its job | 1 | 1 | k1 |
+| P5, P10, P16 | On a shared host held output could not be copied aside, so a bystander was rolled back, or a job with a mapping was ended | 6 | 62 | p3 |
+| P5 | A bystander was rolled back after two outages in a row | 1 | 1 | o4 |
+
+Earlier runs on the same source, of 65 minutes in all, also broke P3 (B12), P11 and P56 (p5), P20 (B4) and P74 (p6). No run broke
+another promise that [the list](../docs/promises.md) marks with **H:**. Failed and corrupt reads of a store found nothing, though u1 to u4 were there:
+those very likely need larger stores, or a lone server.
+
+**After the fixes, both runs still fail.** They ran side by side, with a load of up to 200 on 32 cores, so seed 21 did about half as much as
+before. An earlier start of both, on `a0b303b2`, was stopped unchecked after half a minute, to take in ten more commits.
+
+| Promises | Finding at `41fcc8c1` | Seed 21 | Harsh, seed 24 | Bug |
+|---|---|--:|--:|---|
+| P1, P20, P21 | A job set an attribute on the share and then looked at local disk. An outsider changed that disk and then asked for the attribute. Each missed the other | 2 | 2 | checker3, which is new, is in `6784f15` too, and has been fixed since |
+| P1, P89, P91; some also P80 or P95 | Two jobs were refused a folder after their user had rejoined its group, each while its link was cut | 30 | | p2 |
+| P1, P10 | The kill of one process ended its job: one of 35 kills | 1 | | k1 |
+
+Neither run broke another promise that is marked with **H:**. In particular no saved write was lost, no undone value was seen or reached a
+server's disk, no bystander was rolled back, and nothing hung. Of the earlier findings, m1, m3, m10, p1, p3, p4, o4, B7 and checker2 did not recur.
+
+**At `f62d3e4d`, seed 25 fails, and found a bug that one of the fixes brought.** Its closing never finished, so it has no last
+`fsck` or restore, and does not show that every saved write lasted. The operations that it did record had no wrong answer.
+
+| Promises | Finding at `f62d3e4d` | Seed 25 | Bug |
+|---|---|--:|---|
+| P58 | `ahead cluster add --group 2` failed with "group 1 has a server 5 too", half way through the replacement of server 4 | 1 | checker4, which is new, and has been fixed since |
+| P58 | After a restart, group 2 stayed down. It waited for server 11, which the failed command had added without writing its folder | 1 | follows from checker4 |
+| P36 | The recorder kept starting the removed server 4, which rightly stopped. The record is also incomplete | 35, and 1 | follow from checker4 |
+| P5 | A bystander was rolled back during moves and a rolling restart, since its own file was "being watched without a pause" | 1 | B13, a late batch, by its message |
+
+checker4 needs no fault. A machine leaves group 1 and joins group 2 at the same address, which the removed server's `server.toml` still names.
+`Survey::refresh()` takes the newest membership from whoever answers, so group 2's passes for group 1's. At `6784f15` `cluster status` already
+shows that. Since `ce8d878a`, `cluster remove` also writes those numbers into the table of volumes as group 1's, and later changes to group 2 fail.
+
+The litmus run was aimed at checker3, and held. That says little, since its control, which has the bug, held too. The evidence for that fix is its test.
+
+**At `1ac037c2`, all three runs fail.** None found a wrong answer, a lost write, a leak or a hang.
+
+| Promises | Finding at `1ac037c2` | Seed 21 | Harsh, seed 31 | Bug |
+|---|---|--:|--:|---|
+| P5 | A bystander was rolled back during a move, a pause and a partition, since its own file was "being watched without a pause" | 1 | | B13, a late batch, by its message |
+| P10, P16, P44 | A job waited for a database in WAL mode whose writer, on another machine, was paused. It was ended, since "its locks were lost" | | 1 | check2a, which is new: the fix for m24 brought it |
+| P10, P16, P44 | A plain program waited likewise for a writer whose daemon was killed, and died of `SIGBUS` | | 1 | Very likely check2a; the signal has not been reproduced |
+
+Seed 32's one finding, under P16, is that a trial *bystander* "could not be played: Bad file descriptor", so that trial went unchecked. The error
+arose in the recorder's own process, 80 ms after a daemon began to stop. By reading, it told a job to start while another thread closed that dead job's input. It now takes a lock for both.
+
+**With read leases on,** 1,175 tests of jobs and the mount ran once at `1ac037c2`, and 56 failed. None showed a wrong answer or lost data.
+
+| Failures | Why |
+|--:|---|
+| 43 | The test cuts a link to hold a job back, and a lease let the job go on. They do as expected now that such a cut [outlasts the lease](../docs/internals/testing.md#with-and-without-read-leases) |
+| 10 | The test needs a guess while its link is up, or a look that reaches the servers. They now say `leases=False` |
+| 2 | A needless rollback, against P5: check2c |
+| 1 | A core file holds the table of leases: check2b |
+
+**At `27fa07a0` and `ea7190d0`, both runs fail.** Neither found a lost write, a stale read, a leak or a hang, but a user was refused what the modes allow.
+
+| Promises | Finding | Seed 21, at `27fa07a0` | Harsh, seed 41, at `ea7190d0` | Bug |
+|---|---|--:|--:|---|
+| P1, P10 | The kill of one process ended its job: two of 24 kills | 2 | | k1 |
+| P1, P10, P16, P100 | A shared host first used two volumes while their group was paused, and the group then found its look-ups of users expired. Until that daemon was restarted, two calls got `EACCES` and three jobs were ended | | 5 | tcore8, which is new |
+| P10, P16, P44 | Programs waited for a database in WAL mode while the daemon of another of its users was stopped. Two jobs were ended, and a plain program died of `SIGBUS` | | 3 | check2a, by its symptoms |
+
+A further load, which is not in this tree, handed trees that span three volumes from client to client, and compared every result with the same calls on
+local disk. It also read snapshots and clones, and counted under locks. It ran for 24 minutes at those two commits, on groups of one, three and five servers,
+through 539 faults and 262 moves, and found no wrong answer or lost write. Faults that *last* found more: a clock that is set back (tcore1), and
+a disk that stays hung (tcore5 to tcore7). The recorder ends each fault within seconds, and cannot see those.
+
+**At `e659ca23`, seed 21 fails, and the harsh run holds.** No run found a wrong answer, a lost write or a leak.
+
+| Promises | Finding at `e659ca23` | Seed 21 | Harsh, seed 51 | Bug |
+|---|---|--:|--:|---|
+| P58 | For 150 s after group 1 had been paused, `cluster status` never called both groups healthy. At last it said that no server of group 1 answered. The recorder then ended its load | 1 | | Very likely an overloaded machine, which is not proved; it has no test |
+
+The machine's load was about 300 on 32 cores. For those three minutes, steps that take milliseconds took up to 4.8 s: in group 1, in group 2, which had not
+been paused, and in the harsh run's separate cluster. `cluster status` waits 2 s for an answer. Group 1 went on confirming batches, and both clusters
+sped up again at about the same time. The closing passed. The second run of seed 21, on a quieter machine, paused a group three times and held. It does not cancel the first.
+
+**The recorder missed a crash.** The kernel's log showed faults in `ahead-runtime` during these runs and other work. A process that was rolled back in the middle
+of `execve` crashed as it became a relay, so outsiders no longer reached it by its first pid, against P26. That is check3a, which is in `6784f15` too, and has been fixed since.
+
+**At `87ad6c96`, seed 21 holds for its full 12 minutes.** It ran once, at a load of about 50 to 90, and paused a group four times. The kernel's log
+showed no crash meanwhile. The harsh trials were not run again.
+
+**At `6c077ac7` the harsh run fails, and at `5691e7b7` seed 21 does.** None of those five runs found a wrong answer, a lost write or a leak.
+
+| Promises | Finding | Run | Bug |
+|---|---|---|---|
+| P5 | A bystander was rolled back after a step of a server's clock and a stall of 33 s | Harsh, seed 61, at `6c077ac7` | B13, which is open |
+| P15 | The first process of a job that was ended as it started ran on, and hung | Seed 21, at `5691e7b7` | ccheck2, which has been fixed since |
+
+A further checker, which is not in this tree, raced renames, links, attributes, locks and modes, and searched for one order that POSIX allows. In about 330,000 operations at
+`6c077ac7` and just after, it found wrong answers that the recorder cannot see: score1 to score7, against P1, P15, P16, P53 and P89. All have been fixed since. Its search
+gave up on 19 trials. A separate check of P7 found lead9, which is fixed too.
+
+**At `71b2b262` the harsh run fails, and at `997f6e61` one of two does.** None of those runs lost a saved write.
+
+| Promises | Finding | Run | Bug |
+|---|---|---|---|
+| P1, P20, P21 | A job read a local log as it never was: a sibling's held append stood in the place of an outsider's | Harsh, seed 101, at `71b2b262` | ucore2 by its timing, which has been fixed since |
+| P5 | A bystander was rolled back when its user's groups changed | The same | ucore3 by its timing, which has been fixed in part |
+| P36, P64 | After corrupt reads, a server ended by itself when a volume moved away | Harsh, seed 111, at `997f6e61` | wcheck1 by reading, which has been fixed since |
+
+At `997f6e61`, half an hour each of two more checks found nothing. `./dev audit --groups 2` made 22,190 operations under 1,520 faults, and
+`./dev audit differential` 279 comparisons of 130,755 operations under 476. Seed 81 had held for ten minutes at `dd6cb7b7`, through 511 faults.
+Those who read the code and aimed at it meanwhile found some fifty more bugs, which these runs did not. So more remain.
+
+## Results with volumes, leases and private objects
+
+An independent audit ran on eight separate machines: two groups of three servers, a machine 60 ms from them, and one beside
+them. Each of the two had eight clients for the cases, four for the probes and five for the local-disk trials, which
+on the near one were shared hosts. Fourteen volumes kept moving between the groups.
+
+In these runs no saved write was lost, no guess leaked, no read was stale and no job hung. But three findings in the table below are
+wrong answers, and one breaks promise 4. The last source that was audited is "admin: ask the servers that
+only the table of volumes names". Later commits were not.
+
+| Run | Source | Minutes | Operations checked | Local-disk trials | Faults | Wrong guesses | Findings |
+|---|---|--:|--:|--:|--:|--:|---|
+| **Separate machines** | last | 15 | 81,671 | 9,484 | 1,064 | 21,538 | 5 once, 6 twice |
+| **306 differential tests** | last | 8 | 144,498 | | 129 | 18,673 | 4 once |
+| Separate machines | "journal: every figure for private channels, and what is not built" | 2.5 | 13,484 | 1,376 | 188 | 5,092 | 1 nine times, 2 |
+| 127 differential tests | three earlier ones | 5 | 80,717 | | 243 | 10,534 | 3 once |
+
+In the 15 minutes, power was lost 7 times on all six servers, 10 times on a group and 5 times on one server. There were
+34 partitions, 12 pauses, 8 wiped disks, 3 kills, 6 jumps of a server's clock and 5 slow disks; 234 moves and 221 that were given
+up; and 519 faults of clients. Of 631 cases, 625 spanned two volumes. The probes made 13,529 looks just after a change,
+compared 488 snapshots with their clones, and raced 345 times for a quota. Large-file workloads had 2,819 chores. Each of the
+5,620 tokens that were kept was found on a server's disk, and no other.
+
+| | Finding | Found by | Now |
+|---|---|---|---|
+| 1 | In a job that spanned volumes, a bystander's own append was restamped, and it was rolled back. This needed no fault | *bystander*, in 12 of 75 cases in two labs | Fixed by "sequencer: do not join a spent floor of times to a later one"; then none in 51 |
+| 2 | From a machine whose copy of the cluster's folder was older than `group add`, `cluster status` and `volume list` called that group's volumes down | by hand | Fixed |
+| 3 | SQLite on local disk, in a job, got "disk I/O error" at the end of a transaction, just after a link had been cut for 3 s. The same seeds get past that point without AheadFS | *error*, once | Very likely fixed by `a413977`: a held `fsync` was given the error of a later write. With that line reverted 21 of 46 such jobs fail, and with it none of 60 |
+| 4 | On local disk, if a job has looked through a dangling symlink `d` and then creates its target as a file, `rename` to `d/x` gives `ENOENT` where Linux gives `ENOTDIR`. It is older than this round | *differs*, once; it repeats every time | Fixed after the audit; `a_dangling_link_…` |
+| 5 | A process made a FIFO on local disk, forked, opened it and read the end of the file, though its child was to write first | *error*, once, under `--chaos 10`. A loop of that step alone, with no faults, gave 2 in about 4,000 | Fixed after the audit: the supervisor took its own writer for an outsider. That loop then gave none in 6,800 |
+| 6 | A bystander was rolled back, against promise 4, while its job waited out a loss of power and volumes moved. Its files were right | *bystander*, twice; 461 others were spared by a rollback | Very likely o4, [above](../docs/internals/audit.md#results-by-promise) |
+
+Differential tests with shared mappings can be very slow under `--chaos`, waiting "for a process that cannot be checkpointed".
+One took 200 s and was right. Two further runs, on earlier sources, were stopped unfinished after 220 and 500 s, and are not in the table. In
+the second such a test was still running. The first was not examined, and so a hang is not ruled out. Twice a restarted
+server logged "entry N is missing from etcd", and then copied a store and went on.
+
+Of the 17 [planted bugs](../docs/internals/audit.md#bugs-planted), 13 were tried again. Eight were caught by the check that is meant for them, among them the
+lease that is not kept, by both staleness probes. Five, which `plant.py` counts as missed, stopped the run in another way first: the two
+dropped dependencies of pipes and exit statuses fail the runtime's own assertions, and the retry and the two early answers trip
+a probe. Three no longer apply to the source (the semaphore, the large write and the limits), and the failed batch was not reached.
+Those three have since been planted anew, and are caught. The semaphore was missed at first because that planting did no harm: the runtime
+took the access back after each fault. Now a store is simply not undone (12 *differs*).
+
+Four of the five are now caught by their own check too: the pipe (17 *leak*), the exit status (11 *order*), the retry (1 *twice*) and the
+follower (2 *stale*). The first two are planted so that no assertion fails first, and a probe or a case that fails no longer ends the run.
+**The sequencer that answers before its store has the entry shows only as *error* and *trouble***: it gives `ESTALE` for new files, and says
+that a new snapshot is gone. **The deposed sequencer was missed** in two runs of a minute, for a reason that is not known.
+
+**Not covered:** the whole hour and the 2,000 faults that were the aim; a rolling upgrade; several users, even on the shared hosts;
+changes of group membership; backups; quotas by user; groups of five; old disks and fencing on separate machines; a full disk; a
+suspended machine; a client's loss of power. The differential tests use one volume, and the local-disk trials only the root volume.
+
+## Earlier results for 0.2
+
+An independent audit ran on five separate machines: three servers, a machine 60 ms from them with eight clients, and one
+beside them with six. Each of the two had five more clients for the local-disk trials.
+
+| Run | Source | Minutes | Operations checked | Local-disk trials | Faults of servers | ... of clients | Wrong guesses | Findings |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| First | `f3817c1` | 8 | 57,369 | 8,221 | 29 | 435 | 11,371 | 1 |
+| Followers answer the fetches | `264bee7` | 8 | 61,497 | 7,555 | 44 | 310 | 12,041 | 1, 3 and 4 |
+| 48 differential tests, in a lab | `264bee7` | 5 | 24,546 | | 81 in all | | 4,486 | 2 |
+| 79 differential tests | `f7ed11a` | 3 | 36,040 | | 49 in all | | 5,770 | 2 |
+| **After the last fixes** | `b345ea9` | 8 | 52,018 | 7,840 | 31 | 384 | 9,651 | 3 and 5 |
+| 82 differential tests | `b345ea9` | 7 | 37,492 | | 100 in all | | 6,896 | none |
+The last column names the findings below. In the three runs on five machines, power was lost 14 times on all servers and
+11 times on one. Servers were also killed, paused and partitioned, their disks wiped, aged, frozen and slowed, and their
+clocks moved, and a machine was replaced twice. No saved write was lost, and no guess leaked.
+
+| | Finding | Found by | Now |
+|---|---|---|---|
+| 1 | A look at local disk that followed a change to the share was not repeated. So a job and an outsider could miss each other's flags, and a local counter behind a `mkdir` or `O_EXCL` lock on the share lost updates | *flags*, 560 times; then a probe | Fixed, but for [the looks that are listed](../docs/use/differences.md#local-files); `a_name_on_the_share_can_lock_…` |
+| 2 | After a held local write of over 64 KiB, the job saw a modification time that was a few nanoseconds later than the one that the file kept | *differs*, in 7 of 127 | Fixed |
+| 3 | A bystander was rolled back while the sequencer's clock was moved by five minutes and back, against promise 4. Very likely its write was restamped, since its time then lay in the future | *bystander*, 3 times | Fixed; `a_job_that_writes_only_its_own_files_…` |
+| 4 | The audit itself started a daemon before the killed one had gone. That client stayed unmounted, and 153 jobs failed | *trouble*, *order*, *error* | The audit now waits |
+| 5 | The audit itself failed while it copied a cache in which a job removed its spool, and left that daemon paused. Four jobs hung on it, and that machine's load stood for a minute until a new one was started | *trouble*, *hang* | The copy now leaves spools out |
+| 6 | If a local disk fails after it has reserved room, `cp dir/file $TMPDIR && rm dir/file` removes the file, against promise 1. 0.1 kept it | a test of 0.1, which has been replaced by a weaker one | The job now [puts the file back](../docs/internals/system-calls.md#effects-on-the-outside), and the test is as strict again |
+
+These runs did not cover five servers, fencing, a full disk, an upgrade, several users, or a client's loss of power, and
+none was long. The planted bugs were not tried again.
+
+## Results for 0.1
+
+After the last fix, these runs found nothing lost, leaked or wrong. The final source is `36d33a7`. It differs from `ae821ca` in two
+fixes of a few lines: `fb8e9fa` refuses a request that only a hostile client sends, and the last keeps a tiny file whose
+copy went to a pipe without a reader.
+
+| Run | Source | Minutes | Operations checked | Faults | Wrong guesses | Processes rolled back | Findings |
+|---|---|--:|--:|--:|--:|--:|---|
+| Separate machines, with 15 power losses | **final** | 8 | 110,463 | 671 | 18,642 | 57,667 | none |
+| 78 differential tests | **final** | 4 | 34,530 | 72 | 5,643 | 6,376 | none |
+| Separate machines, with 12 power losses | `fb8e9fa` | 5 | 68,564 | 503 | 11,421 | 33,677 | none |
+| A lab of three servers, one of one, and 63 differential tests | `fb8e9fa` | 13 | 47,009 | 566 | 12,419 | 20,184 | none |
+| Separate machines | `ae821ca` | 41 | 554,355 | 2,345 | 101,991 | 286,255 | none |
+| Two labs of three servers, one of them `--crowded` | `ae821ca` | 40 | 80,554 | 1,821 | 13,279 | 43,726 | none |
+| Lab of one server, with 138 power losses | `ae821ca` | 20 | 38,007 | 995 | 5,879 | 17,134 | none |
+| Two such labs, with a mapping or database in every case, and 89 power losses | `ae821ca` | 30 | 235,567 | 810 | 60,460 | 51,502 | none |
+| 391 differential tests | `ae821ca` | 15 | 164,398 | 292 | 32,675 | 39,550 | none |
+| **An unbroken hour** on separate machines, the first with large-file workloads | `657b7d5` | 61 | 532,352 | 2,510 | 90,322 | 192,760 | two lost updates through a mapping, below; three hangs |
+| The hour before | `93edd14` | 61 | 660,475 | 2,129 | 118,000 | 296,413 | one: the rename with two winners, below |
+| Two earlier hours | `b869b91`, `ac27c17` | 124 | 951,210 | 2,831 | 166,516 | 686,968 | none |
+| Up to `faa8848`, in labs and on separate machines | | 116 | 741,059 | 3,800 | 130,100 | 535,930 | the first bug below, 4 times; 5 false alarms |
+
+Shorter runs on versions in between are left out, though they found most of the bugs below. A large-file workload's
+chore counts as one operation. Wrong guesses include those that `--chaos` forced. The false alarms were mistakes in the
+load: see [the journal](audit.md).
+
+No whole hour has been run since the fixes. The last hour ended when the servers' disks of 8 GB filled, and its jobs got
+`ENOSPC`. Its three hangs were not recorded well enough to name their cause, so that hour's source and load
+were run again, with a closer look at each hang. They hung 9 times in 1,088 jobs, in three ways: two bugs that are fixed, below,
+and a load that retried for ever on a dead mount. The final source hung in none of 991. See
+[the journal](audit.md#the-three-hangs).
+
+**On separate machines** there were three servers, one or two machines 60 ms from them with eight clients each, and one
+beside them with four. All kept a staleness probe. Each run had one share, and one load and one record for each machine.
+Clients were harmed all the time. So were servers, but for the first 8 of the 41 minutes.
+
+| Faults | The last hour | The 41 minutes |
+|---|--:|--:|
+| Power lost on all three servers, dropping unsynced data | 37 | 29 |
+| ... on one | 37 | 24 |
+| A server killed or paused, or its etcd member killed | 190 | 92 |
+| A disk wiped, or replaced by an old copy | 32 | 21 |
+| A server's clock moved by minutes | 30 | 19 |
+| Partitions among servers, or from clients, many of them one way | 65 | 34 |
+| A slow disk, with a slow and lossy link | 5 | 5 |
+| Clients' daemons, caches and jobs, and the office caches | 2,114 | 2,121 |
+
+`./dev audit --cluster DIR --user DIR` is the client's side of such a run, and `./dev audit scan` each server's; the
+faults on servers are up to whoever runs it. A lease short enough for holders to be fenced exists only in labs, and
+fencing is seldom reached: 12 times on `ae821ca`.
+
+The checks were not idle. In the 41 minutes, 3,136 bystanders were spared by a rollback in their own job, 1,036 under
+`--chaos` noticed theirs, and the staleness probes made 44,070 looks. Large-file workloads had 6,699 chores, and each
+server swept its store over 400 times. Each of the 38,467 tokens that were kept was found on a server's disk, and no
+other. The search ordered all 4,195 cases.
+
+### Bugs found
+
+There are 28 rows here, some of several bugs each. The last column says which are not wholly fixed.
+
+| Bug | Found by | Now |
+|---|---|---|
+| A process could read a sibling's unconfirmed append over stale content with no guess, and so see a file that never existed | *order*, in 4 of about 1,900 cases | Fixed; `test_rollback.py -k predicted_version` |
+| A rollback zeroed memory marked `MADV_WIPEONFORK` | one of 48 probes of the table of system calls | Fixed; `test_rollback.py -k wipe` |
+| A rollback lost blocked signals, in several ways | *differs* | Fixed; `test_exactness.py` |
+| Threads came back with another thread's affinity, scheduling and personality | *differs* | Fixed; the same |
+| A held `pwrite` moved the offset of an earlier append, so that a read missed data | *differs* | Fixed; `test_offsets.py` |
+| An epoll set was not shared across `fork`, and was lost at `execve` | *differs* | Fixed |
+| The closed end of a socket pair stayed open | *differs* | Fixed |
+| Wrong errors: around held local names, in a removed folder, for descriptor -1, for a short read of an eventfd | *differs* | Fixed |
+| On the plain mount, an append's offset left out other clients' appends; a pipe's `POLLHUP` came late | a probe; *differs* | The offset is now close-to-open ([mount.md](../docs/use/mount.md)); the hang-up is fixed |
+| In a job, moving a folder to another parent could fail with `ESTALE` when a name kept changing, so that the call was left to the mount | *differs*, once in 1,230 | Fixed; `test_rollback.py -k folders_move` |
+| On the plain mount, a write that was refused to a fenced holder stayed visible there | *order* | Fixed; `a_write_that_was_refused_…` |
+| A job never ended under `--chaos`, if a process that could not be checkpointed met a loop of symlinks | *hang*, in 4 of 520 differential tests | Fixed |
+| Two processes that created one local name at once could get two files, and lose an append | *differs*, once | Fixed; `racing_creators.py` |
+| Shared mappings: a store after `mprotect` outlived its rollback; stores were lost at a signal or `kill -9`, or unseen by a second mapping; the kernel's own stores failed | 10 of 62 probes | Fixed, or made to wait; `test_mappings.py` |
+| A local file's change time, and a local folder's times, move when what was held leaves | *differs* | Documented, in [system-calls.md](../docs/internals/system-calls.md) |
+| On the plain mount, two clients that raced to rename one file to one name could both succeed | *order*, in 1 of the hour's 5,073 cases | Fixed; `test_mount_sharing.py` |
+| On an overloaded machine the lab's relay fell behind etcd's dials for good, so that a server never rejoined | *trouble*, in 9 of 48 runs of CI's audit, three on each pair of cores | 0 of 141 now, with 30,000 more sockets on such a machine |
+| A process that mapped a file while a sibling gave it back could miss other clients' stores at every later lock, and so lose their updates | *order*, in 2 of an hour's 4,049 cases | Fixed; `test_mappings.py -k not_forgotten` |
+| On the plain mount, the second of two opens at one moment could read old pages | reading, while we looked for that | Fixed; `test_mount_sharing.py` |
+| A process that kept one shared mapping lost the use of locks, once another file that it had mapped had been removed and collected | *error*, from SQLite in large-file workloads | Fixed; `test_mappings.py` |
+| One read, or private mapping, that was larger than the cache fetched for ever | *hang*, in large-file workloads | Fixed; `test_bounds.py` |
+| A held write to local disk was not synced for `RWF_SYNC`, or for `O_SYNC` on a second descriptor | 3 of 18 probes, with the client's power cut | Fixed; `test_outside_effects.py` |
+| Locks in a job: two holders of a `flock` whose descriptor was closed after `mmap`, or sent over a socket; a deadlock when two made a shared one exclusive; wrong ranges from `F_GETLK` | *differs*; 7 of 23 probes | Fixed, and the sending is refused; `test_corners.py` |
+| A stopped process kept a borrowed file from everybody; `SEEK_DATA` missed a store to one | 3 of 25 probes | Fixed, but for a stop from outside the job; `test_mappings.py` |
+| Priority-inheriting mutexes that were robust or shared failed after a rollback | 6 of 21 probes | Fixed; `test_mappings.py` |
+| A removal waited for a sibling's output, whose reader waited for the removal | 1 of 30 probes | Fixed; `a_full_output_stops_no_other` |
+| A sequencer whose disk hung held up all large writes for as long as that lasted | a promise that had no check | Fixed, and now under a second; `test_disks.py` |
+| The lab could not put a client's clock ahead | the first run | Fixed |
+
+### Bugs found by reading
+
+All of `src/`, the simulators and this audit were read line by line, by somebody who had written none of them; so were
+the changes that followed. That found some twenty bugs in `ahead run`, all in rare uses of common calls, and all fixed.
+Two could lose data: `fallocate` beside another process's appends, and the offset of an inherited file of the share.
+[The journal](read-through.md) lists them, and `test_corners.py` has most of their tests. Seven more were in
+the shared mappings that had just been made to run ahead. On the plain mount, the second of two opens at one moment
+could read old pages. A dead patch could stop a lone server, and one malformed batch could take a gigabyte of its
+memory. All three are fixed.
+
+### Bugs planted
+
+Each is a few lines in `tests/audit/plant.py`, applied to a copy of the source, and gets a minute of the faults that
+suit it. Seven were missed until the audit had been made stronger, or the planting fairer: see
+[the journal](audit.md).
+
+| Bug | Findings, on `ae821ca` |
+|---|---|
+| Output released early | 14 *output*, 10 *hang*, 4 *order*, 1 *error* |
+| A dependency through a pipe dropped | 24 *leak*, 23 *output*, 16 *lost*, 5 *order*, 5 *error* |
+| ... through an exit status | 2 *order*, 25 *error*, 1 *output* |
+| ... through a local file | 3 *leak*, 2 *lost* |
+| A bystander rolled back | 17 *bystander*, 2 *hang* |
+| A failed look-up not validated | 163 *order*, 1 *trouble* |
+| An acknowledgement before fsync | 6 *lost*, 7 *order*, 13 *error*, 1 *leak*, 1 *trouble* |
+| A retry applied twice | 1 *order*, 1 *error*, 1 *trouble* |
+| A deposed sequencer answering | 6 *order* |
+| A follower answering while it is behind | 3 *order*, 1 *stale*, 6 *error*, 1 *trouble* |
+| The sequencer answering before a slow store has the entry | 3 *stale* |
+| A read lease not kept | 73 *stale* |
+| A semaphore posted under a guess | 6 *differs* |
+| Stores to a mapping kept back | 9 *differs* |
+| A large write that repeats its start | 7 *lost*, 1 *differs* |
+| A program started again with another's limits | 3 *differs* |
+| A failed batch written to disk | 13 *leak* |
+
+All 17 were caught at the first try there. But the retry, the semaphore, the deposed sequencer, the follower and the
+limits leave few traces, so a run of a minute may miss them: one did miss the first two, an hour before. A
+cluster that does not sync its blobs was tried once, by hand, on separate machines: after a power cut it had no
+sequencer, and jobs hung.
+
+## Every promise, and its check
+
+[promises.md](../docs/promises.md) is the full, numbered list. These tables name the checks in more detail.
+
+*Italics* are the checker's checks. Other names are tests in `tests/system`, or folders in `tests/unit`. Speeds are not
+promises in this sense: see [speed.md](../docs/speed.md) and [scale.md](../docs/scale.md).
+
+| The five, in the README | Check |
+|---|---|
+| 1. Every result matches a run in which each call waited | *order*, *output*, *differs* |
+| 2. Saved means durable, and survives a crash | *lost*, *twice*, *order*, under kills and power loss |
+| 3. Nothing speculative reaches a server's disk, another client or any output | *leak*, *output*; `nothing_leaks` for terminals, signals, System V IPC, passed descriptors and `splice`; `a_crash_that_cannot_be_caught_…` for core files |
+| 4. A failed guess undoes all its dependents | *leak*, *order*, *differs*; `one_bit_is_undone_at_every_hop` for signals, offsets and locks |
+| ... and nothing else | *bystander*; `only_the_readers_of_a_header_restart`, `an_effect_between_…` |
+| 5. An unconfirmed guess is never committed | *order*, *leak*, under cuts and partitions |
+
+| Jobs: README, [architecture](../docs/internals/architecture.md), [system-calls](../docs/internals/system-calls.md) | Check |
+|---|---|
+| `ahead run` returns once output is out and writes are saved | *order*, *output*, *lost* |
+| Two jobs of one client share only what is saved | *order*, *leak* |
+| A job that dies leaves whole batches, and drops its held output | *order*, *leak*; `a_job_ends_with_its_supervisor_…` |
+| `mv` to local disk never loses both copies; nor does a copy to an inherited file or pipe | *lost*; `test_outside_effects` |
+| Jobs and their starter may share one log on the share | `test_offsets` |
+| Locks between a job's own processes act as the kernel's, and have one holder across clients | *differs*, *order*, large-file workloads; `a_lock_has_one_holder_…`, `test_corners` |
+| Every job makes progress | *hang*; `a_header_that_never_stops_changing_…` |
+| Input and signals are delivered again, once | *differs*; `consumed_input_…`, `signals_from_outside_come_once_each_…` |
+| A process comes back with its descriptors, limits, clocks and other settings | *differs*; `test_zygotes`, `a_rollback_keeps` |
+| Inode numbers and times that a program saw stay true | *differs*; not a local file's change time, nor a local folder's times |
+| Stores to a shared mapping are seen and undone like writes | *differs*, *order*, large-file workloads; `test_mappings` |
+| A leased file shows an outsider no guess, and is shared once somebody else opens it; a store to really shared memory waits | *leak* in large-file workloads, *differs*; `test_mappings` |
+| A write of any size arrives whole and in order, though other streams overtake it | Large-file workloads; `SessionTest` in `client`, `AdmissionControl` in `server` |
+| An append's offset is where it ended | *order*, *differs*; `test_offsets` |
+| Merged writes and unsent temporary files change no answer | *differs*; the [simulator](../docs/internals/simulator.md); `a_removed_file_keeps_its_bytes_…` |
+| A stalled job says why, `ahead status` answers in an outage, and a rollback names its cause | `test_insight` |
+| State is capped, and the cap does not deadlock | `test_bounds`; *hang* |
+| A write that is refused fails at its call; a lost lock ends the job, with a message | `test_outside_effects`, `a_holder_that_was_cut_off_…` |
+| Setuid programs, debuggers and 32-bit programs leave the job and run on the plain mount | `test_plain_programs` |
+| Each call is treated as the table says | `the_table_of_system_calls_is_current`, `test_posix`, `test_programs`, *differs*. **Not every call is tried under a wrong guess** |
+| A job outlasts 30 s without servers, and works at 10 s round trip | `test_patience` |
+
+| New in 0.2: [system-calls](../docs/internals/system-calls.md), [cluster](../docs/operate/cluster.md), [formats](../docs/internals/formats.md) | Check |
+|---|---|
+| A change to the share is not sent before the local effects that it follows from, nor the reverse | *alternate*, *count*; `a_flag_on_the_share_is_not_saved_before_…` |
+| Of two jobs that race for a local lock, ticket or flag, one wins | *count*, *tickets*, *flags*; `test_local_files` |
+| A look at local disk keeps its order with the changes before it | *flags*, *count*; `test_looks.py` |
+| A local effect that fails does so at its own call; one full output stops no other | `test_outside_effects`. **Not while servers fail** |
+| Output that a change to the share has overtaken is kept | `output_that_removals_have_overtaken_…`. **Not while servers fail** |
+| A watcher of local disk hears nothing of a wrong guess | *alternate*, by polling; `a_watcher_hears_nothing_…` |
+| An edit that is saved late is newer than what was built meanwhile | `test_times`, across a failover too |
+| A bind mount of the share is the share | `test_bind_mounts` |
+| A key or `SIGTERM` cancels what has run ahead, and the terminal is restored | `test_interrupts` |
+| A process keeps its pid through a rollback; a thread that waits stops no other | `test_process_ids`, `test_thread_waits` |
+| A write is saved once any majority holds it, even without the sequencer's disk | *lost*, with frozen and slow disks and power lost; `large_writes_are_saved_without_…` |
+| Servers are upgraded one at a time under load, and the stores and backups of 0.1 open | `test_upgrade`, `frozen_layouts_test`. **Not under faults, nor on separate machines** |
+
+| [The mount](../docs/use/mount.md), [POSIX](../docs/use/differences.md) | Check |
+|---|---|
+| A call that takes a path is never stale | *order*; *stale* under read leases; `dot_dot_is_never_stale`; `test_small_print` where the caller cannot be inspected |
+| Open files are close-to-open; `close` and `fsync` mean saved, or say why not | *order*, *lost*; `a_refused_write_is_reported_by_close` |
+| Stopping the daemon saves what was written | `a_daemon_that_is_stopped_…` |
+| `tail -f` works | `a_reader_that_stays_open_…` |
+| Appends lose nothing, and stay in one piece | *lost*, *twice*; `test_small_print` |
+| Locks hold across clients, and show the latest content | *order*; `a_lock_guards_a_shared_mapping`, `range_locks` |
+| A holder that is cut off is fenced, from other files too | *order*, with a lease of 4 s; `a_holder_that_was_cut_off_…` |
+| A mapped database serves one machine at a time | *order*; `a_database_with_a_shared_index_loses_no_row` |
+| Calls wait for `patience`, and can be interrupted; a dead daemon frees its callers | `test_mount_restart`, `an_outage_can_be_interrupted_…` |
+| One round trip for a call, at any depth | `a_call_asks_the_server_once_…` |
+| It behaves as a local disk, but for the listed deviations | `test_posix` |
+| Import and export are verified, resume, and lose nothing | `test_transfer`; *lost*, which reads an export |
+
+| [Protocol](../docs/internals/protocol.md), [server](../docs/operate/server.md), [log](../docs/internals/log-format.md) | Check |
+|---|---|
+| A batch passes whole, and applies once, across reconnects and failover | *order*, *twice*; the [simulator](../docs/internals/simulator.md) |
+| A failed batch reaches no disk | *leak* |
+| No verdict or fetch leaves before it is committed and the sequencer confirmed | *order*; `a_deposed_sequencer_confirms_nothing` |
+| The change stream is a hint, and an absent client stalls nobody | *order*, *hang*; `SlowReader` in `tests/hostile` |
+| Removed files last for `orphan_grace`; dead content is collected without racing a writer | *lost*, *trouble*, with a sweep every 2 s; `server` |
+| A block that is kept as a patch reads back right, and its bases are not collected | Large-file workloads, `ahead fsck`; `ScatteredWrites` in `server` |
+| Locks survive restarts and failovers, and a new sequencer gives a fresh lease | *order*; the [simulator](../docs/internals/simulator.md); `LockTest` in `server` |
+| Under overload clients are slowed, memory stays bounded, and no answer is wrong | `every_answer_is_right_under_load_…`, `a_user_with_too_many_connections_…`. **At twice the capacity: measured, not asserted**, in [scale.md](../docs/scale.md) |
+| A store of another format is refused; a nearly full disk refuses writes and allows removals | `store`, `server` |
+| A torn tail recovers; damage is never served; a failed fsync or full disk never yields "saved" | `log`, `test_server`, `test_disks` |
+| A backup is of one moment, and restores; `fsck` finds damage; metrics and health | `test_backup`, `test_server`, `server` |
+| Bad input closes only its connection | `bad_input_closes_only_that_connection`, the fuzzers |
+| A read lease holds a writer up for one term at most, once, and holds up nothing else | `ReadLeaseTest` in `server`; `test_leases` |
+| A leased read is never stale, through a cut link, a stopped daemon or a failover | *stale*, *order*; the [simulator](../docs/internals/simulator.md); `test_leases`. **No machine was really suspended** |
+| Another protocol version and too large a batch are refused; a silent stream is kept for 30 days | `another_protocol_version_…`; `LimitTest` in `server` |
+
+| [The cluster](../docs/operate/cluster.md) | Check |
+|---|---|
+| Any one server may be killed, paused, cut off or lose its disk, and jobs see no error | *error*, *order*, *lost*; `two_of_five_may_fail` for five |
+| ... and the stall is under 2 s | **Measured, not asserted**: `./dev bench failover` |
+| Power loss on all servers loses nothing | *lost*, on separate machines. **Not in CI**, where only a lone server can lose power |
+| An empty or old disk catches up before it votes or answers | *order*, *lost*; `test_disks` when another server is down, or a device is rolled back |
+| Without a majority, clients wait, say why, and fail in the end | `without_a_majority_…` |
+| No clock's time of day is trusted | *order*, with clients' clocks skewed and, on separate machines, servers' jumping by minutes. **Read leases trust clocks' rates to within a tenth, which nothing checks** |
+| Damaged chunks, stores, blobs and etcd files are repaired; one full disk stops only its server | `test_disks` |
+| The log is trimmed | `the_log_is_trimmed_…`. **Defragmenting etcd: seen by hand, not in CI** |
+| A sequencer whose disk hangs gives way | `a_sequencer_whose_disk_hangs_…`; by hand, with a frozen file system |
+| A cluster that lost its majority starts once every server is back, or on the operator's word | *lost*, *error*, with power lost on all; `test_disks`, `test_failover` |
+| A cluster can be founded on one surviving store, or on an existing etcd | `test_membership` |
+| Servers are added, removed and restarted under load; a cluster is never founded twice | `test_membership` |
+| A follower answers as the sequencer would, permissions included | *order* with `--crowded`; `test_spread` |
+
+| [Client](../docs/use/client.md), [office cache](../docs/operate/office-cache.md), [security](../docs/operate/security.md) | Check |
+|---|---|
+| A stale, old, small, damaged or deleted cache costs only time | *order*, *error*; `test_client` for damage and for the bounds; `test_bounds` for a read that is larger than the cache |
+| Content that the other side has is not sent, nor lost if it was collected meanwhile | `what_the_other_side_has_…`; *lost* |
+| Times are corrected for skew | `a_skewed_clock_is_corrected` |
+| A client refuses servers that come back with another share | `test_small_print` |
+| Losing the office cache costs only time | *order*, *error* |
+| It can neither read nor spoil what it holds | *order*; `test_office_cache` |
+| Strangers, revoked users, removed servers, users without permission and other local users are kept out | `test_security`, `net`, the fuzzers |
+| A number, a hash or a guess at content gets nobody past a wall; the servers log who tried | `tests/hostile`, `test_walls`, the intruder fuzzer |
+| A revocation or `chmod` holds on every server, even one that lags; expired credentials are refused | `test_spread`, `test_security`, `net` |
+| Numbers and hashes grant nothing; a `chmod` fails guesses | `server`; `test_small_print` |

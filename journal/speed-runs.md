@@ -1,0 +1,247 @@
+# Speeds as measured for 0.1 and 0.2
+
+Every run of the benchmarks up to release 0.2, with its commit and conditions. [docs/speed.md](../docs/speed.md) has today's figures.
+
+## 0.2.0 against 0.1.0
+
+**The median of 29 real flows takes 1.32 times as long as on local disk from an empty cache, and 1.21 times after an edit.** Release 0.1.0
+took 2.25 and 2.41. That meets the bars for the median, 1.5 and 1.25, the second only just: the three runs alone gave 1.21, 1.20 and 1.28.
+**The bar for the worst flow after an edit, 2.5, is missed by six:** Cargo, SCons, Go, Bazel, Ant and Gradle. Ant, SCons, git from an empty cache
+and the main job's full build are slower than they were.
+
+The conditions:
+
+- Commit `31ab138` against 0.1.0 (`7a3fd9a`), in three alternating runs each, on a virtual machine of 32 AMD EPYC cores that ran nothing else. Its host took
+  about 2.5% of the time in the second run of 0.2.0, and under 1% in the others.
+- Over 60 ms and 1 Gbit/s, with default settings and read leases (in a virtual machine, `clock_keeps_running = true`), until every write is saved. The flows are in `bench/flows`.
+- **Six flows ran at once**, each against **one server** of its own. So they disturbed one another, on local disk too, and differences
+  of 0.2 or so mean little. That probably explains the ratios just under 1.
+- A step was given up after **30 s**, and the flow's later step was then not run. Both are "unfinished", and count as slowest in every median.
+- Every step that finished gave the same answer as on local disk.
+
+Each figure is the time over local disk's, with no allowance for round trips: the median of the three runs, and the worst in brackets.
+
+![Each flow's time over local disk's, in 0.2.0 and in 0.1.0](flows.png)
+
+| Flow | From an empty cache, 0.2.0 | From an empty cache, 0.1.0 | After an edit, 0.2.0 | After an edit, 0.1.0 |
+| --- | --- | --- | --- | --- |
+| sqlite | 0.41 (0.48) | unfinished | 0.48 (0.49) | unfinished |
+| expect | 0.98 (1.12) | 1.69 (1.74) | 0.98 (1.00) | 1.56 (1.66) |
+| prove | 1.17 (1.19) | 1.03 (1.11) | 0.99 (1.02) | 1.16 (1.25) |
+| sphinx | 1.37 (1.49) | 1.44 (1.52) | 1.00 (1.00) | 1.13 (1.46) |
+| autotools | 1.22 (1.30) | 1.37 (1.40) | 1.02 (1.11) | 1.14 (1.22) |
+| timing | 0.88 (1.01) | 1.57 (1.72) | 1.03 (1.03) | 1.67 (1.87) |
+| verilator | 1.07 (1.13) | 1.03 (1.04) | 1.05 (1.08) | 1.15 (1.19) |
+| fpga | 1.32 (1.39) | 1.38 (1.40) | 1.09 (1.26) | 1.01 (1.10) |
+| ngspice | 1.07 (1.29) | 2.53 (3.13) | 1.11 (1.45) | 2.88 (2.95) |
+| subversion | 1.42 (1.43) | unfinished | 1.12 (1.17) | unfinished |
+| git | 4.22 (4.84) | 3.05 (3.14) | 1.16 (1.19) | 1.33 (1.36) |
+| ghdl | 1.26 (1.43) | 1.20 (1.22) | 1.16 (1.16) | 1.91 (1.97) |
+| cmake | 1.12 (1.18) | 1.13 (1.17) | 1.20 (1.20) | 1.19 (1.20) |
+| dpkg | 1.06 (1.11) | 1.08 (1.09) | 1.20 (1.21) | 1.17 (1.27) |
+| mercurial | 1.30 (1.40) | 1.45 (1.48) | 1.21 (1.28) | 1.11 (1.19) |
+| npm | 1.21 (1.25) | 2.32 (2.43) | 1.22 (1.29) | 2.43 (2.46) |
+| pip | 1.17 (1.24) | 1.53 (1.66) | 1.23 (1.29) | 1.67 (1.82) |
+| iverilog | 1.23 (1.23) | 2.74 (3.19) | 1.32 (1.41) | 2.49 (3.08) |
+| qflow | 1.37 (1.54) | 1.41 (1.46) | 1.38 (1.41) | 1.36 (1.51) |
+| ccache | 1.32 (1.80) | 3.62 (3.85) | 1.68 (2.00) | 3.91 (4.10) |
+| pytest | 1.96 (1.99) | 7.17 (8.13) | 1.76 (2.42) | 7.90 (8.02) |
+| dune | 2.01 (2.16) | 2.25 (2.46) | 2.07 (2.29) | 2.41 (2.92) |
+| meson | 2.03 (2.24) | 4.73 (4.82) | 2.17 (2.32) | 4.86 (4.89) |
+| cargo | 2.88 (3.06) | 3.36 (3.58) | 2.71 (2.78) | 3.39 (3.53) |
+| scons | 2.02 (2.03) | 1.53 (1.60) | 3.58 (4.04) | 2.65 (2.74) |
+| go | 6.73 (7.18) | unfinished | 9.20 (10.15) | unfinished |
+| bazel | 4.07 (5.81) | unfinished | 22.37 (26.52) | unfinished |
+| ant | unfinished | 7.35 (7.88) | unfinished | unfinished |
+| gradle | unfinished | unfinished | unfinished | unfinished |
+| **The median flow** | **1.32** | **2.25** | **1.21** | **2.41** |
+
+`bench/flows_at_once.py` makes one run. The seconds are in `bench/flows_measured.txt`, from which `bench/plot_flows.py` makes the table and the plot.
+
+On a machine with a load of 110, at an earlier commit (`474b0ad`), the ccache and Meson flows did not finish in 45 s, where 0.1.0 took 16 and 15 s.
+Most compilers were waiting for local effects before a change. That was not tried again under such a load.
+
+The main job ran alone, against three servers, with `make -j32`, once in each of the same runs. Here a bar allows two round trips besides.
+
+| The acceptance check's workspace | 0.2.0 | 0.1.0 | Bar | Runs of three that missed it, 0.2.0 and 0.1.0 |
+|---|---|---|---|---|
+| Full build, from an empty cache | 1.26 (1.29) | 1.13 (1.24) | 1.5 | 0 and 0 |
+| Full build | 1.22 (1.28) | 1.15 (1.23) | 1.15 | **2** and 1 |
+| Incremental | 1.12 (1.20) | 1.09 (1.18) | 1.15 | **1** and 0 |
+| No-op | 1.07 (1.14) | 1.24 (1.32) | 1.1 | 0 and 1 |
+
+## Earlier measurements
+
+The rest of this page was measured earlier, most of it for 0.1.0.
+
+Over 60 ms and 1 Gbit/s, against three servers, with TLS and every write saved. In every run, the output and the saved
+files were the same as on local disk. A bar is met if the time is within that multiple of local disk's, plus two round
+trips. `./dev bench` repeats all of this; [testing.md](../docs/internals/testing.md) says how it measures, and how the emulated link is
+kinder than a real one.
+
+**A full build takes 1.13 to 1.22 times as long as on local disk, which is at the edge of its bar.** So is the no-op
+build. Linux's no-op and the serial script miss theirs. Little of that is the link. The servers and the link run on the
+same 32 cores as `make -j32`, which counts against us.
+
+## On 32 cores
+
+An AMD EPYC virtual machine that ran nothing else, though its host at times did. At commit `ae821ca`; the rows marked †
+are from the older `d3f0426`, and were not measured again. Medians, with the best and the worst, of three runs unless it
+says otherwise.
+
+| Work | Local, s | AheadFS, s | Ratio | Bar | Met | MB up / down |
+|---|---|---|---|---|---|---|
+| 60,000-file workspace, five runs: no-op | 0.70 | 0.86 (0.76 to 0.95) | 1.24 | 1.1 | yes | 0.39 / 0.00 |
+| incremental | 1.40 | 1.66 (1.41 to 1.73) | 1.19 | 1.15 | yes | 1.16 / 0.04 |
+| full | 4.38 | 4.68 (4.65 to 5.23) | 1.07; see below | 1.15 | yes | 3.95 / 0.31 |
+| full, from an empty cache | 4.00 | 4.73 (4.54 to 5.50) | 1.18 | 1.5 | yes | 4.00 / 26.0 |
+| The same while the host took 9% of our time: no-op | 0.82 | 0.99 (0.89 to 1.11) | 1.21 | 1.1 | yes | 0.41 / 0.00 |
+| incremental | 1.52 | 1.81 (1.71 to 2.61) | 1.19 | 1.15 | yes | 1.20 / 0.05 |
+| full | 5.00 | 5.96 (5.07 to 7.95) | 1.19 | 1.15 | **no**, by 0.09 s | 3.81 / 0.30 |
+| full, from an empty cache | 5.21 | 6.51 (5.55 to 7.58) | 1.25 | 1.5 | yes | 3.82 / 26.3 |
+| The same at 100 Mbit/s †: no-op | 0.63 | 0.80 (0.78 to 0.88) | 1.27 | | | 0.39 / 0.00 |
+| incremental | 1.33 | 1.57 (1.50 to 1.66) | 1.18 | | | 1.15 / 0.04 |
+| full | 4.17 | 4.75 (4.45 to 5.99) | 1.14 | | | 3.93 / 0.30 |
+| full, from an empty cache | 4.20 | 5.08 (4.89 to 5.85) | 1.21 | | | 3.88 / 26.2 |
+| Full, with a cache of half the workspace † | 3.87 | 5.13 (4.98 to 5.28) | 1.33 | gentle | yes | 3.93 / 29.1 |
+| The slowest of 100 incremental builds, while colleagues change a header every second | 1.28 | 1.63 | 1.27 | 1.5 | yes | 0.99 / 0.02 |
+| Linux, tinyconfig: full | 11.59 | 13.18 (12.77 to 13.31) | 1.14 | 1.2 | yes | 6.40 / 0.17 |
+| one header changed | 4.53 | 5.33 (5.11 to 5.36) | 1.18 | 1.2 | yes | 2.79 / 0.02 |
+| no-op | 1.23 | 1.76 (1.69 to 1.85) | 1.43 | 1.2 | **no**, by 0.16 s | 0.21 / 0.01 |
+| full, from an empty cache, one run | 15.95 | 19.77 | 1.24 | | | 6.97 / 55.9 |
+| `git status` in that tree, six runs | 0.27 | 0.41 (0.39 to 0.44) | 1.53 | 1.3 | yes | 0.66 / 0.00 |
+| `git checkout` of 800 files, six runs | 0.28 | 0.46 (0.44 to 0.55) | 1.64 | 1.3 | yes, by 0.02 s | 3.78 / 0.11 |
+| A configure script | 3.17 | 3.89 (3.71 to 4.03) | 1.23 | 1.3 | yes | 0.12 / 0.02 |
+| A Verilator regression | 4.21 | 4.34 (4.16 to 4.47) | 1.03 | 1.3 | yes | 0.80 / 0.03 |
+| Python started from the share, 15 runs | 0.08 | 0.21 (0.21 to 0.24) | 2.56 | 1.3 | yes | 0.00 / 0.00 |
+| A serial script that prints to a pipe after every write | 3.86 | 5.18 (5.09 to 5.39) | 1.34 | 1.3 | **no**, by 0.04 s | 0.03 / 0.02 |
+| The plain mount at 0 ms, a tenth of the workspace † | 0.57 | 3.25 (3.19 to 3.25) | 5.71 | 6 | yes | 0.89 / 0.37 |
+
+The full build's 1.07 is too kind: the same local build took 4.00 s in the row below it. `git checkout` missed by 0.01 s
+at an older commit, and nothing was changed for it.
+
+**The acceptance check passed six runs of eleven.** It has a workspace of its own, and takes the median of three builds
+of each kind. These are all eleven of its runs, and bold figures miss their bars. The last four are of `36d33a7`, which
+differs only by two small fixes, so their luck is the host's:
+
+| The host took | Cold | Warm | Incremental | No-op | Passed |
+|---|---|---|---|---|---|
+| 15% | 1.07 | **1.36** | 1.18 | **1.26** | no |
+| 4% | 1.12 | 1.17 | 1.12 | 1.19 | yes |
+| 0.4% | 1.15 | 1.14 | 1.05 | 1.28 | yes |
+| 0.1% | 1.21 | **1.22** | 1.07 | 1.29 | no, by 0.13 s |
+| 0% | 1.23 | 1.15 | 1.09 | **1.31** | no, by under 0.01 s |
+| 1.5% | 1.14 | **1.19** | 1.14 | 1.24 | no, by 0.06 s |
+| 0.3% | 1.19 | 1.13 | 1.11 | **1.33** | no, by 0.01 s |
+| 0.8% | 1.16 | 1.15 | 1.11 | 1.25 | yes |
+| 0.3% | 1.14 | 1.17 | 1.10 | 1.25 | yes |
+| 0.2% | 1.18 | 1.15 | 1.11 | 1.20 | yes |
+| 0.2% | 1.14 | 1.16 | 1.12 | 1.23 | yes |
+
+The no-op build needs both of the round trips that it is allowed, one to enter the folder and one to confirm. That
+leaves it 0.06 s on a quiet machine, which is about what it costs.
+
+Summed over all its processes, a warm full build waited 1.1 s for other processes of its job and 0.3 s for a batch to close between
+spawns. A cold one also waited 3.2 s for names, and one with half a cache 17 s for content. Linux's full build waited
+0.7 s for processes that cannot be checkpointed. Git, configure and the serial script waited for nothing that `--stats`
+names. The last save took 60 to 80 ms, 100 for `git checkout` and 130 for configure.
+
+The profiles and attempts for what is missed are in the journal: [build-speed](build-speed.md) and
+[cheaper-checkpoints](cheaper-checkpoints.md), with [token-race](token-race.md), for the workspace
+and the serial script, [everyday-speed](everyday-speed.md) for Linux and git.
+[other-programs](other-programs.md) has work that is much slower than any of this, mostly because it makes
+folders, locks or FIFOs on local disk.
+
+## From 0 to 160 ms
+
+![A full build's time over local disk's, against the round trip](speed.png)
+
+| Round trip, ms; one run each | 0 | 20 | 40 | 80 | 160 |
+|---|---|---|---|---|---|
+| `ahead run`, the whole workspace: s | 4.15 | 4.19 | 4.28 | 4.38 | 4.65 |
+| times local | 1.13 | 1.12 | 1.14 | 1.18 | 1.25 |
+| times local, less two round trips | 1.13 | 1.12 | 1.12 | 1.14 | 1.17 |
+| `ahead run --wait`, 8 models: times local | 5.3 | 71 | 137 | 247 | 504 |
+
+## Large files, fixed costs and empty caches
+
+One run each. The large files are at `ae821ca`, and the rest at the slightly older `56a7cb0`, unless it says otherwise.
+
+| Work | Measured | Bar | Met |
+|---|---|---|---|
+| A 2 GB file under `ahead run`: writing, reading | 91%, 98% of the link; at `56a7cb0`, three runs of writing gave 84%, and at `d3f0426` one gave 98%. We do not know why | 85% | not always |
+| The same on the plain mount | 96%, 97% | 85% | yes |
+| The same on two separate machines, real TCP, one server, at an older commit: writing under `ahead run`, on the mount, reading | 86%, 91%, 88%; without the package's TCP limits, 38% each | 85% | yes |
+| A look-up during such a read: median, slowest 1% | 69, 75 ms | no queueing | yes |
+| A look-up during such a write | 70, 89 ms | no queueing | yes |
+| The plain mount at 0 ms with `-j8`, three runs a little before `d8078a6` | 6.95 s against 1.35: 5.1 | 6 | yes |
+| A temporary file on the share | Sent, unless it and all that used it end within one batch, which waits for that for up to 1 s or 4 MiB | never sent | **in part** |
+| What `ahead run true` adds | 7 ms | 20 ms | yes |
+| A client that holds 60,000 files | 41 MB resident; idle, 0.01% of a core, once it has saved its index | 200 MB | yes |
+
+| From an empty cache | Local, s | AheadFS, s | MB down |
+|---|---|---|---|
+| One core of the workspace's hundred | 0.20 | 0.53 | 0.7 |
+| ninja, a fifth of the workspace | 0.60 | 1.07 | 5.6 |
+| `git status`, a fifth of the workspace | 0.03 | 1.30 | 11.1 |
+| Python's imports | 0.12 | 1.25 | 12.6 |
+
+Files of 256 KiB to 64 MiB are prefetched if an earlier run used them, or once their neighbours have been read. The
+first use of a toolchain on the share is still a chain of misses: [the journal](client-prefetch.md).
+
+## Everyday commands
+
+`./dev bench everyday`, on 14,000 files of 130 MB, at `56a7cb0`. Two runs each, so these are rough. Each includes two
+round trips, 0.12 s.
+
+| Work | Local, s | AheadFS, s | | Work | Local, s | AheadFS, s |
+|---|---|---|---|---|---|---|
+| `find` | 0.06 | 0.17 | | `git add` and `commit` | 0.87 | 0.94 |
+| `grep -r` | 0.18 | 0.27 | | `git clone` | 1.03 | 1.10 |
+| `git grep` | 0.27 | 0.76 | | ninja, 3,000 copies | 1.18 | 3.05 |
+| `tar x` | 0.59 | 0.88 | | SQLite, 2,000 transactions | 2.48 | 0.54 |
+| `cp -r` | 0.58 | 0.97 | | SQLite, 500,000 rows in an index | 3.00 | 3.71 |
+| `rm -r` | 0.34 | 0.28 | | 300,000 writes of 100 bytes | 0.73 | 1.18 |
+
+Threads `stat` side by side, but `open` and `read` one at a time. ninja pays three forks for each command, which shows
+when commands are this short. SQLite's index now sends 12 MB, not 43. Its time hardly changed: an earlier run took
+3.90 s, beside 2.11 on local disk.
+
+## Beside NFS and CephFS
+
+A chip workspace of 2,000 files, which they can finish, with `make -j6` on a busy machine. Seconds; the peers ran once,
+AheadFS three times (medians).
+
+| Over 60 ms | Local disk, full | Cold | Warm | No-op | Right after a colleague's edit | A writer, while a reader is cut off |
+|---|---|---|---|---|---|---|
+| AheadFS, `ahead run`, three servers | 1.26 | 2.03 | 1.63 | 0.41 | 1.66, right | 0.04 |
+| CephFS 16, FUSE client | 1.03 | 146 | 118 | 5.5 | 13.9, right | 63 |
+| Kernel NFS 4.2, in an emulated guest | 12.7 | 246 | 106 | 4.9 | 6.1, **stale** | 90 |
+
+| Beside the servers | Local disk, full | Warm | No-op |
+|---|---|---|---|
+| AheadFS, the plain mount | 1.11 | 3.66 | 0.48 |
+| CephFS 16, FUSE client | 1.34 | 7.03 | 1.41 |
+
+The guest's processor is emulated, so take its local time off NFS's. The peers' link is a packet relay, which at "0 ms"
+still took 1.3 ms under that load; that counts against CephFS. Each peer had one server and one copy.
+
+The `baseline` commit is compared in [the journal](build-speed.md).
+
+## After the fixes of order
+
+The fixes since 6784f15 cost speed. These are times over local disk's for a large workspace, across 60 ms, as medians of three alternating runs,
+with the worst in brackets. Both sides had read leases. The two rows for `tar` are from an earlier commit.
+
+| Work | Now | 6784f15 |
+|---|---|---|
+| Full build | 2.48 (2.51) | 1.17 (1.25) |
+| ... from an empty cache | 2.46 (2.48) | 1.26 (1.27) |
+| ... incremental | 1.85 (1.92) | 1.10 (1.16) |
+| ... no-op | 1.20 (1.25) | 1.15 (1.22) |
+| `tar xf` of 100 small files, in seconds | 0.09 | 0.09 |
+| `tar xvf >log` of the same, in seconds | 6.6 | 0.09 |
+
+A change to the share now waits for the output before it, so a job that logs each step to a file or a pipe takes a round trip a step to be saved.
+[A compiler's temporary files count as output](bugs/flag-before-the-log.md), which is what doubles the time of a full build. gcc makes none with `-pipe`.
+Before Linux 6.16 each write on the plain mount waits too: see the [changelog](../CHANGELOG.md).
