@@ -111,3 +111,18 @@ def test_stopping_does_not_wait_for_a_stranger_that_is_given_the_servers_number(
         test $! = $server
         kill -CONT $(<stopper); wait $stopping""")
     local("unshare -pf --kill-child --mount-proc bash -e script", tmp_path)
+
+
+def test_a_daemon_pauses_while_its_helper_waits_on_its_own_mount(lab):
+    """The helper that drops stale pages then sleeps in the kernel, where no signal stops it."""
+    near, far = lab.client("near"), lab.client("far", "20ms")
+    near.plain("for i in $(seq 8); do echo x >f$i; done")
+    near.start_plain("for round in $(seq 2000); do for i in $(seq 8); do echo x >>f$i; done; done")
+    for i in range(1, 9):
+        far.start_plain(f"exec 3<>f{i}; for round in $(seq 2000); do cat f{i} >/dev/null; flock 3; echo y >>f{i}; flock -u 3; done")
+    for _ in range(25):
+        far.daemon("pause")
+        threads = local(f"ps -eLo pgid=,state= | awk '$1 == {far.pid} {{ print $2 }}'").output.split()
+        assert threads and set(threads) <= set("TDZ")
+        far.daemon("resume")
+        far.plain("cat f1")

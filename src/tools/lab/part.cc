@@ -52,14 +52,25 @@ bool has_ended(pid_t pid) {
   return is_in(status, "ZX") && status.threads <= 1;
 }
 
-bool has_stopped(pid_t pid) {
+bool all_threads_are_in(pid_t pid, std::string_view states) {
   const std::string folder = concat("/proc/", pid);
   const auto threads = list_folder(folder + "/task");
-  const auto is_still = [&](const std::string& thread) {
-    return is_in(status_of(folder + "/task/" + thread), "TtZX");
+  const auto matches = [&](const std::string& thread) {
+    return is_in(status_of(folder + "/task/" + thread), states);
   };
   return !threads ||
-         (std::ranges::all_of(*threads, is_still) && threads->size() >= status_of(folder).threads);
+         (std::ranges::all_of(*threads, matches) && threads->size() >= status_of(folder).threads);
+}
+
+// The daemon's helper may be in a call on the stopped daemon's own mount, and stays in state D
+// until that is answered. With a SIGSTOP of its own pending, it runs no further instruction either.
+bool has_stopped(pid_t pid) { return all_threads_are_in(pid, "TtZXD"); }
+
+// A signal to the process may be given to a thread in state D, and then stops none of the others.
+void stop_each_thread(pid_t pid) {
+  const auto threads = list_folder(concat("/proc/", pid, "/task"));
+  if (!threads) return;
+  for (const std::string& thread : *threads) ::tgkill(pid, std::stoi(thread), SIGSTOP);
 }
 
 bool eventually(std::chrono::nanoseconds patience, const std::function<bool()>& done) {
@@ -156,19 +167,21 @@ Status Part::stop() const {
   return Error{ETIMEDOUT, folder_ + " ignored SIGTERM, and was killed"};
 }
 
-void Part::pause() const {
+Status Part::pause() const {
   signal(SIGSTOP);
-  all_come_to(has_stopped, births_of(processes()));
+  const std::vector<pid_t> group = processes();
+  std::ranges::for_each(group, stop_each_thread);
+  if (all_come_to(has_stopped, births_of(group))) return {};
+  return Error{ETIMEDOUT, folder_ + " did not stop"};
 }
 
 void Part::resume() const { signal(SIGCONT); }
 
 Status Part::act(const std::string& action) const {
   if (action == "stop") return stop();
+  if (action == "pause") return pause();
   if (action == "kill") {
     kill();
-  } else if (action == "pause") {
-    pause();
   } else if (action == "resume") {
     resume();
   } else {
@@ -179,7 +192,7 @@ Status Part::act(const std::string& action) const {
 
 bool Part::is_paused() const {
   const pid_t pid = leader();
-  return pid != 0 && has_stopped(pid);
+  return pid != 0 && has_stopped(pid) && !all_threads_are_in(pid, "ZXD");
 }
 
 std::vector<pid_t> Part::processes() const {

@@ -29,7 +29,7 @@ class Part {
 
   void kill() const;
   Status stop() const;  // by SIGTERM
-  void pause() const;
+  Status pause() const;
   void resume() const;
   Status act(const std::string& action) const;  // one of those four, by name
 
