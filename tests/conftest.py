@@ -4,7 +4,9 @@ import signal
 import threading
 
 import pytest
-from harness import Lab
+from harness import Defect, Lab
+
+pytest_plugins = ["harness.durations", "pytester"]
 
 # TSan loses count, and says so, when libfuse cancels its threads as the daemon stops.
 DEFECT = re.compile(r"internal error at|terminate called|runtime error:|Sanitizer(?!: thread T\d+ +finished with ignores)")
@@ -42,9 +44,9 @@ def lab(request):
         hung = not watchdog.is_alive()
         watchdog.cancel()
         logs = started.logs()
-    assert not hung, f"the lab was taken down after {seconds} s"
     if defect := first_defect(logs):
-        pytest.fail(": ".join(defect), pytrace=False)
+        raise Defect(": ".join(defect))
+    assert not hung, f"the lab was taken down after {seconds} s"
 
 
 def pytest_configure(config):
@@ -57,7 +59,7 @@ def pytest_itemcollected(item):
 
 
 def pytest_collection_modifyitems(items):
-    """A test that is marked as in @pytest.mark.known_bug("k20") shows a bug of the README's known issues, and must fail.
+    """A test that is marked as in @pytest.mark.known_bug("k20") shows a bug of docs/use/known-issues.md, and must fail.
 
     `controls` names the cases, by their ids, that pass in spite of the bug. With `race=True` the others may pass by chance."""
     for item in items:
@@ -77,10 +79,15 @@ def gist(text, most=15):
     return "\n".join(lines[-1] + f"  [{len(lines)} such]" * (len(lines) > 1) for lines in list(alike.values())[-most:])
 
 
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item):
-    """A failure's cause comes first and briefly, since records of test runs get cut."""
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item, call):
+    """A known bug excuses only its own test's failure: no defect, and no fixture that breaks.
+
+    A failure's cause comes first and briefly, since records of test runs get cut."""
     report = (yield).get_result()
+    if hasattr(report, "wasxfail") and call.excinfo and (call.when != "call" or call.excinfo.errisinstance(Defect)):
+        report.outcome = "failed"
+        del report.wasxfail
     if report.when == "call" and report.failed:
         logs = item.funcargs["lab"].logs() if "lab" in item.funcargs else {}
         report.sections = [*filter(None, [first_defect(logs)]),

@@ -3,6 +3,7 @@ import subprocess
 
 import pytest
 
+from .job import Defect
 from .lab import BIN
 
 LIMIT = 900 if BIN.parent.name in ("build-asan", "build-tsan") else 300  # seconds
@@ -29,6 +30,8 @@ def cases_of(part, known_bugs=(), unsanitized=()):
 def run_case(program, case):
     done = subprocess.run([program, f"--gtest_filter={case}"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
                           errors="replace", timeout=LIMIT)
+    if done.returncode != 0 and "[  FAILED  ]" not in done.stdout:
+        raise Defect(done.stdout[-8000:])
     if done.returncode != 0:
         pytest.fail(done.stdout[-8000:], pytrace=False)
     if "[  PASSED  ] 1 test." not in done.stdout:

@@ -14,6 +14,10 @@ ENV = os.path.realpath(shutil.which("env"))
 subprocess._USE_VFORK = False
 
 
+class Defect(AssertionError):
+    """A failed assertion of the product's, a crash or a sanitizer's report. No mark of a known bug excuses one."""
+
+
 class Job:
     """A bash script, started at once. finish() sets `output`, `errors`, `status` and `seconds`."""
 
@@ -58,7 +62,8 @@ class Job:
             self.kill()
             raise AssertionError(f"still running after {timeout} s: {self._describe()}") from None
         self.seconds, self.status = time.monotonic() - self._started, self.process.returncode
-        assert "ahead: internal error" not in self.errors, self._describe()
+        if "ahead: internal error" in self.errors:
+            raise Defect(self._describe())
         assert status in (None, self.status), f"exit status {self.status}: {self._describe()}"
         return self
 

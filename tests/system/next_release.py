@@ -3,6 +3,7 @@
 It is today's source with the changes that docs/internals/formats.md allows: a higher version, a new member in the messages that
 carry most of the traffic, and a new member in a stored row, which it sets only once the cluster version has risen.
 """
+import fcntl
 import os
 import re
 import shutil
@@ -53,6 +54,13 @@ def changed(name, text):
 
 def build():
     """Returns the folder of its programs. Only what has changed since the last time is compiled again."""
+    FOLDER.mkdir(parents=True, exist_ok=True)
+    with open(FOLDER / "lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # Tests on several workers ask for it.
+        return build_alone()
+
+
+def build_alone():
     source, wanted = FOLDER / "source", set()
     for top in "CMakeLists.txt", "cmake", "src", "tests":
         for path in [ROOT / top, *(ROOT / top).rglob("*")]:
@@ -73,5 +81,9 @@ def build():
         done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         assert done.returncode == 0, done.stdout[-4000:]
     # The lab starts the programs that lie beside it.
-    shutil.copy(BIN / "ahead-lab", FOLDER / "bin")
+    subprocess.check_call(["cp", "--update", "--remove-destination", BIN / "ahead-lab", FOLDER / "bin"])
     return FOLDER / "bin"
+
+
+if __name__ == "__main__":
+    build()
