@@ -1,6 +1,7 @@
 """Drives ahead-lab. AHEAD_BIN names the folder of the programs to use."""
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -12,6 +13,7 @@ from .job import Job, local
 
 ROOT = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("AHEAD_BIN", ROOT / "build/bin")).resolve()
+KERNEL = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 LEASE_TERM = 0.6  # seconds
 
 
@@ -110,6 +112,8 @@ class Lab:
 
     def client(self, name, rtt="0ms", mbit=1000, office=None, user=None, skew=None, settings=()):
         """`user` is "UID:GID[:GROUP...]"; `settings` are lines such as 'cache_size = "8MiB"'."""
+        if KERNEL < (6, 16) and not any(line.startswith("syncfs_may_miss_writes") for line in settings):
+            settings = [*settings, "syncfs_may_miss_writes = true"]  # or no fault would meet an unsaved write
         self.command("client", name, *_options(rtt=rtt, mbit=mbit, office=office, user=user, skew=skew, set=settings))
         return Client(self, name)
 

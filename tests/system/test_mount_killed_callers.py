@@ -282,7 +282,6 @@ def test_a_close_ends_the_locks_whatever_flags_the_file_was_opened_with(lab):
         fcntl.lockf(data, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@pytest.mark.known_bug("vmount9", race=True)  # anybody's sync may write the pages first
 def test_a_mapper_that_is_setting_a_time_can_be_killed_in_an_outage(lab):
     client = lab.client("client", rtt="20ms")
     caller = client.start_plain(python(lab, """

@@ -5,7 +5,7 @@ import pytest
 from outsider_rig import python
 from test_mount_syncfs import KERNEL
 
-still_paged = pytest.mark.known_bug("tclient6", race=True)
+needs_direct_mappings = pytest.mark.skipif(KERNEL < (6, 6), reason="the kernel keeps an append at the end that it knows, as for NFS")
 
 
 def appender(name, mode):
@@ -18,7 +18,7 @@ while time.time() < end:
     time.sleep(random.random() / 100)""")
 
 
-@pytest.mark.parametrize("mode", ["ab", pytest.param("a+b", marks=[still_paged] * (KERNEL < (6, 6))), pytest.param("r+b", marks=still_paged)])
+@pytest.mark.parametrize("mode", ["ab", pytest.param("a+b", marks=needs_direct_mappings), pytest.param("r+b", marks=needs_direct_mappings)])
 def test_a_follower_reads_what_the_log_holds_while_two_clients_append(lab, mode):
     here, there = lab.client("here", "4ms"), lab.client("there", "2ms")
     here.plain(": >log")

@@ -3,7 +3,8 @@ import subprocess
 
 import pytest
 from harness import PYTHON, eventually
-from test_mount_killed_callers import python
+from test_mount_killed_callers import ends, python
+from test_mount_syncfs import client_on, on_either_kernel
 
 NEW = 'os.open("new", os.O_WRONLY | os.O_CREAT)'
 WAYS = {"rename": (NEW, 'os.rename("new", "out/netlist")'),
@@ -100,9 +101,8 @@ NAMINGS = {"rename": ("out/new", 'os.rename("out/new", "out/netlist")'),
            "folder": ("next/netlist", 'os.rename("next", "out")')}
 
 
-@pytest.mark.known_bug("uclient9", race=True)
 @pytest.mark.parametrize("way", NAMINGS)
-@pytest.mark.parametrize("how, size", [("start_plain", 4096), ("start", 40 << 20)])  # too large for a job to lease
+@pytest.mark.parametrize("how, size", [("start_plain", 4096), pytest.param("start", 40 << 20, marks=pytest.mark.known_bug("uclient9", race=True))])  # too large for a job to lease
 def test_whoever_finds_the_new_name_finds_the_stores(lab, how, size, way):
     office, centre = lab.client("office", rtt="20ms"), lab.client("centre")
     office.plain("mkdir out next")
@@ -116,3 +116,42 @@ pages[:3] = b"new"
 print(flush=True), input()""")
     getattr(office, how)(f"{PYTHON} {lab.scratch}/tool.py", stdin=subprocess.PIPE).read_line()
     assert centre.plain("head -c 3 out/netlist").output == "new"
+
+
+MAPPER = """
+        file = os.open("new", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(file, 8 << 20)
+        pages = mmap.mmap(file, 0)
+        pages[:] = b"x" * len(pages)
+        """
+
+
+@on_either_kernel
+@pytest.mark.parametrize("call", ['os.rename("new", "netlist")', 'os.link("new", "netlist")',
+                                  'os.utime(file, (5, 5)), pages.flush(); assert os.fstat(file).st_mtime == 5; os.link("new", "netlist")',
+                                  'mmap.mmap(file, 0), os.rename("new", "netlist")'], ids=["rename", "link", "time", "mapped again"])
+def test_many_stores_are_saved_together_before_a_name_is_given(lab, old_kernel, call):
+    """A round trip for each page would outlast the lab."""
+    office, centre = client_on(lab, "office", old_kernel, rtt="200ms"), lab.client("centre")
+    office.start_plain(python(lab, f"{MAPPER}{call}; print(); input()"), stdin=subprocess.PIPE).read_line()
+    office.daemon("kill")
+    assert (centre.mount / "netlist").read_bytes().count(b"x") == 8 << 20
+
+
+@on_either_kernel
+def test_a_mapper_that_is_killed_in_its_rename_in_an_outage_renames_nothing(lab, old_kernel):
+    office = client_on(lab, "office", old_kernel, rtt="20ms")
+    mapper = office.start_plain(python(lab, f'{MAPPER}print(); input(); os.rename("new", "netlist")'), stdin=subprocess.PIPE)
+    mapper.read_line(), office.link("--cut"), mapper.tell()
+    eventually(lambda: "no answer" in lab.logs()["office"])
+    mapper.process.kill()
+    has_ended = ends(mapper, 30)
+    office.link("--heal")
+    assert has_ended
+    assert office.plain("sync new; ls").output == "new\n"
+
+
+def test_a_mount_can_be_unmounted_once_its_mapped_files_are_closed(lab):
+    office = lab.client("office")
+    office.plain(python(lab, f'{MAPPER}os.rename("new", "netlist")'))
+    eventually(lambda: subprocess.run(["fusermount3", "-u", office.mount]).returncode == 0)

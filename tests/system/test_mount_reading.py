@@ -153,54 +153,53 @@ def test_an_open_file_shows_a_colleagues_change_that_leaves_its_size_and_time(la
         eventually(lambda: os.pread(file.fileno(), 4, 0) == b"done", 15)
 
 
-STORE = "import mmap; os.ftruncate(file, 1 << 20); pages = mmap.mmap(file, 0); pages[500000] = 1; "
-
-
 @pytest.mark.parametrize("change", ["os.ftruncate(file, 2)", "os.posix_fallocate(file, 0, 9999)", "os.utime(file, (5, 5))",
-                                    "assert os.lseek(file, 0, os.SEEK_DATA) == 0 and os.lseek(file, 0, os.SEEK_HOLE) == 4",
-                                    STORE + "assert os.lseek(file, 400000, os.SEEK_DATA) <= 500000", STORE + "os.utime(file, (5, 5))",
-                                    "fcntl.flock(file, fcntl.LOCK_EX)", "fcntl.lockf(file, fcntl.LOCK_EX, 2, 1)",
-                                    pytest.param(STORE + "os.utime(file, (5, 5)); pages.flush(); assert os.fstat(file).st_mtime == 5",
-                                                 marks=pytest.mark.known_bug("bmount3", race=True))],
-                         ids=["truncate", "allocate", "time", "seek", "seek after a store", "time after a store", "lock", "lock of a range", "time is kept"])
+                                    "assert os.lseek(file, 0, os.SEEK_DATA) == 0 and os.lseek(file, 0, os.SEEK_HOLE) == 4"],
+                         ids=["truncate", "allocate", "time", "seek"])
 def test_the_holder_of_a_kernel_lease_does_not_break_it_itself(lab, change):
     lab.client("office").plain(python(lab, f"""
         import fcntl
-        file = os.open("file", os.O_RDWR | os.O_CREAT)
+        file = os.open("file", os.O_WRONLY | os.O_CREAT)
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         os.write(file, b"text"), os.fsync(file)
         {change}
         os.fstat(file)"""))
 
 
-@pytest.mark.parametrize("own", ["", 'os.pwrite(file, b"!", 3), os.fsync(file)'], ids=["alone", "behind its own write"])
-def test_the_holder_of_a_kernel_lease_still_finds_a_colleagues_change_under_a_lock(lab, own):
-    office, centre = lab.client("office"), lab.client("centre")
-    holder = office.start_plain(python(lab, f"""
-        import fcntl, mmap, signal, threading
+@pytest.mark.parametrize("made", [True, False], ids=["new", "old"])
+def test_a_file_that_can_be_stored_to_gives_no_write_lease_and_keeps_a_time(lab, made):
+    assert lab.client("office").plain(": >file; " * (not made) + python(lab, """
         file = os.open("file", os.O_RDWR | os.O_CREAT)
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
-        threading.Thread(target=lambda: (signal.sigwait([signal.SIGIO]), fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)), daemon=True).start()
-        os.write(file, b"old."), os.fsync(file)
-        pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); pages[0]
-        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        print(); input()
-        {own}
-        fcntl.flock(file, fcntl.LOCK_EX)
-        print(pages[:3].decode())"""), stdin=subprocess.PIPE)
-    holder.read_line()
-    centre.plain("printf new 1<>file")
-    holder.tell()
-    assert holder.finish().output == "new\n"
+        try: fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        except BlockingIOError: print("refused")
+        os.ftruncate(file, 1 << 20); pages = mmap.mmap(file, 0); pages[500000] = 1
+        os.utime(file, (5, 5)); pages.flush()
+        print(os.fstat(file).st_mtime)""")).output == "refused\n5.0\n"
 
 
-@pytest.mark.known_bug("bmount6")
-def test_a_reader_that_stays_open_and_only_uses_sendfile_sees_a_colleagues_change(lab):
+@pytest.mark.parametrize("new", [b"done", b"done and more", b"no"], ids=["same size", "longer", "shorter"])
+def test_a_reader_that_stays_open_and_only_uses_sendfile_sees_a_colleagues_change(lab, new):
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("printf wait >status")
     with open(office.mount / "status", "rb", 0) as file, open(lab.scratch / "sent", "w+b", 0) as sent:
         def look():
-            return os.pread(sent.fileno(), os.sendfile(sent.fileno(), file.fileno(), 0, 4), sent.seek(0, os.SEEK_CUR) - 4)
+            return os.pread(sent.fileno(), os.sendfile(sent.fileno(), file.fileno(), sent.seek(0), 99), 0)
         assert look() == b"wait"
-        centre.plain("printf done 1<>status")
-        eventually(lambda: look() == b"done", 4)
+        centre.plain(f"printf '{new.decode()}' 1<>status; truncate -s {len(new)} status")
+        eventually(lambda: look() == new)
+
+
+def test_the_code_of_a_library_in_use_is_not_changed_unasked(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("printf old | tee library data")
+    user = office.start_plain(python(lab, """
+        code, data = (mmap.mmap(os.open(name, os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ | rights)
+                      for name, rights in [("library", mmap.PROT_EXEC), ("data", 0)])
+        print(code[:].decode(), data[:].decode())
+        for new in b"one", b"two":
+            while data[:] != new: time.sleep(0.01)
+            print(code[:].decode())"""))
+    assert user.read_line() == "old old\n"
+    for new in "one", "two":
+        centre.plain(f"printf {new} 1<>library; printf {new} 1<>data")
+        assert user.read_line() == "old\n"

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON, Job, local
-from test_mount_syncfs import client_as_by_default, on_either_kernel
+from test_mount_syncfs import client_on, on_either_kernel
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -59,7 +59,7 @@ def test_an_append_by_pwritev2_overwrites_no_colleagues_append(lab):
 @on_either_kernel
 def test_syncfs_does_not_succeed_before_the_writes_are_saved(lab, old_kernel):
     """The only server is paused, and the daemon holds unsaved writes to an open file. The control has fsync."""
-    client = client_as_by_default(lab, "client", old_kernel)
+    client = client_on(lab, "client", old_kernel)
     writers = {call: client.start_plain(python(lab, f"""
         file = os.open("{call}", os.O_WRONLY | os.O_CREAT)
         print(); input()

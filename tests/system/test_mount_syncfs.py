@@ -8,25 +8,23 @@ from pathlib import Path
 
 import pytest
 from harness import eventually, local
+from harness.lab import KERNEL
 from test_mount_killed_callers import ends, python
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
-KERNEL = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 needs_sync_barriers = pytest.mark.skipif(KERNEL < (6, 16), reason="no write returns unsaved there, and no helper runs")
 on_either_kernel = pytest.mark.parametrize("old_kernel", [False, True], ids=["this-kernel", "old-kernel"])
 
 
-def client_as_by_default(lab, name, old_kernel, **options):
-    """The lab's other clients have `syncfs_may_miss_writes`."""
+def client_on(lab, name, old_kernel, **options):
+    """With the default settings, even where the other clients of tests have `syncfs_may_miss_writes`."""
     if old_kernel:
         local(f"cc -shared -fPIC -o old_fuse.so {Path(__file__).parent}/programs/old_fuse.c", lab.scratch)
         lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/old_fuse.so"]
-    client = lab.client(name, **options)
-    if old_kernel or KERNEL < (6, 16):
-        config = client.folder / "client.toml"
-        config.write_text(re.sub(r"syncfs_may_miss_writes.*\n", "", config.read_text()))
-        client.daemon("stop"), client.daemon("start")
+    client = lab.client(name, settings=["syncfs_may_miss_writes = false"], **options)
+    eventually(lambda: "mounted at" in lab.logs()[name])
+    assert ("cannot be held up" in lab.logs()[name]) == (old_kernel or KERNEL < (6, 16))
     return client
 
 
@@ -102,7 +100,7 @@ def test_syncfs_fails_if_the_writes_are_refused(lab):
 @on_either_kernel
 def test_syncfs_misses_no_write_and_is_not_starved_among_busy_writers_and_syncers(lab, old_kernel):
     """Each syncfs wakes the kernel's flusher, which races with the raising of the next barrier."""
-    near, far = lab.client("near"), client_as_by_default(lab, "far", old_kernel, rtt="40ms")
+    near, far = lab.client("near"), client_on(lab, "far", old_kernel, rtt="40ms")
     far.start_plain(python(lab, """
         folder = os.open(".", os.O_RDONLY)
         while True: ctypes.CDLL(None).syncfs(folder)"""))
@@ -150,7 +148,7 @@ def test_syncfs_misses_no_write_if_the_helper_is_killed_or_stopped(lab, ending):
 
 @pytest.mark.parametrize("flags", [0, os.O_APPEND])
 def test_syncfs_misses_no_write_on_an_older_kernel(lab, flags):
-    near, far = lab.client("near"), client_as_by_default(lab, "far", old_kernel=True, rtt="100ms")
+    near, far = lab.client("near"), client_on(lab, "far", old_kernel=True, rtt="100ms")
     file = os.open(far.mount / "file", os.O_WRONLY | os.O_CREAT | flags)
     try:
         for size in range(1, 4):

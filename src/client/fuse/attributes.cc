@@ -45,13 +45,6 @@ bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
   return true;
 }
 
-// The caller is restricted as for tell_of_growth().
-void drop_old_pages(MountState& mount, OpenInode& open, Version content) {
-  if (open.may_pages_lack(content) && mount.all_users().front()->can_skip_flush &&
-      mount.self_access.drop_pages(open.ino()))
-    open.note_pages_show(content);
-}
-
 // What is open was confirmed by its open, which is all that close-to-open consistency asks. A path
 // to a file ends with a look-up, which has confirmed it; one to a folder need not, as with ".".
 Result<Inode> inode_to_show(Request& request, Ino ino) {
@@ -146,9 +139,7 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
   } else if (change.flags == 0) {
     AHEAD_TRY(request.walk().settle());
   } else {
-    if (change.has(Mutation::kSetMtime) && request.mount.handles.may_have_stores(ino) &&
-        maps_shared(request.thread, uint64_t(ino)))
-      take_stores(request, ino);
+    if (change.has(Mutation::kSetMtime)) AHEAD_TRY(take_stores(request, ino));
     request.mount.handles.drain(ino);
     AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));
   }
@@ -218,14 +209,17 @@ void tell_size(MountState& mount, Ino file) {
     tell_size_of_at_least(mount, file, saved->size);
 }
 
-bool take_stores(Request& request, Ino file) {
-  MountState& mount = request.mount;
-  if (!mount.handles.may_have_stores(file) || !mount.all_users().front()->can_skip_flush)
-    return true;
-  if (holds_write_lease(request.thread, uint64_t(file))) return false;
-  // This fails only once the mount has gone.
-  std::ignore = mount.self_access.drop_pages(file);
-  return true;
+void drop_old_pages(MountState& mount, OpenInode& open, Version content) {
+  if (open.may_pages_lack(content) && mount.all_users().front()->can_skip_flush &&
+      mount.self_access.drop_pages(open.ino()))
+    open.note_pages_show(content);
+}
+
+Status take_stores(Request& request, Ino file) {
+  const Status taken = request.mount.page_keeper.write_back(file);
+  if (taken || taken.error().code == ESTALE) return taken;
+  // The daemon cannot reach its own mount, as when that has been moved. Few files are mapped.
+  return maps_shared(request.thread, uint64_t(file)) ? Error{EIO} : Status();
 }
 
 Result<Inode> presume_access(Request& request, Ino ino, int wanted) {

@@ -76,14 +76,16 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   Handles& handles = request.mount.handles;
   const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
   handle->advisory_lock = std::move(*locked);
-  handle->writer = request.thread;
+  handle->runs = file.flags & kOpenedToExecute;
+  handle->writer = handle->opener = request.thread;
   handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks && may_open_by_number(request);
   handle->inode->note_size_given(inode.size);
   file.fh = static_cast<uint64_t>(handle->id);
   // The page cache would keep an append where the kernel takes the end to be, though a colleague's
-  // may be there. A file that is open only for writing cannot be mapped anyway.
-  file.direct_io = handle->direct = handle->writes && (file.flags & O_APPEND) &&
-                                    (!handle->reads || request.mount.can_map_direct_files);
+  // may be there, and fcntl can set O_APPEND at any time. Where a file that passes by the page
+  // cache cannot be mapped, only those do that are sure to append and cannot be mapped anyway.
+  file.direct_io = handle->direct = handle->writes && (request.mount.can_map_direct_files ||
+                                                       (!handle->reads && (file.flags & O_APPEND)));
   // Another user's node is reached through a descriptor of theirs, as by opening /dev/stdin under
   // sudo. Its pages are not ours to fill or to write, and nor are a program's to write.
   if (const Node through = node_at(node); through != own_node(request.mount, inode.ino)) {
@@ -102,6 +104,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
     handle->inode->kernel_size.begin_reading(latest ? latest->size : inode.size);
     handle->inode->note_pages_show(inode.content_version, true);
   }
+  if (handle->reads && handle->writes) handle->grip = request.mount.page_keeper.grip(inode.ino);
   return handle->id;
 }
 
@@ -117,6 +120,11 @@ void undo_open(Handles& handles, HandleId id, Ino ino) {
 }
 
 Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
+  if (request.is_self_access() && (file->flags & PageKeeper::kOpenFlag)) {
+    file->keep_cache = file->noflush = true;
+    request.reply(fuse_reply_open, file);
+    return {};
+  }
   // A stand-in is meant for a rename, and has none of the file's pages.
   if (alias_of(node) && request.walk().met_source_again()) return request.walk().start_again();
   // The kernel lets a writer come this far only if nobody runs the program. It will walk again.
@@ -344,6 +352,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   AHEAD_TRY(handle);
   MountState& mount = request.mount;
   OpenInode& inode = *(*handle)->inode;
+  if (file->writepage) mount.page_keeper.note_page_write(inode.ino(), offset, size);
   std::optional<StalePages::Guard> guard;
   if (!file->writepage && node_at(node) == own_node(mount, inode.ino()))
     guard.emplace(inode.stale_pages, offset, std::string_view(bytes, size));
@@ -424,6 +433,7 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
 Status release(Request& request, fuse_ino_t, fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  (*handle)->grip.reset();  // which keeps the mount busy
   auto releasing = (*handle)->inode->announce_release((*handle)->id);
   request.reply(fuse_reply_err, 0);
   // Nobody is left to tell of an error.
@@ -483,12 +493,12 @@ Result<uint64_t> find_edge(Client& client, const Inode& file, uint64_t offset, i
 
 Status seek(Request& request, fuse_ino_t node, off_t offset, int whence, fuse_file_info*) {
   Share& share = request.mount.share;
-  const bool knows_holes = take_stores(request, ino_of(node));
+  // Any part of a file may be called data.
+  const bool knows_holes = bool(request.mount.page_keeper.write_back(ino_of(node)));
   request.mount.handles.drain(ino_of(node));
   for (;;) {
     const Result<Inode> file = share.inode(ino_of(node));
     AHEAD_TRY(file);
-    // Any part of a file may be called data.
     const Result<uint64_t> edge = knows_holes || uint64_t(offset) >= file->size
                                       ? find_edge(share.client(), *file, offset, whence)
                                       : Result<uint64_t>(whence == SEEK_DATA ? offset : file->size);

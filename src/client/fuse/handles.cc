@@ -79,6 +79,18 @@ bool Handles::is_only_handle(const Handle& handle) {
   });
 }
 
+bool Handles::is_running(Ino ino) {
+  std::vector<std::shared_ptr<Handle>> readers;
+  std::unique_lock lock(mutex_);
+  for (const auto& [id, handle] : handles_) {
+    if (!handle->writes && handle->inode->ino() == ino) readers.push_back(handle);
+  }
+  lock.unlock();
+  return std::ranges::any_of(readers, [&](const auto& reader) {
+    return reader->runs || maps_as_code(reader->opener, uint64_t(ino));
+  });
+}
+
 bool Handles::has_node_open(uint64_t node) {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(handles_, [&](const auto& open) { return open.second->node == node; });

@@ -6,6 +6,7 @@
 
 #include "client/fuse/advisory_locks.h"
 #include "client/fuse/open_inode.h"
+#include "client/fuse/page_keeper.h"
 
 namespace ahead::client::mount {
 
@@ -35,7 +36,10 @@ struct Handle {
   std::shared_ptr<OpenInode> inode;
   std::unique_ptr<AdvisoryLocks::Held> advisory_lock;  // if it runs, or could be mapped for writing
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
+  std::shared_ptr<PageKeeper::Grip> grip;  // if it reads and writes
   bool reads = false, writes = false;
+  std::atomic<bool> runs = false;  // it is execve's
+  std::atomic<pid_t> opener = 0;
   bool keeps_locks = false;                        // at its close: see kKeepsLocks
   bool direct = false;                             // its writes pass by the page cache
   std::atomic<bool> writes_synchronously = false;  // it has, as with O_SYNC or RWF_SYNC
@@ -72,6 +76,8 @@ class Handles {
   // That of any handle that is open for writing to it.
   Status report_writers_loss(Ino ino);
   bool is_only_handle(const Handle& handle);  // of its inode
+  // As a program, or as a library of the process that opened it.
+  bool is_running(Ino ino);
   bool has_node_open(uint64_t node);
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);

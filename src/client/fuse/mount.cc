@@ -4,6 +4,7 @@
 #include <signal.h>
 
 #include "base/log.h"
+#include "client/fuse/idle_readers.h"
 #include "client/fuse/mount_point.h"
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
@@ -15,12 +16,11 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int kWakeSignal = SIGUSR2;
+constexpr uint32_t kDirectIoAllowMmap = 1 << 4;  // in flags2
 
 void negotiate(void* state, fuse_conn_info* connection) {
   MountState& mount = *static_cast<MountState*>(state);
   mount.can_skip_flush = connection->proto_minor >= 35;
-  mount.can_map_direct_files = connection->proto_minor >= 39 && !mount.host;
-  mount.sync_barriers.note_protocol(connection->proto_minor);
   // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages.
   connection->want =
       connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
@@ -60,7 +60,6 @@ fuse_session* new_session(MountState& state, const std::string& source, bool is_
 // Without the first, look-ups in one folder wait for each other. The server drops setuid bits
 // itself.
 ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
-  constexpr uint32_t kDirectIoAllowMmap = 1 << 4;  // in flags2
   MountState& mount = *static_cast<MountState*>(state);
   if (!mount.negotiated.test_and_set() && count > 1) {
     fuse_init_out& reply = *static_cast<fuse_init_out*>(pieces[1].iov_base);
@@ -70,7 +69,16 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
       reply.flags2 |= kDirectIoAllowMmap;
     }
   }
-  return writev(device, pieces, count);
+  const ssize_t written = writev(device, pieces, count);
+  const int error = errno;
+  mount.page_keeper.note_reply(static_cast<fuse_out_header*>(pieces[0].iov_base)->unique);
+  errno = error;
+  return written;
+}
+
+void note_offer(MountState& mount, const fuse_init_in& offer) {
+  mount.can_map_direct_files =
+      (offer.flags & FUSE_INIT_EXT) && (offer.flags2 & kDirectIoAllowMmap) && !mount.host;
 }
 
 // Nor does it know TMPFILE, which looks just like a CREATE of the name "/".
@@ -79,10 +87,14 @@ ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   auto* header = static_cast<fuse_in_header*>(buffer);
   ssize_t length = 0;
   do {
+    const auto turn = mount.page_keeper.turn_to_read();
     length = mount.reader_throttle.read_request(device, buffer, size);
+    if (length > 0) mount.page_keeper.note_request(*header);
     if (length > 0 && header->nodeid == kPrivateNode) header->nodeid = kByInodeNode;
   } while (length > 0 &&
            mount.sync_barriers.intercept({static_cast<char*>(buffer), size_t(length)}));
+  if (length > 0 && header->opcode == FUSE_INIT)
+    note_offer(mount, *reinterpret_cast<fuse_init_in*>(header + 1));
   if (length > 0 && header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
   return length;
 }
@@ -121,6 +133,8 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
     on_unmount();
   });
   mount->state_.self_access.look_up_private_folder();
+  mount->state_.sync_barriers.probe();
+  mount->refresher_ = refresh_idle_readers(mount->state_);
   return mount;
 }
 
@@ -133,6 +147,7 @@ Mount::~Mount() {
   for (MountState* user : state_.all_users()) user->share.client().stop();
   state_.sync_barriers.end();
   for (MountState* user : state_.all_users()) user->self_access.end();
+  refresher_ = {};
   // libfuse's loop looks at this flag only when a signal wakes it.
   for (; serving_; std::this_thread::sleep_for(1ms)) {
     fuse_session_exit(state_.session);

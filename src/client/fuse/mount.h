@@ -26,6 +26,7 @@ class Mount {
   MountState state_;
   std::atomic<bool> serving_ = false;
   std::thread loop_;
+  std::jthread refresher_;
 };
 
 }  // namespace ahead::client::mount

@@ -174,6 +174,7 @@ Status save_before_naming(Request& request, Ino ino) {
   const auto open = request.mount.handles.open_inode(ino);
   if (!open) return {};
   const uint64_t losses = open->losses();
+  AHEAD_TRY(take_stores(request, ino));
   open->drain();
   AHEAD_TRY(open->report_loss_since(losses, {}));
   return report_own_loss(request, ino);
@@ -187,6 +188,8 @@ Status save_before_moving(Request& request, Ino folder, const char* name) {
   // It is not known which files are in a folder. Another volume may be down.
   for (const auto& open : request.mount.handles.open_inodes()) {
     if (volume_of(open->ino()) != volume_of(folder)) continue;
+    if (request.mount.handles.may_have_stores(open->ino()) && (!ino || open->may_be_within(*ino)))
+      AHEAD_TRY(take_stores(request, open->ino()));
     open->drain();
     Status saved = open->losses() == 0 ? Status() : report_own_loss(request, open->ino());
     if (saved) continue;

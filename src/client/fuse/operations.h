@@ -46,10 +46,13 @@ Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const cha
 // it last heard, and does not ask.
 void tell_size(MountState& mount, Ino file);
 
-// Has the kernel send the stores to the file's mappings, if there can be any. The caller must hold
-// no folder's lock in the kernel, and must not be truncating the file. False if they are left
-// where they are, since it takes an open, which would break the requester's own lease.
-bool take_stores(Request& request, Ino file);
+// If the kernel's pages may lack a change up to that version. The caller must hold no folder's lock
+// in the kernel, and must not be truncating the file.
+void drop_old_pages(MountState& mount, OpenInode& open, Version content);
+
+// Has the kernel send the stores to the file's mappings, if there can be any. The caller must not
+// be truncating the file.
+Status take_stores(Request& request, Ino file);
 
 // Returns the new inode.
 Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name, mode_t mode,

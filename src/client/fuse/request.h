@@ -58,6 +58,7 @@ struct MountState {
   SyncBarriers sync_barriers;  // only the first user's are used
   Share share;
   SelfAccess self_access;
+  PageKeeper page_keeper{self_access, sync_barriers};
   DentryTracker dentries{share, self_access};
   Walks walks{share, dentries, self_access};
   AdvisoryLocks advisory_locks;

@@ -1,6 +1,8 @@
 #include "client/fuse/self_access.h"
 
 #include <fcntl.h>
+#include <sched.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <asio/post.hpp>
@@ -9,11 +11,18 @@
 #include <random>
 #include <thread>
 
+#include "base/check.h"
+#include "base/durable.h"
 #include "base/log.h"
 #include "client/fuse/system_call.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
+namespace {
+
+Error not_mounted() { return {EIO, "the share is not mounted"}; }
+
+}  // namespace
 
 const std::string& private_folder() {
   static const std::string name = [] {
@@ -21,6 +30,28 @@ const std::string& private_folder() {
     return concat(kByInodeFolder, "-", random(), "-", random(), "-", random());
   }();
   return name;
+}
+
+void close_other_descriptors() {
+  const auto descriptors = list_folder("/proc/thread-self/fd");
+  AHEAD_CHECK(descriptors);
+  for (const std::string& name : *descriptors) {
+    if (const int descriptor = std::stoi(name); descriptor > STDERR_FILENO) close(descriptor);
+  }
+}
+
+SelfAccess::SelfAccess() {
+  std::packaged_task<void()> leave_table([this] {
+    // A container may forbid unshare, and the other call came with Linux 5.9.
+    constexpr long kCloseRange = 436, kUnshare = 2;
+    AHEAD_CHECK(unshare(CLONE_FILES) == 0 ||
+                syscall(kCloseRange, STDERR_FILENO + 1, ~0u, kUnshare) == 0);
+    close_other_descriptors();
+    spare_thread_.emplace(1);
+  });
+  std::future<void> has_left = leave_table.get_future();
+  asio::post(starter_, [task = std::move(leave_table)]() mutable { task(); });
+  has_left.get();
 }
 
 Status SelfAccess::begin(const std::string& mount_path) {
@@ -38,8 +69,9 @@ void SelfAccess::begin(const std::string& mount_path, dev_t device) {
 void SelfAccess::look_up_private_folder() { std::ignore = look_up("/" + private_folder()); }
 
 void SelfAccess::end() {
-  const std::lock_guard lock(running_);
+  std::unique_lock lock(mutex_);
   ended_ = true;
+  finished_.wait(lock, [this] { return calls_ == 0; });
 }
 
 bool SelfAccess::is(pid_t thread) const {
@@ -49,19 +81,19 @@ bool SelfAccess::is(pid_t thread) const {
 
 Result<Ino> SelfAccess::look_up(const std::string& path) {
   std::optional<KernelInode> found;
-  AHEAD_TRY(run([&] { return (found = kernel_inode(mount_path_ + path)).has_value(); }));
+  AHEAD_TRY(visit([&] { return (found = kernel_inode(mount_path_ + path)).has_value(); }));
   return found->ino;
 }
 
 Result<uint64_t> SelfAccess::look_up(Ino file) {
   std::optional<KernelInode> found;
-  AHEAD_TRY(run([&] { return (found = kernel_inode(path_of(file))).has_value(); }));
+  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file))).has_value(); }));
   return found->size;
 }
 
 Result<uint64_t> SelfAccess::look_up_at_once(Ino file) {
   std::optional<KernelInode> found;
-  AHEAD_TRY(run([&] { return (found = kernel_inode(path_of(file, kAtOnce))).has_value(); }));
+  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file, kAtOnce))).has_value(); }));
   return found->size;
 }
 
@@ -72,37 +104,74 @@ std::string SelfAccess::path_of(Ino file, std::string_view prefix) const {
 // The mount tells the kernel to keep no pages when the daemon itself opens a file.
 Status SelfAccess::drop_pages(Ino file, std::string_view prefix) {
   const std::string path = path_of(file, prefix);
-  return run([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
+  return visit([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
 }
 
 bool SelfAccess::ask_between_writes(Ino file) {
   const std::string path = path_of(file, kAtOnce);
-  return bool(run([&] { return removexattr(path.c_str(), "user.none") == 0 || errno == ENODATA; }));
+  return bool(
+      visit([&] { return removexattr(path.c_str(), "user.none") == 0 || errno == ENODATA; }));
+}
+
+std::shared_future<Result<int>> SelfAccess::open_later(Ino file, int flags) {
+  const auto opened = std::make_shared<std::promise<Result<int>>>();
+  const auto open_it = [opened, flags, path = path_of(file, kAtOnce)] {
+    const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | flags);
+    opened->set_value(descriptor < 0 ? Result<int>(Error{errno}) : descriptor);
+  };
+  std::shared_future<Result<int>> descriptor = opened->get_future();
+  if (!is_at_its_path() || !start(open_it)) opened->set_value(not_mounted());
+  return descriptor;
+}
+
+// Once the mount has ended, the whole table goes with the threads.
+void SelfAccess::close_later(std::shared_future<Result<int>> descriptor) {
+  start([descriptor = std::move(descriptor)] {
+    if (descriptor.get()) close(*descriptor.get());
+  });
+}
+
+bool SelfAccess::is_at_its_path() const {
+  const std::optional<KernelInode> root = kernel_inode(mount_path_);
+  return root && root->device == device_;
+}
+
+Status SelfAccess::visit(const std::function<bool()>& call) {
+  return is_at_its_path() ? run(call) : not_mounted();
 }
 
 Status SelfAccess::run(const std::function<bool()>& call) {
-  const std::shared_lock visiting(running_);
-  const std::optional<KernelInode> root = kernel_inode(mount_path_);
-  if (ended_ || !root || root->device != device_) return Error{EIO, "the share is not mounted"};
-  int error = 0;
-  const auto make_call = [&] {
-    std::unique_lock lock(mutex_);
-    threads_.insert(gettid());
-    lock.unlock();
-    if (close_range(STDERR_FILENO + 1, ~0u, CLOSE_RANGE_UNSHARE) != 0 || !call()) error = errno;
-    lock.lock();
-    threads_.erase(gettid());
-  };
-  try {
-    std::thread(make_call).join();
-  } catch (const std::system_error&) {
-    const auto task = std::make_shared<std::packaged_task<void()>>(make_call);
-    const std::future<void> made = task->get_future();
-    asio::post(spare_thread_, [task] { (*task)(); });
-    made.wait();
-  }
-  if (error) return Error{error};
+  const auto outcome = std::make_shared<std::promise<int>>();
+  std::future<int> made = outcome->get_future();
+  if (!start([outcome, &call] { outcome->set_value(call() ? 0 : errno); })) return not_mounted();
+  if (const int error = made.get()) return Error{error};
   return {};
+}
+
+bool SelfAccess::start(std::function<void()> call) {
+  std::unique_lock counting(mutex_);
+  if (ended_) return false;
+  calls_++;
+  counting.unlock();
+  // What the call holds goes before it counts as over, since that may start another.
+  const auto make_call = [this, held = std::make_shared<std::function<void()>>(std::move(call))] {
+    const auto thread = static_cast<pid_t>(syscall(SYS_gettid));
+    std::unique_lock lock(mutex_);
+    threads_.insert(thread);
+    lock.unlock();
+    std::exchange(*held, nullptr)();
+    lock.lock();
+    threads_.erase(thread);
+    if (--calls_ == 0) finished_.notify_all();
+  };
+  asio::post(starter_, [this, make_call] {
+    try {
+      std::thread(make_call).detach();
+    } catch (const std::system_error&) {
+      asio::post(*spare_thread_, make_call);
+    }
+  });
+  return true;
 }
 
 }  // namespace ahead::client::mount

@@ -3,17 +3,19 @@
 //
 // Such a call can wait, unkillably, for a request that only the daemon can answer. If the waiting
 // thread kept /dev/fuse open, a killed daemon would never end, and neither would its callers. So
-// each such call has a thread with no descriptors.
+// each such call has a thread, and those share a table of descriptors that is not the daemon's.
 #pragma once
 
 #include <sys/types.h>
 
 #include <asio/thread_pool.hpp>
 #include <atomic>
+#include <condition_variable>
 #include <functional>
+#include <future>
 #include <mutex>
+#include <optional>
 #include <set>
-#include <shared_mutex>
 #include <string>
 
 #include "base/result.h"
@@ -25,8 +27,14 @@ namespace ahead::client::mount {
 // kernel's lock on the public one for as long as a volume is down.
 const std::string& private_folder();
 
+// All of the calling thread's but the three standard ones, and so any /dev/fuse.
+void close_other_descriptors();
+
 class SelfAccess {
  public:
+  SelfAccess();
+  ~SelfAccess() { end(); }
+
   // Once it is mounted, and before any request is served.
   Status begin(const std::string& mount_path);
   // For a later user of a shared host, whose device is known.
@@ -52,20 +60,31 @@ class SelfAccess {
   Result<uint64_t> look_up_at_once(Ino file);
   // Those two look the file up by this and its number.
   static constexpr std::string_view kAtOnce = "at-once-";
+  // Opens it likewise, for reading. The descriptor can be used only in the calls below.
+  std::shared_future<Result<int>> open_later(Ino file, int flags);
+  void close_later(std::shared_future<Result<int>> descriptor);
+
+  // `call` gives false and sets errno if it fails. It may use no descriptor of the daemon's.
+  Status run(const std::function<bool()>& call);
+  // Likewise, but it does not wait. False if the mount has ended, and the call is not made.
+  bool start(std::function<void()> call);
+  // As run(), for a call that goes by the mount's path. That may have been moved or covered.
+  Status visit(const std::function<bool()>& call);
 
  private:
   std::string path_of(Ino file, std::string_view prefix = {}) const;
-  // `call` gives false and sets errno if it fails. It may use no descriptor of the daemon's.
-  Status run(const std::function<bool()>& call);
+  bool is_at_its_path() const;
 
   std::string mount_path_;
   std::atomic<dev_t> device_ = 0;
-  std::shared_mutex running_;
-  bool ended_ = false;
   mutable std::mutex mutex_;
+  std::condition_variable finished_;
+  size_t calls_ = 0;  // that have been started and are not over
+  bool ended_ = false;
   std::set<pid_t> threads_;
   // For when no thread can be started, as when jobs' checkpoints have used up RLIMIT_NPROC.
-  asio::thread_pool spare_thread_{1};
+  std::optional<asio::thread_pool> spare_thread_;
+  asio::thread_pool starter_{1};  // whose threads inherit its table of descriptors
 };
 
 }  // namespace ahead::client::mount

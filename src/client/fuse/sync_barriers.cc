@@ -1,6 +1,7 @@
 #include "client/fuse/sync_barriers.h"
 
 #include <linux/fuse.h>
+#include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -34,14 +35,44 @@ fuse_attr attributes_of(uint64_t node) {
 
 }  // namespace
 
-void SyncBarriers::note_protocol(uint32_t minor) {
-  can_stand_ = minor >= 44;
+void SyncBarriers::probe() {
+  std::unique_lock lock(mutex_);
+  const uint64_t node = ++last_node_;
+  states_[node];
+  lock.unlock();
+  // Without an answer it is taken not to, which is safe on any kernel.
+  constexpr int kPatienceInMilliseconds = 10'000;
+  const std::string question = kProbeMark + path_of(node);
+  pollfd helper{.fd = to_helper_.get(), .events = POLLIN};
+  char answer = 0;
+  const bool is_awaited = send(helper.fd, question.data(), question.size(), MSG_NOSIGNAL) > 0 &&
+                          poll(&helper, 1, kPatienceInMilliseconds) > 0 &&
+                          recv(helper.fd, &answer, 1, 0) == 1 && answer;
+  can_stand_ = is_awaited;
+  is_probed_ = true;
+  is_probed_.notify_all();
+  lower(node, 0);
   if (must_writes_wait()) {
     log_warning(
-        "before Linux 6.16, each write on the plain mount waits for the servers, unless "
-        "`syncfs_may_miss_writes = true`");
+        "this kernel's `syncfs` cannot be held up, as none can before Linux 6.16, so each write on "
+        "the plain mount waits for the servers, unless `syncfs_may_miss_writes = true`");
   }
 }
+
+Status SyncBarriers::pass_marker(SelfAccess& self_access) {
+  std::unique_lock lock(mutex_);
+  const uint64_t node = ++last_node_;
+  states_[node].is_marker = true;
+  lock.unlock();
+  const std::string path = path_of(node);
+  const Status passed = self_access.visit([&] { return bool(Fd(open(path.c_str(), O_RDONLY))); });
+  lock.lock();
+  if (!passed) states_.erase(node);
+  changed_.wait(lock, [&] { return ended_ || !states_.contains(node); });
+  return ended_ ? Error{EIO} : passed;
+}
+
+std::string SyncBarriers::path_of(uint64_t node) const { return concat(folder_, prefix_, node); }
 
 void SyncBarriers::begin(int device, const std::string& mount_path, bool may_miss_writes) {
   may_miss_writes_ = may_miss_writes;
@@ -65,7 +96,6 @@ void SyncBarriers::start_helper() {
   char* const words[] = {name.data(), nullptr};
   const int error =
       posix_spawn_file_actions_adddup2(&actions, its_end.get(), STDIN_FILENO)
-          ?: posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1)
           ?: posix_spawn(&helper_, "/proc/self/exe", &actions, nullptr, words, environ);
   posix_spawn_file_actions_destroy(&actions);
   if (error) log_warning("writes wait for the servers, for want of ", name, ": ", strerror(error));
@@ -82,6 +112,7 @@ void SyncBarriers::end() {
 }
 
 std::shared_ptr<SyncBarrier> SyncBarriers::barrier_for_a_write() {
+  await_probe();
   if (!can_stand_) return nullptr;
   std::shared_ptr<SyncBarrier> old;  // it must not be lowered under the lock
   const std::lock_guard lock(mutex_);
@@ -98,7 +129,7 @@ std::shared_ptr<SyncBarrier> SyncBarriers::barrier_for_a_write() {
   newest_since_ = Clock::now();
   if (ended_) return barrier;
   states_[barrier->node];
-  const std::string path = concat(folder_, prefix_, barrier->node);
+  const std::string path = path_of(barrier->node);
   const auto tell_helper = [&] {
     return send(to_helper_.get(), path.data(), path.size(), MSG_NOSIGNAL | MSG_DONTWAIT) > 0;
   };
@@ -181,8 +212,11 @@ void SyncBarriers::answer(const fuse_in_header& header, const char* arguments) {
       return reply(request, ENXIO);
     case FUSE_FORGET:
       return;
-    case FUSE_FLUSH:
     case FUSE_RELEASE:
+      if (state && state->is_marker) states_.erase(found);
+      changed_.notify_all();
+      return reply(request, 0);
+    case FUSE_FLUSH:
       return reply(request, 0);
     default:  // after ENOSYS, the kernel would not ask that of any file again
       return reply(request, EOPNOTSUPP);

@@ -21,6 +21,7 @@
 
 #include "base/clock.h"
 #include "base/fd.h"
+#include "client/fuse/self_access.h"
 
 struct fuse_in_header;
 
@@ -39,10 +40,16 @@ class SyncBarriers {
 
   // Before any request is served. `device` is the mount's /dev/fuse.
   void begin(int device, const std::string& mount_path, bool may_miss_writes);
-  // Before Linux 6.16 the kernel writes back a copy of a page, and so holds nothing meanwhile.
-  void note_protocol(uint32_t minor);
-  // Then a write must not return before it is saved.
-  bool must_writes_wait() const { return !can_stand_ && !may_miss_writes_; }
+  // Once requests are served. Finds out whether a page counts as being written until its WRITE is
+  // answered. Before Linux 6.16 the kernel sends a copy, and so holds nothing meanwhile.
+  void probe();
+  void await_probe() const { is_probed_.wait(false); }
+  bool does_kernel_await_pages() const { return can_stand_; }
+  // Otherwise a write must not return before it is saved.
+  bool must_writes_wait() const { return await_probe(), !can_stand_ && !may_miss_writes_; }
+  // Returns once the pages that the kernel has queued for writing have all been read from it. The
+  // RELEASE of a hidden file goes through the same queue.
+  Status pass_marker(SelfAccess& self_access);
   // Lowers all that are left, with an error.
   void end();
 
@@ -62,16 +69,18 @@ class SyncBarriers {
   struct State {
     std::vector<uint64_t> held_writes;  // their requests' ids
     bool is_raised = false;             // as the helper has said
+    bool is_marker = false;             // it ends with its RELEASE
     int error = 0;                      // it has been lowered, and waits for a WRITE to fail
   };
 
   void start_helper();
+  std::string path_of(uint64_t node) const;
   void lower(uint64_t node, int error);
   void answer(const fuse_in_header& header, const char* arguments);
   void reply(uint64_t request, int error, std::string_view bytes = {}) const;
   void reply_to_write(uint64_t request, int error) const;
 
-  std::atomic<bool> can_stand_ = false;
+  std::atomic<bool> is_probed_ = false, can_stand_ = false;
   bool may_miss_writes_ = false;  // see ClientConfig
   // Of each barrier's name, which ends with its node. It is random, so that only the helper knows
   // it.

@@ -12,6 +12,10 @@ inline constexpr char kSyncHelperName[] = "ahead-syncfs";
 // Its first and last pages are used, which are too far apart to be written back together.
 inline constexpr size_t kBarrierFileBytes = 8 << 20;
 
+// Before a path, this asks only whether the kernel waits for that file's page. The answer is one
+// byte, 1 or 0, on the same socket.
+inline constexpr char kProbeMark = '?';
+
 // Each packet on its standard input is the path of a barrier to raise. It ends with that input.
 [[noreturn]] void run_sync_helper();
 

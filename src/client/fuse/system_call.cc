@@ -160,23 +160,12 @@ uint64_t signal_set(const std::string& status, const char* key) {
   return at == std::string::npos ? 0 : strtoull(&status[at + strlen(key)], nullptr, 16);
 }
 
-bool has_shared_mapping(pid_t thread, uint64_t inode, bool only_writable) {
+bool has_mapping(pid_t thread, uint64_t inode, std::string_view letters) {
   std::ifstream maps("/proc/" + std::to_string(thread) + "/maps");
   std::string range, rights, offset, device, path;
   for (uint64_t mapped; maps >> range >> rights >> offset >> device >> mapped;
        std::getline(maps, path)) {
-    if (mapped == inode && (rights[1] == 'w' || !only_writable) && rights[3] == 's') return true;
-  }
-  return false;
-}
-
-bool shows_write_lease(const std::string& fdinfo, uint64_t inode) {
-  const std::string file = ":" + std::to_string(inode) + " 0 EOF";
-  std::ifstream info(fdinfo);
-  for (std::string line; std::getline(info, line);) {
-    if (line.ends_with(file) && line.find(" LEASE ") != line.npos &&
-        line.find(" WRITE ") != line.npos)
-      return true;
+    if (mapped == inode && letters.find_first_not_of(rights) == letters.npos) return true;
   }
   return false;
 }
@@ -300,29 +289,11 @@ std::set<Ino> working_folders(dev_t device) {
   return folders;
 }
 
-bool maps_for_writing(pid_t thread, uint64_t inode) {
-  return has_shared_mapping(thread, inode, true);
-}
+bool maps_for_writing(pid_t thread, uint64_t inode) { return has_mapping(thread, inode, "ws"); }
 
-bool maps_shared(pid_t thread, uint64_t inode) { return has_shared_mapping(thread, inode, false); }
+bool maps_shared(pid_t thread, uint64_t inode) { return has_mapping(thread, inode, "s"); }
 
-bool holds_write_lease(pid_t thread, uint64_t inode) {
-  std::error_code error;
-  for (std::filesystem::directory_iterator at("/proc/" + std::to_string(thread) + "/fdinfo", error);
-       !error && at != std::filesystem::directory_iterator(); at.increment(error)) {
-    if (shows_write_lease(at->path(), inode)) return true;
-  }
-  return false;
-}
-
-bool locks_under_write_lease(pid_t thread, uint64_t inode) {
-  const std::optional<SystemCall> call = Caller(thread).system_call();
-  long number = -1;
-  Arguments arguments{};
-  if (!call || !parse_registers(call->registers, number, arguments)) return false;
-  const std::string descriptor = std::to_string(static_cast<int>(arguments[0]));
-  return shows_write_lease("/proc/" + std::to_string(thread) + "/fdinfo/" + descriptor, inode);
-}
+bool maps_as_code(pid_t thread, uint64_t inode) { return has_mapping(thread, inode, "x"); }
 
 uint64_t pending_signals(pid_t thread) {
   const auto status = read_file("/proc/" + std::to_string(thread) + "/status");

@@ -107,10 +107,8 @@ inline constexpr Ino kByInodeIno{uint64_t{1} << 63};
 bool maps_for_writing(pid_t thread, uint64_t inode);
 // Likewise, but writable or not: mprotect leaves the earlier stores unsent.
 bool maps_shared(pid_t thread, uint64_t inode);
-// Whether one of its descriptors has a write lease (F_SETLEASE) on a file with this inode number.
-bool holds_write_lease(pid_t thread, uint64_t inode);
-// For a thread in flock or fcntl: the same of that call's descriptor alone, which is much quicker.
-bool locks_under_write_lease(pid_t thread, uint64_t inode);
+// Likewise, but executable, shared or not.
+bool maps_as_code(pid_t thread, uint64_t inode);
 
 // The signals that wait for `thread` and that it does not block: signal N is bit N - 1.
 // They include SIGKILL if any is sure to end it.

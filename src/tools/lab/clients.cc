@@ -85,8 +85,7 @@ Status add_client(const Lab& lab, const NewClient& client) {
   std::vector<std::string> lines = {
       "servers = " + toml_list(link->entrances),
       "discover_servers = false",
-      "clock_keeps_running = true",     // if it stops, the servers' does too
-      "syncfs_may_miss_writes = true",  // so that faults meet unsaved writes on any kernel
+      "clock_keeps_running = true",  // if it stops, the servers' does too
       "credentials = 'credentials'",
       "folder = 'state'",
       "mount = 'mnt'",

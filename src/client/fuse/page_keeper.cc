@@ -1,0 +1,120 @@
+#include "client/fuse/page_keeper.h"
+
+#include <linux/fuse.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+#include <vector>
+
+#include "base/limits.h"
+#include "client/fuse/nodes.h"
+
+namespace ahead::client::mount {
+namespace {
+
+// If the kernel has forgotten the private folder, the keeper's open needs the lock on the root,
+// which the very request that waits for it may hold.
+constexpr std::chrono::seconds kPatienceForOpen(2);
+
+}  // namespace
+
+struct PageKeeper::Grip {
+  bool is_ready() const {
+    return descriptor.wait_for(kPatienceForOpen) == std::future_status::ready;
+  }
+
+  std::shared_future<Result<int>> descriptor;  // in SelfAccess's table
+  std::atomic<uint64_t> last_single_page = UINT64_MAX;
+  std::atomic<bool> is_sending_rest = false;
+};
+
+std::shared_ptr<PageKeeper::Grip> PageKeeper::grip(Ino file) {
+  const auto let_go = [this, file](Grip* ended) {
+    self_access_.close_later(ended->descriptor);
+    delete ended;
+    const std::lock_guard lock(mutex_);
+    if (const auto kept = grips_.find(file); kept != grips_.end() && kept->second.expired())
+      grips_.erase(kept);
+  };
+  std::unique_lock lock(mutex_);
+  std::shared_ptr<Grip> grip = grips_[file].lock();
+  if (grip) return grip;
+  grips_[file] = grip = {new Grip{self_access_.open_later(file, kOpenFlag)}, let_go};
+  lock.unlock();
+  // Otherwise the program could take a write lease first, and our open would break that.
+  std::ignore = grip->is_ready();
+  return grip;
+}
+
+std::shared_ptr<PageKeeper::Grip> PageKeeper::find(Ino file) {
+  const std::lock_guard lock(mutex_);
+  const auto found = grips_.find(file);
+  return found == grips_.end() ? nullptr : found->second.lock();
+}
+
+Status PageKeeper::write_back(Ino file) {
+  const std::shared_ptr<Grip> grip = find(file);
+  if (!grip) return {};
+  if (!grip->is_ready()) return Error{ESTALE};
+  const Result<int> descriptor = grip->descriptor.get();
+  AHEAD_TRY(descriptor);
+  constexpr unsigned kAll =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  // Its only errors are those of our own answers, perhaps to somebody's earlier stores.
+  AHEAD_TRY(self_access_.run([&] { return sync_file_range(*descriptor, 0, 0, kAll), true; }));
+  barriers_.await_probe();
+  if (barriers_.does_kernel_await_pages()) return {};
+  // A page that was stored to while it was being written is sent only once that is answered.
+  AHEAD_TRY(await_page_writes(file));
+  return await_page_writes(file);
+}
+
+// The kernel has queued copies of the pages, and a marker comes out of that queue after them.
+Status PageKeeper::await_page_writes(Ino file) {
+  AHEAD_TRY(barriers_.pass_marker(self_access_));
+  std::unique_lock lock(mutex_);
+  std::vector<uint64_t> requests;
+  for (const auto& [request, written] : page_writes_) {
+    if (written == file) requests.push_back(request);
+  }
+  for (const uint64_t request : requests)
+    answered_.wait(lock, [&] { return !page_writes_.contains(request); });
+  return {};
+}
+
+void PageKeeper::note_page_write(Ino file, uint64_t offset, size_t size) {
+  const std::shared_ptr<Grip> grip = size == kPage ? find(file) : nullptr;
+  if (!grip || grip->last_single_page.exchange(offset) >= offset ||
+      grip->is_sending_rest.exchange(true))
+    return;
+  // This page itself stays locked until it has its answer.
+  self_access_.start([grip, rest = static_cast<off_t>(offset + size)] {
+    if (const Result<int>& descriptor = grip->descriptor.get())
+      sync_file_range(*descriptor, rest, 0, SYNC_FILE_RANGE_WRITE);
+    grip->is_sending_rest = false;
+  });
+}
+
+std::unique_lock<std::mutex> PageKeeper::turn_to_read() {
+  if (barriers_.does_kernel_await_pages()) return {};
+  return std::unique_lock(reading_);
+}
+
+void PageKeeper::note_request(const fuse_in_header& request) {
+  if (request.opcode != FUSE_WRITE || barriers_.does_kernel_await_pages() ||
+      SyncBarriers::is_barrier(request.nodeid))
+    return;
+  if (!(reinterpret_cast<const fuse_write_in*>(&request + 1)->write_flags & FUSE_WRITE_CACHE))
+    return;
+  const std::lock_guard lock(mutex_);
+  page_writes_[request.unique] = ino_of(request.nodeid);
+}
+
+void PageKeeper::note_reply(uint64_t request) {
+  if (barriers_.does_kernel_await_pages()) return;
+  const std::lock_guard lock(mutex_);
+  if (page_writes_.erase(request) > 0) answered_.notify_all();
+}
+
+}  // namespace ahead::client::mount
