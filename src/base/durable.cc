@@ -89,6 +89,14 @@ Result<std::vector<std::string>> list_folder(const std::string& path) {
   return names;
 }
 
+Result<FileBirth> file_birth(const std::string& path) {
+  struct statx facts {};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0)
+    return system_error(path);
+  const int64_t time = facts.stx_btime.tv_sec * 1'000'000'000 + facts.stx_btime.tv_nsec;
+  return FileBirth{.inode = facts.stx_ino, .time = facts.stx_mask & STATX_BTIME ? time : 0};
+}
+
 bool is_nearly_full(const std::string& path, uint64_t more_bytes) {
   std::error_code why;
   const stdfs::space_info disk = stdfs::space(path, why);

@@ -33,6 +33,13 @@ Status remove_tree(const std::string& path);
 
 Result<std::vector<std::string>> list_folder(const std::string& path);
 
+// What tells a file or folder from any copy of it.
+struct FileBirth {
+  uint64_t inode = 0;
+  int64_t time = 0;  // in nanoseconds; 0 if its file system does not say
+};
+Result<FileBirth> file_birth(const std::string& path);
+
 // The last of a server's disk is for the log, compaction and removals. `more_bytes` are about to
 // be written.
 bool is_nearly_full(const std::string& path, uint64_t more_bytes = 0);

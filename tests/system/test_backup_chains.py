@@ -19,8 +19,7 @@ def test_a_backup_that_verifies_can_be_restored(lab, history):
     lab.volume("create", "projects/chip", group=1)
     client.plain("echo new >projects/chip/top.v")
     ahead(f"snapshot create {lab.folder} projects/chip nightly")
-    if ahead("backup tape file", lab.scratch, status=None).status:
-        return  # a refusal tells the operator in time
+    ahead("backup tape file --snapshot nightly", lab.scratch)
     ahead("verify-backup file", lab.scratch)
     with Lab() as new:
         ahead(f"restore {new.folder} file", lab.scratch)
@@ -48,7 +47,7 @@ def test_what_was_in_a_younger_volumes_way_is_restored_beside_it(lab):
         lab.volume("create", path, group=1)
         client.plain(f"echo {path} >{path}/new")
         ahead(f"snapshot create {lab.folder} {path} nightly")
-    ahead("backup tape file", lab.scratch)
+    ahead("backup tape file --snapshot nightly", lab.scratch)
     with Lab() as new:
         assert "before a volume was made there" in ahead(f"restore {new.folder} file", lab.scratch).errors
         seen = new.client("client", user="0:0").plain(

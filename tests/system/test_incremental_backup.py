@@ -3,7 +3,7 @@ import json
 import subprocess
 
 import pytest
-from harness import BIN, Lab, ahead, local
+from harness import BIN, Lab, ahead, eventually, local
 
 PICTURE = "find . -printf '%p %y %m %U:%G %n %s %T@ %l\\n' | sort; cat $(find . -type f -size -30M | sort) | sha256sum; getfattr -hd $(find . | sort)"
 TREE = """mkdir -p chip/rtl/empty other; cd chip; head -c 20M /dev/urandom >image; ln image rtl/twin; ln -s rtl link; mkfifo pipe
@@ -97,7 +97,10 @@ def test_credentials_for_backups_read_everything_and_change_nothing(lab):
     client.run("chmod 777 .; mkdir -m 700 private; echo first >private/file; chown -R 7001 private")
     ahead(f"user add {lab.folder} tape --backup", lab.scratch)
     ahead(f"user add {lab.folder} ann --ids 7001:7001", lab.scratch)
-    assert "has no snapshot" in ahead("backup tape full", lab.scratch, status=1).errors
+    ahead("backup tape live", lab.scratch)
+    assert "has no snapshots" in ahead(f"snapshot list {lab.folder} /").output
+    ahead(f"snapshot schedule {lab.folder} / daily --every 1d --keep 2")
+    eventually(lambda: "daily." in ahead(f"snapshot list {lab.folder} /").output)
     for words in "snapshot create tape / mine", "quota set tape / 1MiB":
         assert "may only read" in ahead(words, lab.scratch, status=1).errors
     for day, since in ("full", ""), ("more", "--since full"):

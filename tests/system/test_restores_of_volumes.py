@@ -180,7 +180,7 @@ def test_no_backup_is_made_of_a_share_whose_restore_stopped_between_volumes(lab)
         ahead(f"snapshot create {new.folder} / during")
         ahead(f"restore {new.folder} file", lab.scratch)
         ahead(f"snapshot create {new.folder} chip after")
-        assert "half restored" in ahead("backup tape next", lab.scratch, status=1).errors
+        assert "half restored" in ahead("backup tape next --snapshot during", lab.scratch, status=1).errors
         ahead(f"snapshot create {new.folder} / after")
         ahead("backup tape next", lab.scratch)
 
@@ -192,7 +192,7 @@ def test_no_backup_is_made_of_a_snapshot_of_a_half_restored_volume(lab):
     ahead(f"snapshot create {lab.folder} / during")
     root.plain("rm -r .ahead-restore")
     ahead(f"user add {lab.folder} tape --backup", lab.scratch)
-    assert "half restored" in ahead("backup tape next", lab.scratch, status=1).errors
+    assert "half restored" in ahead("backup tape next --snapshot during", lab.scratch, status=1).errors
 
 
 @pytest.mark.lab(servers=2, groups=2)

@@ -27,12 +27,9 @@ struct Remembered {
 }  // namespace
 
 Result<Birth> birth_of(const std::string& path) {
-  struct statx facts {};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &facts) != 0) {
-    return system_error(path);
-  }
-  const Time time = facts.stx_btime.tv_sec * kSecond + facts.stx_btime.tv_nsec;
-  return Birth{.inode = facts.stx_ino, .time = facts.stx_mask & STATX_BTIME ? time : 0};
+  const auto birth = file_birth(path);
+  AHEAD_TRY(birth);
+  return Birth{birth->inode, birth->time};
 }
 
 Result<std::string> IncarnationFile::recall(const std::string& path, Report& self) {

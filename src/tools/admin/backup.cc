@@ -34,6 +34,7 @@ Status BackupMaker::build_on(const BackupChain& base) {
 Status BackupMaker::add_volume(client::DirectLink& servers, Ino top) {
   servers_ = &servers;
   top_ = top;
+  fetches_content_later_ = is_incremental_ && in_snapshot(top);
   progress_.begin("backing up", {});
   const Status added = add_all_pieces();
   progress_.end();
@@ -44,18 +45,18 @@ Status BackupMaker::add_volume(client::DirectLink& servers, Ino top) {
 Status BackupMaker::add_all_pieces() {
   bool has_top = false;
   const uint64_t start = writer_.bytes();
-  AHEAD_TRY(
-      servers_->ask(FetchBackup{top_, is_incremental_}, [&](Reply reply, bool restart) -> Status {
-        if (restart) {
-          AHEAD_TRY(writer_.rewind(start));
-          progress_.begin("backing up again", {});
-          small_ = large_ = {};
-          has_top = false;
-        }
-        has_top |= !reply.facts.inodes.empty();
-        return add_names(std::move(reply));
-      }));
-  if (!has_top) return kSnapshotGone;
+  AHEAD_TRY(servers_->ask(FetchBackup{top_, fetches_content_later_},
+                          [&](Reply reply, bool restart) -> Status {
+                            if (restart) {
+                              AHEAD_TRY(writer_.rewind(start));
+                              progress_.begin("backing up again", {});
+                              small_ = large_ = {};
+                              has_top = false;
+                            }
+                            has_top |= !reply.facts.inodes.empty();
+                            return add_names(std::move(reply));
+                          }));
+  if (!has_top) return in_snapshot(top_) ? kSnapshotGone : Error{ENOENT, "the volume is lost"};
   for (std::span rest(small_); !rest.empty();) {
     const std::span part = rest.first(std::min(rest.size(), kSmallFilesAtOnce));
     AHEAD_TRY(add_small_files(part));
@@ -73,7 +74,7 @@ Status BackupMaker::add_names(Reply reply) {
   BackupPiece piece;
   for (Inode& inode : reply.facts.inodes) {
     if (is_left_out(inode.ino, top_)) continue;
-    if (is_incremental_ && inode.is_file()) want(inode);
+    if (fetches_content_later_ && inode.is_file()) want(inode);
     inode.parent = live_of(inode.ino == top_ ? top_ : inode.parent);
     inode.ino = live_of(inode.ino);
     piece.inodes.push_back(inode);
@@ -91,7 +92,10 @@ Status BackupMaker::add_names(Reply reply) {
   for (XattrsOf& xattrs : piece.xattrs = std::move(reply.all_xattrs))
     xattrs.ino = live_of(xattrs.ino);
   // These are not noted as held, since a failover would throw the piece away.
-  for (const Chunk& chunk : reply.facts.chunks) add_chunk(piece, hash_chunk(chunk.bytes), chunk);
+  for (const Chunk& chunk : reply.facts.chunks) {
+    if (const Hash hash = hash_chunk(chunk.bytes); !held_.contains(hash))
+      add_chunk(piece, hash, chunk);
+  }
   return writer_.add(piece);
 }
 

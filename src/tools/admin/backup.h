@@ -18,8 +18,8 @@ class BackupMaker {
   // are fetched, so it does not matter whether the chain's snapshots are still there, or what has
   // been renamed since.
   Status build_on(const BackupChain& base);
-  // `top` is a snapshot's root. For a full backup it may also be the live one, which is then read
-  // as it is at one moment.
+  // `top` is a snapshot's root, or the live one. That shows one moment only within one answer, so
+  // all its content is fetched, and what the chain has is dropped here.
   Status add_volume(client::DirectLink& servers, Ino top);
 
  private:
@@ -51,6 +51,7 @@ class BackupMaker {
   // Of the volume in hand.
   client::DirectLink* servers_ = nullptr;
   Ino top_{};
+  bool fetches_content_later_ = false;
   std::vector<Wanted> small_, large_;
 };
 

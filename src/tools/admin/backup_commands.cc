@@ -79,7 +79,7 @@ Result<BackupChain> open_base(const std::string& base_path, const std::string& p
   head.base_path = std::filesystem::proximate(
       base_path, std::filesystem::absolute(path, ignored).parent_path(), ignored);
   for (const BackupReader& needed : base->files()) {
-    if (const Status noted = note_dependent(needed.path(), path); !noted) {
+    if (const Status noted = note_dependent(needed, path); !noted) {
       std::cerr << "Keep " << needed.path() << " yourself, since a backup that replaces it cannot "
                 << "know that this one needs it: " << noted.error().message << std::endl;
     }
@@ -87,8 +87,8 @@ Result<BackupChain> open_base(const std::string& base_path, const std::string& p
   return base;
 }
 
-// The snapshot from which one volume is backed up. A link that lay idle while another volume was
-// being copied would have lapsed, so each step makes its own.
+// The snapshot from which one volume is backed up, or else the live volume. A link that lay idle
+// while another volume was being copied would have lapsed, so each step makes its own.
 class BackupSource {
  public:
   BackupSource(const Arguments& arguments, VolumeEntry volume)
@@ -120,18 +120,16 @@ class BackupSource {
               *progress};
 
     const bool takes_own = is_cluster_folder(arguments_) && !arguments_.has("--snapshot");
-    const bool needs_one = !takes_own || arguments_.has("--since");
-    if (servers.welcome().version < 7) {
-      return needs_one ? Error{EPROTO, "that needs every server to be upgraded"} : Status();
-    }
     const auto found =
-        takes_own ? take_snapshot(servers, concat("backup.", wall_time().count()), kLifetime)
+        servers.welcome().version < 7 ? Error{EPROTO, "that needs every server to be upgraded"}
+        : takes_own ? take_snapshot(servers, concat("backup.", wall_time().count()), kLifetime)
         : arguments_.has("--snapshot") ? find_snapshot(servers, arguments_.text("--snapshot"))
-                                       : newest_snapshot(servers);
-    if (!found && needs_one)
+                                       : recent_snapshot(servers);
+    if (!found && arguments_.has("--snapshot"))
       return Error{found.error().code, "/" + volume_.path + ": " + found.error().message};
     if (!found) {
-      std::cerr << "/" << volume_.path << " is read without a snapshot: " << found.error().message
+      std::cerr << "/" << volume_.path
+                << " is read as it is now, without a snapshot: " << found.error().message
                 << std::endl;
       return {};
     }
@@ -152,8 +150,11 @@ class BackupSource {
   Status add_to(BackupMaker& maker) const {
     const auto servers = reach_as_administrator(arguments_, volume_.id);
     AHEAD_TRY(servers);
-    return maker.add_volume(**servers, in_slot(snapshot_.slot, root_of(volume_.id)));
+    const Status added = maker.add_volume(**servers, in_slot(snapshot_.slot, root_of(volume_.id)));
+    if (added) return {};
+    return Error{added.error().code, "/" + volume_.path + ": " + added.error().message};
   }
+  bool is_live() const { return snapshot_.slot == SnapshotSlot::none; }
   Time moment() const { return snapshot_.taken; }
 
  private:
@@ -170,13 +171,21 @@ class BackupSource {
     return marker->empty() ? "" : "/" + *marker;
   }
 
-  static Result<VolumeSnapshot> newest_snapshot(client::DirectLink& servers) {
+  // The newest, if a schedule keeps that up to date. One that was taken by hand, or by a weekly or
+  // stuck schedule, would have the nightly backup save the same old state again and again.
+  static Result<VolumeSnapshot> recent_snapshot(client::DirectLink& servers) {
+    constexpr Time kLongestPeriod = 86'400 * kSecond, kSlack = 60 * kSecond;
     const auto report = list_snapshots(servers);
     AHEAD_TRY(report);
-    if (!report->snapshots.empty()) return report->snapshots.back();
-    return Error{
-        ENOENT,
-        "it has no snapshot, and these credentials cannot take one: see `ahead snapshot schedule`"};
+    if (!report->snapshots.empty() && !report->schedules.empty()) {
+      const Time period = std::ranges::min(report->schedules, {}, &SnapshotSchedule::every).every;
+      const Time age = wall_time().count() - report->snapshots.back().taken;
+      if (std::abs(age) <= std::min(period, kLongestPeriod) + kSlack)
+        return report->snapshots.back();
+    }
+    return Error{ENOENT,
+                 "no schedule has taken one lately, and these credentials cannot: see `ahead "
+                 "snapshot schedule`"};
   }
 
   const Arguments& arguments_;
@@ -310,8 +319,12 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   if (*is_incomplete) return false;
   head.moment = std::ranges::min_element(sources, {}, &BackupSource::moment)->moment();
   AHEAD_TRY(writer->add(head));
+  const bool reads_live = std::ranges::any_of(sources, &BackupSource::is_live);
   for (; !sources.empty(); sources.pop_front()) AHEAD_TRY(sources.front().add_to(*maker));
   maker.reset();
+  const auto has_missed_one = reads_live ? has_new_volume(arguments, *volumes) : Result(false);
+  AHEAD_TRY(has_missed_one);
+  if (*has_missed_one) return false;
   AHEAD_TRY(add_last_piece(arguments, *writer));
   AHEAD_TRY(check_what_was_written(*writer));
   AHEAD_TRY(put_in_place(*writer, path, head.moment, *old));
@@ -458,7 +471,7 @@ std::vector<Command> backup_commands() {
         file,
         {"--since EARLIER", "Leave out the content that this backup has; keep the two together"},
         {"--snapshot NAME",
-         "Which; by default a new one or, with a backup's credentials, the newest"},
+         "Which; by default a new one or, with a backup's credentials, the newest if it is recent"},
         {"--volume PATH", "Save only the volume whose root this is"},
         patience},
        backup},

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <iostream>
+#include <random>
 #include <set>
 #include <sstream>
 
@@ -19,8 +20,9 @@ namespace stdfs = std::filesystem;
 
 constexpr std::string_view kWhileNeeded = ".base-", kForGood = ".older-";
 constexpr size_t kLabelDigits = 16;
-// Lists, relative to its own, the other folders that hold incremental backups which build on these.
-constexpr char kDependentsFile[] = ".needed-by";
+constexpr char kIdFile[] = ".folder-id";
+// Earlier releases listed the dependent folders here, by their paths alone.
+constexpr char kListOfPaths[] = ".needed-by";
 
 stdfs::path folder_of(const std::string& path) {
   std::error_code ignored;
@@ -38,30 +40,62 @@ std::string label_in(const std::string& name) {
   return is_kept ? name.substr(at + kWhileNeeded.size()) : "";
 }
 
-Result<std::set<stdfs::path>> dependent_folders(const stdfs::path& shelf) {
-  const auto text = read_file(shelf / kDependentsFile);
-  if (!text && text.error().code != ENOENT) return text.error();
-  std::set<stdfs::path> folders;
-  std::istringstream lines(text ? *text : "");
-  for (std::string line; std::getline(lines, line);)
-    folders.insert((shelf / line / "").lexically_normal().parent_path());
-  return folders;
+// A copy of a folder gets another id, since the two go their own ways from then on. No copy keeps
+// a file's birth time.
+Result<std::string> id_of(const stdfs::path& folder) {
+  const auto text = read_file(folder / kIdFile);
+  AHEAD_TRY(text);
+  const auto birth = file_birth(folder / kIdFile);
+  AHEAD_TRY(birth);
+  return label_of(hash_chunk(concat(*text, birth->inode, " ", birth->time)));
 }
 
-// What the files in some folders need.
+// Does nothing if the name is taken. Others may write to the folder, so it follows no link.
+Status make_small_file(const stdfs::path& path, const std::string& text) {
+  const auto file = open_file(path, O_WRONLY | O_CREAT | O_EXCL, 0644);
+  if (!file && file.error().code == EEXIST) return {};
+  AHEAD_TRY(file);
+  AHEAD_TRY(write_all(file->get(), text));
+  AHEAD_TRY(sync_path(path));
+  return sync_path(path.parent_path());
+}
+
+std::string start_of_notes_on(const std::string& label) { return ".needed-" + label + "-by-"; }
+
+// Nothing tells which disk was at those paths, so only the operator can remove these notes. Later
+// backups are not held by them.
+Status turn_list_into_notes(const stdfs::path& shelf, const std::string& newest) {
+  const auto text = read_file(shelf / kListOfPaths);
+  if (!text && text.error().code == ENOENT) return {};
+  AHEAD_TRY(text);
+  const auto names = list_folder(shelf);
+  AHEAD_TRY(names);
+  for (const std::string& name : *names) {
+    if (std::error_code ignored; name == newest || !stdfs::is_regular_file(shelf / name, ignored))
+      continue;
+    const auto backup = BackupReader::open(shelf / name);
+    if (!backup && backup.error().code == EINVAL) continue;
+    AHEAD_TRY(backup);
+    std::istringstream lines(*text);
+    for (std::string line; std::getline(lines, line);) {
+      const std::string note =
+          start_of_notes_on(label_of(backup->fingerprint())) + label_of(hash_chunk(line));
+      AHEAD_TRY(make_small_file(shelf / note, line));
+    }
+  }
+  return remove_tree(shelf / kListOfPaths);
+}
+
+// What the files in a folder need.
 class Needs {
  public:
-  // Returns false if it shows no backup.
-  bool add_folder(const stdfs::path& folder) {
+  explicit Needs(const stdfs::path& folder) {
     const auto names = list_folder(folder);
-    bool has_backup = false;
     for (const std::string& name : names ? *names : std::vector<std::string>())
-      has_backup |= add_file(folder / name);
-    // Its disk may not be mounted, and then the folder is absent or a bare mount point.
-    if (!has_backup) newest_unread_ = INT64_MAX;
-    return has_backup;
+      has_backup_ |= add_file(folder / name);
   }
 
+  bool has_backup() const { return has_backup_; }
   // A file that could not be read may build on any backup that is no younger.
   bool include(const std::string& label, const struct stat& backup) const {
     return labels_.contains(label) || newest_unread_ >= backup.st_mtime;
@@ -86,7 +120,54 @@ class Needs {
 
   std::set<std::string> labels_;
   time_t newest_unread_ = INT64_MIN;
+  bool has_backup_ = false;
 };
+
+// Returns whether the note on the replaced backup `kept` still holds, and removes it if not.
+Result<bool> check_note(const stdfs::path& note, const std::string& kept, const struct stat& status,
+                        std::set<std::string>& warnings) {
+  const auto text = read_file(note);
+  AHEAD_TRY(text);
+  const stdfs::path folder = (note.parent_path() / *text).lexically_normal();
+  const auto id = id_of(folder);
+  const Needs needs(folder);
+  if (!id || !note.string().ends_with(*id) || !needs.has_backup()) {
+    warnings.insert(concat(kept, " is kept for backups that were in ", folder.string(),
+                           ", whose disk may not be mounted. If they are gone for good, remove ",
+                           note.string(), "."));
+    return true;
+  }
+  if (needs.include(label_in(kept), status)) return true;
+  AHEAD_TRY(remove_tree(note));
+  return false;
+}
+
+// Returns whether it has removed any.
+Result<bool> remove_unneeded(const stdfs::path& shelf, std::set<std::string>& warnings) {
+  const auto names = list_folder(shelf);
+  AHEAD_TRY(names);
+  std::optional<Needs> needs;
+  bool has_removed = false;
+  for (const std::string& name : *names) {
+    const std::string kept = shelf / name, label = label_in(name);
+    struct stat status;
+    if (label.empty() || ::lstat(kept.c_str(), &status) != 0) continue;
+    if (!needs) needs.emplace(shelf);
+    bool is_needed = !needs->has_backup() || needs->include(label, status);
+    for (const std::string& note : *names) {
+      if (!note.starts_with(start_of_notes_on(label))) continue;
+      const auto holds = check_note(shelf / note, kept, status, warnings);
+      AHEAD_TRY(holds);
+      is_needed |= *holds;
+    }
+    if (is_needed) continue;
+    const auto backup = BackupReader::open(kept);
+    if (!backup || label_of(backup->fingerprint()) != label) continue;
+    if (::unlink(kept.c_str()) != 0) return system_error("removing " + kept);
+    has_removed = true;
+  }
+  return has_removed;
+}
 
 }  // namespace
 
@@ -117,50 +198,25 @@ std::string name_for_good(const BackupReader& backup) {
   }
 }
 
-Status note_dependent(const std::string& base, const std::string& path) {
-  const stdfs::path shelf = folder_of(base), folder = folder_of(path);
+Status note_dependent(const BackupReader& base, const std::string& path) {
+  const stdfs::path shelf = folder_of(base.path()), folder = folder_of(path);
   if (folder == shelf) return {};
-  const auto known = dependent_folders(shelf);
-  AHEAD_TRY(known);
-  if (known->contains(folder)) return {};
-  const std::string list = shelf / kDependentsFile;
-  const auto file = open_file(list, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW | O_NONBLOCK, 0644);
-  AHEAD_TRY(file);
-  if (struct stat status; ::fstat(file->get(), &status) != 0 || status.st_nlink != 1)
-    return Error{EEXIST, list + " is a link to another file"};
-  AHEAD_TRY(write_all(file->get(), folder.lexically_relative(shelf).string() + "\n"));
-  AHEAD_TRY(sync_path(list));
-  return sync_path(shelf);
+  std::random_device random;
+  AHEAD_TRY(make_small_file(folder / kIdFile, concat(random(), "-", random(), "\n")));
+  const auto id = id_of(folder);
+  AHEAD_TRY(id);
+  return make_small_file(shelf / (start_of_notes_on(label_of(base.fingerprint())) + *id),
+                         folder.lexically_relative(shelf));
 }
 
 Status clear_shelf(const std::string& path) {
   const stdfs::path shelf = folder_of(path);
-  auto folders = dependent_folders(shelf);
-  AHEAD_TRY(folders);
-  folders->insert(shelf);
+  AHEAD_TRY(turn_list_into_notes(shelf, stdfs::path(path).filename()));
+  std::set<std::string> warnings;
   // One that goes may have been the last to need another.
-  for (bool has_removed = true; std::exchange(has_removed, false);) {
-    auto names = list_folder(shelf);
-    AHEAD_TRY(names);
-    std::erase_if(*names, [](const std::string& name) { return label_in(name).empty(); });
-    if (names->empty()) break;
-    Needs needs;
-    for (const stdfs::path& folder : *folders) {
-      if (needs.add_folder(folder)) continue;
-      std::cerr << "Replaced backups are kept, since " << folder.string()
-                << " shows none that can be read, and may not be mounted. If its backups are gone, "
-                << "delete its line in " << (shelf / kDependentsFile).string() << "." << std::endl;
-    }
-    for (const std::string& name : *names) {
-      const std::string kept = shelf / name;
-      struct stat status;
-      if (::lstat(kept.c_str(), &status) != 0 || needs.include(label_in(name), status)) continue;
-      const auto backup = BackupReader::open(kept);
-      if (!backup || label_of(backup->fingerprint()) != label_in(name)) continue;
-      if (::unlink(kept.c_str()) != 0) return system_error("removing " + kept);
-      has_removed = true;
-    }
-  }
+  for (bool has_removed = true; has_removed;)
+    AHEAD_TRY(assign(has_removed, remove_unneeded(shelf, warnings)));
+  for (const std::string& warning : warnings) std::cerr << warning << std::endl;
   return {};
 }
 

@@ -224,6 +224,11 @@ class ShareRestore {
       const auto id = std::ranges::any_of(passed_over, is_above)
                           ? Error{EEXIST, "it lies in a volume that was passed over"}
                           : find_or_create(volume);
+      if (id && *id != volume_of(volume.root)) {
+        std::cerr << "/" << volume.path << " was volume " << uint32_t(volume_of(volume.root))
+                  << ", and here it is volume " << uint32_t(*id)
+                  << ": check what names it by number, such as `ahead host add --volumes`.\n";
+      }
       const Status filled = id ? fill(*id, volume) : id.error();
       if (filled) {
         done_.insert(*id);
@@ -370,7 +375,11 @@ class ShareRestore {
       if (order["--group"].empty() && before->find_group(group))
         order["--group"] = {std::to_string(group)};
     }
-    const Status created = create_volume(Arguments(order), ParentTime::kept);
+    const VolumeId old_id = volume_of(volume.root),
+                   last_id =
+                       volume_of(std::ranges::max(backup_.volumes(), {}, &BackupVolume::root).root);
+    const Status created = create_volume(Arguments(order), ParentTime::kept,
+                                         {old_id, static_cast<size_t>(last_id) + 1});
     const auto after = table();
     AHEAD_TRY(after);
     const auto made = volume_at(*after, volume.path);
@@ -509,6 +518,18 @@ class ShareRestore {
   std::set<VolumeId> done_;
 };
 
+// In that order they leave the fewest numbers vacant. But none comes before one that it lies in.
+void sort_by_number(std::vector<BackupVolume>& volumes) {
+  std::map<std::string, Ino> rank;
+  for (const BackupVolume& volume : volumes) {
+    for (const BackupVolume& outer : volumes) {
+      if ((volume.path + "/").starts_with(outer.path + "/"))
+        rank[volume.path] = std::max(rank[volume.path], outer.root);
+    }
+  }
+  std::ranges::stable_sort(volumes, {}, [&](const BackupVolume& one) { return rank[one.path]; });
+}
+
 }  // namespace
 
 Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
@@ -521,41 +542,8 @@ Result<uint64_t> restore(const Arguments& arguments, BackupChain& backup,
     if (volumes.empty()) return Error{ENOENT, "the backup holds no volume /" + joined(*names)};
   }
   AHEAD_TRY(backup.verify());
+  sort_by_number(volumes);
   return ShareRestore(arguments, backup, revoked).run(volumes);
-}
-
-Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name) {
-  Inode found;
-  AHEAD_TRY(link.ask(FetchPath{folder, {name}}, [&](const Reply& reply, bool) {
-    for (const Names& step : reply.facts.names) found.ino = step.names.at(0).ino;
-    const auto inode = std::ranges::find(reply.facts.inodes, found.ino, &Inode::ino);
-    if (inode != reply.facts.inodes.end()) found = *inode;
-    return Status();
-  }));
-  return found;
-}
-
-Result<std::vector<Name>> names_in(client::DirectLink& link, Ino folder) {
-  std::vector<Name> names;
-  AHEAD_TRY(link.ask(FetchListing{folder}, [&](const Reply& reply, bool restart) {
-    if (restart) names.clear();
-    for (const Names& page : reply.facts.names)
-      names.insert(names.end(), page.names.begin(), page.names.end());
-    return Status();
-  }));
-  return names;
-}
-
-Result<Inode> look_up_folder(client::DirectLink& link, std::span<const std::string> names) {
-  Inode folder = link.welcome().root;
-  for (size_t depth = 0; depth < names.size(); depth++) {
-    const auto found = look_up(link, folder.ino, names[depth]);
-    AHEAD_TRY(found);
-    if (!found->is_folder())
-      return Error{ENOTDIR, "the share has no folder /" + joined(names.first(depth + 1))};
-    folder = *found;
-  }
-  return folder;
 }
 
 Result<bool> has_unfinished_restore(client::DirectLink& link, Ino root) {

@@ -4,6 +4,7 @@
 
 #include "tools/admin/backup_chain.h"
 #include "tools/admin/cluster_folder.h"
+#include "tools/admin/look_up.h"
 
 namespace ahead::tools {
 
@@ -24,11 +25,5 @@ Result<std::string> marker_of_unfinished_restore(client::DirectLink& link, Ino r
 // Call it before a lost volume gets a new root, which such a restore would take for its own work.
 // Whatever then restores that volume takes the word back.
 Status tell_restore_of_loss(client::DirectLink& root, VolumeId id, bool is_lost);
-
-// An Inode without a number if the name is absent. It follows no symlink.
-Result<Inode> look_up(client::DirectLink& link, Ino folder, const std::string& name);
-Result<std::vector<Name>> names_in(client::DirectLink& link, Ino folder);
-// The folder to which `names` lead from the share's root.
-Result<Inode> look_up_folder(client::DirectLink& link, std::span<const std::string> names);
 
 }  // namespace ahead::tools

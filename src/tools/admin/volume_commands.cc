@@ -235,16 +235,17 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
   AHEAD_TRY(check_whole(arguments, *site));
   if (is_lost) AHEAD_TRY(tell_restore_of_loss(**link, volume.id, true));
   const auto note_above = [&](const std::vector<Ino>& above) {
-    return change_volume_table(arguments, **link, [&](VolumeTable& table) {
-      table.volumes[static_cast<size_t>(volume.id)].above = above;
+    return change_volume_table(arguments, **link, [&](VolumeTable& now) {
+      now.volumes[static_cast<size_t>(volume.id)].above = above;
       return Status();
     });
   };
   // The root is there twice until the ghosts are in place, so that another try sees work to do.
   std::vector<Ino> unfinished = site->above;
   unfinished.push_back(Ino::root);
-  AHEAD_TRY(note_above(unfinished));
-  const auto inheritance = pin(arguments, *site, *names, volume.id);
+  const auto table = note_above(unfinished);
+  AHEAD_TRY(table);
+  const auto inheritance = pin(arguments, *site, *names, table->volumes.back().id);
   AHEAD_TRY(inheritance);
   if (!is_lost) root = (*own)->welcome().root;
   root->ino = root_of(volume.id);
@@ -293,7 +294,25 @@ Result<bool> has_files(const Arguments& arguments, const VolumeEntry& volume) {
                       ": start that group, or remove it (", link.error().message, ")")};
 }
 
-Status create(const Arguments& arguments, ParentTime parent_time) {
+// The table always grows, even if the volume takes a vacant number: see PinFolders.
+Status add_entry(VolumeTable& table, VolumeEntry& volume, const Numbering& numbering) {
+  const VolumeEntry* const holder = numbering.wanted ? table.find(*numbering.wanted) : nullptr;
+  const size_t id = numbering.wanted && (!holder || holder->is_vacant())
+                        ? static_cast<size_t>(*numbering.wanted)
+                        : std::max(table.volumes.size(), numbering.least_other);
+  const size_t size = std::max(id, table.volumes.size()) + 1;
+  if (size > kMaxVolumes)
+    return Error{ENOSPC, concat("a share can have only ", kMaxVolumes, " volumes")};
+  while (table.volumes.size() < size) {
+    table.volumes.push_back(
+        {.id = VolumeId(table.volumes.size()), .path = std::string(kAbandoned), .group = 0});
+  }
+  volume.id = VolumeId(id);
+  table.volumes[id] = volume;
+  return {};
+}
+
+Status create(const Arguments& arguments, ParentTime parent_time, const Numbering& numbering) {
   const auto names = names_on(arguments.text("PATH"));
   AHEAD_TRY(names);
   const std::string path = joined(*names);
@@ -326,13 +345,13 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
       for (VolumeEntry& one : table.volumes) one.is_attached |= one.path == path;
       return Status();
     }));
-    return create(arguments, parent_time);
+    return create(arguments, parent_time, numbering);
   }
 
   VolumeEntry made;
   bool is_resumed = false;
   bool has_turned_up = false;  // as when another group has just put it back in the table
-  AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
+  const auto entered = change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     if ((has_turned_up = bool(volume_at(table, path)))) return {};
     const auto group =
         arguments.has("--group") ? group_in(table, arguments, "--group") : emptiest_group(table);
@@ -345,24 +364,18 @@ Status create(const Arguments& arguments, ParentTime parent_time) {
         other.path += kAbandoned;
     }
     const auto begun = std::ranges::find(table.volumes, path, &VolumeEntry::path);
-    made = {.id = VolumeId(table.volumes.size()),
-            .path = path,
-            .above = site->above,
-            .group = *group,
-            .seat = table.free_seat(*group)};
     if ((is_resumed = begun != table.volumes.end())) {
       made = *begun;
-    } else if (table.volumes.size() == kMaxVolumes) {
-      return Error{ENOSPC, concat("a share can have only ", kMaxVolumes, " volumes")};
-    } else {
-      AHEAD_TRY(check_descriptors(arguments, *table.find_group(*group)));
-      table.volumes.push_back(made);
+      return {};
     }
-    return {};
-  }));
-  if (has_turned_up) return create(arguments, parent_time);
+    made = {.path = path, .above = site->above, .group = *group, .seat = table.free_seat(*group)};
+    AHEAD_TRY(check_descriptors(arguments, *table.find_group(*group)));
+    return add_entry(table, made, numbering);
+  });
+  AHEAD_TRY(entered);
+  if (has_turned_up) return create(arguments, parent_time, numbering);
   // Only now, so that whoever changes one of those folders finds this volume in the table.
-  const auto inheritance = pin(arguments, *site, *names, made.id);
+  const auto inheritance = pin(arguments, *site, *names, entered->volumes.back().id);
   AHEAD_TRY(inheritance);
   root->ino = root_of(made.id);
   root->parent = site->above.front();
@@ -495,8 +508,8 @@ Status list(const Arguments& arguments) {
 
 }  // namespace
 
-Status create_volume(const Arguments& arguments, ParentTime parent_time) {
-  return create(arguments, parent_time);
+Status create_volume(const Arguments& arguments, ParentTime parent_time, Numbering numbering) {
+  return create(arguments, parent_time, numbering);
 }
 
 bool has_its_name(const Arguments& arguments, const VolumeEntry& volume) {
@@ -534,7 +547,7 @@ std::vector<Command> volume_commands() {
         // journal/bugs/an-empty-store-passed-for-a-volume.md.
         {"--empty", "If PATH is a volume that has been lost, give its files up"},
         patience},
-       [](const Arguments& arguments) { return create(arguments, ParentTime::now); }},
+       [](const Arguments& arguments) { return create(arguments, ParentTime::now, {}); }},
       {"volume move",
        "Move a volume to another group while it is in use. The servers carry on if this is "
        "interrupted; to give a move up, name the group that the volume is on",

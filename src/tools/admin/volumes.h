@@ -34,7 +34,12 @@ Result<VolumeEntry> volume_at(const VolumeTable& table, const std::string& path)
 
 // As `ahead volume create`, whose parameters `arguments` must have.
 enum class ParentTime : uint8_t { now, kept };  // the mtime of the folder in which it gets its name
-Status create_volume(const Arguments& arguments, ParentTime parent_time);
+// Shared hosts' credentials and the alerts name volumes by number, so a restore keeps those.
+struct Numbering {
+  std::optional<VolumeId> wanted;  // if it is free
+  size_t least_other = 0;          // if it is not: those before are for the backup's other volumes
+};
+Status create_volume(const Arguments& arguments, ParentTime parent_time, Numbering numbering);
 // Whether its path leads to it, whatever the table says.
 bool has_its_name(const Arguments& arguments, const VolumeEntry& volume);
 // For a volume that the table has. Gives it its name again if the volume above has lost that. If it

@@ -39,10 +39,13 @@ struct GroupEntry {
 inline constexpr std::string_view kAbandoned = "/(abandoned)";
 
 struct VolumeEntry {
+  // No volume has this number. A restore leaves such gaps, so that each keeps its old one.
+  bool is_vacant() const { return group == 0; }
+
   VolumeId id{};
-  std::string path;             // of its root, from the share's, with no slash at either end
-  std::vector<Ino> above;       // the folders on that path, from its root's parent up to Ino::root
-  GroupId group = kFirstGroup;  // 0 if this only keeps a number free for a volume of a lost time
+  std::string path;        // of its root, from the share's, with no slash at either end
+  std::vector<Ino> above;  // the folders on that path, from its root's parent up to Ino::root
+  GroupId group = kFirstGroup;
   // Rises with each move. Each generation has a store and a log of its own.
   uint32_t generation = 0;
   uint64_t first_position = 0;  // this generation's log begins after that entry
@@ -188,8 +191,9 @@ struct WriteVolumeTable {
   AHEAD_ADDED_FIELDS(is_recovered)
 };
 
-// Marks the folder, and all above it in its own volume, as having that volume below them. Answered
-// with an Inheritance that lists those folders.
+// Marks the folder, and all above it in its own volume, as having a new volume below them. Answered
+// with an Inheritance that lists those folders. `below` is the last number of a table that has that
+// volume, by which a server can tell that its own copy of the table is too old.
 struct PinFolders {
   Ino folder{};
   VolumeId below{};
