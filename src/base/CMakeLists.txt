@@ -1,1 +1,1 @@
-ahead_part(base Threads::Threads)
+ahead_part(base Threads::Threads ${CMAKE_DL_LIBS})

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/log.h"
+#include "base/threads.h"
 #include "server/cluster/admission.h"
 
 namespace ahead::server::cluster {
@@ -55,6 +56,10 @@ void ClusterLog::append(Epoch epoch, std::string entry) {
 void ClusterLog::confirm(Epoch epoch, std::function<void()> done) {
   std::lock_guard lock(mutex_);
   if (leader_ && leader_->epoch() == epoch) leader_->confirm(std::move(done));
+}
+
+void ClusterLog::step_aside(Epoch epoch) {
+  context_.peers.publish([&](Report& self) { self.leading &= self.epoch != epoch; });
 }
 
 void ClusterLog::catch_up(std::function<void(bool)> done) {
@@ -278,6 +283,7 @@ Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   vacant_since_.reset();
   const bool was_in_vain = Clock::now() < handover_fails_before_;
   handovers_in_vain_ = was_in_vain ? handovers_in_vain_ + 1 : 0;
+  const OnThreadShortage on_shortage([&] { step_aside(control.epoch); });
   Leader leader(context_, control.epoch, control.head, handovers_in_vain_,
                 {.on_saved = [this](Position end) { listener_->saved(end); },
                  .on_hung =

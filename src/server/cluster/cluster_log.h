@@ -36,6 +36,7 @@ class ClusterLog final : public Log {
   void stop() override;
   void append(Epoch epoch, std::string entry) override;
   void confirm(Epoch epoch, std::function<void()> done) override;
+  void step_aside(Epoch epoch) override;
   void catch_up(std::function<void(bool)> done) override;
   bool has_room() const override;
   FormatVersion common_version() const override { return context_.peers.view().common_version(); }

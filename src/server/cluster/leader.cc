@@ -296,12 +296,15 @@ void Leader::watch_loop() {
     if (!committing_ && can_pack()) shared_->to_commit.notify_one();  // etcd may have room again
     lock.unlock();
     if (const Status own = context_.blobs.own_status(); !own) return end(own.error());
+    const PeerView view = context_.peers.view();
+    if (view.self.epoch == epoch_ && !view.self.leading)
+      return end({ECANCELED, "it has stepped aside"});
     const HangDetector::Signs signs{
         .blobs_written = context_.blobs.own_writes(),
         .commits_wait_for_disk = waits_for_own_disk_,
         .reads_wait_for_disk = hooks_.has_stuck_read(),
         .applier_time = applying ? std::optional(time_on(applier_clock_)) : std::nullopt};
-    if (const char* why = detector.observe(context_.peers.view(), signs, interval)) {
+    if (const char* why = detector.observe(view, signs, interval)) {
       end({ECANCELED, why});
       return hooks_.on_hung(why);
     }

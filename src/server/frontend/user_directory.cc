@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/threads.h"
 
 namespace ahead::server {
 namespace {
@@ -31,13 +32,14 @@ struct Entry {
 class UserDirectory::State : public std::enable_shared_from_this<State> {
  public:
   State(Clock::duration refresh, LookUp look_up)
-      : refresh_(refresh), lifetime_(refresh * 5 / 2), look_up_(std::move(look_up)) {}
+      : refresh_(refresh),
+        lifetime_(refresh * 5 / 2),
+        look_up_(std::move(look_up)),
+        reviewer_([this](std::stop_token stop) { review_all(stop); }) {}
 
   void add(const std::shared_ptr<Follower>& follower) {
     const std::lock_guard lock(mutex_);
     if (is_stopped_) return;
-    if (!reviewer_.joinable())
-      reviewer_ = std::jthread([this](std::stop_token stop) { review_all(stop); });
     const uint32_t uid = follower->holder.user.uid;
     Entry& entry = entries_[uid];
     entry.followers.push_back(follower);
@@ -59,6 +61,7 @@ class UserDirectory::State : public std::enable_shared_from_this<State> {
     std::unique_lock lock(mutex_);
     while (!never.wait_for(lock, stop, refresh_ / 20, [&] { return stop.stop_requested(); })) {
       for (auto& [uid, entry] : entries_) review(uid, entry);
+      if (threads_ == 0 && !queue_.empty()) add_thread();
       std::erase_if(entries_, [this](const auto& it) {
         return it.second.followers.empty() && !it.second.is_being_asked && !is_current(it.second);
       });
@@ -112,9 +115,12 @@ class UserDirectory::State : public std::enable_shared_from_this<State> {
     entry.is_being_asked = true;
     entry.asked = Clock::now();
     queue_.push_back(uid);
-    if (threads_ == kMaxDirectoryLookUps) return;
-    threads_++;
-    std::thread([self = shared_from_this()] { self->answer_queue(); }).detach();
+    if (threads_ < kMaxDirectoryLookUps) add_thread();
+  }
+
+  // The caller serves other connections too, so it cannot wait out a shortage of threads.
+  void add_thread() {
+    threads_ += try_to_start_thread([self = shared_from_this()] { self->answer_queue(); });
   }
 
   void answer_queue() {
@@ -144,7 +150,7 @@ class UserDirectory::State : public std::enable_shared_from_this<State> {
   std::deque<uint32_t> queue_;
   unsigned threads_ = 0;
   bool is_stopped_ = false;
-  std::jthread reviewer_;  // from the first follower on
+  std::jthread reviewer_;
 };
 
 UserDirectory::UserDirectory(Clock::duration refresh, LookUp look_up)

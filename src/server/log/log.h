@@ -85,6 +85,9 @@ class Log {
   // perhaps before this returns; perhaps never, if this server is deposed meanwhile.
   virtual void catch_up(std::function<void(bool current)> done) = 0;
 
+  // This server cannot lead just now. If there are others, `epoch` ends so that one of them can.
+  virtual void step_aside(Epoch /*epoch*/) {}
+
   // False while so many disks are nearly full that nothing but removals should be appended.
   virtual bool has_room() const = 0;
 

@@ -4,6 +4,7 @@
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/program.h"
+#include "base/threads.h"
 #include "server/volumes/host.h"
 
 // For jemalloc. Freed memory is soon wanted again, and taking it back from the kernel is slow.
@@ -29,7 +30,10 @@ std::stop_token stop_at_signal() {
     sigwait(&signals, &number);
     source.request_stop();
     set_waiting_for_descriptors(false);
+    set_waiting_for_threads(false);
   }).detach();
+  set_waiting_for_threads(true);
+  if (source.stop_requested()) set_waiting_for_threads(false);  // the signal was there already
   return source.get_token();
 }
 

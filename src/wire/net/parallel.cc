@@ -4,9 +4,9 @@
 #include <asio/thread_pool.hpp>
 #include <condition_variable>
 #include <mutex>
-#include <thread>
 
 #include "base/log.h"
+#include "base/threads.h"
 
 namespace ahead::inline wire {
 namespace {
@@ -36,11 +36,8 @@ struct Task {
 // As many as can be started. The caller does whatever they do not.
 struct Helpers {
   Helpers() {
-    try {
-      for (; count < kHelpers; count++) std::thread([this] { pool.attach(); }).detach();
-    } catch (const std::system_error& failure) {
-      log_warning("cannot start a thread, so large batches will take longer: ", failure.what());
-    }
+    while (count < kHelpers && try_to_start_thread([this] { pool.attach(); })) count++;
+    if (count < kHelpers) log_warning("cannot start a thread, so large batches will take longer");
   }
 
   asio::thread_pool pool{0};

@@ -16,6 +16,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/program.h"
+#include "base/threads.h"
 #include "wire/trust/credentials.h"
 
 namespace ahead::server::etcd {
@@ -110,7 +111,10 @@ Result<std::unique_ptr<Process>> Process::start(const Options& options) {
   sigset_t none;
   sigemptyset(&none);
   const pid_t parent = ::getpid();
-  const pid_t pid = ::_Fork();  // without gRPC's handlers, which the child has no use for
+  pid_t pid = 0;
+  do {
+    pid = ::_Fork();  // without gRPC's handlers, which the child has no use for
+  } while (pid < 0 && has_waited_for_thread(errno));
   if (pid < 0) return system_error("starting etcd");
   if (pid == 0) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);

@@ -3,6 +3,7 @@
 #include <asio/post.hpp>
 
 #include "base/program.h"
+#include "base/threads.h"
 #include "server/log/stages.h"
 
 namespace ahead::server {
@@ -309,8 +310,11 @@ SequencerThread::SequencerThread(Sequencer::Options options, Store& store, Log& 
     : epoch_(options.epoch),
       time_of_day_(std::move(time_of_day)),
       news_{.committed = options.last} {
+  const auto step_aside = [this, &log] { log.step_aside(epoch_); };
+  const OnThreadShortage for_this_thread(step_aside);
   thread_ = std::thread([=, this, &store, &log, &counters] {
     pthread_setname_np(pthread_self(), "sequencer");
+    const OnThreadShortage for_its_helpers(step_aside);
     if (await_time_of_day()) Loop(*this, options, store, log, counters).run();
   });
 }
