@@ -17,6 +17,8 @@ namespace {
 rocksdb::ColumnFamilyOptions row_options(std::shared_ptr<rocksdb::Cache> cache) {
   // Indexes and filters are paged through the cache, so memory does not grow with the data.
   rocksdb::BlockBasedTableOptions table;
+  // Servers copy each other's files, and RocksDB 9 would write a format that 7.8 cannot read.
+  table.format_version = 5;
   table.block_cache = std::move(cache);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
