@@ -64,6 +64,7 @@ Result<std::string> Credentials::revocation_list(const std::vector<Serial>& revo
   AHEAD_TRY(own_key);
   const RevocationList list(X509_CRL_new());
   const Owned<ASN1_TIME, ASN1_TIME_free> now(X509_gmtime_adj(nullptr, 0));
+  X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
   X509_CRL_set_issuer_name(list.get(), X509_get_issuer_name(own->get()));
   X509_CRL_set1_lastUpdate(list.get(), now.get());
   for (const Serial serial : revoked) {
@@ -75,7 +76,7 @@ Result<std::string> Credentials::revocation_list(const std::vector<Serial>& revo
     X509_CRL_add0_revoked(list.get(), entry);
   }
   AHEAD_CHECK(X509_CRL_sign(list.get(), own_key->get(), EVP_sha256()) > 0);
-  return to_pem(list);
+  return to_der(list);
 }
 
 }  // namespace ahead::inline wire

@@ -60,7 +60,8 @@ struct Credentials {
   // Fails unless one of the authorities signed the certificate and it is valid now.
   Result<Principal> holder() const;
 
-  // As etcd reads one. It checks no signature, so the holder's serves in place of the authority's.
+  // Of version 2 and in DER, which is all that etcd 3.6 reads. etcd checks no signature, so the
+  // holder's serves in place of the authority's.
   Result<std::string> revocation_list(const std::vector<Serial>& revoked) const;
 };
 

@@ -72,8 +72,8 @@ std::string to_pem(const PrivateKey& key) {
   });
 }
 
-std::string to_pem(const RevocationList& list) {
-  return written([&](BIO* out) { return PEM_write_bio_X509_CRL(out, list.get()); });
+std::string to_der(const RevocationList& list) {
+  return written([&](BIO* out) { return i2d_X509_CRL_bio(out, list.get()); });
 }
 
 Result<TrustStore> trust_store(const Credentials& credentials) {

@@ -29,7 +29,7 @@ Result<Chain> parse_chain(const std::string& pem);  // of one certificate, or no
 Result<PrivateKey> parse_key(const std::string& pem);
 std::string to_pem(const Certificate& certificate);
 std::string to_pem(const PrivateKey& key);
-std::string to_pem(const RevocationList& list);
+std::string to_der(const RevocationList& list);
 
 // Trusts the two authorities and nobody else.
 Result<TrustStore> trust_store(const Credentials& credentials);
