@@ -216,6 +216,8 @@ inline constexpr uint64_t kFlushAfterBytes = 64 * kMiB;  // bounds the log that 
 inline constexpr size_t kSendBacklogBytes = 4 * kMiB;  // senders of much data wait above this
 inline constexpr int kUnsentSocketBytes = 64 * kKiB;   // what an urgent message cannot overtake
 inline constexpr int kHandshakeSeconds = 60;           // three round trips of 10 s, with slack
+// TLS 1.3 allows AES-GCM about 24 million records (RFC 8446, 5.5). This is a GiB at most.
+inline constexpr uint64_t kMaxRecordsUnderOneKey = 1 << 16;
 // Of connections that have yet to prove who they are. At this many, or when no more connections
 // fit, the address that has the most loses some, unless it has only a few and they are young.
 inline constexpr size_t kMaxHandshakes = 4096;

@@ -109,6 +109,16 @@ Result<size_t> TlsSession::read(std::span<char> bytes) {
 }
 
 void TlsSession::write(std::string_view bytes) {
+  // OpenSSL never changes the key by itself. Each side sees to the direction in which it sends.
+  const uint64_t records = (bytes.size() + SSL3_RT_MAX_PLAIN_LENGTH - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
+  records_under_key_ += records;
+  if (records_under_key_ > kMaxRecordsUnderOneKey) {
+    records_under_key_ = records;
+    if (!SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED)) {
+      socket_error_ = openssl_error(EPROTO, "TLS");
+      return;
+    }
+  }
   if (size_t written = 0; !SSL_write_ex(ssl_.get(), bytes.data(), bytes.size(), &written)) {
     socket_error_ = openssl_error(EPROTO, "TLS");
   }

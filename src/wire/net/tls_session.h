@@ -49,6 +49,7 @@ class TlsSession {
   int socket_ = -1;
   std::optional<Error> socket_error_;
   std::string outgoing_;
+  uint64_t records_under_key_ = 0;
 };
 
 }  // namespace ahead::inline wire
