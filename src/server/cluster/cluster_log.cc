@@ -297,8 +297,8 @@ Status ClusterLog::lead(const Control& control, std::stop_token stop) {
   if (!*level) return {};
   if (applied_ > control.head.position) {
     if (context_.peers.view().self.epoch != control.epoch) return {};
-    const auto current = context_.etcd_log.epoch(10 * context_.config.failure_timeout);
-    if (!current || *current != control.epoch) return {};
+    const auto current = context_.etcd_log.control(10 * context_.config.failure_timeout);
+    if (!current || current->epoch != control.epoch) return {};
     return Error{EPROTO, concat("the store has ", applied_, " entries but the log only ",
                                 control.head.position, ": they are not of one cluster")};
   }

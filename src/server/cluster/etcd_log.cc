@@ -162,8 +162,11 @@ Status EtcdLog::found(const Membership& membership, const Founding& founding) {
   return run(request);
 }
 
-Result<Control> EtcdLog::control(Timeout timeout) {
-  api::TxnRequest request;
+Result<Control> EtcdLog::control(Timeout timeout) { return control_after(empty_write(), timeout); }
+
+Result<Control> EtcdLog::recent_control(Timeout timeout) { return control_after({}, timeout); }
+
+Result<Control> EtcdLog::control_after(api::TxnRequest request, Timeout timeout) {
   get_control(request.mutable_success());
   auto control = run<Control>(request, timeout, parse_control);
   if (control) AHEAD_TRY(corroborate(*control, timeout));
@@ -245,16 +248,6 @@ void EtcdLog::audit_home() {
   if (own && rises(theirs.front(), *own) && rises(*own, theirs.back())) return;
   log_error(home_, ": its keys under ", prefix_, " differ from those of two other members");
   client_.set_damaged(home_, true);
-}
-
-Result<Epoch> EtcdLog::epoch(Timeout timeout) {
-  api::TxnRequest request;
-  get(request.mutable_success(), key("sequencer"));
-  return run<Epoch>(request, timeout, [](const api::TxnResponse& response) {
-    Reader reader(response);
-    reader.value<ServerId>();
-    return reader.finish(reader.epoch());
-  });
 }
 
 Result<EtcdLog::Claim> EtcdLog::claim(Epoch known, ServerId claimant, Timeout timeout) {
@@ -379,11 +372,7 @@ Status EtcdLog::erase_records() {
   return run(request);
 }
 
-Status EtcdLog::barrier() {
-  api::TxnRequest request;
-  request.add_success()->mutable_erase()->set_key(key("nothing"));
-  return run(request);
-}
+Status EtcdLog::barrier() { return run(empty_write()); }
 
 Result<Membership> EtcdLog::change_membership(const std::function<Status(Membership&)>& change) {
   for (;;) {
@@ -404,6 +393,12 @@ Result<Membership> EtcdLog::change_membership(const std::function<Status(Members
 
 std::string EtcdLog::record_key(Position last) const {
   return concat(prefix_, "log/", std::setw(20), std::setfill('0'), last);
+}
+
+api::TxnRequest EtcdLog::empty_write() const {
+  api::TxnRequest request;
+  request.add_success()->mutable_erase()->set_key(key("nothing"));
+  return request;
 }
 
 void EtcdLog::require_epoch(api::TxnRequest& request, Epoch epoch) const {

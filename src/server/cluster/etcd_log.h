@@ -79,9 +79,11 @@ class EtcdLog {
   // Makes the keys, with a log that starts after `founding.start`, unless they exist.
   Status found(const Membership& membership, const Founding& founding);
 
-  // These two are linearizable.
+  // As it was at some moment during the call. It goes through Raft's log, and so costs a write:
+  // before 3.4.42 a member that has been paused can answer a "linearizable" read from the past.
   Result<Control> control(Timeout timeout);
-  Result<Epoch> epoch(Timeout timeout);
+  // For polling. It writes nothing and needs a majority, but may be out of date.
+  Result<Control> recent_control(Timeout timeout);
 
   struct Claim {
     bool won = false;
@@ -126,6 +128,8 @@ class EtcdLog {
   Result<T> run(const etcd::api::TxnRequest& request, Timeout timeout, const Parse<T>& parse);
   Status run(const etcd::api::TxnRequest& request);
 
+  // Adds the reads to `request`.
+  Result<Control> control_after(etcd::api::TxnRequest request, Timeout timeout);
   // One member's view, on its word alone. `answer` gets all that it said.
   Result<Control> control_at(etcd::Endpoint& member, Timeout timeout,
                              etcd::api::TxnResponse* answer = nullptr) const;
@@ -135,6 +139,8 @@ class EtcdLog {
 
   std::string key(std::string_view name) const { return prefix_ + std::string(name); }
   std::string record_key(Position last) const;
+  // A transaction that could write is ordered by Raft. This one erases a key that never exists.
+  etcd::api::TxnRequest empty_write() const;
   void require_epoch(etcd::api::TxnRequest& request, Epoch epoch) const;
   void get_control(google::protobuf::RepeatedPtrField<etcd::api::Operation>* operations) const;
   void get_records(etcd::api::TxnRequest& request, Position after, int limit) const;

@@ -1,6 +1,5 @@
 // A quick way for the sequencer to confirm its epoch: ask every server that could have succeeded
-// it. It needs no clock and no majority argument, and falls back on etcd's read when it cannot
-// tell.
+// it. It needs no clock and no majority argument, and falls back on etcd when it cannot tell.
 //
 // - A server reports its new epoch before it leads.
 // - After a restart it is not believed until it has read the epoch from etcd again.

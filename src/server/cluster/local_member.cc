@@ -43,7 +43,7 @@ Status LocalMember::run(std::stop_token stop) {
   if (context_.config.runs_member()) return keep_member(stop);
   context_.peers.publish([](Report& self) { self.admitted = true; });
   while (rest(stop, context_.peers.view().self.votes ? 500ms : 20ms)) {
-    const auto control = context_.etcd_log.control(kCallTimeout);
+    const auto control = context_.etcd_log.recent_control(kCallTimeout);
     if (control) context_.peers.join(control->founding.id);
     if (control) context_.peers.learn(control->membership);
     if (context_.peers.take_left_behind()) AHEAD_TRY(incarnation_.trust());

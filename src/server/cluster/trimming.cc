@@ -26,11 +26,13 @@ Status Trimmer::turn(std::stop_token stop, unsigned logs) {
   context_.etcd_log.audit_home();
   const PeerView view = context_.peers.view();
   for (const Report& peer : view.heard) last_released_[peer.id] = peer.released;
-  const auto control = context_.etcd_log.control(500ms);
+  // A sequencer takes the word of an informed server that it has no successor.
+  const auto control = view.self.informed ? context_.etcd_log.recent_control(500ms)
+                                          : context_.etcd_log.control(500ms);
   AHEAD_TRY(control);
   context_.peers.learn(control->membership);
   context_.peers.learn(control->epoch);
-  context_.peers.publish([](Report& self) { self.informed = true; });
+  if (!view.self.informed) context_.peers.publish([](Report& self) { self.informed = true; });
 
   // Until its own store holds them, this server may need the blobs for a peer's sake.
   const Position sweepable = std::min(control->trimmed, view.self.released);
