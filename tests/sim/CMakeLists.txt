@@ -25,7 +25,7 @@ ahead_simulator(snapshots servers/consensus.cc servers/model.cc servers/server.c
 target_link_libraries(simulate-snapshots ahead_client ahead_server)
 target_link_options(simulate-snapshots PRIVATE LINKER:--as-needed)
 
-ahead_simulator(dates servers/consensus.cc servers/model.cc servers/server.cc)
+ahead_simulator(dates volumes/network.cc servers/consensus.cc servers/model.cc servers/server.cc)
 target_link_libraries(simulate-dates ahead_client ahead_server)
 target_link_options(simulate-dates PRIVATE LINKER:--as-needed)
 

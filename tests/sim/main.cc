@@ -4,10 +4,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cstdio>
 #include <cstring>
 #include <map>
+#include <memory_resource>
 #include <span>
 
 #include "sim/world.h"
@@ -51,7 +53,11 @@ void fix_addresses(char** arguments) {
 }
 
 int run_seeds(uint64_t first, uint64_t seeds, size_t jobs) {
-  std::map<pid_t, uint64_t> running;
+  // Not on the heap: each seed must start from the same one, since addresses order hash tables.
+  static std::array<std::byte, 1 << 18> room;
+  std::pmr::monotonic_buffer_resource arena(room.data(), room.size());
+  std::pmr::unsynchronized_pool_resource pool(&arena);
+  std::pmr::map<pid_t, uint64_t> running(&pool);
   uint64_t failed = 0;
   for (uint64_t next = first; next < first + seeds || !running.empty();) {
     if (next < first + seeds && running.size() < jobs) {

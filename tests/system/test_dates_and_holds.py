@@ -182,7 +182,6 @@ def test_a_change_is_not_backdated_past_a_look_whose_guess_was_wrong(lab, look, 
     assert (job.finish().output, seen) != ("first\n", "2\n"), "each was before the other"
 
 
-@pytest.mark.known_bug("checker2", race=True)
 @pytest.mark.lab(servers=2, groups=2, peer_rtt="1ms")
 @pytest.mark.parametrize("groups", ["in touch", "parted"])
 def test_a_job_and_an_outsider_never_miss_each_other_while_a_second_job_lists_the_folder(lab, groups):

@@ -30,7 +30,7 @@ def totals(output):
     ("snapshots", 200, ["snapshots deleted", "guesses about snapshots passed", "guesses about snapshots failed",
                         "copies from snapshots", "changes over a quota", "server crashes"]),
     ("dates", 200, ["late batches", "dates that were too early", "looks that had changed", "holds relied on", "holds that ran out",
-                    "server crashes"]),
+                    "server crashes", "looks under a lease", "dates by another volume's clock", "faults between sequencers"]),
     ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused",
                   "writes merged", "signals taken", "writes to a broken pipe",
                   "writes that local disk had no room for", "writes that the servers refused",
@@ -54,7 +54,7 @@ def test_a_planted_ordering_bug_is_caught(bug, finding):
     assert done.returncode == 1 and finding in done.stdout
 
 
-@pytest.mark.parametrize("rule", ["dates", "dates-are-early", "repeats", "holds", "checks"])
+@pytest.mark.parametrize("rule", ["dates", "dates-are-early", "repeats", "holds", "checks", "reported-reads"])
 def test_a_job_that_breaks_a_rule_of_dates_and_holds_is_caught(rule):
     done = subprocess.run([BIN.parent / "tests/simulate-dates", "1", "300"], env={**os.environ, "SIMULATE": rule},
                           capture_output=True, text=True)

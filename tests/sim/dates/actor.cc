@@ -4,17 +4,8 @@
 #include "wire/protocol/steps.h"
 
 namespace ahead::sim {
-namespace {
 
-// SIMULATE=RULE has the jobs break one rule, to show that it is needed and that this would notice.
-bool breaks(std::string_view rule) {
-  const char* const wish = std::getenv("SIMULATE");
-  return wish && wish == rule;
-}
-
-}  // namespace
-
-Actor::Actor(PlainClient& client, Trial& trial, size_t me, uint64_t first_number)
+Actor::Actor(Office& client, Trial& trial, size_t me, uint64_t first_number)
     : client_(client),
       trial_(trial),
       me_(me),
@@ -30,20 +21,34 @@ void Actor::pause_then(Event next) { after(delay_of(pace_), std::move(next)); }
 // This is also how it goes on after a rollback.
 void Actor::begin_batch() {
   if (begin_ == program_.size()) {
-    client_.session.end_stream(StreamId{first_number_});
+    client_.end_stream(StreamId{first_number_});
     if (--trial_.running == 0) trial_.check();
     return;
   }
+  if (look_under_lease()) return pause_then([this] { begin_batch(); });
   end_ = begin_, effect_.reset();
   date_ = sequencer_clock_.earliest(now());
   run_ahead();
+}
+
+// As in a job, a lease serves only a process that follows nothing unconfirmed.
+bool Actor::look_under_lease() {
+  Trial::Step& step = program_[begin_];
+  if (step.is_local || !step.is_look) return false;
+  const std::optional<bool> is_up =
+      client_.has_under_lease(trial_.folders[step.owner], Trial::name_of(step.owner));
+  if (!is_up) return false;
+  count("looks under a lease");
+  step.is_up = *is_up;
+  begin_++;
+  return true;
 }
 
 void Actor::run_ahead() {
   // A change that follows an effect goes behind a barrier.
   if (end_ == program_.size() || (effect_ && !program_[end_].is_look) ||
       (waits_ && end_ > begin_)) {
-    if (breaks("dates-are-early")) date_ = sequencer_clock_.earliest(now());
+    if (is_planted("dates-are-early")) date_ = sequencer_clock_.earliest(now());
     return send();
   }
   Trial::Step& step = program_[end_];
@@ -66,28 +71,31 @@ void Actor::send() {
   for (size_t i = begin_; i < end_; i++) {
     const Trial::Step& step = program_[i];
     if (step.is_local) continue;
-    const std::string name = trial_.name_of(step.owner);
-    const Ino made{first_number_ + 1 + i};
+    const std::string name = Trial::name_of(step.owner);
+    const Ino folder = trial_.folders[step.owner];
+    const Ino made = in_volume(volume_of(folder), first_number_ + 1 + i);
     if (step.is_look) {
-      steps.add(Guess{Aspect::name, Ino::root, name, uint64_t(guessed_[i])});
+      steps.add(Guess{Aspect::name, folder, name, uint64_t(guessed_[i])});
       if (effect_ && i > *effect_) batch.hold = run::hold_for(2 * client_.latency);
     } else if (step.is_up) {
       steps.add(Mutation{
-          .verb = Verb::create, .ino = made, .folder = Ino::root, .name = name, .mode = S_IFREG});
+          .verb = Verb::create, .ino = made, .folder = folder, .name = name, .mode = S_IFREG});
       if (trial_.inodes[me_].back() < made) trial_.inodes[me_].push_back(made);
     } else {
-      steps.add(Mutation{.verb = Verb::remove, .folder = Ino::root, .name = name});
+      steps.add(Mutation{.verb = Verb::remove, .folder = folder, .name = name});
     }
     batch.dated_steps++;
   }
   batch.steps = std::move(steps).finish();
-  if (!waits_ && batch.dated_steps > 0 && !breaks("dates")) batch.date = date_;
+  if (!waits_ && batch.dated_steps > 0 && !is_planted("dates")) batch.date = date_;
+  if (batch.date && batch.date->volume != volume_of(trial_.folders[me_]))
+    count("dates by another volume's clock");
   if (batch.dated_steps == 0 && last_id_ > 1) return make_effect(0);
-  client_.session.submit(
-      std::move(batch), [this, sent = now()](const Batch&, const Result<Judgement>& judged) {
-        expect(bool(judged), "a batch was given up");
-        pause_then([this, sent, verdict = judged->verdict] { judge(verdict, sent); });
-      });
+  client_.submit(std::move(batch),
+                 [this, sent = now()](const Batch&, const Result<Judgement>& judged) {
+                   expect(bool(judged), "a batch was given up");
+                   pause_then([this, sent, verdict = judged->verdict] { judge(verdict, sent); });
+                 });
 }
 
 void Actor::judge(const Verdict& verdict, Time sent) {
@@ -98,7 +106,7 @@ void Actor::judge(const Verdict& verdict, Time sent) {
   if (const Conflict& first = verdict.conflicts.front(); first.is_about_date()) {
     first.error == Conflict::kLate ? count("late batches") : count("dates that were too early");
     date_ = sequencer_clock_.earliest(now());
-    if (breaks("repeats") || looks_still_hold(begin_, effect_.value_or(end_))) return send();
+    if (is_planted("repeats") || looks_still_hold(begin_, effect_.value_or(end_))) return send();
     count("looks that had changed");
   } else {
     expect(first.error == 0, "a change was refused: ", first.error);
@@ -121,9 +129,9 @@ void Actor::make_effect(Time held_until) {
     const size_t next = *effect_ + 1;
     const bool has_guesses = std::any_of(program_.begin() + next, program_.begin() + end_,
                                          [](const Trial::Step& step) { return !step.is_local; });
-    const bool has_lapsed = has_guesses && now() >= held_until && !breaks("holds");
+    const bool has_lapsed = has_guesses && now() >= held_until && !is_planted("holds");
     if (has_guesses) has_lapsed ? count("holds that ran out") : count("holds relied on");
-    if (has_lapsed || (!looks_still_hold(next, end_) && !breaks("checks"))) begin_ = next;
+    if (has_lapsed || (!looks_still_hold(next, end_) && !is_planted("checks"))) begin_ = next;
   }
   begin_batch();
 }

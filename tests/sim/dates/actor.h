@@ -2,19 +2,20 @@
 // docs/internals/dates-and-holds.md, or of a plain program that waits at each step.
 #pragma once
 
+#include "sim/dates/office.h"
 #include "sim/dates/trial.h"
-#include "sim/servers/plain_client.h"
 
 namespace ahead::sim {
 
 class Actor {
  public:
   // It uses a few numbers from `first_number` on, for its stream and its files.
-  Actor(PlainClient& client, Trial& trial, size_t me, uint64_t first_number);
+  Actor(Office& client, Trial& trial, size_t me, uint64_t first_number);
   static constexpr uint64_t kNumbers = 16;
 
  private:
   void begin_batch();
+  bool look_under_lease();
   void run_ahead();
   void send();
   void judge(const Verdict& verdict, Time sent);
@@ -22,7 +23,7 @@ class Actor {
   bool looks_still_hold(size_t from, size_t to) const;
   void pause_then(Event next);
 
-  PlainClient& client_;
+  Office& client_;
   Trial& trial_;
   const size_t me_;
   std::vector<Trial::Step>& program_;

@@ -1,41 +1,88 @@
-// Litmus tests between the share and one local disk, under the real sequencer's dates and holds.
-// The servers and their faults are those of simulate-servers.
+// Litmus tests between the share and one local disk, under the real sequencers' dates, holds and
+// read leases. The three volumes and their faults are those of simulate-volumes.
 #include "sim/dates/actor.h"
-#include "sim/servers/consensus.h"
 
 namespace ahead::sim {
 namespace {
 
-struct NoWitness final : LogWitness {
-  void committed(std::string_view) override {}
+// Makes each trial's folders, has some clients lease them, and starts its actors.
+class Stage {
+ public:
+  Stage(Network& network, const std::array<Committed, kVolumes>& committed) {
+    for (uint32_t uid = 1; uid <= Trial::kActors + 1; uid++)
+      offices.emplace_back(uid, network, committed);
+  }
+
+  void prepare_trial() { unready_++, add_folder({}, 1 + below(volumes_)); }
+  bool is_over() const { return unready_ == 0 && std::ranges::none_of(trials_, &Trial::running); }
+
+  std::deque<Office> offices;  // one for each actor, and the last for making folders
+
+ private:
+  uint64_t take_numbers(size_t office) {
+    return (office + 1) * kLeaseInos + (numbers_taken_ += Actor::kNumbers);
+  }
+
+  void add_folder(std::vector<Ino> folders, size_t wanted) {
+    // A folder that has just changed is not leased for a second.
+    if (folders.size() == wanted)
+      return after(kSecond + up_to(kSecond), [=, this] { lease(folders); });
+    const VolumeId volume{uint32_t(below(volumes_))};
+    const uint64_t number = take_numbers(Trial::kActors);
+    folders.push_back(in_volume(volume, number + 1));
+    const std::string name = concat(number);
+    StepWriter steps;
+    steps.add(Mutation{.verb = Verb::create,
+                       .ino = folders.back(),
+                       .folder = root_of(volume),
+                       .name = name,
+                       .mode = S_IFDIR | 0777});
+    offices.back().submit({StreamId{number}, 1, 0, std::move(steps).finish()},
+                          [=, this](const Batch& sent, const Result<Judgement>& judged) {
+                            expect(judged && judged->verdict.outcome == Verdict::Outcome::passed,
+                                   "a folder was refused");
+                            offices.back().end_stream(sent.stream);
+                            add_folder(folders, wanted);
+                          });
+  }
+
+  void lease(const std::vector<Ino>& folders) {
+    for (size_t office = 0; office < Trial::kActors; office++) {
+      if (!percent(leasing_percent_)) continue;
+      for (const Ino folder : folders) {
+        offices[office].lease(folder);
+        after(3 * kSecond, [=, this] { offices[office].give_back(folder); });
+      }
+    }
+    after(up_to(400 * kMillisecond), [=, this] { start(folders); });
+  }
+
+  void start(const std::vector<Ino>& folders) {
+    unready_--;
+    Trial& trial = trials_.emplace_back(trials_.size(), folders);
+    for (size_t i = 0; i < Trial::kActors; i++)
+      actors_.emplace_back(offices[i], trial, i, take_numbers(i));
+  }
+
+  const uint32_t volumes_ = one_of({1u, 2u, kVolumes});
+  const int leasing_percent_ = one_of({0, 40, 90});
+  uint64_t numbers_taken_ = 0;
+  size_t unready_ = 0;
+  std::deque<Trial> trials_;
+  std::deque<Actor> actors_;
 };
 
 }  // namespace
 
 void simulate() {
-  NoWitness witness;
-  Consensus consensus(witness);
-  consensus.begin_with(entry_for_open_share());
-  std::deque<Server> servers;
-  std::deque<PlainClient> clients;
-  for (int i = 0; i < 3; i++)
-    servers.emplace_back(consensus.add_member(), witness, Server::Place{.keeps_dates = true});
-  uint64_t numbers[Trial::kActors] = {};
-  for (uint64_t& first : numbers) {
-    const Time latency = one_of({kMillisecond, 5 * kMillisecond, 30 * kMillisecond});
-    clients.emplace_back(clients.size() + 1, servers, latency)
-        .session.ask({.question = LeaseInos{}},
-                     [&first](const Reply& reply) { first = uint64_t(*reply.lease); });
-  }
+  std::array<Committed, kVolumes> committed;
+  Network network([&](VolumeId volume) -> LogWitness& { return committed[uint32_t(volume)]; },
+                  true);
+  Stage stage(network, committed);
 
   const Time calm = now() + 15 * kSecond;
-  std::deque<Trial> trials;
-  std::deque<Actor> actors;
   keep_doing(200 * kMillisecond, [&] {
-    if (now() >= calm || std::ranges::count(numbers, 0) > 0) return;
-    Trial& trial = trials.emplace_back(trials.size());
-    for (size_t i = 0; i < Trial::kActors; i++)
-      actors.emplace_back(clients[i], trial, i, numbers[i] += Actor::kNumbers);
+    if (now() < calm) stage.prepare_trial();
   });
   const auto add_fault = [&](Time gap, Event fault) {
     if (percent(40)) return;
@@ -43,16 +90,19 @@ void simulate() {
       if (now() < calm) fault();
     });
   };
-  add_fault(kSecond, [&] { one_of(clients).hang_up(); });
-  add_fault(8 * kSecond, [&] { consensus.elect(); });
-  add_fault(8 * kSecond, [&] { one_of(servers).crash(); });
-  add_fault(2 * kSecond, [&] { one_of(servers).pause(up_to(500 * kMillisecond)); });
+  const auto some_server = [&]() -> Server& { return one_of(one_of(network.groups).servers); };
+  add_fault(kSecond / 3, [&] { one_of(stage.offices).hang_up(); });
+  add_fault(kSecond, [&] { network.suffer(); });
+  add_fault(3 * kSecond, [&] { one_of(network.groups).consensus.elect(); });
+  add_fault(3 * kSecond, [&] { some_server().crash(); });
+  add_fault(kSecond / 2, [&] { some_server().pause(up_to(500 * kMillisecond)); });
   keep_doing(100 * kMillisecond, [&] {
-    if (!consensus.has_leader()) consensus.elect();
+    for (Network::Group& group : network.groups) {
+      if (!group.consensus.has_leader()) group.consensus.elect();
+    }
   });
   run_until(calm, [] { return false; });
-  const auto is_running = [](const Trial& trial) { return trial.running > 0; };
-  expect(run_until(calm + 120 * kSecond, [&] { return std::ranges::none_of(trials, is_running); }),
+  expect(run_until(calm + 120 * kSecond, [&] { return stage.is_over(); }),
          "an actor never finished");
 }
 

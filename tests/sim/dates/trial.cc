@@ -35,9 +35,10 @@ bool can_finish(const Trial& trial, const Progress& done, std::set<Progress>& tr
 
 }  // namespace
 
-Trial::Trial(uint64_t its_number) : number(its_number) {
+Trial::Trial(uint64_t its_number, const std::vector<Ino>& new_folders) : number(its_number) {
   for (size_t actor = 0; actor < kActors; actor++) {
     inodes[actor] = {Ino::none};
+    folders[actor] = one_of(new_folders);
     bool flags[2] = {};
     for (uint64_t steps = 2 + below(5); steps > 0; steps--) {
       Step step{.is_local = percent(50), .is_look = percent(50), .owner = actor};

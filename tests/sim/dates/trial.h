@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "fs/volume.h"
 #include "sim/world.h"
 
 namespace ahead::sim {
@@ -18,12 +19,14 @@ struct Trial {
     bool is_up = false;  // what it saw, or made the flag
   };
 
-  explicit Trial(uint64_t its_number);
-  std::string name_of(size_t owner) const { return concat(number, "-", owner); }
+  // Each flag of the share is in one of these folders, which are new, and of different volumes.
+  Trial(uint64_t its_number, const std::vector<Ino>& new_folders);
+  static std::string name_of(size_t owner) { return concat(owner); }
   void check() const;
 
   const uint64_t number;
   std::vector<Step> programs[kActors];
+  Ino folders[kActors] = {};  // by the flag's owner
   size_t running = kActors;
   // The flag is up while this is odd. It serves as the file's change time, too.
   uint64_t local_flips[kActors] = {};

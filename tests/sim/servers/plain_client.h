@@ -37,13 +37,18 @@ class PlainClient {
   }
   bool finished() const { return welcomed_ && !session.waiting(); }
 
+  void send(const ToServer& message) {
+    if (welcomed_) wires_.back().up.send(encode(message));
+  }
+
   const Time latency;
   client::Session session;
+  std::function<void(const ToClient&)> overhear = [](const ToClient&) {};
 
  private:
   void keep_alive() {
     if (now() - heard_ > 600 * kMillisecond) hang_up();
-    if (welcomed_) wires_.back().up.send(encode(ToServer{Ping{}}));
+    send(Ping{});
     if (std::exchange(connected_, true)) return;
     Server* server = &one_of(servers_);
     for (int tries = 0; tries < 4 && !server->leads(); tries++) server = &one_of(servers_);
@@ -60,6 +65,7 @@ class PlainClient {
     heard_ = now();
     if (std::holds_alternative<Refusal>(message)) hang_up();
     if (std::holds_alternative<Welcome>(message)) welcomed_ = true, session.connected();
+    overhear(message);
     if (auto* judgement = std::get_if<Judgement>(&message)) session.receive(std::move(*judgement));
     if (auto* reply = std::get_if<Reply>(&message)) session.receive(std::move(*reply));
   }

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "client/link/batch_router.h"
-#include "sim/volumes/network.h"
+#include "sim/volumes/judge.h"
 
 namespace ahead::sim {
 using namespace client;

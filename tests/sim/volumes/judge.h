@@ -10,10 +10,9 @@
 #include <deque>
 
 #include "sim/servers/history.h"
+#include "sim/volumes/network.h"
 
 namespace ahead::sim {
-
-inline constexpr uint32_t kVolumes = 3;
 
 struct Share {
   Model& operator[](VolumeId volume) { return volumes[uint32_t(volume)]; }
@@ -23,9 +22,6 @@ struct Share {
 
   std::array<Model, kVolumes> volumes;
 };
-
-// The name of a volume's root, in the share's.
-inline std::string junction_of(VolumeId volume) { return concat("v", uint32_t(volume)); }
 
 class Judge {
  public:

@@ -39,15 +39,15 @@ bool is_planted(std::string_view bug) {
   return planted && bug == planted;
 }
 
-Network::Network(Judge& judge) {
+Network::Network(const std::function<LogWitness&(VolumeId)>& witness_of, bool keeps_dates) {
   for (uint32_t id = 0; id < kVolumes; id++) {
     const VolumeId volume{id};
-    Group& group = groups.emplace_back(judge.witness_of(volume));
+    Group& group = groups.emplace_back(witness_of(volume));
     group.consensus.begin_with(first_entry(volume));
     for (int i = 0; i < 3; i++) {
-      group.servers.emplace_back(
-          group.consensus.add_member(), judge.witness_of(volume),
-          Server::Place{volume, 3600 * kSecond, std::bind_front(&Network::send, this)});
+      group.servers.emplace_back(group.consensus.add_member(), witness_of(volume),
+                                 Server::Place{volume, 3600 * kSecond,
+                                               std::bind_front(&Network::send, this), keeps_dates});
     }
   }
 }

@@ -4,11 +4,14 @@
 
 #include "sim/servers/consensus.h"
 #include "sim/servers/server.h"
-#include "sim/volumes/judge.h"
 
 namespace ahead::sim {
 
+inline constexpr uint32_t kVolumes = 3;
 inline constexpr uint64_t kMostClients = 5;
+
+// The name of a volume's root, in the share's.
+inline std::string junction_of(VolumeId volume) { return concat("v", uint32_t(volume)); }
 
 // SIMULATE names a bug to plant, to show that the judge finds it.
 bool is_planted(std::string_view bug);
@@ -22,7 +25,8 @@ class Network {
     std::deque<Server> servers;
   };
 
-  explicit Network(Judge& judge);
+  explicit Network(const std::function<LogWitness&(VolumeId)>& witness_of,
+                   bool keeps_dates = false);
 
   // One that thinks it is the volume's sequencer, if it can find one.
   Server& find_sequencer(VolumeId volume);

@@ -6,7 +6,7 @@ namespace ahead::sim {
 
 void simulate() {
   Judge judge;
-  Network network(judge);
+  Network network(std::bind_front(&Judge::witness_of, &judge));
   std::deque<Client> clients;
   Client& bystander = clients.emplace_back(SessionId{1}, kVolumes - 1, network, judge);
   for (uint64_t id = 2 + below(kMostClients - 1); id > 1; id--)
