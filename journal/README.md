@@ -38,6 +38,7 @@ three entries below are the place to start.
 | [private-channels](private-channels.md) | How are signals, FIFOs, sockets and terminals between a job's processes undone, and what if an outsider turns up? |
 | [local-locks](local-locks.md) | Who holds a lock on local disk, and how many round trips do effects and changes that alternate need? |
 | [rollback-bugs](rollback-bugs.md) | What did real programs find wrong with rollback? |
+| [exempted-looks](exempted-looks.md) | What did it cost to stop exempting libc's cache and `fstatfs` from the order of looks? |
 | [exactness](exactness.md) | What could still leak or be silently wrong, and which waits can go without risking that? |
 | [interrupts](interrupts.md) | What should Ctrl-C do to a command that has run ahead, and how does a waiting thread let the others in? |
 | [process-identity](process-identity.md) | How does a process keep its pid, for its job and for outsiders, when a rollback replaces it? |

@@ -1,6 +1,6 @@
 # A job and an outsider each missed the other's change, once
 
-Bug: checker2. **Open, and not reproduced.**
+Bug: checker2. Never reproduced, and closed in [exempted-looks](../exempted-looks.md).
 Found by: the promise check
 
 **How it showed.** Once in 149 *crowd* trials of `./dev history --minutes 12 --seed 21`, on `6784f15`. Times are seconds from the

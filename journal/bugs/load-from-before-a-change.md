@@ -1,6 +1,6 @@
 # A job read the machine's load from before its own change
 
-Bug: order10. **Open in part.**
+Bug: order10. The rest is in [exempted-looks](../exempted-looks.md).
 Found by: a reading of the known deviations of docs/system-calls.md
 
 **How it showed.** A job made a folder on the share and read `/proc/loadavg`. An outsider changed the load, and then found no folder. The job had the old figure.

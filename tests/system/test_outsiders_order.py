@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, Job, eventually
+from harness import BIN, Job, eventually, local
 from harness.stale import PAUSE, await_rest, supervisor_of
 from outsider_rig import Scene, python
 
@@ -311,19 +311,38 @@ def test_a_folders_time_is_ordered_when_the_jobs_own_machine_reads_it_under_a_le
     assert (seen, job.finish().output) != ("2001\n", "none\n")
 
 
-@pytest.mark.known_bug("order10", controls=["load"])
 @pytest.mark.parametrize("what", ["load", "libc's cache"])
 def test_a_look_at_what_nearly_every_program_reads_follows_the_change_before_it(lab, what):
-    """A plain file stands in for /proc/loadavg."""
+    """A plain file stands in for /proc/loadavg. As glibc does, the program reads its cache if it cannot map it."""
     client, other, text = lab.client("client"), lab.client("other"), lab.scratch / "gconv/gconv-modules.cache"
     text.parent.mkdir(), text.write_text("0 0 0 0/1 1\n")
-    look = 'open("/proc/loadavg").read(1)' if what == "load" else "chr(mapping[0])"
+    look = 'open("/proc/loadavg").read(1)' if what == "load" else "chr((mapping or os.read(cache, 1))[0])"
     job = job_with_mounts_of_its_own(lab, client, f"mount --bind {text} /proc/loadavg; mount --bind {lab.scratch} /usr/local", python(f"""import mmap, os
-mapping = mmap.mmap(os.open("/usr/local/gconv/{text.name}", os.O_RDONLY), 1, prot=mmap.PROT_READ)
+cache = os.open("/usr/local/gconv/{text.name}", os.O_RDONLY)
+try: mapping = mmap.mmap(cache, 1, prot=mmap.PROT_READ)
+except OSError: mapping = None
 print("ready"), input(), os.mkdir("mine"), print({look})"""))
     assert other.plain(f"printf 1 1<>{text}; [ -e mine ] || echo first").output == "first\n"
     client.link("--heal")
     assert job.finish().output == "1\n"
+
+
+def test_glibc_converts_text_without_mapping_its_cache(lab):
+    script = "printf 'caf\\351' | LC_ALL=C.UTF-8 iconv -f ISO-8859-1 -t UTF-16LE | od -An -tx1"
+    assert lab.client("client").run(script).output == " 63 00 61 00 66 00 e9 00\n"
+
+
+@pytest.mark.lab(leases=False)
+def test_the_memory_that_sysinfo_tells_may_be_from_before_the_jobs_change_is_saved(lab):
+    """gcc asks as it starts. Checkpoints take memory too, so waiting would not give the figure of a run that waited."""
+    client = lab.client("client")
+    job = client.start(python("""import ctypes, os
+print("ready", flush=True), input(), os.mkdir("mine"), ctypes.CDLL(None).sysinfo(ctypes.create_string_buffer(128))
+ctypes.CDLL(None).prctl(15, b"has-asked"), print(os.getpid()), input()"""), stdin=subprocess.PIPE)
+    job.read_line(), client.link("--cut"), job.tell()
+    eventually(lambda: local(f"pgrep -s {job.process.pid} -x has-asked", status=None).output)
+    assert lab.client("other").plain("ls").output == ""
+    client.link("--heal"), job.tell(), job.finish()
 
 
 @pytest.mark.lab(leases=False)

@@ -245,9 +245,9 @@ def test_a_job_does_as_the_mount_in_small_things(lab, case):
     compare(lab, "share", f"import ctypes, socket\n{SMALL_DIFFERENCES[case]}", before="exec 3<.; export HOLDER=$$")
 
 
-@pytest.mark.known_bug("files3", controls=["file"])
+@pytest.mark.parametrize("how", ["run", "plain"])
 @pytest.mark.parametrize("asked", ["file", "folder"])
-def test_fstatfs_shows_the_room_that_the_job_has_just_taken(lab, asked):
+def test_fstatfs_shows_the_room_that_has_just_been_taken(lab, asked, how):
     lab.volume("create", "small")
     ahead(f"quota set {lab.folder} small 4MiB")
     program = script_file(lab, f"""import os
@@ -255,7 +255,7 @@ file, folder = os.open("small/big", os.O_WRONLY | os.O_CREAT), os.open("small", 
 for _ in range(3):
     before, _, _, after = os.fstatvfs({asked}), os.write(file, os.urandom(1 << 20)), os.fsync(file), os.fstatvfs({asked})
     assert after.f_bavail < before.f_bavail""")
-    lab.client("client").run(f"{PYTHON} {program}")
+    getattr(lab.client("client"), how)(f"{PYTHON} {program}")
 
 
 @pytest.mark.known_bug("files4", race=True)

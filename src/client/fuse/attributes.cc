@@ -162,13 +162,7 @@ Status check_access(Request& request, fuse_ino_t node, int wanted) {
 }
 
 Status report_space(Request& request, fuse_ino_t node) {
-  // `find` and `grep -r` call fstatfs on a folder only to learn the type of file system. `df` gives
-  // a path, and gets the present figures.
-  Share& share = request.mount.share;
-  Inode inode;
-  const bool is_open_folder = share.cache().find_inode(ino_of(node), inode) && inode.is_folder() &&
-                              request.walk().on_descriptor();
-  const Result<Space> space = share.space(ino_of(node), is_open_folder);
+  const Result<Space> space = request.mount.share.space(ino_of(node));
   AHEAD_TRY(space);
   struct statvfs report = {.f_namemax = kMaxName};
   describe_space(*space, report);

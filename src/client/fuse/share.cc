@@ -46,19 +46,6 @@ Result<std::vector<char>> Share::listing(const Inode& folder) {
   }
 }
 
-Result<Space> Share::space(Ino ino, bool recent_will_do) {
-  const Clock::time_point now = Clock::now();
-  if (const std::lock_guard lock(mutex_); recent_will_do && spaces_.contains(volume_of(ino))) {
-    const auto& [asked_at, known] = spaces_.at(volume_of(ino));
-    if (now < asked_at + std::chrono::seconds(10)) return known;
-  }
-  const Result<Space> space = client_.space(ino);
-  AHEAD_TRY(space);
-  const std::lock_guard lock(mutex_);
-  spaces_[volume_of(ino)] = {now, *space};
-  return *space;
-}
-
 std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Expires expires) {
   auto promise = std::make_shared<std::promise<Result<Verdict>>>();
   auto future = promise->get_future();

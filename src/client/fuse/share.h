@@ -71,8 +71,8 @@ class Share {
   // ListedNames, as of `folder` or later.
   Result<std::vector<char>> listing(const Inode& folder);
 
-  // Of the inode's volume. With `recent_will_do`, perhaps as of some seconds ago.
-  Result<Space> space(Ino ino, bool recent_will_do);
+  // Of the inode's volume.
+  Result<Space> space(Ino ino) { return client_.space(ino); }
 
   // Sends one batch, in no order with any other.
   std::future<Result<Verdict>> submit(StepWriter steps, Guards guards = {}, Expires expires = {});
@@ -95,7 +95,6 @@ class Share {
   const Identity& user_;
   std::mutex mutex_;
   std::vector<Stream> idle_streams_;
-  std::map<VolumeId, std::pair<Clock::time_point, Space>> spaces_;
 };
 
 }  // namespace ahead::client::mount

@@ -234,11 +234,7 @@ struct Job {
     } latest[64];
   } lost_stores;
   Statistics statistics;
-  struct {
-    Time asked;
-    VolumeId volume;
-    struct statfs answer;
-  } space, asked_space;  // of the root volume, and of the last that a process asked the mount about
+  struct statfs space;        // of the root volume, as last heard: see share_has_room()
   Time writes_refused_until;  // the servers have refused a write, so until then each one waits
   // By CLOCK_BOOTTIME. The daemon learns from guesses what a job with a cold cache will need next.
   std::atomic<Time> leases_paused_until;

@@ -400,8 +400,10 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   }
   if (file.is_ours()) mapping.may_write = file.may_write();
   const bool only_loads = file.kind == Kind::local && !mapping.may_write;
+  const bool shares_installed_file = only_loads && is_shared && file.zone == Zone::system;
+  if (shares_installed_file && is_better_read_than_mapped(fd)) return -ENODEV;
   const std::optional<uint32_t> logged =
-      only_loads && is_shared && file.zone == Zone::system ? plan_to_log_loads(fd) : std::nullopt;
+      shares_installed_file ? plan_to_log_loads(fd) : std::nullopt;
   mapping.logged_as = logged.value_or(0);
   mapping.may_change_outside =
       !mapping.is_of_share() && !logged && !(only_loads && is_private(file));

@@ -384,37 +384,19 @@ long sys_statfs(const SyscallArgs& call) {
     return held.get() < 0 ? held.get() : sys(SYS_fstatfs, held.get(), call.arguments[1]);
   }
   if (!target.in_share) return sys(SYS_statfs, target.path, call.arguments[1]);
-  // find and its like ask only for the type, but of every folder, by its descriptor. So the figures
-  // may be this old, and they get those that the daemon has at hand.
-  constexpr Time kFreshFor = 5 * kSecond;
   const VolumeId volume = volume_of(target.inode.ino);
   auto* answer = reinterpret_cast<struct statfs*>(call.arguments[1]);
   if (!writable(answer)) return -EFAULT;
-  // One that asks by a file which it writes wants to know how much room is left.
-  const bool may_be_old = call.number == SYS_fstatfs && !descriptor(target.fd).may_write();
-  const auto is_fresh = [](const auto& space) {
-    return space.asked != 0 && read_clock() - space.asked < kFreshFor;
-  };
-  if (const JobLock lock;
-      is_fresh(job().asked_space) && may_be_old && job().asked_space.volume == volume) {
-    *answer = job().asked_space.answer;
-    return 0;
-  }
-  if (const JobLock lock; is_fresh(job().space) && may_be_old && volume == VolumeId::root) {
-    *answer = job().space.answer;
-    return 0;
-  }
   // After `rm big`, df must show the room that this has made in a quota.
   // And another volume is asked about by the file itself, which may be new.
-  if (!may_be_old || volume != VolumeId::root) AHEAD_PASS(wait_until_files_committed("free space"));
+  AHEAD_PASS(wait_until_files_committed("free space"));
   const Time start = read_clock();
   Path path;
   set_path_by_inode(path, volume == VolumeId::root ? Ino::root : target.inode.ino);
   const MayWaitOnMount waiting;
   AHEAD_PASS(sys(SYS_statfs, path.c_str(), answer));
   const JobLock lock;
-  job().asked_space = {.asked = read_clock(), .volume = volume, .answer = *answer};
-  if (volume == VolumeId::root) job().space = job().asked_space;
+  if (volume == VolumeId::root) job().space = *answer;
   job().statistics.waits["free space"].total += read_clock() - start;
   return 0;
 }

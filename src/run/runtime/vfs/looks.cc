@@ -307,14 +307,17 @@ long note_look_through(int fd) {
   return await_made_writes(descriptor(fd).id);
 }
 
+bool is_better_read_than_mapped(int fd) {
+  Path path;
+  return path_of_open_file(fd, path) >= 0 && path.text().ends_with("/gconv/gconv-modules.cache");
+}
+
 std::optional<uint32_t> plan_to_log_loads(int fd) {
   Path path;
   struct stat status;
   if (path_of_open_file(fd, path) < 0 || path.length >= sizeof(MappedFile::path) ||
       sys(SYS_fstat, fd, &status) < 0 || !S_ISREG(status.st_mode) || has_just_changed(status))
     return std::nullopt;
-  // libc maps this in every program that has a locale, and iconvconfig replaces it as a whole.
-  if (path.text().ends_with("/gconv/gconv-modules.cache")) return 0;
   const Look look = Look::of(status, Look::kContent | Look::kChanged);
   const JobLock lock;
   Looks& looks = job().looks;

@@ -280,7 +280,6 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   if (verdict.room) {
     const JobLock lock;
     job().is_near_quota |= *verdict.room < kShareRoomMargin;
-    job().asked_space.asked = 0;
   }
   if (recheck_ && verdict.id == recheck_->id) return judge_recheck(verdict);
   // One that was sent before a rollback is no longer known.

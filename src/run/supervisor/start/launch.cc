@@ -201,14 +201,7 @@ class RaisedLimit {
 
 }  // namespace
 
-void note_space(const Space& space) {
-  constexpr int kFlagsAreValid = 0x20;
-  job().space = {.asked = read_clock(),
-                 .answer = {.f_type = FUSE_SUPER_MAGIC,
-                            .f_namelen = kMaxName,
-                            .f_flags = kFlagsAreValid | ST_NOSUID | ST_NODEV | ST_NOATIME}};
-  describe_space(space, job().space.answer);
-}
+void note_space(const Space& space) { describe_space(space, job().space); }
 
 void end_with_parent(pid_t parent) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
