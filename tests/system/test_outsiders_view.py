@@ -223,7 +223,6 @@ def test_proc_shows_nothing_that_came_of_a_wrong_guess(lab):
     assert not any(line.startswith(OLD) for line in shown)
 
 
-@pytest.mark.known_bug("vjob4", race=True)
 @pytest.mark.parametrize("look", ['os.readlink(f"/proc/{child}/exe")', 'open(f"/proc/{child}/comm").read()'], ids=["exe", "comm"])
 def test_a_job_does_not_print_the_name_of_a_program_that_a_wrong_guess_has_started(lab, look):
     local(f"cp /bin/sleep {OLD}; cp /bin/sleep {NEW}", lab.scratch)

@@ -14,15 +14,14 @@ CASES = {
     "chan1": "writer_through_proc reader_through_proc addresses_of_a_passed_connection credentials_of_a_passed_connection "
              "passed_pidfd outsider_first_in_the_queue outsider_at_a_fifo",
     "chan2": "high_descriptor sigsys last_signal_to_a_thread many_of_the_last_signal edge_for_a_writer",
-    "chan3": "files_of_a_zombie core_limit_of_another",
 }
 
 
 @pytest.mark.parametrize("case", [
     "program_of_another", "low_limit_on_files", "own_limits_in_proc", "last_signal_through_execve",
+    "files_of_a_zombie", "core_limit_of_another",
     *(pytest.param(case, marks=pytest.mark.known_bug("chan1", race="fifo" in case)) for case in CASES["chan1"].split()),
-    *(pytest.param(case, marks=pytest.mark.known_bug("chan2")) for case in CASES["chan2"].split()),
-    *(pytest.param(case, marks=pytest.mark.known_bug("chan3")) for case in CASES["chan3"].split())])
+    *(pytest.param(case, marks=pytest.mark.known_bug("chan2")) for case in CASES["chan2"].split())])
 def test_a_job_gives_what_linux_gives(lab, case):
     program = f"exec {PYTHON} -u {PROGRAMS}/deviations.py {lab.scratch}/outsider"
     assert lab.adopt(Job(f"{program} serve", lab.scratch)).read_line() == "ready\n"
@@ -43,7 +42,6 @@ def test_a_scripts_children_can_name_read_and_run_its_shell(lab, place, flags):
     assert client.run(script, *flags, timeout=60).output == expected
 
 
-@pytest.mark.known_bug("chan3", controls=["limits-0", "limits-1"])
 @pytest.mark.parametrize("blocks", [0, 1])
 @pytest.mark.parametrize("name", ["limits", "status"])
 def test_proc_can_be_read_under_a_small_limit_on_file_size(lab, name, blocks):

@@ -190,7 +190,6 @@ def test_a_file_can_be_linked_by_an_outsiders_descriptor(lab):
                    "exec 7<old; sleep 60 >/dev/null & export HOLDER=$!; trap 'kill $!' EXIT") == "None\nold text\n12345"
 
 
-@pytest.mark.known_bug("files1")
 def test_a_file_can_be_linked_by_the_descriptor_of_another_process_of_the_job(lab):
     """That process's table of descriptors is in its private memory, and the kernel has only a placeholder."""
     compare(lab, "share", f"""os.dup2(os.open("old", os.O_RDONLY), 7); in_child(lambda: ({LINK.format('{os.getppid()}')}))""")

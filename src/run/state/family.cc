@@ -99,6 +99,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
 
   std::ranges::copy(parent.name, child.name);
   child.runs = parent.runs;
+  child.limits = parent.limits;
   child.horizon = child.horizon_at_birth = actor.horizon;
   child.antecedents = actor.antecedents;
   child.anchor = actor.anchor;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <array>
 #include <csignal>
 
 #include "fs/inode.h"
@@ -44,6 +45,7 @@ struct Note {
     set_group,     // a question: only the real parent may move `child` to `group`
     signal_group,  // a question: the asker is in `group`, and must not die with the lock
     test_lock,     // a question: what stands in the way of `lock`
+    peek,          // a question: the bytes at `address` in the real process `child`
 
     start_launcher,  // on the socket that comes with this; see runtime/loader/plain_program.h
     key,             // the parked clone `child` has got `signal` from the terminal; see
@@ -59,10 +61,13 @@ struct Note {
   pid_t child = 0;
   pid_t group = 0;
   int signal = 0;
+  uintptr_t address = 0;
   siginfo_t relayed;
   LockRange lock;
   Miss miss;
 };
+
+using PeekedBytes = std::array<char, 256>;
 
 // The supervisor's answers to one process. Only the thread that holds the Program's lock needs its
 // answer whole. The others have missed the cache and yielded (runtime/kernel/stall.h), and need
@@ -75,8 +80,9 @@ class Answers {
     come_ &= ~bit_for(thread);
     errors_ &= ~bit_for(thread);
   }
-  void give(const Note& note, int error, const LockRange& conflict) REQUIRES_JOB_LOCK {
-    if (note.question == expected_) last = {note.question, error, conflict};
+  void give(const Note& note, int error, const LockRange& conflict,
+            const PeekedBytes& bytes) REQUIRES_JOB_LOCK {
+    if (note.question == expected_) last = {note.question, error, conflict, bytes};
     if (error) errors_ |= bit_for(note.thread);
     come_ |= bit_for(note.thread);
     arrived.notify();
@@ -88,6 +94,7 @@ class Answers {
     uint64_t question = 0;
     int error = 0;
     LockRange conflict;
+    PeekedBytes bytes;
   } last;  // that was expected
   EventCount arrived;
 

@@ -258,6 +258,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
            .anchor = anchor,
            .streamed = antecedents.streamed,
            .runs = runs,
+           .limits = limits,
            .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;

@@ -36,7 +36,13 @@ struct RunningProgram {
   // For other processes' looks at /proc/PID/exe. A file of the share has these three.
   Ino ino{}, folder{};
   ShareMount::Id mount{};
-  char local_path[128] = {};  // empty if it is too long
+};
+
+// The limits that a program has set, where the kernel has others that the runtime needs: see
+// runtime/kernel/kept_limits.h.
+struct KeptLimits {
+  rlimit core{};
+  std::optional<rlim_t> hard_files;
 };
 
 // A place to go back to: a parked clone or, for a process that cannot be cloned, the start of the
@@ -66,6 +72,7 @@ struct Checkpoint {
   Anchor anchor;                 // its process's, when it was taken
   Streamed streamed;             // likewise
   RunningProgram runs;           // likewise
+  KeptLimits limits;             // likewise
   Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
   uint64_t faults = 0;         // that its process had taken
@@ -201,6 +208,7 @@ struct Process {
   pid_t assigned_group = 0;  // by its parent, in a session that the job has made
   char name[16] = {};        // of its program, for /proc to show while it is a zombie
   RunningProgram runs;
+  KeptLimits limits;
   uint64_t start_ticks = 0;  // as /proc first showed them
   State state{};
   int status = 0;      // as wait() gives it
@@ -233,6 +241,7 @@ struct Process {
   rusage usage{};
   rusage children_usage{};
   WriterStamp life;
+  WriterStamp shown;  // by /proc, to another process: see runtime/vfs/other_processes.h
   WriterStamp child_exits;
   EventCount child_events;
   // The real SIGCHLD only says to look at these, since a rollback could not take it back.

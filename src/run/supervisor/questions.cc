@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spawn.h>
 #include <sys/socket.h>
+#include <sys/uio.h>
 
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/signal_harvest.h"
@@ -90,10 +91,20 @@ Want to_want(const Note& note) {
           std::string(path.substr(std::min(slash + 1, path.size())))};
 }
 
-void answer(const Note& note, int error, const LockRange& conflict = {}) {
+void answer(const Note& note, int error, const LockRange& conflict = {},
+            const PeekedBytes& bytes = {}) {
   const JobLock lock;
   if (Process* process = job().processes.find(note.asker))
-    process->answers.give(note, error, conflict);
+    process->answers.give(note, error, conflict, bytes);
+}
+
+// Under Yama only an ancestor may read a process's memory.
+void peek(const Note& note) {
+  PeekedBytes bytes{};
+  const iovec here{bytes.data(), bytes.size()};
+  const iovec there{reinterpret_cast<void*>(note.address), bytes.size()};
+  const int error = ::process_vm_readv(note.child, &here, 1, &there, 1, 0) < 0 ? errno : 0;
+  answer(note, error, {}, bytes);
 }
 
 }  // namespace
@@ -121,6 +132,8 @@ void Questions::hear() {
       send_(to_ask_lock(note));
     } else if (note.kind == Note::Kind::signal_group) {
       answer(note, signal_group(note));
+    } else if (note.kind == Note::Kind::peek) {
+      peek(note);
     } else if (note.kind == Note::Kind::set_group) {
       answer(note, set_group(note));
     }

@@ -1,6 +1,6 @@
 // A core file is output, and some crashes cannot be caught: a stack overflow, or a fault while its
 // signal is blocked. So the kernel's limit allows no core file until a crash has been confirmed,
-// and the program's limit is kept in its ExecPersistentState.
+// and the program's limit is kept in its KeptLimits.
 #pragma once
 
 #include <sys/resource.h>
@@ -9,8 +9,6 @@ namespace ahead::run {
 
 // At the start of the job.
 void take_over_core_limit();
-// As prlimit does.
-long change_core_limit(const rlimit* wanted, rlimit* before);
 void allow_core_file();
 
 }  // namespace ahead::run

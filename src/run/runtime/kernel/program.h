@@ -58,6 +58,7 @@ struct ExecPersistentState {
   mode_t umask = 0;
   bool took_local_locks = false;
   bool has_interval_timers = false;
+  bool cwd_path_is_stale = false;  // the folder was entered by a descriptor
   bool leads_session = false;
   bool needs_real_process = false;  // the kernel keeps something for it that no clone would have
   bool shows_cwd = false;           // see vfs/cwd.h
@@ -69,8 +70,6 @@ struct ExecPersistentState {
   uint64_t untracked_state_tag = 0;
   uint64_t last_dup_group = 0;  // see Descriptor
   SharedFile executable;
-  rlimit core_limit{};                    // see kernel/core_limit.h
-  std::optional<rlim_t> hard_file_limit;  // see kernel/spare_descriptors.h
 
   std::optional<uint64_t> size_limit;  // see syscalls/limits.h
   rusage children{};
@@ -187,6 +186,7 @@ struct Program : SpawnInheritedState {
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
   Descriptor descriptors[kMaxDescriptors];
+  ProcText proc_texts[4];  // the last few to be generated
 };
 
 inline Program& program() { return *thread().program; }

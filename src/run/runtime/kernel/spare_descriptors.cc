@@ -2,6 +2,7 @@
 
 #include <linux/capability.h>
 
+#include "run/runtime/kernel/kept_limits.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
 #include "run/runtime/kernel/waiting.h"
@@ -88,15 +89,14 @@ long change_file_limit(const rlimit* wanted, rlimit* before) {
   rlimit old;
   AHEAD_PASS(sys(SYS_getrlimit, RLIMIT_NOFILE, &old));
   const rlim_t least = std::min<rlim_t>(old.rlim_max, kHiddenFdEnd);
-  // Unless another process has set it since.
-  if (old.rlim_max == kHiddenFdEnd) old.rlim_max = program().hard_file_limit.value_or(kHiddenFdEnd);
+  old = limit_for_program(RLIMIT_NOFILE, old, process().limits);
   if (wanted) {
     const rlimit asked = *wanted, real{asked.rlim_cur, std::max(asked.rlim_max, least)};
     if (asked.rlim_cur > asked.rlim_max) return -EINVAL;
     if (asked.rlim_max > old.rlim_max && !may_raise_hard_limits()) return -EPERM;
     AHEAD_PASS(await_verdict());
     AHEAD_PASS(sys(SYS_setrlimit, RLIMIT_NOFILE, &real));
-    program().hard_file_limit =
+    process().limits.hard_files =
         asked.rlim_max < real.rlim_max ? std::optional(asked.rlim_max) : std::nullopt;
   }
   return give_if_wanted(before, old);

@@ -3,7 +3,7 @@
 // program has taken every number, the runtime borrows those at which it keeps segments open.
 //
 // They lie above a low limit on open files, which is then raised for a moment. So the kernel's hard
-// limit never goes below them, and a lower one is kept in the program's ExecPersistentState.
+// limit never goes below them, and a lower one is kept in the process's KeptLimits.
 #pragma once
 
 #include <sys/resource.h>

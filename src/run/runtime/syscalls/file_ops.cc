@@ -22,6 +22,7 @@
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
+#include "run/runtime/vfs/proc_texts.h"
 #include "run/runtime/vfs/proc_view.h"
 
 namespace ahead::run {
@@ -217,7 +218,7 @@ class ShareOps final : public SeekableOps {
 class LocalOps final : public SeekableOps {
  public:
   long load(int fd, std::span<char> bytes, uint64_t offset) const override {
-    if (descriptor(fd).proc.is_text()) AHEAD_PASS(generate_proc_text(fd, offset));
+    if (descriptor(fd).proc.is_text()) return read_proc_text(fd, bytes, offset);
     AHEAD_PASS(expose(descriptor(fd).id));
     return read_local(fd, descriptor(fd), bytes, offset);
   }

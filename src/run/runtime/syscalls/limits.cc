@@ -1,6 +1,6 @@
 #include "run/runtime/syscalls/limits.h"
 
-#include "run/runtime/kernel/core_limit.h"
+#include "run/runtime/kernel/kept_limits.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/leases.h"
@@ -10,43 +10,42 @@
 namespace ahead::run {
 namespace {
 
-// What the runtime maps in every process comes on top of the program's limit.
-rlim_t allowance_for(int resource) {
-  constexpr rlim_t kPrivateBytes = 64 * kMiB;
-  if (resource == RLIMIT_AS)
-    return kJobBytes + job().settings.index_bytes + sizeof(LeaseUses) + kPrivateBytes;
-  return resource == RLIMIT_DATA ? kPrivateBytes : 0;
+// Empty for a process outside the job, whose limits are all the kernel's.
+std::optional<KeptLimits> kept_limits_of(pid_t pid) {
+  const JobLock lock;
+  const Process* named = job().processes.find(pid);
+  return named && !named->is_outside ? std::optional(named->limits) : std::nullopt;
 }
 
-long change_memory_limit(int resource, const rlimit* wanted, rlimit* before) {
-  if (wanted && !readable(wanted)) return -EFAULT;
-  const rlim_t allowance = allowance_for(resource);
-  const auto to_kernel = [&](rlim_t limit) { return std::max(limit, limit + allowance); };
-  const auto to_program = [&](rlim_t limit) {
-    return limit == RLIM_INFINITY ? limit : limit - std::min(limit, allowance);
-  };
-  rlimit real{}, old;
-  if (wanted) real = {to_kernel(wanted->rlim_cur), to_kernel(wanted->rlim_max)};
-  AHEAD_PASS(sys(SYS_prlimit64, 0, resource, wanted ? &real : nullptr, &old));
-  return give_if_wanted(before, {to_program(old.rlim_cur), to_program(old.rlim_max)});
+// Another process's change has been confirmed, so no rollback takes it back.
+void keep_core_limit(pid_t pid, rlimit limit) {
+  const JobLock lock;
+  Process* named = job().processes.find(pid);
+  if (!named) return;
+  named->limits.core = limit;
+  if (named == &process()) return;
+  for (Checkpoint* one = named->checkpoint; one; one = one->earlier) one->limits.core = limit;
 }
 
 }  // namespace
 
 long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before) {
   const bool own = pid == 0 || find_thread(pid);
-  if (own && allowance_for(resource) > 0) return change_memory_limit(resource, wanted, before);
-  if (resource == RLIMIT_CORE) {
-    if (own) return change_core_limit(wanted, before);
-    // Only that process knows its limit.
-    if (const JobLock lock; job().processes.find(pid)) return -EPERM;
-  }
-  if (resource == RLIMIT_NOFILE && wanted && readable(wanted) && wanted->rlim_cur < kHiddenFdEnd)
-    break_own_leases();
+  if (wanted && !readable(wanted)) return -EFAULT;
+  if (resource == RLIMIT_NOFILE && wanted && wanted->rlim_cur < kHiddenFdEnd) break_own_leases();
   if (own && resource == RLIMIT_NOFILE) return change_file_limit(wanted, before);
-  const long result = sys_set_own(syscall_args(SYS_prlimit64, pid, resource, wanted, before));
+  const auto find_kept = [&] { return own ? process().limits : kept_limits_of(pid); };
+  const rlimit asked = wanted ? *wanted : rlimit{};
+  if (asked.rlim_cur > asked.rlim_max) return -EINVAL;
+  const rlimit real = find_kept() ? limit_for_kernel(resource, asked) : asked;
+  rlimit old;
+  AHEAD_PASS(
+      sys_set_own(syscall_args(SYS_prlimit64, pid, resource, wanted ? &real : nullptr, &old)));
+  // Another process may have been rolled back during the call.
+  const std::optional<KeptLimits> kept = find_kept();
   if (resource == RLIMIT_FSIZE) learn_size_limit();
-  return result;
+  if (resource == RLIMIT_CORE && wanted) keep_core_limit(own ? process().pid : pid, asked);
+  return give_if_wanted(before, kept ? limit_for_program(resource, old, *kept) : old);
 }
 
 void learn_size_limit() {

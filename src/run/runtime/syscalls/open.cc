@@ -238,13 +238,15 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   if (target.present && exclusive) return -EEXIST;
   if (!target.present && !(flags & O_CREAT)) return -ENOENT;
   if (target.present && flags & O_DIRECTORY && !target.is_folder()) return -ENOTDIR;
+  if (target.proc.kind == ProcName::Kind::withheld && !(flags & O_PATH)) return -EACCES;
   const bool creates = !target.present;
   if (!creates && (writes(flags) || flags & O_TRUNC)) AHEAD_PASS(refuse_if_running(target));
   const long fd =
       target.in_share ? open_in_share(target, flags, mode) : open_on_disk(target, flags, mode);
   if (fd >= 0 && creates) program().descriptors[fd].was_created = true;
   if (fd >= 0 && awaits_name(target)) program().descriptors[fd].awaits_name = true;
-  if (fd >= 0 && !target.in_share) note_proc_file(static_cast<int>(fd), target);
+  if (fd >= 0 && !target.in_share && note_proc_file(static_cast<int>(fd), target) < 0)
+    return sys_close(static_cast<int>(fd)), kRestart;
   return fd;
 }
 

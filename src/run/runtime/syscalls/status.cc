@@ -15,6 +15,7 @@
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/running_programs.h"
 #include "run/runtime/vfs/xattrs.h"
 
@@ -98,17 +99,6 @@ long add_kernels_extras(const Target& target, unsigned mask, struct statx& statu
   return 0;
 }
 
-long canonical_local_path(const char* path, Path& canonical) {
-  const OwnedFd opened(open_own(path, O_PATH));
-  if (opened.get() < 0) {
-    canonical.assign(path);
-    return 0;
-  }
-  AHEAD_PASS(absolute_local_path(static_cast<int>(opened.get()), "", canonical));
-  canonical.cut_to(canonical.length - 1);
-  return 0;
-}
-
 long path_of(SharedFile file, Path& path) {
   const long result = append_path_of(file, path);
   if (result != -ENOENT && result != -EACCES) return result;
@@ -140,7 +130,6 @@ long read_cwd_link(Path& text) {
 }
 
 long read_own_link(const Target& link, Path& text) {
-  const Program& mine = program();
   if (link.own_link == Target::OwnLink::self) {
     text.assign(Decimal(process().pid));
     return 0;
@@ -152,14 +141,20 @@ long read_own_link(const Target& link, Path& text) {
     AHEAD_PASS(link_text_of_local(link.fd, text));
     return file.kind == Descriptor::Kind::local ? note_look_at_place(text) : 0;
   }
-  if (link.own_link == Target::OwnLink::anothers_executable) {
-    const auto runs = program_of(link.proc.pid);
-    if (!runs) return -ENOENT;
-    return runs->ino == Ino::none ? canonical_local_path(runs->local_path, text)
-                                  : path_of({runs->ino, runs->folder, runs->mount}, text);
+  if (link.own_link == Target::OwnLink::anothers_file) {
+    if (link.linked.ino != Ino::none) return path_of(link.linked, text);
+    const long length = sys(SYS_readlink, link.path, text.bytes, sizeof text.bytes - 1);
+    AHEAD_PASS(depend_on_process(link.proc.pid, link.proc.real_pid) ?: length);
+    return text.cut_to(length), 0;
   }
-  if (mine.executable.ino != Ino::none) return path_of(mine.executable, text);
-  return canonical_local_path(mine.executable_path.c_str(), text);
+  const std::optional<RunningProgram> runs = program_of(link.proc.pid);
+  if (!runs || runs->ino == Ino::none) {
+    const long result = read_program_link(link.proc, text);
+    if (result != -EACCES || link.proc.pid != process().pid) return result;
+    return text.assign(program().executable_path.text()), 0;
+  }
+  AHEAD_PASS(depend_on_process(link.proc.pid, link.proc.real_pid));
+  return path_of({runs->ino, runs->folder, runs->mount}, text);
 }
 
 [[gnu::noinline]] long read_link(const Target& link, std::span<char> buffer) {

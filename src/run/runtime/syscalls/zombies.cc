@@ -1,5 +1,6 @@
 #include "run/runtime/syscalls/zombies.h"
 
+#include "run/runtime/kernel/kept_limits.h"
 #include "run/runtime/kernel/pointers.h"
 
 namespace ahead::run {
@@ -99,7 +100,10 @@ long answer_for_zombie(const SyscallArgs& call) {
     if (!named) return -ESRCH;
     if (!named->life.observe(actor())) return need_checkpoint();
     if (named->state != Process::State::exited) return -ESRCH;
-    return settings = named->last_settings, 0;
+    settings = named->last_settings;
+    for (int which = 0; which < RLIM_NLIMITS; which++)
+      settings.limits[which] = limit_for_program(which, settings.limits[which], named->limits);
+    return 0;
   }));
   return await_verdict() ?: answer_from(settings, call);
 }

@@ -71,6 +71,7 @@ long enter_folder(Target& folder, const char* path) {
   if (mine.cwd == Ino::none && path && *path != '/' && get_cwd(mine.cwd_path) == kRestart)
     return kRestart;
   if (path) follow_by_text(mine.cwd_path, path);
+  mine.cwd_path_is_stale = !path || (*path != '/' && mine.cwd_path_is_stale);
   mine.cwd = folder.inode.ino;
   mine.cwd_snapshot_id = snapshot_id;
   mine.cwd_mount = folder.mount;
@@ -104,9 +105,9 @@ long get_cwd(Path& path) {
   const long still_right = leads_straight_to(mine.cwd_path.text(), mine.cwd, mine.cwd_mount);
   AHEAD_PASS(still_right);
   path.assign(still_right ? mine.cwd_path.text() : "");
-  if (still_right) return 0;
-  AHEAD_PASS(append_path_of({.ino = mine.cwd, .mount = mine.cwd_mount}, path));
+  if (!still_right) AHEAD_PASS(append_path_of({.ino = mine.cwd, .mount = mine.cwd_mount}, path));
   mine.cwd_path.assign(path.text());
+  mine.cwd_path_is_stale = false;
   return 0;
 }
 
@@ -133,7 +134,11 @@ long get_removed_cwd(Path& path) {
   if (!job().settings.user.may(X_OK, parent)) return -ENOENT;
   Ino present;
   AHEAD_PASS(look_up_and_guess(folder.parent, name, name, present));
-  return present == Ino::none && path.assign(hint) && path.append(" (deleted)") ? 0 : -ENOENT;
+  if (Inode other; present != Ino::none) {
+    AHEAD_PASS(read_unguessed(present, other));
+    if (other.is_symlink() || mine.cwd_path_is_stale) return -ENOENT;
+  }
+  return path.assign(hint) && path.append(" (deleted)") ? 0 : -ENOENT;
 }
 
 long enter_real_cwd() {

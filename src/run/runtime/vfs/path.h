@@ -55,11 +55,12 @@ struct Target {
     none,
     cwd,
     executable,
-    anothers_executable,
+    anothers_file,  // `linked`, or else what the kernel says
     descriptor,
     self
   } own_link{};
 
+  SharedFile linked;
   ProcName proc;
 
   Path buffers[2];

@@ -1,11 +1,10 @@
 #include "run/runtime/vfs/proc_view.h"
 
 #include <dirent.h>
-#include <sys/mman.h>
 
-#include "run/runtime/kernel/core_limit.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/vfs/other_processes.h"
 
 namespace ahead::run {
 namespace {
@@ -13,48 +12,28 @@ namespace {
 using Kind = ProcName::Kind;
 using State = Process::State;
 
-// A status file is about 1.5 KiB, but grows with the user's groups and the machine's processors.
-constexpr size_t kLongestText = 16 * kKiB;
 // A listing gives the job's own processes after the kernel's entries, whose offsets are about as
 // large as their pids. The offset of one of ours is its pid plus this.
 constexpr uint64_t kOwnEntries = uint64_t{1} << 30;
 
-class Text {
- public:
-  Text() {}  // leaves the room untouched
-
-  std::string_view view() const { return {bytes_, size_}; }
-  void add(const auto&... parts) { (append(parts), ...); }
-  long read(const char* path) {
-    const OwnedFd file(open_own(path, O_RDONLY));
-    AHEAD_PASS(file.get());
-    const long got = sys(SYS_read, file.get(), bytes_, sizeof bytes_);
-    size_ = std::max(got, 0L);
-    return got;
-  }
-
- private:
-  void append(std::string_view part) { size_ += part.copy(bytes_ + size_, sizeof bytes_ - size_); }
-
-  size_t size_ = 0;
-  char bytes_[kLongestText];
-};
-
-// Takes the text up to the next `separator` off the front.
-std::string_view next_word(std::string_view& text, char separator) {
-  const std::string_view word = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(word.size() + 1, text.size()));
-  return word;
-}
-
-pid_t to_pid(std::string_view text) {
-  const uint64_t number = parse_decimal(text).value_or(0);
-  return number > INT32_MAX ? 0 : static_cast<pid_t>(number);
-}
-
 void set_path(Path& path, std::initializer_list<std::string_view> parts) {
   path.cut_to(0);
   for (const std::string_view part : parts) path.append(part);
+}
+
+// Kind::none is for a link, and for what tells of the machine rather than of the process.
+Kind kind_in_process(std::string_view name, bool is_last) {
+  constexpr std::pair<std::string_view, Kind> kKinds[] = {
+      {"", Kind::process},      {"fd", Kind::descriptors},    {"stat", Kind::stat},
+      {"status", Kind::status}, {"children", Kind::children}, {"limits", Kind::limits},
+      {"comm", Kind::comm},     {"statm", Kind::statm}};
+  for (const auto& [known, kind] : kKinds) {
+    if (name == known) return is_last ? kind : Kind::none;
+  }
+  for (const char* other : {"..", "cwd", "exe", "root", "ns", "map_files", "net", "cgroup"}) {
+    if (name == other) return Kind::none;
+  }
+  return name.starts_with("mount") ? Kind::none : Kind::kernels;
 }
 
 ProcName name_below(pid_t pid, pid_t tid, std::string_view rest) {
@@ -66,14 +45,7 @@ ProcName name_below(pid_t pid, pid_t tid, std::string_view rest) {
     if ((tid = to_pid(thread)) == 0) return {};
     name = next_name(rest);
   }
-  const Kind kind = !next_name(rest).empty()                   ? Kind::none
-                    : name.empty()                             ? Kind::process
-                    : name == "stat"                           ? Kind::stat
-                    : name == "status"                         ? Kind::status
-                    : name == "children"                       ? Kind::children
-                    : name == "limits" && pid == process().pid ? Kind::limits
-                                                               : Kind::none;
-  return {.kind = kind, .pid = pid, .tid = tid};
+  return {.kind = kind_in_process(name, next_name(rest).empty()), .pid = pid, .tid = tid};
 }
 
 // Only a process itself knows which of its threads is which. Of another's, we know only the first.
@@ -89,175 +61,6 @@ pid_t known_tid(pid_t real, pid_t pid, pid_t real_pid) {
     if (ours.real_tid == real) return ours.tid;
   }
   return real;
-}
-
-// What the kernel has wrong about a process of the job, or no longer has at all.
-struct Standing {
-  pid_t real_pid = 0;  // 0 for a zombie
-  pid_t parent = 0;
-  pid_t group = 0;
-  int status = 0;
-  char name[sizeof Process::name] = {};
-};
-
-// -ESRCH if it has been waited for, or is no process of the job.
-long find_standing(pid_t pid, Standing& standing) {
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    Process* named = job().processes.find(pid);
-    if (!named) return -ESRCH;
-    if (!named->life.observe(actor())) return need_checkpoint();
-    Process* parent = named->parent;
-    const bool is_orphan = !parent || parent->state != State::running;
-    if (parent && is_orphan && !parent->life.observe(actor())) return need_checkpoint();
-    if (named->state == State::reaped || (is_orphan && named->state == State::exited))
-      return -ESRCH;
-    standing = {named->real_pid, is_orphan ? 1 : parent->pid, named->group, named->status};
-    if (named == job().first_process) standing.parent = job().settings.supervisor;
-    memcpy(standing.name, named->name, sizeof standing.name);
-    return 0;
-  });
-}
-
-pid_t known_group(std::string_view real) {
-  const JobLock lock;
-  return job().processes.groups.known(to_pid(real));
-}
-
-// psutil tells a process from a later one with the same pid by the time at which it started.
-uint64_t steady_start_time(pid_t pid, std::string_view real) {
-  const JobLock lock;
-  Process* named = job().processes.find(pid);
-  const uint64_t ticks = parse_decimal(real).value_or(0);
-  return named ? named->start_ticks = named->start_ticks ?: ticks : ticks;
-}
-
-// The fields are numbered as in proc(5).
-void translate_stat(std::string_view real, const ProcName& name, const Standing& who, Text& text) {
-  const size_t open = real.find(" ("), close = real.rfind(") ");
-  if (open == real.npos || close == real.npos) return;
-  text.add(Decimal(name.tid ?: name.pid), real.substr(open, close + 1 - open));
-  real.remove_prefix(close + 2);
-  for (int field = 3; !real.empty(); field++) {
-    const std::string_view value = next_word(real, ' ');
-    if (field == 4) {
-      text.add(" ", Decimal(who.parent));
-    } else if ((field == 5 || field == 6 || field == 8) && to_pid(value) > 0) {
-      text.add(" ", Decimal(known_group(value)));
-    } else if (field == 22 && name.tid == 0) {
-      text.add(" ", Decimal(steady_start_time(name.pid, value)));
-    } else {
-      text.add(" ", value);
-    }
-  }
-}
-
-void translate_status(std::string_view real, const ProcName& name, const Standing& who,
-                      Text& text) {
-  while (!real.empty()) {
-    const std::string_view line = next_word(real, '\n');
-    std::string_view value = line;
-    const std::string_view label = next_word(value, '\t');
-    const pid_t id = label == "Tgid:" || label == "NStgid:"    ? name.pid
-                     : label == "Pid:" || label == "NSpid:"    ? name.tid ?: name.pid
-                     : label == "PPid:"                        ? who.parent
-                     : label == "NSpgid:" || label == "NSsid:" ? known_group(value)
-                                                               : 0;
-    if (id == 0) {
-      text.add(line, "\n");
-    } else {
-      text.add(label, "\t", Decimal(id), "\n");
-    }
-  }
-}
-
-// The kernel has the limits that the runtime needs. Only a process itself knows those it has set.
-void translate_limits(std::string_view real, const ProcName& name, const Standing&, Text& text) {
-  constexpr size_t kLabelWidth = 26, kValueWidth = 21;
-  constexpr std::string_view kSpaces = "                     ";
-  while (!real.empty()) {
-    std::string_view line = next_word(real, '\n');
-    const auto get = line.starts_with("Max core file size") ? change_core_limit
-                     : line.starts_with("Max open files")   ? change_file_limit
-                                                            : nullptr;
-    if (rlimit limit; get && name.pid == process().pid &&
-                      line.size() > kLabelWidth + 2 * kValueWidth && get(nullptr, &limit) == 0) {
-      text.add(line.substr(0, kLabelWidth));
-      for (const rlim_t value : {limit.rlim_cur, limit.rlim_max}) {
-        const Decimal number(value);
-        const std::string_view word =
-            value == RLIM_INFINITY ? "unlimited" : std::string_view(number);
-        text.add(word, kSpaces.substr(word.size()));
-      }
-      line.remove_prefix(kLabelWidth + 2 * kValueWidth);
-    }
-    text.add(line, "\n");
-  }
-}
-
-// The supervisor has reaped the real process long ago, so this is all that is known of it.
-void describe_zombie(const ProcName& name, const Standing& who, Text& text) {
-  const std::string_view comm = who.name;
-  const Decimal pid(name.pid), parent(who.parent);
-  if (name.kind == Kind::comm) text.add(comm, "\n");
-  if (name.kind == Kind::stat) {
-    text.add(pid, " (", comm, ") Z ", parent, " ", Decimal(who.group));
-    for (int field = 6; field < 52; field++) {
-      const uint64_t value = field == 22 ? steady_start_time(name.pid, "0") : field == 20;
-      text.add(" ", Decimal(value));
-    }
-    text.add(" ", Decimal(who.status), "\n");
-  }
-  if (name.kind == Kind::status) {
-    text.add("Name:\t", comm, "\nState:\tZ (zombie)\nTgid:\t", pid, "\nPid:\t", pid, "\nPPid:\t",
-             parent, "\n");
-    const Decimal user(sys(SYS_getuid)), group(sys(SYS_getgid));
-    text.add("Uid:\t", user, "\t", user, "\t", user, "\t", user, "\n");
-    text.add("Gid:\t", group, "\t", group, "\t", group, "\t", group, "\nThreads:\t1\n");
-  }
-}
-
-bool may_never_have_been(const Process& process) {
-  return process.horizon_at_birth > job().journal.confirmed;
-}
-
-// All of a process's children are listed as its first thread's.
-long list_children(const ProcName& name, Text& text) {
-  if (name.tid != name.pid) return 0;
-  AHEAD_PASS(wait_until_committed("listing processes"));
-  const JobLock lock;
-  const Process* parent = job().processes.find(name.pid);
-  if (!parent) return 0;
-  for (const List<Process>* children : {&parent->children, &parent->zombies}) {
-    for (const Process& child : *children) {
-      if (child.pid && !may_never_have_been(child)) text.add(Decimal(child.pid), " ");
-    }
-  }
-  return 0;
-}
-
-long generate(const ProcName& name, Text& text) {
-  if (name.kind == Kind::children) return list_children(name, text);
-  Standing who;
-  Text real;
-  // A rollback or an exit may take the real process away just after we have asked for it.
-  for (pid_t tried = 0;; tried = who.real_pid) {
-    AHEAD_PASS(find_standing(name.pid, who));
-    if (who.real_pid == 0) return describe_zombie(name, who, text), 0;
-    if (who.real_pid == tried) return -ESRCH;
-    Path path;
-    set_path(path, {"/proc/", Decimal(who.real_pid)});
-    if (name.tid)
-      path.append("/task/"), path.append(Decimal(real_tid(name.tid, name.pid, who.real_pid)));
-    path.append(name.kind == Kind::stat     ? "/stat"
-                : name.kind == Kind::limits ? "/limits"
-                                            : "/status");
-    if (real.read(path.c_str()) > 0) break;
-  }
-  const auto translate = name.kind == Kind::stat     ? translate_stat
-                         : name.kind == Kind::limits ? translate_limits
-                                                     : translate_status;
-  translate(real.view(), name, who, text);
-  return 0;
 }
 
 // Fills the caller's buffer, and keeps the offset from which its next call is to go on.
@@ -350,24 +153,70 @@ long list_processes(int fd, uint64_t offset, Entries& entries) {
 long list_threads(pid_t pid, uint64_t offset, Entries& entries) {
   Standing who;
   AHEAD_PASS(find_standing(pid, who));
+  if (who.real_pid == 0) return offset == 0 && entries.add(Decimal(pid), pid, DT_DIR, 1), 0;
   Path path;
   set_path(path, {"/proc/", Decimal(who.real_pid), "/task"});
   const OwnedFd folder(open_own(path.c_str(), O_RDONLY | O_DIRECTORY));
   AHEAD_PASS(folder.get());
-  return copy_entries(folder.get(), offset, entries,
-                      [&](pid_t real) { return known_tid(real, pid, who.real_pid); });
+  AHEAD_PASS(copy_entries(folder.get(), offset, entries,
+                          [&](pid_t real) { return known_tid(real, pid, who.real_pid); }));
+  return depend_on_process(pid, who.real_pid);
 }
 
-// The kernel has nothing of a zombie's, so it opens something of the same type, which is not read.
+long list_descriptors(int fd, pid_t pid, uint64_t offset, Entries& entries) {
+  Standing who;
+  AHEAD_PASS(find_standing(pid, who));
+  if (who.real_pid == 0) return 0;
+  AHEAD_PASS(follow_real_process(fd, who.real_pid));
+  AHEAD_PASS(copy_entries(fd, offset, entries,
+                          [&](int open) { return is_hidden(open) && !who.is_outside ? 0 : open; }));
+  return depend_on_process(pid, who.real_pid);
+}
+
+// The kernel has nothing of a zombie's, so the caller's own file of that name stands in, and is not
+// read. Linux gives most of a zombie's files to root.
 long locate_zombie(std::string_view rest, Path& real, ProcName& name) {
-  if (rest == "/comm") name.kind = Kind::comm;
-  if (rest == "/cmdline") name.kind = Kind::cmdline;
-  if (name.kind == Kind::none || name.kind == Kind::threads || name.tid) return -ENOENT;
-  real.assign(name.is_folder() ? "/proc/self/attr" : "/proc/self/stat");
+  if (name.tid && name.tid != name.pid) return -ENOENT;
+  if (name.tid) next_name(rest), next_name(rest);
+  std::string_view below = rest;
+  const std::string_view first = next_name(below);
+  if (name.kind == Kind::none) return -ENOENT;
+  const bool is_empty = first == "cmdline" || first.ends_with("maps");
+  if (name.kind == Kind::descriptors || (name.kind == Kind::kernels && !is_empty))
+    name.kind = Kind::withheld;
+  set_path(real, {name.tid ? "/proc/thread-self" : "/proc/self", rest});
   return 0;
 }
 
 }  // namespace
+
+pid_t to_pid(std::string_view text) {
+  const uint64_t number = parse_decimal(text).value_or(0);
+  return number > INT32_MAX ? 0 : static_cast<pid_t>(number);
+}
+
+long find_standing(pid_t pid, Standing& standing) {
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Process* named = job().processes.find(pid);
+    if (!named) return -ESRCH;
+    if (!named->life.observe(actor())) return need_checkpoint();
+    Process* parent = named->parent;
+    const bool is_orphan = !parent || parent->state != State::running;
+    if (parent && is_orphan && !parent->life.observe(actor())) return need_checkpoint();
+    if (named->state == State::reaped || (is_orphan && named->state == State::exited))
+      return -ESRCH;
+    standing = {named->real_pid, is_orphan ? 1 : parent->pid, named->group, named->status};
+    standing.is_outside = named->is_outside;
+    if (named == job().first_process) standing.parent = job().settings.supervisor;
+    memcpy(standing.name, named->name, sizeof standing.name);
+    return 0;
+  });
+}
+
+void real_folder_of(const ProcName& name, pid_t real_pid, Path& path) {
+  set_path(path, {"/proc/", Decimal(real_pid)});
+  if (name.tid) path.append("/task/"), path.append(Decimal(real_tid(name.tid, name.pid, real_pid)));
+}
 
 bool is_hidden_process(pid_t real_pid, bool is_asked_for) {
   Path path;
@@ -378,9 +227,8 @@ bool is_hidden_process(pid_t real_pid, bool is_asked_for) {
   const size_t open = stat.find('('), close = stat.rfind(") ");
   if (open == stat.npos || close == stat.npos) return false;
   const std::string_view name = stat.substr(open + 1, close - open - 1);
-  std::string_view fields = stat.substr(close + 2);
-  next_word(fields, ' ');
-  const pid_t parent = to_pid(next_word(fields, ' '));
+  const std::string_view after_state = stat.substr(std::min(close + 4, stat.size()));
+  const pid_t parent = to_pid(after_state.substr(0, after_state.find(' ')));
   return name == kParkedName || (name == kRelayName && !is_asked_for) ||
          parent == job().settings.supervisor;
 }
@@ -398,6 +246,7 @@ long locate_process(pid_t pid, std::string_view rest, Path& real, ProcName& name
     const long found = find_standing(pid, who);
     if (found < 0) return found == -ESRCH ? -ENOENT : found;
     name = name_below(pid, 0, rest);
+    name.real_pid = who.real_pid;
     if (who.real_pid == 0) return locate_zombie(rest, real, name);
   } else if (is_hidden_process(pid, true)) {
     return -ENOENT;
@@ -413,7 +262,9 @@ long locate_process(pid_t pid, std::string_view rest, Path& real, ProcName& name
 }
 
 ProcName name_in_own_folder(std::string_view rest, bool of_thread) {
-  return name_below(process().pid, of_thread ? thread().tid : 0, rest);
+  ProcName name = name_below(process().pid, of_thread ? thread().tid : 0, rest);
+  name.real_pid = program().real_pid;
+  return name;
 }
 
 void path_of(const ProcName& folder, Path& path) {
@@ -421,6 +272,7 @@ void path_of(const ProcName& folder, Path& path) {
   if (folder.pid) path.append(Decimal(folder.pid)), path.append("/");
   if (folder.tid || folder.kind == Kind::threads) path.append("task/");
   if (folder.tid) path.append(Decimal(folder.tid)), path.append("/");
+  if (folder.kind == Kind::descriptors) path.append("fd/");
 }
 
 ProcName proc_name_of(const Target& target) {
@@ -433,33 +285,46 @@ ProcName proc_name_of(const Target& target) {
   return is_root ? ProcName{.kind = Kind::root} : target.proc;
 }
 
-void note_proc_file(int fd, const Target& target) {
+long note_proc_file(int fd, const Target& target) {
   if (descriptor(fd).kind == Descriptor::Kind::local) descriptor(fd).proc = proc_name_of(target);
+  // The kernel has followed another process's link a second time.
+  const ProcName& link = target.proc;
+  if (link.kind != Kind::none || !link.real_pid || !target.kernel_follows) return 0;
+  return retry_on_restart([&] { return depend_on_process(link.pid, link.real_pid) < 0; }) ? kRestart
+                                                                                          : 0;
 }
 
-long generate_proc_text(int fd, uint64_t offset) {
+long follow_real_process(int fd, pid_t real_pid) {
   Descriptor& file = descriptor(fd);
-  if (offset > 0 && file.proc.is_generated) return 0;
-  // The limit on file size applies to our copy too, and it is after ulimit that this file is read.
-  if (file.proc.kind == Kind::limits && program().size_limit.value_or(kLongestText) < kLongestText)
-    return 0;
-  Text text;
-  AHEAD_PASS(generate(file.proc, text));
+  if (file.proc.real_pid == real_pid) return 0;
+  Path old, path;
+  set_path_by_descriptor(path, fd);
+  const long length = sys(SYS_readlink, path.c_str(), old.bytes, kMaxPath - 1);
+  AHEAD_PASS(length);
+  // It reads "/proc/PID/NAME" or "/proc/PID/task/TID/NAME", perhaps with " (deleted)".
+  std::string_view rest(old.bytes, length);
+  for (int names = file.proc.tid ? 4 : 2; names > 0; names--) next_name(rest);
+  real_folder_of(file.proc, real_pid, path);
+  path.append(rest.substr(0, rest.find(' ')));
+  const OwnedFd present(open_own(path.c_str(), O_RDONLY));
+  if (present.get() < 0) return depend_on_process(file.proc.pid, real_pid) ?: -ESRCH;
   AHEAD_PASS(await_verdict());
-  const OwnedFd holder(open_own([] { return sys(SYS_memfd_create, "proc", MFD_CLOEXEC); }));
-  AHEAD_PASS(holder.get());
-  AHEAD_PASS(sys(SYS_write, holder.get(), text.view().data(), text.view().size()));
-  AHEAD_PASS(replace_descriptor(fd, holder.get(), file.cloexec));
-  file.proc.is_generated = true;
+  AHEAD_PASS(replace_descriptor(fd, present.get(), file.cloexec));
+  file.proc.real_pid = real_pid;
   return 0;
 }
 
 long list_proc_folder(int fd, std::span<char> buffer, uint64_t& offset) {
   const ProcName name = descriptor(fd).proc;
-  Entries entries(buffer, offset);
+  uint64_t next = offset;
+  Entries entries(buffer, next);
   const long listed = name.kind == Kind::root ? list_processes(fd, offset, entries)
-                                              : list_threads(name.pid, offset, entries);
-  return listed == -ESRCH ? -ENOENT : listed ?: entries.result();
+                      : name.kind == Kind::threads
+                          ? list_threads(name.pid, offset, entries)
+                          : list_descriptors(fd, name.pid, offset, entries);
+  if (listed < 0) return listed == -ESRCH ? -ENOENT : listed;
+  offset = next;
+  return entries.result();
 }
 
 }  // namespace ahead::run

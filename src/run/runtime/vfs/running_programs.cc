@@ -69,19 +69,13 @@ RunningProgram identify_program(int fd) {
     runs.born = time_of_birth(fd, "", AT_EMPTY_PATH);
   const SharedFile& shared = program().executable;
   runs.ino = shared.ino, runs.folder = shared.folder, runs.mount = shared.mount;
-  // One in /proc would mean something else to another process.
-  const std::string_view path = program().executable_path.text();
-  if (runs.ino == Ino::none && path.size() < sizeof runs.local_path && !path.starts_with("/proc/"))
-    path.copy(runs.local_path, path.size());
   return runs;
 }
 
 std::optional<RunningProgram> program_of(pid_t pid) {
   const JobLock lock;
   const Process* named = pid ? job().processes.find(pid) : nullptr;
-  if (!named || (named->runs.ino == Ino::none && named->runs.local_path[0] != '/'))
-    return std::nullopt;
-  return named->runs;
+  return named && !named->is_outside && named->real_pid ? std::optional(named->runs) : std::nullopt;
 }
 
 // The answer is as of one moment, and is given once no rollback can change what was true then.

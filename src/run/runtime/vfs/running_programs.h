@@ -9,7 +9,7 @@ namespace ahead::run {
 
 // For the descriptor from which a program is about to be loaded.
 RunningProgram identify_program(int fd);
-// Of a process of the job, if it is known where that lies.
+// Of a process of the job, if it is alive and has the runtime.
 std::optional<RunningProgram> program_of(pid_t pid);
 
 // Before a file, which exists, is opened for writing or truncated. -ETXTBSY if the job runs it.

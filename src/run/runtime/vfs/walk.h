@@ -39,6 +39,9 @@ class Walk {
   long start_in_proc(const ProcName& folder);
   long in_proc();
   long in_own_proc(std::string_view path);
+  long in_anothers_proc(std::string_view path);
+  long at_program();
+  long at_shared_file(SharedFile file, std::string_view rest);
   long leave_to_kernel();
 
   Target& target_;

@@ -1,4 +1,5 @@
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/proc_view.h"
 #include "run/runtime/vfs/running_programs.h"
 #include "run/runtime/vfs/walk.h"
@@ -30,11 +31,9 @@ Zone zone_in_proc(std::string_view path) {
   return Zone::kernel;
 }
 
-// A program may be removed while it runs, and its link must still lead somewhere.
-bool is_at_local_path(const RunningProgram& runs) {
-  if (const JobLock lock; job().overlay.find(local_ino(runs.id))) return false;
+bool is_at(const char* path, FileId id) {
   struct stat status;
-  return sys(SYS_stat, runs.local_path, &status) == 0 && FileId::of(status) == runs.id;
+  return sys(SYS_stat, path, &status) == 0 && FileId::of(status) == id;
 }
 
 }  // namespace
@@ -78,6 +77,10 @@ long Walk::in_own_proc(std::string_view path) {
     start_at(fd >= 0 ? fd : AT_FDCWD);
     return go_on({".", path});
   } else if (name == "exe" && mine.executable.ino == Ino::none) {
+    // Unless it has been moved, it is found by the path that it was started from.
+    if (Path text; path.empty() && read_program_link(target_.proc, text) == 0 &&
+                   is_at(text.c_str(), process().runs.id))
+      return go_on({text.text()});
     return go_on({mine.executable_path.text(), path});
   } else if (name == "exe") {
     target_.in_share = target_.present = true;
@@ -118,20 +121,61 @@ long Walk::in_proc() {
     target_.zone = Zone::live;
   bool is_own;
   AHEAD_PASS(locate_process(static_cast<pid_t>(pid), path, real, target_.proc, is_own));
-  // To the kernel, every process of the job runs the runtime.
-  const auto runs = !is_own && path == "/exe" ? program_of(target_.proc.pid) : std::nullopt;
-  if (runs && !follow_) {
-    target_.own_link = Target::OwnLink::anothers_executable;
-  } else if (runs && is_at_local_path(*runs)) {
-    target_.proc = {};
-    return go_on({runs->local_path});
-  } else if (runs && runs->ino != Ino::none) {
-    target_.in_share = target_.present = true;
-    target_.folder = runs->folder;
-    return read_unguessed(runs->ino, target_.inode);
-  }
   AHEAD_PASS(go_on({real.text()}));
-  return is_own ? in_own_proc(rest_.substr(rest_.size() - path.size())) : leave_to_kernel();
+  if (is_own) return in_own_proc(rest_.substr(rest_.size() - path.size()));
+  if (!target_.proc.real_pid) return leave_to_kernel();
+  const ProcName owner = target_.proc;
+  const long result =
+      in_anothers_proc(rest_.substr(std::min(rest_.find('/', sizeof "/proc"), rest_.size())));
+  return result == kRestart ? result : depend_on_process(owner.pid, owner.real_pid) ?: result;
+}
+
+// `rest` follows the link, and lies in the current path.
+long Walk::at_shared_file(SharedFile file, std::string_view rest) {
+  target_.proc = {};
+  target_.mount = file.mount;
+  if (!rest.empty()) return folder_ = file.ino, go_on({".", rest});
+  target_.in_share = target_.present = true;
+  target_.folder = file.folder;
+  return read_unguessed(file.ino, target_.inode);
+}
+
+// To the kernel, every process of the job runs the runtime. A program that has been removed while
+// it runs cannot be reached any more, but its link must still lead somewhere.
+[[gnu::noinline]] long Walk::at_program() {
+  const std::optional<RunningProgram> runs = program_of(target_.proc.pid);
+  if (!runs) return leave_to_kernel();
+  if (runs->ino != Ino::none) return at_shared_file({runs->ino, runs->folder, runs->mount}, {});
+  Path path;
+  AHEAD_PASS(read_program_link(target_.proc, path));
+  if (is_at(path.c_str(), runs->id)) return target_.proc = {}, go_on({path.text()});
+  target_.proc.kind = ProcName::Kind::withheld;
+  return leave_to_kernel();
+}
+
+// `path` follows the process's folder.
+long Walk::in_anothers_proc(std::string_view path) {
+  std::string_view name = next_name(path);
+  if (name == "task" && !next_name(path).empty()) name = next_name(path);
+  const bool has_runtime = program_of(target_.proc.pid).has_value();
+  const uint64_t fd =
+      name == "fd" ? parse_decimal(next_name(path)).value_or(kMaxDescriptors) : kMaxDescriptors;
+  const bool is_descriptor = fd < kMaxDescriptors, stops = path.empty() && !follow_;
+  if (has_runtime && is_descriptor && is_hidden(static_cast<int>(fd))) return -ENOENT;
+  if (has_runtime && name == "exe" && path.empty()) {
+    if (!stops) return at_program();
+    target_.own_link = Target::OwnLink::executable;
+  } else if (name == "cwd" || is_descriptor) {
+    SharedFile file;
+    const long found = !has_runtime    ? 0
+                       : is_descriptor ? find_file_of(target_.proc, static_cast<int>(fd), file)
+                                       : find_cwd_of(target_.proc, file);
+    // The kernel's descriptor is right, or else is a placeholder that cannot be opened.
+    if (found != -EACCES || !is_descriptor) AHEAD_PASS(found);
+    if (!stops && file.ino != Ino::none) return at_shared_file(file, path);
+    if (stops) target_.own_link = Target::OwnLink::anothers_file, target_.linked = file;
+  }
+  return leave_to_kernel();
 }
 
 [[gnu::noinline]] long Walk::start_in_proc(const ProcName& folder) {

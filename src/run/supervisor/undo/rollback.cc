@@ -103,6 +103,7 @@ class Rollback {
       if (rewind.kills()) {
         discard(process->handoff);
         process->runs = rewind.checkpoint->runs;
+        process->limits = rewind.checkpoint->limits;
         process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;
         process->is_bound_to_heed = false;

@@ -1,0 +1,219 @@
+#include "run/runtime/vfs/proc_texts.h"
+
+#include "run/runtime/kernel/kept_limits.h"
+#include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/vfs/other_processes.h"
+#include "run/runtime/vfs/proc_view.h"
+
+namespace ahead::run {
+namespace {
+
+using Kind = ProcName::Kind;
+
+class Text {
+ public:
+  Text() {}  // leaves the room untouched
+
+  std::string_view view() const { return {bytes_, size_}; }
+  void add(const auto&... parts) { (append(parts), ...); }
+  long read(const char* path) {
+    const OwnedFd file(open_own(path, O_RDONLY));
+    AHEAD_PASS(file.get());
+    const long got = sys(SYS_read, file.get(), bytes_, sizeof bytes_);
+    size_ = std::max(got, 0L);
+    return got;
+  }
+
+ private:
+  void append(std::string_view part) { size_ += part.copy(bytes_ + size_, sizeof bytes_ - size_); }
+
+  size_t size_ = 0;
+  char bytes_[ProcText::kLongest];
+};
+
+// Takes the text up to the next `separator` off the front.
+std::string_view next_word(std::string_view& text, char separator) {
+  const std::string_view word = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(word.size() + 1, text.size()));
+  return word;
+}
+
+pid_t known_group(std::string_view real) {
+  const JobLock lock;
+  return job().processes.groups.known(to_pid(real));
+}
+
+// psutil tells a process from a later one with the same pid by the time at which it started.
+uint64_t steady_start_time(pid_t pid, std::string_view real) {
+  const JobLock lock;
+  Process* named = job().processes.find(pid);
+  const uint64_t ticks = parse_decimal(real).value_or(0);
+  return named ? named->start_ticks = named->start_ticks ?: ticks : ticks;
+}
+
+// The fields are numbered as in proc(5).
+void translate_stat(std::string_view real, const ProcName& name, const Standing& who, Text& text) {
+  const size_t open = real.find(" ("), close = real.rfind(") ");
+  if (open == real.npos || close == real.npos) return;
+  text.add(Decimal(name.tid ?: name.pid), real.substr(open, close + 1 - open));
+  real.remove_prefix(close + 2);
+  for (int field = 3; !real.empty(); field++) {
+    const std::string_view value = next_word(real, ' ');
+    if (field == 4) {
+      text.add(" ", Decimal(who.parent));
+    } else if ((field == 5 || field == 6 || field == 8) && to_pid(value) > 0) {
+      text.add(" ", Decimal(known_group(value)));
+    } else if (field == 22 && name.tid == 0) {
+      text.add(" ", Decimal(steady_start_time(name.pid, value)));
+    } else {
+      text.add(" ", value);
+    }
+  }
+}
+
+void translate_status(std::string_view real, const ProcName& name, const Standing& who,
+                      Text& text) {
+  while (!real.empty()) {
+    const std::string_view line = next_word(real, '\n');
+    std::string_view value = line;
+    const std::string_view label = next_word(value, '\t');
+    const pid_t id = label == "Tgid:" || label == "NStgid:"    ? name.pid
+                     : label == "Pid:" || label == "NSpid:"    ? name.tid ?: name.pid
+                     : label == "PPid:"                        ? who.parent
+                     : label == "NSpgid:" || label == "NSsid:" ? known_group(value)
+                                                               : 0;
+    if (id == 0) {
+      text.add(line, "\n");
+    } else {
+      text.add(label, "\t", Decimal(id), "\n");
+    }
+  }
+}
+
+// After its heading, the file has a line for each resource, in the order of their numbers.
+void translate_limits(std::string_view real, const ProcName& name, const Standing& who,
+                      Text& text) {
+  constexpr size_t kLabelWidth = 26, kValueWidth = 21;
+  constexpr std::string_view kSpaces = "                     ";
+  text.add(next_word(real, '\n'), "\n");
+  for (int resource = 0; !real.empty(); resource++) {
+    const std::string_view line = next_word(real, '\n');
+    const auto value_at = [&](size_t column) {
+      std::string_view rest = line.substr(std::min(column, line.size()));
+      return parse_decimal(next_word(rest, ' ')).value_or(RLIM_INFINITY);
+    };
+    rlimit limit{value_at(kLabelWidth), value_at(kLabelWidth + kValueWidth)};
+    if (const JobLock lock; const Process* owner = job().processes.find(name.pid)) {
+      if (!who.real_pid && resource < RLIM_NLIMITS) limit = owner->last_settings.limits[resource];
+      if (!who.is_outside) limit = limit_for_program(resource, limit, owner->limits);
+    }
+    text.add(line.substr(0, kLabelWidth));
+    for (const rlim_t value : {limit.rlim_cur, limit.rlim_max}) {
+      const Decimal number(value);
+      const std::string_view word = value == RLIM_INFINITY ? "unlimited" : std::string_view(number);
+      text.add(word, kSpaces.substr(word.size()));
+    }
+    text.add(line.substr(std::min(kLabelWidth + 2 * kValueWidth, line.size())), "\n");
+  }
+}
+
+// The supervisor has reaped the real process long ago, so this is all that is known of it.
+void describe_zombie(const ProcName& name, const Standing& who, Text& text) {
+  const std::string_view comm = who.name;
+  const Decimal pid(name.pid), parent(who.parent);
+  if (name.kind == Kind::comm) text.add(comm, "\n");
+  if (name.kind == Kind::statm) text.add("0 0 0 0 0 0 0\n");
+  if (name.kind == Kind::stat) {
+    text.add(pid, " (", comm, ") Z ", parent, " ", Decimal(who.group));
+    for (int field = 6; field < 52; field++) {
+      const uint64_t value = field == 22 ? steady_start_time(name.pid, "0") : field == 20;
+      text.add(" ", Decimal(value));
+    }
+    text.add(" ", Decimal(who.status), "\n");
+  }
+  if (name.kind == Kind::status) {
+    text.add("Name:\t", comm, "\nState:\tZ (zombie)\nTgid:\t", pid, "\nPid:\t", pid, "\nPPid:\t",
+             parent, "\n");
+    const Decimal user(sys(SYS_getuid)), group(sys(SYS_getgid));
+    text.add("Uid:\t", user, "\t", user, "\t", user, "\t", user, "\n");
+    text.add("Gid:\t", group, "\t", group, "\t", group, "\t", group, "\nThreads:\t1\n");
+  }
+}
+
+// All of a process's children are listed as its first thread's.
+long list_children(const ProcName& name, Text& text) {
+  if (name.tid != name.pid) return 0;
+  AHEAD_PASS(wait_until_committed("listing processes"));
+  const JobLock lock;
+  const Process* parent = job().processes.find(name.pid);
+  if (!parent) return 0;
+  for (const List<Process>* children : {&parent->children, &parent->zombies}) {
+    for (const Process& child : *children) {
+      if (child.pid && !may_never_have_been(child)) text.add(Decimal(child.pid), " ");
+    }
+  }
+  return 0;
+}
+
+long generate(const ProcName& name, Text& text) {
+  if (name.kind == Kind::children) return list_children(name, text);
+  Standing who;
+  AHEAD_PASS(find_standing(name.pid, who));
+  if (who.real_pid == 0 && name.kind != Kind::limits) return describe_zombie(name, who, text), 0;
+  Path path;
+  path.assign("/proc/self");  // for a zombie, only the labels are taken from it
+  if (who.real_pid) real_folder_of(name, who.real_pid, path);
+  path.append(name.kind == Kind::stat     ? "/stat"
+              : name.kind == Kind::limits ? "/limits"
+                                          : "/status");
+  Text real;
+  const bool is_read = real.read(path.c_str()) > 0;
+  const auto translate = name.kind == Kind::stat     ? translate_stat
+                         : name.kind == Kind::limits ? translate_limits
+                                                     : translate_status;
+  translate(real.view(), name, who, text);
+  if (who.real_pid) AHEAD_PASS(depend_on_process(name.pid, who.real_pid));
+  return is_read ? 0 : -ESRCH;
+}
+
+// Like the kernel, it writes the text anew for a reader who has lost its place.
+long find_text(int fd, uint64_t offset, const ProcText*& found) {
+  ProcName& name = descriptor(fd).proc;
+  const std::span<ProcText> kept = program().proc_texts;
+  const auto same = std::ranges::find(kept, name.text, &ProcText::serial);
+  if (offset > 0 && name.text != 0 && same != kept.end()) return found = &*same, 0;
+  Text text;
+  AHEAD_PASS(generate(name, text));
+  AHEAD_PASS(await_verdict());
+  name.text = static_cast<uint32_t>(++job().questions);
+  ProcText& fresh = *std::ranges::min_element(kept, {}, &ProcText::serial);
+  fresh.serial = name.text;
+  fresh.size = text.view().copy(fresh.bytes, sizeof fresh.bytes);
+  found = &fresh;
+  return 0;
+}
+
+}  // namespace
+
+long read_proc_text(int fd, std::span<char> bytes, uint64_t offset) {
+  const ProcName name = descriptor(fd).proc;
+  if (name.kind == Kind::kernels || name.kind == Kind::comm || name.kind == Kind::statm) {
+    Standing who;
+    AHEAD_PASS(find_standing(name.pid, who));
+    if (who.real_pid != 0) {
+      AHEAD_PASS(follow_real_process(fd, who.real_pid));
+      const long got = sys(SYS_pread64, fd, bytes.data(), bytes.size(), offset);
+      return depend_on_process(name.pid, who.real_pid) ?: got;
+    }
+  }
+  const ProcText* text;
+  AHEAD_PASS(find_text(fd, offset, text));
+  const std::string_view rest =
+      std::string_view(text->bytes, text->size).substr(std::min(offset, text->size));
+  const long size = UserBuffer(bytes).fit(rest.size());
+  AHEAD_PASS(size);
+  return try_using(bytes, [&] { rest.copy(bytes.data(), size); }) ? size : -EFAULT;
+}
+
+}  // namespace ahead::run

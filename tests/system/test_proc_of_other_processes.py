@@ -1,0 +1,61 @@
+"""What one process of a job is shown of another in /proc."""
+import pytest
+from harness import local
+from harness.stale import NEW, OLD, Stale
+from outsider_rig import python
+
+# The parent hears from the child through /proc alone.
+WATCHER = """import ctypes, os, time
+print("ready"), input()
+child = os.fork()
+if not child:
+    value = open("header").read().strip()
+    {deed}
+    ctypes.CDLL(None).prctl(15, b"done " + value.encode()[:5]), time.sleep(600)
+while not open(f"/proc/{{child}}/comm").read().startswith("done"):
+    time.sleep(0.01)
+print({look}), os.kill(child, 9)"""
+LOOKS = {
+    "name": ("pass", 'open(f"/proc/{child}/stat").read().split("(")[1][5:10] + "-value"'),
+    "descriptor": ('os.dup2(os.open("{scratch}/" + value, os.O_RDONLY), 9)', 'os.readlink(f"/proc/{child}/fd/9")'),
+    "content": ('os.dup2(os.open("{scratch}/" + value, os.O_RDONLY), 9)', 'open(f"/proc/{child}/fd/9").read().strip()'),
+    "working folder": ('os.chdir("{scratch}/d." + value)', 'os.readlink(f"/proc/{child}/cwd")'),
+}
+
+
+@pytest.mark.parametrize("what", LOOKS)
+def test_one_who_has_seen_a_wrong_guess_in_proc_goes_back_with_it(lab, what):
+    local(f"for v in {OLD} {NEW}; do echo $v >$v; mkdir d.$v; done", lab.scratch)
+    deed, look = LOOKS[what]
+    stale = Stale(lab, "exec " + python(WATCHER.format(deed=deed.format(scratch=lab.scratch), look=look)))
+    assert stale.heal().output.endswith(NEW + "\n")
+
+
+SCRIPTS = {
+    "working folder": "mkdir -p a/b; cd a/b; echo text >file; readlink /proc/$$/cwd; (cd /; cat /proc/$$/cwd/file; ls /proc/$$/cwd)",
+    "open file": "echo text >file; exec 7<file 8<.; (exec 7<&- 8<&-; readlink /proc/$$/fd/7; cat /proc/$$/fd/7 /proc/$$/fd/8/file); :",
+    "removed file": "echo text >file; exec 7<file; rm file; (exec 7<&-; cat /proc/$$/fd/7); :",
+    "descriptors": "exec 7</dev/null; ls /proc/$$/fd /proc/self/fd | grep -v proc; :",
+    "limits": "ulimit -n 90; ulimit -c 7; ulimit -v 9000000; grep -E 'open files|core|address' /proc/$$/limits; "
+              "prlimit -p $$ -n -c -v; prlimit -p $$ --core=1024:1024; ulimit -c",
+    "long path": "d=$LOCAL/$(printf %0200d 0); mkdir -p $d; cp /bin/dash $d; $d/dash -c 'readlink /proc/$$/exe; cmp /proc/$$/exe /bin/dash; :'",
+    "moved program": "$LOCAL/shell -c 'mv $LOCAL/shell $LOCAL/moved; readlink /proc/$$/exe; cmp /proc/$$/exe /bin/dash; "
+                     "rm $LOCAL/moved; readlink /proc/$$/exe; :'",
+    "fexecve": python('import os; os.execve(os.open("/bin/dash", 0), ["sh", "-c", "readlink /proc/$$/exe; :"], {})'),
+    "zombie": python("""import os, resource
+child = os.fork() or (resource.setrlimit(resource.RLIMIT_CORE, (5, 5)), os._exit(0))
+os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
+for name in "limits", "statm", "maps", "cmdline", f"task/{child}/comm": print(open(f"/proc/{child}/{name}").read())
+print(os.listdir(f"/proc/{child}/task") == [str(child)], resource.prlimit(child, resource.RLIMIT_CORE))"""),
+    "reused name of a working folder": "mkdir -p r; cd r; rmdir ../r; mkdir $OLDPWD/r; readlink /proc/self/cwd",
+}
+
+
+@pytest.mark.parametrize("flags", [(), ("--chaos", "20")], ids=["calm", "chaos"])
+@pytest.mark.parametrize("what", SCRIPTS)
+def test_proc_shows_a_process_of_the_job_as_linux_does(lab, what, flags):
+    client, prefix = lab.client("client", "5ms"), f"export LOCAL={lab.scratch}; "
+    local("cp /bin/dash shell", lab.scratch)
+    expected = client.plain(prefix + SCRIPTS[what]).output
+    local("cp /bin/dash shell", lab.scratch)
+    assert expected and client.run(prefix + SCRIPTS[what], *flags, timeout=60).output == expected
