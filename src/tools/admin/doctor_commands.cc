@@ -1,10 +1,6 @@
 // `ahead doctor`: everything that a client needs, in the order in which it needs it.
 #include <fcntl.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
-#include <sys/prctl.h>
-#include <sys/utsname.h>
-#include <sys/wait.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <future>
@@ -16,6 +12,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "client/daemon/config.h"
+#include "run/supervisor/start/kernel_needs.h"
 #include "tools/admin/commands.h"
 #include "tools/admin/probe.h"
 #include "wire/local/daemon_socket.h"
@@ -28,8 +25,6 @@ namespace {
 namespace stdfs = std::filesystem;
 using namespace std::chrono_literals;
 using std::chrono::nanoseconds;
-
-constexpr std::pair kOldestKernel{6, 1};
 
 class Findings {
  public:
@@ -57,41 +52,18 @@ class Findings {
   int faults_ = 0;
 };
 
-bool can_filter_system_calls() {
-  const pid_t child = ::fork();
-  if (child == 0) {
-    sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
-    const sock_fprog filter{.len = 1, .filter = &allow};
-    ::_exit(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ||
-            ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter));
-  }
-  int status = 0;
-  return child > 0 && ::waitpid(child, &status, 0) == child && status == 0;
-}
-
 void check_kernel(Findings& findings) {
-  utsname kernel{};
-  ::uname(&kernel);
-  std::pair version{0, 0};
-  char dot = 0;
-  std::istringstream(kernel.release) >> version.first >> dot >> version.second;
-  const std::string found = concat("Linux ", kernel.release);
-  if (!can_filter_system_calls()) {
-    findings.fault(
-        "kernel", found + " refuses seccomp filters, which `ahead run` needs",
-        "Use a kernel with CONFIG_SECCOMP_FILTER, outside any sandbox that forbids them.");
-  } else if (version < kOldestKernel) {
-    findings.doubt("kernel", found + " is older than Debian 12's", "Upgrade to 6.1 or later.");
-  } else {
-    findings.fine("kernel", found + ", with seccomp filters");
-  }
+  const std::string lack = run::what_the_kernel_lacks();
+  if (lack.empty()) return findings.fine("kernel", "it has all that jobs need to run ahead");
+  findings.doubt("kernel", lack + ", so jobs wait for the servers as the plain mount does",
+                 "Use Linux 5.14 or later, as in RHEL 9, outside any sandbox that forbids those.");
 }
 
 void check_fuse(Findings& findings) {
   if (const auto device = open_file("/dev/fuse", O_RDWR); !device) {
     findings.fault("FUSE", device.error().message,
                    device.error().code == EACCES
-                       ? "Ask an administrator to give it Debian's usual mode, 0666."
+                       ? "Ask an administrator to give it the usual mode, 0666."
                        : "As root, run `modprobe fuse`; a container must be given the device.");
   } else if (::geteuid() != 0 && ::access("/usr/bin/fusermount3", X_OK) != 0) {
     findings.fault("FUSE", "fusermount3 is missing", "Install the package fuse3.");

@@ -8,6 +8,7 @@
 
 #include <sys/wait.h>
 
+#include "run/supervisor/start/kernel_needs.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
@@ -230,7 +231,8 @@ Result<int> run_job(const JobOptions& options) {
   }
   ::signal(SIGCHLD, SIG_DFL);
   const Signals signals;
-  const std::string obstacle = options.wait ? "" : client->why_paths_need_kernel();
+  std::string obstacle = options.wait ? "" : what_the_kernel_lacks();
+  if (!options.wait && obstacle.empty()) obstacle = client->why_paths_need_kernel();
   if (!obstacle.empty()) tell_user(obstacle + ", so this job does not run ahead");
   const Result<int> status = options.wait || !obstacle.empty()
                                  ? run_waiting(options, *client, signals)
