@@ -10,16 +10,33 @@ add_compile_options(${OPTIMISATION} -g1 -Wall -Wextra -Wno-missing-field-initial
 include_directories(src)
 include(cmake/parts.cmake)
 
+# Off by default, since the tests need a server. Turn it on to build a client on a machine that has
+# neither RocksDB nor gRPC. See journal/client-for-rhel.md.
+option(CLIENT_ONLY "Build only the client's programs and the administrator's commands" OFF)
+
 # Each of these folders is a library or a program. tools/check-layout says which may include which.
-set(folders
+set(client_folders
     base base/config
     fs fs/content
     wire/protocol wire/content wire/local wire/trust wire/net
-    server/log server/store server server/cluster/peers server/cluster/etcd server/cluster server/volumes
+    server/cluster/peers
     client/cache client/office client client/fuse
     run/state run/runtime run/supervisor
-    tools/transfer tools/admin tools/cli tools/lab)
-foreach(folder ${folders})
+    tools/transfer tools/admin tools/cli)
+set(other_folders
+    server/log server/store server server/cluster/etcd server/cluster server/volumes
+    tools/lab)
+foreach(folder ${client_folders})
+  add_subdirectory(src/${folder})
+endforeach()
+if(NOT CMAKE_CXX_FLAGS MATCHES "sanitize")
+  add_subdirectory(packaging/portable)
+endif()
+if(CLIENT_ONLY)
+  return()
+endif()
+
+foreach(folder ${other_folders})
   add_subdirectory(src/${folder})
 endforeach()
 add_subdirectory(tests/fuzz)

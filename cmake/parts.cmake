@@ -17,6 +17,7 @@ function(ahead_part name)
   endforeach()
   add_library(ahead_${name} STATIC ${sources})
   target_link_libraries(ahead_${name} PUBLIC ${ARGN})
+  set_property(GLOBAL APPEND PROPERTY parts ahead_${name})
 
   file(GLOB tests CONFIGURE_DEPENDS ${CMAKE_SOURCE_DIR}/tests/unit/${name}/*.cc)
   if(tests)

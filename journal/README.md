@@ -86,6 +86,8 @@ three entries below are the place to start.
 | [cluster-log](cluster-log.md) | What goes through etcd, and what goes beside it? |
 | [cluster-failover](cluster-failover.md) | Who becomes the sequencer, and how long do clients wait? |
 | [hung-disks](hung-disks.md) | How is a hung disk told from a slow one, and what else delayed a failover? |
+| [thread-shortages](thread-shortages.md) | What does a server do when it cannot start a thread? |
+| [dependency-defects](dependency-defects.md) | What did etcd, RocksDB and OpenSSL leave to us that we had missed? |
 | [cluster-old-disks](cluster-old-disks.md) | What stops a server that has forgotten writes from erasing them? |
 | [volumes](volumes.md) | How is one tree spread over groups of servers, and a part of it moved while in use? |
 | [ordering](ordering.md) | How does one job use several volumes, with no trip to the client and no two-phase commit? |
@@ -111,3 +113,4 @@ three entries below are the place to start.
 | [audit-runs](audit-runs.md), [exceptions-to-the-promises](exceptions-to-the-promises.md) | What did each run of the promise checks find, and what did the documents once excuse? |
 | [speed-runs](speed-runs.md), [scale-runs](scale-runs.md), [conformance](conformance.md) | What did the benchmarks, the load and the standard test suites show for 0.1 and 0.2? |
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |
+| [client-for-rhel](client-for-rhel.md) | How does a client that is built on Debian 12 run on RHEL 8, and when do its jobs wait? |

@@ -1,5 +1,5 @@
-find_package(tomlplusplus REQUIRED)
-ahead_part(config ahead_base tomlplusplus::tomlplusplus)
+# toml++ is used as headers alone, since Debian has no static library of it for the portable client.
+ahead_part(config ahead_base)
 target_compile_definitions(ahead_config PRIVATE AHEAD_VERSION="${PROJECT_VERSION}")
 
 set(commit ${CMAKE_CURRENT_BINARY_DIR}/commit.cc)
