@@ -59,8 +59,10 @@ inline constexpr size_t kMaxUnsavedMountBytes = 64 * kMiB;  // writers wait abov
 inline constexpr size_t kMaxUnsavedBytesOverBudget = 8 * kMiB;
 // Of one user of a shared host: see client/fuse/user_pages.h.
 inline constexpr size_t kCopiedPageBytesOfUser = 32 * kMiB;
-inline constexpr int kOpenFileRefreshSeconds = 1;    // a file in use is checked at least this often
-inline constexpr unsigned kMaxMountThreads = 10000;  // one for each call that waits
+inline constexpr int kOpenFileRefreshSeconds = 1;  // a file in use is checked at least this often
+// See client/fuse/request_queue.h. A user has the first for each kind of request, while the mount
+// has fewer than the second in all. They can always have the third for each kind and volume.
+inline constexpr size_t kMountThreadsOfUser = 512, kMaxMountThreads = 4096, kSureMountThreads = 4;
 inline constexpr unsigned kIdleMountThreads = 64;
 
 // See server/sequencer/lock_turns.h.

@@ -138,6 +138,7 @@ Status take(Request& request, const fuse_file_info& file, const Mutation& lock, 
     if (!waits && !std::exchange(second_chance, false)) return taken;
     if (!waits || !request.interrupted()) inode.wait_for_unlock(pause);
     if (waits && request.interrupted()) return Error{EINTR};
+    if (waits && pause == 100ms && request.give_way()) return Error{EINTR};
   }
 }
 

@@ -1,7 +1,6 @@
 #include "client/fuse/mount.h"
 
 #include <linux/fuse.h>
-#include <signal.h>
 
 #include "base/log.h"
 #include "client/fuse/idle_readers.h"
@@ -15,7 +14,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kWakeSignal = SIGUSR2;
 constexpr uint32_t kDirectIoAllowMmap = 1 << 4;  // in flags2
 
 void negotiate(void* state, fuse_conn_info* connection) {
@@ -99,17 +97,6 @@ ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   return length;
 }
 
-// Each request that waits has a thread.
-void serve_requests(fuse_session* session) {
-  const fuse_custom_io transport = {.writev = write_reply, .read = read_request};
-  fuse_session_custom_io(session, &transport, fuse_session_fd(session));
-  fuse_loop_config* threads = fuse_loop_cfg_create();
-  fuse_loop_cfg_set_max_threads(threads, kMaxMountThreads);
-  fuse_loop_cfg_set_idle_threads(threads, kIdleMountThreads);
-  fuse_session_loop_mt(session, threads);
-  fuse_loop_cfg_destroy(threads);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& config,
@@ -124,12 +111,14 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   mount->state_.sync_barriers.begin(fuse_session_fd(session), path, config.syncfs_may_miss_writes);
   client.held_locks().begin(mount->state_.self_access.device());
   if (host) AHEAD_TRY(host->serve(mount->state_, path));
-  const struct sigaction wake = {{[](int) {}}};
-  sigaction(kWakeSignal, &wake, nullptr);
-  mount->serving_ = true;
-  mount->loop_ = std::thread([&serving = mount->serving_, session, on_unmount] {
-    serve_requests(session);
-    serving = false;
+  const fuse_custom_io transport = {.writev = write_reply, .read = read_request};
+  fuse_session_custom_io(session, &transport, fuse_session_fd(session));
+  Workers& workers = mount->workers_.emplace(session, [&state = mount->state_](pid_t thread) {
+    return std::ranges::any_of(state.all_users(),
+                               [&](MountState* user) { return user->self_access.is(thread); });
+  });
+  mount->loop_ = std::thread([&workers, on_unmount] {
+    workers.run();
     on_unmount();
   });
   mount->state_.self_access.look_up_private_folder();
@@ -148,11 +137,7 @@ Mount::~Mount() {
   state_.sync_barriers.end();
   for (MountState* user : state_.all_users()) user->self_access.end();
   refresher_ = {};
-  // libfuse's loop looks at this flag only when a signal wakes it.
-  for (; serving_; std::this_thread::sleep_for(1ms)) {
-    fuse_session_exit(state_.session);
-    pthread_kill(loop_.native_handle(), kWakeSignal);
-  }
+  if (workers_) workers_->stop();
   if (loop_.joinable()) loop_.join();
   unmount_session(state_.session, path_, state_.self_access.device());
   fuse_session_destroy(state_.session);

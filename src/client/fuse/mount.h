@@ -6,6 +6,7 @@
 #include <string>
 
 #include "client/fuse/request.h"
+#include "client/fuse/workers.h"
 
 namespace ahead::client::mount {
 
@@ -24,7 +25,7 @@ class Mount {
 
   const std::string path_;
   MountState state_;
-  std::atomic<bool> serving_ = false;
+  std::optional<Workers> workers_;
   std::thread loop_;
   std::jthread refresher_;
 };

@@ -1,19 +1,13 @@
 #include "client/fuse/request.h"
 
-#include <signal.h>
-
 #include "base/clock.h"
 #include "client/fuse/shared_host.h"
+#include "client/fuse/workers.h"
 #include "fs/snapshot.h"
 
 namespace ahead::client::mount {
-namespace {
 
 using namespace std::chrono_literals;
-
-constexpr uint64_t bit(int signal) { return uint64_t{1} << (signal - 1); }
-
-}  // namespace
 
 Interrupts::Interrupts() : watcher_([this](std::stop_token stop) { watch(stop); }) {}
 
@@ -114,6 +108,16 @@ void Request::note_unsaved(std::shared_ptr<Handle> handle) {
   jobs_waiting_.reset();
 }
 
+bool Request::give_way() {
+  if (!Workers::is_wanted_elsewhere()) return false;
+  const fuse_req_t request = unanswered_.exchange(nullptr);
+  if (!request) return false;
+  fuse_req_interrupt_func(request, nullptr, nullptr);
+  fuse_reply_none(request);
+  Workers::put_back();
+  return true;
+}
+
 bool Request::is_in_deleted_snapshot() const {
   const uint32_t id = snapshot_id_at(node);
   Inode now;
@@ -121,7 +125,6 @@ bool Request::is_in_deleted_snapshot() const {
 }
 
 bool Request::try_to_abandon() {
-  constexpr uint64_t kStopping = bit(SIGINT) | bit(SIGQUIT) | bit(SIGTERM) | bit(SIGHUP);
   Client& client = mount.share.client();
   const uint64_t signals = pending_signals(thread);
   std::unique_lock lock(mutex_);
@@ -132,7 +135,7 @@ bool Request::try_to_abandon() {
   const bool may_stop =
       now != Interruptible::if_killed &&
       Clock::now() - started > 2s + 4 * std::chrono::nanoseconds(client.round_trip());
-  if (!(signals & (bit(SIGKILL) | (may_stop ? kStopping : 0)))) return false;
+  if (!ends_wait(signals, may_stop)) return false;
   if (unsaved_) {
     OpenInode& file = *unsaved_->inode;
     if (!unsaved_batches_) unsaved_batches_ = file.send_now();

@@ -119,6 +119,9 @@ class Request {
     if (is_in_deleted_snapshot()) return fuse_reply_err(request, ESTALE), false;
     return function(request, arguments...) == 0;
   }
+  // For a wait for a lock that holds nothing. True if it has given its thread to another of its
+  // user's, and will be served again from its start. Its handler must then return.
+  bool give_way();
   // From any thread. Answers it, if its thread's signals allow that.
   bool try_to_abandon();
 

@@ -155,6 +155,8 @@ bool parse_registers(const std::string& registers, long& number, Arguments& argu
   return !registers.empty() && number >= 0;
 }
 
+constexpr uint64_t bit(int signal) { return uint64_t{1} << (signal - 1); }
+
 uint64_t signal_set(const std::string& status, const char* key) {
   const size_t at = status.find(key);
   return at == std::string::npos ? 0 : strtoull(&status[at + strlen(key)], nullptr, 16);
@@ -302,12 +304,16 @@ uint64_t pending_signals(pid_t thread) {
                            ~signal_set(*status, "SigBlk:");
   // The kernel turns a fatal signal into SIGKILL, but not if it dumps core, and has taken that
   // away by the time that the process closes its files. A debugger may swallow any.
-  const auto bit = [](int signal) { return uint64_t{1} << (signal - 1); };
   uint64_t harmless = signal_set(*status, "SigCgt:") | signal_set(*status, "SigIgn:");
   for (const int signal : {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH})
     harmless |= bit(signal);
   const bool is_traced = status->find("\nTracerPid:\t0\n") == std::string::npos;
   return (pending & ~harmless) && !is_traced ? pending | bit(SIGKILL) : pending;
+}
+
+bool ends_wait(uint64_t signals, bool may_stop) {
+  constexpr uint64_t kStopping = bit(SIGINT) | bit(SIGQUIT) | bit(SIGTERM) | bit(SIGHUP);
+  return signals & (bit(SIGKILL) | (may_stop ? kStopping : 0));
 }
 
 bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up) {

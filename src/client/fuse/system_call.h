@@ -113,6 +113,8 @@ bool maps_as_code(pid_t thread, uint64_t inode);
 // The signals that wait for `thread` and that it does not block: signal N is bit N - 1.
 // They include SIGKILL if any is sure to end it.
 uint64_t pending_signals(pid_t thread);
+// Whether one of them kills, or, with `may_stop`, is one by which people ask a program to stop.
+bool ends_wait(uint64_t signals, bool may_stop);
 
 // For a thread that has been woken. Returns once it has had time to act on that: it sleeps again,
 // or has ended, or has run for a millisecond. False if that cannot be seen, or after `gives_up`.

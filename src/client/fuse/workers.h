@@ -1,0 +1,56 @@
+// The threads that serve the kernel's requests. libfuse's own loop has one limit for all users, and
+// on reaching it reads nothing more: not the unlock for which its threads wait, nor a signal.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <condition_variable>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "client/fuse/request_queue.h"
+
+namespace ahead::client::mount {
+
+class Workers {
+ public:
+  // `is_own` says whether a thread is the daemon's.
+  Workers(fuse_session* session, std::function<bool(pid_t)> is_own)
+      : session_(session), queue_(std::move(is_own)) {}
+
+  // Serves requests until the mount has gone or stop() is called, and waits for those in hand.
+  void run();
+  void stop();
+
+  // For the handler of a wait for a lock. Whether others of its user's are waiting for a thread.
+  // One of them may want a lock that is free, and hold the one for which everybody else waits.
+  static bool is_wanted_elsewhere();
+  // Has this thread's request served again later, from its start. It must get no answer now.
+  static void put_back();
+
+ private:
+  using Entry = RequestQueue::Entry;
+  using Lock = std::unique_lock<std::mutex>;
+  using Thread = std::list<std::thread>::iterator;
+
+  // With no request, it begins by reading one. False if the system allows no more threads.
+  bool start_thread(const Lock& lock, Entry* first);
+  void start_queued(const Lock& lock);
+  void work(Thread self, Entry* next);
+  // Null if that request has been queued or dealt with.
+  Entry* admit(const fuse_buf& message);
+  // Returns the next for this thread, if one was queued.
+  Entry* serve(Entry& entry, const fuse_buf& message);
+  void release_interrupted(const Lock& lock);
+
+  fuse_session* const session_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  RequestQueue queue_;
+  std::list<std::thread> threads_, ended_threads_;
+  size_t idle_ = 0;  // threads that read, or wait their turn to
+  bool is_stopped_ = false;
+};
+
+}  // namespace ahead::client::mount
