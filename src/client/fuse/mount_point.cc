@@ -28,10 +28,17 @@ bool is_dead_mount(const std::string& path) {
 // Puts a new mount beneath the one at `path`, and returns its /dev/fuse. That takes root, and
 // Linux 6.5. Otherwise it returns none, and has changed nothing.
 Fd mount_beneath(const std::string& path, const std::string& source, bool is_shared) {
-  constexpr unsigned kBeneath = 0x200;  // MOVE_MOUNT_BENEATH
+  // From <linux/mount.h>, which the oldest C library that we build with does not know.
+  constexpr long kMoveMount = 429, kFsOpen = 430, kFsConfig = 431, kFsMount = 432;
+  constexpr int kCloseOnExec = 1, kSetFlag = 0, kSetString = 1, kCreate = 6;
+  constexpr int kNoSuid = 0x2, kNoDev = 0x4, kNoAtime = 0x10;
+  constexpr int kFromEmptyPath = 0x4, kToSymlinks = 0x10, kBeneath = 0x200;
   Fd device(open("/dev/fuse", O_RDWR | O_CLOEXEC));
-  const Fd context(fsopen("fuse", FSOPEN_CLOEXEC));
+  const Fd context(static_cast<int>(syscall(kFsOpen, "fuse", kCloseOnExec)));
   if (!device || !context) return {};
+  const auto configure = [&](int command, const char* key = nullptr, const char* value = nullptr) {
+    return syscall(kFsConfig, context.get(), command, key, value, 0) == 0;
+  };
   const std::string type = kMountType;
   const std::pair<const char*, std::string> options[] = {
       {"source", source},
@@ -41,15 +48,13 @@ Fd mount_beneath(const std::string& path, const std::string& source, bool is_sha
       {"user_id", concat(getuid())},
       {"group_id", concat(getgid())}};
   for (const auto& [key, value] : options) {
-    if (fsconfig(context.get(), FSCONFIG_SET_STRING, key, value.c_str(), 0) != 0) return {};
+    if (!configure(kSetString, key, value.c_str())) return {};
   }
-  if (is_shared && fsconfig(context.get(), FSCONFIG_SET_FLAG, "allow_other", nullptr, 0) != 0)
-    return {};
-  if (fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) return {};
-  const Fd made(fsmount(context.get(), FSMOUNT_CLOEXEC,
-                        MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV | MOUNT_ATTR_NOATIME));
-  if (!made || move_mount(made.get(), "", AT_FDCWD, path.c_str(),
-                          MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS | kBeneath) != 0)
+  if ((is_shared && !configure(kSetFlag, "allow_other")) || !configure(kCreate)) return {};
+  const Fd made(static_cast<int>(
+      syscall(kFsMount, context.get(), kCloseOnExec, kNoSuid | kNoDev | kNoAtime)));
+  if (!made || syscall(kMoveMount, made.get(), "", AT_FDCWD, path.c_str(),
+                       kFromEmptyPath | kToSymlinks | kBeneath) != 0)
     return {};
   return device;
 }
@@ -60,7 +65,7 @@ bool swap_mount_points(const std::string& folder, const std::string& one,
                        const std::string& other) {
   const Fd parent(open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!parent) return false;
-  const pid_t child = _Fork();
+  const auto child = static_cast<pid_t>(syscall(SYS_fork));  // without the C library's handlers
   if (child == 0) {
     const bool is_swapped =
         (unshare(CLONE_NEWNS) == 0 || unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0) &&
@@ -75,10 +80,9 @@ bool swap_mount_points(const std::string& folder, const std::string& one,
   return status == 0;
 }
 
-// fusermount3 wants the folder bare and writable. It is left unwritable, so that between two mounts
-// it takes a user's writes only while fusermount3 runs.
+// fusermount3 wants the folder bare and writable. It is left unwritable, so that it takes no writes
+// while the daemon is stopped.
 Status mount_on_bare_folder(fuse_session* session, const std::string& path) {
-  while (is_dead_mount(path)) AHEAD_TRY(detach_mount(path));
   const Fd bare(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const auto is_empty = [&] {
     const auto names = list_folder(concat("/proc/self/fd/", bare.get()));
@@ -96,11 +100,30 @@ Status mount_on_bare_folder(fuse_session* session, const std::string& path) {
   return {};
 }
 
-// Mounts on a new folder beside the dead mount, and swaps the two. That takes root or a user
-// namespace, and the right to write to the folder above. False if it has changed nothing.
-Result<bool> mount_beside(fuse_session* session, const std::string& path) {
+// realpath() may ask the dead mount for its attributes.
+std::filesystem::path without_last_symlinks(const std::string& path) {
+  constexpr int kMostSymlinks = 40;
   std::error_code error;
-  const std::filesystem::path whole = std::filesystem::absolute(path, error);
+  std::filesystem::path whole = std::filesystem::absolute(path, error);
+  for (int followed = 0; followed < kMostSymlinks; followed++) {
+    if (!whole.has_filename()) whole = whole.parent_path();
+    const std::filesystem::path target = std::filesystem::read_symlink(whole, error);
+    if (error) break;
+    whole = whole.parent_path() / target;
+  }
+  return whole;
+}
+
+// Mounts on a new folder beside the dead mount, and swaps the two. That takes root or a user
+// namespace, and the right to write to the folder above. Without them the dead mount stays, since
+// only its user can know that no program is about to use the bare folder.
+Status mount_beside(fuse_session* session, const std::string& path) {
+  const std::filesystem::path whole = without_last_symlinks(path);
+  const Error refusal{
+      EBUSY, concat("cannot replace the dead mount at ", path,
+                    " in one step, which takes a user namespace and the right to write to the "
+                    "folder above. Stop the programs that use it, run `fusermount3 -uz` on it, "
+                    "and start the client again")};
   const std::string folder = whole.parent_path(), name = whole.filename();
   const std::string spare_name = concat(".", name, ".next"), spare = folder + "/" + spare_name;
   const auto clear_spare = [&] {
@@ -111,21 +134,18 @@ Result<bool> mount_beside(fuse_session* session, const std::string& path) {
   clear_spare();
   // A trial on two plain folders, since a session cannot be mounted a second time.
   const std::string trial_name = spare_name + "-trial", trial = folder + "/" + trial_name;
-  if (std::filesystem::is_symlink(whole, error) || name.empty() || mkdir(spare.c_str(), 0755) != 0)
-    return false;
+  if (mkdir(spare.c_str(), 0755) != 0) return refusal;
   mkdir(trial.c_str(), 0755);
   const bool can_swap = swap_mount_points(folder, spare_name, trial_name);
   rmdir(trial.c_str());
-  if (!can_swap) return clear_spare(), false;
+  if (!can_swap) return clear_spare(), refusal;
   Status mounted = mount_on_bare_folder(session, spare);
   if (mounted && !swap_mount_points(folder, name, spare_name)) {
     fuse_session_unmount(session);
-    mounted =
-        Error{EBUSY, "cannot replace the dead mount at " + path + ": try `fusermount3 -uz` on it"};
+    mounted = refusal;
   }
   clear_spare();
-  AHEAD_TRY(mounted);
-  return true;
+  return mounted;
 }
 
 }  // namespace
@@ -143,11 +163,7 @@ Status mount_session(fuse_session* session, const std::string& path, const std::
   if (!is_dead_mount(path)) return mount_on_bare_folder(session, path);
   log_info("clearing the dead mount at ", path);
   Fd device = mount_beneath(path, source, is_shared);
-  if (!device) {
-    const Result<bool> is_mounted = mount_beside(session, path);
-    AHEAD_TRY(is_mounted);
-    return *is_mounted ? Status() : mount_on_bare_folder(session, path);
-  }
+  if (!device) return mount_beside(session, path);
   if (umount2(path.c_str(), MNT_DETACH) != 0) return system_error("cannot unmount " + path);
   if (fuse_session_mount(session, concat("/dev/fd/", device.get()).c_str()) != 0)
     return Error{EIO, "cannot mount on " + path};

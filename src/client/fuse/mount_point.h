@@ -14,8 +14,8 @@ namespace ahead::client::mount {
 // Creates the folder if need be.
 Status prepare_mount_point(const std::string& path);
 
-// Mounts the session there, in place of a mount whose daemon has died. The other arguments are
-// those of the session's options.
+// Mounts the session there, in place of a mount whose daemon has died. EBUSY if that cannot be done
+// in one step. The other arguments are those of the session's options.
 Status mount_session(fuse_session* session, const std::string& path, const std::string& source,
                      bool is_shared);
 // `device` is the mount's. Somebody else may have unmounted it already.
