@@ -1,10 +1,11 @@
 """The mount's promises where the daemon may not look at its callers, or has no privileges."""
 import os
+import select
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import Job, eventually, local
+from harness import Job, ahead, eventually, local
 from test_mount_killed_callers import python
 
 UNDUMPABLE = "ctypes.CDLL(None).prctl(4, 0)"  # PR_SET_DUMPABLE
@@ -172,16 +173,36 @@ def test_an_unseen_holders_children_are_fenced_and_other_unseen_programs_are_not
     assert client.plain("ls").output.split() == ["lock", "newer", "newer-child", "older", "older-child"]
 
 
-@pytest.mark.parametrize("namespaces", ["ANY_NAMESPACE", "HAS_USER_NAMESPACES=1",
-                                        pytest.param("HAS_USER_NAMESPACES=0", marks=pytest.mark.known_bug("m25", race=True))])
-def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_privileges(lab, namespaces):
-    needs = {"ANY_NAMESPACE": "unshare --mount true || unshare --user --mount true", "HAS_USER_NAMESPACES=1": "unshare --user --mount true"}
-    if local(needs.get(namespaces, "true"), status=None).status != 0:
-        pytest.skip("this machine allows no such namespace")
+def client_without_privileges(lab, namespaces):
     local(f"cc -shared -fPIC -D{namespaces} -o no_fsopen.so {Path(__file__).parent}/programs/no_fsopen.c", lab.scratch)
     lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/no_fsopen.so"]
     client = lab.client("client")
     client.plain("touch marker")
+    return client
+
+
+def test_a_dead_mount_that_cannot_be_replaced_in_one_step_stays_until_its_user_removes_it(lab):
+    client = client_without_privileges(lab, "HAS_USER_NAMESPACES=0")
+    client.daemon("kill")
+    with pytest.raises(AssertionError):
+        client.daemon("start")
+    assert "run `fusermount3 -uz` on it" in lab.logs()["client"]
+    assert "not connected" in local(f"echo text >{client.mount}/file", status=1).errors
+    assert not list(client.mount.parent.glob(".mnt*"))
+    local(f"fusermount3 -uz {client.mount}"), client.daemon("start")
+    assert client.plain("ls").output == "marker\n"
+
+
+@pytest.mark.parametrize("namespaces", ["ANY_NAMESPACE", "HAS_USER_NAMESPACES=1"])
+@pytest.mark.parametrize("path", ["mnt", "mnt/", "symlink"])
+def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_privileges(lab, namespaces, path):
+    needs = {"ANY_NAMESPACE": "unshare --mount true || unshare --user --mount true", "HAS_USER_NAMESPACES=1": "unshare --user --mount true"}
+    if local(needs[namespaces], status=None).status != 0:
+        pytest.skip("this machine allows no such namespace")
+    client = client_without_privileges(lab, namespaces)
+    (client.folder / "symlink").symlink_to("mnt")
+    config = client.folder / "client.toml"
+    config.write_text(config.read_text().replace("'mnt'", f"'{path}'"))
     watcher = lab.adopt(Job(python(lab, f"""
         print()
         while not os.path.exists("{lab.scratch}/stop"):
@@ -196,3 +217,20 @@ def test_the_bare_folder_never_shows_while_a_dead_mount_is_replaced_without_priv
     client.daemon("stop")
     assert os.listdir(client.mount) == []
     assert not list(client.mount.parent.glob(".mnt*"))
+
+
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("bits", [32, 64])
+def test_a_32_bit_call_is_not_taken_for_the_64_bit_call_of_its_number(lab, bits):
+    """Before a `creat`, a cached "absent" is left to be confirmed with the creation."""
+    local(f"cc -m{bits} -static -nostdlib -fno-pie -e start -o readlink {Path(__file__).parent}/programs/readlink32.c", lab.scratch)
+    if local("./readlink", lab.scratch, status=None).status != 0:
+        pytest.skip("this kernel takes no 32-bit calls")
+    near, far = lab.client("near"), lab.client("far")
+    reader = far.start_plain(f"exec {lab.scratch}/readlink", stdin=subprocess.PIPE)
+    reader.tell()
+    assert reader.read_line() == "n\n"
+    far.link("--cut"), near.plain("ln -s target link"), reader.tell()
+    eventually(lambda: select.select([reader.process.stdout], [], [], 0)[0] or ahead(f"status {far.mount}", status=None).status == 1)
+    far.link("--heal")
+    assert reader.finish().output == "y\n"

@@ -17,6 +17,7 @@
 
 #include "base/durable.h"
 #include "base/limits.h"
+#include "base/log.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -139,20 +140,38 @@ void note_unasked_uses(long number, const Arguments& a, uint64_t open_flags, Sys
   call.connects = number == SYS_connect || number == SYS_sendto || number == SYS_sendmsg ||
                   number == SYS_sendmmsg;
   if (number == SYS_open || number == SYS_openat) call.opens_for = access_of_open(open_flags);
-  // A worker of io_uring shows the registers of whichever call started it, and no program counter.
-  const bool is_worker = call.registers.ends_with(" 0x0\n");
-  // To a 32-bit program, that number means mount.
-  const bool may_be_mount = number == SYS_access && uint32_t(a[1]) > (R_OK | W_OK | X_OK);
   call.keeps_nothing = !call.paths.empty() && !call.watches && !(open_flags & O_PATH) &&
-                       number != SYS_openat2 && !is_worker && !may_be_mount;
+                       number != SYS_openat2 &&
+                       // To a 32-bit call, that number means mount.
+                       !(number == SYS_access && uint32_t(a[1]) > (R_OK | W_OK | X_OK));
 }
 
-// False unless they are those of a thread in a system call.
+constexpr uint64_t k32BitAddresses = uint64_t{1} << 32;
+
+// The stack pointer and the program counter come last.
+uint64_t program_counter_in(const std::string& registers) {
+  return strtoull(&registers[registers.rfind(' ')], nullptr, 16);
+}
+
+// False unless they are those of a 64-bit thread in a system call. A 32-bit one numbers its calls
+// differently: its readlink would be taken for creat. A worker of io_uring shows the registers of
+// whichever call started it, and no program counter.
 bool parse_registers(const std::string& registers, long& number, Arguments& arguments) {
   char* rest = nullptr;
   number = strtol(registers.c_str(), &rest, 10);
+  if (registers.empty() || number < 0) return false;
   for (uint64_t& argument : arguments) argument = strtoull(rest, &rest, 16);
-  return !registers.empty() && number >= 0;
+  const uint64_t stack = strtoull(rest, nullptr, 16), code = program_counter_in(registers);
+  return code != 0 && (stack | code) >= k32BitAddresses;
+}
+
+// 64-bit code can make a 32-bit call too, by `int $0x80`.
+bool used_syscall_instruction(pid_t thread, const std::string& registers) {
+  std::array<uint8_t, 2> instruction{};
+  const iovec here{instruction.data(), instruction.size()};
+  const iovec there{reinterpret_cast<void*>(program_counter_in(registers) - 2), here.iov_len};
+  return process_vm_readv(thread, &here, 1, &there, 1, 0) == 2 &&
+         instruction == std::array<uint8_t, 2>{0x0f, 0x05};
 }
 
 constexpr uint64_t bit(int signal) { return uint64_t{1} << (signal - 1); }
@@ -252,6 +271,8 @@ std::optional<SystemCall> Caller::system_call() {
   Arguments arguments{};
   if (!parse_registers(call.registers, number, arguments)) return std::nullopt;
   for (const PathArgument& argument : path_arguments(number, arguments)) {
+    const bool fits_32_bits = argument.address != 0 && argument.address < k32BitAddresses;
+    if (fits_32_bits && !used_syscall_instruction(thread_, call.registers)) return std::nullopt;
     std::optional<std::string> text = read_string(argument.address);
     if (!text) return std::nullopt;
     const bool makes_folder = number == SYS_mkdir || number == SYS_mkdirat;
@@ -278,6 +299,16 @@ std::optional<KernelInode> kernel_inode(const std::string& path) {
     return std::nullopt;
   return KernelInode{makedev(found.stx_dev_major, found.stx_dev_minor), Ino{found.stx_ino},
                      (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0, found.stx_size};
+}
+
+bool has_mount_point_called(pid_t thread, std::string_view name) {
+  std::string ending = "/";
+  for (const char c : name) {
+    const bool is_escaped = std::string_view(" \t\n\\").find(c) != std::string_view::npos;
+    ending += is_escaped ? concat("\\", c >> 6, (c >> 3) & 7, c & 7) : std::string{c};
+  }
+  const Result<std::string> table = read_file(concat("/proc/", thread, "/mountinfo"));
+  return !table || table->find(ending + " r") != std::string::npos;  // then comes "ro" or "rw"
 }
 
 std::set<Ino> working_folders(dev_t device) {

@@ -75,7 +75,8 @@ class Caller {
 
   pid_t thread() const { return thread_; }
 
-  // Empty if the system does not let us look, as under Yama or for a setuid program.
+  // Empty if the system does not let us look, as under Yama or for a setuid program, and for a
+  // 32-bit call.
   std::optional<SystemCall> system_call();
   // Likewise empty, and also for io_uring and AIO. It may wait for the lock on the thread's
   // address space, which munmap holds while it has pages written. So hold nothing that writes need.
@@ -97,6 +98,9 @@ struct KernelInode {
   uint64_t size = 0;
 };
 std::optional<KernelInode> kernel_inode(const std::string& path);
+
+// Whether anything is mounted on a folder of that name, anywhere that the thread can see.
+bool has_mount_point_called(pid_t thread, std::string_view name);
 
 // Of the processes that we may look at, those on this device.
 std::set<Ino> working_folders(dev_t device);
