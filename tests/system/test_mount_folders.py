@@ -168,11 +168,38 @@ def test_a_caller_that_cannot_be_inspected_follows_moves_and_wins_no_race_twice(
             assert worker.read_line() == "None\n"
 
 
-@pytest.mark.known_bug("sclient9")
-@pytest.mark.parametrize("path", ["closed/.", "closed/.."])
+@pytest.mark.parametrize("path", ["closed/.", "closed/..", "closed/./", "closed/../open", "open/../closed/.", "link/.", "link/../open", "dotted"])
 def test_dots_cannot_be_looked_up_in_a_closed_folder(lab, path):
-    lab.client("centre", user="0:0").plain("mkdir -m 700 closed")
-    lab.client("office", user="4201:4201").plain(f"test -d {path}", status=1)
+    centre, office = lab.client("centre", user="0:0"), lab.client("office", user="4201:4201")
+    centre.plain("mkdir closed open; ln -s closed link; ln -s closed/.. dotted")
+    office.plain(f"test -d {path}")
+    centre.plain("chmod 700 closed")
+    assert "Permission denied" in office.plain(f"stat -L {path}", status=1).errors
+    office.plain("test -d closed; test -d closed/; test -d link; test -d open/../closed")
+
+
+@pytest.mark.parametrize("call", ["stat .", "stat ..", "ls .", "cat ../file", "touch ../new", "env -C .. true"])
+def test_dots_cannot_be_looked_up_in_a_working_folder_that_has_been_closed(lab, call):
+    centre, office = lab.client("centre", user="0:0"), lab.client("office", user="4201:4201")
+    centre.plain("chmod 777 .; mkdir closed; touch file")
+    shell = office.start_plain(f"{call} >/dev/null; echo; read; {call}", cwd="closed", stdin=subprocess.PIPE)
+    shell.read_line(), centre.plain("chmod 744 closed"), shell.tell()
+    assert "Permission denied" in shell.finish(None).errors
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_dots_are_found_in_what_is_mounted_on_a_closed_folder(lab):
+    lab.client("centre", user="0:0").plain("mkdir -m 700 'a point'; touch file")
+    lab.client("office", user="4201:4201").plain("unshare --mount sh -ec 'mount -t tmpfs none a*; ls a*/. a*/../file'")
+
+
+def test_a_caller_that_cannot_be_inspected_finds_dots_in_a_closed_folder_and_nothing_else(lab):
+    """The kernel asks about `closed` just as it does for `stat closed`."""
+    lab.launcher = ["setpriv", "--bounding-set=-sys_ptrace"] * (os.geteuid() == 0)
+    lab.client("centre", user="0:0").plain("mkdir -m 700 closed; touch closed/file")
+    assert lab.client("office", user="4201:4201").plain(python(lab, """
+        ctypes.CDLL(None).prctl(4, 0)  # PR_SET_DUMPABLE
+        print(os.stat("closed/.") == os.stat("closed"), os.path.exists("closed/./file"))""")).output == "True False\n"
 
 
 @pytest.mark.parametrize("cwd, calls", [(".", ["os.link('top/a/x', 'top/b/x')", "os.unlink('top/b/x')"]), (".", ["os.mkdir('top/b/x')", "os.rmdir('top/b/x')"]),
@@ -212,10 +239,10 @@ def test_dot_dot_does_not_lead_to_the_old_parent_of_a_folder_that_was_moved_out_
 
 
 @pytest.mark.parametrize("change, wanted", [
-    ("mv top/b private/b", "ESTALE ESTALE ESTALE"), ("mv top/b/c private/c", "ESTALE ESTALE ESTALE"),
-    ("chmod 700 top", "ESTALE EACCES above"), ("chmod 700 top/b", "EACCES top above"), ("rmdir top/b/c", "b top above"),
-    pytest.param("mv top/b/c private/c; chmod 700 top/b", "EACCES ESTALE ESTALE", marks=pytest.mark.known_bug("vmount7"))])
-def test_dot_dot_tells_a_folder_that_was_moved_out_of_reach_from_one_that_was_closed_or_removed(lab, change, wanted):
+    ("mv top/b private/b", "EACCES EACCES EACCES"), ("mv top/b/c private/c", "EACCES EACCES EACCES"),
+    ("chmod 700 top", "EACCES EACCES EACCES"), ("chmod 700 top/b", "EACCES EACCES EACCES"), ("rmdir top/b/c", "b top above"),
+    ("mv top/b/c private/c; chmod 700 top/b", "EACCES EACCES EACCES"), ("mv top/b/c private/c; rm -r top/b", "EACCES EACCES EACCES")])
+def test_dot_dot_leads_out_of_a_folder_that_was_removed_but_not_out_of_one_that_is_out_of_reach(lab, change, wanted):
     owner, office = lab.client("owner"), lab.client("office", rtt="20ms", user="1001:1001")
     owner.plain("mkdir -p top/b/c private; chmod 700 private; printf above >f; printf top >top/f; printf b >top/b/f")
     reader = office.start_plain(python(lab, """
@@ -247,11 +274,11 @@ def test_dot_dot_leads_out_of_a_removed_folder_that_the_servers_have_forgotten(l
     assert reader.finish().output == "top\n"
 
 
-@pytest.mark.known_bug("wlate3", race=True)
-@pytest.mark.lab(leases=True)
-def test_dot_dot_leads_out_of_a_folder_that_was_renamed_within_a_parent_that_cannot_be_listed(lab):
+def test_dot_dot_is_refused_from_a_folder_that_was_renamed_within_a_parent_that_cannot_be_listed_until_its_name_is_given(lab):
+    """Renaming it there is how an owner shuts out those who knew the old name."""
     owner, office = lab.client("owner"), lab.client("office", rtt="20ms", user="1001:1001")
     owner.plain("mkdir -p top/old; echo found >top/file; chmod 711 top")
-    reader = office.start_plain("ls >/dev/null; echo; read; cat ../file", cwd="top/old", stdin=subprocess.PIPE)
+    reader = office.start_plain(f"ls >/dev/null; echo; read; ! cat ../file; ls {office.mount}/top/new; cat ../file",
+                                cwd="top/old", stdin=subprocess.PIPE)
     reader.read_line(), owner.plain("mv top/old top/new"), reader.tell()
-    assert reader.finish().output == "found\n"
+    assert (reader.finish().output, reader.errors) == ("found\n", "cat: ../file: Permission denied\n")

@@ -58,13 +58,13 @@ void DentryTracker::renamed(const Place& from, const Place& to, bool exchanged) 
   const Ino moved = take(from), displaced = take(to);
   if (moved != Ino::none) put(moved, to);
   if (displaced != Ino::none && exchanged) put(displaced, from);
-  if (displaced != Ino::none && !exchanged) folders_.at(displaced).is_removed = true;
+  if (displaced != Ino::none && !exchanged) folders_.at(displaced).removed_from = to.folder;
 }
 
 void DentryTracker::removed(const Place& place) {
   const std::lock_guard lock(mutex_);
   if (const auto occupant = occupants_.find(place); occupant != occupants_.end())
-    folders_.at(occupant->second).is_removed = true;
+    folders_.at(occupant->second).removed_from = place.folder;
 }
 
 bool DentryTracker::saw(const Place& place, Ino found) {
@@ -103,11 +103,10 @@ bool DentryTracker::has_just_moved(Ino folder) {
   return known != folders_.end() && known->second.moved_at > Clock::now() - 1min;
 }
 
-std::optional<std::string> DentryTracker::last_name_of(Ino folder) {
+Ino DentryTracker::removed_from(Ino folder) {
   const std::lock_guard lock(mutex_);
   const auto known = folders_.find(folder);
-  if (known == folders_.end() || known->second.is_removed) return std::nullopt;
-  return known->second.last_seen.name;
+  return known == folders_.end() ? Ino::none : known->second.removed_from;
 }
 
 void DentryTracker::doubt(Ino folder) {
@@ -181,7 +180,8 @@ void DentryTracker::correct_doubtful(std::stop_token stop) {
     if (!folders_.contains(folder)) continue;
     Known& known = folders_[folder];
     known.tries++;
-    known.is_removed |= !place && place.error().code == ENOENT;
+    if (Inode last; share_.cache().find_inode(folder, last) && last.links == 0)
+      known.removed_from = last.parent;
     changed_.notify_all();
     if (place) {
       put(folder, *place);

@@ -42,14 +42,14 @@ class DentryTracker {
   void correct_now(Ino folder);
   // Whether the kernel may have moved it while a call that we now hear of was on its way.
   bool has_just_moved(Ino folder);
-  // Nothing if it is known to have been removed.
-  std::optional<std::string> last_name_of(Ino folder);
+  // The parent that it had as it was removed, if it is known to have been.
+  Ino removed_from(Ino folder);
 
  private:
   struct Known {
     Place place;
     Place last_seen;  // which a doubt does not take away
-    bool is_removed = false;
+    Ino removed_from{};
     uint64_t times = 0;
     int tries_left = 0;  // in doubt, unless 0
     uint64_t tries = 0;

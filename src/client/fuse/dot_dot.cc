@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "client/fuse/lookup_prediction.h"
+#include "fs/snapshot.h"
 
 namespace ahead::client::mount {
 
@@ -21,33 +22,37 @@ std::vector<Ino> DotDotGuesses::lineage(const CallPath& path, size_t climbs) con
   return folders;
 }
 
-std::vector<Guess> DotDotGuesses::guess(const SystemCall& call, std::span<const CallPath> paths) {
-  guesses_.clear();
-  for (const CallPath& path : call.paths) {
-    const size_t climbs = heights_of(path.text, paths.subspan(call.paths.size())).back();
-    if (climbs == 0) continue;
-    const std::vector<Ino> folders = lineage(path, climbs);
-    for (size_t i = 1; i < folders.size(); i++) {
-      // The server confirms no name in a folder that is closed or gone.
-      const Result<Inode> folder = share_.inode(folders[i - 1]);
-      if (!folder && folder.error().code == ESTALE) {
-        // This guess fails, as it should: the kernel cannot be shown the true parent.
-        if (has_left(folders[i - 1], folders[i]))
-          guesses_.push_back({Aspect::name, folders[i - 1], "..", uint64_t(folders[i])});
-        continue;
-      }
-      if (!folder || !share_.user().may(X_OK, *folder)) break;
-      guesses_.push_back({Aspect::name, folder->ino, "..", static_cast<uint64_t>(folders[i])});
-    }
-  }
-  return guesses_;
+Result<Inode> DotDotGuesses::searched(Ino ino, bool fresh) const {
+  Result<Inode> folder = share_.inode(ino, fresh);
+  if (!folder || share_.user().may(X_OK, *folder)) return folder;
+  return fresh ? Error{EACCES} : searched(ino, true);
 }
 
-bool DotDotGuesses::has_left(Ino folder, Ino parent) const {
-  const std::optional<std::string> name = dentries_.last_name_of(folder);
-  if (!name || name->empty()) return false;
-  const Result<Inode> there = share_.fresh_name(parent, *name);
-  return there && there->ino != folder;
+Result<std::vector<Guess>> DotDotGuesses::guess(const SystemCall& call,
+                                                std::span<const CallPath> paths, bool fresh) {
+  guesses_.clear();
+  std::vector<Guess> open;
+  for (const CallPath& path : call.paths) {
+    const size_t climbs = heights_of(path.text, paths.subspan(call.paths.size())).back();
+    if (climbs == 0 && !stays_in_place(path.text)) continue;
+    const std::vector<Ino> folders = lineage(path, climbs);
+    if (folders.size() == 1 && starts_with_dots(path.text)) {
+      const Result<Inode> only = searched(folders[0], fresh);
+      if (!only && only.error().code != ESTALE) return only.error();
+      if (only && !fresh) open.push_back(guess_about(*only, Aspect::access));
+    }
+    for (size_t i = 1; i < folders.size(); i++) {
+      const Result<Inode> folder = searched(folders[i - 1], fresh);
+      if (!folder && folder.error().code == ESTALE) {
+        if (dentries_.removed_from(folders[i - 1]) == folders[i]) continue;
+        return Error{in_snapshot(folders[i - 1]) ? ESTALE : EACCES};
+      }
+      AHEAD_TRY(folder);
+      guesses_.push_back({Aspect::name, folder->ino, "..", static_cast<uint64_t>(folders[i])});
+      if (!fresh || folder->parent != folders[i]) open.push_back(guesses_.back());
+    }
+  }
+  return open;
 }
 
 bool DotDotGuesses::led_astray(Ino folder, const SystemCall& call,

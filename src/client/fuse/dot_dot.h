@@ -1,5 +1,6 @@
 // The kernel follows ".." without asking, to where it last saw the folder. So a call whose path
-// climbs out of the folder that it starts in rests on guesses too.
+// climbs out of the folder that it starts in rests on guesses too. Nor does it ask whether the
+// folder in which it finds "." or ".." may be searched.
 #pragma once
 
 #include "client/fuse/dentry_tracker.h"
@@ -13,11 +14,12 @@ class DotDotGuesses {
   DotDotGuesses(Share& share, DentryTracker& dentries, dev_t device, pid_t thread)
       : share_(share), dentries_(dentries), device_(device), thread_(thread) {}
 
-  // `paths` are the call's, and then the targets of the symlinks on its way.
-  std::vector<Guess> guess(const SystemCall& call, std::span<const CallPath> paths);
-  // For a folder that is out of reach. Whether it has been moved, and not just closed from above.
-  // Only a parent that is itself within reach can tell.
-  bool has_left(Ino folder, Ino parent) const;
+  // `paths` are the call's, and then the targets of the symlinks on its way. With `fresh` it asks
+  // the servers, and returns only guesses that are wrong. EACCES if a path has "." or ".." in a
+  // folder that is closed, or climbs out of one that is out of reach: the servers do not say
+  // whether that has been closed from above or moved, so its parent is not known.
+  Result<std::vector<Guess>> guess(const SystemCall& call, std::span<const CallPath> paths,
+                                   bool fresh);
   // Whether the kernel can have come to this folder, without a look-up, only by a climb that it
   // made before the latest move.
   bool led_astray(Ino folder, const SystemCall& call, std::span<const CallPath> paths) const;
@@ -26,6 +28,8 @@ class DotDotGuesses {
   void forget() { guesses_.clear(); }
 
  private:
+  // EACCES unless the folder may be searched, which is confirmed; and ESTALE if it is out of reach.
+  Result<Inode> searched(Ino folder, bool fresh) const;
   // Where the path starts and so many folders above, as far as they are on the mount.
   std::vector<Ino> lineage(const CallPath& path, size_t climbs) const;
 

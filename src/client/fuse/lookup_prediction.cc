@@ -144,6 +144,24 @@ std::vector<size_t> heights_of(std::string_view path, std::span<const CallPath> 
   return heights;
 }
 
+bool starts_with_dots(std::string_view path) {
+  const std::string_view name = take_name(path);
+  return name == "." || name == "..";
+}
+
+bool stays_in_place(std::string_view path) {
+  while (take_name(path) == ".") {
+    if (path.empty()) return true;
+  }
+  return false;
+}
+
+bool is_searched_for_dots(std::span<const CallPath> paths, std::string_view name) {
+  const std::vector<Occurrence> places = occurrences(paths, name);
+  return std::ranges::none_of(places, &std::string_view::empty, &Occurrence::rest) &&
+         std::ranges::any_of(places, starts_with_dots, &Occurrence::rest);
+}
+
 Goal goal_behind_symlink(std::span<const CallPath> paths, std::string_view name) {
   const std::vector<Occurrence> places = occurrences(paths, name);
   const bool passes =

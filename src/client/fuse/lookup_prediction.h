@@ -36,6 +36,14 @@ std::string names_after(std::span<const CallPath> paths, std::string_view name);
 // symlinks. In rising order, and never empty.
 std::vector<size_t> heights_of(std::string_view path, std::span<const CallPath> symlinks);
 
+// Whether its first name is "." or "..".
+bool starts_with_dots(std::string_view path);
+// Whether it has no name but ".".
+bool stays_in_place(std::string_view path);
+// Whether the kernel is sure to search what `name` leads to, and somewhere does so without asking,
+// for "." or "..".
+bool is_searched_for_dots(std::span<const CallPath> paths, std::string_view name);
+
 // What a symlink called `name` passes on to the last name of its target.
 Goal goal_behind_symlink(std::span<const CallPath> paths, std::string_view name);
 

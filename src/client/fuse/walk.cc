@@ -45,9 +45,12 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   if (doomed_ && again) return Inode{};
   if (!again) found_before_ = found_.ino;
   const Place before{std::exchange(folder_, folder), std::exchange(name_, std::string(name))};
-  guess_dot_dots();
+  const Status climbed = guess_dot_dots();
   const bool may_doom = !open_guesses_.empty() && goes_on(folder, name, {});
-  Result<Inode> found = is_astray(folder) ? start_again() : answer(folder, name);
+  Result<Inode> found = !climbed            ? climbed.error()
+                        : is_astray(folder) ? start_again()
+                                            : answer(folder, name);
+  if (found && found->is_folder()) found = check_search_for_dots(*found);
   if (!again) has_moved_ = false;
   if (found && !call_ && !again) found = notice_move(before, *found);
   last_found_ = found ? *found : Inode{};
@@ -59,6 +62,17 @@ Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
   if (!found) answer_ = Answer::none;
   met_last_victim_ = careful_ && found_.is_folder() && found_.size == 0 && may_be_victim();
   return found;
+}
+
+// A folder on which something is mounted is not searched at all.
+Result<Inode> Walk::check_search_for_dots(const Inode& folder) {
+  if (share_.user().may(X_OK, folder) || !is_searched_for_dots(paths_, name_) ||
+      has_mount_point_called(thread_, name_))
+    return folder;
+  AHEAD_TRY(settle());
+  if (share_.user().may(X_OK, folder)) return folder;  // by groups of which the servers have told
+  dentries_.refused({folder_, name_});
+  return Error{EACCES};
 }
 
 bool Walk::may_be_victim() const {
@@ -107,7 +121,9 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
       !careful_ && goes_on(ino, name, *found) && may_leave_guesses_open(paths_, some_confirmed_);
   std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
                                 {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
-  if (found->ino != Ino::none && !(defers && found->is_folder())) {
+  // A look-up in it would bring that guess.
+  const bool is_next = defers && found->is_folder() && !is_searched_for_dots(paths_, name);
+  if (found->ino != Ino::none && !is_next) {
     guesses.push_back(guess_about(*found, defers ? Aspect::access : Aspect::attributes));
   }
   if (defers) {
@@ -208,13 +224,14 @@ bool Walk::met_source_again() const {
 void Walk::follow(std::string target) {
   if (answer_ == Answer::none || !found_.is_symlink()) return;
   CallPath path{std::move(target), goal_behind_symlink(paths_, name_)};
+  if (path.goal == Goal::none && is_searched_for_dots(paths_, name_)) path.text += "/.";
   // The same call may be made again and again.
   if (std::ranges::count(paths_, path) == 0) paths_.push_back(std::move(path));
 }
 
 Result<Inode> Walk::confirmed(Ino ino, Aspect aspect) {
   if (answer_ == Answer::confirmed && found_.ino == ino) return found_;
-  guess_dot_dots();
+  AHEAD_TRY(guess_dot_dots());
   if (is_astray(ino)) return start_again();
   Inode inode;
   const bool cached = share_.cache().find_inode(ino, inode);
@@ -260,7 +277,7 @@ Result<size_t> Walk::settle_with(std::span<const Guess> more) {
 }
 
 Status Walk::change(std::vector<Mutation> mutations, const DeliverChange& deliver) {
-  guess_dot_dots();
+  AHEAD_TRY(guess_dot_dots());
   if (std::exchange(doomed_, false) || open_guesses_.is_unwalked() ||
       open_guesses_.is_suspect(mutations[0].ino)) {
     open_guesses_ = {};  // from here, the kernel does begin the whole call again
@@ -329,18 +346,13 @@ std::optional<Guess> Walk::guess_about_victim(const Mutation& mutation) const {
 }
 
 // They go with every batch, since one call cannot be told from the next that is just like it.
-void Walk::guess_dot_dots() {
-  if (!call_ || !open_guesses_.empty()) return;
-  for (const Guess& guess : dot_dot_.guess(*call_, paths_)) {
-    // A guess also fails while a folder above is closed. The last walk must not, so it asks.
-    if (careful_) {
-      const Result<Inode> now = share_.inode(guess.ino, true);
-      const Ino parent{guess.value};
-      if (now && now->parent == parent) continue;
-      if (!now && now.error().code == ESTALE && !dot_dot_.has_left(guess.ino, parent)) continue;
-    }
-    open_guesses_.add(guess);
-  }
+Status Walk::guess_dot_dots() {
+  if (!call_ || !open_guesses_.empty()) return {};
+  // The last walk must not fail for a guess that could have been put right, so it asks.
+  const Result<std::vector<Guess>> guesses = dot_dot_.guess(*call_, paths_, careful_);
+  AHEAD_TRY(guesses);
+  for (const Guess& guess : *guesses) open_guesses_.add(guess);
+  return {};
 }
 
 bool Walk::is_astray(Ino ino) const {

@@ -20,6 +20,7 @@ class Walk {
  public:
   Walk(Share& share, DentryTracker& dentries, dev_t device, pid_t thread)
       : share_(share),
+        dentries_(dentries),
         thread_(thread),
         caller_(thread),
         dot_dot_(share, dentries, device, thread) {}
@@ -88,10 +89,13 @@ class Walk {
   // How many of `more` held too, from the first on.
   Result<size_t> settle_with(std::span<const Guess> more);
   bool opens_folder() const { return call_ && call_->opens_folder; }
-  void guess_dot_dots();
+  Status guess_dot_dots();
+  // Of what the latest look-up found. EACCES if it is closed, and the path has "." or ".." in it.
+  Result<Inode> check_search_for_dots(const Inode& folder);
   bool is_astray(Ino ino) const;
 
   Share& share_;
+  DentryTracker& dentries_;
   const pid_t thread_;
   Caller caller_;
   DotDotGuesses dot_dot_;

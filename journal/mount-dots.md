@@ -1,0 +1,20 @@
+# `.` and `..` on the mount
+
+Closes vmount7, and makes wlate3 a documented refusal.
+
+**The problem.** The kernel follows `.` and `..` without a request. The daemon checks a climb by a guess about the working folder. For a folder that is out of reach the servers do not say
+whether it has been closed from above, when the kernel's parent is right, or moved, when it is not. `has_left` asked the old parent, and took its silence for "not moved". So if that parent
+was closed too, `rm ../../file` removed the wrong file (vmount7).
+
+**The change.** `has_left` is gone, and nobody climbs out of a folder that is out of reach: the call gives `EACCES`. A local disk gives the same for any climb through the closed folder. It would
+allow one that stays below it, but [nothing there can be reached](../docs/operate/security.md#permissions) anyway. The one exception is a folder that the daemon saw removed *from the parent
+that the kernel has for it*. It used to be enough that it had been removed, which left a way to the old parent of a folder that was moved, removed and collected.
+
+**wlate3** is the same refusal, for a folder that was renamed in a parent of mode 0711. Such a rename is how an owner shuts out those who knew the old name, so the servers must not tell where it
+went. The call fails, changes nothing, and works again once the user has given the new name.
+
+**Closed folders (sclient9).** The daemon reads the call's path, so it now asks for the right to search wherever a dot follows: of the working folder, and of a name at its look-up, through
+symlinks too. A folder on which something is mounted is let through, since the kernel does not search it, and would unmount it on a refusal.
+
+**Tests.** `tests/system/test_mount_folders.py`, from `test_dots_cannot_be_looked_up_in_a_closed_folder` on. The one that expected "top" and "above" from a climb through a closed folder was wrong, since
+a local disk refuses those.
