@@ -1,0 +1,34 @@
+# Bounding the mount's threads
+
+**The problem.** A FUSE request keeps its thread while it waits, for the servers or for a lock, and may start a second for the daemon's own call on the mount. libfuse's
+loop allowed 10,000, for all users together. A patched daemon was seen with 20,000 threads, on a machine with 32,768 process ids. And at its limit that loop reads nothing more:
+not the unlock for which its threads wait, nor the news that a caller has been killed.
+
+**Options.**
+
+| | Why not |
+|---|---|
+| A lower limit in libfuse | The same deadlock, sooner, and one user stops all |
+| Refuse calls beyond a limit | No deadlock, but programs do not expect `EAGAIN` from `stat`, and a `close` cannot be refused |
+| One queue for each user | 512 waiters for a lock keep out its holder's `close`, and 512 calls to a group that is down stop every volume |
+| Handlers that hold no thread while they wait | The right end, but it is a rewrite of every operation |
+
+We only reasoned about those. What we built is a loop of our own (`client/fuse/workers.h`) that always reads, and a queue (`request_queue.h`) whose rules each answer one way
+in which a running request can wait for a queued one:
+
+- Lock waits, closes and unlocks, requests for a file's bytes, and all the rest have separate allowances of 512 for each user.
+- The daemon's own calls and the writing of pages are never queued. The running requests and the kernel's `max_background` bound them.
+- A request for bytes passes the queue if one about the same file is running, since it may hold the page that the other is dropping.
+- A lock waiter that has waited for about 0.2 s goes to the back of the queue if others are in it. Otherwise a holder that wants a second, free lock would wait behind those who wait for it.
+- Each user can always have four threads for each kind and volume, even when the mount has 4,096.
+
+A queued caller can be killed or stopped as a running one can, except in a write or a close, which the kernel has acted on already.
+
+**Numbers.** With 900 callers waiting, the old daemon had 880 to 931 threads when the test looked, and the new one stays under the test's 662. With so many lock waiters a newcomer
+waits a turn or two of the queue even for a free lock.
+
+**What is not charged.** The kernel sends RELEASE in nobody's name, so on a shared host those count as root's.
+
+**A wrong guess.** The first test of killing a queued caller hung. Its `mkdir` was waiting in the kernel, for the lock of the folder in which the others were looking names up, and had sent nothing.
+
+**Tests.** `tests/system/test_mount_threads.py`.
