@@ -66,6 +66,9 @@ three entries below are the place to start.
 | [mount-writes](mount-writes.md) | Who buffers writes on the mount, and how did some get lost? |
 | [mount-moves-and-fences](mount-moves-and-fences.md) | What does the kernel answer without asking, and whom does a lost lock stop? |
 | [mount-speed](mount-speed.md) | How can the plain mount stop asking, yet be never stale and stall no writer? |
+| [mount-threads](mount-threads.md) | How can the calls that wait be bounded, when they wait for each other? |
+| [mount-dots](mount-dots.md) | Who checks `.` and `..`, and why not the kernel? |
+| [mount-gambles](mount-gambles.md) | What does the daemon do about a dead mount that it cannot swap, and a call that it cannot read? |
 | [import-export](import-export.md) | How does a copy resume and verify itself without a state file? |
 
 ## The servers
