@@ -90,7 +90,6 @@ table[1] = ord("B")
 """
 
 
-@pytest.mark.known_bug("uclient4", controls=["later"], race=True)
 @pytest.mark.parametrize("opened", ["later", "earlier"])
 def test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file(lab, opened):
     open_it = {opened: "exec 8<>table"}
@@ -100,7 +99,6 @@ def test_a_job_agrees_with_a_plain_program_that_has_mapped_a_file(lab, opened):
     assert (job.output, lab.client("centre").plain("cat table").output) == ("A...", "AB..XX")
 
 
-@pytest.mark.known_bug("uclient4", controls=["plain"], race=True)
 @pytest.mark.parametrize("how", ["plain", "run"])
 def test_a_job_agrees_with_an_outsider_that_has_mapped_a_file(lab, how):
     office = lab.client("office", "10ms")

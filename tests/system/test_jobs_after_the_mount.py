@@ -103,7 +103,7 @@ def test_a_colleague_who_finds_the_name_that_a_job_gave_a_folder_finds_the_mount
         assert len((centre.mount / "out/netlist").read_bytes()) == 4_000_000
 
 
-@pytest.mark.parametrize("when", ["earlier", pytest.param("meanwhile", marks=pytest.mark.known_bug("bmount9", race=True))])
+@pytest.mark.parametrize("when", ["earlier", "meanwhile"])
 def test_a_job_with_a_long_write_elsewhere_reads_what_the_mount_has_written(lab, when):
     office = lab.client("office", rtt="60ms", mbit=40)
     job = office.start(python(lab, f"""
@@ -119,6 +119,38 @@ def test_a_job_with_a_long_write_elsewhere_reads_what_the_mount_has_written(lab,
             data.write(os.urandom(1_000_000))
         job.tell()
         assert int(job.read_line()) == 40_000_000
+
+
+WRITERS = {"process": "os.fork() or (write(), os._exit(0))", "thread": "threading.Thread(target=write).start()"}
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+@pytest.mark.parametrize("look", ['os.pread(data, 3, 50_000_000) == b"new"', "os.fstat(data).st_size == 50_000_003",
+                                  "not os.utime(data, (5, 5))"], ids=["read", "stat", "time"])
+def test_a_job_in_a_long_write_comes_after_a_write_that_the_mount_cannot_yet_save(lab, writer, look):
+    """A colleague's own long write keeps the file, and is cut off until the job's is over."""
+    office, centre, near = lab.client("office", "20ms", mbit=100), lab.client("centre", mbit=40), lab.client("near")
+    office.plain("touch other data")
+    job = office.start(python(lab, f"""
+        import threading
+        data, other, filler = os.open("data", os.O_RDONLY), os.open("other", os.O_WRONLY), os.urandom(60_000_000)
+        def write(): assert os.write(other, filler) == len(filler)
+        print(); input()
+        {WRITERS[writer]}
+        input()
+        print({look})
+        if "{writer}" == "process": os.wait()"""), "--max-undo", "16MiB", stdin=subprocess.PIPE)  # so that the write is not all recorded at once
+    job.read_line()
+    colleague = centre.start_plain(python(lab, 'os.write(os.open("data", os.O_WRONLY), os.urandom(10_000_000))'))
+    eventually(lambda: (near.mount / "data").stat().st_size > 0), centre.link("--cut")
+    with open(office.mount / "data", "wb", 0, opener=lambda path, _: os.open(path, os.O_WRONLY)) as data:
+        os.pwrite(data.fileno(), b"new", 50_000_000)
+        job.tell(), eventually(lambda: (near.mount / "other").stat().st_size > 0), job.tell()
+        eventually(lambda: (near.mount / "other").stat().st_size == 60_000_000)
+        centre.link("--heal", "--mbit", "1000")
+        assert job.finish().output == "True\n"
+    colleague.finish(None)
+    assert "utime" not in look or (near.mount / "data").stat().st_mtime == 5
 
 
 @pytest.mark.parametrize("command", ["export run {copy}", "clone run clone && cp -r clone {copy}"], ids=["export", "clone"])

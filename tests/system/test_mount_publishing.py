@@ -102,7 +102,7 @@ NAMINGS = {"rename": ("out/new", 'os.rename("out/new", "out/netlist")'),
 
 
 @pytest.mark.parametrize("way", NAMINGS)
-@pytest.mark.parametrize("how, size", [("start_plain", 4096), pytest.param("start", 40 << 20, marks=pytest.mark.known_bug("uclient9", race=True))])  # too large for a job to lease
+@pytest.mark.parametrize("how, size", [("start_plain", 4096), ("start", 40 << 20)])  # too large for a job to lease
 def test_whoever_finds_the_new_name_finds_the_stores(lab, how, size, way):
     office, centre = lab.client("office", rtt="20ms"), lab.client("centre")
     office.plain("mkdir out next")

@@ -112,6 +112,22 @@ class Daemon final : public Client {
               asio::post(io_, [this, file] { jobs_.lossy_files().remove(file); });
             }};
   }
+  std::shared_ptr<void> note_mapped_file(Ino file, SaveStores save_stores) override {
+    call<bool>([&](auto done) {
+      jobs_.mapped_files().add(file, save_stores);
+      engine_.leases().count_mapped_file(file, 1);
+      done(true);
+    });
+    return {nullptr, [this, file](void*) {
+              asio::post(io_, [this, file] {
+                jobs_.mapped_files().remove(file);
+                engine_.leases().count_mapped_file(file, -1);
+              });
+            }};
+  }
+  bool try_to_close_to_jobs(Ino file) override {
+    return call<bool>([&](auto done) { done(jobs_.mapped_files().try_to_close(file)); });
+  }
   void let_jobs_know() override {
     if (has_jobs()) call<bool>([](auto done) { done(true); });
   }

@@ -63,6 +63,12 @@ class Client {
   virtual void let_jobs_know() = 0;
   // While the result lasts, the file is one of the LossyFiles.
   virtual std::shared_ptr<void> note_lossy_file(Ino file) = 0;
+  // Has the stores to a file's mappings saved, and holds its argument until then. It must not wait.
+  using SaveStores = std::function<void(std::shared_ptr<void>)>;
+  // While the result lasts, the file is one of the MappedFiles, and jobs can see that.
+  virtual std::shared_ptr<void> note_mapped_file(Ino file, SaveStores save_stores) = 0;
+  // Comes after that, until it gives true. No job's write can then go round the file's pages.
+  virtual bool try_to_close_to_jobs(Ino file) = 0;
   // `hear` runs on the client's own thread and must not wait. It is told, as a hint, of the names
   // that jobs and other clients change, once the cache shows them. An empty one ends that.
   virtual void hear_of_names(std::function<void(const Names&)> hear) = 0;

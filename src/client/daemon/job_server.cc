@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "client/daemon/job_messages.h"
+#include "client/daemon/spoiled_steps.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::client {
@@ -309,46 +310,6 @@ void JobServer::send_barred() {
   for (const JobPtr& job : std::exchange(barred_jobs_, {})) send_unsent(job);
 }
 
-// A last part that has been submitted may yet be refused, and have to be sent again.
-bool JobServer::may_hold_up_mount(const Job& job) const {
-  return std::ranges::any_of(job.long_writes, [&](const auto& write) {
-    return write.second || unsaved_writes_.contains(write.first);
-  });
-}
-
-bool JobServer::is_barred(const Job& job, const UnsentBatch& unsent) const {
-  if (barred_files_.empty() && unsaved_writes_.empty()) return false;
-  const auto follows_writes = [&](Ino file) {
-    const auto writes = unsaved_writes_.find(file);
-    return writes != unsaved_writes_.end() && !may_hold_up_mount(job) &&
-           writes->second.front().serial <= unsent.follows_writes;
-  };
-  // It is not known which files are in a folder.
-  const auto moves_such_files = [&](Ino folder, std::string_view name) {
-    const CacheView cache = engine_.cache().view();
-    const std::optional<Ino> moved = cache.find_name(folder, name);
-    Inode inode;
-    return moved && cache.find_inode(*moved, inode) && inode.is_folder() &&
-           std::ranges::any_of(unsaved_writes_, [&](const auto& writes) {
-             return volume_of(writes.first) == volume_of(folder) && follows_writes(writes.first);
-           });
-  };
-  bool must_wait = false;
-  for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
-    if (const auto* move = std::get_if<Mutation>(step); move && move->verb == Verb::rename) {
-      must_wait |= moves_such_files(move->folder, move->name) ||
-                   moves_such_files(move->to_folder, move->to_name);
-    }
-    const Ino ino = std::visit([](const auto& one) { return one.ino; }, *step);
-    if (!barred_files_.contains(ino) && !follows_writes(ino)) continue;
-    // The rest of a write that began earlier goes first, since the file's other writes wait for it.
-    if (const auto* mutation = std::get_if<Mutation>(step))
-      return !mutation->has(Mutation::kContinues);
-    must_wait = true;
-  }
-  return must_wait;
-}
-
 void JobServer::send_unsent(const JobPtr& job) {
   HeldLocks& locks = engine_.held_locks();
   const auto wake = [weak = std::weak_ptr(self_), executor = retry_.get_executor()] {
@@ -360,7 +321,9 @@ void JobServer::send_unsent(const JobPtr& job) {
   barred_jobs_.insert(job);
   for (; !job->unsent.empty(); job->unsent.pop_front()) {
     UnsentBatch& next = job->unsent.front();
-    if (is_barred(*job, next) || !locks.may_job_release(*job->stream, next.follows, wake)) return;
+    if (awaits_stores(*job, next, wake) || is_barred(*job, next) ||
+        !locks.may_job_release(*job->stream, next.follows, wake))
+      return;
     submit(job, std::move(next));
   }
   if (!job->socket && !locks.end_job(*job->stream, wake)) return;
@@ -369,8 +332,8 @@ void JobServer::send_unsent(const JobPtr& job) {
 }
 
 void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
-  const std::optional<uint32_t> spoiled = lossy_files_.spoil(
-      unsent.batch, job->status.pid, engine_.cache().view(), engine_.held_locks());
+  const std::vector<uint32_t> spoiled = spoil_what_is_out_of_order(*job, unsent);
+  auto changes = mapped_files_.note_changes(unsent.batch);
   Usage unnoted;
   const size_t uses_before = job->usage.size();
   std::map<Ino, bool> parts;  // whether the file's last is unfinished
@@ -387,8 +350,9 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   for (const auto& [file, is_unfinished] : parts) job->long_writes[file] = is_unfinished;
   engine_.submit(
       std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
-      [this, job, parts, spoiled, charged = unsent.charge, number = unsent.number,
-       takes_lock = unsent.takes_lock](Result<Verdict> verdict) {
+      [this, job, parts, spoiled, changes, charged = unsent.charge, number = unsent.number,
+       takes_lock = unsent.takes_lock](Result<Verdict> verdict) mutable {
+        changes.reset();
         engine_.held_locks().note_verdict(number);
         job->unjudged_parts -= parts.size();
         for (const auto& [file, is_unfinished] : parts) {
@@ -404,7 +368,7 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
           engine_.held_locks().add_job(job->status.pid, *job->stream);
         job->status.open_batches--;
         if (!verdict) return send(*job, JobRefused{verdict.error().message});
-        if (spoiled) LossyFiles::send_to_mount(*verdict, *spoiled);
+        send_to_mount(*verdict, spoiled);
         send(*job, std::move(*verdict));
       },
       job->lease_reader);
@@ -419,8 +383,7 @@ void JobServer::handle(const JobPtr& job, Want want) {
     engine_.prefetcher().survey(job->hello.folder);
   }
   // A fresh answer stands in place of a guess.
-  const auto writes = want.fresh && !may_hold_up_mount(*job) ? unsaved_writes_.find(want.ino)
-                                                             : unsaved_writes_.end();
+  const auto writes = want.fresh ? unsaved_writes_.find(want.ino) : unsaved_writes_.end();
   auto ask = [this, job, want = std::move(want), charged = charge(job, kQuestionBytes)] {
     engine_.want(
         want,

@@ -12,6 +12,7 @@
 #include "base/clock.h"
 #include "client/daemon/engine.h"
 #include "client/daemon/lossy_files.h"
+#include "client/daemon/mapped_files.h"
 #include "client/fetch/warmer.h"
 #include "wire/net/plain_socket.h"
 
@@ -49,6 +50,7 @@ class JobServer {
   void note_unsaved_writes(Ino file, uint64_t number);
   bool note_judged_writes(Ino file, uint64_t number);
   LossyFiles& lossy_files() { return lossy_files_; }
+  MappedFiles& mapped_files() { return mapped_files_; }
   uint64_t running() const { return running_; }  // for any thread
 
  private:
@@ -63,6 +65,8 @@ class JobServer {
     // If it may release or weaken a lock, it waits for the guarded batches up to this one.
     uint64_t follows = 0;
     uint64_t follows_writes = 0;  // see UnsavedWrites::serial
+    // Whether the stores to mappings that come before it are saved, once that has been asked for.
+    std::shared_ptr<std::atomic<bool>> has_stores;
   };
 
   struct UnsavedWrites {
@@ -112,7 +116,10 @@ class JobServer {
   void resume_paused();
   void finish(Job& job);
   bool may_hold_up_mount(const Job& job) const;
+  bool overtakes_writes(const Step& step, const UnsentBatch& unsent) const;
   bool is_barred(const Job& job, const UnsentBatch& unsent) const;
+  bool awaits_stores(const Job& job, UnsentBatch& unsent, const std::function<void()>& wake);
+  std::vector<uint32_t> spoil_what_is_out_of_order(const Job& job, UnsentBatch& unsent);
   void send_unsent(const JobPtr& job);
   void send_barred();
   void submit(const JobPtr& job, UnsentBatch unsent);
@@ -142,6 +149,7 @@ class JobServer {
   std::multiset<Ino> barred_files_;
   std::map<Ino, std::deque<UnsavedWrites>> unsaved_writes_;
   LossyFiles lossy_files_;
+  MappedFiles mapped_files_;
   uint64_t last_serial_ = 0;
   std::set<JobPtr> barred_jobs_;  // with unsent batches, or ended with their streams still open
   // Outlived by charges that the engine's callbacks hold.

@@ -73,6 +73,7 @@ Leases::Leases(asio::io_context& io, bool enabled, Fetcher& fetcher, LinkOf link
       timer_(io) {
   note_clock_offset(0);
   for (auto& word : table_.unsaved.words) word = 0;
+  for (auto& word : table_.mapped.words) word = 0;
   if (!enabled) return;
   uses_file_ = Fd(memfd_create("ahead-lease-uses", MFD_CLOEXEC | MFD_ALLOW_SEALING));
   const int file = uses_file_.get();

@@ -42,8 +42,10 @@ class Leases {
   void note_groups(uint64_t generation) { table_.groups_generation = generation; }
   // `change` is 1 when the mount has taken writes to the file, and -1 once those have been judged.
   void count_unsaved_writes(Ino file, int change) {
-    for (const uint32_t bit : UnsavedFiles::bits_of(file))
-      table_.unsaved.set(bit, (unsaved_counts_[bit] += change) > 0);
+    table_.unsaved.count(file, change, unsaved_counts_);
+  }
+  void count_mapped_file(Ino file, int change) {
+    table_.mapped.count(file, change, mapped_counts_);
   }
   void note_clock_offset(Time offset) { table_.clock_offset = offset; }
   void note_activity();
@@ -85,7 +87,8 @@ class Leases {
   Index& index_;
   const LinkOf link_of_;
   LeaseTable& table_;
-  int unsaved_counts_[UnsavedFiles::kBits]{};
+  decltype(LeaseTable::unsaved)::Counts unsaved_counts_{};
+  decltype(LeaseTable::mapped)::Counts mapped_counts_{};
   const LeaseView view_;
   Fd uses_file_;
   LeaseUses* uses_ = nullptr;

@@ -3,11 +3,12 @@
 // not: so a job's rename or link that may be such is refused, and the job then asks the mount.
 #pragma once
 
-#include <optional>
+#include <functional>
 #include <set>
 
 #include "client/daemon/held_locks.h"
 #include "wire/local/cache_view.h"
+#include "wire/protocol/steps.h"
 
 namespace ahead::client {
 
@@ -17,12 +18,9 @@ class LossyFiles {
   void add(Ino file) { files_.insert(file); }
   void remove(Ino file) { files_.erase(files_.find(file)); }
 
-  // Makes the batch's first such step one that the servers are sure to refuse, and returns its
-  // index. A true verdict keeps the stream's later batches in order, as one of our own would not.
-  std::optional<uint32_t> spoil(Batch& batch, pid_t supervisor, const CacheView& cache,
-                                const HeldLocks& locks) const;
-  // Gives that step the error on which a job makes its call again, through the mount.
-  static void send_to_mount(Verdict& verdict, uint32_t spoiled);
+  // Tells which steps of one batch of that job's are such.
+  std::function<bool(const Step&)> test_for(pid_t supervisor, const CacheView& cache,
+                                            const HeldLocks& locks) const;
 
  private:
   std::multiset<Ino> files_;

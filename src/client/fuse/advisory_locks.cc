@@ -23,8 +23,8 @@ void AdvisoryLocks::remove(Ino ino) {
   ::fcntl(index_->get(), F_OFD_SETLK, &range);
 }
 
-bool AdvisoryLocks::is_leased(Ino ino) const {
-  struct flock range = lock_for(AdvisoryLock::leased, ino, F_WRLCK);
+bool AdvisoryLocks::is_held(AdvisoryLock kind, Ino ino) const {
+  struct flock range = lock_for(kind, ino, F_WRLCK);
   return ::fcntl(index_->get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
 }
 

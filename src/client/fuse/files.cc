@@ -66,6 +66,17 @@ bool may_open_by_number(Request& request) {
          call->paths[0].text.find(kByInodeFolder) != std::string::npos;
 }
 
+// Most programs that open a file for reading and writing never map it, and jobs need not go through
+// the mount for them. If the handle passes by the page cache and that starts empty, no store can
+// come before a READ that fills it.
+void expect_stores(MountState& mount, Handle& handle, fuse_file_info& file) {
+  const Ino ino = handle.inode->ino();
+  handle.grip = mount.page_keeper.grip(ino);
+  if (mount.page_keeper.are_jobs_kept_to_pages(ino)) return;
+  file.keep_cache = false;
+  if (!handle.direct) mount.page_keeper.keep_jobs_to_pages(ino);
+}
+
 Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fuse_file_info& file) {
   auto locked = (file.flags & O_ACCMODE) == O_RDWR ? lock_against_jobs(request, inode)
                                                    : std::unique_ptr<AdvisoryLocks::Held>();
@@ -104,7 +115,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
     handle->inode->kernel_size.begin_reading(latest ? latest->size : inode.size);
     handle->inode->note_pages_show(inode.content_version, true);
   }
-  if (handle->reads && handle->writes) handle->grip = request.mount.page_keeper.grip(inode.ino);
+  if (handle->reads && handle->writes) expect_stores(request.mount, *handle, file);
   return handle->id;
 }
 
@@ -186,6 +197,7 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   UserPages& pages = (*handle)->inode->pages;
   // A read that passes by the page cache names its caller's locks.
   const bool fills_pages = node.user == request.mount.number && file->lock_owner == 0;
+  if (file->lock_owner == 0) request.mount.page_keeper.keep_jobs_to_pages(node.ino);
   std::optional<StalePages::Fill> fill;
   if (file->lock_owner == 0 && node == own_node(request.mount, node.ino))
     fill.emplace((*handle)->inode->stale_pages, ByteRange{uint64_t(offset), offset + size},

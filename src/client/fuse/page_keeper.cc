@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <thread>
 #include <vector>
 
 #include "base/limits.h"
@@ -17,6 +18,16 @@ namespace {
 // which the very request that waits for it may hold.
 constexpr std::chrono::seconds kPatienceForOpen(2);
 
+// Jobs' checkpoints may have used up RLIMIT_NPROC for a moment.
+void start_when_possible(Client& client, const std::function<void()>& work) {
+  try {
+    std::thread(work).detach();
+  } catch (const std::system_error&) {
+    client.after(std::chrono::milliseconds(100),
+                 [&client, work] { start_when_possible(client, work); });
+  }
+}
+
 }  // namespace
 
 struct PageKeeper::Grip {
@@ -26,8 +37,17 @@ struct PageKeeper::Grip {
 
   std::shared_future<Result<int>> descriptor;  // in SelfAccess's table
   std::atomic<uint64_t> last_single_page = UINT64_MAX;
-  std::atomic<bool> is_sending_rest = false;
+  // Apart, since SelfAccess's threads cannot wake the client, as the end of a grip does.
+  std::shared_ptr<std::atomic<bool>> is_sending_rest = std::make_shared<std::atomic<bool>>(false);
+  std::mutex listing;  // for the next, and held until jobs are kept to the pages
+  std::optional<std::shared_ptr<void>> listed;  // see Client::note_mapped_file
+  std::atomic<bool> are_jobs_kept = false;
 };
+
+PageKeeper::~PageKeeper() {
+  const std::lock_guard lock(self_->in_use);
+  self_->keeper = nullptr;
+}
 
 std::shared_ptr<PageKeeper::Grip> PageKeeper::grip(Ino file) {
   const auto let_go = [this, file](Grip* ended) {
@@ -51,6 +71,38 @@ std::shared_ptr<PageKeeper::Grip> PageKeeper::find(Ino file) {
   const std::lock_guard lock(mutex_);
   const auto found = grips_.find(file);
   return found == grips_.end() ? nullptr : found->second.lock();
+}
+
+void PageKeeper::keep_jobs_to_pages(Ino file) {
+  const std::shared_ptr<Grip> grip = find(file);
+  if (!grip || grip->are_jobs_kept) return;
+  const std::lock_guard lock(grip->listing);
+  if (grip->listed) return;
+  grip->listed = client_.note_mapped_file(file, saver_of(file));
+  // A job locks first and looks at the list afterwards, so at least one of us sees the other.
+  while (advisory_locks_.is_held(AdvisoryLock::written, file) ||
+         !client_.try_to_close_to_jobs(file))
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  grip->are_jobs_kept = true;
+}
+
+bool PageKeeper::are_jobs_kept_to_pages(Ino file) {
+  const std::shared_ptr<Grip> grip = find(file);
+  return grip && grip->are_jobs_kept;
+}
+
+// A job has one batch waiting at a time, so there is at most a thread for each job and mapped file.
+// Stores that are lost make the file one of the LossyFiles, which the batch then meets.
+Client::SaveStores PageKeeper::saver_of(Ino file) {
+  const auto save = [self = self_, file](std::shared_ptr<void> saving) {
+    const std::shared_lock lock(self->in_use);
+    if (self->keeper) std::ignore = self->keeper->write_back(file);
+    saving.reset();
+  };
+  return [save, &client = client_](std::shared_ptr<void> saving) {
+    start_when_possible(client,
+                        [save, saving = std::move(saving)]() mutable { save(std::move(saving)); });
+  };
 }
 
 Status PageKeeper::write_back(Ino file) {
@@ -86,13 +138,14 @@ Status PageKeeper::await_page_writes(Ino file) {
 void PageKeeper::note_page_write(Ino file, uint64_t offset, size_t size) {
   const std::shared_ptr<Grip> grip = size == kPage ? find(file) : nullptr;
   if (!grip || grip->last_single_page.exchange(offset) >= offset ||
-      grip->is_sending_rest.exchange(true))
+      grip->is_sending_rest->exchange(true))
     return;
   // This page itself stays locked until it has its answer.
-  self_access_.start([grip, rest = static_cast<off_t>(offset + size)] {
-    if (const Result<int>& descriptor = grip->descriptor.get())
-      sync_file_range(*descriptor, rest, 0, SYNC_FILE_RANGE_WRITE);
-    grip->is_sending_rest = false;
+  self_access_.start([descriptor = grip->descriptor, is_sending = grip->is_sending_rest,
+                      rest = static_cast<off_t>(offset + size)] {
+    // If it has been closed meanwhile, this at worst starts another file's writing.
+    if (descriptor.get()) sync_file_range(*descriptor.get(), rest, 0, SYNC_FILE_RANGE_WRITE);
+    *is_sending = false;
   });
 }
 

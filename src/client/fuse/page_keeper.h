@@ -14,8 +14,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <shared_mutex>
 #include <unordered_map>
 
+#include "client/daemon/client.h"
+#include "client/fuse/advisory_locks.h"
 #include "client/fuse/self_access.h"
 #include "client/fuse/sync_barriers.h"
 
@@ -29,11 +32,20 @@ class PageKeeper {
   // By this flag the mount knows the keeper's own open, which needs no handle and drops no page.
   static constexpr int kOpenFlag = O_NONBLOCK;
 
-  PageKeeper(SelfAccess& self_access, SyncBarriers& barriers)
-      : self_access_(self_access), barriers_(barriers) {}
+  PageKeeper(Client& client, const AdvisoryLocks& advisory_locks, SelfAccess& self_access,
+             SyncBarriers& barriers)
+      : client_(client),
+        advisory_locks_(advisory_locks),
+        self_access_(self_access),
+        barriers_(barriers) {}
+  ~PageKeeper();
 
   // For a handle that reads and writes, before its open is answered.
   std::shared_ptr<Grip> grip(Ino file);
+  // Before the kernel is given a page that a mapping could store to. Returns once jobs write the
+  // file only through the mount, as they then do until the grip ends: see MappedFiles.
+  void keep_jobs_to_pages(Ino file);
+  bool are_jobs_kept_to_pages(Ino file);
   // Returns once the kernel has sent every earlier store, and each WRITE has been answered. Whether
   // they were saved is for OpenInode to say. ESTALE asks the kernel to start the call again.
   Status write_back(Ino file);
@@ -50,7 +62,17 @@ class PageKeeper {
  private:
   std::shared_ptr<Grip> find(Ino file);
   Status await_page_writes(Ino file);
+  Client::SaveStores saver_of(Ino file);
 
+  // For threads that may outlast the keeper.
+  struct Self {
+    std::shared_mutex in_use;
+    PageKeeper* keeper = nullptr;
+  };
+
+  const std::shared_ptr<Self> self_{new Self{.keeper = this}};
+  Client& client_;
+  const AdvisoryLocks& advisory_locks_;
   SelfAccess& self_access_;
   SyncBarriers& barriers_;
   std::mutex reading_;

@@ -58,10 +58,10 @@ struct MountState {
   SyncBarriers sync_barriers;  // only the first user's are used
   Share share;
   SelfAccess self_access;
-  PageKeeper page_keeper{self_access, sync_barriers};
   DentryTracker dentries{share, self_access};
   Walks walks{share, dentries, self_access};
   AdvisoryLocks advisory_locks;
+  PageKeeper page_keeper{share.client(), advisory_locks, self_access, sync_barriers};
   std::atomic<size_t> copied_page_bytes = 0;  // see UserPages
   Handles handles;
   Interrupts interrupts;

@@ -2,10 +2,16 @@
 
 #include <algorithm>
 
+#include "fs/advisory_locks.h"
 #include "run/state/job.h"
 
 namespace ahead::run {
 namespace {
+
+bool set_written_lock(Ino ino, short type) {
+  struct flock lock = lock_for(AdvisoryLock::written, ino, type);
+  return sys(SYS_fcntl, kIndexFd, F_OFD_SETLK, &lock) == 0;
+}
 
 // The journal finds a change's dependents by the facts that it changes, so it needs no key.
 void note_writer(WriterStamp& stamp, Writing& change) REQUIRES_JOB_LOCK {
@@ -227,6 +233,7 @@ void Overlay::drop(Node& folder, Name& name) {
 }
 
 void Overlay::drop(Node& node) {
+  if (node.is_announced) set_written_lock(node.now.ino, F_UNLCK);
   nodes_.remove(node);
   all_.remove(node);
   job().heap.destroy(node);
@@ -240,6 +247,22 @@ void Overlay::drop_unchanged() {
 
 bool Overlay::is_mapped(Ino ino) const {
   return std::find(mapped_, mapped_ + mapped_end_, ino) != mapped_ + mapped_end_;
+}
+
+bool Overlay::is_paged(Ino ino) const {
+  return is_mapped(ino) || lease_table().mapped.might_have(ino);
+}
+
+bool Overlay::announce_write(Ino ino) {
+  if (const Node* node = find(ino); node && node->is_announced) return true;
+  job().regions.last_locked = ino;
+  // The daemon lists the file first and looks for the lock afterwards.
+  if (set_written_lock(ino, F_RDLCK) && !lease_table().mapped.might_have(ino)) return true;
+  return withdraw_unused_announcement(ino), false;
+}
+
+void Overlay::withdraw_unused_announcement(Ino ino) {
+  if (const Node* node = find(ino); !node || !node->is_announced) set_written_lock(ino, F_UNLCK);
 }
 
 bool Overlay::map(Ino ino) {

@@ -48,6 +48,7 @@ class Overlay {
     Position created_at = 0;  // if the job made it
     Position last_change = 0;
     bool version_seen = false;  // since its last change
+    bool is_announced = false;  // the job holds AdvisoryLock::written for it
 
     // The rest is for local files.
     Name* home = nullptr;  // the held name that it was last given, while that leads to it
@@ -125,6 +126,12 @@ class Overlay {
 
   // A file that some process has mapped through the mount is read and written through it by all.
   bool is_mapped(Ino ino) const;
+  // That, or a program outside the job may have mapped it: see client/daemon/mapped_files.h.
+  bool is_paged(Ino ino) const;
+  // Before a write that no checkpoint can take back, and Node::is_announced is to be set after it.
+  // False if the file may be paged by then, so that the write may be refused.
+  bool announce_write(Ino ino) REQUIRES_JOB_LOCK;
+  void withdraw_unused_announcement(Ino ino) REQUIRES_JOB_LOCK;
   bool map(Ino ino);
   // The same for the rest of the job, and for a file that it has inherited for writing.
   bool keep_on_mount(Ino ino) REQUIRES_JOB_LOCK;

@@ -213,7 +213,7 @@ class Regions {
   List<FutexWaiter> waiters;
   EventCount changes;                  // notified when a grant is lowered or refused
   std::atomic<bool> has_open_recalls;  // which the supervisor repeats
-  Ino last_locked;  // for a lease, by a process that may have been killed before it had added it
+  Ino last_locked;  // by a process that may have been killed before it had noted its lock
 
  private:
   static Key key_for(Ino ino) { return key_of(ino, Aspect::content); }

@@ -21,17 +21,21 @@ namespace ahead::inline wire {
 
 inline constexpr uint32_t kLeaseSlots = 2 * kMaxLeasedInodes;
 
-// A Bloom filter of the files to which the mount has taken writes that the cache does not show yet.
-struct UnsavedFiles {
-  static constexpr uint32_t kBits = 256;
+// A Bloom filter of files, whose one writer counts the files that have each bit.
+template <uint32_t kBits>
+struct FileFilter {
+  static_assert(kBits <= 1 << 16);
+  using Counts = std::array<int, kBits>;
 
   static std::array<uint32_t, 2> bits_of(Ino ino) {
     const uint64_t hash = static_cast<uint64_t>(ino) * 0x9e3779b97f4a7c15;
-    return {static_cast<uint32_t>(hash >> 56), static_cast<uint32_t>(hash >> 48) % kBits};
+    return {static_cast<uint32_t>(hash >> 48) % kBits, static_cast<uint32_t>(hash >> 32) % kBits};
   }
   bool has(uint32_t bit) const { return words[bit / 64] >> bit % 64 & 1; }
-  void set(uint32_t bit, bool value) {
-    if (has(bit) != value) words[bit / 64] ^= uint64_t{1} << bit % 64;
+  void count(Ino ino, int change, Counts& counts) {
+    for (const uint32_t bit : bits_of(ino)) {
+      if (has(bit) != ((counts[bit] += change) > 0)) words[bit / 64] ^= uint64_t{1} << bit % 64;
+    }
   }
   bool might_have(Ino ino) const {
     const auto [first, second] = bits_of(ino);
@@ -76,8 +80,11 @@ struct LeaseTable {
   // Add it to the kernel's time of day for the share's. It is here so that jobs and the mount
   // follow a step of the share's clock at the same moment.
   std::atomic<Time> clock_offset;
-  UnsavedFiles unsaved;
+  // The files to which the mount has taken writes that the cache does not show yet.
+  FileFilter<256> unsaved;
   alignas(64) Entry entries[kLeaseSlots];
+  // See client/daemon/mapped_files.h. A false hit costs round trips, so it is large.
+  FileFilter<1 << 16> mapped;
 };
 
 // The mount, or one job.

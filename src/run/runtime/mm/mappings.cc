@@ -89,7 +89,7 @@ long follow_file(Mapping& mapping, bool confirm) {
                              : read_unguessed(mapping.ino, inode);
   if (known < 0) return known == kRestart ? known : 0;  // a file that is gone changes no more
   const bool has_changed =
-      inode.content_version != mapping.validated.version || job().overlay.is_mapped(mapping.ino);
+      inode.content_version != mapping.validated.version || job().overlay.is_paged(mapping.ino);
   if (!has_changed) return 0;
   return await_verdict() ?: replace_by_lease(mapping) ? 0 : replace_copy(mapping);
 }
@@ -316,7 +316,7 @@ long hold_shared_copy(Ino ino) {
     bool is_leased = false;
     job().regions.for_each_lease(
         ino, [&](const Region& one) { is_leased |= one.description->holders > 0; });
-    if (is_leased || job().overlay.is_mapped(ino)) return kUseMount;
+    if (is_leased || job().overlay.is_paged(ino)) return kUseMount;
     for (const Hold& hold : process().holds) {
       if (hold.description->copy && hold.description->copy->ino == ino) return 0;
     }

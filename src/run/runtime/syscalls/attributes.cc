@@ -120,7 +120,7 @@ long sys_utime(const char* path, const utimbuf* times) {
 }
 
 long change_bytes(const SyscallArgs& call, Mutation mutation) {
-  const long result = job().overlay.is_mapped(mutation.ino) ? kUseMount : mutate(mutation);
+  const long result = job().overlay.is_paged(mutation.ino) ? kUseMount : mutate(mutation);
   return result == kUseMount ? pass(call, call.number == SYS_truncate ? "p" : "f", "a mapped file")
                              : result;
 }

@@ -123,7 +123,7 @@ class ShareOps final : public SeekableOps {
  public:
   long load(int fd, std::span<char> bytes, uint64_t offset) const override {
     Descriptor& file = descriptor(fd);
-    if (!job().overlay.is_mapped(file.ino))
+    if (!job().overlay.is_paged(file.ino))
       return before_reading(file.ino) ?: read_share(file.ino, file.validated, bytes, offset);
     return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
                 "a mapped file");
@@ -133,7 +133,7 @@ class ShareOps final : public SeekableOps {
     Descriptor& file = descriptor(fd);
     // The kernel does not know that the file is open, and so has not refused the remount.
     if (is_read_only(file.mount)) return -EROFS;
-    if (!job().overlay.is_mapped(file.ino) && !holds_local_locks())
+    if (!is_written_on_mount(file) && !holds_local_locks())
       return write_share(file, bytes.first(std::min(bytes.size(), kLargestWrite)), offset);
     const auto write_on_mount = [&](long number, uint64_t at) {
       return pass(syscall_args(number, fd, bytes.data(), bytes.size(), at), "f", "a mapped file");
@@ -173,7 +173,7 @@ class ShareOps final : public SeekableOps {
   // It returns at once: nobody can learn that it has returned until the write is saved.
   long sync(int fd) const override {
     const Descriptor& file = descriptor(fd);
-    if (job().overlay.is_mapped(file.ino)) AHEAD_PASS(FileOps::sync(fd));
+    if (job().overlay.is_paged(file.ino)) AHEAD_PASS(FileOps::sync(fd));
     // If it were killed, the kernel would free its locks at once.
     if (program().took_local_locks) AHEAD_PASS(await_saving_before_exit());
     return file.flags() & O_PATH ? -EBADF : lost_stores_of(file);

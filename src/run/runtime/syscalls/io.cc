@@ -153,7 +153,7 @@ long write_ours(int fd, std::span<const iovec> parts, const Transfer& transfer) 
   // and so it is for a file of the share that is written through the mount.
   const bool is_shared = descriptor(fd).kind == Kind::share;
   const bool is_long = is_file(fd) && (size > kLargestWrite || (is_shared && parts.size() > 1));
-  const bool is_for_kernel = is_long && (!is_shared || job().overlay.is_mapped(descriptor(fd).ino));
+  const bool is_for_kernel = is_long && (!is_shared || is_written_on_mount(descriptor(fd)));
   LongWrite long_write;
   const OwnOps& ops = own_ops_of(fd);
   const auto write = [&](std::span<const char> piece, Offset at, size_t done) -> long {

@@ -110,7 +110,7 @@ long fill_from_cache(Mapping& mapping, int flags, uint64_t most_read) {
 long fill_copy(Mapping& mapping, int fd, int flags = 0, uint64_t most_read = UINT64_MAX) {
   const std::span memory(mapping.start, mapping.length);
   AHEAD_PASS(clear(mapping, flags));
-  const bool is_cached = mapping.is_of_share() && (fd < 0 || !job().overlay.is_mapped(mapping.ino));
+  const bool is_cached = mapping.is_of_share() && (fd < 0 || !job().overlay.is_paged(mapping.ino));
   if (mapping.is_of_share()) AHEAD_PASS(before_reading(mapping.ino));
   AHEAD_PASS(is_cached ? fill_from_cache(mapping, flags, most_read)
                        : read_all(fd, memory, mapping.offset));

@@ -130,18 +130,6 @@ long truncate_through_mount(Ino ino) {
   return call_on_files(syscall_args(SYS_truncate, path.c_str(), 0));
 }
 
-// A plain program of the job may have mapped the file. Only the mount shows its stores, and saves
-// them in whole pages over any write that has gone round it.
-long share_pages_with_plain_programs(Ino ino) {
-  if (job().processes.outside == 0 || job().overlay.is_mapped(ino) || !is_mappable_on_mount(ino))
-    return 0;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    AHEAD_PASS(await_long_write(ino));  // whose later parts would each be a write of its own
-    AHEAD_PASS(break_leases(ino));
-    return job().overlay.keep_on_mount_if_spare(ino), 0;
-  });
-}
-
 long open_in_share(Target& target, int flags, mode_t mode) {
   if (!target.present || is_unnamed(flags)) return create_shared(target, flags, mode);
   if (flags & O_PATH) return open_shared(target, flags);
@@ -156,13 +144,12 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   if (needs_kernel) AHEAD_PASS(check_creation_on_mount(target, flags, mode));
   // It may be the job's standard output, whose status the kernel would now bring up to date.
   if (job().overlay.is_mapped(inode.ino)) job().has_output_on_share = true;
-  if (inode.is_file()) AHEAD_PASS(share_pages_with_plain_programs(inode.ino));
   if (!(flags & O_TRUNC)) return open_shared(target, flags);
 
   OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());
   Mutation truncate{.verb = Verb::resize, .ino = inode.ino};
-  AHEAD_PASS(job().overlay.is_mapped(inode.ino) || holds_local_locks()
+  AHEAD_PASS(job().overlay.is_paged(inode.ino) || holds_local_locks()
                  ? truncate_through_mount(inode.ino)
                  : mutate(truncate, true));
   return install_shared(placeholder, {inode.ino, target.folder, target.mount}, false, flags);

@@ -29,6 +29,16 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
+// A file that is open on the mount for both reading and writing may be mapped there. One call's
+// descriptor must not keep up that suspicion, and so send the next call to the mount too.
+int narrowed(int flags, long call) {
+  constexpr long kWrites[] = {SYS_write, SYS_pwrite64, SYS_writev, SYS_ftruncate, SYS_fallocate};
+  constexpr long kReads[] = {SYS_pread64, SYS_lseek, SYS_fsync, SYS_fdatasync};
+  if ((flags & O_ACCMODE) != O_RDWR) return flags;
+  if (std::ranges::count(kWrites, call) > 0) return (flags & ~O_ACCMODE) | O_WRONLY;
+  return std::ranges::count(kReads, call) > 0 ? flags & ~O_ACCMODE : flags;
+}
+
 // A real descriptor, at the right offset, that stands for one of ours during a call.
 class StandIn {
  public:
@@ -49,7 +59,7 @@ class StandIn {
     return descriptor(fd).flags() & O_PATH ? 0 : current_offset(fd, offset_);
   }
 
-  long open(long& argument) {
+  long open(long& argument, long call) {
     // So that the kernel knows the size that the job has given it.
     if (struct stat status; is_inherited_from_share(descriptor(static_cast<int>(argument))))
       sys(SYS_fstat, argument, &status);
@@ -58,7 +68,7 @@ class StandIn {
     if (file.kind == Kind::share) {
       Path path;
       set_path_by_inode(path, file.ino);
-      const long opened = open_own(path.c_str(), file.flags() | kKeepsLocks);
+      const long opened = open_own(path.c_str(), narrowed(file.flags(), call) | kKeepsLocks);
       AHEAD_PASS(opened);
       argument = real_ = opened;
     }
@@ -105,7 +115,7 @@ class Translation {
 
   long run(long (*make_call)(const SyscallArgs&)) {
     for (size_t i = 0, files = 0; i < roles_.size(); i++) {
-      if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].open(call_.arguments[i]));
+      if (roles_[i] == 'f') AHEAD_PASS(stand_ins_[files++].open(call_.arguments[i], call_.number));
     }
     long result = make_call(call_);
     for (StandIn& stand_in : stand_ins_) {

@@ -26,7 +26,7 @@ long is_hole(Descriptor& file, uint64_t block) {
 
 long find_edge_in_share(Descriptor& file, uint64_t offset, int whence) {
   Inode inode;
-  if (job().overlay.is_mapped(file.ino)) return kUseMount;
+  if (job().overlay.is_paged(file.ino)) return kUseMount;
   AHEAD_PASS(read_and_guess(file.ino, Aspect::content, inode));
   if (inode.size > kLargestSearched) return kUseMount;
   if (offset >= inode.size) return -ENXIO;

@@ -65,7 +65,9 @@ long take_refusal(const Mutation& mutation) REQUIRES_JOB_LOCK {
   auto& refusal = actor().refusal;
   if (refusal.error == 0 || refusal.key != refusal_key(mutation)) return 0;
   // The mount knows how to change a folder that has volumes below it: see WallChange.
-  if (refusal.error == kWallIsChanging) return refusal = {}, kUseMount;
+  // A change of bytes was refused for a mapping on the mount, and its caller has looked for that.
+  if (refusal.error == kWallIsChanging)
+    return refusal = {}, mutation.changes_bytes() ? 0 : kUseMount;
   if (refusal.is_fresh) return -std::exchange(refusal, {}).error;
   if (actor().speculative()) return need_progress("a change that was refused");
   refusal = {};
@@ -100,7 +102,10 @@ long guard_write(const Mutation& write, bool would_fork) REQUIRES_JOB_LOCK {
   const bool knows_quota = job().has_changed_volume[static_cast<size_t>(volume_of(write))];
   const bool needs_checkpoint =
       would_fork || thread().cautious || !knows_quota || !share_has_room();
-  return me.may_guess() || !needs_checkpoint ? 0 : need_checkpoint();
+  if (me.may_guess()) return 0;
+  const bool may_go_without =
+      !needs_checkpoint && (write.is_append() || job().overlay.announce_write(write.ino));
+  return may_go_without ? 0 : need_checkpoint();
 }
 
 bool is_own_long_write() REQUIRES_JOB_LOCK {
@@ -232,6 +237,14 @@ LongWrite::~LongWrite() {
   job().journal.progress.notify();
 }
 
+bool is_written_on_mount(const Descriptor& file) {
+  if (job().overlay.is_mapped(file.ino)) return true;
+  if (!job().overlay.is_paged(file.ino) || file.flags() & O_APPEND) return false;
+  // The daemon waits for the rest of a write that began before the file was mapped.
+  const JobLock lock;
+  return !is_own_long_write();
+}
+
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
   const bool appends = file.flags() & O_APPEND;
   Description* through = offset ? nullptr : file.shared;
@@ -263,7 +276,11 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     const Mutation whole = write;
     Inode before{.ino = file.ino};
     if (job().regions.might_have(file.ino)) AHEAD_PASS(read_unguessed_locked(file.ino, before));
-    if (!piece && merge_write(actor(), write, through)) return after_writing(before, &whole), 0;
+    const auto finish = [&]() REQUIRES_JOB_LOCK {
+      if (!is_guess && !appends) job().overlay.find(file.ino)->is_announced = true;
+      return after_writing(before, &whole), 0L;
+    };
+    if (!piece && merge_write(actor(), write, through)) return finish();
     const bool comparable = file.validated.in_overlay || !job().overlay.find(file.ino);
     AHEAD_PASS(adopt_inodes(planned));
     const Inode& inode = job().overlay.find(file.ino)->now;
@@ -282,8 +299,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
       if (is_guess) actor().depend_through(change.at);
     }
     if (up_to_date && !thread().waits_at_end) file.validated = {inode.content_version, true};
-    after_writing(before, &whole);
-    return 0;
+    return finish();
   };
   long result = with_job_lock(attempt);
   if (result == kIsForkCheap) {

@@ -29,6 +29,8 @@ class LongWrite {
 // 0 unless a change to the file's bytes must wait for another's LongWrite.
 long await_long_write(Ino file) REQUIRES_JOB_LOCK;
 
+// Whether a write through this descriptor must go through the pages of somebody's mapping.
+bool is_written_on_mount(const Descriptor& file);
 // At `offset`, or else where the descriptor is. Returns how many bytes were written. If the
 // servers refuse them, the call gets the error.
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset);

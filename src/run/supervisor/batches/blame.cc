@@ -56,7 +56,8 @@ bool was_restamped(const Guess& wrong) REQUIRES_JOB_LOCK {
 // With no wrong guess before it, the server's refusal is the true result of the call.
 void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier, int error,
                    const Namer& namer, Blame& blame) {
-  const std::string reason = std::strerror(error);
+  const std::string reason =
+      error == kWallIsChanging ? "it is for the mount to do" : std::strerror(error);
   if (!step.change) abandon_job("the server refuses this job's work: " + reason);
   const Mutation& mutation = step.change->mutation;
   const std::string file = namer.path(step);
@@ -70,7 +71,8 @@ void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier
   blame.causes.push_back(
       {file, mutation.verb == Verb::lock ? "was locked" : "was refused: " + reason});
   if (mutation.verb == Verb::lock) blame.stale_facts.push_back(key_of_locks(mutation.ino));
-  if (mutation.verb == Verb::write || error == EDQUOT || error == ENOSPC)
+  if ((mutation.verb == Verb::write && error != kWallIsChanging) || error == EDQUOT ||
+      error == ENOSPC)
     job().writes_refused_until = read_clock() + kRefusalsLast;
   // The lock in its way may be one of this batch, which can still be undone.
   const auto locks_it = [&](const JournalStep& other) {

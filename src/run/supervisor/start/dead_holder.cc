@@ -39,7 +39,10 @@ bool take_back_unfinished_section() {
   const uint64_t deliveries = all.deliveries;
   const Ino last_locked = all.regions.last_locked;
   if (!all.stores.put_back(stays)) return false;
-  if (last_locked != Ino::none) all.regions.unlock_if_free(last_locked);
+  if (last_locked != Ino::none) {
+    all.regions.unlock_if_free(last_locked);
+    all.overlay.withdraw_unused_announcement(last_locked);
+  }
   if (deliveries != all.deliveries) deliveries_taken_back.push_back({all.deliveries, deliveries});
   all.deliveries = deliveries;
   // Somebody may have seen one of its positions, and be waiting for that to be released.

@@ -1,0 +1,101 @@
+// How a job's batches come after what programs on the mount have written or stored.
+#include <algorithm>
+
+#include "client/daemon/job_server.h"
+#include "client/daemon/spoiled_steps.h"
+
+namespace ahead::client {
+namespace {
+
+Ino file_of(const Step& step) {
+  return std::visit([](const auto& one) { return one.ino; }, step);
+}
+
+// A write of the mount's changes no name, and no right but for the setuid bits.
+bool concerns_bytes_or_times(const Step& step) {
+  const auto* guess = std::get_if<Guess>(&step);
+  return !guess || guess->aspect == Aspect::content || guess->aspect == Aspect::attributes;
+}
+
+}  // namespace
+
+// A last part that has been submitted may yet be refused, and have to be sent again.
+bool JobServer::may_hold_up_mount(const Job& job) const {
+  return std::ranges::any_of(job.long_writes, [&](const auto& write) {
+    return write.second || unsaved_writes_.contains(write.first);
+  });
+}
+
+bool JobServer::overtakes_writes(const Step& step, const UnsentBatch& unsent) const {
+  const auto are_earlier = [&](const auto& writes) {
+    return writes.second.front().serial <= unsent.follows_writes;
+  };
+  if (const auto own = unsaved_writes_.find(file_of(step));
+      own != unsaved_writes_.end() && are_earlier(*own))
+    return true;
+  // It is not known which files are in a folder.
+  const auto moves_such_files = [&](Ino folder, std::string_view name) {
+    const CacheView cache = engine_.cache().view();
+    const std::optional<Ino> moved = cache.find_name(folder, name);
+    Inode inode;
+    return moved && cache.find_inode(*moved, inode) &&
+           std::ranges::any_of(unsaved_writes_, [&](const auto& writes) {
+             return are_earlier(writes) &&
+                    (inode.is_folder() ? volume_of(writes.first) == volume_of(folder)
+                                       : writes.first == *moved);
+           });
+  };
+  const auto* move = std::get_if<Mutation>(&step);
+  return move && move->verb == Verb::rename &&
+         (moves_such_files(move->folder, move->name) ||
+          moves_such_files(move->to_folder, move->to_name));
+}
+
+bool JobServer::is_barred(const Job& job, const UnsentBatch& unsent) const {
+  if (barred_files_.empty() && unsaved_writes_.empty()) return false;
+  const bool may_wait_for_writes = !may_hold_up_mount(job);
+  bool must_wait = false;
+  for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
+    if (!barred_files_.contains(file_of(*step)) &&
+        !(may_wait_for_writes && overtakes_writes(*step, unsent)))
+      continue;
+    // The rest of a write that began earlier goes first, since the file's other writes wait for it.
+    if (const auto* change = std::get_if<Mutation>(step); change && change->verb != Verb::rename)
+      return !change->has(Mutation::kContinues);
+    must_wait = true;
+  }
+  return must_wait;
+}
+
+bool JobServer::awaits_stores(const Job& job, UnsentBatch& unsent,
+                              const std::function<void()>& wake) {
+  if (unsent.has_stores) return !*unsent.has_stores;
+  if (may_hold_up_mount(job)) return false;
+  const auto are_saved = std::make_shared<std::atomic<bool>>(false);
+  const auto done = [are_saved, wake] { *are_saved = true, wake(); };
+  if (!mapped_files_.save_stores_before(unsent.batch, engine_.cache().view(), done)) return false;
+  unsent.has_stores = are_saved;
+  return true;
+}
+
+// Between the parts of a long write no batch may wait for the mount, whose writes may be waiting
+// for the last part. So what another process of the job has done too early fails instead. It is
+// rolled back alone, and then waits by itself.
+std::vector<uint32_t> JobServer::spoil_what_is_out_of_order(const Job& job, UnsentBatch& unsent) {
+  const CacheView cache = engine_.cache().view();
+  const auto names_lossy_file = lossy_files_.test_for(job.status.pid, cache, engine_.held_locks());
+  const bool has_not_waited = may_hold_up_mount(job);
+  const auto is_too_early = [&](const Step& step) {
+    const auto* change = std::get_if<Mutation>(&step);
+    // A job changes no other file's bytes meanwhile, and its locks may be needed to end the write.
+    if (change && (change->changes_bytes() || change->verb == Verb::lock)) return false;
+    return (concerns_bytes_or_times(step) && overtakes_writes(step, unsent)) ||
+           (!unsent.has_stores && !mapped_files_.stores_before(step, cache).empty());
+  };
+  return spoil(unsent.batch, [&](const Step& step) {
+    return names_lossy_file(step) || mapped_files_.would_be_undone(step) ||
+           (has_not_waited && is_too_early(step));
+  });
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,95 @@
+#include "client/daemon/mapped_files.h"
+
+#include "base/check.h"
+#include "client/daemon/spoiled_steps.h"
+
+namespace ahead::client {
+namespace {
+
+const Mutation* overwriting(const Step& step) {
+  const auto* change = std::get_if<Mutation>(&step);
+  return change && change->changes_bytes() && !change->is_append() ? change : nullptr;
+}
+
+}  // namespace
+
+void MappedFiles::add(Ino file, Client::SaveStores save_stores) {
+  File& listed = files_[file];
+  listed.count++;
+  listed.save_stores = std::move(save_stores);
+}
+
+void MappedFiles::remove(Ino file) {
+  const auto listed = files_.find(file);
+  AHEAD_CHECK(listed != files_.end());
+  if (--listed->second.count == 0) files_.erase(listed);
+}
+
+bool MappedFiles::try_to_close(Ino file) {
+  // A write that never ends is given up as the servers do. Any later part is refused.
+  std::erase_if(long_writes_, [](const auto& write) {
+    return Clock::now() > write.second + std::chrono::nanoseconds(kLongWritePatienceNanoseconds);
+  });
+  if (unjudged_->contains(file) || long_writes_.contains(file)) return false;
+  return files_.at(file).is_closed = true;
+}
+
+std::shared_ptr<void> MappedFiles::note_changes(const Batch& batch) {
+  std::set<Ino> changed;
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const Mutation* change = overwriting(*step);
+    if (!change) continue;
+    changed.insert(change->ino);
+    if (change->has(Mutation::kUnfinished)) {
+      long_writes_[change->ino] = Clock::now();
+    } else {
+      long_writes_.erase(change->ino);
+    }
+  }
+  unjudged_->insert(changed.begin(), changed.end());
+  return {nullptr, [all = unjudged_, changed = std::move(changed)](void*) {
+            for (const Ino file : changed) all->erase(all->find(file));
+          }};
+}
+
+bool MappedFiles::would_be_undone(const Step& step) const {
+  const Mutation* change = overwriting(step);
+  const auto listed = change ? files_.find(change->ino) : files_.end();
+  return listed != files_.end() && listed->second.is_closed;
+}
+
+std::set<Ino> MappedFiles::stores_before(const Step& step, const CacheView& cache) const {
+  std::set<Ino> found;
+  const auto add_if_closed = [&](Ino file) {
+    if (const auto listed = files_.find(file); listed != files_.end() && listed->second.is_closed)
+      found.insert(file);
+  };
+  if (const auto* guess = std::get_if<Guess>(&step)) {
+    if (guess->aspect == Aspect::content) add_if_closed(guess->ino);
+    return found;
+  }
+  const auto& change = std::get<Mutation>(step);
+  if (change.verb == Verb::set_attributes && change.has(Mutation::kSetMtime))
+    add_if_closed(change.ino);
+  if (change.verb != Verb::rename && change.verb != Verb::link) return found;
+  // The batch may itself have given the file the name that it now moves, but has then got here
+  // for that step already.
+  for (const auto& [file, listed] : files_) {
+    if (may_give_path(change, file, cache)) add_if_closed(file);
+  }
+  return found;
+}
+
+bool MappedFiles::save_stores_before(const Batch& batch, const CacheView& cache,
+                                     std::function<void()> done) const {
+  if (files_.empty()) return false;
+  std::set<Ino> files;
+  for (StepReader reader(batch.steps); const Step* step = reader.next();)
+    files.merge(stores_before(*step, cache));
+  if (files.empty()) return false;
+  const std::shared_ptr<void> saving(nullptr, [done = std::move(done)](void*) { done(); });
+  for (const Ino file : files) files_.at(file).save_stores(saving);
+  return true;
+}
+
+}  // namespace ahead::client

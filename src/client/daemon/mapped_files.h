@@ -1,0 +1,54 @@
+// The files whose pages a program on the mount may have mapped and stored to. Only the kernel has
+// those stores, and it saves whole pages, over any write that has gone round it. So jobs read and
+// write such a file through the mount, for as long as LeaseTable::mapped lists it.
+//
+// A job may have written to the file just before it was listed. That write is either saved before
+// the kernel is given its first page, or is refused, so that the job makes it again through the
+// mount. An append needs neither, since the kernel saves no page beyond the end that it knows.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "base/clock.h"
+#include "client/daemon/client.h"
+#include "wire/protocol/steps.h"
+
+namespace ahead::client {
+
+// For the engine's thread.
+class MappedFiles {
+ public:
+  // The last of so many removals ends it.
+  void add(Ino file, Client::SaveStores save_stores);
+  void remove(Ino file);
+  // False while a job's change to its bytes awaits a verdict. After that, jobs' are refused.
+  bool try_to_close(Ino file);
+
+  // Before a job's batch is sent. The result stands for its changes until the verdict.
+  std::shared_ptr<void> note_changes(const Batch& batch);
+  bool would_be_undone(const Step& step) const;
+  // The files whose stores must be saved before the step: it reads one, or gives one a new path or
+  // time.
+  std::set<Ino> stores_before(const Step& step, const CacheView& cache) const;
+  // Calls `done`, on any thread, once those of all the batch's steps are. False if there are none.
+  bool save_stores_before(const Batch& batch, const CacheView& cache,
+                          std::function<void()> done) const;
+
+ private:
+  struct File {
+    int count = 0;
+    bool is_closed = false;
+    Client::SaveStores save_stores;
+  };
+
+  std::map<Ino, File> files_;
+  // Outlived by the results of note_changes().
+  const std::shared_ptr<std::multiset<Ino>> unjudged_ = std::make_shared<std::multiset<Ino>>();
+  std::map<Ino, Clock::time_point> long_writes_;  // unfinished, each with the time of its last part
+};
+
+}  // namespace ahead::client
