@@ -81,7 +81,7 @@ RequestQueue::Entry& RequestQueue::add(std::span<const char> request) {
   bool may_run = (has_room(entry.lane) && !queued_.contains(entry.lane)) || may_be_awaited(entry);
   if (!may_run && is_own_(entry.thread)) {
     entry.lane.kind = Kind::own;
-    may_run = true;
+    may_run = has_room(entry.lane);
   }
   if (may_run) {
     count(entry, true);
@@ -147,7 +147,8 @@ bool RequestQueue::has_queued(uid_t user, Kind kind) const {
 }
 
 bool RequestQueue::has_room(const Lane& lane) const {
-  return lane.kind == Kind::own || count_in(of_lane_, lane) < kSureMountThreads ||
+  if (lane.kind == Kind::own) return own_ < total_ - own_ + kMountThreadsOfUser;
+  return count_in(of_lane_, lane) < kSureMountThreads ||
          (count_in(of_kind_, std::pair(lane.user, lane.kind)) < kMountThreadsOfUser &&
           total_ < kMaxMountThreads);
 }
@@ -165,6 +166,7 @@ void RequestQueue::count(Entry& entry, bool is_running) {
   AHEAD_CHECK(entry.is_running != is_running);
   entry.is_running = is_running;
   total_ = is_running ? total_ + 1 : total_ - 1;
+  if (entry.lane.kind == Kind::own) own_ = is_running ? own_ + 1 : own_ - 1;
   step(of_lane_, entry.lane, is_running);
   step(of_kind_, std::pair(entry.lane.user, entry.lane.kind), is_running);
   if (entry.lane.kind == Kind::bytes)

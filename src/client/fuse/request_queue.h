@@ -36,7 +36,7 @@ class RequestQueue {
     close,
     bytes,
     // The daemon's own, of which each running request makes one at a time, and the writing of
-    // pages, which the kernel limits.
+    // pages, which the kernel limits. So these run out only if the daemon calls itself without end.
     own,
   };
 
@@ -87,7 +87,7 @@ class RequestQueue {
   Lane last_started_;
 
   // Of those that are running.
-  size_t total_ = 0;
+  size_t total_ = 0, own_ = 0;
   std::map<Lane, size_t> of_lane_;
   std::map<std::pair<uid_t, Kind>, size_t> of_kind_;
   std::map<std::pair<uint64_t, uint32_t>, size_t> of_file_;  // by node and opcode; Kind::bytes only
