@@ -6,10 +6,13 @@ namespace ahead::client::mount {
 namespace {
 
 // An owner could change the mode.
-bool is_closed(const Identity& user, const Inode& inode) {
-  if (user.owns(inode)) return false;
-  if (S_ISSOCK(inode.mode)) return !user.may(W_OK, inode);
-  return !user.may(R_OK, inode) && !user.may(inode.is_folder() ? X_OK : W_OK, inode);
+bool is_closed(const Identity& user, const Inode& folder) {
+  return !user.owns(folder) && !user.may(R_OK, folder) && !user.may(X_OK, folder);
+}
+
+// Whoever has a FIFO's node can open either end, through /proc/self/fd.
+bool may_share_node(const Identity& user, const Inode& inode) {
+  return user.owns(inode) || user.may(S_ISFIFO(inode.mode) ? R_OK | W_OK : W_OK, inode);
 }
 
 bool is_forbidden(const Identity& user, const Inode& found, const Walk& walk) {
@@ -69,7 +72,7 @@ Node node_to_give(Request& request, const Inode& inode, bool by_number) {
   MountState& mount = request.mount;
   if (!mount.host || inode.is_symlink()) return {inode.ino};
   const Node own = own_node(mount, inode.ino);
-  if (!inode.is_file()) return is_closed(mount.share.user(), inode) ? own : Node{inode.ino};
+  if (!inode.is_file()) return may_share_node(mount.share.user(), inode) ? Node{inode.ino} : own;
   // The kernel refuses to run a file that is open for writing, if it is the same node.
   if (by_number || request.is_self_access() || mount.handles.is_open_for_writing(inode.ino))
     return own;

@@ -10,7 +10,8 @@
 // says
 //   "(deleted)". So a version of a file that is run has one node for all, which nobody can write
 //   through.
-// - A FIFO or a socket has one node for those whom its mode admits, and one for each of the others.
+// - A FIFO or a socket has one node for those who may use it in every way, and one for each of the
+//   others.
 // - A folder has one node, since getcwd fails in a folder whose entry has passed to another. Those
 //   to whom it is closed are refused any call that could keep hold of it.
 #pragma once
