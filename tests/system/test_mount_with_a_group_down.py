@@ -1,6 +1,7 @@
 """While group 2 is down, work on the mount that touches only a volume of group 1 goes on."""
 import contextlib
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, eventually
@@ -51,8 +52,30 @@ def test_a_database_works_while_writes_to_that_group_are_unsaved(lab):
         client.plain(DATABASE, timeout=15)
 
 
-@pytest.mark.known_bug("sclient7")
 def test_a_file_moves_between_folders_while_a_move_waits_for_that_group(lab):
     with outage_beside(lab, MOVER) as (client, _):
         eventually(lambda: subprocess.run([BIN / "ahead", "status", client.mount], capture_output=True).returncode == 1)
         client.plain("mv home/a/x home/b/x", timeout=15)
+
+
+def is_cut_off(client):
+    return subprocess.run([BIN / "ahead", "status", client.mount], capture_output=True).returncode == 1
+
+
+def test_a_move_that_has_given_way_to_another_fails_and_is_never_made(lab):
+    with outage_beside(lab, MOVER) as (client, neighbour):
+        eventually(lambda: is_cut_off(client))
+        client.plain("mv home/a/x home/b/x")
+        assert "Input/output error" in neighbour.finish(1).errors
+    assert client.plain("ls tools/*/*; touch tools/new/later; ls tools/*/file").output == "tools/old/file\n" * 2
+
+
+def test_a_move_that_begins_in_a_known_outage_waits_for_it_without_holding_up_others(lab):
+    with outage_beside(lab, "echo; read; ls tools/new/name") as (client, _):
+        eventually(lambda: is_cut_off(client))
+        mover = client.start_plain(MOVER, stdin=subprocess.PIPE)
+        mover.read_line(), mover.tell()
+        eventually(lambda: Path(f"/proc/{mover.process.pid}/syscall").read_text().startswith("82 "))  # rename
+        client.plain("mv home/a/x home/b/x")
+    mover.finish()
+    assert client.plain("ls tools/*/*").output == "tools/new/file\n"

@@ -41,6 +41,7 @@ class Daemon final : public Client {
         engine_(io_, config, std::move(tls), *cache_,
                 [this] {
                   is_cut_off_ = !engine_.router().trouble().empty();
+                  note_volumes_down();
                   jobs_.report_trouble();
                 }),
         jobs_(io_, engine_, config),
@@ -74,6 +75,12 @@ class Daemon final : public Client {
   Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }
   bool is_cut_off() const override { return is_cut_off_; }
+  std::chrono::nanoseconds down_alone_for(Ino ino) const override {
+    const std::lock_guard lock(down_mutex_);
+    const auto since = down_since_.find(volume_of(ino));
+    return is_cut_off_ && since != down_since_.end() ? Clock::now() - since->second
+                                                     : std::chrono::nanoseconds();
+  }
   std::optional<Date> clock_of(Ino ino) const override { return engine_.clock_of(volume_of(ino)); }
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
@@ -262,6 +269,13 @@ class Daemon final : public Client {
   }
 
  private:
+  void note_volumes_down() {
+    const std::lock_guard lock(down_mutex_);
+    const auto before = std::exchange(down_since_, {});
+    for (const VolumeId volume : engine_.router().volumes_down_alone())
+      down_since_[volume] = before.contains(volume) ? before.at(volume) : Clock::now();
+  }
+
   struct Numbers {
     std::mutex mutex;
     InoRange left;
@@ -331,6 +345,8 @@ class Daemon final : public Client {
   // threads post later, and a stream's batches would lose their order.
   asio::io_context io_;
   std::atomic<bool> is_cut_off_ = false;
+  mutable std::mutex down_mutex_;
+  std::map<VolumeId, Clock::time_point> down_since_;
   std::atomic<uint64_t> last_unsaved_writes_ = 0;
   Engine engine_;
   JobServer jobs_;

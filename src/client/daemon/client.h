@@ -39,6 +39,8 @@ class Client {
   virtual Time now() const = 0;  // corrected for clock skew: the time to put in a Mutation
   virtual Time round_trip() const = 0;
   virtual bool is_cut_off() const = 0;  // servers have not answered for some seconds
+  // For how long that has been so of this inode's volume, and not of some other. Otherwise 0.
+  virtual std::chrono::nanoseconds down_alone_for(Ino ino) const = 0;
   // For Batch::expires: the clock of this inode's sequencer shows at least that now. Empty if the
   // servers are too old for batches to expire.
   virtual std::optional<Date> clock_of(Ino ino) const = 0;

@@ -117,6 +117,8 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
     request.reply(fuse_reply_entry, &entry);
     return {};
   }
+  if (!request.is_self_access() && request.walk().may_hold_move_lock(name))
+    request.note_move_lock(ino_of(folder));
   return reply_found(request, folder, name,
                      request.is_self_access() ? request.mount.share.name(ino_of(folder), name)
                                               : request.walk().look_up(ino_of(folder), name));
@@ -218,6 +220,7 @@ Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino
                  const char* to_name, unsigned flags) {
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return Error{EINVAL};
   if (to_folder == FUSE_ROOT_ID && strcmp(to_name, kByInodeFolder) == 0) return Error{EPERM};
+  if (folder != to_folder) request.note_move_lock(ino_of(folder));
   AHEAD_TRY(save_before_moving(request, ino_of(folder), name));
   if (flags & RENAME_EXCHANGE) AHEAD_TRY(save_before_moving(request, ino_of(to_folder), to_name));
   AHEAD_TRY(request.change({{.verb = Verb::rename,

@@ -54,7 +54,7 @@ Request::Request(fuse_req_t request, MountState& user, Interruptible interruptib
 }
 
 Request::~Request() {
-  if (interrupted_) mount.interrupts.remove(*this);
+  if (interrupted_ || moves_in_ != Ino::none) mount.interrupts.remove(*this);
 }
 
 Walk& Request::walk() {
@@ -70,6 +70,21 @@ Status Request::set_interruptible(Interruptible interruptible) {
   if (interruptible_ == Interruptible::too_late) return Error{EINTR};
   interruptible_ = interruptible;
   return {};
+}
+
+void Request::note_move_lock(Ino folder) {
+  moves_in_ = folder;
+  mount.interrupts.add(*this);
+}
+
+bool Request::holds_up_other_moves() {
+  constexpr auto kLongerThanAnElection = 6s;  // beyond the seconds before an outage is known
+  if (moves_in_ == Ino::none || Clock::now() < next_look_for_moves_ ||
+      mount.share.client().down_alone_for(moves_in_) < kLongerThanAnElection)
+    return false;
+  const bool is_awaited = is_any_rename_blocked();
+  if (!is_awaited) next_look_for_moves_ = Clock::now() + 1s;
+  return is_awaited;
 }
 
 Status Request::await_servers(Ino ino) {
@@ -126,7 +141,8 @@ bool Request::is_in_deleted_snapshot() const {
 
 bool Request::try_to_abandon() {
   Client& client = mount.share.client();
-  const uint64_t signals = pending_signals(thread);
+  const uint64_t signals = interrupted_ ? pending_signals(thread) : 0;
+  const bool is_in_the_way = holds_up_other_moves();
   std::unique_lock lock(mutex_);
   const Interruptible now = interruptible_;
   if (now == Interruptible::no || (now == Interruptible::when_cut_off && !client.is_cut_off()) ||
@@ -135,7 +151,7 @@ bool Request::try_to_abandon() {
   const bool may_stop =
       now != Interruptible::if_killed &&
       Clock::now() - started > 2s + 4 * std::chrono::nanoseconds(client.round_trip());
-  if (!ends_wait(signals, may_stop)) return false;
+  if (!is_in_the_way && !ends_wait(signals, may_stop)) return false;
   if (unsaved_) {
     OpenInode& file = *unsaved_->inode;
     if (!unsaved_batches_) unsaved_batches_ = file.send_now();
@@ -147,7 +163,7 @@ bool Request::try_to_abandon() {
   if (const fuse_req_t request = unanswered_.exchange(nullptr)) {
     fuse_req_interrupt_func(request, nullptr, nullptr);
     // Programs take EINTR from close for success.
-    fuse_reply_err(request, now == Interruptible::when_cut_off ? EIO : EINTR);
+    fuse_reply_err(request, is_in_the_way || now == Interruptible::when_cut_off ? EIO : EINTR);
   }
   return true;
 }

@@ -97,6 +97,10 @@ class Request {
 
   // EINTR if the request has been answered already. Its handler must then have no more effects.
   Status set_interruptible(Interruptible interruptible);
+  // Linux has one lock for all the moves between folders of a file system, and this request's
+  // caller holds it. If the servers of this folder are down for long, and another move is waiting,
+  // it is let go as an interrupted one would be, and gets EIO.
+  void note_move_lock(Ino folder);
   // Comes before a change to this inode. In a known outage, the caller then waits with nothing
   // sent.
   Status await_servers(Ino ino);
@@ -129,6 +133,8 @@ class Request {
   // The cache never goes back, so if it has answered from a later snapshot, it still shows that.
   bool is_in_deleted_snapshot() const;
 
+  bool holds_up_other_moves();
+
   std::atomic<fuse_req_t> unanswered_;
   std::mutex mutex_;  // for the next five
   Interruptible interruptible_;
@@ -137,6 +143,8 @@ class Request {
   std::optional<uint64_t> unsaved_batches_;
   std::shared_ptr<void> jobs_waiting_;
   std::atomic<bool> interrupted_ = false;
+  std::atomic<Ino> moves_in_ = Ino::none;
+  Clock::time_point next_look_for_moves_;  // the watcher's alone
   std::unique_ptr<Walk> walk_;
 };
 

@@ -311,6 +311,22 @@ bool has_mount_point_called(pid_t thread, std::string_view name) {
   return !table || table->find(ending + " r") != std::string::npos;  // then comes "ro" or "rw"
 }
 
+bool is_any_rename_blocked() {
+  const auto names_in = [](const std::string& folder) {
+    const auto names = list_folder(folder);
+    return names ? *names : std::vector<std::string>();
+  };
+  for (const std::string& process : names_in("/proc")) {
+    if (!isdigit(process[0])) continue;
+    for (const std::string& thread : names_in(concat("/proc/", process, "/task"))) {
+      // It is lock_rename(), or a function of the like name into which that has been inlined.
+      const auto function = read_file(concat("/proc/", process, "/task/", thread, "/wchan"));
+      if (function && function->find("renam") != std::string::npos) return true;
+    }
+  }
+  return false;
+}
+
 std::set<Ino> working_folders(dev_t device) {
   std::set<Ino> folders;
   const auto names = list_folder("/proc");

@@ -11,6 +11,15 @@ namespace {
 
 constexpr int kTriesOfAReopenedFolder = 20;
 
+std::string_view folder_part_of(std::string_view path) {
+  return path.substr(0, path.rfind('/', path.find_last_not_of('/')) + 1);
+}
+
+std::string_view last_name_of(std::string_view path) {
+  path.remove_prefix(folder_part_of(path).size());
+  return path.substr(0, path.find('/'));
+}
+
 StepWriter steps_of(std::span<const Guess> guesses) {
   StepWriter steps;
   for (const Guess& guess : guesses) steps.add(guess);
@@ -33,6 +42,17 @@ void Walk::resume() {
   found_ = {};
   found_before_ = listed_ = {};
   answer_ = Answer::none;
+}
+
+bool Walk::is_move() const {
+  if (paths_.empty() || paths_[0].goal != Goal::rename_source) return false;
+  return paths_[0].start != paths_[1].start ||
+         folder_part_of(paths_[0].text) != folder_part_of(paths_[1].text);
+}
+
+bool Walk::may_hold_move_lock(std::string_view name) const {
+  return is_move() &&
+         (last_name_of(paths_[0].text) == name || last_name_of(paths_[1].text) == name);
 }
 
 Result<Inode> Walk::look_up(Ino folder, std::string_view name) {
@@ -79,9 +99,8 @@ bool Walk::may_be_victim() const {
   if (!call_) return moved_victim_ == Place{folder_, name_};
   if (call_->paths.empty()) return false;
   const CallPath& last = call_->paths.back();
-  const std::string_view path(last.text.data(), last.text.find_last_not_of('/') + 1);
   return (last.goal == Goal::remove_folder || last.goal == Goal::rename_target) &&
-         path.substr(path.rfind('/') + 1) == name_;
+         last_name_of(last.text) == name_;
 }
 
 // The two look-ups may be those of a rename that somebody else has just made: see
@@ -117,8 +136,10 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   std::optional<Inode> found = cached_name(folder, name);
   if (!found) return fetch(ino, name);
 
-  const bool defers =
-      !careful_ && goes_on(ino, name, *found) && may_leave_guesses_open(paths_, some_confirmed_);
+  // A move had better wait for its folders' servers now, before it keeps other moves waiting.
+  const bool waits_early = is_move() && share_.client().is_cut_off();
+  const bool defers = !careful_ && !waits_early && goes_on(ino, name, *found) &&
+                      may_leave_guesses_open(paths_, some_confirmed_);
   std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
                                 {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
   // A look-up in it would bring that guess.

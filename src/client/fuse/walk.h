@@ -30,6 +30,9 @@ class Walk {
   const std::optional<SystemCall>& call() const { return call_; }
   bool on_descriptor() const { return call_ && call_->on_descriptor; }
 
+  // Whether the kernel looks this name up under its lock for moves between folders.
+  bool may_hold_move_lock(std::string_view name) const;
+
   // An Inode without a number if the name is absent.
   Result<Inode> look_up(Ino folder, std::string_view name);
   Result<Inode> look_up(Ino ino);
@@ -82,6 +85,7 @@ class Walk {
   Result<bool> has_left_path(Ino folder, size_t depth = 0);
   // The same after ESTALE from a change of names.
   Result<bool> has_folder_left_path(const Mutation& refused);
+  bool is_move() const;  // a rename, between folders as far as its paths tell
   bool may_be_victim() const;
   // For a caller whose call cannot be seen.
   Result<Inode> notice_move(const Place& before, const Inode& found);

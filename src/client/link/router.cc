@@ -261,6 +261,15 @@ std::string Router::trouble() const {
   return is_busy && links_.size() > 1 ? "" : links_.at(options_.volume).trouble();
 }
 
+std::vector<VolumeId> Router::volumes_down_alone() const {
+  std::vector<VolumeId> down;
+  for (const auto& [volume, link] : links_) {
+    if (!link.trouble().empty()) down.push_back(volume);
+  }
+  if (down.size() == links_.size()) down.clear();
+  return down;
+}
+
 Error Router::failure() const {
   Error why;
   for (const auto& [volume, link] : links_) {

@@ -39,6 +39,8 @@ class Router {
 
   // Over all the links. A volume that is down is no trouble while nothing waits for it.
   std::string trouble() const;
+  // Those whose servers do not answer, provided that another's do.
+  std::vector<VolumeId> volumes_down_alone() const;
   Error failure() const;  // why work last failed; its code is 0 if none has
   uint64_t bytes_sent() const { return sum(&Link::bytes_sent); }
   uint64_t bytes_received() const { return sum(&Link::bytes_received); }
