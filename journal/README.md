@@ -68,6 +68,7 @@ three entries below are the place to start.
 | [mount-speed](mount-speed.md) | How can the plain mount stop asking, yet be never stale and stall no writer? |
 | [mount-threads](mount-threads.md) | How can the calls that wait be bounded, when they wait for each other? |
 | [mount-dots](mount-dots.md) | Who checks `.` and `..`, and why not the kernel? |
+| [mount-kernel-answers](mount-kernel-answers.md) | Which stale answers does NFS give too, and who frees the kernel's lock for moves? |
 | [mount-gambles](mount-gambles.md) | What does the daemon do about a dead mount that it cannot swap, and a call that it cannot read? |
 | [import-export](import-export.md) | How does a copy resume and verify itself without a state file? |
 
@@ -112,6 +113,7 @@ three entries below are the place to start.
 | [chance-failures](chance-failures.md) | Which tests fail one run in fifty, and was the test or the system wrong? |
 | [read-through](read-through.md) | What was still wrong after all those tests, and which questions found it? |
 | [shared-hosts](shared-hosts.md) | How can one mount and one cache serve users who do not trust each other? |
+| [one-mount-for-all](one-mount-for-all.md) | Why has a shared host neither a mount for each user nor the kernel's permission checks? |
 | [lossy-links](lossy-links.md) | What does packet loss cost a build, and a verdict? |
 | [audit-runs](audit-runs.md), [exceptions-to-the-promises](exceptions-to-the-promises.md) | What did each run of the promise checks find, and what did the documents once excuse? |
 | [speed-runs](speed-runs.md), [scale-runs](scale-runs.md), [conformance](conformance.md) | What did the benchmarks, the load and the standard test suites show for 0.1 and 0.2? |
