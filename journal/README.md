@@ -98,6 +98,7 @@ three entries below are the place to start.
 | [connections](connections.md) | How do TLS, priorities and compression fit on one connection? |
 | [formats](formats.md) | How can a message or a row change while the firm keeps working? |
 | [administration](administration.md) | What could a slip of an administrator's lose or open, and what stops it? |
+| [access-lists](access-lists.md) | How does a list of any length reach a client whose inodes have a fixed size, and one that has never heard of lists? |
 | [walls](walls.md) | What may a user do with an inode number, a hash or a guess? |
 | [credentials](credentials.md) | Why are there two authorities, and how is a user revoked? |
 

@@ -22,6 +22,7 @@ inline constexpr int kMaxSymlinks = 40;
 inline constexpr uint32_t kMaxLinks = 65000;
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 48;
 inline constexpr uint64_t kLargestTransfer = 2 * kGiB - kPage;  // by one call, as in Linux
+inline constexpr size_t kMaxListEntries = 128;                  // of one access list (ACL)
 inline constexpr size_t kMaxXattrBytes = 64 * kKiB;             // all of one file's together
 
 // Quotas and snapshots.
@@ -164,6 +165,7 @@ inline constexpr int64_t kNeighbourPatienceNanoseconds = 2 * kSecond;
 inline constexpr uint32_t kMaxBatchSteps = 1 << 19;
 inline constexpr size_t kMaxRequestBytes = 2 * kMiB;  // any message, less a batch's steps
 inline constexpr size_t kMaxFactsPerVerdict = 50'000;
+inline constexpr size_t kMaxListsOffered = 4096;  // files' access lists, in a verdict or a change
 inline constexpr size_t kEntryTargetBytes = 256 * kKiB;  // an entry is closed once it is this large
 inline constexpr size_t kSplitEntryBytes = 16 * kMiB;    // one batch's chunks are split at this
 inline constexpr size_t kMaxUncommittedBytes = 64 * kMiB;

@@ -25,14 +25,16 @@ class BatchCost {
     uint64_t size = 0;       // of the file, afterwards
     uint64_t ancestors = 0;  // how many folders plan() walked through
     uint64_t links = 0;      // of the files that it touches, whose rows list a folder for each
+    uint64_t listed = 0;     // how many of them have access lists
   };
 
   void add(const Mutation& mutation, const Context& context) {
-    const auto [offset, size, ancestors, links] = context;
+    const auto [offset, size, ancestors, links, listed] = context;
     constexpr uint64_t kLookUps = 24;
     constexpr uint64_t kWorkPerRow = kWorkPerMiss + kWorkPerChangedRow + 2 * kWorkPerChange;
     work_ += kWorkPerStep + kLookUps + ancestors + most_rows(mutation.verb) * kWorkPerRow;
     work_ += links * (kWorkPerCopiedItem + 1);
+    work_ += listed * 2 * kMaxListBytes / kXattrBytesCopiedPerWork;
     if (mutation.verb == Verb::lock) work_ += kMaxLocksPerFile / kItemsScannedPerWork;
     if (!mutation.changes_bytes()) return;
 

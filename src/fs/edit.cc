@@ -15,7 +15,10 @@ Inode created(const Touch& touch, const Mutation& mutation) {
           .size = mutation.data.size(),
           .atime = mutation.time,
           .mtime = mutation.time,
-          .ctime = mutation.time};
+          .ctime = mutation.time,
+          // Only the servers know whether the default list says more than its mode.
+          .granted = touch.inherited.has_defaults ? Inode::kUnjudged : uint8_t{0},
+          .lists = S_ISDIR(touch.mode) ? touch.inherited : ListModes{}};
 }
 
 void set_attributes(Inode& inode, const Mutation& mutation) {
@@ -27,6 +30,13 @@ void set_attributes(Inode& inode, const Mutation& mutation) {
   if (mutation.has(Mutation::kSetAtime)) inode.atime = now ? inode.ctime : mutation.atime;
   if (mutation.has(Mutation::kSetMtime))
     inode.mtime = now || mutation.has(Mutation::kMtimeIsNow) ? inode.ctime : mutation.mtime;
+}
+
+void set_list(Inode& inode, ListKind kind, std::string_view list) {
+  // When a list is removed, its mask stays as the group's rights.
+  if (kind == ListKind::access && count_entries(list) > 0)
+    inode.mode = (inode.mode & ~0777U) | mode_of_list(list);
+  summarise(inode, kind, list);
 }
 
 void resize_for(Inode& inode, const Mutation& mutation) {
@@ -65,7 +75,8 @@ void edit(Inode& inode, const Touch& touch, const Mutation& mutation) {
   if (touch.role != Touch::Role::subject) return;
   resize_for(inode, mutation);
   if (mutation.verb == Verb::set_attributes) set_attributes(inode, mutation);
-  if (mutation.verb == Verb::set_xattrs) inode.has_xattrs = !mutation.data.empty();
+  if (const auto kind = mutation.list_kind()) set_list(inode, *kind, mutation.data);
+  if (mutation.sets_user_xattrs()) inode.has_xattrs = !mutation.data.empty();
   inode.mode &= ~touch.mode;
 }
 

@@ -9,7 +9,7 @@ namespace ahead::inline fs {
 // What an answer relied on. A guess is as narrow as the answer given.
 enum class Aspect : uint8_t {
   name,        // which inode, if any, a name in a folder leads to; ".." is a name too
-  access,      // mode, owner, xattrs, and whether the inode has been removed
+  access,      // mode, owner, access lists, xattrs, and whether the inode has been removed
   content,     // a file's bytes and size, or a folder's names
   attributes,  // all that stat shows, which includes access and content
 };
@@ -24,10 +24,18 @@ struct Guess {
   bool operator==(const Guess&) const = default;
 };
 
-// Not for Aspect::name.
+// What an access list grants can change with the user's groups, while the inode stays as it is. So
+// a guess about its access or attributes states that as well, in bits that no version reaches.
+constexpr Version with_granted(Version version, uint8_t granted) {
+  constexpr int kShift = 56;
+  return granted == Inode::kUnjudged ? version : version ^ Version { granted } << kShift;
+}
+
+// The value of a guess. Not for Aspect::name.
 constexpr Version version_of(const Inode& inode, Aspect aspect) {
-  if (aspect == Aspect::access) return inode.access_version;
-  return aspect == Aspect::content ? inode.content_version : inode.version;
+  if (aspect == Aspect::content) return inode.content_version;
+  return with_granted(aspect == Aspect::access ? inode.access_version : inode.version,
+                      inode.granted);
 }
 
 }  // namespace ahead::inline fs

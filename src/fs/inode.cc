@@ -43,6 +43,7 @@ void Identity::regroup(const Identity& now) {
 
 bool Identity::may(int wanted, const Inode& inode) const {
   if (is_root()) return !(wanted & X_OK) || inode.is_folder() || (inode.mode & 0111);
+  if (inode.has_list() && uid != inode.uid) return inode.is_judged() && inode.granted >> wanted & 1;
   const int shift = uid == inode.uid ? 6 : in_group(inode.gid) ? 3 : 0;
   return (static_cast<int>(inode.mode >> shift) & wanted) == wanted;
 }

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/fields.h"
 #include "base/limits.h"
 
 namespace ahead::inline fs {
@@ -30,7 +31,27 @@ struct Hash {
 // its own mutations lead to, and anybody else's mutation makes that prediction wrong.
 using Version = uint64_t;
 
+// An inode's access lists: see fs/access_list.h.
+enum class ListKind : uint8_t {
+  access,    // says who may use the file. Its mask is the group's bits of the mode.
+  defaults,  // of a folder: is handed on to what is made in it, in place of the umask
+};
+inline constexpr ListKind kListKinds[] = {ListKind::access, ListKind::defaults};
+
+// What they mean for modes.
+struct ListModes {
+  explicit operator bool() const { return *this != ListModes{}; }
+  bool operator==(const ListModes&) const = default;
+
+  uint16_t overstated : 6 = 0;  // bits of its mode that the list gives to only some of their class
+  uint16_t has_defaults : 1 = 0;
+  uint16_t default_mode : 9 = 0;  // no file that is made in the folder gets other rights
+};
+
 struct Inode {
+  // For `granted`: it has a list, by which the user has not been judged. An owner never is.
+  static constexpr uint8_t kUnjudged = 0x80;
+
   Ino ino{};
   Ino parent{};  // of a folder; the root is its own
   uint32_t mode = 0;
@@ -42,10 +63,14 @@ struct Inode {
   Time mtime = 0;
   Time ctime = 0;
   Version version = 0;          // counts every change
-  Version access_version = 0;   // counts changes of mode, owner and xattrs, and removal
+  Version access_version = 0;   // counts changes of mode, owner, lists and xattrs, and removal
   Version content_version = 0;  // counts changes of the bytes, or of a folder's names
   Hash content;                 // root of the tree in fs/blocks.h; a symlink's is its target
   bool has_xattrs = false;
+  // 0 without an access list. Otherwise the server's answer for the user who was told of the inode:
+  // bit N is set if the list grants the rights N together. So bit 0 is set in every answer.
+  uint8_t granted = 0;
+  ListModes lists;
   // The server's signature of `ino` and `version`, or 0. It is sent to clients and never stored:
   // see server/store/handles.h.
   uint32_t signature = 0;
@@ -53,7 +78,16 @@ struct Inode {
   bool is_folder() const { return S_ISDIR(mode); }
   bool is_file() const { return S_ISREG(mode); }
   bool is_symlink() const { return S_ISLNK(mode); }
+  bool has_list() const { return granted != 0; }
+  bool has_list(ListKind kind) const {
+    return kind == ListKind::access ? has_list() : lists.has_defaults != 0;
+  }
+  bool is_judged() const { return granted & 1; }
+  // For whatever cannot keep or read its access list. It lets nobody do more than that does.
+  uint32_t mode_without_list() const { return mode & ~uint32_t{lists.overstated}; }
   bool operator==(const Inode&) const = default;
+
+  AHEAD_ADDED_FIELDS(granted, lists)
 };
 
 // A user, as the server authenticated them.

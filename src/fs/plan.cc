@@ -81,13 +81,13 @@ class Planner {
   int may_fill(const Place& place) const {
     if (place.taken()) return EEXIST;
     if (in_snapshot(place.folder.ino)) return EROFS;
-    return user_.may(W_OK, place.folder) ? 0 : EACCES;
+    return user_.may(W_OK | X_OK, place.folder) ? 0 : EACCES;
   }
 
   int may_vacate(const Place& place) const {
     if (!place.taken()) return ENOENT;
     if (in_snapshot(place.inode.ino)) return EROFS;
-    if (!user_.may(W_OK, place.folder)) return EACCES;
+    if (!user_.may(W_OK | X_OK, place.folder)) return EACCES;
     if (is_volume_root(place.inode.ino)) return EBUSY;  // as for a mount point
     const bool sticky = place.folder.mode & S_ISVTX;
     return sticky && !user_.owns(place.folder) && !user_.owns(place.inode) ? EPERM : 0;
@@ -148,6 +148,7 @@ class Planner {
 
     if (volume_of(mutation_.ino) != volume_of(place.folder.ino)) return attach_volume(place);
 
+    mode = mode_given_by(mutation_, place.folder) & (S_IFMT | 07777);
     const bool inherits = place.folder.mode & S_ISGID;
     const uint32_t gid = inherits ? place.folder.gid : user_.gid;
     if (!user_.is_root() && !user_.in_group(gid)) mode &= ~S_ISGID;
@@ -156,6 +157,8 @@ class Planner {
     created.mode = mode;
     created.uid = user_.uid;
     created.gid = gid;
+    if (inherits_lists(mutation_, place.folder))
+      created.inherited = {.has_defaults = 1, .default_mode = place.folder.lists.default_mode};
     if (!named) return 0;
     created.links = S_ISDIR(mode) ? 2 : 1;
     if (S_ISDIR(mode)) created.parent = place.folder.ino;
@@ -293,6 +296,15 @@ class Planner {
     return 0;
   }
 
+  int set_list(const Inode& inode, ListKind kind, Touch& subject) const {
+    if (const int error = check_list_for(inode, kind, mutation_.data)) return error;
+    if (!user_.owns(inode)) return EPERM;
+    subject.changes_access = true;
+    const bool sets_mode = kind == ListKind::access && count_entries(mutation_.data) > 0;
+    if (sets_mode && !user_.is_root() && !user_.in_group(inode.gid)) subject.mode = S_ISGID;
+    return 0;
+  }
+
   // A lock needs what opening the file for it would need. As on a local disk, flock works on any
   // descriptor: `flock DIR make` takes an exclusive lock on what cannot be opened for writing.
   int may_lock(const Inode& inode) const {
@@ -316,6 +328,7 @@ class Planner {
     if (mutation_.changes_bytes()) return change_bytes(inode, subject);
     if (mutation_.verb == Verb::set_attributes) return set_attributes(inode, subject);
     if (mutation_.verb != Verb::set_xattrs) return EINVAL;
+    if (const auto kind = mutation_.list_kind()) return set_list(inode, *kind, subject);
     if (mutation_.data.size() > kMaxXattrBytes) return ENOSPC;
     // Linux's rules for the "user." namespace, so that what is stored can be exported too.
     if (!inode.is_file() && !inode.is_folder()) return EPERM;

@@ -37,6 +37,7 @@ struct Touch {
   int8_t links = 0;             // added to its link count
   int8_t names = 0;             // added to a folder's size
   bool changes_access = false;  // counts towards its access_version
+  ListModes inherited;          // by a new inode: its folder's, if it takes the default list
   Ino parent{};                 // a folder's new parent
   uint32_t mode = 0;            // for a subject, the bits that it loses
   uint32_t uid = 0;
@@ -60,7 +61,8 @@ int check_name(std::string_view name);
 // caller to check.
 int plan(View& view, const Identity& user, const Mutation& mutation, Plan& plan);
 
-// Leaves `inode.content` to the caller. An append starts at the size before this call.
+// Leaves `inode.content` and the access lists themselves to the caller. An append starts at the
+// size before this call.
 void edit(Inode& inode, const Touch& touch, const Mutation& mutation);
 // Whether the inode's times lie so far ahead of the mutation's that a clock must have been set
 // back. They then follow it, or an object would stay newer than every edit of its source.

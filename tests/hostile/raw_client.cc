@@ -20,6 +20,7 @@ void join(Reply& earlier, Reply& later) {
   append(earlier.facts.inodes, later.facts.inodes);
   append(earlier.facts.names, later.facts.names);
   append(earlier.facts.gone, later.facts.gone);
+  append(earlier.facts.lists, later.facts.lists);
   append(earlier.digests, later.digests);
   later.facts = std::move(earlier.facts);
   append(later.office_keys, earlier.office_keys);

@@ -122,7 +122,10 @@ void Index::put_inode(const Inode& inode) {
   Node* old = node(inode.ino);
   const bool reveals = old && old->inode.version == inode.version &&
                        old->inode.content == kHiddenContent && inode.content != kHiddenContent;
-  if (old && old->inode.version >= inode.version && !reveals) {
+  // The user has joined or left a group that its access list names.
+  const bool is_rejudged =
+      old && old->inode.version == inode.version && old->inode.granted != inode.granted;
+  if (old && old->inode.version >= inode.version && !reveals && !is_rejudged) {
     if (old->inode.version == inode.version) old->wrong = false;
     return link_root(inode.ino);
   }

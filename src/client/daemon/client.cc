@@ -15,6 +15,7 @@
 #include "base/private_folder.h"
 #include "client/daemon/job_server.h"
 #include "fs/blocks.h"
+#include "fs/cached_xattrs.h"
 #include "fs/successors.h"
 
 namespace ahead::client {
@@ -229,6 +230,15 @@ class Daemon final : public Client {
       if (auto bytes = cache_->read_chunk(hash)) return bytes;
       AHEAD_TRY(read_piece(file, offset, {&byte, 1}));
     }
+  }
+
+  Result<std::string> access_list(const Inode& inode, ListKind kind) override {
+    if (!inode.has_list(kind)) return std::string();
+    if (auto list = cache_->read_chunk(name_of_list(inode, kind))) return list;
+    const auto reply = ask(FetchInodes{{inode.ino}});
+    AHEAD_TRY(reply);
+    const std::vector<ListsOf>& told = reply->facts.lists;
+    return told.empty() ? std::string() : told.front().lists[kind];
   }
 
   Result<std::string> xattrs(Ino ino) override {

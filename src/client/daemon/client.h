@@ -110,6 +110,9 @@ class Client {
   // One chunk of that version, which lies on the way to `offset`. Fails as read() does.
   virtual Result<std::string> chunk(const Inode& file, const Hash& hash, uint64_t offset) = 0;
 
+  // One of its access lists, as of that inode or later. Empty if it has none.
+  virtual Result<std::string> access_list(const Inode& inode, ListKind kind) = 0;
+
   // These three always ask the server. xattrs() gives what Verb::set_xattrs last stored.
   virtual Result<std::string> xattrs(Ino ino) = 0;
   // A lock that stands in the way of `lock`, a Verb::lock, were `stream` to ask for it.

@@ -147,9 +147,9 @@ void Leases::publish(const InodeVersions& versions) {
     slots_taken_++;
     entry.ino = versions.ino;
   }
-  entry.of(Aspect::access) = versions.access_version + 1;
+  entry.of(Aspect::access) = with_granted(versions.access_version, versions.granted) + 1;
   entry.of(Aspect::content) = versions.content_version + 1;
-  entry.of(Aspect::attributes) = versions.version + 1;
+  entry.of(Aspect::attributes) = with_granted(versions.version, versions.granted) + 1;
 }
 
 void Leases::withdraw(Ino ino) {

@@ -41,6 +41,7 @@ void CacheFiller::take_hint(Facts& facts) {
 // A reader that finds a name goes on to its inode and then its content, so those come first.
 CacheFiller::Taken CacheFiller::take(Facts& facts, Pages& pages) {
   Taken status{.chunks = take_chunks(facts.chunks)};
+  if (!facts.lists.empty()) take_lists(facts.lists);
   for (const Ino ino : facts.gone) index_.forget_inode(ino);
   for (const Inode& inode : facts.inodes) index_.put_inode(inode);
   for (Names& names : facts.names) {
@@ -165,6 +166,18 @@ void CacheFiller::take_xattrs(Ino ino, Version access_version, std::string_view 
       cache_.segments().store({&chunk, 1});  // whoever wants them asks the servers instead
 }
 
+void CacheFiller::take_lists(const std::vector<ListsOf>& all) {
+  std::vector<ChunkBytes> chunks;
+  for (const auto& [ino, access_version, lists] : all) {
+    for (const ListKind kind : kListKinds) {
+      if (!lists[kind].empty())
+        chunks.push_back(
+            {name_of_list({.ino = ino, .access_version = access_version}, kind), lists[kind]});
+    }
+  }
+  std::ignore = cache_.segments().store(chunks);  // whoever wants one asks the servers instead
+}
+
 // Whoever sets them guesses the version before, and the batch has passed. They still hold after the
 // changes of mode and owner that `cp -a` goes on to make, each of which is guessed in the same way.
 void CacheFiller::keep_written_xattrs(const Batch& batch) {
@@ -176,7 +189,8 @@ void CacheFiller::keep_written_xattrs(const Batch& batch) {
       continue;
     }
     const auto& mutation = std::get<Mutation>(*step);
-    const bool sets_rights = mutation.verb == Verb::set_attributes && mutation.flags & kRights;
+    const bool sets_rights =
+        mutation.list_kind() || (mutation.verb == Verb::set_attributes && mutation.flags & kRights);
     if (mutation.verb != Verb::set_xattrs && !sets_rights) continue;
     const auto before = guessed.extract(mutation.ino);
     if (!before) continue;

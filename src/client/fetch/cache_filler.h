@@ -45,6 +45,7 @@ class CacheFiller {
   Status take_names(Names& names, Pages& pages);
   void take_changes(const Names& changes);
   void catch_up(Names& listing) const;
+  void take_lists(const std::vector<ListsOf>& all);
   void keep_written_xattrs(const Batch& batch);
   void keep_written(const Batch& batch, BlockHashes& hashes);
   void note_homes_of_unnamed(const Batch& batch);

@@ -45,20 +45,6 @@ bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
   return true;
 }
 
-// What is open was confirmed by its open, which is all that close-to-open consistency asks. A path
-// to a file ends with a look-up, which has confirmed it; one to a folder need not, as with ".".
-Result<Inode> inode_to_show(Request& request, Ino ino) {
-  if (const auto open = request.mount.handles.open_inode(ino)) {
-    const Result<Inode> inode = request.mount.share.inode(ino);
-    AHEAD_TRY(inode);
-    if (!inode->is_folder() || request.walk().on_descriptor()) {
-      AHEAD_TRY(open->keep_fresh());
-      return request.mount.share.inode(ino);
-    }
-  }
-  return request.walk().confirmed(ino);
-}
-
 Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
   // The sequencer may yet give an unsaved write a later time, so `stat` waits for it, as on NFS.
   // The kernel names a file when it asks only on behalf of a read or a seek.
@@ -171,6 +157,20 @@ Status report_space(Request& request, fuse_ino_t node) {
 }
 
 }  // namespace
+
+// What is open was confirmed by its open, which is all that close-to-open consistency asks. A path
+// to a file ends with a look-up, which has confirmed it; one to a folder need not, as with ".".
+Result<Inode> inode_to_show(Request& request, Ino ino) {
+  if (const auto open = request.mount.handles.open_inode(ino)) {
+    const Result<Inode> inode = request.mount.share.inode(ino);
+    AHEAD_TRY(inode);
+    if (!inode->is_folder() || request.walk().on_descriptor()) {
+      AHEAD_TRY(open->keep_fresh());
+      return request.mount.share.inode(ino);
+    }
+  }
+  return request.walk().confirmed(ino);
+}
 
 Result<struct stat> status_of(Request& request, const Inode& inode) {
   // The kernel cuts every user's mappings down to the size that it hears.

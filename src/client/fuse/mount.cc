@@ -23,6 +23,7 @@ void negotiate(void* state, fuse_conn_info* connection) {
   connection->want =
       connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
                              FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA);
+  connection->want |= FUSE_CAP_DONT_MASK;  // a folder's default list overrules the umask
   connection->max_background = 256;
   connection->congestion_threshold = 192;
 }

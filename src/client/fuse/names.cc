@@ -281,13 +281,14 @@ Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name
                                     .name = name,
                                     .mode = mode,
                                     .data = target}};
+  changes.front() = under_umask(changes.front(), request.umask);
   // As after `newgrp`. Only a shared host's mount admits a process of another group.
   const Identity& user = request.mount.share.user();
   if (request.mount.host && request.group != user.gid) {
     const Result<Inode> parent = presume_access(request, ino_of(folder), X_OK);
     AHEAD_TRY(parent);
     if (user.in_group(request.group) && !(parent->mode & S_ISGID))
-      changes.push_back(regrouping_of(changes.front(), request.group));
+      changes.push_back(regrouping_of(changes.front(), *parent, request.group));
   }
   AHEAD_TRY(request.change(std::move(changes)));
   return request.mount.share.inode(*ino);

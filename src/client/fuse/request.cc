@@ -44,6 +44,7 @@ Request::Request(fuse_req_t request, MountState& user, Interruptible interruptib
     : mount(user),
       thread(fuse_req_ctx(request)->pid),
       group(fuse_req_ctx(request)->gid),
+      umask(fuse_req_ctx(request)->umask),
       unanswered_(request),
       interruptible_(interruptible) {
   const auto on_interrupt = [](fuse_req_t, void* data) {

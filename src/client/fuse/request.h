@@ -88,6 +88,7 @@ class Request {
   MountState& mount;
   const pid_t thread;
   const gid_t group;
+  const mode_t umask;  // only in a request that makes something
   const Clock::time_point started = Clock::now();
   fuse_ino_t node = 0;  // that it is about
 

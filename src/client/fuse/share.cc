@@ -105,7 +105,7 @@ Status Share::change_access(const Mutation& mutation, const std::function<Status
   AHEAD_TRY(made);
   // Whoever may write to the folder may set its xattrs, and likewise ask about a touch.
   const Mutation nothing{.verb = Verb::set_attributes,
-                         .flags = mutation.verb == Verb::set_xattrs ? Mutation::kTimesAreNow : 0u,
+                         .flags = mutation.sets_user_xattrs() ? Mutation::kTimesAreNow : 0u,
                          .ino = mutation.ino};
   for (const auto end = Clock::now() + patience; is_pending(made = test(nothing));) {
     if (Clock::now() > end) return Error{EIO};

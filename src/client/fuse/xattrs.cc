@@ -29,7 +29,17 @@ Status reply_value(Request& request, std::string_view value, size_t room) {
   return {};
 }
 
+Status get_list(Request& request, Ino ino, ListKind kind, size_t room) {
+  const Result<Inode> inode = inode_to_show(request, ino);
+  AHEAD_TRY(inode);
+  const Result<std::string> list = request.mount.share.client().access_list(*inode, kind);
+  AHEAD_TRY(list);
+  return list->empty() ? Error{ENODATA} : reply_value(request, *list, room);
+}
+
 Status get_one(Request& request, fuse_ino_t node, const char* name, size_t room) {
+  if (const auto kind = list_kind_of(name); kind && node != kByInodeNode)
+    return get_list(request, ino_of(node), *kind, room);
   // The kernel asks for security.capability before each write.
   if (!is_stored(name)) return Error{ENODATA};
   const Result<Inode> inode = request.walk().confirmed(ino_of(node));
@@ -42,18 +52,26 @@ Status get_one(Request& request, fuse_ino_t node, const char* name, size_t room)
 }
 
 Status list_all(Request& request, fuse_ino_t node, size_t room) {
-  const auto all = fetch_all(request.mount.share, request.walk().confirmed(ino_of(node)));
+  const Result<Inode> inode = request.walk().confirmed(ino_of(node));
+  const auto all = fetch_all(request.mount.share, inode);
   AHEAD_TRY(all);
   std::string names;
+  for (const ListKind kind : kListKinds) {
+    if (inode->has_list(kind)) names.append(xattr_of(kind)).push_back('\0');
+  }
   for (const Xattr& xattr : *all) names.append(xattr.name).push_back('\0');
   return reply_value(request, names, room);
 }
 
-// With a guess of their version, if `bytes` were made from the old ones. ERESTART if that is wrong.
-Status save(Request& request, Ino ino, std::string_view bytes, std::optional<Guess> guess) {
+Mutation setting_of_all(Ino ino, std::string_view bytes) {
+  return {.verb = Verb::set_xattrs, .ino = ino, .data = bytes};
+}
+
+// With a guess of the inode's access, if the change was made from that. ERESTART if it is wrong.
+Status save(Request& request, Mutation change, std::optional<Guess> guess) {
   Share& share = request.mount.share;
-  const Mutation change{
-      .verb = Verb::set_xattrs, .time = share.client().now(), .ino = ino, .data = bytes};
+  const Ino ino = change.ino;
+  change.time = share.client().now();
   return share.change_access(change, [&]() -> Status {
     StepWriter steps;
     if (guess) steps.add(*guess);
@@ -74,14 +92,30 @@ Status put_blindly(Request& request, Ino ino, const char* name,
                            .value = std::optional<std::string>(value),
                            .must_be_new = (flags & XATTR_CREATE) != 0,
                            .must_exist = (flags & XATTR_REPLACE) != 0};
-  Status made = save(request, ino, encode_xattr_change(change), std::nullopt);
+  Status made = save(request, setting_of_all(ino, encode_xattr_change(change)), std::nullopt);
   const bool are_servers_older = !made && made.error().code == EINVAL && name != kXattrPrefix;
   return are_servers_older ? Error{EACCES} : made;
+}
+
+Status put_list(Request& request, Ino ino, ListKind kind, std::string_view list) {
+  Share& share = request.mount.share;
+  request.mount.handles.drain(ino);  // as for a chmod
+  for (Result<Inode> inode = inode_to_show(request, ino);; inode = share.inode(ino, true)) {
+    AHEAD_TRY(inode);
+    if (const int error = check_list_for(*inode, kind, list)) return Error{error};
+    if (kind == ListKind::defaults && !inode->is_folder()) return {};  // it removes nothing
+    const Status made =
+        save(request, change_of_list(*inode, kind, list), guess_about(*inode, Aspect::access));
+    if (made) return {};
+    if (made.error().code != ERESTART) return Error{error_for_refused_list(made.error().code)};
+  }
 }
 
 // They are stored together, so this starts again if another client has changed one meanwhile.
 Status put(Request& request, Ino ino, const char* name, std::optional<std::string_view> value,
            int flags) {
+  if (const auto kind = list_kind_of(name))
+    return put_list(request, ino, *kind, value && !value->empty() ? *value : kListHeader);
   if (!is_stored(name)) return Error{EOPNOTSUPP};
   Share& share = request.mount.share;
   for (Result<Inode> inode = request.walk().confirmed(ino);; inode = share.inode(ino, true)) {
@@ -94,7 +128,8 @@ Status put(Request& request, Ino ino, const char* name, std::optional<std::strin
     if (!existed && (flags & XATTR_REPLACE)) return Error{ENODATA};
     if (value) all->push_back({name, std::string(*value)});
 
-    Status made = save(request, ino, encode_xattrs(*all), guess_about(*inode, Aspect::access));
+    Status made = save(request, setting_of_all(ino, encode_xattrs(*all)),
+                       guess_about(*inode, Aspect::access));
     if (made || made.error().code != ERESTART) return made;
   }
 }

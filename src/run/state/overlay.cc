@@ -91,7 +91,8 @@ void Overlay::edit_nodes(Writing& change, const Mutation& mutation, const Plan& 
       if (change.appends) change.patch.offset = node->now.size;
       node->body.push(change.patch);
     }
-    const bool sets_rights = mutation.verb == Verb::set_attributes && touch.changes_access;
+    const bool sets_rights =
+        (mutation.verb == Verb::set_attributes || mutation.list_kind()) && touch.changes_access;
     if (LocalInos::is_local(touch.ino)) {
       if (sets_rights) last_change_of_local_mode_ = node->mode_changed_at = change.at;
     } else if (node->now.is_folder()) {
@@ -99,7 +100,7 @@ void Overlay::edit_nodes(Writing& change, const Mutation& mutation, const Plan& 
       if (sets_rights) last_change_of_rights_ = change.at;
     }
     edit(node->now, touch, mutation);
-    if (mutation.verb == Verb::set_xattrs) node->xattrs = &mutation;
+    if (mutation.sets_user_xattrs()) node->xattrs = &mutation;
     // The kernel's count of a folder's links need not be 2 when it is empty: on btrfs it is 1.
     if (node->now.is_folder() && touch.role == Touch::Role::named && touch.links < 0)
       node->now.links = 0;

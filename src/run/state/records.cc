@@ -22,6 +22,7 @@ BatchCost::Context cost_context(const Change& change) REQUIRES_JOB_LOCK {
   for (const Touch& touch : std::span(change.plan.touches, change.plan.touch_count)) {
     if (touch.role == Touch::Role::folder) continue;
     const Inode& inode = job().overlay.find(touch.ino)->now;
+    context.listed += inode.has_list() || inode.lists.has_defaults;
     if (inode.is_folder()) continue;
     context.size = inode.size;
     if (inode.links > 1) context.links += inode.links;

@@ -18,7 +18,7 @@ class Reader {
   const Inode* readable_file(Ino ino) {
     const InodeRow* const found = row(ino);
     const bool readable = found && found->inode.is_file() && reach_.reaches(*found) &&
-                          may_read_content(user_, found->inode);
+                          may_read_content(user_, *found);
     return readable ? &found->inode : nullptr;
   }
 

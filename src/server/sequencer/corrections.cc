@@ -41,7 +41,8 @@ class Corrections {
     // What is out of reach is always told, since the client may have a handle for it.
     if ((row && full()) || !told_.emplace(ino, row != nullptr).second) return row;
     if (row) {
-      facts_.inodes.push_back(shown_to(user_, row->inode));
+      facts_.inodes.push_back(shown_to(user_, *row));
+      offer_lists(*row, facts_.lists);
     } else {
       facts_.gone.push_back(ino);
     }
@@ -60,7 +61,7 @@ class Corrections {
                             .names = {{std::string(name), row.ino, row.type}}});
     const InodeRow* const child = found ? state_.find(row.ino) : nullptr;
     if (!child) return;
-    if (passage_through(user_, folder->inode) == Passage::search_only) {
+    if (passage_through(user_, *folder) == Passage::search_only) {
       reach_.note_named(row.ino);
       handles_.add(row.ino, child->inode.version);
     }

@@ -58,9 +58,12 @@ size_t Orphans::erase(Position since, Ino ino) {
                                                            .parent = last.parent,
                                                            .mode = last.mode,
                                                            .uid = last.uid,
-                                                           .gid = last.gid},
+                                                           .gid = last.gid,
+                                                           .granted = last.granted,
+                                                           .lists = last.lists},
                                                  .homes = row->homes,
-                                                 .named_at = row->named_at};
+                                                 .named_at = row->named_at,
+                                                 .lists = row->lists};
   }
   note_collected(state_, ino);
   state_.change(inode_key(ino)).reset();

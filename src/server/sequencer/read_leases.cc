@@ -157,7 +157,7 @@ Cover ReadLeases::grant(Holder& holder, Ino ino, Reach& reach) {
   // Whether an inode in a snapshot may be read depends on other inodes' modes.
   const InodeRow* const row = in_snapshot(ino) ? nullptr : state_.find_within_budget(ino);
   if (!row || !row->inode.is_folder() || row->inode.links == 0 ||
-      !holder.caller->user.may(R_OK | X_OK, row->inode) || !reach.reaches(*row))
+      !may_browse(holder.caller->user, *row) || !reach.reaches(*row))
     return Cover::nothing;
   Cover cover = row->inode.size > kMaxLeasedFilesInFolder ? Cover::names : Cover::files;
   if (const auto found = folders_.find(ino); found != folders_.end()) {
@@ -363,7 +363,7 @@ void ReadLeases::recall_for(const Party& writer, Ino ino, const LeasedChanges::C
 void ReadLeases::recall_behind(Ino wall, bool has_moved, std::vector<Ino>& recalled) {
   const auto& passers = folders_[wall].passers;
   for (Holder* const holder : std::vector(passers.begin(), passers.end())) {
-    if (has_moved || !holder->caller->user.may(R_OK | X_OK, state_.find(wall)->inode))
+    if (has_moved || !may_browse(holder->caller->user, *state_.find(wall)))
       recall_below(*holder, wall, recalled);
   }
 }

@@ -101,7 +101,7 @@ void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& re
   const InodeRow* const row = state_.find_within_budget(ino);
   if (!row || !(caller.backs_up || reach.reaches(*row))) return;
   if (name == ReportReads::kWholeTree) {
-    if (caller.backs_up || caller.user.owns(row->inode) || caller.user.may(R_OK, row->inode))
+    if (caller.backs_up || caller.user.owns(row->inode) || may(caller.user, R_OK, *row))
       backdating_.note_tree(ino);
     // A batch that is on its way to the log may have lost its read locks, if this server was
     // paused. Whoever has changed those facts since must not now fetch the state before that batch.
@@ -111,7 +111,7 @@ void Sequencer::note_read(const Caller& caller, Reach& reach, const PastRead& re
     backdating_.note_stat_of_folder(ino, reader);
     return tell_of(state_, caller, {Aspect::attributes, ino}, *facts);
   }
-  if (!name.empty() && !caller.user.may(X_OK, row->inode)) return;
+  if (!name.empty() && !may(caller.user, X_OK, *row)) return;
   timestamps_.note_reported_read(*row, name, time, reader);
   if (!facts) return;
   tell_of(state_, caller, {name.empty() ? Aspect::content : Aspect::name, ino, name}, *facts);
@@ -128,7 +128,7 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
   if (!row || !reach_of(caller, state_).reaches(*row)) {
     return {.id = id, .error = ESTALE, .facts = {.gone = {test.ino}}};
   }
-  if (!may_read_content(caller.user, row->inode) && !caller.user.may(W_OK, row->inode)) {
+  if (!may_read_content(caller.user, *row) && !may(caller.user, W_OK, *row)) {
     return {.id = id, .error = EACCES};
   }
   backdating_.note_lock(test.ino);

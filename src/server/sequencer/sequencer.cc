@@ -229,16 +229,17 @@ ToClient Sequencer::greet(const std::shared_ptr<Caller>& caller, const Hello& he
   const bool shows_root = root && reach_of(*caller, state_).reaches(*root);
   caller->own_version = hello.version;
   caller->version = std::min(hello.version, share->cluster_version());
-  return Welcome{.cluster = share->cluster,
-                 .epoch = epoch_for_clients(options_.generation, options_.epoch),
-                 .user = caller->user,
-                 .root = shows_root ? root->inode : Inode{.ino = root_of(options_.volume)},
-                 .lock_lease = options_.lock_lease,
-                 .orphan_grace = options_.orphan_grace,
-                 .version = caller->version,
-                 .clock = clock_for(*caller),
-                 .has_gone_back = !std::ranges::all_of(
-                     hello.seen, std::bind_front(&Sequencer::is_in_history, this))};
+  return Welcome{
+      .cluster = share->cluster,
+      .epoch = epoch_for_clients(options_.generation, options_.epoch),
+      .user = caller->user,
+      .root = shows_root ? judged_for(caller->user, *root) : Inode{.ino = root_of(options_.volume)},
+      .lock_lease = options_.lock_lease,
+      .orphan_grace = options_.orphan_grace,
+      .version = caller->version,
+      .clock = clock_for(*caller),
+      .has_gone_back =
+          !std::ranges::all_of(hello.seen, std::bind_front(&Sequencer::is_in_history, this))};
 }
 
 // An older server, which could take over, would pass a dated batch without looking at its date.
@@ -445,7 +446,7 @@ Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judge
       stamper.commit();
       judgement.floor = timestamps_.floor_of(caller.user.uid, batch.stream);
       if (first) sessions_.add_stream(caller, batch.stream);
-      Change change = transaction.describe(judgement.verdict);
+      Change change = transaction.describe(judgement);
       change.author = caller.session;
       state_.announce(encode(change));
       judgement.facts.names = std::move(change.names);

@@ -130,7 +130,7 @@ void Transaction::give_up(uint32_t step) {
 bool Transaction::holds(const Guess& guess) {
   if (guess.aspect != Aspect::name) {
     const InodeRow* const row = reach(guess.ino);
-    if (!row || version_of(row->inode, guess.aspect) != guess.value) return false;
+    if (!row || !is_right(guess, user_, *row)) return false;
     if (guess.aspect != Aspect::content && doubts(batch_, row->inode.gid)) return false;
     stamper_.note_read(guess, *row);
     if (guess.aspect == Aspect::attributes && row->inode.is_folder())
@@ -139,7 +139,7 @@ bool Transaction::holds(const Guess& guess) {
   }
   if (!searched_ || searched_->inode.ino != guess.ino) {
     const InodeRow* const folder = reach(guess.ino);
-    if (!folder || !folder->inode.is_folder() || !user_.may(X_OK, folder->inode)) return false;
+    if (!folder || !folder->inode.is_folder() || !may(user_, X_OK, *folder)) return false;
     searched_ = folder;
   }
   Ino found = searched_->inode.parent;
@@ -153,7 +153,7 @@ int Transaction::get(Ino ino, Aspect relied_on, Inode& inode) {
   const InodeRow* const row = reach(ino);
   if (!row) return ESTALE;
   if (relied_on == Aspect::content && row->inode.is_folder()) date_check_.note_emptiness_asked(ino);
-  inode = row->inode;
+  inode = judged_for(user_, *row);
   return 0;
 }
 
@@ -161,7 +161,7 @@ int Transaction::get(Ino ino, Aspect relied_on, Inode& inode) {
 int Transaction::find(Ino folder, std::string_view name, Ino& found) {
   const NameRow* const row = name.size() > kMaxName ? nullptr : state_.find(name_key(folder, name));
   found = row ? row->ino : Ino::none;
-  if (row) reach_.note_named_in((searched_ ? searched_ : state_.find(folder))->inode, found);
+  if (row) reach_.note_named_in(*(searched_ ? searched_ : state_.find(folder)), found);
   return 0;
 }
 
@@ -182,7 +182,9 @@ int Transaction::make(const Mutation& proposed) {
   // One who may not even search the folder learns nothing, and must not slow down those who may.
   if (refusal != ESTALE && refusal != EACCES) date_check_.note_attempt(proposed);
   if (refusal) return refusal;
-  if (proposed.verb == Verb::set_xattrs && !are_valid_xattrs(proposed.data)) {
+  if (proposed.list_kind() && state_.find(share_key())->cluster_version() < kAccessListsVersion)
+    return EINVAL;  // as an older server says
+  if (proposed.sets_user_xattrs() && !are_valid_xattrs(proposed.data)) {
     // It may be an XattrChange, whose other attributes cost the client no bytes.
     const XattrsRow* const row = state_.find(xattrs_key(proposed.ino));
     const std::string_view old = row ? row->bytes : std::string_view();
@@ -217,7 +219,7 @@ int Transaction::make(const Mutation& proposed) {
   for (int i = 0; i < planned.touch_count; i++) touch(planned.touches[i], mutation);
   if (mutation.verb == Verb::create && mutation.has(Mutation::kCopies))
     copy(*state_.find(mutation.to_folder), mutation.ino);
-  if (mutation.verb == Verb::set_xattrs) {
+  if (mutation.sets_user_xattrs()) {
     meter_.note_xattrs(state_.find(mutation.ino)->inode, mutation.data.size());
     auto& xattrs = state_.change(xattrs_key(mutation.ino));
     xattrs.reset();
@@ -244,6 +246,9 @@ bool Transaction::takes_room(const Mutation& mutation) {
     case Verb::zero:
       return mutation.length < kBlockBytes;  // it frees no block, and makes a new one
     case Verb::set_xattrs: {
+      if (const auto kind = mutation.list_kind())
+        return is_extended(mutation.data) &&
+               mutation.data.size() > lists_of(*state_.find(mutation.ino))[*kind].size();
       const XattrsRow* const old = state_.find(xattrs_key(mutation.ino));
       return mutation.data.size() >= (old ? old->bytes.size() : 1);
     }
@@ -273,7 +278,7 @@ int Transaction::check_original(const Mutation& mutation) {
   if (!row) return ESTALE;
   const Inode& original = row->inode;
   if ((original.mode & S_IFMT) != (mutation.mode & S_IFMT)) return EINVAL;
-  if (!may_read_content(user_, original)) return EACCES;
+  if (!may_read_content(user_, *row)) return EACCES;
   // What this batch has written to it has no hash yet.
   return drafts_.contains(original.ino) ? EINVAL : 0;
 }
@@ -290,7 +295,8 @@ void Transaction::copy(const InodeRow& original, Ino ino) {
     meter_.note(empty, inode);
     state_.share_content();
   }
-  const bool has_xattrs = from.has_xattrs && (user_.owns(from) || user_.may(R_OK, from));
+  if (original.lists) inherit(*state_.change(inode_key(ino)), *original.lists);
+  const bool has_xattrs = from.has_xattrs && (user_.owns(from) || may(user_, R_OK, original));
   if (const XattrsRow* const xattrs = has_xattrs ? state_.find(xattrs_key(from.ino)) : nullptr) {
     // They cost the client no bytes, so they must cost it work.
     state_.charge(xattrs->bytes.size() / kXattrBytesCopiedPerWork);
@@ -298,6 +304,12 @@ void Transaction::copy(const InodeRow& original, Ino ino) {
     state_.change(xattrs_key(ino)) = *xattrs;
     inode.has_xattrs = true;
   }
+}
+
+// They cost the client no bytes, so they must cost it work.
+void Transaction::inherit(InodeRow& created, AccessLists lists) {
+  state_.charge(lists.bytes() / kXattrBytesCopiedPerWork);
+  give_lists(created, std::move(lists));
 }
 
 int Transaction::lock(const Mutation& mutation) {
@@ -355,6 +367,9 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
   if (inode.links == 0 && touch.links > 0) row.homes.clear();
   const Inode before = inode;
   stamper_.edit(row, touch, mutation);
+  if (touch.inherited.has_defaults)
+    inherit(row, inherited_by(inode, *state_.find(mutation.folder)));
+  if (touch.role == Touch::Role::subject) edit_lists(row, mutation);
   meter_.note(before, inode);
   if (mutation.is_append()) append_ends_.push_back(inode.size);
   row.changed_by = user_.uid;
@@ -377,7 +392,7 @@ void Transaction::add_home(Ino ino, Ino folder) {
   InodeRow& row = *state_.change(inode_key(ino));
   if (!row.lives_in(folder)) row.homes.push_back({folder});
   std::ranges::find(row.homes, folder, &Home::folder)->names++;
-  reach_.note_named_in(state_.find(folder)->inode, ino);
+  reach_.note_named_in(*state_.find(folder), ino);
 }
 
 void Transaction::set_name(Ino folder, std::string_view name, Ino ino) {
@@ -407,14 +422,16 @@ void Transaction::grant_handles(Handles& handles) {
   }
 }
 
-Change Transaction::describe(Verdict& verdict) {
+Change Transaction::describe(Judgement& judgement) {
+  Verdict& verdict = judgement.verdict;
   Change change;
   verdict.inodes.reserve(touched_.size());
   change.inodes.reserve(touched_.size());
   verdict.append_ends = std::move(append_ends_);
   for (const auto& [ino, touched] : touched_) {
     const InodeRow& row = *state_.find(ino);
-    verdict.inodes.push_back(shown_to(user_, row.inode));
+    verdict.inodes.push_back(shown_to(user_, row));
+    offer_lists(row, judgement.facts.lists);
     if (row.inode.is_folder()) change.inodes.push_back({ino, ino});
     // Or all who watch /home would hear of every file made at the top of anybody's home.
     if (touched.only_its_names) continue;

@@ -53,7 +53,7 @@ class Transaction final : private View {
   std::optional<uint64_t> room() { return mutations_ > 0 ? meter_.room() : std::nullopt; }
 
   // After finish(): tells what the batch did. The verdict gets its inodes.
-  Change describe(Verdict& verdict);
+  Change describe(Judgement& judgement);
   // The file and the stream of the lock that refused one of the batch's, if any did.
   const std::optional<std::pair<Ino, StreamId>>& obstacle() const { return obstacle_; }
   const LeasedChanges& leased_changes() const { return leased_changes_; }
@@ -82,6 +82,7 @@ class Transaction final : private View {
   bool takes_room(const Mutation& mutation);
   int check_new_ino(Ino ino);
   int check_original(const Mutation& mutation);
+  void inherit(InodeRow& created, AccessLists lists);
   void copy(const InodeRow& original, Ino ino);
   int lock(const Mutation& mutation);
   void touch(const Touch& touch, const Mutation& mutation);

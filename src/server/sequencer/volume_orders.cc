@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 
+#include "server/store/lists.h"
+
 namespace ahead::server {
 namespace {
 
@@ -44,9 +46,10 @@ int guard_wall(StateCache& state, WallTurns& turns, uint32_t uid, const Touch& t
   // Its author asks whether the change has reached everywhere. Another's may have begun since.
   if (!touch.changes_access)
     return is_its && present.stage == Stage::settling ? kWallIsChanging : 0;
-  Inode after = state.find(touch.ino)->inode;
-  edit(after, touch, mutation);
-  const Wall wall{after.mode, after.uid, after.gid};
+  InodeRow after = *state.find(touch.ino);
+  edit(after.inode, touch, mutation);
+  edit_lists(after, mutation);
+  const Wall wall = wall_of(after);
   if (mutation.has(Mutation::kOnlyTests)) {
     propose(state, turns, uid, touch.ino, wall);
     return 0;
@@ -106,7 +109,7 @@ Reply obey(StateCache& state, const PinFolders& order) {
         change.stage != Stage::over && change.folder == at) {
       return {.error = EAGAIN};
     }
-    inheritance.above.push_back({row->inode, row->named_at});
+    inheritance.above.push_back(ancestor_of(*row));
     if (is_volume_root(at)) break;
   }
   for (const Ancestor& folder : inheritance.above) {
@@ -149,7 +152,8 @@ Reply obey(StateCache& state, const AnchorVolume& order) {
     // A WallChange may have come since the folder was pinned.
     std::optional<InodeRow>& ghost = state.change(inode_key(folder.inode.ino));
     if (ghost && ghost->inode.access_version >= folder.inode.access_version) continue;
-    ghost = InodeRow{.inode = folder.inode, .named_at = folder.named_at, .is_ghost = true};
+    ghost = InodeRow{.is_ghost = true};
+    copy_to_ghost(folder, *ghost);
   }
   std::optional<InodeRow>& row = state.change(inode_key(root.ino));
   if (!row) row = InodeRow{.inode = root};
@@ -187,8 +191,7 @@ Reply obey(StateCache& state, const UpdateGhost& order) {
   if (is_late) return {};
   std::optional<InodeRow>& ghost = state.change(inode_key(ino));
   if (!ghost) ghost = InodeRow{.is_ghost = true};
-  ghost->inode = order.folder.inode;
-  ghost->named_at = order.folder.named_at;
+  copy_to_ghost(order.folder, *ghost);
   ghost->wall_change = order.number;
   ghost->loosened = order.loosened;
   state.keep();

@@ -13,28 +13,32 @@ constexpr size_t kUsualFolders = 28;
 
 // See WallChange.
 Passage widest_passage(const Identity& user, const InodeRow& folder) {
-  const Passage present = passage_through(user, folder.inode);
+  const Passage present = passage_through(user, folder);
   if (!folder.loosened) return present;
-  const auto [mode, uid, gid] = *folder.loosened;
-  return std::max(present, passage_through(user, {.mode = mode, .uid = uid, .gid = gid}));
+  return std::max(present, passage_through(user, row_of(*folder.loosened)));
+}
+
+bool may_read_judged(const Identity& user, const Inode& inode) {
+  return inode.is_symlink() || user.owns(inode) || user.may(R_OK, inode) || user.may(X_OK, inode);
 }
 
 }  // namespace
 
-Passage passage_through(const Identity& user, const Inode& folder) {
-  if (user.owns(folder) || user.may(R_OK | X_OK, folder)) return Passage::listable;
-  return user.may(X_OK, folder) ? Passage::search_only : Passage::closed;
+Passage passage_through(const Identity& user, const InodeRow& folder) {
+  if (user.owns(folder.inode)) return Passage::listable;
+  if (!may(user, X_OK, folder)) return Passage::closed;
+  return may(user, R_OK, folder) ? Passage::listable : Passage::search_only;
 }
 
 bool Reach::reaches(const InodeRow& row) {
   if (slot_of(row.inode.ino) == SnapshotSlot::remains) return false;
-  if (is_walled_off(row.inode)) return false;
+  if (is_walled_off(row)) return false;
   if (row.is_ghost) return false;
   return user_.is_root() || row.inode.ino == Ino::root || way_to(row) != Ino::none;
 }
 
 bool Reach::searches(const InodeRow& folder) {
-  return folder.inode.is_folder() && user_.may(X_OK, folder.inode) && reaches(folder);
+  return folder.inode.is_folder() && may(user_, X_OK, folder) && reaches(folder);
 }
 
 Ino Reach::way_to(const InodeRow& row) {
@@ -84,7 +88,7 @@ Passage Reach::passage_to_children_of(Ino folder) {
     }
     levels.push_back({at, row->named_at, widest_passage(user_, *row)});
     const Ino parent = row->inode.parent;
-    if (is_walled_off(row->inode)) levels.back().passage = Passage::closed;
+    if (is_walled_off(*row)) levels.back().passage = Passage::closed;
     if (at == Ino::root || levels.back().passage == Passage::closed) break;
     at = parent;
   }
@@ -114,14 +118,15 @@ bool Reach::fails_today(Inode then) {
   const Ino live = live_of(then.ino);
   const InodeRow* row = latest_row(live);
   if (!row) return true;
+  const Inode now = judged_for(user_, *row);
   const auto has_lost = [&](int rights) {
     const auto has = [&](const Inode& inode) {
       return user_.owns(inode) || user_.may(rights, inode);
     };
-    return has(then) && !has(row->inode);
+    return has(then) && !has(now);
   };
   if (has_lost(R_OK) || (then.is_folder() && has_lost(X_OK))) return true;
-  if (may_read_content(user_, then) && !may_read_content(user_, row->inode)) return true;
+  if (may_read_judged(user_, then) && !may_read_judged(user_, now)) return true;
   if (is_volume_root(live)) return false;  // what lies above it is above `.snapshot` too
   for (size_t index = 0; row && index < row->homes.size(); index++, row = latest_row(live)) {
     if (is_open_today(slot_of(then.ino), row->homes[index].folder, live, row->named_at))
@@ -136,7 +141,7 @@ bool Reach::is_open_today(SnapshotSlot slot, Ino folder, Ino child, Version name
   absl::InlinedVector<Ino, 16> climbed;
   bool is_open = false;
   while (const InodeRow* const row = latest_row(folder)) {
-    const Passage passage = passage_through(user_, row->inode);
+    const Passage passage = passage_through(user_, *row);
     const Ino parent = row->inode.parent;
     const Version child_named_at = std::exchange(named_at, row->named_at);
     if (passage == Passage::closed) break;
@@ -156,12 +161,14 @@ bool Reach::is_open_today(SnapshotSlot slot, Ino folder, Ino child, Version name
   return is_open;
 }
 
-bool may_read_content(const Identity& user, const Inode& inode) {
-  return inode.is_symlink() || user.owns(inode) || user.may(R_OK, inode) || user.may(X_OK, inode);
+bool may_read_content(const Identity& user, const InodeRow& row) {
+  return row.lists ? may_read_judged(user, judged_for(user, row))
+                   : may_read_judged(user, row.inode);
 }
 
-Inode shown_to(const Identity& user, Inode inode) {
-  if (inode.is_file() && !may_read_content(user, inode)) inode.content = kHiddenContent;
+Inode shown_to(const Identity& user, const InodeRow& row) {
+  Inode inode = judged_for(user, row);
+  if (inode.is_file() && !may_read_judged(user, inode)) inode.content = kHiddenContent;
   return inode;
 }
 

@@ -21,7 +21,8 @@
 // Whatever is out of reach is answered exactly as if it did not exist.
 //
 // No decision outlasts the request or batch for which it was made, and a handle grants no right.
-// So a chmod, a move, or a change in the user's groups takes effect with the next message.
+// So a chmod, a setfacl, a move, or a change in the user's groups takes effect with the next
+// message.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -30,12 +31,13 @@
 #include <functional>
 
 #include "server/store/handles.h"
+#include "server/store/lists.h"
 
 namespace ahead::server {
 
 // What a user can do with a folder that they have reached.
 enum class Passage : uint8_t { closed, search_only, listable };
-Passage passage_through(const Identity& user, const Inode& folder);
+Passage passage_through(const Identity& user, const InodeRow& folder);
 
 // Remembers what it has found out about folders, so it must not outlive one request or batch. The
 // batch's own mutations cannot close a folder to its user, so what it found open stays open.
@@ -49,7 +51,9 @@ class Reach {
 
   bool reaches(const InodeRow& row);
   // The fourth rule alone. A caller that has looked the inode up in a folder needs only this.
-  bool is_walled_off(const Inode& inode) { return is_frozen(inode.ino) && fails_today(inode); }
+  bool is_walled_off(const InodeRow& row) {
+    return is_frozen(row.inode.ino) && fails_today(judged_for(user_, row));
+  }
   // Whether the user may look up names in it.
   bool searches(const InodeRow& folder);
   // The first folder with a name of the inode through which the user reaches it, or Ino::none.
@@ -62,7 +66,7 @@ class Reach {
   // The user has given a name of the inode, and so needs no handle for it.
   void note_named(Ino ino);
   // The same, for a name that was found in `folder`. It does nothing if that can be listed.
-  void note_named_in(const Inode& folder, Ino ino) {
+  void note_named_in(const InodeRow& folder, Ino ino) {
     if (passage_through(user_, folder) == Passage::search_only) note_named(ino);
   }
   // The caller gives the connection handles for these, once their rows are no longer tentative.
@@ -91,9 +95,9 @@ class Reach {
 };
 
 // As in NFS, an owner may always read, and so may one who may run it.
-bool may_read_content(const Identity& user, const Inode& inode);
+bool may_read_content(const Identity& user, const InodeRow& row);
 
-// The inode without its content's hash, if that would give something away.
-Inode shown_to(const Identity& user, Inode inode);
+// As judged_for(), and without its content's hash, if that would give something away.
+Inode shown_to(const Identity& user, const InodeRow& row);
 
 }  // namespace ahead::server

@@ -25,7 +25,7 @@ std::optional<OfficeKey> Audiences::key_of(Ino folder) {
   if (in_snapshot(folder)) return std::nullopt;
   std::optional<Audience> audience = audience_above(folder);
   const InodeRow* const row = audience ? rows_(folder) : nullptr;
-  if (!row || !user_.may(R_OK | X_OK, row->inode) || share_.secret.empty()) return std::nullopt;
+  if (!row || !may_browse(user_, *row) || share_.secret.empty()) return std::nullopt;
   if (!require(*audience, row->inode, R_OK | X_OK)) audience->is_private = true;
 
   std::string description = "office key";
@@ -65,8 +65,9 @@ std::optional<Audiences::Audience> Audiences::audience_above(Ino folder) {
 
 bool Audiences::require(Audience& audience, const Inode& folder, uint32_t rights) const {
   // A folder of mode 0705 keeps out its group, so the others' bits alone are not enough.
-  if ((folder.mode >> 3 & rights) != rights) return false;
-  if ((folder.mode & rights) == rights) return true;
+  const uint32_t mode = folder.mode_without_list();
+  if ((mode >> 3 & rights) != rights) return false;
+  if ((mode & rights) == rights) return true;
   if (!user_.in_group(folder.gid)) return false;
   const auto place = std::ranges::lower_bound(audience.groups, folder.gid);
   if (place == audience.groups.end() || *place != folder.gid) {

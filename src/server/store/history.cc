@@ -119,7 +119,8 @@ class View {
                            .changed_by = row.changed_by,
                            .homes = std::move(row.homes),
                            .named_at = row.named_at,
-                           .since = id_});
+                           .since = id_,
+                           .lists = std::move(row.lists)});
   }
 
   // A snapshot holds neither `.snapshot` itself nor the roots of other volumes.

@@ -9,6 +9,7 @@
 
 #include "fs/content/chunk.h"
 #include "server/log/log.h"
+#include "server/store/rare.h"
 #include "wire/protocol/messages.h"
 
 namespace ahead::server {
@@ -138,11 +139,12 @@ struct InodeRow {
   bool has_history = false;  // some snapshot has shown an earlier value
   // Of a ghost: the last WallChange that it has heard of, and its new wall while that is under way.
   uint64_t wall_change = 0;
-  std::optional<Wall> loosened;
+  Rare<Wall> loosened;
+  Rare<AccessLists> lists;  // from version 9 on: see lists.h
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)
   AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost, writer, private_to, saved_late_at, since,
-                     has_history, wall_change, loosened)
+                     has_history, wall_change, loosened, lists)
 };
 
 struct NameRow {

@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "server/cluster/checksum.h"
+#include "server/store/lists.h"
 #include "server/volumes/mover.h"
 #include "server/volumes/reception.h"
 #include "server/volumes/salvage.h"
@@ -64,7 +65,7 @@ Result<std::string> serve(Resident& volume, const cluster::AskGhost& ask) {
     if (server.office() == Epoch::none || !state->get(inode_key(root_of(volume.volume()))))
       return Error{EAGAIN, "it does not serve that volume"};
     const InodeRow ghost = state->get(inode_key(ask.folder)).value_or(InodeRow{});
-    return UpdateGhost{ghost.wall_change, {ghost.inode, ghost.named_at}, ghost.loosened};
+    return UpdateGhost{ghost.wall_change, ancestor_of(ghost), ghost.loosened.copy()};
   }));
 }
 Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "server/store/lists.h"
+
 namespace ahead::server::volumes {
 namespace {
 
@@ -13,9 +15,10 @@ using Stage = WallChange::Stage;
 constexpr auto kLoosenWithin = 5s, kMakeWithin = 25s;
 constexpr auto kAnswerWithin = 1100ms;
 
-auto what_a_ghost_shows(const Inode& folder, Version named_at) {
+auto what_a_ghost_shows(const Ancestor& ancestor) {
+  const Inode& folder = ancestor.inode;
   return std::tuple(folder.ino, folder.parent, folder.mode, folder.uid, folder.gid,
-                    folder.access_version, named_at);
+                    folder.access_version, ancestor.named_at, ancestor.lists);
 }
 
 }  // namespace
@@ -44,7 +47,7 @@ bool WallKeeper::turn(const Resident& volume) {
   if (seen.change.number != change.number || seen.change.stage != change.stage)
     seen = {change, Clock::now()};
 
-  UpdateGhost update{change.number, {folder->inode, folder->named_at}};
+  UpdateGhost update{change.number, ancestor_of(*folder)};
   Stage next = change.stage;
   if (change.stage == Stage::settling) {
     if (tell_volumes_below(*folder, update)) next = Stage::over;
@@ -98,8 +101,7 @@ bool WallKeeper::compare_ghost(const Resident& volume, Ino folder,
     return false;
   // One whose number is too high would ignore the next change.
   if (!ghost.loosened && ghost.number <= change.number &&
-      what_a_ghost_shows(ghost.folder.inode, ghost.folder.named_at) ==
-          what_a_ghost_shows(row->inode, row->named_at))
+      what_a_ghost_shows(ghost.folder) == what_a_ghost_shows(ancestor_of(*row)))
     return true;
   // This does nothing if the difference came of a change that has begun meanwhile.
   std::ignore = volume.with_server([&](Server& server, Store&) {

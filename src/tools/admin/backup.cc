@@ -45,7 +45,7 @@ Status BackupMaker::add_volume(client::DirectLink& servers, Ino top) {
 Status BackupMaker::add_all_pieces() {
   bool has_top = false;
   const uint64_t start = writer_.bytes();
-  AHEAD_TRY(servers_->ask(FetchBackup{top_, fetches_content_later_},
+  AHEAD_TRY(servers_->ask(FetchBackup{top_, fetches_content_later_, true},
                           [&](Reply reply, bool restart) -> Status {
                             if (restart) {
                               AHEAD_TRY(writer_.rewind(start));
@@ -91,6 +91,7 @@ Status BackupMaker::add_names(Reply reply) {
   }
   for (XattrsOf& xattrs : piece.xattrs = std::move(reply.all_xattrs))
     xattrs.ino = live_of(xattrs.ino);
+  for (ListsOf& lists : piece.lists = std::move(reply.facts.lists)) lists.ino = live_of(lists.ino);
   // These are not noted as held, since a failover would throw the piece away.
   for (const Chunk& chunk : reply.facts.chunks) {
     if (const Hash hash = hash_chunk(chunk.bytes); !held_.contains(hash))

@@ -14,7 +14,9 @@ namespace {
 constexpr std::string_view kHeading = "AheadFS backup, format 1\n";
 // An older release would find an incremental backup's chunks missing half way through a restore.
 constexpr std::string_view kSecondHeading = "AheadFS backup, format 2\n";
-static_assert(kHeading.size() == kSecondHeading.size());
+// An older release would restore it without its access lists.
+constexpr std::string_view kListsHeading = "AheadFS backup, format 3\n";
+static_assert(kHeading.size() == kSecondHeading.size() && kHeading.size() == kListsHeading.size());
 
 struct Record {
   std::string_view piece;
@@ -71,10 +73,16 @@ Status BackupWriter::add(const BackupPiece& piece) {
   const std::string bytes = encode(piece);
   const std::string record = encode(Record{bytes, hash_chunk(bytes)});
   bytes_ += record.size();
+  has_lists_ |= !piece.lists.empty();
   return write_all(file_.get(), record);
 }
 
 Status BackupWriter::finish(const std::string& keep_old_as) {
+  // With O_APPEND, even pwrite would append.
+  if (has_lists_ && (::fcntl(file_.get(), F_SETFL, 0) != 0 ||
+                     ::pwrite(file_.get(), kListsHeading.data(), kListsHeading.size(), 0) !=
+                         std::ssize(kListsHeading)))
+    return system_error("writing " + partial_path());
   if (::fsync(file_.get()) != 0) return system_error("writing " + partial_path());
   if (!is_at(file_, partial_path())) {
     return Error{ESTALE, "somebody has moved or replaced " + partial_path()};
@@ -97,7 +105,8 @@ Result<BackupReader> BackupReader::open(const std::string& path) {
   reader.path_ = path;
   reader.mapping_.reset(start, [size](void* mapped) { ::munmap(mapped, size); });
   reader.pieces_ = {static_cast<const char*>(start), size};
-  if (!reader.pieces_.starts_with(kHeading) && !reader.pieces_.starts_with(kSecondHeading))
+  if (!reader.pieces_.starts_with(kHeading) && !reader.pieces_.starts_with(kSecondHeading) &&
+      !reader.pieces_.starts_with(kListsHeading))
     return foreign;
   reader.pieces_.remove_prefix(kHeading.size());
   return reader;

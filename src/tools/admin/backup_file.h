@@ -48,10 +48,11 @@ struct BackupPiece {
   // certificate of the servers' authority.
   bool counts_left_out = false;
   Hash authority;
+  std::vector<ListsOf> lists;
 
   AHEAD_FIELDS(chunks, inodes, pages, xattrs, last)
   AHEAD_ADDED_FIELDS(cluster, revocations, moment, base, base_path, hashes, volumes,
-                     roots_with_snapshots, parents_of_volumes, counts_left_out, authority)
+                     roots_with_snapshots, parents_of_volumes, counts_left_out, authority, lists)
 };
 
 // Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.
@@ -76,6 +77,7 @@ class BackupWriter {
   std::string path_;
   Fd file_;  // locked, against a second backup to the same path
   uint64_t bytes_ = 0;
+  bool has_lists_ = false;
 };
 
 class BackupReader {

@@ -53,6 +53,7 @@ Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
   AHEAD_TRY(read_xattrs());
   AHEAD_TRY(make_all_below());
   AHEAD_TRY(set_xattrs(root, root_));
+  AHEAD_TRY(set_lists(root, root_));
   return attributes_like(root, root_);
 }
 
@@ -64,6 +65,7 @@ Status Restorer::read_xattrs() {
   progress_.begin("restoring", {});
   const auto take = [this](const BackupPiece& piece) {
     for (const XattrsOf& xattrs : piece.xattrs) xattrs_.emplace(xattrs.ino, xattrs.bytes);
+    for (const ListsOf& of : piece.lists) lists_.emplace(of.ino, of.lists);
     return Status();
   };
   return backup_.newest().each_piece(take, kUnchecked);
@@ -124,6 +126,7 @@ Status Restorer::make_missing_way() {
   for (auto& [path, step] : way_) {
     if (step.found != Ino::none || step.is_volume) continue;
     Inode folder = step.like;
+    folder.mode = folder.mode_without_list();  // the backup has only its inode
     if (!folder.is_folder()) {
       const Time now = wall_time().count();
       folder = {.mode = S_IFDIR | 0700, .links = 2, .atime = now, .mtime = now, .ctime = now};
@@ -148,6 +151,7 @@ Status Restorer::make_name(Ino folder, std::string_view name, const Inode& old) 
   const auto ino = sink_.next_ino();
   AHEAD_TRY(ino);
   naming.verb = Verb::create;
+  naming.flags = Mutation::kInheritsNoList;
   naming.ino = *ino;
   naming.mode = old.mode & S_IFMT;  // closed to all until it has its owner
   if (old.is_symlink()) naming.data = target_of(old);
@@ -189,8 +193,21 @@ Status Restorer::set_xattrs(Ino ino, const Inode& old) {
   return sink_.make({.verb = Verb::set_xattrs, .ino = ino, .data = encode_xattrs(xattrs)});
 }
 
+// The access list stays closed until the mode is set, with the owner.
+Status Restorer::set_lists(Ino ino, const Inode& old) {
+  const auto found = lists_.find(old.ino);
+  if (found == lists_.end()) return {};
+  AccessLists lists = found->second;
+  if (!lists.access.empty()) give_mode(lists.access, S_IRWXU);
+  for (const ListKind kind : kListKinds) {
+    if (!lists[kind].empty()) AHEAD_TRY(sink_.make(setting_of_list(ino, kind, lists[kind])));
+  }
+  return {};
+}
+
 Status Restorer::set_attributes(Ino ino, const Inode& old) {
   AHEAD_TRY(set_xattrs(ino, old));
+  AHEAD_TRY(set_lists(ino, old));
   return sink_.make(attributes_like(ino, old));
 }
 

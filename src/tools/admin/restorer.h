@@ -44,12 +44,14 @@ class Restorer {
   std::string_view target_of(const Inode& symlink) const;
   Status write_content(Ino ino, const Inode& old);
   Status set_xattrs(Ino ino, const Inode& old);
+  Status set_lists(Ino ino, const Inode& old);
   Status set_attributes(Ino ino, const Inode& old);
 
   const BackupChain& backup_;
   MutationSink& sink_;
   Progress progress_;
   std::unordered_map<Ino, std::string> xattrs_;
+  std::unordered_map<Ino, AccessLists> lists_;
   // The new number of each folder, and of each file that has several names.
   std::unordered_map<Ino, Ino> made_;
   std::span<const std::string> reserved_;

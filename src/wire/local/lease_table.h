@@ -169,7 +169,7 @@ class LeaseView {
     if (guess.aspect != Aspect::name) return entry.has(guess.aspect, guess.value);
     if (Inode folder; guess.name == "..") {
       return cache_.find_inode(guess.ino, folder) && folder.parent == Ino{guess.value} &&
-             entry.has(Aspect::attributes, folder.version);
+             entry.has(Aspect::attributes, version_of(folder, Aspect::attributes));
     }
     // A listing that is exact before and after was so in between.
     const std::optional<Version> listed = cache_.listed_version(guess.ino);

@@ -14,6 +14,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstring>
 #include <optional>
 #include <string>
@@ -34,9 +35,18 @@ concept Scalar = std::is_integral_v<T> || std::is_enum_v<T>;
 template <class T, class Bare>
 concept MaybeConst = std::is_same_v<std::remove_const_t<T>, Bare>;
 
+void fields_of(MaybeConst<ListModes> auto& modes, auto& visit) {
+  auto bits = std::bit_cast<uint16_t>(modes);
+  visit(bits);
+  if constexpr (requires { modes = {}; }) modes = std::bit_cast<ListModes>(bits);
+}
+// A program that knows nothing of access lists skips the added members. The mode that it is left
+// with is narrowed, so it grants no more than the list does, and neither does a copy that it makes.
 void fields_of(MaybeConst<Inode> auto& i, auto& visit) {
-  visit(i.ino, i.parent, i.mode, i.uid, i.gid, i.links, i.size, i.atime, i.mtime, i.ctime,
-        i.version, i.access_version, i.content_version, i.content, i.has_xattrs);
+  uint32_t mode = i.mode_without_list();
+  visit(i.ino, i.parent, mode, i.uid, i.gid, i.links, i.size, i.atime, i.mtime, i.ctime, i.version,
+        i.access_version, i.content_version, i.content, i.has_xattrs);
+  if constexpr (requires { i.mode = 0; }) i.mode = mode | i.lists.overstated;
 }
 // For a message that tells inodes to a client, to follow the inodes themselves.
 void visit_signatures(auto& inodes, auto& visit) {

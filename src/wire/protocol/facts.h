@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "fs/content/chunk.h"
+#include "wire/protocol/access_lists.h"
 #include "wire/protocol/codec.h"
 
 namespace ahead::inline wire {
@@ -50,7 +51,10 @@ struct Facts {
   std::vector<Chunk> chunks;
   std::vector<Inode> inodes;
   std::vector<Names> names;
-  std::vector<Ino> gone;  // no longer there, or out of this user's reach: forget them
+  std::vector<Ino> gone;       // no longer there, or out of this user's reach: forget them
+  std::vector<ListsOf> lists;  // of those inodes that have any; a verdict may leave some out
+
+  AHEAD_ADDED_FIELDS(lists)
 };
 
 void fields_of(MaybeConst<Facts> auto& facts, auto& visit) {

@@ -77,13 +77,15 @@ struct LeaseNews {
 
 struct InodeVersions {
   static InodeVersions of(const Inode& inode) {
-    return {inode.ino, inode.version, inode.access_version, inode.content_version};
+    return {inode.ino, inode.version, inode.access_version, inode.content_version, inode.granted};
   }
 
   Ino ino{};
   Version version = 0, access_version = 0, content_version = 0;
+  uint8_t granted = 0;
 
   AHEAD_FIELDS(ino, version, access_version, content_version)
+  AHEAD_ADDED_FIELDS(granted)
 };
 
 // Any server answers it, with Reply::versions for each folder that the user may list and search.

@@ -73,6 +73,8 @@ struct Digest {
 struct OfficeKey {
   // Whether that holds for this inode of the folder, as it does not for a 0600 file in /tmp.
   bool covers(const Inode& inode) const {
+    // Its inode differs from user to user, and a list may keep out any one of them.
+    if (inode.has_list()) return is_private;
     const bool by_group = std::ranges::count(groups, inode.gid) > 0;
     return !inode.is_file() || is_private ||
            ((inode.mode & S_IRGRP) && (by_group || (inode.mode & S_IROTH)));
@@ -169,9 +171,10 @@ struct FetchBackup {
   // From version 7 on.
   Ino top{};  // a snapshot's root; by default, the live one
   bool without_content = false;
+  bool keeps_lists = false;  // without it, the first access list ends the answer with EOPNOTSUPP
 
   AHEAD_FIELDS()
-  AHEAD_ADDED_FIELDS(top, without_content)
+  AHEAD_ADDED_FIELDS(top, without_content, keeps_lists)
 };
 
 struct XattrsOf {

@@ -21,6 +21,19 @@ void relative(Decoder& decode, T& value, uint64_t& previous) {
   value = static_cast<T>(previous);
 }
 
+// A server before version 9 ignores the high bits.
+constexpr int kUmaskedShift = 16;
+
+void mode_of_creation(Encoder& encode, const Mutation& creation) {
+  encode(creation.mode | creation.umasked << kUmaskedShift);
+}
+
+void mode_of_creation(Decoder& decode, Mutation& creation) {
+  decode(creation.mode);
+  creation.umasked = creation.mode >> kUmaskedShift;
+  creation.mode -= creation.umasked << kUmaskedShift;
+}
+
 void guess_fields(auto& visit, auto& guess, StepContext& context) {
   if (guess.aspect != Aspect::name) {
     relative(visit, guess.ino, context.ino);
@@ -48,7 +61,7 @@ void mutation_fields(auto& visit, auto& m, StepContext& context) {
   switch (m.verb) {
     case Verb::create:
       if (m.has(Mutation::kCopies)) relative(visit, m.to_folder, context.original);
-      return visit(m.mode, m.data);
+      return mode_of_creation(visit, m), visit(m.data);
     case Verb::link:
     case Verb::remove:
       return;

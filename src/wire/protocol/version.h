@@ -23,4 +23,7 @@ inline constexpr FormatVersion kNewestVersion = 9;
 // remember where appends ended.
 inline constexpr FormatVersion kLongWritesVersion = 7;
 
+// From this one on, files may have access lists.
+inline constexpr FormatVersion kAccessListsVersion = 9;
+
 }  // namespace ahead::inline wire

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fs/volume.h"
+#include "wire/protocol/access_lists.h"
 #include "wire/protocol/codec.h"
 #include "wire/protocol/revoke.h"
 #include "wire/protocol/version.h"
@@ -128,8 +129,10 @@ struct Ancestor {
   Inode inode;
   Version named_at = 0;
   std::string name_below;  // the name in it that leads towards the volume
+  AccessLists lists;
 
   AHEAD_FIELDS(inode, named_at, name_below)
+  AHEAD_ADDED_FIELDS(lists)
 };
 
 // What the volumes above a new one hand down to it.
@@ -144,15 +147,17 @@ struct Inheritance {
 
 // What decides who gets past a folder.
 struct Wall {
-  uint32_t mode = 0;
+  uint32_t mode = 0;  // as Inode::mode_without_list()
   uint32_t uid = 0;
   uint32_t gid = 0;
+  std::string list;
 
   bool operator==(const Wall&) const = default;
   AHEAD_FIELDS(mode, uid, gid)
+  AHEAD_ADDED_FIELDS(list)
 };
 
-// A chmod, chown or change of xattrs of a folder that has volumes below it, which have copies of
+// A chmod, chown, setfacl or setxattr of a folder that has volumes below it, which have copies of
 // its row. Such a mutation is refused with kWallIsChanging until they are ready for it:
 //
 //  1. The mount proposes it, by sending it with the flag kOnlyTests.

@@ -10,7 +10,8 @@
 
 namespace ahead::inline wire {
 
-// The other namespaces carry privileges or access lists, which the server would not enforce.
+// The other namespaces carry privileges, which the server would not enforce. POSIX access lists are
+// kept apart from these: see fs/access_list.h.
 inline constexpr std::string_view kXattrPrefix = "user.";
 
 struct Xattr {

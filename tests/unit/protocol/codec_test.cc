@@ -27,6 +27,15 @@ TEST(Codec, ExtremesComeBack) {
   EXPECT_EQ(decode<Inode>(encode(inode)), inode);
 }
 
+TEST(Codec, AProgramThatSkipsAddedMembersGetsAModeThatIsSafeWithoutTheList) {
+  const Inode listed{.mode = 0100664, .granted = Inode::kUnjudged, .lists = {.overstated = 064}};
+  const std::string bytes = encode(listed);
+  EXPECT_EQ(decode<Inode>(bytes), listed);
+  Inode as_before;
+  Decoder{bytes}(as_before);
+  EXPECT_EQ(as_before, Inode{.mode = 0100600});
+}
+
 TEST(Codec, OnlyAWholeMessageDecodes) {
   const Judgement judgement{.verdict = {.id = 500, .conflicts = {{1, EEXIST}}, .inodes = {{}}},
                             .facts = {.chunks = {{ChunkKind::whole, "bytes"}}}};

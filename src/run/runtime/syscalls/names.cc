@@ -128,7 +128,7 @@ long note_move(const Target& moved, const Target& to) {
 long sys_mkdirat(int base, const char* path, mode_t mode) {
   Target target;
   AHEAD_PASS(find_vacancy(base, path, true, target));
-  return change(creation(target, S_IFDIR | (mode & 01777 & ~program().umask)), {&target},
+  return change(under_umask(creation(target, S_IFDIR | (mode & 01777)), program().umask), {&target},
                 "mkdir on local disk",
                 [&] { return syscall_args(SYS_mkdirat, target.base, target.path, mode); });
 }
@@ -136,9 +136,11 @@ long sys_mkdirat(int base, const char* path, mode_t mode) {
 long sys_mknodat(int base, const char* path, mode_t mode, unsigned device) {
   Target target;
   AHEAD_PASS(find_vacancy(base, path, false, target));
-  return change(creation(target, (mode & S_IFMT ? mode : mode | S_IFREG) & ~program().umask),
-                {&target}, "mknod on local disk",
-                [&] { return syscall_args(SYS_mknodat, target.base, target.path, mode, device); });
+  return change(
+      under_umask(creation(target, static_cast<uint16_t>(mode & S_IFMT ? mode : mode | S_IFREG)),
+                  program().umask),
+      {&target}, "mknod on local disk",
+      [&] { return syscall_args(SYS_mknodat, target.base, target.path, mode, device); });
 }
 
 long sys_symlinkat(const char* text, int base, const char* path) {

@@ -110,7 +110,8 @@ long create_shared(Target& target, int flags, mode_t mode) {
   Mutation create{.verb = Verb::create,
                   .folder = is_unnamed(flags) ? target.inode.ino : target.folder,
                   .name = is_unnamed(flags) ? "" : target.name,
-                  .mode = S_IFREG | (mode & 07777 & ~program().umask)};
+                  .mode = S_IFREG | (mode & 07777)};
+  create = under_umask(create, program().umask);
   const long result = mutate(create, true);
   // Another process of the job has just made it.
   if (result == -EEXIST && !(flags & O_EXCL)) return kRestart;

@@ -1,8 +1,6 @@
 #include "run/runtime/syscalls/status.h"
 #include "fs/volume.h"
 
-#include <linux/posix_acl.h>
-#include <linux/posix_acl_xattr.h>
 #include <sys/fanotify.h>
 #include <sys/inotify.h>
 #include <unistd.h>
@@ -177,25 +175,15 @@ long find_first_argument(const SyscallArgs& call, bool by_descriptor, int at_fla
 
 // The mode that an access list stands for, if it names nobody.
 std::optional<mode_t> mode_of_access_list(const void* value, size_t size) {
-  static constexpr uint16_t kTags[] = {ACL_USER_OBJ, ACL_GROUP_OBJ, ACL_OTHER};
-  struct {
-    posix_acl_xattr_header header;
-    posix_acl_xattr_entry entries[std::size(kTags)];
-  } list;
-  if (size != sizeof list || readable_bytes(value, size) != size) return std::nullopt;
-  memcpy(&list, value, size);
-  if (list.header.a_version != POSIX_ACL_XATTR_VERSION) return std::nullopt;
-  mode_t mode = 0;
-  for (size_t i = 0; i < std::size(kTags); i++) {
-    if (list.entries[i].e_tag != kTags[i] || list.entries[i].e_perm > S_IRWXO) return std::nullopt;
-    mode = mode << 3 | list.entries[i].e_perm;
-  }
-  return mode;
+  const std::string_view list(static_cast<const char*>(value), size);
+  if (size < kListHeader.size() || count_entries(list) != 3) return std::nullopt;
+  if (readable_bytes(value, size) != size || check_list(list) != 0) return std::nullopt;
+  return mode_of_list(list);
 }
 
 // `cp -p` sets a mode by such a list. On a local file that has no other, it is the same as chmod.
 long hold_access_list(const SyscallArgs& call, Target& file) {
-  constexpr std::string_view kName = "system.posix_acl_access";
+  constexpr std::string_view kName = xattr_of(ListKind::access);
   const long* arguments = call.arguments;
   const auto mode = mode_of_access_list(reinterpret_cast<void*>(arguments[2]), arguments[3]);
   if (!mode || readable_text(reinterpret_cast<char*>(arguments[1])) != kName || arguments[4] != 0 ||
@@ -328,9 +316,6 @@ long sys_change_xattr(const SyscallArgs& call) {
   Target target;
   AHEAD_PASS(find_first_argument(call, by_descriptor, follows ? 0 : AT_SYMLINK_NOFOLLOW, target));
   if (target.in_share && is_read_only(target.mount)) return -EROFS;
-  // Tools that copy a file's mode try an access list first, which the share does not keep.
-  if (target.in_share && readable_text(name).value_or("").starts_with("system."))
-    return -EOPNOTSUPP;
   if (target.in_share) {
     if (by_descriptor && descriptor(target.fd).flags() & O_PATH) return -EBADF;
     const long* a = call.arguments;

@@ -75,8 +75,9 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
       job().overlay.is_mapped(*found) || !mine.cache.find_inode(*found, inode) ||
       (follows && inode.is_symlink()))
     return false;
-  return guess_quickly({.aspect = Aspect::attributes, .ino = *found, .value = inode.version},
-                       attributes, after);
+  return guess_quickly(
+      {.aspect = Aspect::attributes, .ino = *found, .value = version_of(inode, Aspect::attributes)},
+      attributes, after);
 }
 
 }  // namespace

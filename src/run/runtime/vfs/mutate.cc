@@ -137,7 +137,7 @@ void give_to_group(const Mutation& creation, uint32_t group) REQUIRES_JOB_LOCK {
   TrustingView view;
   Inode folder;
   if (view.get(creation.folder, Aspect::access, folder) != 0 || folder.mode & S_ISGID) return;
-  const Mutation regrouping = regrouping_of(creation, group);
+  const Mutation regrouping = regrouping_of(creation, folder, group);
   if (Plan planned; plan(view, job().settings.user, regrouping, planned) == 0)
     record_change(actor(), regrouping, planned).is_guess = true;
 }

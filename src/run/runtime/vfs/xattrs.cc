@@ -12,7 +12,7 @@
 namespace ahead::run {
 namespace {
 
-// The share keeps no others.
+// The share keeps no others, apart from access lists.
 constexpr std::string_view kPrefix = XATTR_USER_PREFIX;
 
 // The encoding is that of wire/protocol/xattrs.h: a count, and then each name and value after its
@@ -110,11 +110,45 @@ long give_bytes(std::span<char> room, std::string_view bytes) {
   return static_cast<long>(bytes.size());
 }
 
+// The kernel translates the ids in a list for a program in another user namespace.
+bool has_other_ids() { return job().settings.users.count > 0 || job().settings.groups.count > 0; }
+
+// Gives the size of a list of an inode whose access has been guessed. The cache has none that the
+// job has made or changed until the servers have confirmed that.
+long load_list(const Inode& inode, ListKind kind, std::span<char> room) {
+  if (!inode.has_list(kind)) return 0;
+  const long size = read_cached_chunk(name_of_list(inode, kind), room.first(kMaxListBytes));
+  return size <= 0 || has_other_ids() ? kUseMount : size;
+}
+
+long get_list(Target& target, ListKind kind, std::span<char> room) {
+  if (target.inode.is_symlink()) return -EOPNOTSUPP;
+  AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
+  const long size = load_list(target.inode, kind, buffer());
+  AHEAD_PASS(size);
+  return size == 0 ? -ENODATA : give_bytes(room, {buffer().data(), static_cast<size_t>(size)});
+}
+
+long change_list(Target& target, ListKind kind, std::span<const char> given) {
+  AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::access, target.inode));
+  // Another thread could change the program's own bytes after they have been checked.
+  std::ranges::copy(given, buffer().data());
+  const std::string_view list =
+      given.empty() ? kListHeader : std::string_view(buffer().data(), given.size());
+  AHEAD_PASS(-check_list_for(target.inode, kind, list));
+  if (kind == ListKind::defaults && !target.inode.is_folder()) return 0;  // it removes nothing
+  if (is_extended(list) && has_other_ids()) return kUseMount;
+  Mutation change = change_of_list(target.inode, kind, list);
+  const long result = mutate(change, false, target.inode.access_version);
+  return result < 0 ? -error_for_refused_list(static_cast<int>(-result)) : result;
+}
+
 }  // namespace
 
 long get_share_xattr(Target& target, const char* given, std::span<char> room) {
   std::string_view name, all;
   AHEAD_PASS(read_name(given, name));
+  if (const auto kind = list_kind_of(name)) return get_list(target, *kind, room);
   if (!name.starts_with(kPrefix)) return -ENODATA;
   AHEAD_PASS(require(R_OK, target));
   if (name == kPrefix) return -EINVAL;
@@ -132,6 +166,13 @@ long list_share_xattrs(Target& target, std::span<char> room) {
   size_t size = 0;
   for (Reader one(all); one.next(); names[size++] = '\0')
     size += one.name.copy(names + size, one.name.size());
+  for (const ListKind kind : kListKinds) {
+    const long list_size = load_list(target.inode, kind, buffer());
+    AHEAD_PASS(list_size);
+    if (list_size == 0) continue;
+    size += xattr_of(kind).copy(names + size, xattr_of(kind).size());
+    names[size++] = '\0';
+  }
   return give_bytes(room, {names, size});
 }
 
@@ -142,6 +183,9 @@ long change_share_xattr(Target& target, const char* given,
   AHEAD_PASS(read_name(given, name));
   if (value && value->size() > XATTR_SIZE_MAX) return -E2BIG;
   if (value && !value->empty() && !readable(value->data(), value->size())) return -EFAULT;
+  if (const auto kind = list_kind_of(name))
+    return change_list(target, *kind, value.value_or(std::span<const char>()));
+  if (name.starts_with(XATTR_SYSTEM_PREFIX)) return -EOPNOTSUPP;
   if (!name.starts_with(kPrefix)) return kUseMount;
   if (!target.inode.is_file() && !target.inode.is_folder()) return -EPERM;
   AHEAD_PASS(require(W_OK, target));

@@ -1,5 +1,6 @@
 // Extended attributes of the share. A file's are stored together and count as part of its access
 // (fs/guess.h), so reading them is a guess at that, and changing one journals them all anew.
+// Its access lists count as the same, but each is read and changed by itself.
 #pragma once
 
 #include "run/runtime/vfs/path.h"

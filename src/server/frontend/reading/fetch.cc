@@ -41,7 +41,7 @@ void Fetch::begin(const FetchPath& question) {
   if (at && !at->inode.is_folder()) reply_.error = ENOTDIR;
   for (const std::string& name : question.names) {
     if (!at || !at->inode.is_folder()) return;
-    if (!user_.may(X_OK, at->inode)) return refuse(EACCES);
+    if (!may(user_, X_OK, *at)) return refuse(EACCES);
     if (name.size() > kMaxName) return refuse(ENAMETOOLONG);
     const NameRow found = state_.get(name_key(at->inode.ino, name)).value_or(NameRow{});
     reply_.facts.names.push_back({.folder = at->inode.ino,
@@ -49,13 +49,13 @@ void Fetch::begin(const FetchPath& question) {
                                   .version = at->inode.content_version,
                                   .names = {{name, found.ino, found.type}}});
     if (is_volume_root(found.ino)) return stop_at_volume(found.ino);
-    const Passage passage = passage_through(user_, at->inode);
+    const Passage passage = passage_through(user_, *at);
     at = found.ino == Ino::none ? std::nullopt : state_.get(inode_key(found.ino));
     if (!at) return;
-    if (reach_.is_walled_off(at->inode)) return refuse(EACCES);
+    if (reach_.is_walled_off(*at)) return refuse(EACCES);
     if (passage == Passage::search_only) handles_.add(at->inode.ino, at->inode.version);
-    if (&name == &question.names.back()) return tell_with_content(at->inode);
-    tell(at->inode);
+    if (&name == &question.names.back()) return tell_with_content(*at);
+    tell(*at);
   }
 }
 
@@ -72,8 +72,8 @@ void Fetch::begin(const FetchListing& question) {
   const auto row = open(question.folder);
   if (!row) return;
   if (!row->inode.is_folder()) return refuse(ENOTDIR);
-  if (!user_.may(R_OK, row->inode)) return refuse(EACCES);
-  list(row->inode);
+  if (!may(user_, R_OK, *row)) return refuse(EACCES);
+  list(*row);
 }
 
 void Fetch::begin(const FetchTree& question) {
@@ -88,7 +88,7 @@ void Fetch::begin(const FetchContent& question) {
   const auto row = open(question.ino);
   if (!row) return;
   const Inode& inode = row->inode;
-  if (!may_read_content(user_, inode)) return refuse(EACCES);
+  if (!may_read_content(user_, *row)) return refuse(EACCES);
   if (question.ranges.size() > kMaxRanges) return refuse(EINVAL);
   offer_to_office(*row);
   // The client cannot have the index of a root that is new to it.
@@ -103,7 +103,7 @@ void Fetch::begin(const FetchContent& question) {
 void Fetch::begin(const FetchXattrs& question) {
   const auto row = open(question.ino);
   if (!row) return;
-  const bool allowed = user_.owns(row->inode) || user_.may(R_OK, row->inode);
+  const bool allowed = user_.owns(row->inode) || may(user_, R_OK, *row);
   if (!allowed) return refuse(EACCES);
   if (auto xattrs = state_.get(xattrs_key(question.ino))) reply_.xattrs = std::move(xattrs->bytes);
 }
@@ -113,6 +113,7 @@ void Fetch::begin(const FetchBackup& question) {
   const Ino top = question.top == Ino::none ? state_.root() : question.top;
   begin(FetchTree{{top}, question.without_content ? 0 : UINT64_MAX, UINT64_MAX});
   everything_ = true;
+  refuses_lists_ = !question.keeps_lists;
 }
 
 void Fetch::begin(const ListRevocations&) {
@@ -133,7 +134,8 @@ Reply Fetch::next() {
   bool more = true;
   // Only a listing that is whole within one Reply can become a Digest.
   const auto target = [&] { return (digests_ && listing_ ? 8 : 1) * kReplyTargetBytes; };
-  while (more && reply_bytes_ < target()) more = state_.sound() && step();
+  while (more && reply_bytes_ < target())
+    more = state_.sound() && step() && reply_.error != EOPNOTSUPP;
   read_wanted_chunks();
   handles_.sign(reply_.facts.inodes);
   for (const Names& names : reply_.facts.names) tell_office_key(names.folder);
@@ -176,8 +178,9 @@ void Fetch::step_versions() {
   leased_.pop_front();
   count(kVersionsBytes);
   const InodeRow* const row = folder_row(ino);
-  if (!row || !reach_.searches(*row) || !user_.may(R_OK, row->inode)) return;
-  FolderVersions& versions = reply_.versions.emplace_back(InodeVersions::of(row->inode));
+  if (!row || !reach_.searches(*row) || !may(user_, R_OK, *row)) return;
+  FolderVersions& versions =
+      reply_.versions.emplace_back(InodeVersions::of(judged_for(user_, *row)));
   if (cover != Cover::files || row->inode.size > kMaxLeasedFilesInFolder) return;
   std::vector<Ino> files;
   state_.scan(name_key(ino, ""), {}, [&](auto, auto value) {
@@ -189,7 +192,7 @@ void Fetch::step_versions() {
   count(files.size() * kVersionsBytes);
   for (const auto& file : load(files)) {
     if (file && file->inode.links == 1 && !is_private_to_another(*file))
-      versions.files.push_back(InodeVersions::of(file->inode));
+      versions.files.push_back(InodeVersions::of(judged_for(user_, *file)));
   }
 }
 
@@ -259,7 +262,7 @@ void Fetch::step_listing() {
   std::ranges::move(names, std::back_inserter(pages.back().names));
   pages.back().last_page = !listing_;
   for (const auto& row : load(children)) {
-    if (row && !reach_.is_walled_off(row->inode)) tell_with_content(row->inode);
+    if (row && !reach_.is_walled_off(*row)) tell_with_content(*row);
   }
 }
 
@@ -271,7 +274,7 @@ void Fetch::step_inodes() {
   for (size_t i = 0; i < inos.size(); i++) {
     if (rows[i] && reach_.reaches(*rows[i])) {
       found_any_ = true;
-      tell_with_content(rows[i]->inode);
+      tell_with_content(*rows[i]);
       if (content_up_to_ > 0) offer_to_office(*rows[i]);
     } else {
       missed_any_ = true;
@@ -288,7 +291,7 @@ bool Fetch::step_tree() {
   const Ino ino = unvisited_.front();
   const InodeRow* const row = folder_row(ino);
   const bool reached = row && reach_.reaches(*row);
-  const bool readable = reached && row->inode.is_folder() && user_.may(R_OK, row->inode);
+  const bool readable = reached && row->inode.is_folder() && may(user_, R_OK, *row);
   // A listing is sent whole, so a huge folder waits until it is asked for by itself.
   if (readable && found_any_ &&
       row->inode.size * kInodeBytes > std::max(budget_ - spent_, kReplyTargetBytes)) {
@@ -297,14 +300,15 @@ bool Fetch::step_tree() {
   unvisited_.pop_front();
   reply_bytes_ += sizeof ino;
   if (!reached) reply_.facts.gone.push_back(ino);
-  if (reached) tell(row->inode);
-  if (readable) list(row->inode);
+  if (reached) tell(*row);
+  if (readable) list(*row);
   return true;
 }
 
-void Fetch::list(const Inode& folder) {
+void Fetch::list(const InodeRow& row) {
+  const Inode& folder = row.inode;
   found_any_ = true;
-  listing_ = {folder.ino, folder.content_version, user_.may(X_OK, folder), folder.size};
+  listing_ = {folder.ino, folder.content_version, may(user_, X_OK, row), folder.size};
 }
 
 const InodeRow* Fetch::folder_row(Ino ino) {
@@ -326,7 +330,7 @@ std::vector<std::optional<InodeRow>> Fetch::load(const std::vector<Ino>& inos) c
 std::optional<InodeRow> Fetch::open(Ino ino) {
   auto row = state_.get(inode_key(ino));
   if (row && reach_.reaches(*row)) {
-    tell(row->inode);
+    tell(*row);
     return row;
   }
   reply_.error = ESTALE;
@@ -334,20 +338,24 @@ std::optional<InodeRow> Fetch::open(Ino ino) {
   return std::nullopt;
 }
 
-void Fetch::tell(const Inode& inode) {
-  reply_.facts.inodes.push_back(shown_to(user_, inode));
-  count(kInodeBytes);
+void Fetch::tell(const InodeRow& row) {
+  const Inode& inode = row.inode;
+  reply_.facts.inodes.push_back(shown_to(user_, row));
+  tell_lists(row, reply_.facts.lists);
+  count(kInodeBytes + (row.lists ? row.lists->bytes() : 0));
+  if (row.lists && refuses_lists_) refuse(EOPNOTSUPP);
   if (inode.is_symlink()) want_chunk(inode);
   if (!everything_ || !inode.has_xattrs) return;
-  if (auto row = state_.get(xattrs_key(inode.ino))) {
-    count(row->bytes.size());
-    reply_.all_xattrs.push_back({inode.ino, std::move(row->bytes)});
+  if (auto xattrs = state_.get(xattrs_key(inode.ino))) {
+    count(xattrs->bytes.size());
+    reply_.all_xattrs.push_back({inode.ino, std::move(xattrs->bytes)});
   }
 }
 
-void Fetch::tell_with_content(const Inode& inode) {
-  tell(inode);
-  if (!inode.is_file() || inode.size > content_up_to_ || !may_read_content(user_, inode)) return;
+void Fetch::tell_with_content(const InodeRow& row) {
+  const Inode& inode = row.inode;
+  tell(row);
+  if (!inode.is_file() || inode.size > content_up_to_ || !may_read_content(user_, row)) return;
   if (spent_ >= budget_) return;
   if (inode.size <= kBlockBytes) return want_chunk(inode);
   walks_.push_back({TreeWalk(inode.content, inode.size)});

@@ -60,14 +60,14 @@ class Fetch {
   std::vector<std::optional<InodeRow>> load(const std::vector<Ino>& inos) const;
   // Tells the client about it. Empty, with the error set, if it is missing or out of reach.
   std::optional<InodeRow> open(Ino ino);
-  void tell(const Inode& inode);
-  void tell_with_content(const Inode& inode);
+  void tell(const InodeRow& row);
+  void tell_with_content(const InodeRow& row);
   // Null if the client wants none, or the folder has none.
   OfficeKey* tell_office_key(Ino folder);
   void offer_to_office(const InodeRow& file);
   void want_chunk(const Inode& inode);  // of one block
   void read_wanted_chunks();
-  void list(const Inode& folder);
+  void list(const InodeRow& row);
   void count(size_t bytes) { reply_bytes_ += bytes, spent_ += bytes; }
 
   const State& state_;
@@ -86,6 +86,7 @@ class Fetch {
   uint64_t spent_ = 0;
   bool descends_ = false;
   bool everything_ = false;
+  bool refuses_lists_ = false;  // an older program's backup would silently lack them
   bool digests_ = false;
 
   // What is left, in the order in which it is done.

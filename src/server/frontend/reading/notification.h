@@ -28,10 +28,12 @@ class Notification {
 
  private:
   struct Item {
-    Inode inode;
+    InodeRow row;
     std::string content;
   };
   enum class Shown : uint8_t { as_gone, attributes, content };
+  // How each item is shown, and what each access list among them grants.
+  using Edition = std::pair<std::vector<Shown>, std::vector<uint8_t>>;
 
   const InodeRow* folder_row(Ino ino);
 
@@ -41,7 +43,7 @@ class Notification {
   absl::node_hash_map<Ino, std::optional<InodeRow>> folders_;  // it, and those above it
   Names names_;
   std::vector<Item> items_;
-  std::map<std::vector<Shown>, Message> editions_;  // by how each item is shown
+  std::map<Edition, Message> editions_;
 };
 
 }  // namespace ahead::server

@@ -30,11 +30,11 @@ bool Territory::is_right_about_the_way(const Guess& guess, const Identity& user)
     if (ghost.loosened) return false;  // the folder may have changed already: see WallChange
     const Inode& folder = ghost.inode;
     if (ino != guess.ino) {
-      if (passage_through(user, folder) != Passage::listable) return false;
+      if (passage_through(user, ghost) != Passage::listable) return false;
       continue;
     }
-    if (guess.aspect == Aspect::access) return guess.value == folder.access_version;
-    if (guess.aspect != Aspect::name || guess.name.size() > kMaxName || !user.may(X_OK, folder))
+    if (guess.aspect == Aspect::access) return is_right(guess, user, ghost);
+    if (guess.aspect != Aspect::name || guess.name.size() > kMaxName || !may(user, X_OK, ghost))
       return false;
     if (guess.name == "..") return Ino{guess.value} == folder.parent;
     const NameRow* const name = state_.find(name_key(ino, guess.name));

@@ -105,7 +105,9 @@ class StateCache {
   // A changed row is copied for undoing, and goes into the log whole.
   static uint64_t work_to_copy(const auto&) { return 0; }
   static uint64_t work_to_copy(const std::optional<InodeRow>& row) {
-    return row && row->homes.size() > 1 ? row->homes.size() * kWorkPerCopiedItem : 0;
+    if (!row) return 0;
+    return (row->homes.size() > 1 ? row->homes.size() * kWorkPerCopiedItem : 0) +
+           (row->lists ? row->lists->bytes() / kXattrBytesCopiedPerWork : 0);
   }
   static uint64_t work_to_copy(const std::optional<LocksRow>& row) {
     return kWorkPerColdRead + (row ? row->locks.size() * kWorkPerCopiedItem : 0);
