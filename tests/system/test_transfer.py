@@ -33,29 +33,6 @@ def test_a_tree_comes_back_as_it_went(lab):
     local("chmod -R u+w .", lab.scratch)
 
 
-def set_access_list(path, kind, named_user, group, mask, others):
-    entries = (1, 6, -1), (2, named_user, 4242), (4, group, -1), (16, mask, -1), (32, others, -1)
-    packed = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
-    try:
-        os.setxattr(path, f"system.posix_acl_{kind}", packed)
-    except OSError as why:
-        pytest.skip(f"local disk takes no access lists: {why}")
-
-
-def test_access_lists_are_left_out_with_a_warning_and_let_nobody_in(lab):
-    client, tree = lab.client("client"), lab.scratch / "tree"
-    local("mkdir -p tree/team; echo secret | tee tree/granted >tree/denied", lab.scratch)
-    set_access_list(tree / "granted", "access", named_user=6, group=0, mask=6, others=0)
-    set_access_list(tree / "denied", "access", named_user=0, group=4, mask=4, others=4)
-    set_access_list(tree / "team", "default", named_user=7, group=5, mask=7, others=0)
-    assert local("stat -c %a granted denied", tree).output == "660\n644\n"
-    done = ahead(f"import tree {client.mount}", lab.scratch)
-    assert "Left out access lists (ACLs), which the share cannot hold: 2" in done.errors
-    assert f"Left out default access lists (ACLs), which the share cannot hold: 1, the first at {tree}/team" in done.errors
-    assert "but for what was left out" in done.output
-    assert client.plain("stat -c %a granted denied").output == "600\n600\n"
-
-
 def test_an_import_opens_nothing_that_was_closed(lab):
     client = lab.client("client")
     client.plain("mkdir -p project/rtl; echo same >project/key; : >project/log; chmod 2770 project project/rtl; chmod 600 project/key")

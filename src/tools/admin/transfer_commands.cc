@@ -57,8 +57,13 @@ Status copy_tree(const Arguments& arguments, Direction direction) {
       inward ? transfer(local, **share, options) : transfer(**share, local, options);
   AHEAD_TRY(report);
   for (const auto& [what, omitted] : report->left_out) {
-    std::cerr << "Left out " << what << ", which the share cannot hold: " << omitted.entries
-              << ", the first at " << omitted.first_path << "\n";
+    std::cerr << "Left out " << what << ", which " << (inward ? "the share" : "the copy")
+              << " cannot hold: " << omitted.entries << ", the first at " << omitted.first_path
+              << "\n";
+  }
+  if (report->narrowed > 0) {
+    std::cerr << "Narrowed " << format_count(report->narrowed, "NFSv4 access list")
+              << ", as shown above, where a POSIX list cannot say the same.\n";
   }
   std::cout << "Verified " << report->total.entries << " entries, "
             << format_size(report->total.bytes)

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/limits.h>
-#include <linux/posix_acl.h>
-#include <linux/posix_acl_xattr.h>
 #include <sys/xattr.h>
 
 #include <algorithm>
@@ -12,6 +10,7 @@
 #include "base/durable.h"
 #include "fs/blocks.h"
 #include "fs/content/chunk.h"
+#include "tools/transfer/nfs4_list.h"
 #include "wire/trust/identity.h"
 
 namespace ahead::tools {
@@ -42,43 +41,53 @@ Error replaced(const std::string& path) {
   return {ESTALE, path + ": it was changed or replaced meanwhile"};
 }
 
-// With an access list, the mode's group bits are the list's mask. And a list can deny: one that
-// names bob with no rights keeps him from a file that all others may read. Without the list he
-// counts as one of the group or of the others, so neither may keep more than any named entry gave.
-uint32_t mode_safe_without_access_list(const std::string& path, uint32_t mode) {
+// Empty if it has none. Any other error must not pass for that, since a list can deny.
+Result<std::string> read_list(const TreeEntry& entry, const std::string& route,
+                              std::string_view name) {
   std::string list(XATTR_SIZE_MAX, '\0');
-  const ssize_t size = getxattr(path.c_str(), "system.posix_acl_access", list.data(), list.size());
-  const uint32_t mask = mode >> 3 & 7;
-  uint32_t group = 7, others = 7;
-  posix_acl_xattr_entry entry{};
-  for (ssize_t at = sizeof(posix_acl_xattr_header); at < size; at += sizeof entry) {
-    list.copy(reinterpret_cast<char*>(&entry), sizeof entry, at);
-    if (entry.e_tag == ACL_GROUP_OBJ || entry.e_tag == ACL_USER) group &= entry.e_perm;
-    if (entry.e_tag == ACL_GROUP || entry.e_tag == ACL_USER) others &= entry.e_perm & mask;
-  }
-  return 07700 | group << 3 | others;
+  const ssize_t size = getxattr(route.c_str(), std::string(name).c_str(), list.data(), list.size());
+  if (size < 0 && errno != ENODATA && errno != EOPNOTSUPP)
+    return system_error(entry.path + ": its access list");
+  return list.substr(0, std::max<ssize_t>(size, 0));
 }
 
-void note_what_is_left_out(TreeEntry& entry, const std::string& route) {
+Status read_nfs4_list(TreeEntry& entry, const std::string& route) {
+  const Result<std::string> xdr = read_list(entry, route, kNfs4ListXattr);
+  AHEAD_TRY(xdr);
+  if (xdr->empty()) return {};
+  static LocalNames names(nfs4_domain());
+  Result<ConvertedLists> converted = convert_nfs4_list(*xdr, entry.inode, names);
+  if (!converted)
+    return Error{converted.error().code, entry.path + ": " + converted.error().message};
+  entry.lists = std::move(converted->lists);
+  entry.narrowed = std::move(converted->lost);
+  return {};
+}
+
+Status note_xattrs(TreeEntry& entry, const std::string& route) {
   std::string names(XATTR_LIST_MAX, '\0');
   const ssize_t length = listxattr(route.c_str(), names.data(), names.size());
+  AHEAD_TRY(checked(length, entry.path));
+  bool has_nfs4_list = false;
   for (const char* at = names.data(); at < names.data() + length; at += strlen(at) + 1) {
     const std::string_view name = at;
-    if (name == "system.posix_acl_access") {
-      entry.left_out.push_back("access lists (ACLs)");
-      entry.safe_mode = mode_safe_without_access_list(route, entry.inode.mode);
-    } else if (name == "system.posix_acl_default") {
-      entry.left_out.push_back("default access lists (ACLs)");
-    } else if (!name.starts_with(kXattrPrefix)) {
+    if (const std::optional<ListKind> kind = list_kind_of(name)) {
+      AHEAD_TRY(assign(entry.lists[*kind], read_list(entry, route, name)));
+    } else if (name == kNfs4ListXattr) {
+      has_nfs4_list = !entry.inode.is_symlink();
+    } else if (!name.starts_with(kXattrPrefix) && name != "system.nfs4_dacl") {  // the same again
       entry.left_out.push_back("the attribute " + std::string(name));
     }
   }
+  return has_nfs4_list ? read_nfs4_list(entry, route) : Status();
 }
 
 Result<TreeEntry> entry_of(const Result<Fd>& file, std::string path) {
   AHEAD_TRY(file);
   struct stat status;
   AHEAD_TRY(checked(fstat(file->get(), &status), path));
+  const ssize_t names = listxattr(route_to(*file).c_str(), nullptr, 0);
+  if (names < 0 && errno != EOPNOTSUPP) return system_error(path + ": its attributes");
   const Inode inode = {.ino = Ino{status.st_ino},
                        .mode = status.st_mode,
                        .uid = status.st_uid,
@@ -87,9 +96,9 @@ Result<TreeEntry> entry_of(const Result<Fd>& file, std::string path) {
                        .size = static_cast<uint64_t>(status.st_size),
                        .atime = to_time(status.st_atim),
                        .mtime = to_time(status.st_mtim),
-                       .has_xattrs = listxattr(route_to(*file).c_str(), nullptr, 0) > 0};
+                       .has_xattrs = names > 0};
   TreeEntry entry{std::move(path), inode, status.st_dev};
-  if (inode.has_xattrs) note_what_is_left_out(entry, route_to(*file));
+  if (inode.has_xattrs) AHEAD_TRY(note_xattrs(entry, route_to(*file)));
   return entry;
 }
 
@@ -144,6 +153,12 @@ Result<Xattrs> read_xattrs(const TreeEntry& entry, const std::string& route) {
   }
   std::ranges::sort(all, {}, &Xattr::name);
   return all;
+}
+
+Status write_list(const TreeEntry& entry, const std::string& route, ListKind kind,
+                  std::string_view list) {
+  const std::string name(xattr_of(kind));
+  return checked(setxattr(route.c_str(), name.c_str(), list.data(), list.size(), 0), entry.path);
 }
 
 Status LocalTree::open_parent(const std::string& path) {
@@ -321,6 +336,25 @@ Status LocalTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
         checked(setxattr(route.c_str(), name.c_str(), value.data(), value.size(), 0), entry.path));
   }
   return {};
+}
+
+bool LocalTree::keeps_lists(const TreeEntry& entry) {
+  if (const auto known = keeps_lists_.find(entry.device); known != keeps_lists_.end())
+    return known->second;
+  const Result<Fd> opened = open(entry, O_PATH);
+  if (!opened) return true;  // set_list() will say why
+  const std::string name(xattr_of(ListKind::access));
+  return keeps_lists_[entry.device] =
+             getxattr(route_to(*opened).c_str(), name.c_str(), nullptr, 0) >= 0 ||
+             errno != EOPNOTSUPP;
+}
+
+Status LocalTree::set_list(const TreeEntry& entry, ListKind kind, std::string_view list) {
+  const Result<Fd> opened = open(entry, O_PATH);
+  AHEAD_TRY(opened);
+  Status written = write_list(entry, route_to(*opened), kind, list);
+  if (!written && written.error().code == EOPNOTSUPP) keeps_lists_[entry.device] = false;
+  return written;
 }
 
 Status LocalTree::set_attributes(const TreeEntry& entry, const Inode& like) {

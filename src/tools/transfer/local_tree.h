@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/fd.h"
 #include "tools/transfer/tree.h"
 
@@ -28,6 +30,8 @@ class LocalTree : public Tree {
   Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) override;
   Status resize(const TreeEntry& file, uint64_t size) override;
   Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) override;
+  bool keeps_lists(const TreeEntry& entry) override;
+  Status set_list(const TreeEntry& entry, ListKind kind, std::string_view list) override;
   Status set_attributes(const TreeEntry& entry, const Inode& like) override;
   Status save() override;
 
@@ -46,6 +50,7 @@ class LocalTree : public Tree {
   Fd parent_;
   std::pair<dev_t, Ino> writing_id_;
   Fd writing_;
+  std::map<dev_t, bool> keeps_lists_;
 };
 
 }  // namespace ahead::tools

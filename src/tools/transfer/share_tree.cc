@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/blocks.h"
+#include "fs/cached_xattrs.h"
 #include "fs/content/draft.h"
 #include "fs/content/walk.h"
 
@@ -42,12 +43,29 @@ Status ShareTree::fetch(Want want, const std::string& path) {
   return supplied ? supplied : about(path, supplied.error());
 }
 
-Result<TreeEntry> ShareTree::entry_of(Ino ino, std::string path) {
-  Inode inode;
-  while (!conveyor_->cache().find_inode(ino, inode)) {
-    AHEAD_TRY(fetch({.kind = Want::Kind::inode, .ino = ino}, path));
+std::optional<AccessLists> ShareTree::cached_lists(const Inode& inode) {
+  AccessLists lists;
+  for (const ListKind kind : kListKinds) {
+    if (!inode.has_list(kind)) continue;
+    std::optional<std::string> list = conveyor_->chunk(name_of_list(inode, kind));
+    if (!list) return std::nullopt;
+    lists[kind] = std::move(*list);
   }
-  return TreeEntry{std::move(path), inode};
+  return lists;
+}
+
+Result<TreeEntry> ShareTree::entry_of(Ino ino, std::string path) {
+  constexpr int kTries = 20;
+  for (int tries = 0; tries < kTries; tries++) {
+    Inode inode;
+    while (!conveyor_->cache().find_inode(ino, inode)) {
+      AHEAD_TRY(fetch({.kind = Want::Kind::inode, .ino = ino}, path));
+    }
+    if (std::optional<AccessLists> lists = cached_lists(inode))
+      return TreeEntry{.path = std::move(path), .inode = inode, .lists = std::move(*lists)};
+    AHEAD_TRY(fetch({.kind = Want::Kind::inode, .fresh = true, .ino = ino}, path));
+  }
+  return Error{ENOSPC, path + ": the cache has no room for its access list"};
 }
 
 Result<TreeEntry> ShareTree::top() {
@@ -158,9 +176,12 @@ Result<std::string> ShareTree::target_of(const TreeEntry& symlink) {
   return chunk(symlink, symlink.inode.content, 0);
 }
 
+std::string ShareTree::route_to(const TreeEntry& entry) const {
+  return mount_point_ + "/" + kByInodeFolder + "/" + std::to_string(uint64_t(entry.inode.ino));
+}
+
 Result<Xattrs> ShareTree::xattrs_of(const TreeEntry& entry) {
-  return read_xattrs(
-      entry, mount_point_ + "/" + kByInodeFolder + "/" + std::to_string(uint64_t(entry.inode.ino)));
+  return read_xattrs(entry, route_to(entry));
 }
 
 Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view name, uint32_t mode,
@@ -170,6 +191,7 @@ Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view na
   const TreeEntry entry = {folder.path_of(name),
                            {.ino = *ino, .mode = mode, .uid = user().uid, .gid = user().gid}};
   AHEAD_TRY(conveyor_->add({.verb = Verb::create,
+                            .flags = Mutation::kInheritsNoList,
                             .ino = *ino,
                             .folder = folder.inode.ino,
                             .name = name,
@@ -204,6 +226,24 @@ Status ShareTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
   if (bytes.size() > kMaxXattrBytes) return Error{ENOSPC, entry.path + ": too many xattrs"};
   return conveyor_->add({.verb = Verb::set_xattrs, .ino = entry.inode.ino, .data = bytes},
                         entry.path);
+}
+
+bool ShareTree::keeps_lists(const TreeEntry& entry) {
+  const auto known = keeps_lists_.find(volume_of(entry.inode.ino));
+  return known == keeps_lists_.end() || known->second;
+}
+
+// A volume's first list goes through the mount, since its servers may be too old for lists, and a
+// refusal would end the conveyor. So does that of a folder which may have volumes below it.
+Status ShareTree::set_list(const TreeEntry& entry, ListKind kind, std::string_view list) {
+  const Inode& inode = entry.inode;
+  const VolumeId volume = volume_of(inode.ino);
+  if (keeps_lists_.contains(volume) && (!inode.is_folder() || is_unfinished(inode)))
+    return conveyor_->add(setting_of_list(inode.ino, kind, list), entry.path);
+  AHEAD_TRY(conveyor_->save());
+  Status written = write_list(entry, route_to(entry), kind, list);
+  if (written || written.error().code == EOPNOTSUPP) keeps_lists_[volume] = bool(written);
+  return written;
 }
 
 Status ShareTree::set_attributes(const TreeEntry& entry, const Inode& like) {

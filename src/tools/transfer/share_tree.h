@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "tools/transfer/conveyor.h"
 #include "tools/transfer/tree.h"
 #include "wire/local/mount_table.h"
@@ -28,6 +30,8 @@ class ShareTree : public Tree {
   Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) override;
   Status resize(const TreeEntry& file, uint64_t size) override;
   Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) override;
+  bool keeps_lists(const TreeEntry& entry) override;
+  Status set_list(const TreeEntry& entry, ListKind kind, std::string_view list) override;
   Status set_attributes(const TreeEntry& entry, const Inode& like) override;
   Status save() override { return conveyor_->save(); }
 
@@ -49,6 +53,8 @@ class ShareTree : public Tree {
         conveyor_(std::move(conveyor)) {}
 
   Status fetch(Want want, const std::string& path);
+  std::string route_to(const TreeEntry& entry) const;
+  std::optional<AccessLists> cached_lists(const Inode& inode);
   Result<TreeEntry> entry_of(Ino ino, std::string path);
   Result<TreeEntries> cached_listing(const TreeEntry& folder);
   Result<std::string> chunk(const TreeEntry& file, const Hash& hash, uint64_t offset);
@@ -60,6 +66,7 @@ class ShareTree : public Tree {
   std::deque<Expected> expected_;  // not asked for yet
   std::deque<Asked> asked_;        // not read yet
   uint64_t asked_cost_ = 0;
+  std::map<VolumeId, bool> keeps_lists_;  // for those that have been given one
 };
 
 }  // namespace ahead::tools

@@ -7,6 +7,7 @@
 
 #include "base/log.h"
 #include "base/units.h"
+#include "tools/transfer/lists.h"
 
 namespace ahead::tools {
 namespace {
@@ -218,24 +219,50 @@ class Pass {
 
   // What the copy can have. Without its owner or group, a file must not keep the privilege of
   // either, and the group that it gets instead must have no more rights than anybody had.
-  Inode attainable(const TreeEntry& source, const Inode& copy) const {
-    Inode wanted = source.inode;
-    wanted.mode &= S_IFMT | source.safe_mode;
-    const bool loses_uid = !user_.is_root() && wanted.uid != copy.uid;
+  TreeEntry attainable(const TreeEntry& source, const TreeEntry& copy) const {
+    TreeEntry attained = source;
+    Inode& wanted = attained.inode;
+    const bool loses_uid = !user_.is_root() && wanted.uid != copy.inode.uid;
     if (loses_uid) {
-      wanted.uid = copy.uid;
+      wanted.uid = copy.inode.uid;
       wanted.mode &= ~S_ISUID;
     }
     if (loses_group(source)) {
       wanted.gid = user_.gid;
       wanted.mode &= ~S_ISGID & (~S_IRWXG | (wanted.mode & S_IRWXO) << 3);
     }
-    return wanted;
+    if (!source.lists.empty()) fit_lists(attained, copy, loses_group(source));
+    return attained;
   }
 
-  static bool lets_more_people_in(const Inode& has, const Inode& wanted) {
+  void fit_lists(TreeEntry& wanted, const TreeEntry& copy, bool has_another_group) const {
+    const auto fits = [&](const std::string& list) {
+      return list.size() <= kMaxListBytes && to_.keeps_lists(copy);
+    };
+    auto& [access, defaults] = wanted.lists;
+    if (!defaults.empty() && !fits(defaults)) {
+      wanted.left_out.emplace_back("default access lists (ACLs)");
+      defaults.clear();
+    }
+    if (access.empty()) return;
+    if (has_another_group) access = for_another_group(access);
+    const bool is_kept = is_extended(access) && fits(access);
+    if (is_extended(access) && !is_kept) wanted.left_out.emplace_back("access lists (ACLs)");
+    wanted.inode.mode =
+        (wanted.inode.mode & ~0777U) | (is_kept ? mode_of_list(access) : mode_in_place_of(access));
+    if (!is_kept) access.clear();
+  }
+
+  static std::string list_in_force(const TreeEntry& entry) {
+    return list_under(entry.inode.mode, entry.lists.access);
+  }
+
+  static bool lets_more_people_in(const TreeEntry& copy, const TreeEntry& attained) {
+    const Inode &has = copy.inode, &wanted = attained.inode;
     if (has.is_symlink() || is_unfinished(has)) return false;
-    const bool adds_rights = wanted.mode & ~has.mode & (S_ISUID | S_ISGID | S_IRWXG | S_IRWXO);
+    const bool adds_rights = wanted.mode & ~has.mode & (S_ISUID | S_ISGID) ||
+                             may_grant_more(list_in_force(attained), list_in_force(copy)) ||
+                             attained.lists.defaults != copy.lists.defaults;
     const bool ends_stickiness = has.mode & ~wanted.mode & S_ISVTX;
     return adds_rights || ends_stickiness || has.uid != wanted.uid || has.gid != wanted.gid;
   }
@@ -244,47 +271,90 @@ class Pass {
   // there before is made as closed as its source before any goes in, or else is not filled.
   Status close_before_filling(Pair& folder) {
     Inode& has = folder.copy.inode;
-    const Inode wanted = attainable(folder.source, has);
+    TreeEntry closed = attainable(folder.source, folder.copy);
+    const Inode wanted = closed.inode;
     constexpr uint32_t kLooks = S_IROTH | S_IXOTH;
     const uint32_t others = wanted.mode & kLooks;
     const uint32_t allowed =
         others | (has.gid == wanted.gid ? wanted.mode & kLooks << 3 : others << 3);
     const bool is_strangers =
         has.uid != folder.source.inode.uid && has.uid != user_.uid && has.uid != 0;
-    if (!(has.mode & ~allowed & (kLooks | kLooks << 3)) && !(is_strangers && others != kLooks))
+    const bool has_lists = !closed.lists.access.empty() || !folder.copy.lists.access.empty();
+    const bool is_opened_by_list =
+        has_lists && may_grant_more(list_in_force(folder.copy), list_in_force(closed));
+    if (!(has.mode & ~allowed & (kLooks | kLooks << 3)) && !(is_strangers && others != kLooks) &&
+        !is_opened_by_list)
       return {};
-    if (!user_.owns(has) || (!options_.overwrite && lets_more_people_in(has, wanted))) {
+    if (!user_.owns(has) || (!options_.overwrite && lets_more_people_in(folder.copy, closed))) {
       return Error{EEXIST,
                    folder.copy.path +
                        ": it exists and lets in people whom its source does not, so nothing was "
                        "put into it" +
                        (user_.owns(has) ? "; --overwrite would change its owner and mode" : "")};
     }
-    Inode closed = has;
-    closed.mode &= wanted.mode | ~(S_IRWXG | S_IRWXO);
-    closed.uid = wanted.uid, closed.gid = wanted.gid;
-    AHEAD_TRY(to_.set_attributes(folder.copy, closed));
-    has = closed;
+    closed.inode = has;
+    const uint32_t rights = wanted.mode & (has_lists ? UINT32_MAX : has.mode) & (S_IRWXG | S_IRWXO);
+    closed.inode.mode = (has.mode & ~(S_IRWXG | S_IRWXO)) | rights;
+    closed.inode.uid = wanted.uid, closed.inode.gid = wanted.gid;
+    const Status given = give_rights(folder.copy, closed);
+    return is_refusal_of_lists(given, folder.copy, closed) ? close_before_filling(folder) : given;
+  }
+
+  // A list comes before the owner, since its maker might not own the file afterwards. Until the
+  // mode follows, it lets in neither the wrong group nor anybody to an unfinished file.
+  Status give_rights(TreeEntry& copy, const TreeEntry& wanted) {
+    Inode& has = copy.inode;
+    if (copy.lists.defaults != wanted.lists.defaults)
+      AHEAD_TRY(to_.set_list(copy, ListKind::defaults, wanted.lists.defaults));
+    if (copy.lists.access != wanted.lists.access) {
+      const bool stays_closed = is_unfinished(has) || has.gid != wanted.inode.gid;
+      const uint32_t rights = stays_closed ? has.mode & S_IRWXU : wanted.inode.mode & 0777;
+      AHEAD_TRY(to_.set_list(copy, ListKind::access, list_under(rights, wanted.lists.access)));
+      has.mode = (has.mode & ~0777U) | rights;
+    }
+    AHEAD_TRY(to_.set_attributes(copy, wanted.inode));
+    has.mode = wanted.inode.mode, has.uid = wanted.inode.uid, has.gid = wanted.inode.gid;
+    copy.lists = wanted.lists;
+    if (!copy.lists.access.empty()) give_mode(copy.lists.access, has.mode);
     return {};
   }
 
-  Status match_attributes(const Pair& pair, bool written = false) {
-    const Inode &has = pair.copy.inode, wanted = attainable(pair.source, has);
-    for (const std::string& what : pair.source.left_out) leave_out(what, pair.source);
-    report_.owners_changed += wanted.uid != pair.source.inode.uid || loses_group(pair.source);
+  // The copy can then attain less than was thought.
+  bool is_refusal_of_lists(const Status& given, const TreeEntry& copy, const TreeEntry& wanted) {
+    return !given && !wanted.lists.empty() && !to_.keeps_lists(copy);
+  }
+
+  Status match_attributes(Pair pair, bool written = false) {
+    const TreeEntry attained = attainable(pair.source, pair.copy);
+    Status matched = match_attributes(pair, attained, written);
+    if (is_refusal_of_lists(matched, pair.copy, attained)) return match_attributes(pair, written);
+    for (const std::string& what : attained.left_out) leave_out(what, pair.source);
+    report_.owners_changed +=
+        attained.inode.uid != pair.source.inode.uid || loses_group(pair.source);
+    if (!options_.verify_only && !pair.source.narrowed.empty()) {
+      report_.narrowed++;
+      for (const std::string& loss : pair.source.narrowed)
+        progress_.warn("Narrowed " + pair.source.path + ": " + loss);
+    }
+    return matched;
+  }
+
+  Status match_attributes(Pair& pair, const TreeEntry& attained, bool written) {
+    const Inode &has = pair.copy.inode, &wanted = attained.inode;
     const Result<Xattrs> xattrs = xattrs_of(from_, pair.source), old = xattrs_of(to_, pair.copy);
     AHEAD_TRY(xattrs);
     AHEAD_TRY(old);
     const auto [merged, replaces_a_value] = lay_over(*xattrs, *old);
     const bool same_xattrs = encode(merged) == encode(*old);
     const bool same = same_xattrs && has.mode == wanted.mode && has.uid == wanted.uid &&
-                      has.gid == wanted.gid && has.mtime == wanted.mtime;
+                      has.gid == wanted.gid && has.mtime == wanted.mtime &&
+                      pair.copy.lists == attained.lists;
     if (options_.verify_only) {
       return same ? Status() : Error{EIO, pair.copy.path + ": its attributes differ"};
     }
     if (same && !pair.is_new && !written && !has.is_folder()) return {};
     if (!user_.owns(has)) return Error{EPERM, pair.copy.path + ": it belongs to another user"};
-    if (!options_.overwrite && !pair.is_new && lets_more_people_in(has, wanted)) {
+    if (!options_.overwrite && !pair.is_new && lets_more_people_in(pair.copy, attained)) {
       return Error{EEXIST, pair.copy.path +
                                ": it exists, and the source's owner or mode would let "
                                "more people in; --overwrite would change them"};
@@ -294,7 +364,7 @@ class Pass {
           EEXIST, pair.copy.path + ": an extended attribute differs; --overwrite would replace it"};
     }
     if (!same_xattrs) AHEAD_TRY(to_.set_xattrs(pair.copy, merged));
-    return to_.set_attributes(pair.copy, wanted);
+    return give_rights(pair.copy, attained);
   }
 
   Tree& from_;

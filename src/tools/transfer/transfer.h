@@ -25,6 +25,8 @@ struct TransferReport {
   Amount total;
   uint64_t bytes_copied = 0;
   uint64_t owners_changed = 0;  // entries whose owner or group the user may not give them
+  uint64_t narrowed =
+      0;  // entries whose NFSv4 list grants more than their copy; each has been named
   std::map<std::string, LeftOut> left_out;  // by what it is, as in TreeEntry
 };
 

@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "fs/inode.h"
+#include "wire/protocol/access_lists.h"
 #include "wire/protocol/xattrs.h"
 
 namespace ahead::tools {
@@ -17,10 +18,11 @@ struct TreeEntry {
   std::string path;  // absolute
   Inode inode;       // on local disk, only what stat shows, and `has_xattrs`
   dev_t device = 0;
-  // What the share cannot hold, such as "access lists (ACLs)", in words for the user.
+  // What the share cannot hold, such as "the attribute security.selinux", in words for the user.
   std::vector<std::string> left_out;
-  // The mode bits that are safe to keep without its access list.
-  uint32_t safe_mode = 07777;
+  // If it has an access list, a copy gets that one's rights, whatever its mode says.
+  AccessLists lists;
+  std::vector<std::string> narrowed;  // who has lost what as an NFSv4 list became these
 
   std::string_view name() const { return std::string_view(path).substr(path.rfind('/') + 1); }
   std::string path_of(std::string_view child) const { return std::filesystem::path(path) / child; }
@@ -69,6 +71,10 @@ class Tree {
   virtual Status resize(const TreeEntry& file, uint64_t size) = 0;
   // `xattrs` has every name that xattrs_of() gave.
   virtual Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) = 0;
+  // False if the entry's file system has turned out to have no access lists.
+  virtual bool keeps_lists(const TreeEntry& entry) = 0;
+  // As setxattr. After EOPNOTSUPP, keeps_lists() is false.
+  virtual Status set_list(const TreeEntry& entry, ListKind kind, std::string_view list) = 0;
   // Owner, mode and times.
   virtual Status set_attributes(const TreeEntry& entry, const Inode& like) = 0;
   // Returns once every change is durable.
@@ -77,5 +83,7 @@ class Tree {
 
 // Those that the share can hold, by name. `route` leads to the entry, and is followed to its end.
 Result<Xattrs> read_xattrs(const TreeEntry& entry, const std::string& route);
+Status write_list(const TreeEntry& entry, const std::string& route, ListKind kind,
+                  std::string_view list);
 
 }  // namespace ahead::tools
