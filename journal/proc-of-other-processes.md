@@ -1,6 +1,6 @@
 # What one process of a job sees of another in `/proc`
 
-Closes vjob4, files1, the `/proc` and limits parts of chan3, and the reused name of alast3.
+Closes vjob4, files1, the `/proc` and limits parts of chan3, and the reused name of alast3. The rest of alast3 is open: nothing keeps the last name of a removed local file that the job made.
 
 ## The problem
 

@@ -113,14 +113,11 @@ def test_a_terminal_that_nobody_has_opened_is_not_hung_up_as_it_turns_real(lab, 
     check_against_local_disk(lab, f"{FAULTLESS} unopened_port {then}")
 
 
-@pytest.mark.known_bug("arun3", race=True)
 @pytest.mark.parametrize("then", ["accept", "pass", "close"])
 def test_a_queued_connection_that_has_turned_real_is_like_any_other(lab, then):
-    """The kernel's queue gets only an empty stand-in for it, behind the others (supervisor/output/channels.cc)."""
     check_against_local_disk(lab, f"{FAULTLESS} real_in_the_queue {then}")
 
 
-@pytest.mark.known_bug("arun3", race=True)
 @pytest.mark.parametrize("family", ["tcp", "unix"])
 @pytest.mark.parametrize("when", ["before", "after"])
 def test_connections_are_accepted_in_order_whichever_of_them_is_real(lab, family, when):

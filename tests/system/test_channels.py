@@ -13,12 +13,11 @@ from harness.stale import NEW, OLD, PAUSE, Stale, await_rest
 CHANNELS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/channels.py"
 
 
-@pytest.mark.parametrize("chaos", ["0", "20"])
-@pytest.mark.parametrize("mode", ["own", "real"])
+@pytest.mark.parametrize("mode, chaos", [("ahead", "0"), ("own", "0"), ("own", "20"), ("real", "0"), ("real", "20")])
 def test_they_act_as_the_kernels_do(lab, mode, chaos):
     (lab.scratch / "tmp").mkdir()
     expected = local(f"TMPDIR=$PWD/tmp {CHANNELS} {mode}", lab.scratch, timeout=50).output
-    never_waits = (mode, chaos) == ("own", "0")
+    never_waits = mode == "ahead"
     job = lab.client("client", "100ms" if never_waits else "2ms").run(f"{CHANNELS} {mode}", "--chaos", chaos, timeout=50)
     assert job.output == expected
     if never_waits:
@@ -59,7 +58,10 @@ if os.fork() == 0: send(open("header", "rb").read()); os._exit(0)
 os.write(witness, receive()); open("heard", "w").close(); os.wait()'""")
     assert witness.read_text() == ""
     assert not {"a pipe that the kernel must know", "opening a FIFO or device", "splice"} & set(stale.heal().stats["waits"])
-    assert witness.read_text() == f"{NEW}\n" and stale.job.stats["processes_rolled_back"] >= 2
+    assert witness.read_text() == f"{NEW}\n"
+    # A connection is the kernel's, so the sender waits, and the receiver has nothing to take back.
+    rolled_back = stale.job.stats["processes_rolled_back"]
+    assert rolled_back == 1 if kind in ("unix", "tcp") else rolled_back >= 2
 
 
 def test_a_connection_that_came_of_a_wrong_guess_is_never_accepted(lab):
@@ -164,12 +166,12 @@ os.wait(); open("later-flag", "w").close()'""")
 
 
 def test_children_that_start_programs_leave_an_epoll_set_to_their_parent(lab):
-    """As in `go build`, they have the set too, and close or replace its members."""
+    """As in `go build`, they have the set too, and close or replace its members. A forked child that keeps the set waits for that."""
     (lab.scratch / "spawner.py").write_text("""import os, select
 watcher, (out, into) = select.epoll(), os.pipe()
 watcher.register(out); open("guess", "w").close(); os.mkfifo(gate := os.environ["TMPDIR"] + "/gate")
 actions = [(os.POSIX_SPAWN_DUP2, 0, out), (os.POSIX_SPAWN_OPEN, 0, gate, os.O_RDONLY, 0)]
-if os.fork() == 0: os.close(out); os.open(gate, os.O_WRONLY); os._exit(0)
+if os.fork() == 0: watcher.close(); os.close(out); os.open(gate, os.O_WRONLY); os._exit(0)
 os.posix_spawn("/bin/true", ["true"], {}, file_actions=actions); os.wait(); os.wait()
 open("guess", "w").close(); os.write(into, b"x"); print(len(watcher.poll(60)))""")
     job = lab.client("client", "100ms").run(f"{PYTHON} {lab.scratch}/spawner.py")

@@ -32,7 +32,6 @@ print([os.wait()[1] for _ in range(3)])""")
     assert lab.client("client", "2ms").run(script, wrapper=wrapper, timeout=100).output == "[0, 0, 0]\n"
 
 
-@pytest.mark.known_bug("bchan4", controls=["closed"])
 @pytest.mark.parametrize("clients", ["closed", "open"])
 def test_a_queue_that_is_longer_than_the_limit_on_descriptors_keeps_its_order(lab, clients):
     script = python(PRELUDE % "listener" + f"""listener = socket.socket(socket.AF_UNIX)
@@ -85,7 +84,6 @@ listener.listen(0), set_timeout("client", clients[2]), set_timeout("listener", l
 print([listener.accept()[0].recv(1) for _ in clients])"""))
 
 
-@pytest.mark.known_bug("bchan4", controls=["itself"])
 @pytest.mark.parametrize("who", ["itself", "child"])
 def test_a_unix_listener_keeps_its_order_and_its_lowered_backlog(lab, who):
     check_against_local_disk(lab, python(PRELUDE % "listener" + f"""listener = socket.socket(socket.AF_UNIX)

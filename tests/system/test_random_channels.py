@@ -36,12 +36,10 @@ print(len(select.select(socket.recv_fds(other, 1, 1)[1], [], [], 0)[0]))""",
 for _ in range(2): ctypes.CDLL(None).syscall(129, os.getpid(), 64, ctypes.pointer((ctypes.c_int * 32)(64, 5, -1)))
 print([bool(signal.sigtimedwait([64], 0)) for _ in range(2)])""",
 }
-OPEN = {"a spent one-shot in a set that is polled", "a member that a child has closed"}
 
 
-@pytest.mark.parametrize("case", [pytest.param(case, marks=pytest.mark.known_bug("local10")) if case in OPEN else case
-                                  for case in DEVIATIONS])
-def test_what_the_random_calls_found_and_is_still_open(lab, case):
+@pytest.mark.parametrize("case", DEVIATIONS)
+def test_what_the_random_calls_found(lab, case):
     check_against_local_disk(lab, python(f"""import ctypes, os, select, signal, socket
 events, (reader, writer) = select.epoll(), os.pipe()
 {DEVIATIONS[case]}"""))

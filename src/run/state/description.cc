@@ -21,20 +21,6 @@ R& record_use(Description& description, Process& actor) REQUIRES_JOB_LOCK {
 void announce_close(Pipe& pipe) REQUIRES_JOB_LOCK {
   pipe.announce();
   if (pipe.partner) pipe.partner->announce();
-  // If an accept has been undone, the connection is in its queue again.
-  if (pipe.socket && pipe.socket->listener) pipe.socket->listener->announce();
-  if (pipe.kind != Pipe::Kind::listener) return;
-  for (Description* end = pipe.more_ends(); end; end = end->next_end) {
-    end->pipe->announce();
-    end->pipe->partner->announce();
-  }
-}
-
-bool is_needed(const Description& description) {
-  if (description.last_use > job().journal.released) return true;
-  const bool is_queued = description.pipe && description.state.offset & Pipe::kQueued;
-  const Pipe* listener = is_queued ? description.pipe->socket->listener : nullptr;
-  return listener && (listener->reader()->holders > 0 || is_needed(*listener->reader()));
 }
 
 // What cannot be freed until its closing has been released. The heap gives out powers of two.
@@ -171,7 +157,7 @@ void Description::remove_holder(Process& holder) {
 
 void sweep_descriptions() {
   for (Description& description : job().unheld) {
-    if (description.holders == 0 && is_needed(description)) continue;
+    if (description.holders == 0 && description.last_use > job().journal.released) continue;
     job().unheld.remove(description);
     description.listed = false;
     if (description.holders > 0) continue;

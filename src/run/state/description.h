@@ -33,7 +33,7 @@ struct Description {
   void join(Process& holder) REQUIRES_JOB_LOCK;
   bool is_held_by(const Process& process) const;
   void release(Process& actor, Process& holder) REQUIRES_JOB_LOCK;
-  // One more holder, as when a connection is accepted.
+  // One more holder, with a record.
   Record& hold(Process& actor, Process& holder) REQUIRES_JOB_LOCK;
   // A read, a seek or a change of flags, by a process that has observed `moved` and `written`.
   void move(Process& actor, State to) REQUIRES_JOB_LOCK;
@@ -82,7 +82,7 @@ struct Description {
   SharedCopy* copy = nullptr;
   Region* region = nullptr;
   Pipe* pipe = nullptr;
-  Description* next_end = nullptr;  // of its FIFO or its listener
+  Description* next_end = nullptr;  // of its FIFO or its terminal
   Ino mapped{};
   Ino locked{};              // its locks on this file end with its last holder
   Position unlocked_at = 0;  // if the last that was asked for ended its flock

@@ -204,7 +204,7 @@ struct Job {
   uint64_t dearest_checkpoint;  // of those that the last batch boundary has made necessary
   List<Description> unheld;
   List<Poller> pollers;
-  List<Pipe> channels;  // FIFOs, listeners, and whatever the supervisor has been asked to turn real
+  List<Pipe> channels;  // FIFOs, terminals, and whatever the supervisor has been asked to turn real
   FifoHistory fifos;
   std::atomic<bool> has_guessed_foreground;  // of one of its own terminals
   std::atomic<bool> has_changed_signalfd;    // so the mask in its Descriptor may be out of date

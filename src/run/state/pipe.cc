@@ -22,16 +22,8 @@ bool is_on_side(const Description& end, bool writes) {
 }
 
 // A program that has asked for small buffers may count on its writes blocking early.
-uint64_t buffered_by(Socket& sender, Socket& receiver) {
-  const auto sent = static_cast<uint32_t>(*sender.find_option(SOL_SOCKET, SO_SNDBUF));
-  const auto received = static_cast<uint32_t>(*receiver.find_option(SOL_SOCKET, SO_RCVBUF));
-  return sent == 0 ? kSocketPairBytes : sent + (sender.is_tcp() ? received ?: kPipeBytes : 0);
-}
-
-// Until a connection is accepted, its listener holds it open.
-Description* listener_of(const Description* end) {
-  const Pipe* listener = has(end, Pipe::kQueued) ? end->pipe->socket->listener : nullptr;
-  return listener ? listener->reader() : nullptr;
+uint64_t buffered_by(Socket& sender) {
+  return static_cast<uint32_t>(*sender.find_option(SOL_SOCKET, SO_SNDBUF)) ?: kSocketPairBytes;
 }
 
 }  // namespace
@@ -55,13 +47,13 @@ Pipe& Pipe::between(Description& reader, Description& writer, Kind kind) {
   return pipe;
 }
 
-void Pipe::join(Description& one, const Socket& ones, Description& other, const Socket& others) {
-  const Kind kind = ones.type == SOCK_STREAM ? Kind::stream : Kind::messages;
+void Pipe::join(Description& one, Description& other, const Socket& socket) {
+  const Kind kind = socket.type == SOCK_STREAM ? Kind::stream : Kind::messages;
   Pipe &there = between(other, one, kind), &back = between(one, other, kind);
   there.partner = one.pipe = &back;
   back.partner = other.pipe = &there;
-  back.socket = &(job().heap.make<Socket>() = ones);
-  there.socket = &(job().heap.make<Socket>() = others);
+  back.socket = &(job().heap.make<Socket>() = socket);
+  there.socket = &(job().heap.make<Socket>() = socket);
   there.capacity = back.capacity = kind == Kind::stream ? kSocketPairBytes : kPipeBytes;
 }
 
@@ -92,18 +84,6 @@ void Pipe::publish() {
   if (!std::exchange(is_published, true)) job().channels.push(*this);
 }
 
-Description* Pipe::next_queued() const {
-  Description* end = more_ends_;
-  while (end && !has(end, kQueued)) end = end->next_end;
-  return end;
-}
-
-uint32_t Pipe::count_queued() const {
-  uint32_t count = 0;
-  for (const Description* end = more_ends_; end; end = end->next_end) count += has(end, kQueued);
-  return count;
-}
-
 std::optional<Description*> Pipe::many_ends(bool writes) const {
   if (kind == Kind::fifo) return more_ends_;
   if (terminal && writes == (this != terminal->input)) return terminal->input->more_ends_;
@@ -115,8 +95,7 @@ Description* Pipe::open_end(bool writes) const {
   const std::optional<Description*> ends = many_ends(writes);
   if (!ends) {
     Description* end = writes ? writer_ : reader_;
-    const Description* listener = listener_of(end);
-    return end && (listener ? listener : end)->holders > 0 ? end : nullptr;
+    return end && end->holders > 0 ? end : nullptr;
   }
   Description* end = *ends;
   while (end && !(end->holders > 0 && is_on_side(*end, writes))) end = end->next_end;
@@ -129,18 +108,17 @@ bool Pipe::has_ended() const {
 }
 
 bool Pipe::is_broken() const {
-  return !has_readers() || has(writer_, kShutWrite) ||
-         (has(reader_, kShutRead) && !socket->is_tcp());
+  return !has_readers() || has(writer_, kShutWrite) || has(reader_, kShutRead);
 }
 
 bool Pipe::is_reset() const {
   if (!socket || !partner || has_writers() || socket->type == SOCK_DGRAM) return false;
-  return partner->unread() > 0 || socket->was_refused || has(writer_, kQueued);
+  return partner->unread() > 0;
 }
 
 uint64_t Pipe::room_with(uint64_t most) const {
   const uint64_t allowed =
-      kind == Kind::stream ? std::min(most, buffered_by(*partner->socket, *socket)) : most;
+      kind == Kind::stream ? std::min(most, buffered_by(*partner->socket)) : most;
   return allowed - std::min(allowed, unread_);
 }
 
@@ -204,10 +182,9 @@ bool Pipe::observe_side(Process& observer, bool writes) {
   if (has(writer_, kShutWrite) && !writer_->moved.observe(observer)) return false;
   Description* end = writes ? writer_ : reader_;
   if (open || !end) return true;
-  Description* listener = listener_of(end);
   // Whether its close was a reset depends on what it had read.
   if (socket && partner && !(writes ? partner : this)->reads_.observe(observer)) return false;
-  return (listener ? listener : end)->released.observe(observer);
+  return end->released.observe(observer);
 }
 
 bool Pipe::observe_writers(Process& observer) { return observe_side(observer, true); }
@@ -253,7 +230,7 @@ void Pipe::write(Process& actor, Description& through, std::span<const char> byt
   }
   if (was_empty && actor.last_pipe_read == this) keep_for(actor, kTimeToTakeBack);
   // Somebody may poll for an edge.
-  if (was_empty || polled) announce();
+  if (was_empty || polled) wake_waiters();
 }
 
 void Pipe::peek(std::span<char> bytes, uint64_t skipped) const {
@@ -291,7 +268,6 @@ void Pipe::consume(Process& actor, Description& through, uint64_t bytes) {
   record.pipe = this;
   record.from = cursor_;
   record.bytes = bytes;
-  changes++;
   advance(bytes);
   record.reached = cursor_.piece;
   actor.note_effect(record);
@@ -299,7 +275,9 @@ void Pipe::consume(Process& actor, Description& through, uint64_t bytes) {
   reads_.supersede(record);
   actor.last_pipe_read = this;
   const bool was_kept = std::exchange(first_in_line_, nullptr);
-  if (was_full || (was_kept && unread_ > 0)) announce();
+  // Linux tells the writers of a pipe only if it was full.
+  changes_of_room += was_full || (kind != Kind::pipe && kind != Kind::fifo);
+  if (was_full || (was_kept && unread_ > 0)) wake_waiters();
 }
 
 void Pipe::undo_write(Piece& piece) {
@@ -338,7 +316,11 @@ void Pipe::check_invariants() const {
 }
 
 void Pipe::announce() {
-  changes++;
+  changes++, changes_of_room++;
+  wake_waiters();
+}
+
+void Pipe::wake_waiters() {
   event_count.notify();
   if (std::exchange(polled, false)) wake_pollers(bit());
 }
@@ -412,16 +394,12 @@ void Pipe::forget(const Description& end) {
   }
   if (partner && end.pipe == this) partner->forget(end);
   if (kind == Kind::fifo) remove_end(end);
-  if (reader_ == &end && socket && socket->listener) socket->listener->remove_end(end);
-  if (reader_ == &end && writer_ && has(&end, kQueued)) partner->socket->was_refused = true;
   if (reader_ == &end) reader_ = nullptr;
   if (writer_ == &end) writer_ = nullptr;
   if (!reader_ && !writer_ && !(kind == Kind::fifo && more_ends_)) discard();
 }
 
 void Pipe::discard() {
-  for (Description* other = more_ends_; other; other = other->next_end)
-    other->pipe->socket->listener = nullptr;
   if (is_published) job().channels.remove(*this);
   if (path_fd >= 0) sys(SYS_close, path_fd);
   job().supervisor_files.remove(supervisor_files);
@@ -445,11 +423,6 @@ Process* find_watched(const Pipe& pidfd) {
 
 bool is_being_spliced(const Pipe& pipe) {
   return pipe.splicer.process && job().processes.find_real(pipe.splicer.process);
-}
-
-bool FifoHistory::was_created_after(FileId id, Position position) const {
-  return std::ranges::any_of(created_,
-                             [&](const auto& one) { return one.id == id && one.at > position; });
 }
 
 }  // namespace ahead::run

@@ -1,21 +1,26 @@
 // A pipe between processes of the job. Its bytes stay here until their reading is confirmed, so
 // that they can be read again. Every other channel is made of these: a FIFO is one with any number
-// of ends, and a connected socket is two. What an end has beside bytes, such as being shut down, is
+// of ends, and a socket pair is two. What an end has beside bytes, such as being shut down, is
 // in its Description's `state.offset`, and is undone as a file's offset is.
 //
 // If a program does something that needs the kernel, or an outsider reaches the channel, it turns
 // real for good. It is frozen until all that was done to it has been released. Then:
 //
-//   in place   The descriptors of a pipe, an eventfd or a socket that is not connected have been
-//              the kernel's own all along. The process moves what is unread into them. For a
-//              pseudo-terminal the supervisor does that, through its copy of the master.
-//   replaced   Those of the other kinds are placeholders. The supervisor makes the real thing, and
+//   in place   The descriptors of a pipe or an eventfd have been the kernel's own all along. The
+//              process moves what is unread into them. For a pseudo-terminal or a socket pair the
+//              supervisor does that, through its copies of the ends.
+//   replaced   Those of a FIFO or a pidfd are placeholders. The supervisor makes the real thing,
+//   and
 //              each holder fetches its end at its next call: see supervisor/output/channels.h.
+//
+// A channel that has an address is the kernel's from the start, since its queue and its names could
+// not be made again later. Only a FIFO in the job's own folders is not.
 #pragma once
 
 #include <span>
 
 #include "run/state/description.h"
+#include "run/state/local_disk.h"
 #include "run/state/socket.h"
 #include "run/state/terminal.h"
 
@@ -43,22 +48,19 @@ class Pipe {
  public:
   enum class Kind : uint8_t {
     pipe,
-    counter,      // an eventfd: each write is a number, and a read sums them
-    unconnected,  // a socket
-    listener,     // its ends, besides its own, are the connections that have been made to it
-    terminal,     // the input or the output of a pseudo-terminal
-    // These are replaced as they turn real.
-    fifo,
-    stream,    // one direction of a connected socket
+    counter,  // an eventfd: each write is a number, and a read sums them
+    // The supervisor turns these real.
+    terminal,  // the input or the output of a pseudo-terminal
+    stream,    // one direction of a socket pair
     messages,  // the same, with a MessageHeader before each write
-    process,   // a pidfd. Nothing is ever written to it.
+    // And these are replaced.
+    fifo,
+    process,  // a pidfd. Nothing is ever written to it.
   };
   enum class Nature : uint8_t { ours, turning_real, real };
   // In the `state.offset` of an end.
   static constexpr uint64_t kShutRead = 1, kShutWrite = 2;
-  static constexpr uint64_t kQueued = 4;          // it has yet to be accepted
-  static constexpr uint64_t kConnecting = 8;      // connect() has said EINPROGRESS
-  static constexpr uint64_t kAwaitsPartner = 16;  // nobody has opened the FIFO's other side yet
+  static constexpr uint64_t kAwaitsPartner = 4;  // nobody has opened the FIFO's other side yet
   // It is about as large as what the kernel spends on a message, so a pipeful fits in a socket.
   struct MessageHeader {
     uint64_t size;
@@ -75,11 +77,10 @@ class Pipe {
   static Pipe& between(Description& reader, Description& writer,
                        Kind kind = Kind::pipe) REQUIRES_JOB_LOCK;
   static Pipe& make(Kind kind) REQUIRES_JOB_LOCK;
-  // The two ends of a connection. Each end's `pipe` is the one that it reads.
-  static void join(Description& one, const Socket& ones, Description& other,
-                   const Socket& others) REQUIRES_JOB_LOCK;
+  // The two ends of a socket pair. Each end's `pipe` is the one that it reads.
+  static void join(Description& one, Description& other, const Socket& socket) REQUIRES_JOB_LOCK;
   static void make_terminal(Description& master, const Terminal& terminal) REQUIRES_JOB_LOCK;
-  // To a FIFO, a listener, or a terminal's input.
+  // To a FIFO, or a terminal's input.
   void add_end(Description& end);
   // Puts it among Job::channels, for others to find and for the supervisor to look after.
   void publish() REQUIRES_JOB_LOCK;
@@ -92,9 +93,6 @@ class Pipe {
   Description* reader() const { return reader_; }
   Description* writer() const { return writer_; }
   Description* more_ends() const { return more_ends_; }
-  // A listener's oldest connection that has yet to be accepted, and how many there are.
-  Description* next_queued() const;
-  uint32_t count_queued() const;
 
   bool has_readers() const { return open_end(false); }
   bool has_writers() const { return open_end(true); }
@@ -102,7 +100,7 @@ class Pipe {
   bool has_ended() const;
   // A writer gets EPIPE, or whatever the kernel has for that.
   bool is_broken() const;
-  // The other end of a socket has closed with bytes unread, or without having been accepted.
+  // The other end of a socket has closed with bytes unread.
   bool is_reset() const;
   uint64_t unread() const { return unread_; }
   uint64_t bytes_taken() const { return written_ - unread_; }
@@ -175,14 +173,15 @@ class Pipe {
   bool polled = false;
   bool is_published = false;
   bool may_have_moved = false;  // its unread bytes, into the kernel
-  uint64_t changes = 1;
+  // Count what would wake a reader, and a writer, that waits for an edge.
+  uint64_t changes = 1, changes_of_room = 1;
   uint64_t capacity = kPipeBytes;  // changed by Description::edit()
   uint64_t writers_opened = 0;     // of a FIFO, which may end once for each; likewise
-  Pipe* partner = nullptr;         // the other direction of a connection
+  Pipe* partner = nullptr;         // the other direction of a socket pair or a terminal
   Socket* socket = nullptr;        // of the end that reads this one
   Terminal* terminal = nullptr;
-  // The supervisor's O_PATH descriptor for a local FIFO, for the file of a listener, or for a pipe
-  // that an outsider has written to.
+  // The supervisor's O_PATH descriptor for a FIFO, or for a pipe that an outsider has written to.
+  // Or its copy of the socket that reads this one.
   int path_fd = -1;
   uint32_t supervisor_files = 0;  // that one, and those with which a FIFO is watched
   pid_t watched = 0;              // by a pidfd
@@ -205,6 +204,7 @@ class Pipe {
   bool observe_side(Process& observer, bool writes) REQUIRES_JOB_LOCK;
   void remove_end(const Description& end);
   void advance(uint64_t bytes);
+  void wake_waiters() REQUIRES_JOB_LOCK;
   void add_piece(Process& actor, Description& through, size_t size) REQUIRES_JOB_LOCK;
   bool observe_writes(Process& observer, uint64_t bytes) REQUIRES_JOB_LOCK;
   void keep_for(const Process& reader, Time time);
@@ -234,23 +234,13 @@ Process* find_watched(const Pipe& pidfd) REQUIRES_JOB_LOCK;
 // Whether some thread that is still alive is the pipe's `splicer`.
 bool is_being_spliced(const Pipe& pipe) REQUIRES_JOB_LOCK;
 
-// Which FIFOs the job may treat as its own, besides those in its own folders. Nobody else can have
-// opened one whose creation is unconfirmed.
+// Which FIFOs in the job's own folders an outsider may have open.
 class FifoHistory {
  public:
-  void note_creation(FileId id, Position at) {
-    created_[count_++ % std::size(created_)] = {id, at};
-  }
-  bool was_created_after(FileId id, Position position) const;
   // FIFOs share slots, so this may be true without cause.
   bool& has_been_real(FileId id) { return real_[id.key() % std::size(real_)]; }
 
  private:
-  struct {
-    FileId id;
-    Position at;
-  } created_[32];
-  uint32_t count_;
   bool real_[509];
 };
 

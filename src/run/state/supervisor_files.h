@@ -22,9 +22,8 @@ class SupervisorFiles {
   void set_limit(uint64_t open_files) {
     room_ = std::min<uint64_t>(open_files, INT32_MAX) - std::min(open_files, kSupervisorsOwnFiles);
   }
-  // `expected` are not counted yet, but may come without asking.
-  bool has_room(Claim claim, uint32_t expected = 0) const REQUIRES_JOB_LOCK {
-    return used_ + expected < room_ / 4 * static_cast<uint32_t>(claim);
+  bool has_room(Claim claim) const REQUIRES_JOB_LOCK {
+    return used_ < room_ / 4 * static_cast<uint32_t>(claim);
   }
   void add(uint32_t count) REQUIRES_JOB_LOCK { used_ += count; }
   // Once they have been closed.

@@ -1,6 +1,6 @@
-"""channels.py own|real: FIFOs, sockets, splice and pidfds between a job's own processes, in the current folder.
+"""channels.py ahead|own|real: FIFOs, sockets, splice and pidfds between a job's own processes, in the current folder.
 
-It prints the same in a job as outside one. With `own`, nothing in it should wait for the server, but bind and listen.
+It prints the same in a job as outside one. With `ahead` it uses no channel that has an address but a FIFO in $TMPDIR, and none should wait.
 With `real`, each channel is made the kernel's in the middle of its use."""
 import array
 import ctypes
@@ -19,6 +19,7 @@ from socket import (AF_INET, AF_INET6, AF_UNIX, MSG_DONTWAIT, MSG_PEEK, MSG_WAIT
                     SHUT_WR, SOCK_DGRAM, SOCK_SEQPACKET, SOCK_STREAM, SOL_SOCKET)
 
 TURNS_REAL = sys.argv[1] == "real"
+HAS_ADDRESSES = sys.argv[1] != "ahead"
 LIBC = ctypes.CDLL(None, use_errno=True)
 names = (f"{number}" for number in range(10 ** 6))
 
@@ -55,7 +56,7 @@ def in_child(work):
 
 
 def new_fifos():
-    for folder in os.environ["TMPDIR"], ".":
+    for folder in [os.environ["TMPDIR"]] + ["."] * HAS_ADDRESSES:
         os.mkfifo(path := f"{folder}/fifo{next(names)}")
         yield path
         os.unlink(path)
@@ -103,6 +104,7 @@ LISTENERS = [listen(AF_UNIX, SOCK_STREAM, os.environ["TMPDIR"] + "/socket"), lis
              listen(AF_UNIX, SOCK_STREAM, f"\0{os.getpid()}"), listen(AF_INET, SOCK_STREAM, ("127.0.0.1", 0))]
 if attempt(lambda: socket.socket(AF_INET6).bind(("::1", 0))) is None:
     LISTENERS.append(listen(AF_INET6, SOCK_STREAM, ("::", 0)))
+LISTENERS *= HAS_ADDRESSES
 
 
 def connect(listener, family=None):
@@ -121,7 +123,7 @@ def connections(kinds=(SOCK_STREAM, SOCK_SEQPACKET)):
 
 
 def both_ends_have_names():
-    for listener, family in [(each, None) for each in LISTENERS] + [(LISTENERS[-1], AF_INET)]:
+    for listener, family in [(each, None) for each in LISTENERS] + [(last, AF_INET) for last in LISTENERS[-1:]]:
         print(events(listener))
         client = connect(listener, family)
         client.send(b"early"), print(events(listener)), perhaps_turn_real(client)

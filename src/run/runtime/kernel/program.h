@@ -38,7 +38,7 @@ struct Timer {
 struct Interest {
   uint32_t set;
   int fd;
-  uint32_t events;  // 0 once a one-shot has been reported
+  uint32_t events;
   uint64_t data;
   uint64_t reported;  // Pipe::changes, at the last edge
 };
@@ -114,10 +114,9 @@ struct SpawnInheritedState : ExecPersistentState {
   size_t timer_count;
   size_t interest_count;
   uint32_t epoll_sets;
-  uint32_t inherited_epoll_sets;  // the first so many of those
-  bool has_exclusive_epoll;       // it has used EPOLLEXCLUSIVE
-  bool has_outsiders_in_epoll;    // see is_fed_by_outsiders()
-  uint64_t caught;                // signals that have a handler
+  bool has_exclusive_epoll;     // it has used EPOLLEXCLUSIVE
+  bool has_outsiders_in_epoll;  // see is_fed_by_outsiders()
+  uint64_t caught;              // signals that have a handler
   uint64_t endings_caught;
   uint64_t ignored_on_a_guess;    // see settle_ignored_signals()
   Position ignored_after;         // the guesses up to here

@@ -27,30 +27,16 @@ uint64_t membership_bit(int epoll, int fd) {
   return uint64_t{1} << mix(descriptor(epoll).shared->opened_at, fd) % 64;
 }
 
-// The data of a one-shot that was spent before the kernel got it.
-constexpr uint64_t kSpent = 0xdead'a4ea'd5be'd701;
-
-// Takes a count of events or an error, and returns the same.
-long drop_spent(std::span<epoll_event> events, long count) {
-  if (count <= 0) return count;
-  const auto is_spent = [](const epoll_event& event) { return event.data.u64 == kSpent; };
-  return std::remove_if(events.begin(), events.begin() + count, is_spent) - events.begin();
-}
-
 // Forgets those that have been closed, and gives the kernel those of this set that have turned
-// real. The kernel cannot be given a one-shot that is spent without its reporting a hang-up again,
-// so that stays here until it is `named`, or all are. That report is then dropped.
-constexpr int kNone = -1, kAll = -2;
-long tidy(int epoll, int named) {
+// real.
+long tidy(int epoll) {
   for (size_t i = interests().size(); i-- > 0;) {
     Interest& interest = interests()[i];
     const Descriptor& end = descriptor(interest.fd);
     if (end.in_epoll && (end.kind == Kind::pipe || interest.set != descriptor(epoll).epoll_set))
       continue;
-    if (end.in_epoll && interest.events == 0 && named != kAll && named != interest.fd) continue;
     if (end.in_epoll) {
-      epoll_event event{interest.events ?: EPOLLONESHOT,
-                        {.u64 = interest.events ? interest.data : kSpent}};
+      epoll_event event{interest.events, {.u64 = interest.data}};
       AHEAD_PASS(wait_until_committed("epoll"));
       const long added = sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event);
       if (added != -EEXIST) AHEAD_PASS(added);
@@ -125,10 +111,9 @@ long sleep_in_kernel(int epoll, std::span<epoll_event> events, timespec* timeout
   const Time start = read_clock();
   uint64_t real_mask;
   program().calls_outside++;
-  const long got =
-      drop_spent(events, sleep_with_mask(syscall_args(SYS_epoll_pwait2, epoll, events.data(),
-                                                      events.size(), timeout, &real_mask, 8),
-                                         real_mask, mask));
+  const long got = sleep_with_mask(
+      syscall_args(SYS_epoll_pwait2, epoll, events.data(), events.size(), timeout, &real_mask, 8),
+      real_mask, mask);
   program().calls_outside--;
   if (got == 0 && timeout && timeout->tv_sec < INT32_MAX)
     *timeout = to_span(std::max<Time>(to_time(*timeout) - (read_clock() - start), 0));
@@ -137,16 +122,13 @@ long sleep_in_kernel(int epoll, std::span<epoll_event> events, timespec* timeout
 
 long take_events(int epoll, std::span<epoll_event> events) {
   const ShownSignals shown;
-  for (;;) {
-    const long taken = sys(SYS_epoll_wait, epoll, events.data(), events.size(), 0);
-    if (const long kept = drop_spent(events, taken); kept != 0 || taken == 0) return kept;
-  }
+  return sys(SYS_epoll_wait, epoll, events.data(), events.size(), 0);
 }
 
 // Returns how many events there are; perhaps 0 before the time is up.
 long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, const uint64_t* mask) {
   AHEAD_PASS(claim(epoll));
-  AHEAD_PASS(tidy(epoll, kNone));
+  AHEAD_PASS(tidy(epoll));
   const uint32_t set = descriptor(epoll).epoll_set;
   if (!set && program().has_exclusive_epoll && !held_signals())
     return sleep_in_kernel(epoll, events, timeout, mask);
@@ -156,7 +138,7 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
   fds[0] = {.fd = epoll, .events = POLLIN};
   size_t count = 1;
   for (const Interest& interest : interests()) {
-    if (interest.set != set || interest.events == 0) continue;
+    if (interest.set != set) continue;
     edges[count] = {(interest.events & EPOLLET) != 0, interest.reported};
     fds[count++] = {.fd = interest.fd, .events = static_cast<short>(interest.events)};
   }
@@ -173,7 +155,6 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
     if (!found) continue;
     events[filled++] = {static_cast<uint16_t>(fds[i].revents), {.u64 = found->data}};
     found->reported = edges[i].now;
-    if (found->events & EPOLLONESHOT) found->events = 0;
     // To the back, so that each gets its turn.
     std::rotate(found, found + 1, interests().data() + interests().size());
   }
@@ -200,7 +181,10 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
     program().has_exclusive_epoll = true;
   }
   AHEAD_PASS(claim(epoll));
-  AHEAD_PASS(tidy(epoll, std::max(fd, kNone)));
+  // The kernel could not be given a one-shot that is spent: it would report a hang-up again.
+  if (operation != EPOLL_CTL_DEL && own_pipe(fd) && readable(event) && event->events & EPOLLONESHOT)
+    AHEAD_PASS(make_pipe_real(fd));
+  AHEAD_PASS(tidy(epoll));
   const bool is_pipe = descriptor(fd).kind == Kind::pipe;
   const uint32_t set = descriptor(epoll).epoll_set;
   if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd)))
@@ -251,8 +235,8 @@ long keep_in_epoll(int fd) {
   if (own_pipe(fd) && end->holders < 2 && std::ranges::count(all, end, &Descriptor::shared) < 2)
     return 0;
   for (const Descriptor& set : all) {
-    // A child that tidies its descriptors before execve leaves its parent's interests as they are.
-    if (set.epoll_set > program().inherited_epoll_sets && find_interest(set.epoll_set, fd))
+    // A vfork child that tidies its descriptors, as in `go build`, will not wait on the set.
+    if (set.epoll_set && !program().borrows_memory && find_interest(set.epoll_set, fd))
       AHEAD_PASS(hand_over_epoll(static_cast<int>(&set - all.data())));
   }
   return 0;
@@ -275,7 +259,7 @@ long hand_over_epoll(int fd) {
       retry_on_restart([&] { return make_pipe_real(interest.fd); });
     }
   }
-  AHEAD_PASS(retry_on_restart([&] { return tidy(fd, kAll); }));
+  AHEAD_PASS(retry_on_restart([&] { return tidy(fd); }));
   for (Descriptor& same : std::span(program().descriptors, program().descriptor_end)) {
     if (same.epoll_set == set) same.epoll_set = 0;
   }

@@ -38,8 +38,7 @@ bool may_be_own(const Target& target, FileId id) REQUIRES_JOB_LOCK {
   for ([[maybe_unused]] const Pipe& pipe : job().channels) count++;
   if (count >= kMostChannels || job().fifos.has_been_real(id) || job().processes.outside > 0)
     return false;
-  return (!target.in_share && is_private(target)) ||
-         job().fifos.was_created_after(id, job().journal.passed);
+  return is_private(target);
 }
 
 // The ends that stop waiting when one is opened in this way.
@@ -61,9 +60,8 @@ long add_end(const Target& target, FileId id, int path_fd, int flags,
   const bool has_partner =
       access == O_RDWR ||
       (fifo && (access == O_RDONLY ? fifo->has_writers() : fifo->has_readers()));
-  // Only the kernel knows whether an outsider is waiting to read, unless none can have got there.
+  // Only the kernel knows whether an outsider is waiting to read.
   if (access == O_WRONLY && flags & O_NONBLOCK && !has_partner) {
-    if (job().fifos.was_created_after(id, job().journal.passed)) return -ENXIO;
     if (!fifo) return kUseMount;
     fifo->begin_turning_real();
     return need_progress(kReason);
@@ -78,7 +76,7 @@ long add_end(const Target& target, FileId id, int path_fd, int flags,
       return job().fifos.has_been_real(id) = true, kUseMount;
     fifo = &Pipe::make(Pipe::Kind::fifo);
     fifo->fifo.id = id;
-    if (!target.in_share && send_to_supervisor({.slot = &fifo->path_fd}, path_fd) < 0) {
+    if (send_to_supervisor({.slot = &fifo->path_fd}, path_fd) < 0) {
       fifo->discard();
       return kUseMount;
     }
@@ -119,20 +117,16 @@ long await_partner(int fd, Description& end) {
 }  // namespace
 
 long open_own_fifo(Target& target, int flags) {
-  const FileId id = target.in_share
-                        ? FileId{job().settings.device, static_cast<uint64_t>(target.inode.ino)}
-                        : FileId::of(target.status);
+  if (target.in_share) return kUseMount;
+  const FileId id = FileId::of(target.status);
   const int access = flags & O_ACCMODE, path_flags = O_PATH | O_CLOEXEC;
   if (access == O_ACCMODE) return -EINVAL;
   if (target.fd >= 0 && own_pipe(target.fd) && own_pipe(target.fd)->kind != Pipe::Kind::fifo)
     return kUseMount;
-  if (!target.in_share) {
-    const int rights = (access == O_WRONLY ? 0 : R_OK) | (access == O_RDONLY ? 0 : W_OK);
-    AHEAD_PASS(require_local(rights, target, AT_EACCESS));
-  }
-  OwnedFd placeholder(target.in_share ? sys(SYS_fcntl, kPlaceholderFd, F_DUPFD_CLOEXEC, 0)
-                      : target.held   ? open_held(id, path_flags)
-                                      : sys(SYS_openat, target.base, target.path, path_flags));
+  const int rights = (access == O_WRONLY ? 0 : R_OK) | (access == O_RDONLY ? 0 : W_OK);
+  AHEAD_PASS(require_local(rights, target, AT_EACCESS));
+  OwnedFd placeholder(target.held ? open_held(id, path_flags)
+                                  : sys(SYS_openat, target.base, target.path, path_flags));
   AHEAD_PASS(placeholder.get());
   const int fd = static_cast<int>(placeholder.get());
   Description* end = nullptr;
@@ -140,11 +134,7 @@ long open_own_fifo(Target& target, int flags) {
       with_job_lock([&]() REQUIRES_JOB_LOCK { return add_end(target, id, fd, flags, end); }));
   // It is close-on-exec for now, or a child that another thread starts would count as an end.
   Descriptor opened{.kind = Descriptor::Kind::pipe, .cloexec = true, .shared = end};
-  if (target.in_share) {
-    opened.mount = target.mount, opened.ino = target.inode.ino, opened.folder = target.folder;
-  } else {
-    opened.zone = target.zone, opened.found_at = target.found_at, opened.id = id;
-  }
+  opened.zone = target.zone, opened.found_at = target.found_at, opened.id = id;
   AHEAD_PASS(install(placeholder, opened));
 
   const long met = flags & O_NONBLOCK || access == O_RDWR ? 0 : await_partner(fd, *end);

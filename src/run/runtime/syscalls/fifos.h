@@ -1,5 +1,4 @@
-// FIFOs that the job treats as its own: those in its own folders, and elsewhere those that are
-// first opened before their creation has been confirmed, when no outsider can have them open yet.
+// FIFOs in the job's own folders, such as GNU make's job server. Any other is the kernel's.
 //
 // Such a FIFO is a Pipe, found by its inode, with one end for each open(). The kernel's FIFO is
 // left alone until an open has been confirmed. Then the supervisor opens it too, and if an outsider

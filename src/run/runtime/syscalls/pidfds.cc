@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/signals.h"
 #include "run/runtime/vfs/proc_view.h"
@@ -54,6 +55,24 @@ long pid_of_pidfd(int fd) {
   if (!pidfd) return sys(SYS_pidfd_send_signal, fd, 0, 0, 0) == -EBADF ? -EBADF : -ESRCH;
   const JobLock lock;
   return find_watched(*pidfd) ? pidfd->watched : -ESRCH;
+}
+
+PassedPidfds::~PassedPidfds() {
+  for (const int fd : std::span(opened_, count_)) close_own(fd);
+}
+
+long PassedPidfds::exchange(int& fd) {
+  const Pipe* pidfd = own_pidfd(fd);
+  if (!pidfd) return 0;
+  if (count_ == kMostInMessage) return -EINVAL;
+  const JobLock lock;
+  const Process* watched = find_watched(*pidfd);
+  // For one that has ended, the stand-in is readable, and that is all that is left to tell.
+  if (!watched || !(watched->could_be_relay() || watched->has_relay)) return 0;
+  const long real = open_own([&] { return sys(SYS_pidfd_open, watched->pid, 0); });
+  AHEAD_PASS(real);
+  fd = opened_[count_++] = static_cast<int>(real);
+  return 0;
 }
 
 long sys_pidfd_send_signal(int fd, int signal, siginfo_t* info, unsigned flags) {

@@ -15,4 +15,22 @@ long sys_pidfd_send_signal(int fd, int signal, siginfo_t* info, unsigned flags);
 // -ESRCH if its process has been forgotten, or is not the job's.
 long pid_of_pidfd(int fd);
 
+// Whoever is sent a pidfd gets the kernel's, for the process's first pid. That lasts through
+// rollbacks and passes signals on: see run/state/relay.h.
+class PassedPidfds {
+ public:
+  PassedPidfds() {}  // leaves the room untouched
+  PassedPidfds(const PassedPidfds&) = delete;
+  ~PassedPidfds();
+
+  // Leaves any other descriptor as it is. The new one is open for as long as this lives.
+  long exchange(int& fd);
+
+ private:
+  static constexpr size_t kMostInMessage = 253;  // SCM_MAX_FD
+
+  size_t count_ = 0;
+  int opened_[kMostInMessage];
+};
+
 }  // namespace ahead::run

@@ -57,13 +57,6 @@ bool is_nonblocking(const Description& end, int flags) {
   return end.state.flags & O_NONBLOCK || flags & MSG_DONTWAIT;
 }
 
-bool is_tcp(const Pipe& pipe) { return pipe.socket && pipe.socket->is_tcp(); }
-
-// The kernel is left to give the error for the others.
-bool carries_bytes(const Pipe& pipe) {
-  return pipe.kind != Kind::unconnected && pipe.kind != Kind::listener;
-}
-
 uint64_t sum_of(std::span<const uint64_t> counts) {
   return std::accumulate(counts.begin(), counts.end(), uint64_t{0});
 }
@@ -178,38 +171,9 @@ void outlast_checkpoints(const Pipe& pipe) REQUIRES_JOB_LOCK {
   job().journal.append<Remark>(&actor()).awaits_clones = true;
 }
 
-// An outsider will accept them, so they must be in the kernel's queue. True once they are.
-bool reconnect_queued(const Pipe& listener) REQUIRES_JOB_LOCK {
-  bool is_done = true;
-  for (Description* end = listener.more_ends(); end; end = end->next_end) {
-    if (!(end->state.offset & Pipe::kQueued)) continue;
-    if (end->pipe->nature == Pipe::Nature::ours) {
-      end->pipe->socket->queueing = Socket::Queueing::to_be_made_again;
-      end->pipe->begin_turning_real();
-    }
-    is_done &= end->pipe->nature == Pipe::Nature::real &&
-               end->pipe->socket->queueing != Socket::Queueing::by_job;
-  }
-  return is_done;
-}
-
-// A queue can be longer than a backlog that has been lowered. All of it must fit into the kernel's,
-// or the newest would be left over, and be accepted first. On a Unix socket, listen() also takes
-// the caller's credentials for the clients to see.
-bool must_lift_backlog(const Pipe& pipe) REQUIRES_JOB_LOCK {
-  return pipe.kind == Kind::listener && pipe.count_queued() > pipe.socket->backlog + 1 &&
-         (pipe.socket->is_tcp() || pipe.socket->peer_pid == process().pid);
-}
-
 long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   constexpr char kReason[] = "a pipe that the kernel must know";
   if (pipe.nature == Pipe::Nature::real) return 0;
-  // Nearly every connection to the outside comes this way, and need not wait for other processes.
-  if (pipe.kind == Kind::unconnected) {
-    AHEAD_PASS(require_settled(*pipe.reader()));
-    pipe.socket->apply_options(fd);
-    return pipe.finish_turning_real(), 0;
-  }
   if (pipe.nature == Pipe::Nature::ours) {
     for (Pipe* each : {&pipe, &pipe.outgoing()}) {
       if (is_being_spliced(*each) && each->splicer.thread != thread().real_tid)
@@ -222,10 +186,6 @@ long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   if (!pipe.is_replaced()) note_real_ends(pipe);
   if (pipe.is_made_real_by_supervisor()) return need_progress(kReason);
   if (!pipe.may_turn_real()) return need_progress(kReason);
-  const bool lifts_backlog = must_lift_backlog(pipe);
-  if (lifts_backlog) sys(SYS_listen, fd, SOMAXCONN);
-  if (!reconnect_queued(pipe)) return need_progress(kReason);
-  if (lifts_backlog) sys(SYS_listen, fd, pipe.socket->backlog);
   AHEAD_PASS(move_into_kernel(fd, pipe));
   return pipe.finish_turning_real(), 0;
 }
@@ -268,18 +228,15 @@ long write_message(Pipe& pipe, Description& end, std::span<const char> bytes) RE
   return std::ssize(bytes);
 }
 
-// For a pipe that is_broken(). Over TCP the first such write still succeeds, and a datagram gets
-// another error and disconnects its socket. Those are left to the kernel.
+// For a pipe that is_broken(). A datagram gets another error and disconnects its socket, and a
+// message is told of a reset. Those are left to the kernel.
 long refuse_write(const Pipe& pipe, const Description& end) {
-  const bool has_shut_down = end.state.offset & Pipe::kShutWrite;
   const bool is_datagram = pipe.socket && pipe.socket->type == SOCK_DGRAM;
-  const bool reports_reset = pipe.kind != Kind::stream || is_tcp(pipe);
-  if ((is_tcp(pipe) && !has_shut_down) || is_datagram || (reports_reset && end.pipe->is_reset()))
-    return kTurningReal;
-  return -EPIPE;
+  return is_datagram || (pipe.kind == Kind::messages && end.pipe->is_reset()) ? kTurningReal
+                                                                              : -EPIPE;
 }
 
-long connection_events(Pipe& pipe, const Description& end) REQUIRES_JOB_LOCK {
+long connection_events(Pipe& pipe) REQUIRES_JOB_LOCK {
   Pipe& outgoing = *pipe.partner;
   if (!pipe.observe_writers(actor()) || !outgoing.observe_readers(actor()))
     return need_checkpoint();
@@ -287,11 +244,9 @@ long connection_events(Pipe& pipe, const Description& end) REQUIRES_JOB_LOCK {
   long events = pipe.unread() > 0 ? kReadable : 0;
   if (outgoing.room() >= kAtomicWrite || !outgoing.has_readers() || pipe.kind == Kind::messages ||
       outgoing.is_short_of_memory())
-    events |= kWritable | (is_tcp(pipe) ? 0 : POLLWRBAND);
+    events |= kWritable | POLLWRBAND;
   if (pipe.has_ended()) events |= kReadable | POLLRDHUP;
-  // Over TCP, a peer that has closed cannot be told from one that has only stopped writing.
-  const bool is_mute = is_tcp(pipe) ? end.state.offset & Pipe::kShutWrite : outgoing.is_broken();
-  if (pipe.has_ended() && is_mute) events |= POLLHUP;
+  if (pipe.has_ended() && outgoing.is_broken()) events |= POLLHUP;
   return pipe.is_reset() ? events | POLLHUP | POLLERR : events;
 }
 
@@ -322,17 +277,9 @@ long all_events(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
       return POLLOUT | (pipe.unread() > 0 ? POLLIN : 0);
     case Kind::terminal:
       return terminal_events(fd, pipe);
-    case Kind::unconnected:
-      return kWritable | POLLHUP;
-    case Kind::listener: {
-      Description* next = pipe.next_queued();
-      if (!end.shared->written.observe(actor()) || (next && !next->moved.observe(actor())))
-        return need_checkpoint();
-      return next ? kReadable : 0;
-    }
     case Kind::stream:
     case Kind::messages:
-      return connection_events(pipe, *end.shared);
+      return connection_events(pipe);
     case Kind::process: {
       Process* watched = find_watched(pipe);
       if (watched && watched->state == Process::State::running) return 0;
@@ -343,14 +290,6 @@ long all_events(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
 }
 
 }  // namespace
-
-long require_settled(Description& end) {
-  if (end.last_use <= job().journal.released) return 0;
-  // What a committed process has done stands, even before the server has answered its batch.
-  const bool is_own = end.holders == 1 && !end.released.maker() &&
-                      (!end.moved.maker() || end.moved.maker() == &actor());
-  return is_own && is_committed() ? 0 : need_progress("a socket");
-}
 
 long sys_pipe2(int* ends, int flags) {
   if (!writable(ends, 2)) return -EFAULT;
@@ -404,8 +343,7 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   UserBuffer room(bytes);
   const auto attempt = [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     const bool nonblocking = is_nonblocking(end, flags);
-    if (!carries_bytes(pipe) || (pipe.unread() == 0 && outsider_has_written(fd)))
-      return kTurningReal;
+    if (pipe.unread() == 0 && outsider_has_written(fd)) return kTurningReal;
     // The kernel is left to report a reset. One that takes messages does so before their bytes.
     if (pipe.is_reset() && (pipe.unread() == 0 || kind == Kind::messages))
       return pipe.observe_writers(actor()) ? kTurningReal : need_checkpoint();
@@ -454,7 +392,6 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
             ? write_terminal(fd, part)
             : with_pipe(fd, [&](Pipe& incoming, Description& end) REQUIRES_JOB_LOCK -> long {
                 Pipe& pipe = incoming.outgoing();
-                if (!carries_bytes(pipe)) return kTurningReal;
                 if (!pipe.observe_readers(actor())) return need_checkpoint();
                 if (pipe.is_broken()) return refuse_write(pipe, end);
                 if (kind == Kind::messages)

@@ -21,8 +21,6 @@ long pipe_events(int fd, short wanted) REQUIRES_JOB_LOCK;
 // What an attempt of with_pipe() gives if it needs the kernel.
 inline constexpr long kTurningReal = -1010;
 
-// After wait_until_committed(): 0 once nothing that was done to this end can be undone.
-long require_settled(Description& end) REQUIRES_JOB_LOCK;
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);
 // The same for one that `fd` has been opened on through /proc, if it is the job's.

@@ -52,11 +52,13 @@ long check_pipes(std::span<pollfd> fds, PipeEdge* edges, bool will_sleep, Time& 
       Pipe &incoming = *end.shared->pipe, &outgoing = incoming.outgoing();
       PipeEdge* edge = edges ? &edges[&polled - fds.data()] : nullptr;
       if (edge && !edge->matters) edge = nullptr;
-      const bool only_reads = edge && end.may_read() && incoming.kind != Pipe::Kind::listener &&
-                              !(polled.events & (POLLOUT | POLLWRNORM));
-      const uint64_t changes = incoming.kind == Pipe::Kind::process ? 1
-                               : only_reads                         ? incoming.arrivals()
-                                            : incoming.changes + outgoing.changes;
+      const bool only_reads = edge && end.may_read() && !(polled.events & (POLLOUT | POLLWRNORM));
+      const uint64_t changes =
+          incoming.kind == Pipe::Kind::process ? 1
+          : only_reads
+              ? incoming.arrivals()
+              : (end.may_read() && polled.events & (POLLIN | POLLRDNORM) ? incoming.changes : 0) +
+                    outgoing.changes_of_room;
       if (will_sleep && fds.size() == 1 && polled.events == POLLIN)
         kept = incoming.kept_from(actor());
       const bool is_quiet = kept > 0 || (edge && edge->reported == changes);
@@ -120,7 +122,7 @@ bool may_have_polled_child_signal() {
 long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, PipeEdge* edges) {
   const std::span<pollfd> theirs = scratch<pollfd>(fds.size());
   long ready = 0;
-  bool any_pipe = false, any_theirs = false, any_stream = false;
+  bool any_pipe = false, any_theirs = false;
   for (size_t i = 0; i < fds.size(); i++) {
     const Kind kind = descriptor(fds[i].fd).kind;
     if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
@@ -129,23 +131,19 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     }
     const bool is_ready = kind == Kind::share || descriptor(fds[i].fd).is_stand_in;
     const bool ours = kind == Kind::pipe || is_ready;
-    // Outsiders connect to a listener of the job's too, and the kernel queues them.
-    const bool is_listener =
-        kind == Kind::pipe && own_pipe(fds[i].fd)->kind == Pipe::Kind::listener;
-    theirs[i] = {.fd = ours && !is_listener ? -1 : fds[i].fd, .events = fds[i].events};
+    theirs[i] = {.fd = ours ? -1 : fds[i].fd, .events = fds[i].events};
     fds[i].revents = is_ready ? fds[i].events & (POLLIN | POLLOUT | POLLRDNORM | POLLWRNORM) : 0;
     ready += fds[i].revents != 0;
     any_pipe |= kind == Kind::pipe;
     any_theirs |= theirs[i].fd >= 0;
-    any_stream |= theirs[i].fd >= 0 && !is_listener;
     if (kind == Kind::inherited && fds[i].events & (POLLOUT | POLLWRNORM))
       AHEAD_PASS(await_true_room(fds[i].fd, descriptor(fds[i].fd)));
     const bool wants_input = fds[i].events & (POLLIN | POLLRDNORM | POLLPRI | POLLRDHUP);
     if (wants_input && has_unseen_steps() && is_fed_by_outsiders(fds[i].fd))
       AHEAD_PASS(await_unseen_steps());
   }
-  if (any_stream) AHEAD_PASS(await_held_streams());
-  if (any_stream && held_signals()) ready += poll_now(theirs) > 0;
+  if (any_theirs) AHEAD_PASS(await_held_streams());
+  if (any_theirs && held_signals()) ready += poll_now(theirs) > 0;
   const bool may_sleep = ready == 0 && !has_passed(timeout);
   Time kept = 0;
   const long pipes = any_pipe ? check_pipes(fds, edges, may_sleep, kept) : 0;

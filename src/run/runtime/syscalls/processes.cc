@@ -135,7 +135,6 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   mine.process = mine.actor = child;
   mine.start_afresh();
   mine.timer_count = 0;
-  mine.inherited_epoll_sets = mine.epoll_sets;
   mine.borrows_memory = mine.forked_lately = false;
   if (mine.parents_mappings) mine.mappings = std::exchange(mine.parents_mappings, nullptr);
   forget_other_threads();
@@ -173,7 +172,6 @@ Thread* lend_thread() {
   copy.listing = {.bytes = listing.bytes, .capacity = listing.capacity};
   copy.start_afresh();
   copy.timer_count = copy.held_signal_count = 0;
-  copy.inherited_epoll_sets = copy.epoll_sets;
   std::copy_n(mine.interests, mine.interest_count, copy.interests);
   copy.borrows_memory = true;
   copy.parents_mappings = std::exchange(copy.mappings, nullptr);

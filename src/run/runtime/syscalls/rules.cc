@@ -138,8 +138,8 @@ constexpr Rule kRules[] = {
     OWN(undoable, socket), OWN(undoable, socketpair), OWN(undoable, setsockopt),
     OWN(undoable, shutdown), OWN(waits, sendmmsg),
     BY(harmless, getsockname, sys_get_address), BY(harmless, getpeername, sys_get_address), OWN(harmless, getsockopt),
-    OWN(waits, listen), OWN(waits, bind), OWN(undoable, connect), OWN(undoable, sendto),
-    OWN(undoable, sendmsg), BY(undoable, accept, sys_receive), BY(undoable, accept4, sys_receive),
+    OWN(waits, listen), OWN(waits, bind), OWN(waits, connect), OWN(undoable, sendto),
+    OWN(undoable, sendmsg), BY(waits, accept, sys_receive), BY(waits, accept4, sys_receive),
     BY(undoable, recvfrom, sys_receive), BY(undoable, recvmsg, sys_receive), BY(waits, recvmmsg, sys_receive),
 
     // Processes and threads. clone3 keeps its flags in memory; libc falls back to clone.

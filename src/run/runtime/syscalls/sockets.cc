@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
+#include "run/runtime/syscalls/pidfds.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/signals.h"
@@ -92,8 +93,8 @@ long for_each_passed(std::span<char> control, auto translate, auto visit) {
     if (header->cmsg_type == SCM_CREDENTIALS && header->cmsg_len == CMSG_LEN(sizeof(ucred)))
       translate(reinterpret_cast<ucred*>(header + 1)->pid);
     if (header->cmsg_type != SCM_RIGHTS) continue;
-    for (const int fd : std::span(reinterpret_cast<int*>(header + 1),
-                                  (header->cmsg_len - sizeof *header) / sizeof(int))) {
+    for (int& fd : std::span(reinterpret_cast<int*>(header + 1),
+                             (header->cmsg_len - sizeof *header) / sizeof(int))) {
       AHEAD_PASS(visit(fd));
     }
   }
@@ -126,33 +127,6 @@ void count_received(msghdr& message, bool cloexec) {
   });
 }
 
-// The supervisor has given a name to the client of a Unix connection that it has made again.
-bool has_made_up_peer(int fd) {
-  const Description* end = descriptor(fd).shared;
-  const Socket* socket = end && end->pipe ? end->pipe->socket : nullptr;
-  return socket && !socket->is_tcp() && socket->queueing == Socket::Queueing::made_again;
-}
-
-// After a call that has received `count` bytes or messages.
-void hide_sender(const SyscallArgs& call, long count) {
-  const long* a = call.arguments;
-  const auto hide = [](msghdr& message) {
-    if (writable(&message) && message.msg_name) message.msg_namelen = 0;
-  };
-  if (call.number == SYS_recvfrom && a[4]) give(reinterpret_cast<socklen_t*>(a[5]), socklen_t{0});
-  if (call.number == SYS_recvmsg) hide(*reinterpret_cast<msghdr*>(a[1]));
-  if (call.number != SYS_recvmmsg) return;
-  for (mmsghdr& one : std::span(reinterpret_cast<mmsghdr*>(a[1]), count)) hide(one.msg_hdr);
-}
-
-long bind_now(const SyscallArgs& call) {
-  const auto length = static_cast<socklen_t>(call.arguments[2]);
-  if (SocketPath path; read_socket_path(call.arguments[1], length, path))
-    return bind_to_path(call, path);
-  note_peer(static_cast<int>(call.arguments[0]));
-  return pass(call, "", "a socket");
-}
-
 long leave_to_kernel(const SyscallArgs& call) {
   AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
   return use_socket(call, false);
@@ -163,7 +137,6 @@ long leave_to_kernel(const SyscallArgs& call) {
 long sys_socket(int domain, int type, int protocol) {
   OwnedFd made(sys(SYS_socket, domain, type, protocol));
   AHEAD_PASS(made.get());
-  if (can_be_own(domain, type, protocol)) return open_own_socket(made, domain, type);
   AHEAD_PASS(with_job_lock([] { return 0L; }));  // which waits at the cap
   return count_holders(made.keep(), type & SOCK_CLOEXEC, false);
 }
@@ -171,7 +144,9 @@ long sys_socket(int domain, int type, int protocol) {
 long sys_socketpair(int domain, int type, int protocol, int* ends) {
   AHEAD_PASS(sys(SYS_socketpair, domain, type, protocol, ends));
   OwnedFd one(ends[0]), other(ends[1]);
-  if (domain == AF_UNIX) return open_own_pair(one, other, type);
+  if (const long own = domain == AF_UNIX ? open_own_pair(one, other, type) : kUseMount;
+      own != kUseMount)
+    return own;
   AHEAD_PASS(with_job_lock([] { return 0L; }));  // which waits at the cap
   for (OwnedFd* end : {&one, &other}) count_holders(end->keep(), type & SOCK_CLOEXEC, true);
   return 0;
@@ -202,12 +177,15 @@ long sys_memfd_create(const char* name, unsigned flags) {
 
 long sys_bind(const SyscallArgs& call) {
   const int fd = static_cast<int>(call.arguments[0]);
-  const long own = bind_own(fd, bind_now, call);
-  return own == kUseMount ? require_socket(fd) ?: bind_now(call) : own;
+  const auto length = static_cast<socklen_t>(call.arguments[2]);
+  AHEAD_PASS(require_socket(fd));
+  if (SocketPath path; read_socket_path(call.arguments[1], length, path))
+    return bind_to_path(call, path);
+  note_peer(fd);
+  return pass(call, "", "a socket");
 }
 
 long sys_connect(int fd, const sockaddr* address, socklen_t length) {
-  if (const long own = connect_own(fd, address, length); own != kUseMount) return own;
   AHEAD_PASS(require_socket(fd));
   AHEAD_PASS(prepare_address(as_word(address), length));
   note_peer(fd);
@@ -216,7 +194,6 @@ long sys_connect(int fd, const sockaddr* address, socklen_t length) {
 
 long sys_listen(int fd, int backlog) {
   show_cwd_if_server();
-  if (const long own = listen_own(fd, backlog); own != kUseMount) return own;
   AHEAD_PASS(require_socket(fd));
   note_peer(fd);
   return pass(syscall_args(SYS_listen, fd, backlog), "", "a socket");
@@ -254,7 +231,10 @@ long sys_sendmsg(int fd, const msghdr* message, int flags) {
   if (readable_bytes(copy.msg_control, copy.msg_controllen) < copy.msg_controllen) return -EFAULT;
   copy.msg_control = memcpy(control, copy.msg_control, copy.msg_controllen);
   const auto to_real = [](pid_t& pid) { pid = pid == process().pid ? program().real_pid : pid; };
-  AHEAD_PASS(for_each_passed({control, copy.msg_controllen}, to_real, make_passable));
+  PassedPidfds pidfds;
+  AHEAD_PASS(for_each_passed({control, copy.msg_controllen}, to_real, [&](int& passed) {
+    return make_passable(passed) ?: pidfds.exchange(passed);
+  }));
   return use_socket(syscall_args(SYS_sendmsg, fd, &copy, flags), flags & MSG_DONTWAIT);
 }
 
@@ -283,9 +263,7 @@ long sys_receive(const SyscallArgs& call) {
   const bool accepts = call.number == SYS_accept || call.number == SYS_accept4;
   const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
   if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");
-  const bool hides_sender = has_made_up_peer(fd);
   const long result = take_input(call, "a socket", flags & MSG_DONTWAIT);
-  if (hides_sender && result >= 0) hide_sender(call, result);
   if (accepts)
     return count_holders(result, call.number == SYS_accept4 && a[3] & SOCK_CLOEXEC, true);
   if (result >= 0 && call.number == SYS_recvmsg)

@@ -506,8 +506,6 @@ long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
     AHEAD_PASS(view.prepare(&mutation, user, risk));
     LocalChange& change = view.record(Action::change_local, mutation, subject, risk);
     if (mutation.verb == Verb::create) change.sink->staged = staged.keep();
-    if (mutation.verb == Verb::create && S_ISFIFO(mutation.mode))
-      job().fifos.note_creation(subject->id, change.at);
     if (replaced) change.replaced = replaced->id;
     job().overlay.apply(change);
     if (crosses_zones(targets))

@@ -208,9 +208,6 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
       if (job().overlay.is_mapped(touch.ino)) job().has_output_on_share = true;
     }
     if (group && job().settings.user.may_choose_group(*group)) give_to_group(mutation, *group);
-    if (mutation.verb == Verb::create && S_ISFIFO(mutation.mode))
-      job().fifos.note_creation({job().settings.device, static_cast<uint64_t>(mutation.ino)},
-                                change.at);
     actor().depend_through(job().journal.tail());
     return 0;
   });

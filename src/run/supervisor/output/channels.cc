@@ -13,7 +13,6 @@
 #include <vector>
 
 #include "run/supervisor/start/region.h"
-#include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
 namespace {
@@ -78,46 +77,7 @@ void give_to(Description& end, Fd real) REQUIRES_JOB_LOCK {
   end.kernel_fd = real.release();
 }
 
-// ---- Connections.
-
-Fd new_socket(int domain, int type) {
-  return required(Fd(::socket(domain, type | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)));
-}
-
-const sockaddr* as_sockaddr(const SocketAddress& address) {
-  return reinterpret_cast<const sockaddr*>(&address);
-}
-
-// The listener's port is in use, so this goes by way of another, which is open only for a moment.
-std::pair<Fd, Fd> make_tcp_pair(const Socket& one, const Socket& other) {
-  const Fd listener = new_socket(one.domain, SOCK_STREAM);
-  SocketAddress place = one.name, near{.length = sizeof(sockaddr_in6)}, far = near;
-  place.ipv4.sin_port = 0;
-  auto* const found = reinterpret_cast<sockaddr*>(&place);
-  if (::bind(listener.get(), found, place.length) < 0 || ::listen(listener.get(), SOMAXCONN) < 0)
-    required({});
-  ::getsockname(listener.get(), found, &place.length);
-  SocketAddress target = other.name;
-  target.ipv4.sin_port = place.ipv4.sin_port;
-  Fd connecting(::socket(other.domain, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  if (::connect(connecting.get(), as_sockaddr(target), target.length) < 0) required({});
-  ::getsockname(connecting.get(), reinterpret_cast<sockaddr*>(&near), &near.length);
-  for (;;) {
-    pollfd queue{.fd = listener.get(), .events = POLLIN};
-    ::poll(&queue, 1, 1000);
-    Fd accepted = required(Fd(
-        ::accept4(listener.get(), reinterpret_cast<sockaddr*>(&far), &far.length, SOCK_CLOEXEC)));
-    if (far.ipv4.sin_port == near.ipv4.sin_port)
-      return {std::move(accepted), std::move(connecting)};
-  }
-}
-
-std::pair<Fd, Fd> make_pair(const Socket& one, const Socket& other) {
-  if (one.is_tcp()) return make_tcp_pair(one, other);
-  int ends[2];
-  if (::socketpair(AF_UNIX, one.type | SOCK_CLOEXEC, 0, ends) < 0) required({});
-  return {Fd(ends[0]), Fd(ends[1])};
-}
+// ---- Socket pairs.
 
 // Writes what is unread in `pipe` through the real socket that now writes there.
 void refill(const Fd& writer, Pipe& pipe) REQUIRES_JOB_LOCK {
@@ -147,75 +107,26 @@ void refill(const Fd& writer, Pipe& pipe) REQUIRES_JOB_LOCK {
 }
 
 // `pipe` is the one that this end reads.
-void finish_end(Fd real, const Pipe& pipe) REQUIRES_JOB_LOCK {
+void shut_down_as_job_has(const Fd& real, const Pipe& pipe) REQUIRES_JOB_LOCK {
   Description* end = pipe.reader();
   if (!end) return;
   if (end->state.offset & Pipe::kShutWrite) ::shutdown(real.get(), SHUT_WR);
   if (end->state.offset & Pipe::kShutRead) ::shutdown(real.get(), SHUT_RD);
-  give_to(*end, std::move(real));
 }
 
-// For a connection that has not been accepted. False if its listener cannot be reached any more, or
-// has no room.
-bool connect_for(Socket& server, SocketAddress address, const Fd& real) {
-  // This gives it a name, by which it is known when it is accepted.
-  if (const sockaddr unnamed{AF_UNIX}; !server.is_tcp())
-    std::ignore = ::bind(real.get(), &unnamed, sizeof unnamed.sa_family);
-  // A path may have been relative, or have been removed since.
-  if (const Pipe* listener = server.listener; listener && listener->path_fd >= 0) {
-    address = {.local = {AF_UNIX}, .length = sizeof(sockaddr_un)};
-    link_to(listener->path_fd).copy(address.local.sun_path, sizeof address.local.sun_path);
-  }
-  if (::connect(real.get(), as_sockaddr(address), address.length) < 0 && errno != EINPROGRESS)
-    return false;
-  pollfd state{.fd = real.get(), .events = POLLOUT};
-  if (::poll(&state, 1, 100) != 1 || state.revents != POLLOUT) return false;
-  SocketAddress& own = server.seen_from = {.length = sizeof(sockaddr_un)};
-  return ::getsockname(real.get(), reinterpret_cast<sockaddr*>(&own), &own.length) == 0;
-}
-
-bool reconnect(Pipe& to_server) REQUIRES_JOB_LOCK {
-  Pipe& to_client = *to_server.partner;
-  const Socket& client = *to_client.socket;
-  Fd real = new_socket(client.domain, client.type);
-  client.apply_options(real.get());
-  if (!connect_for(*to_server.socket, client.peer, real)) return false;
-  refill(real, to_server);
-  finish_end(std::move(real), to_client);
-  return true;
-}
-
-// For those in the queue of a listener that is turning real which have turned real before it.
-void stand_in_for_queued(const Pipe& listener) REQUIRES_JOB_LOCK {
-  for (const Description* end = listener.more_ends(); end; end = end->next_end) {
-    Socket& server = *end->pipe->socket;
-    if (!(end->state.offset & Pipe::kQueued) || end->pipe->nature != Pipe::Nature::real ||
-        server.queueing != Socket::Queueing::by_job)
-      continue;
-    const Fd empty = new_socket(server.domain, server.type);
-    server.queueing = connect_for(server, server.name, empty) ? Socket::Queueing::stood_in_for
-                                                              : Socket::Queueing::left_over;
-    job().journal.progress.notify();
-  }
-}
-
-void replace_connection(Pipe& one) REQUIRES_JOB_LOCK {
+// The pair stays the one that its creator made, whose credentials an outsider may ask for.
+void refill_pair(Pipe& one) REQUIRES_JOB_LOCK {
   Pipe& other = *one.partner;
-  if (Socket::Queueing& queueing = one.socket->queueing;
-      queueing == Socket::Queueing::to_be_made_again) {
-    queueing = reconnect(one) ? Socket::Queueing::made_again : Socket::Queueing::left_over;
-    if (queueing == Socket::Queueing::made_again) return;
-  }
-  auto [ones, others] = make_pair(*one.socket, *other.socket);
+  Fd ones = required(Fd(std::exchange(one.path_fd, -1)));
+  Fd others = required(Fd(std::exchange(other.path_fd, -1)));
+  for (Pipe* each : {&one, &other})
+    job().supervisor_files.remove(std::exchange(each->supervisor_files, 0));
   one.socket->apply_options(ones.get());
   other.socket->apply_options(others.get());
-  // A socket that is closed with bytes unread resets its peer.
-  if (one.socket->was_refused) ::send(ones.get(), "", 1, MSG_DONTWAIT);
-  if (other.socket->was_refused) ::send(others.get(), "", 1, MSG_DONTWAIT);
   refill(others, one);
   refill(ones, other);
-  finish_end(std::move(ones), one);
-  finish_end(std::move(others), other);
+  shut_down_as_job_has(ones, one);
+  shut_down_as_job_has(others, other);
 }
 
 // ---- Pseudo-terminals.
@@ -331,18 +242,12 @@ void look_for_outsiders_at_terminals() {
   }
 }
 
-// Looking up a FIFO of the share takes a round trip, so this is done without the job's lock.
 Channels::Mirror& Channels::mirror_of(const Pipe& fifo) {
   const auto [found, is_new] = mirrors_.try_emplace(&fifo);
   Mirror& mirror = found->second;
   mirror.is_wanted = true;
   if (!is_new) return mirror;
-  const std::string by_inode = std::string(job().settings.mount.text()) + "/" +
-                               std::string(kByInodeFolder) + "/" +
-                               std::to_string(fifo.fifo.id.inode);
-  mirror.path =
-      Fd(fifo.fifo.id.device == job().settings.device ? ::open(by_inode.c_str(), O_PATH | O_CLOEXEC)
-                                                      : ::fcntl(fifo.path_fd, F_DUPFD_CLOEXEC, 0));
+  mirror.path = Fd(::fcntl(fifo.path_fd, F_DUPFD_CLOEXEC, 0));
   mirror.is_unreachable = !mirror.path || ::access(link_to(mirror.path).c_str(), R_OK | W_OK) < 0;
   return mirror;
 }
@@ -526,12 +431,9 @@ void Channels::tend(Position through) {
         tend_pidfd(pipe);
       if (pipe.kind == Pipe::Kind::pipe && pipe.path_fd >= 0 && pipe.unread() > 0)
         move_bytes_into_kernel(pipe);
-      if (turns && pipe.socket) replace_connection(pipe);
+      if (turns && pipe.socket) refill_pair(pipe);
       if (turns && pipe.terminal) keep_slave(refill_terminal(pipe));
       if (turns) pipe.finish_turning_real();
-    }
-    for (const Pipe& pipe : job().channels) {
-      if (pipe.kind == Pipe::Kind::listener && is_ready_to_turn(pipe)) stand_in_for_queued(pipe);
     }
   }
 

@@ -1,8 +1,9 @@
 // The supervisor's part in the job's own channels (run/state/pipe.h).
 //
-// Turning real. A FIFO, a connection or a pidfd that has been frozen gets a real counterpart here,
+// Turning real. A FIFO or a pidfd that has been frozen gets a real counterpart here,
 // with the bytes that were unread. Each end's Description keeps its descriptor as `kernel_fd`, for
 // its holders to fetch, until it is closed. If descriptors are short, only until they all have.
+// A terminal or a socket pair only gets its bytes.
 //
 // Outsiders at a FIFO. The job's opens of its own FIFO never reach the kernel, so an outsider who
 // opened the other side would wait for ever. Therefore, once such an open is confirmed, the
