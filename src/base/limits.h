@@ -277,7 +277,7 @@ inline constexpr uint32_t kMaxRollbackCount =
 // Signals from outside that a rollback can deliver again, and how many of them a process may have
 // taken before it waits. The rest are for those that its threads have in hand, and for the blocked
 // signals 63 and 64 that it holds.
-inline constexpr size_t kSignalLogSize = 64, kSignalsAhead = 4, kMaxHeldSignals = 32;
+inline constexpr size_t kSignalLogSize = 64, kSignalsAhead = 4, kMaxHeldSignals = 4096;
 inline constexpr size_t kMaxPendingSignals = 65536;  // blocked ones that it keeps
 inline constexpr size_t kMaxTimers =
     32;  // that a process may ever create and still be checkpointed

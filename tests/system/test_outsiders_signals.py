@@ -187,7 +187,6 @@ def test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it(lab, the
     assert stale.heal().output == "handled\n"
 
 
-@pytest.mark.known_bug("signals7", controls=["SIGUSR1"])
 @pytest.mark.parametrize("name", ["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX", "SIGPIPE"])
 def test_an_outsiders_rarer_signal_outlasts_a_wrong_guess_that_ignores_it(lab, name):
     stale = Stale(lab, "exec " + python(f"""import os, signal, time
@@ -200,6 +199,26 @@ print(bool(heard))"""), env={"PID": str(lab.scratch / "pid")})
     os.kill(int((lab.scratch / "pid").read_text()), getattr(signal, name))
     await_rest(stale.job)
     assert stale.heal().output == "True\n"
+
+
+@pytest.mark.parametrize("name", ["INT", "QUIT", "PIPE", "TTOU"])
+def test_an_outsiders_signal_outlasts_a_wrong_guess_that_ignores_it_through_execve(lab, name):
+    stale = Stale(lab, f"""trap 'echo handled; exit' {name}; echo $$ >{lab.scratch}/pid; {PAUSE}; read v <header
+        if [ $v = {OLD} ]; then trap '' {name}; exec sleep 600; fi; for turn in {{1..100}}; do sleep 0.1; done; echo lost""")
+    os.kill(int((lab.scratch / "pid").read_text()), getattr(signal, "SIG" + name))
+    await_rest(stale.job)
+    assert stale.heal().output == "handled\n"
+
+
+def test_real_time_signals_keep_their_count_through_a_wrong_guess_that_ignores_them(lab):
+    stale = Stale(lab, "exec " + python(f"""import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [41])
+open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
+if "{OLD}" in open("header").read(): signal.pthread_sigmask(signal.SIG_UNBLOCK, [41]), signal.signal(41, signal.SIG_IGN)
+print(sum(bool(signal.sigtimedwait([41], 0.2)) for _ in range(101)))"""), env={"PID": str(lab.scratch / "pid")})
+    for _ in range(100):
+        os.kill(int((lab.scratch / "pid").read_text()), 41)
+    assert stale.heal().output == "100\n"
 
 
 def test_an_alarm_that_is_ignored_by_the_next_call_does_not_ring_while_the_servers_are_away(lab):

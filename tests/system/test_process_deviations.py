@@ -12,21 +12,24 @@ from process_rig import PROGRAMS
 
 CASES = {
     "chan1": "writer_through_proc reader_through_proc outsider_at_a_fifo",
-    "chan2": "high_descriptor sigsys last_signal_to_a_thread many_of_the_last_signal",
 }
 
 
 @pytest.mark.parametrize("case", [
     "program_of_another", "low_limit_on_files", "own_limits_in_proc", "last_signal_through_execve",
     "files_of_a_zombie", "core_limit_of_another", "addresses_of_a_passed_connection", "credentials_of_a_passed_connection",
-    "passed_pidfd", "outsider_first_in_the_queue", "edge_for_a_writer",
-    *(pytest.param(case, marks=pytest.mark.known_bug("chan1", race="fifo" in case)) for case in CASES["chan1"].split()),
-    *(pytest.param(case, marks=pytest.mark.known_bug("chan2")) for case in CASES["chan2"].split())])
+    "passed_pidfd", "outsider_first_in_the_queue", "edge_for_a_writer", "last_signal_to_a_thread", "many_of_the_last_signal",
+    *(pytest.param(case, marks=pytest.mark.known_bug("chan1", race="fifo" in case)) for case in CASES["chan1"].split())])
 def test_a_job_gives_what_linux_gives(lab, case):
     program = f"exec {PYTHON} -u {PROGRAMS}/deviations.py {lab.scratch}/outsider"
     assert lab.adopt(Job(f"{program} serve", lab.scratch)).read_line() == "ready\n"
     expected = local(f"{program} {case}", lab.scratch, env={"TMPDIR": str(lab.scratch)}).output
     assert lab.client("client", "20ms").run(f"{program} {case}", timeout=60).output == expected
+
+
+@pytest.mark.parametrize("case, answer", [("high_descriptor", "EBADF"), ("sigsys", "('EINVAL', [])")])
+def test_what_the_runtime_keeps_for_itself_is_refused(lab, case, answer):
+    assert lab.client("client").run(f"exec {PYTHON} -u {PROGRAMS}/deviations.py none {case}").output == answer + "\n"
 
 
 @pytest.mark.parametrize("flags", [(), ("--chaos", "20")], ids=["calm", "chaos"])
@@ -87,7 +90,6 @@ input(), print(sum(bool(signal.sigtimedwait([40], 0.2)) for _ in range(4)))"""),
     assert stale.heal().output == "3\n"
 
 
-@pytest.mark.known_bug("chan4", controls=["privileged"])
 @pytest.mark.parametrize("wrapper", [[], ["setpriv", "--bounding-set", "-sys_nice"]], ids=["privileged", "ordinary"])
 def test_a_thread_keeps_a_higher_priority_than_the_one_that_guessed_wrong(lab, wrapper):
     stale = Stale(lab, python("""import os, threading
@@ -111,13 +113,11 @@ def run(lab, how, script):
 in_a_job_and_on_the_mount = pytest.mark.parametrize("how", ["job", "mount"])
 
 
-@pytest.mark.known_bug("chan2", controls=["mount"])
 @in_a_job_and_on_the_mount
 def test_a_handler_for_the_last_signal_is_not_entered_again_while_it_runs(lab, how):
     assert run(lab, how, thread_deviations(lab, "nesting")) == "1\n"
 
 
-@pytest.mark.known_bug("chan5", controls=["mount"])
 @in_a_job_and_on_the_mount
 def test_the_holder_of_a_mutex_inherits_the_priority_of_its_waiter(lab, how):
     if local("chrt -f 1 true", status=None).status != 0:
@@ -125,12 +125,27 @@ def test_the_holder_of_a_mutex_inherits_the_priority_of_its_waiter(lab, how):
     assert run(lab, how, thread_deviations(lab, "inheritance")) == "1\n"
 
 
-@pytest.mark.known_bug("chan3", controls=["mount"])
+def test_a_mutex_inherits_no_priority_after_a_rollback(lab):
+    """See journal/what-a-new-process-lacks.md."""
+    if local("chrt -f 1 true", status=None).status != 0:
+        pytest.skip("real-time priorities are not allowed")
+    stale = Stale(lab, f"{PAUSE}; read v <header; [ $v != {OLD} ] || read; {thread_deviations(lab, 'inheritance')}")
+    assert stale.heal().output == "0\n"
+
+
 @pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
 @in_a_job_and_on_the_mount
 def test_a_fault_whose_signal_is_blocked_leaves_a_core_file(lab, how):
     crash = python("import ctypes, signal; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGSEGV]); ctypes.string_at(0)")
     assert "core" in run(lab, how, f"cd {lab.scratch}; ulimit -c unlimited; {crash} || ls")
+
+
+@pytest.mark.known_bug("chan3", controls=["mount"])
+@pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
+@in_a_job_and_on_the_mount
+def test_a_blocked_fault_of_another_kind_leaves_a_core_file(lab, how):
+    (lab.scratch / "trap.c").write_text("#include <signal.h>\nint main() { sigblock(-1); __builtin_trap(); }")
+    assert "core" in run(lab, how, f"cd {lab.scratch}; cc -w trap.c; ulimit -c unlimited; ./a.out || ls")
 
 
 @pytest.mark.known_bug("chan4", controls=["asleep"], race=True)
@@ -160,7 +175,6 @@ def test_a_signal_that_only_a_wrong_guess_would_have_caught_ends_a_run_that_wait
     assert stale.job.finish(status=None, timeout=60).status in (-signal.SIGUSR1, 128 + signal.SIGUSR1)
 
 
-@pytest.mark.known_bug("chan6", race=True)
 def test_no_signal_is_lost_though_a_crowd_of_threads_has_them_in_hand_at_a_rollback(lab):
     job = lab.client("client", "10ms").start(thread_deviations(lab, "crowd"), "--chaos", "20")
     pid = int(job.read_line())

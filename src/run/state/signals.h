@@ -49,7 +49,7 @@ inline constexpr uint32_t kSerialMark = 0x8000'0000, kSerialBits = 0x3fff'ffff;
 constexpr bool is_serial(int number) { return (number & ~kSerialBits) == kSerialMark; }
 constexpr size_t slot_of(int serial) { return static_cast<unsigned>(serial) % kSignalLogSize; }
 constexpr uint64_t slot_bit(size_t slot) { return uint64_t{1} << slot; }
-static_assert(kSignalLogSize <= 64 && kSignalLogSize > kMaxHeldSignals + kSignalsAhead);
+static_assert(kSignalLogSize <= 64 && kSignalLogSize > kSignalsAhead);
 // What its slot has instead while that is being filled.
 constexpr int unfinished(int serial) { return static_cast<int>(serial | ~kSerialBits); }
 

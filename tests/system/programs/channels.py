@@ -138,6 +138,8 @@ def both_ends_have_names():
 
 
 def options_and_nonblocking_calls():
+    if not HAS_ADDRESSES:
+        return
     listener = LISTENERS[3]
     listener.setblocking(False), print(attempt(listener.accept))
     client = socket.socket()

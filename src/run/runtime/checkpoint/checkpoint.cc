@@ -57,10 +57,23 @@ class Uninherited {
   const bool reaps_automatically_ = process().reaps_automatically;
 };
 
+// The threads that a clone makes anew start with the priority of the one that was cloned. So a
+// thread that has a lower one than another waits instead. The others must be frozen.
+bool could_revive_threads() {
+  if (!program().is_threaded()) return true;
+  ThreadSettings own;
+  own.save();
+  for (const Thread& other : program().threads) {
+    if (&other != &thread() && !other.frozen.settings.are_within_reach_of(own)) return false;
+  }
+  return true;
+}
+
 bool clone_into(Checkpoint& checkpoint) {
   AHEAD_CHECK(checkpoint.pid == 0 && checkpoint.process == &actor());
   Uninherited state;
-  const long pid = freeze_other_threads() ? clone_for(checkpoint.pid) : -EAGAIN;
+  const long pid =
+      freeze_other_threads() && could_revive_threads() ? clone_for(checkpoint.pid) : -EAGAIN;
   if (pid == 0) {
     park();
     forget_grants();

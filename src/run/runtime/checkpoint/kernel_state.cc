@@ -80,7 +80,7 @@ bool KernelState::read(int program_fd) {
       mine.needs_real_process || touches_outside() || mine.descriptor_end > kFirstHiddenFd ||
       has_unknown_descriptors())
     return false;
-  add(mine.untracked_state_tag, mine.umask, mine.ignored);
+  add(mine.untracked_state_tag, mine.umask, mine.ignored, mine.ignored_on_a_guess);
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
     if (!add_descriptor(fd, fd == program_fd)) return false;
   }

@@ -9,6 +9,7 @@ namespace ahead::run {
 extern "C" {
 bool try_copy(uintptr_t to, const void* from, size_t size);
 void rearm_and_return();
+void return_from_shared_handler();
 }
 
 namespace {
@@ -90,6 +91,12 @@ bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t m
 
   HandlerFrame copy{disarms ? reinterpret_cast<void*>(rearm_and_return) : action.restorer, frame,
                     info};
+  uint64_t& shared_blocked = thread().shared_signals.blocked;
+  const bool is_shared = bit_of(info.si_signo) & kSharedSignals;
+  if (is_shared) {
+    copy.return_address = reinterpret_cast<void*>(return_from_shared_handler);
+    copy.frame.link = reinterpret_cast<void*>(shared_blocked);
+  }
   copy.frame.machine.fpregs = reinterpret_cast<fpregset_t>(registers);
   copy.frame.alternate_stack = describe_alternate_stack();
   copy.frame.alternate_stack.ss_flags |= kNotForKernel;
@@ -109,7 +116,8 @@ bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t m
   frame[REG_RAX] = 0;
   frame[REG_EFL] &= ~(kTrapFlag | kDirectionFlag | kResumeFlag);
   frame.machine.fpregs = nullptr;  // the kernel then resets those registers, as for any handler
-  frame.mask = mask;
+  frame.mask = real_mask(mask);
+  if (is_shared) shared_blocked |= mask & kSharedSignals;
   return true;
 }
 

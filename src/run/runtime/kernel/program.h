@@ -67,6 +67,8 @@ struct ExecPersistentState {
   bool traps_all_memory_calls = false;       // see mm/table.h
   bool touches_outside = false;              // outsiders can tell when its descriptors close
   uint64_t ignored = 0;                      // signals
+  uint64_t ignored_on_a_guess = 0;           // of those: see settle_ignored_signals()
+  Position ignored_after = 0;                // the guesses up to here
   uint64_t untracked_state_tag = 0;
   uint64_t last_dup_group = 0;  // see Descriptor
   SharedFile executable;
@@ -118,8 +120,11 @@ struct SpawnInheritedState : ExecPersistentState {
   bool has_outsiders_in_epoll;  // see is_fed_by_outsiders()
   uint64_t caught;              // signals that have a handler
   uint64_t endings_caught;
-  uint64_t ignored_on_a_guess;    // see settle_ignored_signals()
-  Position ignored_after;         // the guesses up to here
+  enum class Mutexes : uint8_t {
+    undecided,
+    kernels,
+    imitated
+  } inheriting_mutexes;           // see syscalls/mutexes.h
   bool may_hold_renamed_mutexes;  // which must be released before it ends: see syscalls/mutexes.h
   struct {
     Key name;
@@ -179,13 +184,13 @@ struct Program : SpawnInheritedState {
   size_t held_signal_count;
 
   // The rest is large, and touched sparsely.
-  siginfo_t held_signals[kMaxHeldSignals];  // see kernel/shared_signals.h
-  Path cwd_path;                            // in the share; a hint until it is checked
-  Path executable_path;                     // on local disk
+  Path cwd_path;         // in the share; a hint until it is checked
+  Path executable_path;  // on local disk
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
   Descriptor descriptors[kMaxDescriptors];
-  ProcText proc_texts[4];  // the last few to be generated
+  ProcText proc_texts[4];                   // the last few to be generated
+  siginfo_t held_signals[kMaxHeldSignals];  // see kernel/shared_signals.h
 };
 
 inline Program& program() { return *thread().program; }

@@ -30,4 +30,12 @@ void ThreadSettings::restore() const {
   sys(SYS_sched_setaffinity, 0, sizeof processors_, &processors_);
 }
 
+bool ThreadSettings::are_within_reach_of(const ThreadSettings& maker) const {
+  const bool leaves_idle = maker.policy_ == SCHED_IDLE && policy_ != SCHED_IDLE;
+  const bool is_real_time = priority_.sched_priority > 0;
+  return nice_ >= maker.nice_ && !leaves_idle &&
+         priority_.sched_priority <= maker.priority_.sched_priority &&
+         (!is_real_time || policy_ == maker.policy_);
+}
+
 }  // namespace ahead::run

@@ -10,6 +10,8 @@ class ThreadSettings {
   // Both are for the calling thread. Without save(), restore() does nothing.
   void save();
   void restore() const;
+  // Whether a thread that starts with `maker`'s can get these back without privilege.
+  bool are_within_reach_of(const ThreadSettings& maker) const;
 
  private:
   bool saved_ = false;

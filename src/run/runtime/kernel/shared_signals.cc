@@ -42,8 +42,10 @@ void hold(const siginfo_t& info, bool is_awaited_here) {
 }  // namespace
 
 // If not, it goes on as one of the runtime's own, which does no harm.
-extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, const Frame* frame) {
-  if (is_runtime_signal(*info) || program().ignored & bit_of(signal)) return false;
+extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, Frame* frame) {
+  if (is_runtime_signal(*info) ||
+      program().ignored & ~program().ignored_on_a_guess & bit_of(signal))
+    return false;
   // Deferring it would block the signal by which the holder of the lock freezes this thread.
   const bool waits_for_lock =
       thread().inside && frame->mask & bit_of(SIGSYS) && !(frame->mask & bit_of(signal));
@@ -54,7 +56,20 @@ extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, const 
   auto& shared = thread().shared_signals;
   if (shared.count_put_off < std::size(shared.put_off))
     shared.put_off[shared.count_put_off++] = *info;
+  // The rest stay in the kernel until it has woken and made room.
+  if (!waits_for_lock && shared.count_put_off >= std::size(shared.put_off) / 2)
+    frame->mask |= bit_of(signal);
   return false;
+}
+
+// It runs on the program's stack, in the place of the restorer.
+extern "C" [[gnu::used, noreturn]] void end_shared_handler(Frame* frame) {
+  set_signal_mask(kAllSignals);
+  thread().shared_signals.blocked = reinterpret_cast<uint64_t>(frame->link);
+  if (frame->alternate_stack.ss_flags < 0) thread().disarmed = false;  // SS_AUTODISARM
+  const siginfo_t reminder{.si_signo = kFreezeSignal, .si_code = kRuntimeCode};
+  queue_signal(reminder, true);  // for those that have been held meanwhile
+  return_through(frame);
 }
 
 void queue_put_off_signals() {

@@ -3,7 +3,8 @@
 // it.
 //
 // They are never blocked in the kernel while the program runs. A thread only notes that it blocks
-// one, and the Program then holds those that come.
+// one, and the Program then holds those that come. While a handler of one runs, the mask to go back
+// to is kept in its frame.
 #pragma once
 
 #include <optional>

@@ -34,15 +34,6 @@ int claim_slot(uint32_t arrival) {
   return 0;
 }
 
-// After the wait no rollback can go back to before they were taken.
-void free_taken_slots() {
-  retry_on_restart([] { return wait_until_committed("many signals"); });
-  for (size_t slot = 0; slot < kSignalLogSize; slot++) {
-    const int taken = program().signals_taken[slot];
-    if (is_serial(taken)) replace_serial(process().signal_log[slot], taken, 0);
-  }
-}
-
 // A signal that was sent to the whole group has reached the checkpoint too.
 void drop_copy(int signal) {
   const uint64_t copy = bit_of(signal) & process().signals_in_checkpoint;
@@ -70,7 +61,7 @@ void queue_signal(const siginfo_t& info, bool for_thread) {
 }
 
 // A rollback may come between any two of these stores, and goes by the serial in the log.
-void log_signal(siginfo_t& info, LoggedSignal::Met met) {
+bool try_to_log_signal(siginfo_t& info, LoggedSignal::Met met) {
   const bool is_new = !is_serial(info.si_errno) && from_outside(info, program().real_pid);
   const uint32_t arrival = is_new ? ++process().signals_logged : 0;
   if (const int serial = is_new ? claim_slot(arrival) : 0) {
@@ -86,9 +77,24 @@ void log_signal(siginfo_t& info, LoggedSignal::Met met) {
               .value = info.si_ptr};
     __atomic_store_n(&info.si_errno, serial, __ATOMIC_RELEASE);
     __atomic_store_n(&logged.serial, serial, __ATOMIC_RELEASE);
+  } else if (is_new) {
+    return false;
   }
   std::atomic_signal_fence(std::memory_order_release);
   thread().in_hand = nullptr;
+  return true;
+}
+
+void log_signal(siginfo_t& info, LoggedSignal::Met met) {
+  if (!try_to_log_signal(info, met)) thread().in_hand = nullptr;
+}
+
+void free_taken_slots() {
+  retry_on_restart([] { return wait_until_committed("many signals"); });
+  for (size_t slot = 0; slot < kSignalLogSize; slot++) {
+    const int taken = program().signals_taken[slot];
+    if (is_serial(taken)) replace_serial(process().signal_log[slot], taken, 0);
+  }
 }
 
 bool take_logged_signal(siginfo_t& info) {

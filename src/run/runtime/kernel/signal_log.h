@@ -4,8 +4,8 @@
 // The number rides in si_errno while the signal is put back or delivered again.
 //
 // A signal keeps its slot until it has been taken for good, however long a thread has it in hand.
-// So a copy whose serial is no longer in its slot has been taken. If no slot is free, the signal is
-// not logged, and the process waits as it takes it.
+// So a copy whose serial is no longer in its slot has been taken. If no slot is free, the signal
+// waits in the kernel until the process has no open guess, and is not logged.
 #pragma once
 
 #include "run/state/signals.h"
@@ -19,6 +19,10 @@ bool merges_with_pending(int signal);
 
 // Needs no lock.
 void log_signal(siginfo_t& info, LoggedSignal::Met met);
+// The same, but false if there is no slot for it. It then stays Thread::in_hand.
+bool try_to_log_signal(siginfo_t& info, LoggedSignal::Met met);
+// Waits until no rollback can go back to before they were taken.
+void free_taken_slots();
 // False if it has been taken already.
 bool take_logged_signal(siginfo_t& info);
 // The same for one that the program never hears of. It needs no lock, and does not wait.

@@ -33,9 +33,9 @@ constexpr unsigned long kHasRestorer = 0x04000000;
 constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
 
-// What users and batch systems send.
-constexpr uint64_t kSentByOutsiders = bit_of(SIGHUP) | bit_of(SIGINT) | bit_of(SIGQUIT) |
-                                      bit_of(SIGTERM) | bit_of(SIGUSR1) | bit_of(SIGUSR2);
+// To be caught and dropped is not the same for these: a real-time signal has a count and a queue
+// for each thread, and a fault comes again. Hardly any program ignores them, so that waits.
+constexpr uint64_t kIgnoredOnlyForSure = kFaults | ~(bit_of(kFirstRealTimeSignal) - 1);
 
 uint64_t caught_by_default() { return kDumpCore | kSharedSignals | program().endings_caught; }
 
@@ -126,15 +126,32 @@ void discard_pending(int signal) {
   }
 }
 
-// Telling the kernel to ignore a signal discards it, though it is blocked and a wait could take it.
-void ignore_but_keep_pending(int signal) {
-  const uint64_t set = bit_of(signal);
+// Meanwhile the calling thread leaves the signal in the kernel, which keeps it for a rollback.
+void ignore_once_confirmed(int signal) {
+  Program& mine = program();
+  mine.caught |= bit_of(signal);
+  retry_on_restart([] { return wait_until_committed("ignoring a signal"); });
+  if (!(bit_of(signal) & kReservedSignals)) {
+    install_action(signal, &mine.actions[signal]);
+    mine.caught &= ~bit_of(signal);
+  }
+  mine.ignored_on_a_guess &= ~bit_of(signal);
+}
+
+// With no slot in the log, a rollback would lose it. So it goes back to the kernel until none can
+// come. False if it has gone meanwhile. The thread has entered the runtime either way.
+bool enter_with_unlogged_signal(siginfo_t& info, Frame& frame) {
+  const uint64_t set = bit_of(info.si_signo);
+  job().lock.acquire(program().real_pid);  // or a rollback could find it in both places
+  queue_signal(info, true);
+  thread().in_hand = nullptr;
+  unlock_job();
+  enter_runtime(frame);
+  free_taken_slots();
   const timespec at_once{};
-  const JobLock lock;
-  siginfo_t info;
-  const bool was_pending = sys(SYS_rt_sigtimedwait, &set, &info, &at_once, sizeof set) > 0;
-  install_action(signal, &program().actions[signal]);
-  if (was_pending) queue_signal(info, false);
+  if (sys(SYS_rt_sigtimedwait, &set, &info, &at_once, sizeof set) < 0) return false;
+  if (is_runtime_signal(info)) return queue_signal(info, true), false;
+  return true;
 }
 
 // The thread that gets such a signal may have to wait for the lock of one that is stalled, so it
@@ -180,7 +197,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
     return;
   }
   log_signal(*info, how_met(signal));
-  if (bit_of(signal) & program().ignored_on_a_guess) {
+  if (bit_of(signal) & program().ignored_on_a_guess & ~kIgnoredOnlyForSure) {
     drop_logged_signal(*info);
     return cut_sleep_short(*frame);
   }
@@ -232,15 +249,21 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     me.in_hand = nullptr;
     return;
   }
-  log_signal(*info, how_met(signal));
+  const bool is_kept = try_to_log_signal(*info, how_met(signal));
   note_ending(signal);
-  enter_runtime(*frame);
+  if (is_kept) {
+    enter_runtime(*frame);
+  } else if (!enter_with_unlogged_signal(*info, *frame)) {
+    take_back_interruption(*frame);
+    return leave_runtime();
+  }
   if (handle_memory_fault(signal, *info)) return leave_runtime();
   if (signal == SIGSEGV && std::exchange(me.seems_to_block_segv, false)) {
-    // The program has blocked it, so a fault is fatal when it comes again, and a signal must wait.
+    // The program has blocked it, so a fault is fatal, and a signal must wait.
     open_shared_memory();
     note_signal_mask(me, frame->mask |= bit_of(SIGSEGV));
-    if (info->si_code <= 0) queue_signal(*info, true);
+    if (info->si_code > 0) return frame->mask &= ~bit_of(SIGSEGV), die_of(SIGSEGV);
+    queue_signal(*info, true);
     return leave_runtime();
   }
   if (hold_if_blocked(*info, *frame)) {
@@ -268,8 +291,8 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
   }
   // The handler's return restores a mask without our knowing, so it must be the true one.
   const uint64_t hidden = std::exchange(me.seems_to_block_segv, false) ? bit_of(SIGSEGV) : 0;
-  const uint64_t handler_mask = real_mask(frame->mask | hidden | action.mask |
-                                          (action.flags & SA_NODEFER ? 0 : bit_of(signal)));
+  const uint64_t handler_mask =
+      frame->mask | hidden | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal));
   frame->mask = me.mask_after_handler.value_or(frame->mask) | hidden;
   me.mask_after_handler.reset();
   me.may_block_faults_unseen |= (frame->mask & kMemoryFaults) != 0;
@@ -378,6 +401,8 @@ void take_over_signals() {
     const int signal = __builtin_ctzl(left) + 1;
     if (mine.ignored & bit_of(signal)) {
       mine.actions[signal].handler = reinterpret_cast<void*>(SIG_IGN);
+      const SignalAction real = wrapped(signal, mine.actions[signal]);
+      if (mine.ignored_on_a_guess & bit_of(signal)) install_action(signal, &real);
     } else {
       install_action(signal, &catcher);
     }
@@ -404,7 +429,8 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   const SignalAction before = mine.actions[signal];
   if (action) {
     if (signal == SIGSEGV && is_ignored(*action)) open_shared_memory();
-    const bool is_guess = is_ignored(*action) && bit & kSentByOutsiders && actor().speculative() &&
+    const bool is_guess = is_ignored(*action) && signal != SIGCHLD && signal != SIGSYS &&
+                          actor().speculative() &&
                           (!is_ignored(before) || mine.ignored_on_a_guess & bit);
     mine.ignored_on_a_guess =
         is_guess ? mine.ignored_on_a_guess | bit : mine.ignored_on_a_guess & ~bit;
@@ -425,6 +451,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
       mine.process->reaps_automatically = reaps_children(*action);
       publish_child_action();
     }
+    if (is_guess && bit & kIgnoredOnlyForSure) ignore_once_confirmed(signal);
   }
   if (old) *old = before;
   if (action) redeliver_signals(0);
@@ -433,21 +460,13 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
 
 void settle_ignored_signals() {
   Program& mine = program();
+  if (!mine.ignored_on_a_guess || mine.ignored_after > job().journal.confirmed) return;
   const uint64_t unblocked = mine.ignored_on_a_guess & ~program_mask();
   for (uint64_t left = unblocked; left; left &= left - 1) {
     const int signal = __builtin_ctzl(left) + 1;
     install_action(signal, &mine.actions[signal]);
   }
   mine.ignored_on_a_guess &= ~unblocked;
-}
-
-long settle_ignored_signals_for_exec() {
-  if (program().ignored_on_a_guess & ~kKeySignals &&
-      program().ignored_after > job().journal.confirmed)
-    AHEAD_PASS(wait_until_committed("ignoring a signal"));
-  for (uint64_t left = std::exchange(program().ignored_on_a_guess, 0); left; left &= left - 1)
-    ignore_but_keep_pending(__builtin_ctzl(left) + 1);
-  return 0;
 }
 
 void catch_terminal_stops() {

@@ -32,13 +32,10 @@ bool ignores_stops(const SignalAction& action);
 void publish_child_action();
 long set_action(int signal, const SignalAction* action, SignalAction* old);
 // The kernel would forget an outsider's signal that a wrong guess ignores. So until the guess is
-// confirmed such a signal is caught, logged and dropped. This leaves them to the kernel again,
-// except those that are blocked, which it would discard.
+// confirmed such a signal is caught, logged and dropped, also after execve. If the guess has been
+// confirmed, this leaves them to the kernel again, except those that are blocked, which it would
+// discard.
 void settle_ignored_signals();
-// The same for all, before execve. It waits for the guesses, but not for the sake of a key's
-// signal, which reaches the checkpoint too, and which a shell ignores for every command in the
-// background.
-long settle_ignored_signals_for_exec();
 
 // One thread must not end the process while another has the job's lock, so these are caught from
 // the second thread on. So they are if robust mutexes need care: see syscalls/mutexes.h.

@@ -11,6 +11,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
 #include "run/runtime/kernel/sent_signals.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/upcalls.h"
@@ -120,6 +121,7 @@ extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
     heed_reminder();
   keep_to_the_cap();
   attend();
+  release_held_signals(~thread().shared_signals.blocked);
   settle_shared_memory();
   leave_runtime();
 }

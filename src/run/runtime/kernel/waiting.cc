@@ -343,6 +343,9 @@ long call_outside(const SyscallArgs& call) {
   if (program().shares_memory &&
       (call.number == SYS_write || call.number == SYS_writev || call.number == SYS_sendto))
     give_up_regions();
+  // A signal that is caught would start a timeout over, or a call on a terminal from the
+  // background.
+  settle_ignored_signals();
   program().calls_outside++;
   if (program().is_threaded()) program().last_call_outside = read_clock();
   const long result = sleep_in(call);

@@ -186,7 +186,6 @@ long sys_execveat(int base, const char* path, const char* const* given,
   Target target;
   AHEAD_PASS(find(base, path, flags, target));
   AHEAD_PASS(await_saving_before_exit());  // since it closes descriptors too
-  AHEAD_PASS(settle_ignored_signals_for_exec());
   Launch launch;
   if (!path) return -EFAULT;
   launch.name.assign(path);

@@ -187,8 +187,7 @@ static bool may_change_open_files(const SyscallArgs& call) {
 
 static long run_call(const SyscallArgs& call) {
   attend();
-  if (program().ignored_on_a_guess && program().ignored_after <= job().journal.confirmed)
-    settle_ignored_signals();
+  settle_ignored_signals();
   notice_real_pipes();
   notice_locks();
   notice_handed_over_files();

@@ -109,6 +109,23 @@ long lock_shared(const SyscallArgs& call, Word& word, bool waits, clockid_t cloc
   }
 }
 
+// When a thread first has to wait for such a mutex. The choice is final, since the kernel allows no
+// plain waiter beside its own.
+long choose_who_keeps_mutexes() {
+  Program& mine = program();
+  const auto has_been_renamed = [&] {
+    for (const Thread& one : mine.threads) {
+      if (one.tid != one.real_tid) return true;
+    }
+    return false;
+  };
+  if (!has_been_renamed()) AHEAD_PASS(wait_until_committed("giving up checkpoints"));
+  mine.inheriting_mutexes =
+      has_been_renamed() ? Program::Mutexes::imitated : Program::Mutexes::kernels;
+  mine.unclonable |= mine.inheriting_mutexes == Program::Mutexes::kernels;
+  return 0;
+}
+
 long wait_in_kernel(SyscallArgs call) {
   const auto* timeout = reinterpret_cast<const timespec*>(call.arguments[3]);
   if (!timeout || (call.arguments[1] & FUTEX_CMD_MASK) != FUTEX_WAIT) return sleep_in(call);
@@ -208,6 +225,16 @@ static long futex_by_kernel(const SyscallArgs& call) {
   AHEAD_PASS(await_verdict());
   if (command == FUTEX_WAIT_REQUEUE_PI || command == FUTEX_CMP_REQUEUE_PI) return -ENOSYS;
   const bool is_private = operation & FUTEX_PRIVATE_FLAG, waits = command != FUTEX_TRYLOCK_PI;
+  const bool is_between_threads =
+      is_private || find_thread(static_cast<pid_t>(*word & FUTEX_TID_MASK));
+  const auto& keeper = program().inheriting_mutexes;
+  if (keeper == Program::Mutexes::undecided && is_between_threads && waits &&
+      command != FUTEX_UNLOCK_PI)
+    AHEAD_PASS(choose_who_keeps_mutexes());
+  if (keeper == Program::Mutexes::kernels && is_between_threads) {
+    const long result = sleep_in(call);
+    return result == -EINTR ? kRestart : result;
+  }
   if (command == FUTEX_UNLOCK_PI && is_private) return unlock(*word);
   if (command == FUTEX_UNLOCK_PI)
     return thread().tid != thread().real_tid ? unlock_shared(*word) : call_now(call);

@@ -10,7 +10,9 @@
 
 namespace ahead::run {
 
-// These are trapped. Those of priority inheritance are made of plain waits, and inherit nothing.
+// These are trapped. A process whose threads wait for each other's priority-inheriting mutexes
+// takes no more checkpoints, so that its ids stay true and the kernel can keep them. If it has been
+// rolled back before, or the holder is another process, they are made of plain waits.
 // FUTEX_WAKE_OP stores, perhaps to memory that is write-protected: see mm/access.h.
 inline constexpr int kTrappedFutexOperations[] = {
     FUTEX_LOCK_PI,         FUTEX_LOCK_PI2,       FUTEX_TRYLOCK_PI, FUTEX_UNLOCK_PI,

@@ -37,6 +37,14 @@ void note_sent_child_signal(Process& target) REQUIRES_JOB_LOCK {
   target.last_other_news = {++target.child_news_count, process().pid, kSentByProgram};
 }
 
+// One of the shared signals that came from tgkill would be taken for the runtime's.
+siginfo_t as_if_queued(int signal) {
+  siginfo_t info{.si_signo = signal, .si_code = SI_QUEUE};
+  info.si_pid = program().real_pid;
+  info.si_uid = static_cast<uid_t>(sys(SYS_getuid));
+  return info;
+}
+
 // It concerns nobody else, and a rollback undoes it along with its sender.
 long signal_self(pid_t real_tid, int signal) {
   if (signal < 0 || signal > 64 || signal == SIGSYS) return -EINVAL;
@@ -55,10 +63,7 @@ long signal_self(pid_t real_tid, int signal) {
   if (signal) process().raised |= bit_of(signal);
   const pid_t me = program().real_pid;
   if (real_tid && signal && bit_of(signal) & kSharedSignals) {
-    // One from tgkill would be taken for the runtime's.
-    siginfo_t info{.si_signo = signal, .si_code = SI_QUEUE};
-    info.si_pid = me;
-    info.si_uid = static_cast<uid_t>(sys(SYS_getuid));
+    const siginfo_t info = as_if_queued(signal);
     return sys(SYS_rt_tgsigqueueinfo, me, real_tid, signal, &info);
   }
   return real_tid ? sys(SYS_tgkill, me, real_tid, signal) : sys(SYS_kill, me, signal);
@@ -471,7 +476,13 @@ long sys_tgkill(pid_t pid, pid_t tid, int signal) {
   if (ours) return signal_self(ours->real_tid, signal);
   if (pid == process().pid) return -ESRCH;
   if (signal > 0 && signal <= 64 && bit_of(signal) & kSharedSignals) {
-    if (const JobLock lock; job().processes.find(pid)) return -EINVAL;
+    const siginfo_t info = as_if_queued(signal);
+    const auto is_of_job = [&] {
+      const JobLock lock;
+      return job().processes.find(pid) != nullptr;
+    };
+    if (is_of_job())
+      return pass(syscall_args(SYS_rt_tgsigqueueinfo, pid, tid, signal, &info), "ii", "a signal");
   }
   return pass(syscall_args(SYS_tgkill, pid, tid, signal), "ii", "a signal");
 }

@@ -1,0 +1,57 @@
+# What a rollback's new process cannot be given
+
+Closes signals7, chan6, chan2 (its refusals are asserted), chan5 (fixed, with a remainder that is I), the priorities of chan4, and `SIGSEGV` of chan3's core files.
+
+The plan was to refuse priority-inheriting futexes and signal 64. Programs that use them work today, so each case waits instead, or is mended.
+
+## Ignored signals (signals7)
+
+The kernel drops an ignored signal, so one that a wrong guess ignored was lost.
+
+| Option | Outcome |
+|---|---|
+| Wait at `sigaction` | [Tried before](bugs/signal-lost-while-a-wrong-guess-ignored-it.md): an alarm rang during the wait, and gcc and Python ignore `SIGPIPE` as they start |
+| Catch and drop them all | Tried before: a timer restarted a `recv` with a timeout for ever, and real-time queues came out wrong |
+| Block them until the verdict | Not built. The mask would have to be hidden from every thread, and a handler's return restores it unseen |
+| Catch and drop the ordinary ones; wait for the rest, with the signal blocked | Chosen |
+
+The earlier failures had two causes. The catcher stayed after the guess was confirmed, until the next call began, and a call that the world can see has just waited for that confirmation.
+So `call_outside` now hands the signals back to the kernel first. And a real-time signal has a count, so dropping cannot stand for ignoring. Those and the faults wait, which hardly any program asks for.
+The set now lasts through `execve`, which removes the wait there: `nohup` no longer costs a round trip.
+
+`SIGCHLD` is left out. A rollback sends it afresh if there are zombies, and one that an outsider sends tells of nothing.
+
+## A full log of signals (chan6)
+
+A thread that found no slot kept its signal in hand, unlogged, while it waited for the program's lock. A slot for each thread would cost every process memory and every `execve` a copy.
+Now it gives the signal back to the kernel, where a rollback finds it, waits until nothing can be undone, and takes it again. The same lets 4,096 of signals 63 and 64 be held, rather than 32.
+
+## Signals 63 and 64 (chan2)
+
+Their handlers return through a stub that restores the runtime's note of the mask, so they no longer nest. Other handlers keep libc's restorer, by which unwinders know a signal frame, and so their masks do not block these two.
+`tgkill` between the job's processes goes as a queued signal, as it did within one process. `EBADF` for descriptors 1013 to 1023 and `EINVAL` for `SIGSYS` lose nothing, and are asserted.
+
+## Priorities (chan4, chan5)
+
+Revived threads start with the priority of the one that was cloned, and an ordinary user cannot raise it. So a thread takes no clone while another has a higher one, and waits at the end of its call instead.
+
+When a thread first has to wait for another's priority-inheriting mutex, the process gives up checkpoints and the kernel keeps its mutexes. libc's probe at `pthread_mutex_init` does not count.
+
+**I: after a rollback, or when the holder is another process, such a mutex inherits no priority.** The kernel boosts the task whose id is in the mutex. libc writes its cached id there with no system call, and `pthread_mutex_unlock`
+gives `EPERM` if it finds another, so the runtime cannot put in the real one. Only root can give a new thread its old id. Nothing tells before a rollback that a program will use such a mutex later. So only a job that never rolls back is exact.
+
+## Core files (chan3)
+
+If core files are allowed, `sigprocmask` only notes that `SIGSEGV` is blocked, as it did for shared memory, so the fault is caught and confirmed first.
+
+## Still open
+
+| Id | What | Why |
+|---|---|---|
+| chan3 | A fault in a handler whose mask blocks it, and other blocked faults | Hiding those needs the stub above for every handler, which breaks backtraces from handlers |
+| chan4 | A later pid ends at the next rollback | It needs a relay for each rollback. Not tried |
+| chan4 | A process that is stuck on a mount loses its first pid | Waiting for it holds the job's lock, perhaps for good. Making it a relay later would keep its descriptors open past their closing. Not tried |
+| chan4 | Without `ptrace`, pending signals lose their count | Taking no checkpoints there would end all running ahead on such machines. Not tried |
+| k17 | An outsider waits for a later thread's mutex | Every relay would have to keep its threads. Not tried |
+
+No cost was timed. Tests: the former expected failures, and two new ones in `tests/system/test_outsiders_signals.py`.
