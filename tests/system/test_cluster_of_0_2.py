@@ -1,0 +1,56 @@
+"""Today's programs on all that a cluster of release 0.2 left behind: see releases/README.md."""
+import os
+import re
+import shlex
+
+import pytest
+from harness import BIN, Job, ahead, eventually, local
+from test_install import LOOPBACK_UP
+from test_upgrade import DESCRIBE, RELEASES
+
+
+def unpack(lab):
+    """Returns what DESCRIBE should print in the volume /chip."""
+    local(f"tar -xf {RELEASES}/0.2-cluster.tar.xz --no-same-owner; mkdir model; cd model; sh {RELEASES}/fill.sh", lab.scratch)
+    return local(DESCRIBE, lab.scratch / "model").output
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts other users' files in a namespace")
+def test_its_three_servers_start_with_everything_in_them(lab):
+    """The servers' addresses are in etcd's files and in their certificates, so they get a network of their own."""
+    filled = unpack(lab)
+    world = lab.adopt(Job(f"python3 -c {shlex.quote(LOOPBACK_UP)}; echo; exec sleep 600", "/", ["unshare", "--net", "--mount"]))
+    world.read_line()
+
+    def start(script):
+        enter = ["nsenter", "--target", str(world.process.pid), "--mount", "--net"]
+        return lab.adopt(Job(f"cd {lab.scratch}; {script}", "/", enter, env={"PATH": f"{BIN}:{os.environ['PATH']}"}))
+
+    def run(script, status=0):
+        return start(script).finish(status).output
+
+    for number in 1, 2, 3:  # their disks are copies
+        start(f"touch site/server-{number}/data/vouch; exec ahead server --config site/server-{number}/server.toml")
+    eventually(lambda: re.search("at version (9|[0-9]{2}).*1 more may fail", run("ahead cluster status site", None), re.S))
+    start("""mkdir share; sed -i "s|~/share|$PWD/share|; s|~/.cache/ahead|$PWD/cache|" ann/client.toml; exec ahead client --config ann/client.toml""")
+    eventually(lambda: "is a mountpoint" in run("mountpoint share", None))
+
+    for top in "chip", "chip/.snapshot/monday":
+        assert run(f"cd share/{top}; {DESCRIBE}") == filled
+    assert run("cd share; cat {chip,board}/{,.snapshot/monday/}note board/late; seq 20000 | cmp - chip/late") == "after\nbefore\n" * 2 + "late\n"
+    assert "10.0 MiB" in run("ahead quota list site board") and "monday" in run("ahead snapshot list site /")
+    assert "it is the sequencer" in run("ahead doctor --config ann/client.toml", None)
+    assert "it is the sequencer" not in run("ahead doctor --config eve/client.toml", None)
+
+    assert run("cd share/chip; ahead run -- sh -c 'echo more >>note; mv project moved'; cat note moved/private") == "after\nmore\nplan\n"
+    run("ahead volume create site tools; ahead backup tape usb/tuesday --since usb/monday; ahead verify-backup usb/tuesday; ahead fsck site")
+
+
+def test_its_chain_of_backups_is_restored_with_the_volumes_numbers(lab):
+    filled = unpack(lab)
+    ahead(f"restore {lab.folder} usb/monday", lab.scratch)
+    assert {path: row["volume"] for path, row in lab.volumes().items()} == {"/": 0, "/chip": 1, "/board": 2}
+    ann = lab.client("ann", user="1001:1001")
+    assert ann.plain(DESCRIBE, cwd="chip").output == filled
+    assert ann.plain("cat chip/note board/note").output == "after\n" * 2
+    ahead(f"fsck {lab.folder}")
