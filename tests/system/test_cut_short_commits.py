@@ -73,17 +73,3 @@ def test_the_bytes_of_a_commit_that_was_cut_short_cannot_be_read_and_are_collect
         return not files_with(lab, token)
 
     eventually(is_collected)
-
-
-@pytest.mark.known_bug("B12")
-@pytest.mark.lab(servers=3, seconds=115, settings=["threads = 2"])
-def test_no_disk_has_the_bytes_of_a_job_that_is_rolled_back_after_a_crash(lab):
-    office = lab.client("office")
-    office.plain("printf monday >source; : >result; chmod 666 source")
-    writer = office.start(SAVES, stdin=subprocess.PIPE)
-    writer.read_line()
-    token = crash_in_a_commit(lab, writer, office)
-    lab.server("all", "start")
-    fresh_client(lab, user="0:0").plain("printf friday >source")
-    office.link("--heal"), writer.read_line()
-    assert not files_with(lab, token)

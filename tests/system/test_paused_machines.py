@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, local
+from harness import BIN, eventually, local
 from outsider_rig import python
 
 pytestmark = pytest.mark.lab(leases=True)
@@ -20,30 +20,45 @@ def configure(client, line):
     return config
 
 
-@pytest.mark.unsanitized
-@pytest.mark.parametrize("line", ["", "clock_keeps_running = false",
-                                  pytest.param("clock_keeps_running = true", marks=pytest.mark.known_bug("B7", race=True))])
-def test_a_machine_whose_clock_has_stood_still_reads_nothing_stale(lab, line):
-    """The last case is how a machine that is not virtual behaves by default."""
-    if not line and not IS_VIRTUAL:
-        pytest.skip("this is no virtual machine")
+def reads_after_pauses(lab, line):
+    """Each time, the office's clock stands still while a colleague replaces "old". Yields what it reads first, and then once it has caught up."""
     office, centre, pause = lab.client("office", "20ms"), lab.client("centre"), lab.scratch / "pause"
     local(f"cc -shared -fPIC -o {lab.scratch}/clock.so {Path(__file__).with_name('programs')}/stopped_clock.c")
     office.daemon("stop"), configure(office, line)
     with open(office.folder / "environment", "a") as file:
         file.write(f"LD_PRELOAD={lab.scratch}/clock.so\nSTOOD_STILL={pause}\n")
-    office.daemon("start")
-    centre.plain("mkdir top; echo old >top/file"), time.sleep(1.5)
-    office.plain("for i in $(seq 10); do cat top/file; sleep 0.1; done")
+    for top in range(5):
+        pause.unlink(missing_ok=True)
+        office.daemon("start")
+        centre.plain(f"mkdir {top}; echo old >{top}/file"), time.sleep(1.5)
+        office.plain(f"for i in $(seq 10); do cat {top}/file; sleep 0.1; done")
 
-    stopped = time.monotonic_ns()
-    office.daemon("pause"), office.link("--cut")
-    centre.plain("echo new >top/file")
-    pause.symlink_to(str(time.monotonic_ns() - stopped))
-    office.daemon("resume")
-    reader = office.start_plain(f"cat {office.mount}/top/file", cwd="/")
-    time.sleep(0.5), office.link("--heal")
-    assert reader.finish().output == "new\n"
+        stopped = time.monotonic_ns()
+        office.daemon("pause"), office.link("--cut")
+        centre.plain(f"echo new >{top}/file")
+        pause.symlink_to(str(time.monotonic_ns() - stopped))
+        office.daemon("resume")
+        reader = office.start_plain(f"cat {office.mount}/{top}/file", cwd="/")
+        time.sleep(0.5), office.link("--heal")
+        yield reader.finish().output
+        eventually(lambda: office.plain(f"cat {top}/file").output == "new\n")
+        yield "new\n"
+        office.daemon("stop")
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("line", ["", "clock_keeps_running = false"])
+def test_a_machine_whose_clock_has_stood_still_reads_nothing_stale(lab, line):
+    if not line and not IS_VIRTUAL:
+        pytest.skip("this is no virtual machine")
+    assert next(reads_after_pauses(lab, line)) == "new\n"
+
+
+@pytest.mark.unsanitized
+def test_one_that_trusts_its_clock_reads_the_old_file_until_its_lease_ends_by_that_clock(lab):
+    """A machine that is not virtual does so by default. A busy one may happen to hold no lease when it is paused."""
+    reads = reads_after_pauses(lab, "clock_keeps_running = true")
+    assert "old\n" in reads and next(reads) == "new\n"
 
 
 def test_such_a_machine_has_a_guess_checked_again_after_the_local_change_before_it(lab):

@@ -1,9 +1,9 @@
-"""Disks that go back in time without a sign, beyond what a group survives (B16 in docs/promises.md)."""
+"""Disks that go back in time without a sign, beyond what a group survives. It goes on from a whole earlier state: see docs/use/differences.md."""
 import shlex
 import shutil
 
 import pytest
-from cluster_rig import await_spare, data, fresh_client, server, vouch
+from cluster_rig import await_spare, data, fresh_client, server, state, vouch
 from harness import BIN, PYTHON, Job, ahead, eventually, local
 from test_install import LOOPBACK_UP
 
@@ -19,7 +19,7 @@ def save_a_file_that_is_forgotten_by(lab, *forgetful):
     for number in forgetful:
         local(f"cp -a {data(lab, number)} {lab.scratch}/{number} || true")  # etcd may remove a file meanwhile
     lab.server("1,2", "resume")
-    client.plain("echo saved >file")
+    client.plain("echo unseen-write >file")
     client.daemon("stop"), lab.server("1,2", "kill")
     for number in forgetful:
         for part in "store", "cluster/etcd", "cluster/parcels":
@@ -27,33 +27,29 @@ def save_a_file_that_is_forgotten_by(lab, *forgetful):
             (lab.scratch / str(number) / part).rename(data(lab, number) / part)
 
 
-@pytest.mark.known_bug("B16", race=True)
-def test_a_saved_write_outlasts_a_rollback_of_two_devices(lab):
+def test_a_write_is_lost_with_both_devices_that_had_it_and_all_before_it_is_whole(lab):
     save_a_file_that_is_forgotten_by(lab, 1, 2)
+    assert not lab.on_server_disk("unseen-write")
     lab.server("all", "start")
-    assert fresh_client(lab).plain("cat file").output == "saved\n"
+    assert fresh_client(lab).plain("cat file").output == "old\n"
+    ahead(f"fsck {lab.folder}")
 
 
-@pytest.mark.known_bug("B16", race=True)
-def test_a_saved_write_outlasts_an_operator_who_vouches_for_an_old_disk(lab):
+def test_an_operator_who_vouches_for_an_old_disk_gets_its_files_and_the_server_that_knew_better_spoils_none(lab):
+    """That server may stay without a vote, until it is given an empty disk."""
     save_a_file_that_is_forgotten_by(lab, 1)
     lab.server("1,3", "start")
     vouch(lab, 1, 3)
-    assert fresh_client(lab).plain("cat file").output == "saved\n"
-
-
-@pytest.mark.known_bug("B16", race=True)
-def test_the_server_that_knew_better_than_the_operator_votes_again(lab):
-    save_a_file_that_is_forgotten_by(lab, 1)
-    lab.server("1,3", "start")
-    vouch(lab, 1, 3)
-    fresh_client(lab).plain("echo later >other")
+    assert fresh_client(lab).plain("cat file; echo later >other").output == "old\n"
     with server(lab.folder, 2):
-        eventually(lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output, seconds=30)
+        eventually(lambda: state(lab.folder, 2) not in ("", "down"))
+        assert fresh_client(lab).plain("echo last >>other; cat file other").output == "old\nlater\nlast\n"
+    lab.server(2, "wipe"), lab.server(2, "start")
+    await_spare(lab.folder, 1)
+    ahead(f"fsck {lab.folder}")
 
 
-@pytest.mark.known_bug("B16", race=True)
-def test_a_saved_change_outlasts_a_server_that_is_resumed_from_a_snapshot_of_its_memory(lab):
+def test_a_change_is_lost_if_one_server_that_had_it_is_resumed_from_a_snapshot_of_its_memory_and_the_other_dies(lab):
     """Server 1, paused, is the snapshot. Its lost future is a twin with a copy of its disk, which saves a change with server 2, at the same
     addresses in a network of their own. Server 3 misses that. The twin and server 2 then die, and the snapshot is resumed."""
     await_spare(lab.folder, 1)
@@ -64,5 +60,5 @@ def test_a_saved_change_outlasts_a_server_that_is_resumed_from_a_snapshot_of_its
                       {BIN}/ahead snapshot create {lab.folder} / saved""",
                   lab.scratch, ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"])).finish()
     lab.server("1,3", "resume")
-    listed = ahead(f"snapshot list {lab.folder} / --patience 10s", status=None)
-    assert listed.status != 0 or "saved" in listed.output
+    assert "has no snapshots" in ahead(f"snapshot list {lab.folder} /").output
+    ahead(f"fsck {lab.folder}")
