@@ -96,6 +96,9 @@ three entries below are the place to start.
 | [thread-shortages](thread-shortages.md) | What does a server do when it cannot start a thread? |
 | [dependency-defects](dependency-defects.md) | What did etcd, RocksDB and OpenSSL leave to us that we had missed? |
 | [cluster-old-disks](cluster-old-disks.md) | What stops a server that has forgotten writes from erasing them? |
+| [lost-histories](lost-histories.md) | What must a server hear before it serves, if it may have gone back in time? |
+| [beyond-a-majority](beyond-a-majority.md) | Which losses and stale answers can no server prevent, and why? |
+| [backups-that-mislead](backups-that-mislead.md) | How does a backup know that a base is needed, a snapshot recent, and which number a volume had? |
 | [volumes](volumes.md) | How is one tree spread over groups of servers, and a part of it moved while in use? |
 | [ordering](ordering.md) | How does one job use several volumes, with no trip to the client and no two-phase commit? |
 | [connections](connections.md) | How do TLS, priorities and compression fit on one connection? |

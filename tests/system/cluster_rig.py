@@ -77,6 +77,11 @@ def vouch(lab, *servers):
         (data(lab, server) / "vouch").touch()
 
 
+def admit_users(lab):
+    """The last step of a new founding of group 1."""
+    eventually(lambda: "could not be asked" not in ahead("user", "list", lab.folder))
+
+
 def log(lab, server):
     return lab.logs()[f"server-{server}"]
 

@@ -4,8 +4,8 @@ import re
 import shutil
 
 import pytest
-from cluster_rig import data, fresh_client, server, spare_host
-from harness import ahead
+from cluster_rig import data, fresh_client, log, server, spare_host
+from harness import ahead, eventually
 
 pytestmark = pytest.mark.lab(servers=2, groups=2)
 
@@ -30,14 +30,28 @@ def test_a_group_can_be_added_after_the_restore(lab):
         assert fresh_client(lab, settings=["discover_servers = true"]).plain("cat chip/file", timeout=60).output == "saved\n"
 
 
-@pytest.mark.known_bug("uops10", controls=["current"])
-@pytest.mark.parametrize("folder", ["current", "from before group 2"])
-def test_a_new_group_does_not_get_the_number_of_a_blank_one(lab, folder):
-    """Both would serve its volumes."""
-    lose_every_disk(lab)
+def copy_of_folder(lab):
     copy = lab.scratch / "copy"
     shutil.copytree(lab.folder, copy, ignore=lambda _, names: {name for name in names if name == "data" or name.endswith("sock")})
-    if folder != "current":
-        shutil.rmtree(copy / "server-2"), (copy / "addresses/2").unlink()
-    said = ahead(f"group add {copy} {spare_host(lab, 0)}").output
-    assert re.search(r"are group (\d+)", said)[1] != "2"
+    return copy
+
+
+def test_a_new_group_does_not_get_the_number_of_a_blank_one(lab):
+    lose_every_disk(lab)
+    assert re.search(r"are group (\d+)", ahead(f"group add {copy_of_folder(lab)} {spare_host(lab, 0)}").output)[1] == "3"
+
+
+def test_a_blank_group_stops_when_a_folder_from_before_it_gives_its_number_to_another(lab):
+    """Both would serve its volumes."""
+    lose_every_disk(lab)
+    copy = copy_of_folder(lab)
+    shutil.rmtree(copy / "server-2"), (copy / "addresses/2").unlink()
+    assert "are group 2" in ahead(f"group add {copy} {spare_host(lab, 0)}").output
+    with server(copy, 2):
+        ahead(f"volume create {copy} chip --group 2")
+        eventually(lambda: "this one is out of the cluster" in log(lab, 2))
+        with server(lab.folder, 2) as blank:
+            assert blank.wait(timeout=60) == 1
+        assert not list(data(lab, 2).glob("volumes/volume-*"))
+        fresh_client(lab, settings=["discover_servers = true"]).plain("echo saved >chip/f", timeout=60)
+        assert fresh_client(lab, settings=["discover_servers = true"]).plain("cat chip/f", timeout=60).output == "saved\n"

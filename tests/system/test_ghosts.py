@@ -3,7 +3,7 @@ import shutil
 import subprocess
 
 import pytest
-from cluster_rig import await_spare, data
+from cluster_rig import admit_users, await_spare, data, fresh_client
 from harness import ahead, eventually, local
 from operator_rig import HASTY
 
@@ -17,6 +17,7 @@ def found_again(lab, servers):
         (data(lab, number) / "found").touch()
     lab.server(",".join(map(str, servers)), "start")
     await_spare(lab.folder / f"server-{survivor}", 1)
+    admit_users(lab)
 
 
 @pytest.mark.lab(servers=6, groups=2, seconds=115)
@@ -115,7 +116,7 @@ def test_two_lost_volumes_are_restored_above_those_that_have_survived(lab, way, 
 
 
 @pytest.mark.lab(servers=3, groups=3)
-@pytest.mark.parametrize("disk", ["a copy", pytest.param("rolled back", marks=pytest.mark.known_bug("tops9"))])
+@pytest.mark.parametrize("disk", ["a copy", "rolled back"])
 def test_a_volume_that_has_lost_the_closing_of_a_folder_above_stays_closed(lab, disk):
     """With the volume above down, so that it lasts. A device that is rolled back keeps its inodes."""
     root = lab.client("root", user="0:0")
@@ -128,16 +129,16 @@ def test_a_volume_that_has_lost_the_closing_of_a_folder_above_stays_closed(lab, 
     volumes = data(lab, 2) / "volumes"
     local(f"rm -r {data(lab, 2)}; mv copy {data(lab, 2)}" if disk == "a copy" else f"rm -r {volumes}/*; cp -a copy/volumes/* {volumes}", lab.scratch)
     lab.server(2, "start")
-    holds_back = lambda: "holds its volumes back until it has heard from group 3" in lab.logs()["server-2"]
-    eventually(lambda: holds_back() or lab.volumes()["/teams/chip"]["sequencer"])
+    holds_back = lambda: "keeps users out of /teams/chip until it agrees with /teams on group 3" in lab.logs()["server-2"]
+    eventually(lambda: holds_back() or lab.volumes()["/teams/chip"]["state"] == "served")
     bob = lab.client("bob", user="1002:1002", settings=["patience = '10s'"])
     assert bob.plain(f"cat .ahead-inodes/{number}", status=None).output == ""
     assert holds_back()
     lab.server(3, "start")
     assert lab.client("root2", user="0:0").plain("cat teams/chip/f").output == "secret\n"
+    assert bob.plain(f"cat .ahead-inodes/{number}", status=None).output == ""
 
 
-@pytest.mark.known_bug("tops9", race=True)
 @pytest.mark.lab(servers=3, groups=3)
 def test_it_stays_closed_while_the_group_above_answers_but_holds_that_volume_back(lab):
     root = lab.client("root", user="0:0")
@@ -150,3 +151,48 @@ def test_it_stays_closed_while_the_group_above_answers_but_holds_that_volume_bac
     lab.server("1,2", "start")
     bob = lab.client("bob", user="1002:1002", settings=["patience = '10s'"])
     assert bob.plain(f"cat .ahead-inodes/{number}", status=None).output == ""
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_volume_that_has_lost_the_closing_of_a_folder_above_is_not_open_for_a_moment(lab):
+    """Bob's read is waiting when the volume comes back."""
+    root = lab.client("root", user="0:0")
+    root.plain("chmod 755 .; mkdir -m 755 teams")
+    lab.volume("create", "teams/chip", group=2)
+    number = root.plain("cd teams/chip; echo secret >f; chmod 644 f; stat -c %i f").output.strip()
+    lab.server(2, "stop"), local(f"cp -a {data(lab, 2)} copy", lab.scratch), lab.server(2, "start")
+    root.plain("chmod 700 teams")
+    lab.server(2, "kill")
+    volumes = data(lab, 2) / "volumes"
+    local(f"rm -r {volumes}/*; cp -a copy/volumes/* {volumes}", lab.scratch)
+    reader = lab.client("bob", user="1002:1002").start_plain(f"cat .ahead-inodes/{number}")
+    lab.server(2, "start")
+    assert reader.finish(None).output == ""
+    assert lab.client("root2", user="0:0").plain("cat teams/chip/f").output == "secret\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_two_single_servers_whose_volumes_nest_both_ways_start_together(lab):
+    path = "."
+    for name, group in ("a", 2), ("b", 1), ("c", 2), ("d", 1):
+        lab.volume("create", path := f"{path}/{name}", group=group)
+    fresh_client(lab).plain(f"echo saved >{path}/f")
+    lab.server("all", "kill"), lab.server("all", "start")
+    assert fresh_client(lab).plain(f"cat {path}/f").output == "saved\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_volume_follows_the_folder_above_when_the_only_disk_that_had_its_chmod_goes_back(lab):
+    """The folder's own server has lost a saved change, so the folder is open again, and the volume with it."""
+    root = lab.client("root", user="0:0")
+    root.plain("chmod 755 .; mkdir -m 755 teams")
+    lab.volume("create", "teams/chip", group=2)
+    root.plain("echo secret >teams/chip/f; chmod 644 teams/chip/f")
+    lab.server(1, "stop"), local(f"cp -a {data(lab, 1)} copy", lab.scratch), lab.server(1, "start")
+    root.plain("chmod 700 teams")
+    lab.server(1, "kill")
+    local(f"rm -r {data(lab, 1)}; mv copy {data(lab, 1)}", lab.scratch)
+    lab.server(1, "start")
+    bob = lab.client("bob", user="1002:1002")
+    assert bob.plain("stat -c %a teams").output == "755\n"
+    eventually(lambda: bob.plain("cat teams/chip/f", status=None).output == "secret\n")

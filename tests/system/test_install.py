@@ -96,3 +96,4 @@ def test_a_new_administrator_gets_from_nothing_to_a_restored_backup(lab):
     assert site.run("alice", "cat /share/chip/cpu/alu.v; ! cat /share/board/layout").output == "adder\n"
     assert site.run("bob", "stat -c %U:%G /share/board/layout; df -h --output=size /share/board").output.split() == ["bob:board", "Size", "100M"]
     site.run("admin", "ahead fsck ~/site")
+    site.run("tape", "ahead backup ~/credentials /backups/tuesday --since /backups/monday")

@@ -6,7 +6,7 @@ import urllib.error
 import urllib.request
 
 import pytest
-from cluster_rig import await_spare, data, fresh_client, server, spare_host
+from cluster_rig import admit_users, await_spare, data, fresh_client, server, spare_host
 from harness import BIN, Job, ahead, eventually
 from operator_rig import HASTY, ends_within
 
@@ -168,6 +168,7 @@ def test_a_store_that_turns_up_is_preferred_to_a_lost_volumes_longer_one(lab):
             (data(lab, number) / "found").touch()
         lab.server("all", "start")
         await_spare(lab.folder, 1)
+        admit_users(lab)
 
     lab.volume("create", "chip")
     fresh_client(lab).plain("echo precious >chip/f")
@@ -197,6 +198,7 @@ def test_a_lost_volume_can_be_restored_after_a_further_founding(lab):
             shutil.rmtree(data(lab, number) / "cluster")
             (data(lab, number) / "found").touch()
         lab.server("all", "start")
+        admit_users(lab)
         eventually(lambda: all(health(lab, number).endswith("is lost\n") for number in (1, 2, 3)))
 
     lab.volume("create", "chip")

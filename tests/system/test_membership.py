@@ -2,7 +2,7 @@
 import shutil
 
 import pytest
-from cluster_rig import ahead, await_spare, data, fresh_client, load, make_leader, running, server, spare_host, state
+from cluster_rig import admit_users, ahead, await_spare, data, fresh_client, load, make_leader, running, server, spare_host, state
 from harness import eventually, local
 
 
@@ -109,6 +109,7 @@ def test_a_new_cluster_is_founded_on_one_surviving_store(lab):
     for number in {1, 2, 3} - {survivor}:
         shutil.rmtree(data(lab, number) / "store")
     lab.server("all", "start")
+    admit_users(lab)
     make_leader(lab, survivor % 3 + 1)
     assert fresh_client(lab).plain("cat f").output == "kept\n"
 
@@ -122,6 +123,7 @@ def test_an_existing_etcd_serves_as_the_log(lab):
                  f"--cert-file={keys}/cert.pem", f"--key-file={keys}/key.pem", "--client-cert-auth",
                  f"--trusted-ca-file={keys}/servers-ca.pem", "--logger=zap", "--log-level=error"):
         lab.server("all", "start")
+        admit_users(lab)
         with load(lab) as work:
             for fault in ("kill", "wipe"):
                 lab.server("leader", fault)

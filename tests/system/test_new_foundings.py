@@ -6,14 +6,14 @@ import subprocess
 import time
 
 import pytest
-from cluster_rig import await_spare, data, fresh_client, log, make_leader, server, state
+from cluster_rig import admit_users, await_spare, data, fresh_client, log, make_leader, server, state
 from harness import PYTHON, ahead, eventually, local
 from harness.faulty_disks import FaultyDisks
 from harness.stale import PAUSE
 from operator_rig import HASTY
 
 
-def found_again_on_server_3(lab):
+def found_again_on_server_3(lab, admit=True):
     """ "Most disks are lost for good" as the guide used to describe it, with a copy of each volume on every server. Servers 1 and 2 are empty."""
     shutil.rmtree(data(lab, 3) / "cluster")
     for store in data(lab, 3).glob("volumes/volume-*/store"):
@@ -24,6 +24,8 @@ def found_again_on_server_3(lab):
         (data(lab, number) / "found").touch()
     lab.server("1,2,3", "start")
     await_spare(lab.folder / "server-1", 1)
+    if admit:
+        admit_users(lab)
 
 
 @pytest.mark.lab(servers=3, seconds=115)
@@ -166,7 +168,7 @@ def test_a_user_who_is_listed_as_revoked_is_shut_out_after_a_new_founding(lab):
 
 
 @pytest.mark.lab(servers=3, seconds=115)
-@pytest.mark.parametrize("survivor", ["up", pytest.param("down", marks=pytest.mark.known_bug("host9"))])
+@pytest.mark.parametrize("survivor", ["up", "down"])
 def test_a_revoked_user_is_shut_out_from_the_start_of_a_new_founding(lab, survivor):
     ahead(f"user add {lab.folder} eve --ids 5:5", lab.scratch)
     lab.server(3, "stop"), lab.server(3, "start")  # its next flush is 10 s away
@@ -178,17 +180,41 @@ def test_a_revoked_user_is_shut_out_from_the_start_of_a_new_founding(lab, surviv
         time.sleep(6)
         lab.server(3, "kill")
     lab.server("1,2", "wipe")
-    found_again_on_server_3(lab)
+    found_again_on_server_3(lab, admit=False)
+    doctor = lambda: ahead("doctor --config eve/client.toml", lab.scratch, status=None).output
+    assert "it is the sequencer" not in doctor()
+    assert "ahead user list" in ahead(f"cluster status {lab.folder}", status=1).errors
+    lab.server("all", "kill"), lab.server("all", "start")
+    assert "it is the sequencer" not in doctor()
+    admit_users(lab)
     lab.client("ann").plain("ls")
-    assert "it is the sequencer" not in ahead("doctor --config eve/client.toml", lab.scratch, status=None).output
+    assert "it is the sequencer" not in doctor()
 
 
-def found_again(lab, servers=(1, 2, 3)):
+@pytest.mark.lab(servers=3)
+def test_a_new_founding_admits_users_on_a_servers_word_if_the_clusters_folder_is_lost(lab):
+    """A server that gets an empty disk meanwhile waits like the others."""
+    ahead(f"user add {lab.folder} ann --ids 5:5", lab.scratch)
+    doctor = lambda: ahead("doctor --config ann/client.toml", lab.scratch, status=None).output
+    lab.server("all", "stop")
+    found_again(lab, admit=False)
+    await_spare(lab.folder, 1)
+    lab.server(1, "wipe"), lab.server(1, "start")
+    await_spare(lab.folder, 1)
+    make_leader(lab, 1)
+    assert "ahead user list" in (said := doctor()) and "it is the sequencer" not in said
+    ahead(f"user admit {lab.folder}/server-2 --patience 30s")
+    eventually(lambda: "it is the sequencer" in doctor())
+
+
+def found_again(lab, servers=(1, 2, 3), admit=True):
     """ "Most disks are lost for good" in docs/operate/recovery.md."""
     for number in servers:
         shutil.rmtree(data(lab, number) / "cluster", ignore_errors=True)
         (data(lab, number) / "found").touch()
     lab.server(",".join(map(str, servers)), "start")
+    if admit:
+        admit_users(lab)
 
 
 def await_founders(lab):
@@ -278,7 +304,7 @@ def test_a_new_founding_waits_to_hear_what_the_other_groups_know(lab, restarted)
     fresh_client(lab).plain("echo old >chip/f")
     go_back_in_time(lab, lost_work)
     lab.server("4,5,6", "kill")
-    found_again(lab)
+    found_again(lab, admit=False)
     eventually(lambda: "until it has heard from group 2" in log(lab, 3))
     if restarted:
         await_founders(lab)
@@ -286,6 +312,7 @@ def test_a_new_founding_waits_to_hear_what_the_other_groups_know(lab, restarted)
         eventually(lambda: log(lab, 3).count("until it has heard from group 2") == 2)
     assert "served" not in ahead(f"volume list {lab.folder}").output
     lab.server("4,5,6", "start")
+    admit_users(lab)
     assert "had lost its name" in lab.volume("create", "board").output
     lab.volume("move", "chip", group=1)
     assert fresh_client(lab).run("cat chip/f board/f | tee board/g").output == "saved\n" * 2
@@ -313,13 +340,14 @@ def test_the_operator_can_end_the_wait_for_a_group_that_is_gone(lab):
     lab.volume("create", "chip", group=1)
     fresh_client(lab).plain("echo saved >chip/f")
     lab.server("all", "stop")
-    found_again(lab)
+    found_again(lab, admit=False)
     eventually(lambda: all("until it has heard from group 2" in log(lab, number) for number in (1, 2, 3)))
     await_founders(lab)
     lab.server("1,2,3", "stop")
     for number in 1, 2, 3:
         (data(lab, number) / "cluster/founder").unlink()
     lab.server("1,2,3", "start")
+    admit_users(lab)
     assert fresh_client(lab).plain("cat chip/f").output == "saved\n"
 
 
@@ -393,7 +421,6 @@ def test_a_later_groups_single_server_with_an_older_disk_waits_for_the_first(lab
     assert fresh_client(lab).plain("cat chip/f").output == "old\n"
 
 
-@pytest.mark.known_bug("historyb7")
 @pytest.mark.lab(servers=2, groups=2)
 def test_a_later_groups_single_server_whose_device_has_gone_back_saves_nothing_in_a_volume_that_has_moved_away(lab):
     """Its folders keep their inodes, so nothing shows that they are old, and the group that knows of the move is down."""
@@ -412,8 +439,9 @@ def test_a_later_groups_single_server_whose_device_has_gone_back_saves_nothing_i
     holds_back = lambda: "holds its volumes back" in log(lab, 2)
     eventually(lambda: holds_back() or lab.volumes()["/chip"]["sequencer"])
     assert holds_back()
-    client.link("--heal"), writer.tell(), writer.finish(status=None)
+    client.link("--heal"), writer.tell()
     lab.server(1, "start")
+    writer.finish(status=None)
     assert writer.status != 0 or fresh_client(lab).plain("cat chip/f").output == "saved\n"
 
 
@@ -469,9 +497,45 @@ def test_a_disk_from_before_a_new_founding_stalls_no_read_when_it_returns(lab):
     assert fresh_client(lab).plain("cat chip/f").output == "saved\n"
 
 
-@pytest.mark.known_bug("tcore4")
-@pytest.mark.lab(servers=2, groups=2)
-def test_a_group_that_is_down_does_not_stop_the_volumes_of_a_single_server_that_starts(lab):
+@pytest.mark.lab(servers=6, groups=2)
+def test_one_server_of_a_group_does_not_speak_for_it(lab):
+    """Server 6 was down while the others took the volume."""
+    def lost_work():
+        lab.server(6, "stop")
+        lab.volume("move", "chip", group=2)
+        fresh_client(lab).plain("echo saved >chip/f")
+
     lab.volume("create", "chip", group=1)
-    lab.server("all", "kill"), lab.server(1, "start")
-    lab.client("ann", settings=['patience = "5s"']).plain("echo served >chip/f")
+    fresh_client(lab).plain("echo old >chip/f")
+    go_back_in_time(lab, lost_work)
+    lab.server("4,5", "kill"), lab.server(6, "start")
+    found_again(lab, admit=False)
+    eventually(lambda: all("until it has heard from group 2" in log(lab, number) for number in (1, 2, 3)))
+    assert "served" not in ahead(f"volume list {lab.folder}").output
+    lab.server("4,5", "start")
+    admit_users(lab)
+    assert fresh_client(lab).plain("cat chip/f").output == "saved\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+@pytest.mark.parametrize("number", [1, 2])
+def test_a_single_server_that_starts_alone_says_why_its_volumes_wait_and_loses_nothing(lab, number):
+    lab.volume("create", "chip", group=number)
+    fresh_client(lab).plain("echo saved >chip/f")
+    lab.server("all", "kill"), lab.server(number, "start")
+    eventually(lambda: f"holds its volumes back until it has heard from group {3 - number}" in log(lab, number))
+    assert not lab.volumes()["/chip"]["sequencer"]
+    lab.server(3 - number, "start")
+    assert fresh_client(lab).plain("cat chip/f").output == "saved\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_later_groups_single_server_serves_on_the_operators_word_while_the_first_is_down(lab):
+    lab.volume("create", "chip", group=2)
+    writer = fresh_client(lab).start_plain(f"{PAUSE}; echo saved | dd of=f conv=fsync", cwd="chip", stdin=subprocess.PIPE)
+    writer.read_line()
+    lab.server("all", "kill"), lab.server(2, "start")
+    eventually(lambda: "data/vouch" in log(lab, 2))
+    (data(lab, 2) / "vouch").touch()
+    eventually(lambda: lab.volumes()["/chip"]["state"] == "served")
+    lab.server(1, "start"), writer.tell(), writer.finish()

@@ -3,7 +3,7 @@ import shutil
 import time
 
 import pytest
-from cluster_rig import await_spare, data, fresh_client
+from cluster_rig import admit_users, await_spare, data, fresh_client
 from harness import BIN, ahead, eventually, local
 from harness.job import Job
 from test_new_foundings import found_again, go_back_in_time
@@ -29,12 +29,17 @@ def start_first_alone_on_the_copy(lab):
 
 def found_again_without_group_2(lab):
     lab.server("4,5,6", "kill")
-    found_again(lab)
+    found_again(lab, admit=False)
     eventually(lambda: not any((data(lab, number) / "found").exists() for number in (1, 2, 3)))
     lab.server("1,2,3", "stop")
     for number in 1, 2, 3:
         (data(lab, number) / "cluster/founder").unlink()
     lab.server("1,2,3", "start")
+    admit_users(lab)
+
+
+def is_refused_for_a_silent_group(lab, words):
+    return "yet to hear from every other group" in ahead(words, status=1).errors
 
 
 @pytest.mark.lab(servers=3, seconds=170)
@@ -86,8 +91,7 @@ def test_a_group_that_was_given_up_and_comes_back_destroys_nothing(lab):
     lab.volume("create", "chip", group=1)
     go_back_in_time(lab, lost_work)
     found_again_without_group_2(lab)
-    lab.volume("create", "board", group=1)
-    fresh_client(lab).plain("echo since | tee chip/f >board/f")
+    fresh_client(lab).plain("mkdir board; echo since | tee chip/f >board/f")
     lab.server("4,5,6", "start")
     eventually(lambda: list(data(lab, 3).glob("volumes/set-aside-volume-1-0-*/store/CURRENT")))
     assert fresh_client(lab).plain("cat chip/f board/f").output == "before\nsince\n"
@@ -108,74 +112,22 @@ def test_the_later_change_wins_though_the_lost_time_was_longer(lab):
 
 
 @pytest.mark.lab(servers=6, groups=2, seconds=170)
-def test_a_group_that_was_given_up_gets_back_a_volume_whose_number_has_been_used_again(lab):
+def test_a_group_that_was_not_waited_for_gets_back_a_volume_since_its_number_has_not_been_given_out(lab):
     def lost_work():
         lab.volume("create", "chip", group=2)
         fresh_client(lab).plain("echo before >chip/f")
 
     go_back_in_time(lab, lost_work)
     found_again_without_group_2(lab)
-    lab.volume("create", "board", group=1)
+    assert is_refused_for_a_silent_group(lab, f"volume create {lab.folder} board --group 1")
     lab.server("4,5,6", "start")
     eventually(lambda: "gone back in time" in lab.logs()["server-4"] + lab.logs()["server-5"] + lab.logs()["server-6"])
+    assert "is volume 2" in lab.volume("create", "board", group=1).output
     assert "had lost its name" in lab.volume("create", "chip").output
     assert fresh_client(lab).plain("cat chip/f").output == "before\n"
 
 
-@pytest.mark.lab(servers=6, groups=2, seconds=170)
-def test_a_volume_of_the_lost_time_comes_back_beside_one_that_has_taken_its_path(lab):
-    def lost_work():
-        lab.volume("create", "chip", group=2)
-        fresh_client(lab).plain("echo before >chip/f")
-
-    go_back_in_time(lab, lost_work)
-    found_again_without_group_2(lab)
-    lab.volume("create", "chip", group=1)
-    fresh_client(lab).plain("echo since >chip/f")
-    assert list(lab.volumes()) == ["/", "/chip"]
-    lab.server("4,5,6", "start")
-    eventually(lambda: b"chip.found-1" in (data(lab, lab.leader()) / "volumes/table").read_bytes(), 30)
-    eventually(lambda: lab.volumes()["/chip.found-1"]["sequencer"])
-    assert "had lost its name" in lab.volume("create", "chip.found-1").output
-    assert fresh_client(lab).plain("cat chip/f chip.found-1/f").output == "since\nbefore\n"
-    ahead(f"fsck {lab.folder}"), ahead(f"backup {lab.folder} file", lab.scratch)
-
-
-@pytest.mark.lab(servers=6, groups=2, seconds=170)
-def test_a_volume_within_one_that_has_lost_its_path_stays_behind_its_wall(lab):
-    def lost_work():
-        ahead(f"volume create {lab.folder} chip --group 2 --owner 1001:1001 --mode 700")
-        ahead(f"volume create {lab.folder} chip/rtl --group 2 --owner 1001:1001 --mode 755")
-        lab.client("ann", user="1001:1001").plain("echo secret >chip/rtl/f")
-        eventually(lambda: len({(data(lab, number) / "volumes/table").read_bytes() for number in (1, 2, 4, 5, 6)}) == 1)
-
-    go_back_in_time(lab, lost_work)
-    found_again_without_group_2(lab)
-    lab.volume("create", "chip", group=1)
-    lab.server("4,5,6", "start")
-    eventually(lambda: lab.volumes().get("/chip.found-1", {}).get("sequencer"))
-    lab.volume("create", "chip.found-1")
-    assert lab.client("eve", user="1003:1003").plain("cat chip*/rtl/f", status=None).output == ""
-    assert fresh_client(lab, user="1001:1001").run("cat chip.found-1/rtl/f | tee chip/g chip.found-1/rtl/g").output == "secret\n"
-    ahead(f"backup {lab.folder} file", lab.scratch)
-
-
-@pytest.mark.lab(servers=6, groups=2, seconds=170)
-def test_a_volume_that_the_first_group_lost_and_has_made_again_does_not_come_back_as_lost(lab):
-    def lost_work():
-        lab.volume("create", "chip", group=1), lab.volume("create", "chip/rtl", group=1)
-        lab.volume("create", "board", group=2)  # which tells group 2 of all
-
-    go_back_in_time(lab, lost_work)
-    found_again_without_group_2(lab)
-    lab.volume("create", "chip", group=1)
-    lab.server("4,5,6", "start")
-    eventually(lambda: lab.volumes().get("/board", {}).get("sequencer"))
-    lab.volume("create", "board")
-    ahead(f"backup {lab.folder} file", lab.scratch)
-
-
-@pytest.mark.parametrize("others", [0, pytest.param(32, marks=pytest.mark.known_bug("tops11"))])
+@pytest.mark.parametrize("others", [0, 32])
 @pytest.mark.lab(servers=2, groups=2, seconds=170)
 def test_a_volume_is_served_again_though_the_operator_vouched_for_a_disk_that_was_older(lab, others):
     lab.volume("create", "chip", group=1)
@@ -186,9 +138,9 @@ def test_a_volume_is_served_again_though_the_operator_vouched_for_a_disk_that_wa
     fresh_client(lab).plain("echo saved >board/f")
     start_first_alone_on_the_copy(lab)
     (data(lab, 1) / "vouch").touch()
-    lab.volume("create", "other", group=1)
+    assert is_refused_for_a_silent_group(lab, f"volume create {lab.folder} other --group 1")
     lab.server(2, "start")
-    eventually(lambda: "gone back in time" in lab.logs()["server-2"])
+    eventually(lambda: "/board" in lab.volumes())
     assert "had lost its name" in lab.volume("create", "board").output
     assert fresh_client(lab).plain("cat board/f").output == "saved\n"
 
@@ -314,21 +266,3 @@ def test_a_volumes_group_has_heard_that_it_is_finished_when_the_command_ends(lab
     lab.server(1, "start")
     ahead(f"restore {lab.folder} file", lab.scratch)
     assert fresh_client(lab).plain("ls").output == "board\n"
-
-
-@pytest.mark.lab(servers=6, groups=2, seconds=170)
-def test_a_backup_says_how_to_give_up_a_lost_volume_whose_path_is_in_no_backup(lab):
-    """It lies in a volume that has outlived group 1, and comes back under another name."""
-    def lost_work():
-        lab.volume("create", "chip", group=2), lab.volume("create", "chip/rtl", group=1)
-        lab.volume("create", "board", group=2)  # which tells group 2 of all
-
-    go_back_in_time(lab, lost_work)
-    found_again_without_group_2(lab)
-    lab.volume("create", "chip", group=1)
-    lab.server("4,5,6", "start")
-    eventually(lambda: lab.volumes().get("/chip.found-1", {}).get("sequencer"))
-    lab.volume("create", "board"), lab.volume("create", "chip.found-1")
-    assert "volume create --empty" in ahead(f"backup {lab.folder} file", lab.scratch, status=1).errors
-    ahead(f"volume create {lab.folder} chip.found-1/rtl --empty")
-    ahead(f"backup {lab.folder} file", lab.scratch)

@@ -5,8 +5,7 @@ import pytest
 from harness.googletest import cases_of, run_case
 
 PARTS = sorted({source.parent.name for source in Path(__file__).parent.glob("*/*_test.cc")})
-KNOWN_BUGS = {"UpgradedNumbersTest.TheNumberOfAnInodeThatWasCollectedBeforeVersion8IsRefused": "host10",
-              "ReadTimes.AColleaguesReadsOfMillionsOfOtherFilesDoNotCount": "o10"}
+KNOWN_BUGS = {"ReadTimes.AColleaguesReadsOfMillionsOfOtherFilesDoNotCount": "o10"}
 
 
 @pytest.mark.parametrize("program, case", [case for part in PARTS for case in cases_of(part, KNOWN_BUGS)])

@@ -126,6 +126,9 @@ Status reinstate_in_store(const std::string& folder, const Membership& founders)
     table->version++;
     entry.add({volume_table_key(), encode(*table)});
   }
+  if (auto share = state.get(share_key());
+      share && share->volume == VolumeId::root && !std::exchange(share->has_whole_past, true))
+    entry.add({share_key(), encode(*share)});
   if (!state.sound()) return Error{EIO, folder + " is damaged"};
   if (entry.empty()) return {};
   AHEAD_TRY((*store)->apply((*store)->applied() + 1, std::array{entry.finish()}));

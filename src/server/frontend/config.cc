@@ -20,6 +20,7 @@ void ServerConfig::read(ConfigFile& file) {
   file.read("root_owner", root_owner);
   file.read("root_group", root_group);
   file.read("group", group);
+  file.read("group_identity", group_identity);
   file.read("known_servers", known_servers);
   if (group < kFirstGroup) file.reject("group", "must be at least 1");
   if (group != kFirstGroup && known_servers.empty()) {

@@ -33,6 +33,7 @@ struct ServerConfig {
   uint32_t root_owner = ::geteuid();
   uint32_t root_group = ::getegid();
   GroupId group = kFirstGroup;
+  uint64_t group_identity = 0;             // see GroupEntry
   std::vector<std::string> known_servers;  // "host:port" of some that have the table of volumes
 
   // These are not in the file. Each volume in a process has a copy of the rest, with its own

@@ -247,6 +247,11 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   }
   if (peer().backs_up && !only_reads(message))
     return cut_off("these credentials may only read", true);
+  // Another volume asks on behalf of its users.
+  if (!caller_->is_server || std::holds_alternative<FromVolume>(message)) {
+    const std::string_view why = services_.directory.why_closed(services_.config.volume);
+    if (!why.empty() && !std::holds_alternative<Ping>(message)) return refuse(std::string(why));
+  }
   if (const auto* ping = std::get_if<Ping>(&message)) {
     pong(*ping);
     duplicates_.expire(Clock::now());
@@ -309,7 +314,10 @@ void ConnectionHandler::pong(const Ping& ping) {
   pong.retired_servers = services_.tls->retired_servers();
   static const std::string congestion_control = available_congestion_control();
   if (!tolerates_loss(congestion_control)) pong.slow_congestion_control = congestion_control;
-  if (standing.sequencer) {
+  const std::string_view why_closed = services_.directory.why_closed(services_.config.volume);
+  if (standing.sequencer && !why_closed.empty() && !caller_->is_server) {
+    pong.reason = why_closed;
+  } else if (standing.sequencer) {
     pong.epoch = epoch_for_clients(services_.config.generation, standing.sequencer->epoch());
   } else if (standing.is_frozen) {
     pong.reason = kVolumeIsMoving;

@@ -21,11 +21,9 @@ class Directory {
 
   // False while it asks the other groups what this one may have lost: see volumes/inquiry.h.
   virtual bool may_serve() const { return true; }
-  // False while a single server cannot rule out that its disk is an old one.
-  virtual bool trusts_its_disk() const { return true; }
+  // Empty unless only servers may use the volume just now. It is cheap enough for each message.
+  virtual std::string_view why_closed(VolumeId) const { return {}; }
   virtual bool has_heard_every_group() const { return true; }
-  // True while a single server serves only because it was vouched for, and a group is still silent.
-  virtual bool rests_on_operators_word() const { return false; }
   // Of those that the other volumes had seen when they were asked.
   virtual uint64_t highest_lease() const { return 0; }
   // True while some volume has yet to say that to a single server, whose disk may be an old one.

@@ -135,6 +135,7 @@ std::string Monitor::respond(std::string_view request) const {
   for (const VolumeStatus& volume : services_.directory.hosted()) {
     if (volume.is_lost)
       return http(kUnwell, concat("volume ", static_cast<uint32_t>(volume.id), " is lost\n"));
+    if (volume.is_closed) return http(kUnwell, volume.trouble + "\n");
   }
   if (sequencer) return http("200 OK", "sequencer\n");
   if (guidance.sequencer.empty()) return http(kUnwell, guidance.trouble + "\n");

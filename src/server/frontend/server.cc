@@ -19,7 +19,6 @@
 #include "server/frontend/volume_links.h"
 #include "server/log/stages.h"
 #include "server/sequencer/number_leases.h"
-#include "server/sequencer/volume_orders.h"
 #include "server/store/history.h"
 #include "server/store/usage.h"
 #include "wire/net/audit.h"
@@ -355,8 +354,6 @@ class RunningServer final : public Server, private LogListener {
     if (table.version == 0) return std::nullopt;
     if (log_.founding() != FoundingId::none &&
         log_.founding() != store_.latest().get(lineage_key()).value_or(LineageRow{}).founding) {
-      if (store_.applied() > 0 && table.groups.size() > 1 && !directory_.has_heard_every_group())
-        keep_numbers_free(table);
       table.version++;
       table.advance_to(wall_time().count());
     }
@@ -390,13 +387,13 @@ class RunningServer final : public Server, private LogListener {
                                .secret = random_secret()};
     if (config_.volume == VolumeId::root && config_.group == kFirstGroup) {
       options.table = table_to_begin_with();
+      options.holds_revocations = true;
       options.has_heard_every_group = [this] {
         // What they said reaches the row a moment later.
-        return directory_.trusts_its_disk() &&
+        return directory_.has_heard_every_group() &&
                directory_.table()->version <=
                    store_.latest().get(volume_table_key()).value_or(VolumeTable{}).version;
       };
-      options.may_have_lost_volumes = [this] { return directory_.rests_on_operators_word(); };
       options.highest_lease = [this, guess = std::optional<uint64_t>()]() mutable {
         // Clients must be able to start while a group is down, so this cannot wait to hear.
         if (!guess && directory_.may_have_lost_leases()) {

@@ -106,6 +106,37 @@ bool has_been_used(StateCache& state, Ino ino) {
   return state.has_snapshots() && state.find(in_slot(SnapshotSlot::remains, ino));
 }
 
+void note_untraced_leases(StateCache& state) {
+  const ShareRow share = *state.find(share_key());
+  const bool is_root = share.volume == VolumeId::root;
+  uint64_t last_untraced = 0, last = 0;
+  absl::flat_hash_map<uint32_t, uint64_t> taken;
+  state.store().scan(prefix_of(Table::leases), {}, [&](auto key, auto value) {
+    const LeaseRow row = decode<LeaseRow>(value).value_or(LeaseRow{});
+    const uint64_t first = number_of(key);
+    if (!is_root && row.session == SessionId{}) last_untraced = first;
+    // As grant() counts them, with those that it passes over before an extent.
+    taken[row.uid] += row.is_extent ? kLeasesPerExtent + (first - last - 1) % kLeasesPerExtent : 1;
+    last = first + (row.is_extent ? kLeasesPerExtent - 1 : 0);
+    return true;
+  });
+  // The root volume's rows do not say how old they are, but only since version 8 are they counted.
+  const auto has_uncounted = [&](const auto& user) {
+    const NumbersTakenRow* const counted = state.find(numbers_taken_key(user.first));
+    return !counted || counted->leases < user.second;
+  };
+  if (is_root && std::ranges::any_of(taken, has_uncounted)) last_untraced = share.leases;
+  if (last_untraced != 0) state.change(share_key())->last_untraced_lease = last_untraced;
+}
+
+void leap_if_untraced(StateCache& state, Ino ino) {
+  constexpr Version kLeap = Version{1} << 48;
+  if (number_within_volume(ino) / kLeaseInos > state.find(share_key())->last_untraced_lease) return;
+  Inode& inode = state.change(inode_key(ino))->inode;
+  for (Version* const version : {&inode.version, &inode.content_version, &inode.access_version})
+    *version += kLeap;
+}
+
 void note_ended(StateCache& state, StreamId stream) {
   note_collected(state, as_used_number(stream));
 }

@@ -54,6 +54,15 @@ bool is_leased_to(StateCache& state, uint64_t number, uint32_t uid);
 void note_collected(StateCache& state, Ino ino);
 bool has_been_used(StateCache& state, Ino ino);
 
+// Before version 8 no number was noted, so a client that has run since then cannot be told from one
+// that uses a number again. Its new inodes therefore leap to versions that no old one can have had,
+// which costs its jobs a rollback each and makes every cache fetch them afresh.
+inline constexpr FormatVersion kUntracedLeasesVersion = 9;
+// As the cluster reaches that version. It makes a tentative change.
+void note_untraced_leases(StateCache& state);
+// For an inode that the batch in hand has made, once all its steps have passed. Likewise.
+void leap_if_untraced(StateCache& state, Ino ino);
+
 // A stream's marks stay on its inodes when it ends, and colleagues may then lease those. So the
 // marks must count for nothing if its number comes back. The first makes a tentative change.
 void note_ended(StateCache& state, StreamId stream);

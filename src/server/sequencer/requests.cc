@@ -42,8 +42,6 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
     return {.id = id, .error = caller.user.is_root() ? carry_out(question) : EACCES};
   if (const auto* order = std::get_if<ManageVolumes>(&question)) {
     const bool only_reads = std::holds_alternative<ReadVolumeTable>(order->order);
-    if (caller.is_server && !has_kept_numbers_free_ && options_.may_have_lost_volumes())
-      has_kept_numbers_free_ = keep_numbers_free_before(state_, *order, time_of_day_);
     Reply reply =
         caller.is_server || (caller.backs_up && only_reads)
             ? manage_volumes(state_, *order, time_of_day_, options_.has_heard_every_group())

@@ -49,22 +49,11 @@ Sequencer::Sequencer(const Options& options, const State& store, Log& log, Count
   }
   if (options.last > 0 && options.founding != FoundingId::none &&
       options.founding != lineage_.founding)
-    skip_lost_numbers();
+    begin_founding(state_, number_leases_, options.holds_revocations);
   wall_turns_.number_from(static_cast<uint64_t>(options.epoch));
   if (options.table)
     manage_volumes(state_, {WriteVolumeTable{*options.table, true}}, time_of_day_, true);
   log_term();
-}
-
-// A log that begins with a store may lack the end of the one before, from which other volumes still
-// have numbers. Those that answer say which leases they have seen; this is for the rest.
-void Sequencer::skip_lost_numbers() {
-  constexpr uint64_t kLostLeases = 4 * kLeasesPerExtent, kLostWallChanges = 1'000'000;
-  if (options_.volume == VolumeId::root)
-    number_leases_.skip_past(state_.find(share_key())->leases + kLostLeases);
-  std::optional<WallChange>& change = state_.change(wall_change_key());
-  (change ? *change : change.emplace()).number += kLostWallChanges;
-  state_.keep();
 }
 
 void Sequencer::log_term() {
@@ -572,6 +561,10 @@ void Sequencer::raise_version(FormatVersion common) {
   const ShareRow* const share = state_.find(share_key());
   if (share && common > share->cluster_version()) {
     log_info("every server understands version ", common, ", so the cluster moves to it");
+    // A store that is younger than an orphan's grace has collected nothing.
+    if (share->cluster_version() < kUntracedLeasesVersion && common >= kUntracedLeasesVersion &&
+        (options_.last > 0 || now_ >= options_.orphan_grace))
+      note_untraced_leases(state_);
     state_.change(share_key())->raised_to = common;
     state_.keep();
   }

@@ -59,7 +59,7 @@ class Sequencer {
     std::optional<VolumeTable> table;
     std::function<uint64_t()> highest_lease = [] { return uint64_t{0}; };
     std::function<bool()> has_heard_every_group = [] { return true; };
-    std::function<bool()> may_have_lost_volumes = [] { return false; };
+    bool holds_revocations = false;  // for the whole share, as the root volume does
     // Whether the time of day that its thread reads next will be the share's.
     std::function<bool()> knows_the_time = [] { return true; };
     // For a share that is new.
@@ -194,7 +194,6 @@ class Sequencer {
   };
 
   void found_share();
-  void skip_lost_numbers();
   void log_term();
   ToClient greet(const std::shared_ptr<Caller>& caller, const Hello& hello);
   ToClient judge(Caller& caller, const Batch& batch, Attempt& attempt);
@@ -252,7 +251,6 @@ class Sequencer {
   LongWrites long_writes_{state_};
   LockTurns lock_turns_;
   WallTurns wall_turns_;
-  bool has_kept_numbers_free_ = false;
   Backdating backdating_{timestamps_, options_.volume,
                          epoch_for_clients(options_.generation, options_.epoch)};
   NumberLeases number_leases_{state_};

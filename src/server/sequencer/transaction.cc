@@ -70,6 +70,9 @@ bool Transaction::run(Territory& territory, bool foreign_are_checked) {
     }
   }
   if (state_.is_over_budget()) give_up(last_step);
+  for (const auto& [ino, touched] : touched_) {
+    if (touched.is_new && conflicts_.empty()) leap_if_untraced(state_, ino);
+  }
   return !reader.malformed();
 }
 

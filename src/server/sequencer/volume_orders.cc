@@ -2,12 +2,11 @@
 
 #include <dirent.h>
 
+#include "server/sequencer/number_leases.h"
 #include "server/store/lists.h"
 
 namespace ahead::server {
 namespace {
-
-constexpr size_t kMostKeptFree = 32;
 
 using Stage = WallChange::Stage;
 
@@ -64,7 +63,7 @@ Reply obey(StateCache& state, const ReadVolumeTable&) {
   return {.volumes = table ? *table : VolumeTable{}};
 }
 
-Reply obey(StateCache& state, const WriteVolumeTable& order, Time now, bool may_add_volumes) {
+Reply obey(StateCache& state, const WriteVolumeTable& order, Time now, bool may_take_numbers) {
   const ShareRow& share = *state.find(share_key());
   if (share.volume != VolumeId::root || order.table.volumes.size() > kMaxVolumes) {
     return {.error = EINVAL};
@@ -80,14 +79,15 @@ Reply obey(StateCache& state, const WriteVolumeTable& order, Time now, bool may_
   }
   if (!order.is_recovered) {
     if (table.version != next) return {.error = EAGAIN};
-    if (present && table.volumes.size() > present->volumes.size() && !may_add_volumes)
-      return {.error = EBUSY};
+    const bool takes_a_number = present && (table.volumes.size() > present->volumes.size() ||
+                                            table.last_group > present->last_group);
+    if (takes_a_number && !may_take_numbers) return {.error = EBUSY};
     table.advance_to(now);
   } else {
     // One of the lost time may have been finished, and written to, before that copy was told.
     for (size_t id = present ? present->volumes.size() : 0; id < table.volumes.size(); id++)
       table.volumes[id].is_disputed |=
-          !table.volumes[id].is_attached && table.volumes[id].group != 0;
+          !table.volumes[id].is_attached && !table.volumes[id].is_vacant();
   }
   state.change(volume_table_key()) = table;
   state.keep();
@@ -198,7 +198,29 @@ Reply obey(StateCache& state, const UpdateGhost& order) {
   return {};
 }
 
+Reply obey(StateCache& state, const AdmitUsers&) {
+  if (!state.find(share_key())->awaits_revocations) return {};
+  state.change(share_key())->awaits_revocations = false;
+  state.keep();
+  return {};
+}
+
 }  // namespace
+
+// Other volumes still have numbers from the lost time. Those that answer say which leases they have
+// seen; this is for the rest.
+void begin_founding(StateCache& state, NumberLeases& leases, bool holds_revocations) {
+  constexpr uint64_t kLostLeases = 4 * kLeasesPerExtent, kLostWallChanges = 1'000'000;
+  if (const ShareRow share = *state.find(share_key()); share.volume == VolumeId::root)
+    leases.skip_past(share.leases + kLostLeases);
+  std::optional<WallChange>& change = state.change(wall_change_key());
+  (change ? *change : change.emplace()).number += kLostWallChanges;
+  if (holds_revocations) {
+    ShareRow& share = *state.change(share_key());
+    share.awaits_revocations |= !std::exchange(share.has_whole_past, false);
+  }
+  state.keep();
+}
 
 void await_turn_to_pin(StateCache& state, WallTurns& turns) {
   wait_in_line(state, turns, 0, true);
@@ -243,33 +265,12 @@ std::optional<int> guard_pinned_folders(StateCache& state, WallTurns& turns, uin
   return std::nullopt;
 }
 
-void keep_numbers_free(VolumeTable& table) {
-  for (size_t left = std::min(kMostKeptFree, (kMaxVolumes - table.volumes.size()) / 2); left > 0;
-       left--)
-    table.volumes.push_back(
-        {.id = VolumeId(table.volumes.size()), .path = std::string(kAbandoned), .group = 0});
-}
-
-bool keep_numbers_free_before(StateCache& state, const ManageVolumes& request, Time now) {
-  const auto* const order = std::get_if<WriteVolumeTable>(&request.order);
-  if (!order || order->is_recovered) return false;
-  const VolumeTable* const present = state.find(volume_table_key());
-  if (!present || order->table.volumes.size() <= present->volumes.size()) return false;
-  // A group may stay down through many starts, which must not use all the numbers up.
-  const size_t kept = std::ranges::count(present->volumes, GroupId{0}, &VolumeEntry::group);
-  if (kept >= 2 * kMostKeptFree) return false;
-  VolumeTable table = *present;
-  keep_numbers_free(table);
-  table.version++;
-  return !manage_volumes(state, {WriteVolumeTable{std::move(table)}}, now, true).error;
-}
-
 Reply manage_volumes(StateCache& state, const ManageVolumes& request, Time now,
-                     bool may_add_volumes) {
+                     bool may_take_numbers) {
   if (!state.find(share_key())) return {.error = EIO};
   const auto carry_out = [&]<class Order>(const Order& order) {
     if constexpr (std::is_same_v<Order, WriteVolumeTable>) {
-      return obey(state, order, now, may_add_volumes);
+      return obey(state, order, now, may_take_numbers);
     } else {
       return obey(state, order);
     }

@@ -11,14 +11,11 @@ namespace ahead::server {
 
 // The caller has made sure that the order comes from a server. It sets no id in the Reply.
 Reply manage_volumes(StateCache& state, const ManageVolumes& request, Time now,
-                     bool may_add_volumes);
+                     bool may_take_numbers);
 
-// For volumes that a silent group may have been given in the lost time. An inode's number names its
-// volume, so one whose number had gone to another could never be served again.
-void keep_numbers_free(VolumeTable& table);
-// Does that if the order would add a volume, and returns whether it did. The order then meets a
-// newer table, and its sender tries again with a later number.
-bool keep_numbers_free_before(StateCache& state, const ManageVolumes& request, Time now);
+// For the first entry of a log that begins with a store, which may lack the end of the log before.
+class NumberLeases;
+void begin_founding(StateCache& state, NumberLeases& leases, bool holds_revocations);
 
 // A volume has one WallChange at a time, and anybody who may set an extended attribute of a pinned
 // folder can propose one and never make it. So users take turns, first root and then those who own

@@ -63,9 +63,17 @@ struct ShareRow {
   VolumeId volume{};              // which this store holds
   std::vector<VolumeId> readers;  // that have ever been granted a read lock here
   bool may_be_leased = false;     // a client may hold read leases whose term is not over
+  // A new founding may have lost revocations, so it admits no user until it is sent AdmitUsers. An
+  // earlier release ignores this, as it always did, so it is set whatever the cluster's version.
+  bool awaits_revocations = false;
+  bool has_whole_past = false;  // the next founding is of a single server, which has lost nothing
+  // From version 9. Numbers of this lease and of those before it may have been used and collected
+  // before version 8, which left no trace of that.
+  uint64_t last_untraced_lease = 0;
 
   AHEAD_FIELDS(cluster, leases)
-  AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume, readers, may_be_leased)
+  AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume, readers, may_be_leased,
+                     awaits_revocations, has_whole_past, last_untraced_lease)
 };
 
 // The latest terms of office, oldest first: see wire/protocol/lineage.h.

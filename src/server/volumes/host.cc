@@ -11,7 +11,6 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "server/cluster/checksum.h"
-#include "server/store/lists.h"
 #include "server/volumes/mover.h"
 #include "server/volumes/reception.h"
 #include "server/volumes/salvage.h"
@@ -60,13 +59,7 @@ Result<std::string> serve(Resident& volume, const cluster::ManageVolume& manage)
   return encode(cluster::Nothing{});
 }
 Result<std::string> serve(Resident& volume, const cluster::AskGhost& ask) {
-  return encoded(volume.with_server([&](Server& server, Store& store) -> Result<UpdateGhost> {
-    const auto state = store.snapshot();
-    if (server.office() == Epoch::none || !state->get(inode_key(root_of(volume.volume()))))
-      return Error{EAGAIN, "it does not serve that volume"};
-    const InodeRow ghost = state->get(inode_key(ask.folder)).value_or(InodeRow{});
-    return UpdateGhost{ghost.wall_change, ancestor_of(ghost), ghost.loosened.copy()};
-  }));
+  return encoded(sequencers_view_of(volume, ask.folder));
 }
 Result<std::string> serve(Resident& volume, const cluster::GetEntries& get) {
   return encoded(
@@ -188,6 +181,7 @@ Status Host::open() {
   }
   table_at_start_ = table();
   if (config.group != kFirstGroup) ask_for_missed_revocations();
+  AHEAD_TRY(failure_);
   if (!premises_.cluster) return {};
   auto node = cluster::Node::start({*premises_.cluster, config.data, config.credentials,
                                     config.listen, premises_.tls, premises_.failed});
@@ -214,10 +208,11 @@ Status Host::take_over_from_single_server() {
 
 Status Host::keep_residents(std::stop_token stop) {
   std::shared_ptr<const VolumeTable> saved = table_at_start_;
-  bool is_serving = false, has_noted_birth = false;
+  bool serves_root = false, has_finished_founding = false;
   for (auto next_tidying = Clock::now(); !stop.stop_requested();) {
-    const bool may_serve = inquiry_.may_serve();  // first, so that the table below is as new
-    const bool trusts_disk = inquiry_.may_serve_stored_volumes();
+    // These come first, so that the table below is as new.
+    const bool may_serve_root = inquiry_.may_serve_root(), may_serve = inquiry_.may_open_volumes();
+    const bool is_proven = !inquiry_.is_in_doubt();
     if (premises_.config.group == kFirstGroup) read_true_table();
     // It is saved before any folder is made or removed for its sake.
     if (const auto newest = table(); newest != saved) {
@@ -229,14 +224,14 @@ Status Host::keep_residents(std::stop_token stop) {
             [](Server& server, Store&) { return server.note_table(), Status(); });
       }
     }
-    if (may_serve && !std::exchange(is_serving, true)) {
-      if (premises_.node) AHEAD_TRY(premises_.node->finish_founding());
+    if (may_serve_root && !std::exchange(serves_root, true)) {
       std::ignore =
           base_->with_server([](Server& server, Store&) { return server.note_table(), Status(); });
     }
-    if (trusts_disk && saved->version > 0 && !std::exchange(has_noted_birth, true))
-      AHEAD_TRY(inquiry_.note_birth());
-    if (may_serve) match(*saved, trusts_disk);
+    if (premises_.node && is_proven && !awaits_revocations() &&
+        !std::exchange(has_finished_founding, true))
+      AHEAD_TRY(premises_.node->finish_founding());
+    if (may_serve) match(*saved);
     if (may_serve && saved->version > 0 && Clock::now() >= next_tidying) {
       remove_obsolete(*saved);
       next_tidying = Clock::now() + 1s;
@@ -261,31 +256,54 @@ void Host::read_true_table() {
     const std::lock_guard lock(mutex_);
     table_ = std::make_shared<VolumeTable>();
   }
-  const FoundingId founding = is_left_behind ? premises_.node->report().founding_id : FoundingId{};
+  const FoundingId founding = premises_.node ? premises_.node->report().founding_id : FoundingId{};
   VolumeTable read;
-  bool knows_table = false;
+  bool knows_table = false, is_of_founding = has_logged_founding_,
+       awaits = store_awaits_revocations_;
   // An empty or old store has no table, or an old one, and so does one that cannot be read.
   std::ignore = base_->with_server([&](Server&, Store& store) {
     const bool is_current = !premises_.node || premises_.node->has_caught_up();
-    if (const auto row = store.latest().get(volume_table_key())) read = *row;
+    const auto state = store.snapshot();
+    if (const auto row = state->get(volume_table_key())) read = *row;
+    const bool has_founding = founding == state->get(lineage_key()).value_or(LineageRow{}).founding;
+    const auto share = state->get(share_key());
     // The store from before the founding may be the longer one, and so seem to have caught up.
-    const bool is_old =
-        is_left_behind &&
-        founding != store.latest().get(lineage_key()).value_or(LineageRow{}).founding;
-    knows_table = is_current && !is_old && store.latest().sound();
+    knows_table = is_current && (has_founding || !is_left_behind) && state->sound();
+    if (share && state->sound()) {
+      awaits = share->awaits_revocations;
+      is_of_founding |= is_current && has_founding;
+    }
     return Status();
   });
   if (knows_table || !is_left_behind) adopt(read);
+  // Only now, so that whoever hears that users are admitted finds the revocations in the table.
+  store_awaits_revocations_ = awaits;
+  has_logged_founding_ = is_of_founding;
   if (knows_table) has_asked_for_table_ = true;
 }
 
-void Host::match(const VolumeTable& table, bool trusts_disk) {
+// The first entry of a new founding says whether it does.
+bool Host::awaits_revocations() const {
+  if (premises_.config.group != kFirstGroup || !premises_.cluster) return false;
+  return (inquiry_.is_founding() && !has_logged_founding_) || store_awaits_revocations_;
+}
+
+std::string_view Host::why_closed(VolumeId volume) const {
+  if (awaits_revocations())
+    return "it has been founded again, and admits no user until `ahead user list` has been run";
+  // Its disk may be empty or old, and not show that the others are waiting for that.
+  if (premises_.config.group == kFirstGroup && !has_logged_founding_ && !votes())
+    return "it has yet to catch up with its group";
+  if (inquiry_.doubts_ghosts_of(volume))
+    return "it has yet to agree with the volumes above on who may pass their folders";
+  return {};
+}
+
+void Host::match(const VolumeTable& table) {
   std::map<std::string, std::pair<const VolumeEntry*, Role>> wanted;
   for (const VolumeEntry& entry : table.volumes) {
     if (entry.id == VolumeId::root) continue;
     if (entry.group == premises_.config.group) {
-      const VolumeEntry* const stored = table_at_start_->find(entry.id);
-      if (!trusts_disk && stored && stored->generation == entry.generation) continue;
       wanted[name_of(entry.id, entry.generation)] = {&entry, Role::serving};
     } else if (entry.moving_to == premises_.config.group) {
       wanted[name_of(entry.id, entry.next_generation)] = {&entry, Role::arriving};
@@ -439,13 +457,19 @@ void Host::ask_for_missed_revocations() {
 
 void Host::adopt(const VolumeTable& table) {
   const GroupId group = premises_.config.group;
-  const std::optional<bool> is_of_this_founding = !premises_.cluster ? std::optional(true)
-                                                  : premises_.node
-                                                      ? premises_.node->started_in_this_founding()
-                                                      : std::nullopt;
+  std::optional<bool> is_of_this_founding = true;
+  if (premises_.cluster) is_of_this_founding.reset();
+  if (premises_.node) is_of_this_founding = premises_.node->started_in_this_founding();
   const std::lock_guard lock(mutex_);
   // An answer that has only a version may be to a question about a table that has been dropped.
   if (table.version <= table_->version || table.volumes.empty()) return;
+  if (const GroupEntry* const own = table.find_group(group);
+      own && own->identity != 0 && own->identity != premises_.config.group_identity) {
+    failure_ = Error{EEXIST, concat("group ", group,
+                                    " is now other servers, whose server.toml has another "
+                                    "group_identity: this one is out of the cluster")};
+    return changed_.notify_all();
+  }
   for (const Revoke& order : table.revocations) {
     if (order.is_of_server()) {
       premises_.tls->retire_servers({static_cast<uint32_t>(order.serial)});
@@ -481,6 +505,15 @@ Host::Residents Host::residents() const {
   return residents_;
 }
 
+std::shared_ptr<const Resident> Host::find_resident(VolumeId volume) const {
+  const std::lock_guard lock(mutex_);
+  if (volume == VolumeId::root) return premises_.config.group == kFirstGroup ? base_ : nullptr;
+  for (const auto& [name, resident] : residents_) {
+    if (resident->volume() == volume && resident->role() == Role::serving) return resident;
+  }
+  return nullptr;
+}
+
 std::vector<VolumeStatus> Host::hosted() const {
   std::unique_lock lock(mutex_);
   Residents all = residents_;
@@ -489,7 +522,13 @@ std::vector<VolumeStatus> Host::hosted() const {
   std::vector<VolumeStatus> statuses;
   for (const auto& [name, resident] : all) statuses.push_back(resident->status());
   const bool lacks_descriptors = !has_descriptors_for_a_volume();
-  for (VolumeStatus& status : statuses) status.lacks_descriptors = lacks_descriptors;
+  for (VolumeStatus& status : statuses) {
+    status.lacks_descriptors = lacks_descriptors;
+    status.newest_version = kNewestVersion;
+    const std::string_view why = status.is_sequencer ? why_closed(status.id) : "";
+    status.is_closed = !why.empty();
+    if (status.is_closed) status.trouble = why;
+  }
   return statuses;
 }
 
@@ -504,6 +543,7 @@ bool Host::is_served(VolumeId volume) const {
 
 Result<std::string> Host::control(const std::string& name, const cluster::PeerRequest& request) {
   if (const auto* exchange = std::get_if<cluster::ExchangeTables>(&request)) {
+    if (exchange->offered && table()->version == 0) inquiry_.note_offered_table();
     if (exchange->offered) adopt(*exchange->offered);
     const auto own = table();
     return encode(own->version > exchange->known ? *own : VolumeTable{.version = own->version});
@@ -511,9 +551,16 @@ Result<std::string> Host::control(const std::string& name, const cluster::PeerRe
   if (std::holds_alternative<cluster::AskVolumes>(request)) return encode(hosted());
   if (std::holds_alternative<cluster::AskReport>(request) && premises_.node)
     return encode(premises_.node->report());
+  const auto* const ask = std::get_if<cluster::AskGhost>(&request);
+  if (const auto root = find_resident(VolumeId::root); ask && root && name == name_of({}, 0))
+    return encoded(sequencers_view_of(*root, ask->folder));
   const Residents present = residents();
   const auto found = present.find(name);
   if (found == present.end()) return Error{EAGAIN, "it does not hold " + name};
+  // Its next group would know of no doubt.
+  if (std::holds_alternative<cluster::FreezeVolume>(request) &&
+      inquiry_.doubts_ghosts_of(found->second->volume()))
+    return Error{EAGAIN, "it is closed to users"};
   return std::visit([&](const auto& asked) { return serve(*found->second, asked); }, request);
 }
 

@@ -3,7 +3,6 @@
 //
 //   <data>/store, log or cluster   the group's own log and store; in group 1, the root volume
 //          volumes/table           the newest table of volumes that this server has seen
-//                  birth           by which a single server knows a copy of its files
 //                  volume-V-G/     generation G of volume V, laid out like <data> itself
 //
 // The true table is a row of the root volume. Servers pass newer ones to each other, and each keeps
@@ -34,22 +33,23 @@ class Host final : private Directory {
 
   std::shared_ptr<const VolumeTable> table() const override;
   std::vector<VolumeStatus> hosted() const override;
-  bool may_serve() const override { return inquiry_.may_serve(); }
-  bool trusts_its_disk() const override { return inquiry_.may_serve_stored_volumes(); }
+  bool may_serve() const override { return inquiry_.may_serve_root(); }
+  std::string_view why_closed(VolumeId volume) const override;
   bool has_heard_every_group() const override { return inquiry_.has_heard_every_group(); }
-  bool rests_on_operators_word() const override { return inquiry_.rests_on_operators_word(); }
   uint64_t highest_lease() const override { return inquiry_.highest_lease(); }
   bool may_have_lost_leases() const override {
     return !premises_.cluster && table()->version > 0 && !inquiry_.has_heard_every_volume();
   }
   bool votes() const override { return !premises_.node || premises_.node->votes(); }
   Residents residents() const;
+  std::shared_ptr<const Resident> find_resident(VolumeId volume) const;
+  bool awaits_revocations() const;
 
   Status open();
   Status take_over_from_single_server();
   Status keep_residents(std::stop_token stop);
   void read_true_table();
-  void match(const VolumeTable& table, bool trusts_disk);
+  void match(const VolumeTable& table);
   bool can_start_another(const Residents& present);
   void remove_obsolete(const VolumeTable& table);
   void mend_true_table();
@@ -66,10 +66,12 @@ class Host final : private Directory {
   Premises premises_;
   const std::string folder_ = premises_.config.data + "/volumes";
   std::shared_ptr<Resident> base_;
-  Inquiry inquiry_{premises_, [this](const VolumeTable& table) { adopt(table); }};
+  Inquiry inquiry_{premises_, [this](const VolumeTable& table) { adopt(table); },
+                   std::bind_front(&Host::find_resident, this)};
   std::shared_ptr<const VolumeTable> table_at_start_;  // as its disk had it
   std::atomic<bool> has_asked_for_table_ = false;      // and been answered, since it started
   bool has_dropped_table_ = false;                     // because its disk was from another founding
+  std::atomic<bool> has_logged_founding_ = false, store_awaits_revocations_ = false;
   Clock::time_point next_word_of_descriptors_;
 
   mutable std::mutex mutex_;

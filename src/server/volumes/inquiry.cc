@@ -2,10 +2,7 @@
 
 #include <unistd.h>
 
-#include "base/durable.h"
-#include "base/fd.h"
 #include "base/log.h"
-#include "server/cluster/incarnation_file.h"
 
 namespace ahead::server::volumes {
 namespace {
@@ -14,134 +11,173 @@ using namespace std::chrono_literals;
 using cluster::rest;
 
 constexpr auto kAnswerWithin = 300ms;
+constexpr auto kShortestPause = 10ms, kLongestPause = 500ms;
+// An ordinary start waits for less, and has nothing to tell the operator.
+constexpr auto kWorthSaying = 1s;
 
-bool has_no_table_by(const Resident& base, Position position) {
-  const auto has_none = base.with_server([&](Server&, Store& store) {
-    return Result(store.applied() >= position && !store.latest().get(volume_table_key()) &&
-                  store.latest().sound());
+// Whether the root volume's row, which is the true table, is no newer than that version.
+bool is_up_to_date(uint64_t version, const Resident& root) {
+  if (!root.has_whole_log()) return false;
+  const auto answer = root.with_server([&](Server&, Store& store) {
+    const auto state = store.snapshot();
+    return Result(state->get(volume_table_key()).value_or(VolumeTable{}).version <= version &&
+                  state->sound());
   });
-  return has_none && *has_none;
-}
-
-// Only that group can put right a ghost of such a folder that has gone back in time.
-bool holds_folder_above(const VolumeTable& table, GroupId group, GroupId below) {
-  const auto is_held = [&](Ino folder) {
-    const VolumeEntry* const volume = table.find(volume_of(folder));
-    return volume && volume->group == group;
-  };
-  return std::ranges::any_of(table.volumes, [&](const VolumeEntry& volume) {
-    return volume.group == below && volume.is_attached &&
-           std::ranges::any_of(volume.above, is_held);
-  });
+  return answer && *answer;
 }
 
 }  // namespace
 
 void Inquiry::run(const Resident& base, std::stop_token stop) {
-  Result<Position> founded_on = Position{0};
-  while (premises_.node && !(founded_on = premises_.node->founded_on())) {
-    if (!rest(stop, 10ms)) return;
-  }
-  const bool is_first = premises_.config.group == kFirstGroup, must_hear_all = *founded_on > 0;
-  const bool is_in_doubt = premises_.directory.table()->version > 0 && doubts_its_disk();
-  may_serve_stored_volumes_ = !is_in_doubt;
-  while (premises_.directory.table()->version == 0) {
-    if (!must_hear_all || (is_first && has_no_table_by(base, *founded_on))) may_serve_ = true;
-    if (!rest(stop, may_serve_ ? 100ms : 10ms)) return;
-  }
-  if (!is_first && !must_hear_all) may_serve_ = true;
-  if (!is_first && may_serve_ && !is_in_doubt) return void(take_operators_word());
-
+  if (!await_table(base, stop)) return;
   cluster::Caller caller(premises_.tls);
-  GroupId said = 0;
-  for (auto pause = 20ms;; pause = std::min(2 * pause, 1000ms)) {
+  WallKeeper keeper(premises_);
+  std::string said;
+  const auto began = Clock::now();
+  for (auto pause = kShortestPause; is_in_doubt_ || (is_first_ && !has_heard_every_volume_);
+       pause = std::min(2 * pause, kLongestPause)) {
     ask(caller, *premises_.directory.table());
     const auto table = premises_.directory.table();
-    const GroupId silent = silent_group(*table);
-    has_heard_every_group_ = silent == 0;
-    if (silent == 0 || !must_hear_all) may_serve_ = true;
-    if (take_operators_word()) was_vouched_for_ = true;
-    if (was_vouched_for_ || silent == 0) may_serve_stored_volumes_ = true;
-    if (!(may_serve_ && may_serve_stored_volumes_) && std::exchange(said, silent) != silent) {
-      log_warning(may_serve_ ? "it holds its volumes back" : "it serves nothing",
-                  " until it has heard from group ", silent,
-                  ", which may know of changes that this group has lost",
-                  may_serve_ ? ". If this disk is its latest, say so: touch " + vouch_file_ : "");
-    }
+    const bool is_stale =
+        table->version == 0 || (is_first_ && !is_up_to_date(table->version, base));
+    const GroupId silent = is_stale ? kFirstGroup : silent_group(*table);
+    if (silent == 0) has_heard_every_group_ = true;
+    // One that is half made may have been finished in the lost time.
     const auto has_answered = [&](const VolumeEntry& volume) {
-      // One that is half made may have been finished in the lost time.
       return volume.id == VolumeId::root || !table->find_group(volume.group) ||
-             volumes_heard_.contains(volume.id);
+             sequencers_heard_.contains(volume.id);
     };
-    has_heard_every_volume_ = silent == 0 && std::ranges::all_of(table->volumes, has_answered);
-    if (is_first ? has_heard_every_volume_.load() : silent == 0) return;
+    has_heard_every_volume_ =
+        has_heard_every_group_ && std::ranges::all_of(table->volumes, has_answered);
+
+    take_operators_word();
+    if (!may_open_volumes_ && silent == 0) pause = kShortestPause;
+    std::string awaited = prove_table(*table, silent);
+    if (awaited.empty()) awaited = prove_ghosts(*table, keeper);
+    if (awaited.empty()) is_in_doubt_ = false;
+    if (is_in_doubt_ && Clock::now() > began + kWorthSaying &&
+        std::exchange(said, awaited) != awaited) {
+      log_warning(
+          awaited, ", which may know of changes that this group has lost",
+          premises_.node ? "" : ". If this disk is its latest, say so: touch " + vouch_file_);
+    }
     if (!rest(stop, pause)) return;
   }
 }
 
-// A word that is not needed is taken too, so that it holds for no later start.
-bool Inquiry::take_operators_word() const {
-  if (premises_.node || ::unlink(vouch_file_.c_str()) != 0) return false;
-  log_warning("taking the operator's word that this disk is the latest");
+// Returns false if it was stopped. Without a table there is only the root volume, and nobody to
+// ask.
+bool Inquiry::await_table(const Resident& base, std::stop_token stop) {
+  Result<Position> founded_on = Position{0};
+  while (premises_.node && !(founded_on = premises_.node->founded_on())) {
+    if (!rest(stop, 10ms)) return false;
+  }
+  is_founding_ = *founded_on > 0;
+  may_serve_root_ = !is_founding_;
+  is_in_doubt_ = is_founding_ || !premises_.node;
+  may_open_volumes_ = !is_in_doubt_;
+  while (premises_.directory.table()->version == 0) {
+    take_operators_word();
+    if (is_first_ && is_up_to_date(0, base)) {
+      began_without_table_ = may_serve_root_ = may_open_volumes_ = true;
+      is_in_doubt_ = false;
+    }
+    if (!rest(stop, began_without_table_ || !is_first_ ? 100ms : 10ms)) return false;
+  }
   return true;
 }
 
-bool Inquiry::doubts_its_disk() const {
-  if (premises_.node) return false;
-  if (premises_.config.group == kFirstGroup) return true;
-  const auto noted = read_file(birth_file_);
-  if (!noted) return noted.error().code != ENOENT;  // an older release wrote none
-  const auto birth = cluster::birth_of(folder_);
-  return !birth || encode(*birth) != *noted;
+std::string Inquiry::prove_table(const VolumeTable& table, GroupId silent) {
+  if (may_open_volumes_) return "";
+  if (silent != 0) {
+    return concat(may_serve_root_ ? "it holds its volumes back" : "it serves nothing",
+                  " until it has heard from group ", silent);
+  }
+  for (const VolumeEntry& volume : table.volumes) {
+    doubted_[static_cast<size_t>(volume.id)] =
+        volume.id != VolumeId::root && volume.group == premises_.config.group;
+  }
+  may_serve_root_ = may_open_volumes_ = true;
+  return "";
 }
 
-// It serves the root volume meanwhile, so its table may be the newest and yet lack a move. A group
-// puts that back only when it adopts the table: see salvage.h.
-bool Inquiry::needs_its_table_checked() const {
-  return !premises_.node && premises_.config.group == kFirstGroup && !may_serve_stored_volumes_;
+std::string Inquiry::prove_ghosts(const VolumeTable& table, WallKeeper& keeper) {
+  std::string awaited;
+  // The sequencer of a release that does not say its version cannot be asked for the root volume's
+  // folders, and must be able to run beside this one during an upgrade.
+  const auto can_answer = [this](VolumeId above) {
+    const auto heard = sequencers_heard_.find(above);
+    return heard == sequencers_heard_.end() || heard->second.newest_version != 0;
+  };
+  for (const VolumeEntry& volume : table.volumes) {
+    if (!doubts_ghosts_of(volume.id)) continue;
+    const auto differs = [&](Ino folder) {
+      return can_answer(volume_of(folder)) && !keeper.is_ghost_true(volume, folder, find_resident_);
+    };
+    const auto folder = volume.group == premises_.config.group
+                            ? std::ranges::find_if(volume.above, differs)
+                            : volume.above.end();
+    if (folder == volume.above.end()) {
+      doubted_[static_cast<size_t>(volume.id)] = false;
+    } else if (awaited.empty()) {
+      const VolumeEntry* const above = table.find(volume_of(*folder));
+      AHEAD_CHECK(above);
+      awaited = concat("it keeps users out of /", volume.path, " until it agrees with /",
+                       above->path, " on group ", above->group);
+    }
+  }
+  return awaited;
 }
 
-Status Inquiry::note_birth() const {
-  if (premises_.node) return {};
-  const auto birth = cluster::birth_of(folder_);
-  AHEAD_TRY(birth);
-  return replace_file(birth_file_, encode(*birth));
+// A word that is not needed is taken too, so that it holds for no later start.
+void Inquiry::take_operators_word() {
+  if (premises_.node || ::unlink(vouch_file_.c_str()) != 0) return;
+  log_warning("taking the operator's word that this disk is the latest");
+  for (std::atomic<bool>& is_doubted : doubted_) is_doubted = false;
+  may_open_volumes_ = true;
 }
 
+// A later group puts back what the first has lost only when it adopts the first one's table (see
+// salvage.h), which may be the newest by its version and yet lack a move. So that is offered.
 void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table) {
-  std::vector<std::string> addresses, answering;
-  std::vector<GroupId> groups;
-  for (const GroupEntry& group : table.groups) {
-    std::ranges::copy(control_addresses(group.servers), std::back_inserter(addresses));
-    groups.resize(addresses.size(), group.id);
+  std::vector<std::string> servers, answering;
+  for (const GroupEntry& group : table.groups)
+    std::ranges::copy(group.servers, std::back_inserter(servers));
+  std::string roots_sequencer;
+  const auto statuses =
+      caller.ask_all(control_addresses(servers), cluster::AskVolumes{}, kAnswerWithin);
+  for (size_t i = 0; i < servers.size(); i++) {
+    if (!statuses[i]) continue;
+    // A peer may have dropped this very table, as one from before a new founding.
+    if (!is_first_ || std::ranges::count(table.servers_of(VolumeId::root), servers[i]) == 0)
+      answering.push_back(servers[i]);
+    for (const VolumeStatus& volume : *statuses[i]) {
+      highest_lease_ = std::max(highest_lease_.load(), volume.highest_lease);
+      if (!volume.is_sequencer) continue;
+      sequencers_heard_[volume.id] = volume;
+      if (volume.id == VolumeId::root && !volume.is_closed) roots_sequencer = servers[i];
+    }
   }
   cluster::ExchangeTables question{table.version};
   // Release 0.2 says nothing of a table that is no newer than the one in the question.
-  if (needs_its_table_checked()) question = {table.version - 1, table};
-  const auto tables = caller.ask_all(addresses, question, kAnswerWithin);
+  if (is_first_ && table.version > 0) question = {table.version - 1, table};
+  const auto tables = caller.ask_all(control_addresses(answering), question, kAnswerWithin);
   for (size_t i = 0; i < tables.size(); i++) {
     if (!tables[i]) continue;
     adopt_(*tables[i]);
-    versions_heard_[groups[i]] = std::max(versions_heard_[groups[i]], tables[i]->version);
-    answering.push_back(addresses[i]);
-  }
-  for (const auto& all : caller.ask_all(answering, cluster::AskVolumes{}, kAnswerWithin)) {
-    for (const VolumeStatus& volume : all ? *all : std::vector<VolumeStatus>()) {
-      highest_lease_ = std::max(highest_lease_.load(), volume.highest_lease);
-      if (volume.is_sequencer) volumes_heard_.insert(volume.id);
-    }
+    versions_heard_[answering[i]] = tables[i]->version;
+    has_heard_root_ |= answering[i] == roots_sequencer;
   }
 }
 
+// One server of a group is not enough: it may have been down while the others took a volume.
 GroupId Inquiry::silent_group(const VolumeTable& table) const {
-  const GroupId own = premises_.config.group;
+  if (!is_first_) return has_heard_root_ ? 0 : kFirstGroup;
   for (const GroupEntry& group : table.groups) {
-    const bool matters =
-        own == kFirstGroup || group.id == kFirstGroup || holds_folder_above(table, group.id, own);
-    if (group.id == own || !matters) continue;
-    const auto heard = versions_heard_.find(group.id);
-    if (heard == versions_heard_.end()) return group.id;
-    if (needs_its_table_checked() && heard->second < table.version) return group.id;
+    const size_t heard = std::ranges::count_if(group.servers, [&](const std::string& server) {
+      return versions_heard_.contains(server) && versions_heard_.at(server) >= table.version;
+    });
+    if (group.id != kFirstGroup && heard <= group.servers.size() / 2) return group.id;
   }
   return 0;
 }

@@ -1,61 +1,79 @@
-// A group that comes back may have gone back in time, and then knows less than the other groups do:
-// where a volume has moved to, and which inode numbers have been leased. So a server of the first
-// group asks all the others when it starts, before it serves anything.
+// A group that comes back may have gone back in time, and then knows less than the others do: where
+// a volume has moved to, which numbers are in use, and who may pass the folders above its volumes.
+// Silence is no proof that nothing was lost, so whatever rests on such knowledge waits.
 //
-// One that is silent is not waited for, but asked again until it answers. Only after "Most disks
-// are lost for good" (docs/operate/recovery.md), when a loss is to be expected, must every group be
-// heard first. A later group that has been founded again likewise waits for the first, and for any
-// that holds a folder above its volumes.
+// A server is *in doubt* after a new founding on an old store, and after any start if it is a
+// single server, which has no peers to tell it that its disk is old. It then takes two steps:
 //
-// A single server has no peers to tell it that its disk is old. Whatever it saved in a volume that
-// has moved away would be lost, so it holds the volumes on its disk back until it has heard. In the
-// first group it always does. In a later one, which must be able to restart without the first, it
-// does if its files are copies.
+//  1. It opens no volume until its table is proven. The first group must hear from a majority of
+//     every other, and a later group from the root volume's sequencer. Only a single server's root
+//     volume is served meanwhile, since that never moves.
+//  2. It keeps users out of each volume until the volume's ghosts match the folders above it.
+//     Servers are answered meanwhile, or two groups whose volumes nest both ways would wait for
+//     each other.
+//
+// The operator can end both waits. But no word lets the first group give out the number of a volume
+// or a group before it has heard from all the others since it started, in doubt or not.
 #pragma once
 
+#include <array>
 #include <map>
 #include <set>
 
-#include "server/volumes/resident.h"
+#include "server/volumes/wall_keeper.h"
 
 namespace ahead::server::volumes {
 
 class Inquiry {
  public:
   // `adopt` gives this server a newer table.
-  Inquiry(const Premises& premises, std::function<void(const VolumeTable&)> adopt)
-      : premises_(premises), adopt_(std::move(adopt)) {}
+  Inquiry(const Premises& premises, std::function<void(const VolumeTable&)> adopt,
+          WallKeeper::FindResident find_resident)
+      : premises_(premises), adopt_(std::move(adopt)), find_resident_(std::move(find_resident)) {}
 
   // Returns once there is nothing more to find out. `base` serves the group's own log.
   void run(const Resident& base, std::stop_token stop);
 
   // These are safe on any thread.
-  bool may_serve() const { return may_serve_; }
-  bool may_serve_stored_volumes() const { return may_serve_stored_volumes_; }
+  bool may_serve_root() const { return may_serve_root_; }
+  bool may_open_volumes() const { return may_open_volumes_; }
+  bool doubts_ghosts_of(VolumeId id) const { return doubted_[static_cast<size_t>(id)]; }
+  bool is_in_doubt() const { return is_in_doubt_; }
+  // True too until that is known.
+  bool is_founding() const { return is_founding_; }
   uint64_t highest_lease() const { return highest_lease_; }
-  bool has_heard_every_group() const { return has_heard_every_group_; }
+  bool has_heard_every_group() const {
+    return has_heard_every_group_ || (began_without_table_ && !was_offered_table_);
+  }
   bool has_heard_every_volume() const { return has_heard_every_volume_; }
-  bool rests_on_operators_word() const { return was_vouched_for_ && !has_heard_every_group_; }
-  // The disk is no longer a mere copy. Call it once all that was heard has been saved.
-  Status note_birth() const;
+  // A server that had no table has been sent one, so its group may have forgotten the others.
+  void note_offered_table() { was_offered_table_ = true; }
 
  private:
+  bool await_table(const Resident& base, std::stop_token stop);
   void ask(cluster::Caller& caller, const VolumeTable& table);
-  bool take_operators_word() const;
-  bool doubts_its_disk() const;
-  bool needs_its_table_checked() const;
   // The first group that should have answered and has not, or 0.
   GroupId silent_group(const VolumeTable& table) const;
+  // Each returns what it still waits for, or "".
+  std::string prove_table(const VolumeTable& table, GroupId silent);
+  std::string prove_ghosts(const VolumeTable& table, WallKeeper& keeper);
+  void take_operators_word();
 
   const Premises& premises_;
   const std::function<void(const VolumeTable&)> adopt_;
-  const std::string folder_ = premises_.config.data + "/volumes", birth_file_ = folder_ + "/birth";
+  const WallKeeper::FindResident find_resident_;
+  const bool is_first_ = premises_.config.group == kFirstGroup;
   const std::string vouch_file_ = premises_.config.data + "/" + cluster::kVouchFile;
-  std::map<GroupId, uint64_t> versions_heard_;  // of their tables
-  std::set<VolumeId> volumes_heard_;            // from their sequencers
-  std::atomic<bool> may_serve_ = false, may_serve_stored_volumes_ = false;
+
+  std::map<std::string, uint64_t> versions_heard_;  // of each server's table
+  std::map<VolumeId, VolumeStatus> sequencers_heard_;
+  bool has_heard_root_ = false;  // its table, after it had said that it admits users
+
+  std::atomic<bool> is_founding_ = true, is_in_doubt_ = true;
+  std::atomic<bool> may_serve_root_ = false, may_open_volumes_ = false;
+  std::array<std::atomic<bool>, kMaxVolumes> doubted_{};
+  std::atomic<bool> began_without_table_ = false, was_offered_table_ = false;
   std::atomic<bool> has_heard_every_group_ = false, has_heard_every_volume_ = false;
-  std::atomic<bool> was_vouched_for_ = false;
   std::atomic<uint64_t> highest_lease_ = 0;
 };
 

@@ -49,6 +49,13 @@ bool Resident::has_caught_up() const {
   return server_ && (!node_ || node_->has_caught_up());
 }
 
+bool Resident::has_whole_log() const {
+  const std::shared_lock lock(mutex_);
+  if (!server_) return false;
+  if (!premises_.node) return server_->office() != Epoch::none;
+  return (node_ ? node_ : premises_.node.get())->has_caught_up();
+}
+
 VolumeStatus Resident::status() const {
   const std::shared_lock lock(mutex_);
   if (!server_) return progress_;

@@ -40,6 +40,8 @@ class Resident {
   bool has_ended() const { return has_ended_; }
   // Whether this server could now take the volume over.
   bool has_caught_up() const;
+  // The same, and a single server has read its log to the end.
+  bool has_whole_log() const;
   VolumeStatus status() const;
 
   // Returns what `call` does, or EAGAIN if the volume is not being served just now.

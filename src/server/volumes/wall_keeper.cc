@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/log.h"
 #include "server/store/lists.h"
 
 namespace ahead::server::volumes {
@@ -22,6 +23,16 @@ auto what_a_ghost_shows(const Ancestor& ancestor) {
 }
 
 }  // namespace
+
+Result<UpdateGhost> sequencers_view_of(const Resident& volume, Ino folder) {
+  return volume.with_server([&](Server& server, Store& store) -> Result<UpdateGhost> {
+    const auto state = store.snapshot();
+    if (server.office() == Epoch::none || !state->get(inode_key(root_of(volume.volume()))))
+      return Error{EAGAIN, "it does not serve that volume"};
+    const InodeRow ghost = state->get(inode_key(folder)).value_or(InodeRow{});
+    return UpdateGhost{ghost.wall_change, ancestor_of(ghost), ghost.loosened.copy()};
+  });
+}
 
 // A volume has other addresses after each move, and the links to the old ones would stay open.
 cluster::Caller& WallKeeper::caller() {
@@ -108,6 +119,36 @@ bool WallKeeper::compare_ghost(const Resident& volume, Ino folder,
     return server.manage(ManageVolumes{SettleAgain{change.number, folder, ghost.number}});
   });
   return true;
+}
+
+bool WallKeeper::is_ghost_true(const VolumeEntry& below, Ino folder,
+                               const FindResident& find_resident) {
+  const auto volume = find_resident(below.id);
+  if (!volume) return false;
+  std::optional<InodeRow> ghost;
+  bool has_no_root = false;
+  const bool has_whole_log = volume->has_whole_log();
+  std::ignore = volume->with_server([&](Server&, Store& store) {
+    const auto state = store.snapshot();
+    ghost = state->get(inode_key(folder));
+    has_no_root = has_whole_log && !state->get(inode_key(root_of(below.id))) && state->sound();
+    return Status();
+  });
+  if (has_no_root) return true;
+  if (!ghost || ghost->loosened) return false;
+
+  const auto is_same = [&](const UpdateGhost& truth) {
+    return what_a_ghost_shows(truth.folder) == what_a_ghost_shows(ancestor_of(*ghost));
+  };
+  if (const auto above = find_resident(volume_of(folder))) {
+    if (const auto truth = sequencers_view_of(*above, folder)) return is_same(*truth);
+  }
+  const auto table = premises_.directory.table();
+  const VolumeEntry* const above = table->find(volume_of(folder));
+  AHEAD_CHECK(above);
+  const auto servers =
+      control_addresses(table->servers_of(above->id), name_of(above->id, above->generation));
+  return caller().ask_until(servers, cluster::AskGhost{folder}, kAnswerWithin, is_same);
 }
 
 void WallKeeper::catch_up_with_revocations(const Resident& volume) {

@@ -9,8 +9,14 @@
 
 namespace ahead::server::volumes {
 
+// What the volume's sequencer has of that folder, be it a ghost or the folder itself.
+Result<UpdateGhost> sequencers_view_of(const Resident& volume, Ino folder);
+
 class WallKeeper {
  public:
+  // Null unless this server holds that volume.
+  using FindResident = std::function<std::shared_ptr<const Resident>(VolumeId)>;
+
   explicit WallKeeper(const Premises& premises) : premises_(premises) {}
 
   // Returns whether the volume has a change under way.
@@ -19,6 +25,10 @@ class WallKeeper {
   // A volume that goes back in time, or is restored, can lose its side of a WallChange. So this
   // asks for each ghost of the volume's folders, and has one that differs brought up to date.
   void compare_ghosts(const Resident& volume, std::stop_token stop);
+
+  // From below: whether this server's ghost of that folder is as the folder is now. So it is in a
+  // volume that is lost, which has nothing to keep anybody from.
+  bool is_ghost_true(const VolumeEntry& below, Ino folder, const FindResident& find_resident);
 
   void catch_up_with_revocations(const Resident& volume);
 

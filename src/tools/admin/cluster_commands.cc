@@ -10,6 +10,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <random>
 #include <thread>
 
 #include "base/durable.h"
@@ -61,7 +62,10 @@ Result<std::vector<std::string>> peer_addresses_for(const std::vector<std::strin
 // The lines of a server.toml that put it in a group other than the first.
 std::string group_settings(const VolumeTable& table, GroupId group) {
   if (group == kFirstGroup) return "";
-  std::string text = concat("group = ", group, "\nknown_servers = [\n");
+  std::string text = concat("group = ", group, "\n");
+  if (const GroupEntry* const own = table.find_group(group); own && own->identity != 0)
+    text += concat("group_identity = ", own->identity, "\n");
+  text += "known_servers = [\n";
   for (const GroupEntry& one : table.groups) {
     if (one.id != kFirstGroup && one.id != group) continue;
     for (const std::string& server : one.servers) text += "  '" + server + "',\n";
@@ -189,7 +193,8 @@ Status status(const Arguments& arguments) {
   // One server's folder has no authority, and so shows only that server's group.
   const auto volumes = VolumeSurvey::take(arguments, false);
   if (!volumes || volumes->table.version == 0) {
-    return status_of_group(arguments, groups->empty() ? kFirstGroup : groups->begin()->first);
+    AHEAD_TRY(status_of_group(arguments, groups->empty() ? kFirstGroup : groups->begin()->first));
+    return volumes ? volumes->check_served() : Status();
   }
   Status outcome;
   for (const GroupEntry& group : volumes->table.groups) {
@@ -205,13 +210,7 @@ Status status(const Arguments& arguments) {
   const auto measured = VolumeSurvey::take(arguments, true);
   AHEAD_TRY(measured);
   measured->print();
-  for (const VolumeSurvey::Row& row : measured->rows) {
-    if (outcome && row.is_lost) outcome = Error{ENOENT, "/" + row.entry.path + " is lost"};
-    if (outcome && row.entry.is_attached && row.sequencer.empty()) {
-      outcome = Error{EAGAIN, "/" + row.entry.path + " has no sequencer"};
-    }
-  }
-  return outcome;
+  return outcome ? measured->check_served() : outcome;
 }
 
 // Puts a group's new membership in the table of volumes, if the share has one, and returns that.
@@ -429,6 +428,8 @@ Status add_group(const Arguments& arguments) {
     // The servers of a group that the table has forgotten still answer to its number.
     if (!groups->empty()) now.last_group = std::max(now.last_group, groups->rbegin()->first);
     added.id = ++now.last_group;
+    if (std::random_device random; (*link)->welcome().version >= kGroupIdentityVersion)
+      added.identity = std::uniform_int_distribution<uint64_t>(1, INT64_MAX)(random);
     added.numbers.resize((*link)->welcome().version >= kServerNumbersVersion ? given->size() : 0);
     std::iota(added.numbers.begin(), added.numbers.end(), *first);
     now.groups.push_back(added);
@@ -470,6 +471,7 @@ Status remove_group(const Arguments& arguments) {
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     if (*group > table.last_group) return Error{ENOENT, concat("there is no group ", *group)};
     AHEAD_TRY(note_named_volumes(**link, table));
+    if (arguments.has("--lost")) AHEAD_TRY(write_off_volumes(arguments, table, *group));
     for (VolumeEntry& volume : table.volumes) {
       if (volume.group != *group && volume.moving_to != *group) continue;
       if (volume.is_attached) {
@@ -559,7 +561,12 @@ std::vector<Command> cluster_commands() {
        add_group},
       {"group remove",
        "Take out a group that holds no volume",
-       {whole_folder, {"GROUP", "Its number"}, patience},
+       {whole_folder,
+        {"GROUP", "Its number"},
+        // Off, since it gives files up. Give it when the group's machines are gone for good. There
+        // is no gain to measure. See journal/lost-histories.md.
+        {"--lost", "It is gone for good: its volumes become lost ones of group 1"},
+        patience},
        remove_group},
       {"group list",
        "Show each group's servers and volumes",

@@ -37,6 +37,7 @@ class Revocations {
     Revocations known;
     known.all_ = std::move(reply->revocations);
     known.are_the_servers_ = true;
+    known.are_awaited_ = reply->awaits_revocations;
     return known;
   }
 
@@ -55,6 +56,8 @@ class Revocations {
     return found == all_.end() ? 0 : found->generation;
   }
   bool are_the_servers() const { return are_the_servers_; }
+  // Whether a new founding admits no user until it has been told them all.
+  bool are_awaited() const { return are_awaited_; }
   bool cover(const Issued& one) const { return one.revoked || have_heard_of(one); }
   bool have_heard_of(const Issued& one) const {
     return one.generation < generation_of(one.name) || have_heard_of(one.serial);
@@ -65,7 +68,7 @@ class Revocations {
 
  private:
   std::vector<Revoke> all_;
-  bool are_the_servers_ = false;
+  bool are_the_servers_ = false, are_awaited_ = false;
 };
 
 // An administrator who takes somebody out of a group by issuing new credentials has not finished.
@@ -222,6 +225,12 @@ Status revoke(const Arguments& arguments) {
   return {};
 }
 
+Status admit_users(client::DirectLink& root) {
+  AHEAD_TRY(root.ask(ManageVolumes{AdmitUsers{}}));
+  std::cerr << "The new founding now admits users.\n";
+  return {};
+}
+
 // The folder notes a revocation only once the servers have it, but they may have gone back in time.
 Status repeat_lost_revocations(const Arguments& arguments, const std::vector<Issued>& all,
                                const Revocations& known) {
@@ -241,10 +250,14 @@ Status repeat_lost_revocations(const Arguments& arguments, const std::vector<Iss
   for (const Serial serial : *unlisted) {
     if (!known.have_heard_of(serial)) lost.push_back({.serial = static_cast<uint64_t>(serial)});
   }
-  if (lost.empty()) return {};
+  if (lost.empty() && !known.are_awaited()) return {};
   const auto servers = reach_as_administrator(arguments);
   AHEAD_TRY(servers);
   for (const Revoke& order : lost) AHEAD_TRY((*servers)->ask(order));
+  // The other groups may be waiting for users to be admitted, and then take the table's word.
+  AHEAD_TRY(revoke_in_table(arguments, **servers, lost));
+  if (known.are_awaited()) AHEAD_TRY(admit_users(**servers));
+  if (lost.empty()) return {};
   std::cerr << "The servers had lost " << format_count(lost.size(), "revocation")
             << ", and have been told again.\n";
   for (const Revoke& order : lost)
@@ -263,6 +276,16 @@ Status list(const Arguments& arguments) {
               << (revoked.cover(one) ? "revoked" : "until " + format_date(one.expires))
               << one.grant.format() << "\n";
   }
+  return {};
+}
+
+Status admit(const Arguments& arguments) {
+  const auto servers = reach_as_administrator(arguments);
+  AHEAD_TRY(servers);
+  const auto known = Revocations::ask(**servers);
+  AHEAD_TRY(known);
+  if (known->are_awaited()) return admit_users(**servers);
+  std::cout << "Users are admitted already.\n";
   return {};
 }
 
@@ -296,6 +319,11 @@ std::vector<Command> user_commands() {
         {"--patience TIME", "How long to look for the sequencer", "30s"}},
        revoke},
       {"user list", "Show the certificates that this folder has issued", {folder, briefly}, list},
+      {"user admit",
+       "Let users into a new founding without `user list`, if the cluster's folder is lost. Some "
+       "who were revoked may then get in",
+       {{"DIR", "One server's folder"}, briefly},
+       admit},
       {"host", "Issue credentials for machines that many users share"},
       {"host add",
        "Issue a shared host's credentials; `ahead user revoke` and `list` know it by its name",

@@ -65,6 +65,7 @@ VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::strin
   }
   row.state = !entry.is_attached           ? "half made: run `ahead volume create` again"
               : row.is_lost                ? kVolumeIsLost
+              : row.status.is_closed       ? "closed: " + row.status.trouble
               : !row.sequencer.empty()     ? "served"
               : row.status.trouble.empty() ? "down"
                                            : "down: " + row.status.trouble;
@@ -122,28 +123,6 @@ void leave_out_later_groups(const Arguments& arguments, std::vector<std::string>
   }
 }
 
-// A group that was not waited for may have just come back, and be about to fill numbers that were
-// kept free.
-Status await_salvage(const Arguments& arguments, client::DirectLink& root) {
-  for (const auto end = Clock::now() + 10s; Clock::now() < end;
-       std::this_thread::sleep_for(100ms)) {
-    const auto table = read_volume_table(arguments, root);
-    AHEAD_TRY(table);
-    if (std::ranges::count(table->volumes, GroupId{0}, &VolumeEntry::group) == 0) break;
-    const auto tls = strongest_tls(arguments.text("DIR"));
-    AHEAD_TRY(tls);
-    std::vector<std::string> servers;
-    for (const GroupEntry& group : table->groups)
-      std::ranges::copy(group.servers, std::back_inserter(servers));
-    // A group salvages when it is given the table.
-    const server::cluster::ExchangeTables offer{table->version, *table};
-    const auto is_newer = [&](const auto& its) { return its && its->version > table->version; };
-    if (std::ranges::none_of(Caller(*tls).ask_all(control_addresses(servers), offer, 2s), is_newer))
-      break;
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<VolumeTable> read_volume_table(const Arguments& arguments, client::DirectLink& root) {
@@ -180,8 +159,12 @@ Result<VolumeTable> change_volume_table(const Arguments& arguments, client::Dire
     if (written) return table;
     if (written.error().code == EAGAIN) continue;
     if (written.error().code != EBUSY) return written.error();
-    if (Clock::now() > end)
-      return Error{EBUSY, "group 1 has yet to hear from every other group since it started"};
+    if (Clock::now() > end) {
+      return Error{EBUSY,
+                   "group 1 has yet to hear from every other group since it started, and one of "
+                   "them may be using the next number: start those that are down, or write one "
+                   "off with `ahead group remove --lost`"};
+    }
     std::this_thread::sleep_for(100ms);
   }
 }
@@ -207,7 +190,7 @@ Status await_forgotten_groups(const Arguments& arguments, client::DirectLink& ro
       if (tries == 10) std::cerr << "Waiting, since " << why << std::endl;
     }
   }
-  return groups->size() > 1 ? await_salvage(arguments, root) : Status();
+  return {};
 }
 
 void offer_table(const Arguments& arguments, client::DirectLink& root, VolumeId volume) {
@@ -216,6 +199,31 @@ void offer_table(const Arguments& arguments, client::DirectLink& root, VolumeId 
   if (!table || !tls) return;
   Caller(*tls).ask_all(control_addresses(table->servers_of(volume)),
                        server::cluster::ExchangeTables{table->version, *table}, 1s);
+}
+
+Status write_off_volumes(const Arguments& arguments, VolumeTable& table, GroupId group) {
+  const GroupEntry* const entry = table.find_group(group);
+  if (!entry) return {};
+  const auto tls = strongest_tls(arguments.text("DIR"));
+  AHEAD_TRY(tls);
+  const auto answers =
+      Caller(*tls).ask_all(control_addresses(entry->servers), server::cluster::AskVolumes{}, 2s);
+  for (size_t i = 0; i < answers.size(); i++) {
+    if (answers[i])
+      return Error{EBUSY, entry->servers[i] + " answers: drain that group, or found it again"};
+  }
+  for (VolumeEntry& volume : table.volumes) {
+    if (!volume.is_attached || (volume.group != group && volume.moving_to != group)) continue;
+    volume.moving_to = 0;
+    volume.freeze++;
+    if (volume.group != group) continue;
+    volume.seat = table.free_seat(kFirstGroup);
+    volume.group = kFirstGroup;
+    volume.generation = ++volume.next_generation;
+    volume.first_position = 0;
+    volume.is_disputed = true;  // so that what an unfinished move has copied is kept
+  }
+  return {};
 }
 
 Status check_descriptors(const Arguments& arguments, const GroupEntry& group) {
@@ -370,6 +378,19 @@ Result<VolumeSurvey> VolumeSurvey::take(const Arguments& arguments, bool measure
   return survey;
 }
 
+Status VolumeSurvey::check_served() const {
+  for (const Row& row : rows) {
+    const std::string path = "/" + row.entry.path;
+    if (row.is_lost) return Error{ENOENT, path + " is lost"};
+    if (!row.entry.is_attached) continue;
+    if (row.status.is_closed) return Error{EAGAIN, path + " is closed: " + row.status.trouble};
+    // Without a table, the group's own status has said that.
+    if (row.sequencer.empty() && table.version > 0)
+      return Error{EAGAIN, path + " has no sequencer"};
+  }
+  return {};
+}
+
 void VolumeSurvey::print() const {
   size_t width = 8;
   for (const Row& row : rows) width = std::max(width, row.entry.path.size() + 1);
@@ -383,7 +404,7 @@ void VolumeSurvey::print() const {
   };
   line("volume", "path", "group", "sequencer", "files", "size", "ops/s", "busy", "state");
   for (const Row& row : rows) {
-    if (row.entry.group == 0) continue;
+    if (row.entry.is_vacant()) continue;
     line(uint32_t(row.entry.id), "/" + row.entry.path, row.entry.group,
          row.sequencer.empty() ? "-" : row.sequencer, row.status.inodes,
          format_size(row.status.content_bytes), uint64_t(row.operations_per_second),
@@ -394,7 +415,7 @@ void VolumeSurvey::print() const {
 void VolumeSurvey::print_json() const {
   auto all = nlohmann::ordered_json::array();
   for (const Row& row : rows) {
-    if (row.entry.group == 0) continue;
+    if (row.entry.is_vacant()) continue;
     all.push_back(
         {{"volume", uint32_t(row.entry.id)},
          {"path", "/" + row.entry.path},

@@ -50,6 +50,10 @@ Status mend_volume(const Arguments& arguments, const VolumeEntry& volume);
 // one left if group 1 is lost meanwhile. Any that does not answer gets it later.
 void offer_table(const Arguments& arguments, client::DirectLink& root, VolumeId volume);
 
+// Makes the volumes of a group that is gone for good lost ones of the first group, where they can
+// be restored. Fails if any of its servers answers.
+Status write_off_volumes(const Arguments& arguments, VolumeTable& table, GroupId group);
+
 // Fails if a server of the group says that it has too few descriptors for one more volume.
 Status check_descriptors(const Arguments& arguments, const GroupEntry& group);
 
@@ -84,6 +88,8 @@ struct VolumeSurvey {
 
   // With `measures_load` it takes half a second.
   static Result<VolumeSurvey> take(const Arguments& arguments, bool measures_load);
+  // Fails unless users can use every volume.
+  Status check_served() const;
   void print() const;
   void print_json() const;
 

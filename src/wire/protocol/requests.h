@@ -286,11 +286,12 @@ struct Reply {
   std::optional<SnapshotReport> snapshots;
   std::vector<FolderVersions> versions;
   std::optional<LogPoint> point;
+  bool awaits_revocations = false;  // see AdmitUsers
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
   AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
-                     point)
+                     point, awaits_revocations)
 };
 
 }  // namespace ahead::inline wire

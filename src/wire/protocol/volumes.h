@@ -18,6 +18,7 @@ namespace ahead::inline wire {
 inline constexpr FormatVersion kVolumesVersion = 7;
 inline constexpr FormatVersion kServerNumbersVersion = 8;
 inline constexpr FormatVersion kGhostChecksVersion = 8;
+inline constexpr FormatVersion kGroupIdentityVersion = 9;
 
 // Counts from 1, and is never used twice. The first group holds the root volume.
 using GroupId = uint32_t;
@@ -30,10 +31,13 @@ struct GroupEntry {
   // Of every server that it has or had, from kServerNumbersVersion on. A copy of the cluster's
   // folder knows only those that it made.
   std::vector<uint32_t> numbers;
+  // Random, and in each of its servers' server.toml; 0 if an earlier release added the group. Once
+  // every disk has been lost, `id` can be given out again while servers still answer to it.
+  uint64_t identity = 0;
 
   bool operator==(const GroupEntry&) const = default;
   AHEAD_FIELDS(id, servers)
-  AHEAD_ADDED_FIELDS(numbers)
+  AHEAD_ADDED_FIELDS(numbers, identity)
 };
 
 // Ends the path of a half-made volume that has given that path up, and will never have a name.
@@ -186,7 +190,7 @@ struct ReadVolumeTable {
   AHEAD_FIELDS()
 };
 // EAGAIN unless its version is one higher than the present one's. It is stored with a higher one.
-// EBUSY if it adds a volume, whose number a group that has not been heard may be using.
+// EBUSY if it adds a volume or a group, whose number a group that has not been heard may know of.
 struct WriteVolumeTable {
   VolumeTable table;
   // It was written before, and the root volume may have lost it. Any higher version will do.
@@ -245,10 +249,15 @@ struct SettleAgain {
   AHEAD_FIELDS(number, folder, ghosts_number)
 };
 
+// For a root volume whose Reply to ListRevocations says that it awaits them: it has them all now.
+struct AdmitUsers {
+  AHEAD_FIELDS()
+};
+
 // Only with a server's credentials, or else EACCES. Each is safe to repeat.
 struct ManageVolumes {
   std::variant<ReadVolumeTable, WriteVolumeTable, PinFolders, AnchorVolume, AdvanceWallChange,
-               UpdateGhost, SettleAgain>
+               UpdateGhost, SettleAgain, AdmitUsers>
       order;
 
   AHEAD_FIELDS(order)
@@ -279,11 +288,13 @@ struct VolumeStatus {
   bool is_lost = false;                   // it has been made, and yet its store has no root
   uint64_t highest_lease = 0;             // of inode numbers, that any batch has brought to it
   bool lacks_descriptors = false;         // its server has too few for another volume
+  bool is_closed = false;                 // to all but servers, for the reason in `trouble`
+  FormatVersion newest_version = 0;       // of its server; 0 before version 9
 
   AHEAD_FIELDS(id, generation, is_arriving, is_sequencer, applied, durable, inodes, content_bytes,
                connections, guesses, mutations, fetches, busy_nanoseconds, trouble)
   AHEAD_ADDED_FIELDS(used_bytes, quota_bytes, users_near_quota, snapshots, snapshot_overdue_seconds,
-                     is_lost, highest_lease, lacks_descriptors)
+                     is_lost, highest_lease, lacks_descriptors, is_closed, newest_version)
 };
 
 }  // namespace ahead::inline wire

@@ -44,15 +44,54 @@ TEST_F(NumbersTest, TheNumberOfACollectedInodeIsRefusedForGoodAndItsNeighboursAr
   EXPECT_TRUE(passes(ann, {create(Ino::root, "g", before), create(Ino::root, "h", ann.new_ino())}));
 }
 
-using UpgradedNumbersTest = Rig;
+struct UpgradedNumbersTest : Rig {
+  // A colleague's cache may hold that inode for ever.
+  Inode make_and_collect(Ino number) {
+    EXPECT_TRUE(passes(ann, {create(Ino::root, "f", number)}));
+    const Inode inode = row(number)->inode;
+    EXPECT_TRUE(passes(ann, {remove(Ino::root, "f")}));
+    for (int i = 0; i < 3; i++) pass_time(600 * kSecond);
+    EXPECT_FALSE(row(number));
+    return inode;
+  }
 
-TEST_F(UpgradedNumbersTest, TheNumberOfAnInodeThatWasCollectedBeforeVersion8IsRefused) {
-  const Ino number = ann.new_ino();
-  ASSERT_TRUE(passes(ann, {create(Ino::root, "f", number), remove(Ino::root, "f")}));
-  for (int i = 0; i < 3; i++) pass_time(600 * kSecond);
-  ASSERT_FALSE(row(number));
+  void expect_to_be_told_apart(const Inode& old) {
+    sequencer->raise_version(kNewestVersion);
+    ASSERT_TRUE(passes(ann, {create(Ino::root, "g", old.ino)}));
+    for (const Aspect aspect : {Aspect::attributes, Aspect::content, Aspect::access}) {
+      Guess guess{.aspect = aspect, .ino = old.ino, .value = version_of(old, aspect)};
+      EXPECT_FALSE(passes(bob, {guess}));
+      guess.value = version_of(row(old.ino)->inode, aspect);
+      EXPECT_TRUE(passes(bob, {guess}));
+    }
+    const Ino fresh{uint64_t(*ask<Reply>(ann, Request{1, LeaseInos{}}).lease) + 1};
+    ASSERT_TRUE(passes(ann, {create(Ino::root, "h", fresh)}));
+    EXPECT_EQ(row(fresh)->inode.version, old.version);
+  }
+};
+
+TEST_F(UpgradedNumbersTest, AnInodeWithANumberFromBeforeVersion8PassesForNoOldOne) {
+  expect_to_be_told_apart(make_and_collect(ann.new_ino()));
+}
+
+TEST_F(UpgradedNumbersTest, NorDoesItInAStoreThatHasBeenAtVersion8InBetween) {
+  const Inode old = make_and_collect(ann.new_ino());
+  sequencer->raise_version(8);
+  take_over();
+  ASSERT_TRUE(ask<Reply>(ann, Request{1, LeaseInos{}}).lease);
+  expect_to_be_told_apart(old);
+}
+
+TEST_F(UpgradedNumbersTest, LeasesThatHaveAllBeenCountedCostNothing) {
+  sequencer->raise_version(8);
+  for (User* const user : {&ann, &bob}) {
+    for (size_t i = 0; i < kSingleLeasesPerUser + 2; i++) send(*user, Request{1, LeaseInos{}});
+  }
+  commit();
+  take_over();
   sequencer->raise_version(kNewestVersion);
-  EXPECT_EQ(error_of(ann, create(Ino::root, "g", number)), EINVAL);
+  commit();
+  EXPECT_EQ(store->latest().get(share_key())->last_untraced_lease, 0);
 }
 
 }  // namespace

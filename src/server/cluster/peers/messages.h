@@ -249,7 +249,8 @@ struct GetEntries {
 };
 
 // From version 8. Only its sequencer answers, with its ghost of a folder above it, or with a blank
-// if it has none. EAGAIN while the volume has no root.
+// if it has none. EAGAIN while the volume has no root. For a folder of its own it answers with
+// that, and from version 9 so does the root volume.
 struct AskGhost {
   using Answer = UpdateGhost;  // the last that it has taken
   Ino folder{};

@@ -118,6 +118,7 @@ void Fetch::begin(const FetchBackup& question) {
 
 void Fetch::begin(const ListRevocations&) {
   if (!user_.is_root()) return refuse(EACCES);
+  reply_.awaits_revocations = state_.get(share_key()).value_or(ShareRow{}).awaits_revocations;
   state_.scan(prefix_of(Table::revoked), {}, [this](auto key, auto value) {
     reply_.revocations.push_back(revocation_in(key, value));
     return true;
