@@ -10,6 +10,8 @@ was closed too, `rm ../../file` removed the wrong file (vmount7).
 allow one that stays below it, but [nothing there can be reached](../docs/operate/security.md#permissions) anyway. The one exception is a folder that the daemon saw removed *from the parent
 that the kernel has for it*. It used to be enough that it had been removed, which left a way to the old parent of a folder that was moved, removed and collected.
 
+The first version refused at once for any folder on the kernel's way up. So for a moment after a move, a climb got `EACCES` because the *old* parent had been closed. It now first asks whether the climb gets there.
+
 **wlate3** is the same refusal, for a folder that was renamed in a parent of mode 0711. Such a rename is how an owner shuts out those who knew the old name, so the servers must not tell where it
 went. The call fails, changes nothing, and works again once the user has given the new name.
 

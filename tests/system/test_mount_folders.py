@@ -282,3 +282,21 @@ def test_dot_dot_is_refused_from_a_folder_that_was_renamed_within_a_parent_that_
                                 cwd="top/old", stdin=subprocess.PIPE)
     reader.read_line(), owner.plain("mv top/old top/new"), reader.tell()
     assert (reader.finish().output, reader.errors) == ("found\n", "cat: ../file: Permission denied\n")
+
+
+@pytest.mark.parametrize("then", ["chmod 700 old", "rmdir old"])
+def test_a_climb_from_a_moved_folder_is_not_refused_for_what_became_of_its_old_parent(lab, then):
+    """Each climber begins while the news of both changes may have come, and the kernel has yet to move the folder."""
+    owner, office = lab.client("owner"), lab.client("office", rtt="200ms", user="1001:1001")
+    owner.plain("mkdir -p old/work new/place; printf new >new/f; printf old >f")
+    reader = office.start_plain(python(lab, """
+        def climb():
+            try: found.add(open("../../f").read())
+            except OSError as error: found.add(error.strerror)
+        os.stat("../../f"), print(), input()
+        found, climbers = set(), [threading.Thread(target=climb) for _ in range(30)]
+        for climber in climbers: climber.start(), time.sleep(0.03)
+        for climber in climbers: climber.join()
+        print(*found)"""), cwd="old/work", stdin=subprocess.PIPE)
+    reader.read_line(), owner.plain(f"mv old/work new/place; {then}"), reader.tell()
+    assert reader.finish().output == "new\n"

@@ -43,13 +43,16 @@ Result<std::vector<Guess>> DotDotGuesses::guess(const SystemCall& call,
     }
     for (size_t i = 1; i < folders.size(); i++) {
       const Result<Inode> folder = searched(folders[i - 1], fresh);
-      if (!folder && folder.error().code == ESTALE) {
-        if (dentries_.removed_from(folders[i - 1]) == folders[i]) continue;
-        return Error{in_snapshot(folders[i - 1]) ? ESTALE : EACCES};
-      }
+      const int error = folder ? 0 : folder.error().code;
+      if (error == ESTALE && dentries_.removed_from(folders[i - 1]) == folders[i]) continue;
+      // The climb may never get to that folder, if one below it has been moved.
+      if ((error == ESTALE || error == EACCES) && !fresh && i > 1) return guess(call, paths, true);
+      if (error == ESTALE && !in_snapshot(folders[i - 1])) return Error{EACCES};
       AHEAD_TRY(folder);
       guesses_.push_back({Aspect::name, folder->ino, "..", static_cast<uint64_t>(folders[i])});
-      if (!fresh || folder->parent != folders[i]) open.push_back(guesses_.back());
+      const bool is_wrong = folder->parent != folders[i];
+      if (!fresh || is_wrong) open.push_back(guesses_.back());
+      if (fresh && is_wrong) break;
     }
   }
   return open;
