@@ -34,8 +34,9 @@ constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
 
 // To be caught and dropped is not the same for these: a real-time signal has a count and a queue
-// for each thread, and a fault comes again. Hardly any program ignores them, so that waits.
-constexpr uint64_t kIgnoredOnlyForSure = kFaults | ~(bit_of(kFirstRealTimeSignal) - 1);
+// for each thread, and the runtime has faults of its own. Hardly any program ignores them, so that
+// waits.
+constexpr uint64_t kIgnoredOnlyForSure = kMemoryFaults | ~(bit_of(kFirstRealTimeSignal) - 1);
 
 uint64_t caught_by_default() { return kDumpCore | kSharedSignals | program().endings_caught; }
 
@@ -272,6 +273,8 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
   }
   const SignalAction action = program().actions[signal];
   if (is_default(action) && bit_of(signal) & caught_by_default()) return die_of(signal);
+  // A fault cannot be ignored, though Perl asks that for SIGFPE as it starts.
+  if (is_ignored(action) && bit_of(signal) & kFaults && info->si_code > 0) return die_of(signal);
   if (is_default(action)) {  // another thread has just changed it
     sys(SYS_rt_tgsigqueueinfo, program().real_pid, me.real_tid, signal, info);
     return leave_runtime();
