@@ -45,9 +45,9 @@ while time.time() < end: os.ftruncate(file, 0), os.ftruncate(file, 1 << 18), tim
 
 
 @pytest.mark.parametrize("call", ["writev", "write_local", "write_pipe", "read", "readv", "read_hole", "read_pipe",
-                                  pytest.param("stat", marks=pytest.mark.known_bug("lead2", race=True))])
+                                  "stat", "path", "getcwd", pytest.param("poll", marks=pytest.mark.known_bug("lead2", race=True))])
 def test_a_buffer_that_goes_during_any_transfer_gives_efault(lab, call):
-    """The same for the other ways in which bytes are moved. A structure that goes during its call still gives SIGSEGV."""
+    """The same for the other ways in which bytes are moved. An array that is used in place still gives SIGSEGV."""
     local(f"gcc -O1 -pthread {PROGRAMS}/vanishing_buffer.c -o program; truncate -s 256K source", lab.scratch)
     assert lab.client("client").run(f"{lab.scratch}/program protect {lab.scratch}/source {call}", timeout=200).output == "ok\n"
 

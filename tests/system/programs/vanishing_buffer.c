@@ -3,12 +3,14 @@
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -23,6 +25,7 @@ static void* protect_again_and_again(void* unused) {
 }
 
 static long make(const char* call) {
+  struct stat status;
   const struct iovec halves[] = {{buffer, kBytes / 2}, {buffer + kBytes / 2, kBytes / 2}};
   while (read(ends[0], steady, kBytes) > 0) continue;
   if (strcmp(call, "write") == 0) return pwrite(copy, buffer, kBytes, 0);
@@ -33,7 +36,12 @@ static long make(const char* call) {
   if (strcmp(call, "readv") == 0) return pwrite(copy, steady, kBytes, 0), preadv(copy, halves, 2, 0);
   if (strcmp(call, "read_hole") == 0) return pread(hole, buffer, kBytes, 0);
   if (strcmp(call, "read_pipe") == 0) return write(ends[1], steady, kPipeBytes), read(ends[0], buffer, kPipeBytes);
-  for (int again = 0; again < 1000; again++) stat("copy", (struct stat*)buffer);
+  for (int again = 0; again < 1000; again++) {
+    if (strcmp(call, "stat") == 0) stat("copy", (struct stat*)buffer);
+    if (strcmp(call, "path") == 0 && again < 100) stat(buffer, &status), access(buffer, F_OK), close(open(buffer, O_RDONLY | O_CREAT, 0644));
+    if (strcmp(call, "getcwd") == 0 && again < 100) syscall(SYS_getcwd, buffer, kBytes);
+    if (strcmp(call, "poll") == 0 && again < 100) poll((struct pollfd*)buffer, 512, 0);
+  }
   return 0;
 }
 
@@ -46,6 +54,7 @@ int main(int count, char** words) {
   ftruncate(hole, kBytes), pipe2(ends, O_NONBLOCK);
   // With "truncate" there is one thread, and somebody else keeps truncating and refilling the local file.
   buffer = mmap(0, kBytes, access, protects ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED, protects ? -1 : open(words[2], O_RDONLY), 0);
+  if (strcmp(call, "path") == 0) strcpy(buffer, "copy");
   pthread_t thread;
   if (protects) pthread_create(&thread, 0, protect_again_and_again, 0);
   for (int round = 0; round < 3000; round++) {

@@ -7,6 +7,7 @@
 namespace ahead::run {
 
 extern "C" {
+bool try_copy(uintptr_t to, const void* from, size_t size);
 bool try_touch(uintptr_t address, bool to_write);
 extern const char try_touch_failed[];
 bool try_calling(void (*function)(const void*), const void* argument, void** stack);
@@ -62,7 +63,39 @@ bool can_catch_faults() {
   return !((program().ignored | pending) & kMemoryFaults);
 }
 
+// `theirs` is the side that is the program's. While faults can come as they are, this takes no
+// system call.
+bool copy_steadily(void* to, const void* from, std::span<const char> theirs) {
+  const Thread& me = thread();
+  if (!me.masked && !me.blocks_faults && !(program().ignored & kMemoryFaults) &&
+      try_copy(as_word(to), from, theirs.size()))
+    return true;
+  return usable_bytes(theirs.data(), theirs.size(), to == theirs.data()) == theirs.size() &&
+         try_using(theirs, [&] { memcpy(to, from, theirs.size()); });
+}
+
 }  // namespace
+
+long give_bytes(void* place, const void* bytes, size_t size) {
+  if (program().is_threaded())
+    return copy_steadily(place, bytes, {static_cast<char*>(place), size}) ? 0 : -EFAULT;
+  return writable_bytes(place, size) == size ? (memcpy(place, bytes, size), 0) : -EFAULT;
+}
+
+std::optional<std::string_view> steady_text(const char* text, Path& room) {
+  constexpr size_t kMostAtOnce = 256;
+  if (!program().is_threaded() || is_our_own(as_word(text))) return readable_text(text);
+  for (size_t length = 0; length < kMaxPath;) {
+    const char* next = text + length;
+    const size_t more =
+        std::min({page_after(as_word(next)) - as_word(next), kMostAtOnce, kMaxPath - length});
+    if (!copy_steadily(room.bytes + length, next, {next, more})) return std::nullopt;
+    if (const void* end = memchr(room.bytes + length, 0, more))
+      return std::string_view(room.bytes, static_cast<const char*>(end));
+    length += more;
+  }
+  return std::string_view(room.bytes, kMaxPath);
+}
 
 size_t readable_bytes(const void* start, size_t size) { return usable_bytes(start, size, false); }
 size_t writable_bytes(void* start, size_t size) { return usable_bytes(start, size, true); }

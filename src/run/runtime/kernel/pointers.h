@@ -25,10 +25,12 @@ bool writable(T* items, size_t count = 1) {
   return writable_bytes(items, count * sizeof(T)) == count * sizeof(T);
 }
 
-// 0 or -EFAULT.
+// 0 or -EFAULT, also if another thread takes the memory away meanwhile.
+long give_bytes(void* place, const void* bytes, size_t size);
+
 template <class T>
 long give(T* place, const T& value) {
-  return writable(place) ? (*place = value, 0) : -EFAULT;
+  return give_bytes(place, &value, sizeof value);
 }
 
 template <class T>
@@ -38,6 +40,8 @@ long give_if_wanted(T* place, const T& value) {
 
 // A path or a name, of which no more is read than shows that it is too long.
 std::optional<std::string_view> readable_text(const char* text);
+// The same, but it is copied to `room` if another thread could take it away.
+std::optional<std::string_view> steady_text(const char* text, Path& room);
 
 // A buffer to read into. As with the kernel, only the part that there are bytes for need be good.
 class UserBuffer {

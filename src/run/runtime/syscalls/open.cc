@@ -216,7 +216,7 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   if (flags & O_CREAT && flags & O_DIRECTORY) return -EINVAL;
   const bool exclusive = flags & O_CREAT && flags & O_EXCL;
   Target target;
-  if (flags & O_CREAT && readable_text(path).value_or("").ends_with('/'))
+  if (flags & O_CREAT && steady_text(path, target.original).value_or("").ends_with('/'))
     return resolve_name(base, path, target) ?: -EISDIR;
   const Follow follow = flags & O_NOFOLLOW || exclusive ? Follow::no
                         : flags & O_CREAT               ? Follow::to_create

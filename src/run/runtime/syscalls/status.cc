@@ -161,8 +161,7 @@ long read_own_link(const Target& link, Path& text) {
              : link.held   ? read_local_link(link, text)
                            : read_own_link(link, text));
   const size_t size = std::min<size_t>(text.length, buffer.size());
-  return writable(buffer.data(), size) ? static_cast<long>(text.text().copy(buffer.data(), size))
-                                       : -EFAULT;
+  return give_bytes(buffer.data(), text.bytes, size) ?: static_cast<long>(size);
 }
 
 // For a call whose first argument is a path, or else a descriptor.
@@ -272,9 +271,7 @@ long sys_getcwd(char* buffer, size_t size) {
   Path path;
   AHEAD_PASS(show_cwd(path));
   if (path.length >= size) return -ERANGE;
-  if (!writable(buffer, path.length + 1)) return -EFAULT;
-  memcpy(buffer, path.bytes, path.length + 1);
-  return path.length + 1;
+  return give_bytes(buffer, path.bytes, path.length + 1) ?: path.length + 1;
 }
 
 long sys_chdir(const char* path) {

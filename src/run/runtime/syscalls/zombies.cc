@@ -41,12 +41,6 @@ pid_t process_named_by(const SyscallArgs& call) {
   }
 }
 
-long give_bytes(long place, const void* bytes, size_t size) {
-  if (!writable(reinterpret_cast<char*>(place), size)) return -EFAULT;
-  memcpy(reinterpret_cast<char*>(place), bytes, size);
-  return 0;
-}
-
 long check_signal(long given) {
   const int signal = static_cast<int>(given);
   return signal < 0 || signal > 64 ? -EINVAL : 0;
@@ -73,15 +67,16 @@ long answer_from(const LastSettings& settings, const SyscallArgs& call) {
       const long size = sys(SYS_sched_getaffinity, 0, a[1], a[2]);
       AHEAD_PASS(size);
       const size_t known = std::min<size_t>(size, sizeof settings.processors);
-      return give_bytes(a[2], &settings.processors, known) ?: size;
+      return give_bytes(reinterpret_cast<void*>(a[2]), &settings.processors, known) ?: size;
     }
     case SYS_sched_getscheduler:
       return scheduling.policy | (scheduling.flags & kResetsOnFork ? SCHED_RESET_ON_FORK : 0);
     case SYS_sched_getparam:
-      return give_bytes(a[1], &scheduling.priority, sizeof scheduling.priority);
+      return give_bytes(reinterpret_cast<void*>(a[1]), &scheduling.priority,
+                        sizeof scheduling.priority);
     case SYS_sched_getattr:
       if (static_cast<unsigned>(a[2]) < sizeof scheduling) return -EINVAL;
-      return give_bytes(a[1], &scheduling, sizeof scheduling);
+      return give_bytes(reinterpret_cast<void*>(a[1]), &scheduling, sizeof scheduling);
     case SYS_getpriority:
       return kNiceBias - scheduling.nice;
     default:

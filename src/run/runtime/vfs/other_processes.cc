@@ -38,7 +38,8 @@ long peek(const ProcName& owner, uintptr_t address, PeekedBytes& bytes) {
 long find_mapped_program(pid_t real_pid, FileId id, Path& text) {
   text.assign("/proc/"), text.append(Decimal(real_pid)), text.append("/maps");
   const OwnedFd table(open_own(text.c_str(), O_RDONLY));
-  const std::span<char> room = scratch<char>(Thread::kScratchBytes);
+  // The arguments of an execve may lie at the start of the scratch room.
+  const std::span<char> room = scratch<char>(Thread::kScratchBytes).last(kMiB);
   size_t size = 0;
   for (long got; (got = sys(SYS_read, table.get(), room.data() + size, room.size() - size)) > 0;)
     size += got;
@@ -48,6 +49,7 @@ long find_mapped_program(pid_t real_pid, FileId id, Path& text) {
   for (std::string_view rest(room.data(), size); rest.find('\n') != rest.npos;) {
     std::string_view line = rest.substr(0, rest.find('\n'));
     rest.remove_prefix(line.size() + 1);
+    if (line[line.find(' ') + 3] != 'x') continue;
     for (int field = 0; field < 4; field++) line.remove_prefix(line.find(' ') + 1);
     if (line.substr(0, line.find(' ')) == std::string_view(inode) && line.find('/') != line.npos)
       return text.assign(line.substr(line.find('/'))) ? 0 : -ENAMETOOLONG;

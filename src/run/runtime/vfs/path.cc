@@ -81,7 +81,7 @@ void Target::use_mount() {
 
 long resolve(int base, const char* path, Follow follow, Target& target, int at_flags) {
   if (!path && at_flags & AT_EMPTY_PATH) path = "";
-  const std::optional<std::string_view> given = readable_text(path);
+  const std::optional<std::string_view> given = steady_text(path, target.original);
   if (!given) return -EFAULT;
   std::string_view text = *given;
   if (text.size() >= kMaxPath) return -ENAMETOOLONG;
@@ -99,12 +99,13 @@ long resolve(int base, const char* path, Follow follow, Target& target, int at_f
 }
 
 long resolve_name(int base, const char* path, Target& target) {
-  const std::optional<std::string_view> given = readable_text(path);
+  const std::optional<std::string_view> given = steady_text(path, target.original);
   if (!given) return -EFAULT;
   const std::string_view text = *given, trimmed = text.substr(0, text.find_last_not_of('/') + 1);
   const bool has_slash = !trimmed.empty() && trimmed.size() < text.size() && text.size() < kMaxPath;
   if (has_slash) target.buffers[0].assign(trimmed);  // a walk uses the other one first
-  AHEAD_PASS(resolve(base, has_slash ? target.buffers[0].c_str() : path, Follow::no, target));
+  AHEAD_PASS(
+      resolve(base, has_slash ? target.buffers[0].c_str() : text.data(), Follow::no, target));
   target.ends_in_slash = has_slash;
   return target.in_share || target.present ? 0 : require_local_folder(target);
 }

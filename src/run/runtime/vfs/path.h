@@ -64,6 +64,7 @@ struct Target {
   ProcName proc;
 
   Path buffers[2];
+  Path original;  // see steady_text()
 };
 
 // Of a link at the end of a path. `no` still follows one that a slash comes after.
