@@ -20,6 +20,7 @@ So `call_outside` now hands the signals back to the kernel first. And a real-tim
 The set now lasts through `execve`, which removes the wait there: `nohup` no longer costs a round trip.
 
 `SIGCHLD` is left out. A rollback sends it afresh if there are zombies, and one that an outsider sends tells of nothing.
+So are libc's own signals 32 and 33, which no program can handle. At first they waited like other real-time ones, and `posix_spawn`, which ignores both, cost a round trip.
 
 ## A full log of signals (chan6)
 

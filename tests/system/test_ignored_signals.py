@@ -31,3 +31,10 @@ def test_an_ignored_signal_disturbs_nothing(lab, case):
     (lab.scratch / "program.py").write_text(PRELUDE + CASES[case])
     script = f"exec {PYTHON} -u {lab.scratch}/program.py"
     assert lab.client("client", "60ms").run(script, timeout=15).output == local(script, lab.scratch).output
+
+
+def test_the_signals_that_common_programs_ignore_cost_no_wait(lab):
+    """make's posix_spawn, gcc, Perl, Python and nohup each ignore some."""
+    script = f"""echo 'int main() {{}}' >a.c; printf 'a: a.c\\n\\tcc a.c -o a' >Makefile; make -s
+        touch p; perl -e 1; touch q; {PYTHON} -c 1; touch r; nohup true </dev/null >/dev/null 2>&1"""
+    assert "ignoring a signal" not in lab.client("client", "300ms").run(script).stats["waits"]

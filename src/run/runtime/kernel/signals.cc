@@ -38,6 +38,10 @@ constexpr uint64_t kDumpCore =
 // waits.
 constexpr uint64_t kIgnoredOnlyForSure = kMemoryFaults | ~(bit_of(kFirstRealTimeSignal) - 1);
 
+// A rollback sends SIGCHLD afresh. libc keeps signals 32 and 33 for itself, and ignores them in
+// every posix_spawn.
+constexpr uint64_t kIgnoredAtOnce = bit_of(SIGCHLD) | bit_of(SIGSYS) | bit_of(32) | bit_of(33);
+
 uint64_t caught_by_default() { return kDumpCore | kSharedSignals | program().endings_caught; }
 
 bool is_default(const SignalAction& action) { return action.handler == nullptr; }
@@ -432,8 +436,7 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   const SignalAction before = mine.actions[signal];
   if (action) {
     if (signal == SIGSEGV && is_ignored(*action)) open_shared_memory();
-    const bool is_guess = is_ignored(*action) && signal != SIGCHLD && signal != SIGSYS &&
-                          actor().speculative() &&
+    const bool is_guess = is_ignored(*action) && !(bit & kIgnoredAtOnce) && actor().speculative() &&
                           (!is_ignored(before) || mine.ignored_on_a_guess & bit);
     mine.ignored_on_a_guess =
         is_guess ? mine.ignored_on_a_guess | bit : mine.ignored_on_a_guess & ~bit;
