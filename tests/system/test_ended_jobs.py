@@ -11,10 +11,10 @@ def has_no_batches(client):
     return " 0 batches" in ahead(f"status {client.mount}", status=None).output
 
 
-def prepare(client, change):
+def prepare(client, change, before=":"):
     """A job that will make that change as the last thing that it does."""
     client.run("echo start >result")
-    job = client.start(f"echo ready; read; {change}", stdin=subprocess.PIPE)
+    job = client.start(f"{before}; echo ready; read; {change}", stdin=subprocess.PIPE)
     job.read_line()
     eventually(lambda: has_no_batches(client))
     return job
@@ -38,7 +38,6 @@ def test_a_job_that_was_ended_in_a_cut_does_not_overwrite_a_colleagues_later_sav
     check_that_a_later_save_stands(office, centre)
 
 
-@pytest.mark.known_bug("ucore1", race=True)
 def test_nor_does_one_whose_last_batch_was_late_and_was_being_sent_again(lab):
     office, centre = lab.client("office"), lab.client("centre")
     job = prepare(office, "echo old >result")
@@ -50,3 +49,34 @@ def test_nor_does_one_whose_last_batch_was_late_and_was_being_sent_again(lab):
     time.sleep(1.5)
     job.process.kill(), job.finish(None)
     check_that_a_later_save_stands(office, centre)
+
+
+@pytest.mark.parametrize("change", ["echo old >>result", "mv other result", "rm result", "chmod 0 result"])
+def test_nor_does_one_that_only_appends_or_changes_names_or_attributes(lab, change):
+    office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
+    centre.plain("echo other >other")
+    job = prepare(office, f"exec {change}", before="cat other >/dev/null")
+    office.link("--cut"), job.tell()
+    eventually(lambda: not has_no_batches(office))
+    job.process.kill(), job.finish(None)
+    check_that_a_later_save_stands(office, centre)
+    assert centre.plain("cat other; stat -c %a result").output == "other\n644\n"
+
+
+def test_a_job_that_lives_sends_an_expired_batch_again_and_it_applies_once(lab):
+    office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
+    job = prepare(office, "echo more >>result; mkdir folder; echo done")
+    office.link("--cut"), job.tell()
+    eventually(lambda: "no answer" in ahead(f"status {office.mount}", status=None).output)
+    office.link("--heal")
+    assert job.finish().output == "done\n"
+    assert centre.plain("cat result; ls").output == "start\nmore\nfolder\nresult\n"
+
+
+def test_opening_the_descriptors_of_ahead_run_does_not_end_its_job(lab):
+    office = lab.client("office")
+    job = prepare(office, "echo new >result")
+    script = f"for link in /proc/{job.process.pid}/fd/*; do [[ $(readlink $link) != */job-* ]] || cat $link 2>&1 || :; done"
+    assert office.plain(script).output.endswith("Permission denied\n")
+    job.tell(), job.finish()
+    assert office.plain("cat result").output == "new\n"

@@ -98,6 +98,7 @@ class Daemon final : public Client {
 
   bool is_leased(std::span<const Guess> guesses) override { return engine_.leases().use(guesses); }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
+  JobDeadlines& job_deadlines() override { return engine_.job_deadlines(); }
   std::shared_ptr<void> keep_jobs_from(Ino file) override {
     asio::post(io_, [this, file] { jobs_.keep_from(file); });
     return {nullptr, [this, file](void*) { asio::post(io_, [this, file] { jobs_.allow(file); }); }};

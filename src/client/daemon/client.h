@@ -12,6 +12,7 @@
 #include "base/fd.h"
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
+#include "client/daemon/job_deadlines.h"
 #include "fs/guess.h"
 #include "fs/mutation.h"
 #include "wire/local/cache_view.h"
@@ -57,6 +58,7 @@ class Client {
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
   virtual bool is_leased(std::span<const Guess> guesses) = 0;
   virtual HeldLocks& held_locks() = 0;
+  virtual JobDeadlines& job_deadlines() = 0;
   // While the result lasts, a job's batch that uses this file is not sent.
   virtual std::shared_ptr<void> keep_jobs_from(Ino file) = 0;
   // The result stands for writes of the mount's, until they have been judged. What jobs do with

@@ -54,6 +54,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
 
                    .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
                    .doubts_about = std::bind_front(&GroupHistory::doubts_about, &groups_),
+                   .deadlines_in = std::bind_front(&Engine::deadlines_in, this),
                    .packer = &packer_,
                    .wants_office_keys = !config.office_cache.empty(),
                    .seen_earlier = cache.saved_points()}),
@@ -224,6 +225,20 @@ std::optional<Date> Engine::clock_of(VolumeId volume) const {
   if (ignoring_expiry_.contains(volume)) return std::nullopt;
   const auto clock = clocks_.find(volume);
   return clock == clocks_.end() ? Date{} : clock->second.earliest(steady_time());
+}
+
+Session::Deadlines Engine::deadlines_in(VolumeId volume) {
+  return {.expiry_for =
+              [this, volume](const Batch& batch, size_t queued_bytes) {
+                return job_deadlines_.expiry_for(batch, clock_of(volume),
+                                                 router_.link(volume).timing().round_trip(),
+                                                 queued_bytes);
+              },
+          .is_to_be_sent_again =
+              [this](const Verdict& verdict) {
+                if (verdict.has_expired()) observe_clock(verdict.clock);
+                return job_deadlines_.note_verdict(verdict);
+              }};
 }
 
 std::optional<Date> Engine::sequencer_clock() const {

@@ -10,6 +10,7 @@
 #include "client/daemon/config.h"
 #include "client/daemon/group_history.h"
 #include "client/daemon/held_locks.h"
+#include "client/daemon/job_deadlines.h"
 #include "client/daemon/leases.h"
 #include "client/daemon/quota_rooms.h"
 #include "client/fetch/demand_fetcher.h"
@@ -58,6 +59,7 @@ class Engine {
   Cache& cache() { return cache_; }
   Leases& leases() { return read_leases_; }
   HeldLocks& held_locks() { return held_locks_; }
+  JobDeadlines& job_deadlines() { return job_deadlines_; }
   const QuotaRooms& rooms() const { return rooms_; }
   Fetcher& fetcher() { return fetcher_; }
   Prefetcher& prefetcher() { return prefetcher_; }
@@ -75,6 +77,7 @@ class Engine {
   void begin_checking_cache();
   void finish_checking(VolumeId volume, bool is_sound);
   void observe_clock(const std::optional<Date>& clock);
+  Session::Deadlines deadlines_in(VolumeId volume);
   void on_changes(Changes changes);
   void note_gap();
   void tell_of_names(const Facts& facts) const;
@@ -101,6 +104,7 @@ class Engine {
   std::set<VolumeId> ignoring_expiry_;  // whose servers are of an older release
   std::string owner_;                   // of the cache; empty until the first Welcome
   HeldLocks held_locks_;                // outlives the router, whose batches may hold up jobs
+  JobDeadlines job_deadlines_;
   BlockOrigins origins_{cache_};
   Packer packer_;
   Router router_;

@@ -165,7 +165,7 @@ void JobServer::count_unread(Job& job) {
   set_charge(job.unread_bytes, bytes);
 }
 
-// The batches that it sent still go to the server: whole ones in order, so a consistent prefix.
+// Those of its batches that are on their way may still pass: whole and in order, so a prefix.
 void JobServer::finish(Job& job) {
   job.socket.reset();
   count_unread(job);
@@ -174,6 +174,7 @@ void JobServer::finish(Job& job) {
   keep_open(job, {});
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
+  engine_.job_deadlines().remove(*job.stream);
   if (job.status.misses > 0 || !history_.knows(job.hello)) {
     history_.learn(job.hello, std::move(job.usage), engine_.cache().index());
   }
@@ -221,6 +222,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                                      Result<InoRange> numbers) {
     if (!numbers) return send(*job, JobRefused{numbers.error().message});
     job->stream = StreamId{numbers->first};
+    if (job->socket) engine_.job_deadlines().add(*job->stream);
     send(*job, JobWelcome{.stream = *job->stream,
                           .user = engine_.user(),
                           .segments_folder = engine_.cache().folder_for_jobs(),
@@ -272,6 +274,8 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   unsent.follows_writes = last_serial_;
   for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
     const auto* lock = std::get_if<Mutation>(step);
+    // It has expired already, unless it gets another date as it is sent: see job_deadlines.h.
+    if (lock) unsent.batch.expires = Expiry{};
     if (!lock || lock->verb != Verb::lock || lock->has(Mutation::kOnlyTests)) continue;
     unsent.takes_lock |= lock->mode != F_UNLCK;
     if (lock->mode != F_WRLCK) unsent.follows = locks.last_batch();
@@ -368,6 +372,8 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
           engine_.held_locks().add_job(job->status.pid, *job->stream);
         job->status.open_batches--;
         if (!verdict) return send(*job, JobRefused{verdict.error().message});
+        // `ahead run` is ending, and the job with it. Its later batches are skipped.
+        if (job->has_expired |= verdict->has_expired()) return;
         send_to_mount(*verdict, spoiled);
         send(*job, std::move(*verdict));
       },
@@ -413,6 +419,7 @@ void JobServer::handle(const JobPtr& job, AskLock ask) {
 }
 
 void JobServer::handle(const JobPtr& job, AskLink ask) {
+  if (ask.is_final && job->stream) engine_.job_deadlines().detach(*job->stream);
   const Link& link = engine_.link();
   send(*job, LinkReport{.round_trip = link.timing().round_trip(),
                         .bytes_sent = engine_.router().bytes_sent() - job->sent_before,

@@ -100,6 +100,7 @@ class JobServer {
     std::set<Ino> kept_files;
     size_t unanswered_bytes = 0, arriving_bytes = 0, unread_bytes = 0;
     bool is_paused = false;
+    bool has_expired = false;  // one of its batches has, for good
     std::vector<Ino> open_files;
     int loss = 0;  // see LinkReport
     std::set<uint32_t> losers;

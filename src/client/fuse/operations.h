@@ -12,6 +12,8 @@ void add_file_operations(fuse_lowlevel_ops& operations);
 void add_folder_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 void add_xattr_operations(fuse_lowlevel_ops& operations);
+// Comes last, since it passes on to the others what is not about such a file.
+void add_job_file_operations(fuse_lowlevel_ops& operations);
 
 inline uint64_t handle_in(fuse_file_info* file) { return file ? file->fh : 0; }
 uint64_t handle_in(const auto&) { return 0; }

@@ -68,15 +68,14 @@ std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Expi
 }
 
 std::chrono::nanoseconds Share::first_life() const {
-  return std::chrono::seconds(2) + 4 * std::chrono::nanoseconds(client_.round_trip());
+  return client::first_life(client_.round_trip());
 }
 
 Deadline Share::deadline(Ino ino, std::chrono::nanoseconds life) const {
   std::optional<Date> date = client_.clock_of(ino);
   if (!date) return {};
   date->time += life.count();
-  constexpr int kWorstDrift = 100;  // one part in so many
-  return {Expiry{*date}, Clock::now() + life + life / kWorstDrift};
+  return {Expiry{*date}, surely_after(life)};
 }
 
 Status Share::change_access(const Mutation& mutation, const std::function<Status()>& attempt) {

@@ -39,7 +39,7 @@ inline int first_error(const Verdict& verdict) {
 }
 
 inline bool has_expired(const Result<Verdict>& verdict) {
-  return verdict && !passed(*verdict) && first_error(*verdict) == Conflict::kExpired;
+  return verdict && verdict->has_expired();
 }
 
 using Expires = std::optional<Expiry>;

@@ -22,10 +22,12 @@ Time nanoseconds(auto moment) { return moment.time_since_epoch() / 1ns; }
 Link::Link(asio::io_context& io, Options options)
     : io_(io),
       options_(std::move(options)),
-      session_([this](std::string message,
-                      Lane lane) { current_->connection->send(std::move(message), lane); },
-               std::bind_front(&Link::send_bulk, this), options_.handles_for,
-               options_.doubts_about),
+      session_(
+          [this](std::string message, Lane lane) {
+            current_->connection->send(std::move(message), lane);
+          },
+          std::bind_front(&Link::send_bulk, this), options_.handles_for, options_.doubts_about,
+          options_.deadlines_in ? options_.deadlines_in(options_.volume) : Session::Deadlines{}),
       timer_(io),
       replica_(io, {options_.tls, std::bind_front(&Link::addresses_for_reading, this), timing_,
                     std::bind_front(&Link::ask_sequencer, this), std::bind_front(&Link::tell, this),

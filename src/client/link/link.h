@@ -39,6 +39,7 @@ class Link {
     bool discover_servers = true;      // go to a sequencer that is not among `servers`
     HandlesFor handles_for;
     Session::DoubtsAbout doubts_about;
+    std::function<Session::Deadlines(VolumeId)> deadlines_in;
     // The root volume's, which keeps the share's time. Null if that is not among the links.
     const Timing* share_timing = nullptr;
     Packer* packer = nullptr;  // without one, the link's thread makes large messages too

@@ -19,7 +19,7 @@ std::string to_server(const T& message) {
 }  // namespace
 
 std::string Session::Content::message(uint64_t after, const std::vector<uint32_t>& doubted_groups,
-                                      bool deduplicates) {
+                                      const std::optional<Expiry>& expires, bool deduplicates) {
   if (const auto& [find_origin, pins, hashes] = deduplication; deduplicates && find_origin) {
     BlockHashes own;
     std::optional<DeduplicatedBatch> shorter =
@@ -29,14 +29,16 @@ std::string Session::Content::message(uint64_t after, const std::vector<uint32_t
     if (shorter) {
       shorter->batch.after = after;
       shorter->batch.doubted_groups = doubted_groups;
+      shorter->batch.expires = expires;
       shorter->pins = pins;
       return to_server(*shorter);
     }
   }
-  if (after == batch.after && doubted_groups.empty()) return to_server(batch);
+  if (after == batch.after && doubted_groups.empty() && !batch.expires) return to_server(batch);
   Batch changed = batch;
   changed.after = after;
   changed.doubted_groups = doubted_groups;
+  changed.expires = expires;
   return to_server(changed);
 }
 
@@ -117,8 +119,11 @@ void Session::send_batch(Stream& stream, OpenBatch& open) {
   }
   std::vector<uint32_t> doubted;
   if (doubts_about_ && batch.assumed_groups) doubted = doubts_about_(*batch.assumed_groups);
-  auto make = [content = open.content, after = open.after, doubted, deduplicates] {
-    return content->message(after, doubted, deduplicates);
+  std::optional<Expiry> expires = batch.expires;
+  if (expires && deadlines_.expiry_for)
+    expires = deadlines_.expiry_for(batch, bulk ? bulk_bytes() + batch.steps.size() : 0);
+  auto make = [content = open.content, after = open.after, doubted, expires, deduplicates] {
+    return content->message(after, doubted, expires, deduplicates);
   };
   if (bulk && send_bulk_) return send_bulk_(std::move(make));
   send_(make(), bulk ? Lane::bulk : Lane::urgent);
@@ -152,6 +157,8 @@ void Session::receive(Judgement judgement) {
   if (stream.sent == 0 || stream.open.front().id != batch) return;
   if (!judgement.busy) stream.window = SIZE_MAX;
   if (judgement.busy && !judgement.verdict.conflicts.empty()) stream.window = kBusyWindow;
+  const bool is_late =
+      deadlines_.is_to_be_sent_again && deadlines_.is_to_be_sent_again(judgement.verdict);
   if (judgement.fenced) {
     stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
   } else if (judgement.deferred) {
@@ -161,7 +168,7 @@ void Session::receive(Judgement judgement) {
              stream.open.front().sendings == 1 && stream.open.front().content->deduplicated) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;
     stream.deduplicates = false;
-  } else if (present_handles(stream.open.front(), judgement)) {
+  } else if (is_late || present_handles(stream.open.front(), judgement)) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;
   } else {
     if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;

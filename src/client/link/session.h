@@ -36,13 +36,22 @@ class Session {
   using OnReply = std::function<void(Reply)>;
   // Gives Batch::doubted_groups, each time that a batch is sent.
   using DoubtsAbout = std::function<std::vector<uint32_t>(const AssumedGroups&)>;
+  // Both or neither.
+  struct Deadlines {
+    // Gives Batch::expires, each time that a batch is sent. So many bytes, its own included, are
+    // then on their way.
+    std::function<std::optional<Expiry>(const Batch&, size_t queued_bytes)> expiry_for;
+    // Hears each verdict as it arrives.
+    std::function<bool(const Verdict&)> is_to_be_sent_again;
+  };
 
   explicit Session(Send send, SendBulk send_bulk = {}, HandlesFor handles_for = {},
-                   DoubtsAbout doubts_about = {})
+                   DoubtsAbout doubts_about = {}, Deadlines deadlines = {})
       : send_(std::move(send)),
         send_bulk_(std::move(send_bulk)),
         handles_for_(std::move(handles_for)),
-        doubts_about_(std::move(doubts_about)) {}
+        doubts_about_(std::move(doubts_about)),
+        deadlines_(std::move(deadlines)) {}
 
   std::shared_ptr<const Batch> submit(Batch batch, OnJudgement done,
                                       Deduplication deduplication = {});
@@ -67,9 +76,9 @@ class Session {
  private:
   // What another thread may be making a message of.
   struct Content {
-    // `after` and `doubted_groups` replace the batch's own.
+    // `after`, `doubted_groups` and `expires` replace the batch's own.
     std::string message(uint64_t after, const std::vector<uint32_t>& doubted_groups,
-                        bool deduplicates);
+                        const std::optional<Expiry>& expires, bool deduplicates);
 
     const Batch batch;
     const Deduplication deduplication;
@@ -125,6 +134,7 @@ class Session {
   SendBulk send_bulk_;
   HandlesFor handles_for_;
   DoubtsAbout doubts_about_;
+  Deadlines deadlines_;
   bool connected_ = false;
   std::map<StreamId, Stream> streams_;
   std::vector<StreamId> held_back_;  // by kBulkWindowBytes

@@ -169,6 +169,10 @@ struct Conflict {
 struct Verdict {
   enum class Outcome : uint8_t { passed, failed, skipped };
 
+  bool has_expired() const {
+    return !conflicts.empty() && conflicts.front().error == Conflict::kExpired;
+  }
+
   StreamId stream{};
   uint64_t id = 0;
   Outcome outcome{};

@@ -14,20 +14,6 @@ constexpr size_t kMostEffectsToWaitFor = 16;
 
 const Boundary& end_of(const BatchRange& range) { return *range.boundary->as<Boundary>(); }
 
-// A file that the batch itself makes is guarded by the guess of its name.
-bool overwrites_older_file(const std::vector<JournalStep>& steps) {
-  std::unordered_set<Ino> made;
-  for (const JournalStep& step : steps) {
-    if (!step.change) continue;
-    const Mutation& mutation = step.change->mutation;
-    if (mutation.verb == Verb::create) made.insert(mutation.ino);
-    const bool overwrites = mutation.verb == Verb::resize || mutation.verb == Verb::zero ||
-                            (mutation.verb == Verb::write && !mutation.has(Mutation::kAppend));
-    if (overwrites && !made.contains(mutation.ino)) return true;
-  }
-  return false;
-}
-
 // A backlog is known by the time that its batch is released.
 bool awaits_effects(const BatchRange& range) {
   if (end_of(range).barrier > job().journal.released) return true;
@@ -259,10 +245,7 @@ void Pipeline::send(Pending& batch) {
 void Pipeline::add_date(const Pending& batch, const std::vector<JournalStep>& steps,
                         Batch& message) {
   if (batch.date.epoch == 0) return;
-  // The job may be ended while the batch is held up by an outage. With a date it then fails, where
-  // it would have landed on what somebody has saved meanwhile.
-  const Position through = std::min(
-      batch.dated_through, overwrites_older_file(steps) ? UINT64_MAX : Dates::last_to_need_date());
+  const Position through = std::min(batch.dated_through, Dates::last_to_need_date());
   message.dated_steps =
       std::ranges::upper_bound(steps, through, {}, &JournalStep::at) - steps.begin();
   if (message.dated_steps == 0) return;

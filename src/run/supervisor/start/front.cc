@@ -8,6 +8,7 @@
 
 #include <sys/wait.h>
 
+#include "base/log.h"
 #include "run/supervisor/start/kernel_needs.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
@@ -148,6 +149,8 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   const int spare = static_cast<int>(std::min(8 * kMaxOpenBytes, options.max_undo / 16));
   ::mallopt(M_MMAP_THRESHOLD, spare / 4);
   ::mallopt(M_TRIM_THRESHOLD, spare);
+  // No batch may leave before `ahead run` has its file open.
+  if (char go_ahead; ::read(front.get(), &go_ahead, 1) != 1) ::_exit(125);
   std::vector<int> keep = {client.socket.fd(), front.get()};
   auto launched = launch(options, client, temp.path(), mask, keep);
   if (!launched) abandon_job(launched.error().message);
@@ -205,6 +208,13 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
   if (supervisor == 0)
     supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
   theirs = Fd();
+  // After the fork, since any close of it ends the job: see client/daemon/job_deadlines.h.
+  const Result<Fd> job_file =
+      open_file(concat(client.mount.point, "/", kByInodeFolder, "/", kJobFilePrefix,
+                       static_cast<uint64_t>(client.welcome.stream)),
+                O_RDONLY | kKeepsLocks);
+  if (!job_file) return temp.remove(), job_file.error();
+  ::send(ours.get(), "", 1, MSG_NOSIGNAL);
 
   const std::optional<int> status = await_status(ours, signals);
   if (!status || WIFSIGNALED(*status)) restore_terminal(supervisor);
