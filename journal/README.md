@@ -53,6 +53,7 @@ three entries below are the place to start.
 | [token-race](token-race.md) | Why did a checkpoint of a millisecond leave cores idle for seventy? |
 | [everyday-speed](everyday-speed.md) | Where does the time go in git, the kernel's build, grep, tar and SQLite? |
 | [other-programs](other-programs.md) | Which of eighty other workloads still wait, and for what? |
+| [hand-over](hand-over.md) | How does an open file keep one offset and one owner of its locks, when a job shares it with an outsider? |
 | [dead-jobs](dead-jobs.md) | How can a killed job be sure that its last batch will never land? |
 | [plain-programs](plain-programs.md) | How do gdb, sudo and 32-bit programs get out of a filter that cannot be removed? |
 

@@ -60,6 +60,11 @@ struct Mutation {
     kAtEnd = 1 << 28,
   };
 
+  // A mode for Verb::lock, from version 9 on: the locks of the owner `length` in the same client's
+  // stream `offset` become this owner's, and are never free in between. ENOENT if there are none.
+  // An older server gives EINVAL.
+  static constexpr uint32_t kTakeOver = 3;
+
   Verb verb{};
   uint32_t flags = 0;
   Time time = 0;  // the client's guess: see server/sequencer/timestamps.h

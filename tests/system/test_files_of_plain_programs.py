@@ -17,7 +17,6 @@ LOCKS = {"unlocked again": "{ flock 1; flock -u 1; both; } >log",
          "held": "{ flock 1; both; } >log"}
 
 
-@pytest.mark.known_bug("uclient3", controls=["unlocked again", "by another descriptor"])
 @pytest.mark.parametrize("lock", LOCKS)
 def test_the_job_does_not_overwrite_what_a_plain_program_wrote_to_a_file_with_a_lock(lab, lock):
     office = lab.client("office", "10ms")
@@ -75,7 +74,6 @@ def test_an_fcntl_lock_is_kept_though_another_descriptor_of_its_file_is_going_to
     assert free == ""
 
 
-@pytest.mark.known_bug("vfiles2", race=True)
 def test_a_flock_ends_with_its_subshell_though_a_plain_program_has_had_the_file(lab):
     script = "for i in $(seq 300); do ( flock -n 9 || echo busy; flock -u 9; setpriv true; flock 9; echo $i >>x ) 9>lock; done"
     assert lab.client("office").run(script).output == ""
@@ -136,10 +134,9 @@ def test_a_write_only_temporary_file_stays_so(lab, program):
     assert lab.client("office", "100ms").run(f": >guess; exec 8>$TMPDIR/new; {program}; cat <&8 || echo refused").output == "refused\n"
 
 
-@pytest.mark.known_bug("uclient5", controls=["plain"], race=True)
-@pytest.mark.parametrize("how", ["plain", "run"])
-def test_a_plain_program_starts_in_a_removed_folder(lab, how):
-    assert getattr(lab.client("office", "10ms"), how)("mkdir build; cd build; rmdir ../build; setpriv echo ran").output == "ran\n"
+def test_a_plain_program_is_refused_in_a_removed_folder_and_has_no_effect(lab):
+    job = lab.client("office", "10ms").run("mkdir build; cd build; rmdir ../build; setpriv echo ran 2>&1 || echo $?")
+    assert job.output.endswith("its working folder cannot be reached by name\n126\n") and "ran\n" not in job.output
 
 
 def test_a_plain_program_in_a_removed_folder_finds_the_right_file_above_it_or_is_told_why_not(lab):
@@ -196,7 +193,6 @@ def test_a_long_append_in_several_parts_stays_whole_on_its_way_through_the_mount
     assert [len(record) for record in records] == [5 << 20] * 4
 
 
-@pytest.mark.known_bug("vfiles6", race=True)
 def test_a_writer_that_is_stopped_on_its_way_through_the_mount_keeps_nobody_from_its_descriptor(lab):
     lab.client("office", "40ms").run("""exec 8<>out; coproc setpriv cat; echo >&${COPROC[1]}; read -u ${COPROC[0]}
         { while :; do echo line; sleep 0.001; done &
@@ -267,6 +263,5 @@ while time.time() < end:
 """
 
 
-@pytest.mark.known_bug("xlast1", race=True)
 def test_a_lock_does_not_wait_for_a_child_that_was_stopped_in_a_hand_over(lab):
     lab.client("office", "4ms").run(f"{PYTHON} {script_file(lab, STOPPER)}", timeout=60)

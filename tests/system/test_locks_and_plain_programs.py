@@ -50,7 +50,6 @@ def test_a_flock_is_free_as_soon_as_its_plain_program_has_ended(lab):
     lab.client("office", "10ms").run("for n in $(seq 20); do flock -n lock setpriv true; flock -nF lock setpriv true; done")
 
 
-@pytest.mark.known_bug("tclient8", controls=["mount"])
 @pytest.mark.parametrize("where", ["job", "mount"])
 def test_a_plain_program_can_release_the_flock_that_it_inherits(lab, where):
     office = lab.client("office")

@@ -105,7 +105,6 @@ attempt(os.splice, 3, new, 9), os.wait(), attempt(os.splice, new, 3, 9, 1), prin
 """, "3<>$FIFO", "mkfifo ${FIFO:=$(mktemp -up $LOCAL)}").endswith("EINTR\n5\n4\nb'iped' 5\n12345")
 
 
-@pytest.mark.known_bug("cfiles2", controls=["cat"], race=True)
 @pytest.mark.parametrize("copier", ["cat", f'{PYTHON} -c "import os; os.sendfile(1, 0, None, 1 << 30)"'], ids=["cat", "sendfile"])
 def test_what_follows_a_killed_copy_comes_after_the_bytes_that_it_has_copied(lab, copier):
     lab.client("centre").plain("{ echo FIRST; head -c 30M /dev/urandom; } >big")
@@ -121,7 +120,6 @@ def test_a_stopped_cat_keeps_nobody_from_its_descriptor(lab):
     lab.client("office", "20ms", mbit=20).plain(f"timeout -s KILL 60 {RUN} bash -c '{script}' 3<big")
 
 
-@pytest.mark.known_bug("cfiles2")
 def test_copy_file_range_takes_an_inherited_file_to_a_descriptor_that_a_child_shares(lab):
     compare(lab, "share", """new = os.open("new", os.O_WRONLY | os.O_CREAT)
 in_child(lambda: 0), attempt(os.copy_file_range, 3, new, 9)""", "3<old")
@@ -228,20 +226,28 @@ def test_fstatfs_takes_a_new_file_of_another_volume(lab):
     lab.client("client", "200ms").run(f"""{PYTHON} -c 'import os; os.fstatvfs(os.open("small/new", os.O_CREAT))'""")
 
 
-SMALL_DIFFERENCES = {
-    "an inherited folder has its own offset": ("ctypes.CDLL(None).syscall(217, 3, bytes(999), 999)\n"
-                                               "print(open(f'/proc/{os.environ[\"HOLDER\"]}/fdinfo/3').readline() == 'pos:\\t0\\n')"),
-    "the share cannot be watched": ("attempt(fcntl.fcntl, os.open('.', 0), fcntl.F_NOTIFY, fcntl.DN_CREATE)"),
-    "a locked file cannot be sent": ("fcntl.flock(file := os.open('old', 0), fcntl.LOCK_EX); one, other = socket.socketpair()\n"
-                                     "attempt(socket.send_fds, one, [b'x'], [file])"),
+SHARED_WITH_OUTSIDERS = {
+    "an inherited folder's offset": ("ctypes.CDLL(None).syscall(217, 3, bytes(999), 999)\n"
+                                     "print(open(f'/proc/{os.environ[\"HOLDER\"]}/fdinfo/3').readline() == 'pos:\\t0\\n')"),
+    "a locked file that is sent": ("fcntl.flock(file := os.open('old', 0), fcntl.LOCK_EX); one, other = socket.socketpair()\n"
+                                   "attempt(socket.send_fds, one, [b'x'], [file])"),
 }
 
 
-@pytest.mark.known_bug("files3")
-@pytest.mark.parametrize("case", SMALL_DIFFERENCES)
+@pytest.mark.parametrize("case", SHARED_WITH_OUTSIDERS)
 def test_a_job_does_as_the_mount_in_small_things(lab, case):
-    """Each is among the known deviations of docs/use/differences.md."""
-    compare(lab, "share", f"import ctypes, socket\n{SMALL_DIFFERENCES[case]}", before="exec 3<.; export HOLDER=$$")
+    compare(lab, "share", f"import ctypes, socket\n{SHARED_WITH_OUTSIDERS[case]}", before="exec 3<.; export HOLDER=$$")
+
+
+def test_a_watch_on_the_share_is_refused_so_that_its_program_polls(lab):
+    """The kernel hears nothing of a job's changes, so a watch would stay silent."""
+    program = script_file(lab, """import ctypes, errno, fcntl, os
+libc = ctypes.CDLL(None, use_errno=True)
+for call in (lambda: libc.fcntl(os.open(".", 0), fcntl.F_NOTIFY, fcntl.DN_CREATE),
+             lambda: libc.fcntl(os.open("file", os.O_CREAT), fcntl.F_SETLEASE, fcntl.F_RDLCK),
+             lambda: libc.inotify_add_watch(libc.inotify_init(), b".", 0x100)):
+    print(call(), errno.errorcode[ctypes.get_errno()])""")
+    assert lab.client("client").run(f"{PYTHON} {program}").output == "-1 EINVAL\n-1 EINVAL\n-1 ENOTSUP\n"
 
 
 @pytest.mark.parametrize("how", ["run", "plain"])

@@ -303,9 +303,10 @@ bool HeldLocks::has_unjudged(StreamId guard, uint64_t last_batch) const {
       [&](const auto& batch) { return std::ranges::count(batch.second, guard) > 0; });
 }
 
-void HeldLocks::await_jobs_batches(StreamId guard) {
+void HeldLocks::await_jobs_batches(StreamId guard, uint64_t last_batch) {
   std::unique_lock lock(mutex_);
-  judged_.wait(lock, [&, last = last_batch_] { return !has_unjudged(guard, last); });
+  judged_.wait(
+      lock, [&, last = std::min(last_batch, last_batch_)] { return !has_unjudged(guard, last); });
 }
 
 void HeldLocks::add_job(pid_t supervisor, StreamId stream) {

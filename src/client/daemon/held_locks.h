@@ -56,10 +56,10 @@ class HeldLocks {
   std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
 
   // A lock is released only after the batches of the jobs that run under it. The first of these
-  // returns a number for the second. The third waits for those that have been sent so far.
+  // returns a number for the second. The third waits for those sent so far, up to that one.
   uint64_t note_jobs_batch(std::vector<StreamId> guards);
   void note_verdict(uint64_t batch);
-  void await_jobs_batches(StreamId guard);
+  void await_jobs_batches(StreamId guard, uint64_t last_batch);
 
   // From the job's first lock on, its stream guards the supervisor and all that descends from it.
   void add_job(pid_t supervisor, StreamId stream);

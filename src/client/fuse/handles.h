@@ -7,6 +7,7 @@
 #include "client/fuse/advisory_locks.h"
 #include "client/fuse/open_inode.h"
 #include "client/fuse/page_keeper.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
 
@@ -57,7 +58,9 @@ struct Handle {
   std::map<pid_t, uint64_t> unsaved_writers;
   uint64_t write_count = 0;
   std::optional<uint64_t> guards_generation;
-  std::map<uint64_t, uint64_t> lock_owners;  // our name for each of the kernel's
+  std::atomic<uint64_t> jobs_batch_at_close = UINT64_MAX;  // HeldLocks::last_batch(), at the latest
+  std::map<pid_t, JobsLocks> locks_to_take_over;           // by thread
+  std::map<uint64_t, uint64_t> lock_owners;                // our name for each of the kernel's
 };
 
 class Handles {

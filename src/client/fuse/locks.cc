@@ -4,6 +4,7 @@
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
 #include "client/fuse/system_call.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -81,11 +82,12 @@ Status show_other_users_stores(MountState& mount) {
 // A mapping that is shared under locks on its parts is an index of other files, as a rule. So such
 // a lock stands for all that is open: the writes and then the pages are saved. If the pages cannot
 // be, the lock is lost, since SQLite ignores an error from its unlock.
-void save_guarded(MountState& mount, Handle& handle, bool is_mapped) {
+void save_guarded(MountState& mount, Handle& handle, bool is_mapped,
+                  uint64_t last_jobs_batch = UINT64_MAX) {
   OpenInode& inode = *handle.inode;
   if (const std::optional<StreamId> guard = inode.guard()) {
     mount.handles.drain_guarded_by(*guard);
-    mount.share.client().held_locks().await_jobs_batches(*guard);
+    mount.share.client().held_locks().await_jobs_batches(*guard, last_jobs_batch);
   }
   if (!is_mapped) return;
   mount.handles.drain_each();
@@ -176,10 +178,56 @@ Status set_whole_lock(Request& request, fuse_ino_t node, fuse_file_info* file, i
   return operation & LOCK_NB ? taken : take(request, *file, lock, true);
 }
 
+// Neither owner has changed the file meanwhile, but the kernel has not heard what the job wrote.
+Status take_over(Request& request, Handle& handle, const JobsLocks& from, uint64_t heir) {
+  OpenInode& inode = *handle.inode;
+  HeldLocks& held = request.mount.share.client().held_locks();
+  const Mutation lock{.verb = Verb::lock,
+                      .flags = from.kind == JobsLocks::Kind::flock ? Mutation::kFlock : 0u,
+                      .ino = inode.ino(),
+                      .mode = Mutation::kTakeOver,
+                      .offset = from.stream,
+                      .length = from.owner,
+                      .owner = heir};
+  const OpenInode::LockTurn turn(inode, {heir, lock.has(Mutation::kFlock)}, handle.id);
+  AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));
+  const Status taken = inode.lock(turn, lock, handle.id, {});
+  if (!taken) return taken.error().code == ENOENT ? Status() : taken;
+  AHEAD_TRY(held.write_note(inode.ino(), request.thread));
+  held.note_ancestors(inode.ino(), request.thread);
+  if (from.kind == JobsLocks::Kind::process) inode.note_process(heir, request.thread);
+  return show_latest(request.mount, inode.ino());
+}
+
+Status control(Request& request, fuse_ino_t, unsigned command, void*, fuse_file_info* file,
+               unsigned, const void* bytes, size_t size, size_t) {
+  JobsLocks from;
+  if (command != kTakeOverLocks || size != sizeof from) return Error{ENOTTY};
+  std::memcpy(&from, bytes, sizeof from);
+  const auto handle = request.mount.handles.find(file->fh);
+  AHEAD_TRY(handle);
+  if (from.kind == JobsLocks::Kind::process) {
+    const std::lock_guard lock((*handle)->mutex);
+    (*handle)->locks_to_take_over[request.thread] = from;
+  } else {
+    AHEAD_TRY(take_over(request, **handle, from, file->fh));
+  }
+  request.reply(fuse_reply_ioctl, 0, nullptr, size_t{0});
+  return {};
+}
+
 Status test_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file,
                        struct flock* range) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  std::unique_lock guard((*handle)->mutex);
+  const auto from = (*handle)->locks_to_take_over.extract(request.thread);
+  guard.unlock();
+  if (from) {
+    AHEAD_TRY(take_over(request, **handle, from.mapped(), range_owner(request, **handle, *file)));
+    const struct flock none = {.l_type = F_UNLCK};
+    return request.reply(fuse_reply_lock, &none), Status();
+  }
   const auto held = (*handle)->inode->test_lock(
       lock_request(node, range_owner(request, **handle, *file), *range));
   AHEAD_TRY(held);
@@ -200,7 +248,9 @@ Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner>
   Status released;
   for (const LockOwner one : owner ? std::vector{*owner} : inode.lock_owners(handle.id)) {
     if (!inode.holds_locks(one)) continue;
-    save_guarded(mount, handle, inode.locked_while_mapped && !one.flock);
+    // A job's batch that came after the last close may be waiting for this very lock.
+    save_guarded(mount, handle, inode.locked_while_mapped && !one.flock,
+                 owner ? UINT64_MAX : handle.jobs_batch_at_close.load());
     if (Status outcome = inode.release_locks(turn, one); !outcome) released = outcome;
   }
   return released;
@@ -209,6 +259,7 @@ Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner>
 void warn_of_last_close(Request& request, Handle& handle) {
   MountState& mount = request.mount;
   OpenInode& inode = *handle.inode;
+  handle.jobs_batch_at_close = mount.share.client().held_locks().last_batch();
   const auto ends_with_file = [&](LockOwner owner) { return HandleId{owner.id} == handle.id; };
   if (std::ranges::none_of(inode.lock_owners(handle.id), ends_with_file)) return;
   // Every program of `flock FILE make` closes it, and must not pay a round trip for that.
@@ -223,6 +274,7 @@ void warn_of_last_close(Request& request, Handle& handle) {
 void add_lock_operations(fuse_lowlevel_ops& operations) {
   operations.setlk = serve<set_range_lock>;
   operations.getlk = serve<test_range_lock>;
+  operations.ioctl = serve<control>;
   operations.flock = serve<set_whole_lock>;
 }
 

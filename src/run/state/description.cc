@@ -79,7 +79,7 @@ void Description::release(Process& actor, Process& holder) {
   // The kernel keeps it open for as long as any checkpoint of any earlier holder has it.
   if (has_kernel_lock || has_outside_peer) record_visible_close(actor);
   const bool owns_local_locks = locked != Ino::none && LocalInos::is_local(locked);
-  if (is_deferred || is_kernel_file || is_lent || owns_local_locks) {
+  if (is_deferred || is_kernel_file || frozen_after || is_lent || owns_local_locks) {
     const Mutation unlock{.verb = Verb::lock, .ino = locked, .mode = F_UNLCK, .owner = opened_at};
     // Who sees a later change to the share must find the lock free.
     const bool is_seen =
@@ -146,7 +146,6 @@ void Description::remove_holder(Process& holder) {
   Hold* hold = holder.holds.first();
   while (hold && hold->description != this) hold = hold->link.next;
   AHEAD_CHECK(hold && holders > 0);
-  if (hold->watch >= 0) sys(SYS_close, hold->watch), job().supervisor_files.remove(1);
   holder.holds.remove(*hold);
   job().heap.destroy(*hold);
   if (--holders > 0) return;
@@ -157,7 +156,9 @@ void Description::remove_holder(Process& holder) {
 
 void sweep_descriptions() {
   for (Description& description : job().unheld) {
-    if (description.holders == 0 && description.last_use > job().journal.released) continue;
+    if (description.frozen_after ||
+        (description.holders == 0 && description.last_use > job().journal.released))
+      continue;
     job().unheld.remove(description);
     description.listed = false;
     if (description.holders > 0) continue;
@@ -167,8 +168,8 @@ void sweep_descriptions() {
     if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
     if (description.copy) job().regions.end(*description.copy);
     if (description.region) job().regions.end(*description.region);
-    // It was lent for a lock that has been undone.
-    if (description.is_lent && description.kernel_fd >= 0)
+    // It was lent for a lock that has been undone, or its last holder was killed in a hand-over.
+    if ((description.is_lent || description.is_kernel_file) && description.kernel_fd >= 0)
       sys(SYS_close, description.kernel_fd.load());
     job().supervisor_files.remove(description.is_counted);
     job().heap.destroy(description);

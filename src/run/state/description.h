@@ -31,6 +31,8 @@ struct Description {
   static Description& open(Process& actor, Process& holder, State state) REQUIRES_JOB_LOCK;
   // One more holder, which has not inherited it.
   void join(Process& holder) REQUIRES_JOB_LOCK;
+  // Since its hand-over, a lock of the open file is the kernel's to take.
+  bool has_given_up_locks() const { return is_kernel_file && locked == Ino::none; }
   bool is_held_by(const Process& process) const;
   void release(Process& actor, Process& holder) REQUIRES_JOB_LOCK;
   // One more holder, with a record.
@@ -84,10 +86,7 @@ struct Description {
   Pipe* pipe = nullptr;
   Description* next_end = nullptr;  // of its FIFO or its terminal
   Ino mapped{};
-  Ino locked{};              // its locks on this file end with its last holder
-  Position unlocked_at = 0;  // if the last that was asked for ended its flock
-  // Calls. An unlock proves nothing if another overlapped it, or was cut short.
-  uint32_t flocks_begun = 0, flocks_ended = 0;
+  Ino locked{};  // its locks on this file end with its last holder
   // For fcntl locks, and for flocks.
   struct {
     bool taken = false;
@@ -114,8 +113,9 @@ struct Description {
   // Of a socket, pipe or FIFO that the kernel keeps: its peer can tell when the last holder closes.
   bool has_outside_peer = false;
   // Of a file that a process outside the job shares: see run/runtime/syscalls/hand_over.h.
-  pid_t frozen_by = 0;
+  Position frozen_after = 0;  // its last use; not 0 while the supervisor has it to hand over
   std::atomic<bool> is_kernel_file = false;  // `kernel_fd` has the offset
+  Ino on_mount{};                            // what `kernel_fd` is, if it is of the share
   bool handed_over = false;  // an epoll set or the end of a pipe, which the kernel has whole
   // The epoll sets in which the kernel has been given this end: see runtime/syscalls/epoll.cc.
   std::atomic<uint64_t> given_memberships = 0;

@@ -1,6 +1,5 @@
 #include "run/state/family.h"
 
-#include <sys/epoll.h>
 #include <sys/wait.h>
 #include <algorithm>
 #include <csignal>
@@ -33,12 +32,6 @@ void tell_parent(const Process& child, int status,
 void clear_job_status(Process& process) {
   if (process.job_status && process.parent) process.parent->unreported_children--;
   process.job_status = 0;
-}
-
-// A file of the mount is always ready.
-bool is_open_outside(const Hold& hold) {
-  epoll_event ready;
-  return hold.watch >= 0 && sys(SYS_epoll_wait, hold.watch, &ready, 1, 0) > 0;
 }
 
 }  // namespace
@@ -233,10 +226,7 @@ void Processes::exit(Process& process, int status) {
     outside--;
     job().unseen_writes++;  // it may have written any file
   }
-  for (const Hold& hold : process.holds) {
-    if (!is_open_outside(hold)) hold.description->release(process, process);
-  }
-  if (!process.holds.empty()) outlived++;
+  for (const Hold& hold : process.holds) hold.description->release(process, process);
   process.antecedents.finish_writes();
   Exit& record = job().journal.append<Exit>(&process);
   process.note_effect(record);
@@ -257,18 +247,6 @@ void Processes::exit(Process& process, int status) {
     process.told_of_exit = {parent, before, parent->last_exit};
   }
   if (&process == job().first_process) job().journal.ask_to_close_batch(Journal::Urgency::urgent);
-}
-
-void Processes::release_what_outsiders_have_closed() {
-  for_each([&](Process& process) REQUIRES_JOB_LOCK {
-    if (process.state == State::running || process.holds.empty()) return;
-    for (const Hold& hold : process.holds) {
-      if (!is_open_outside(hold)) hold.description->release(process, process);
-    }
-    if (process.holds.empty()) outlived--;
-    if (process.last_record > job().journal.last_boundary())
-      job().journal.ask_to_close_batch(Journal::Urgency::urgent);
-  });
 }
 
 void Processes::stop_or_continue(Process& process, int status) {
@@ -329,8 +307,7 @@ void Processes::leave_orphans(Process& process) {
 
 bool Processes::try_to_forget(Process& process) {
   AHEAD_CHECK(process.state != State::running);
-  AHEAD_CHECK(process.holds.empty() || process.holds.first()->watch >= 0);
-  if (!process.holds.empty()) return false;
+  AHEAD_CHECK(process.holds.empty());
   if (process.last_record > job().journal.released || process.checkpoint || process.borrowers > 0)
     return false;
   for (const State state : {State::running, State::exited, State::reaped}) {

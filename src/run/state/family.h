@@ -94,8 +94,6 @@ class Processes {
   // After it has changed its real group.
   void note_group(Process& process) REQUIRES_JOB_LOCK;
   void exit(Process& process, int status) REQUIRES_JOB_LOCK;
-  // For those that are `outlived`. Only the supervisor calls it, or ends such a process.
-  void release_what_outsiders_have_closed() REQUIRES_JOB_LOCK;
   void stop_or_continue(Process& process, int status) REQUIRES_JOB_LOCK;
   void reap(Process& parent, Process& child) REQUIRES_JOB_LOCK;
   // The nearest ancestor that takes orphans (PR_SET_CHILD_SUBREAPER), or null.
@@ -118,10 +116,8 @@ class Processes {
   Process* guessing;  // those with buffered guesses
   uint32_t spawning;
   std::atomic<uint32_t> outside;  // how many are running plain programs
-  // How many of those have ended, but keep a locked file for their children: see Hold::watch.
-  std::atomic<uint32_t> outlived;
-  bool have_left;     // some have run one, whose children the job does not know
-  bool have_stopped;  // or have been told to, so SIGCONT may do more than run a handler
+  bool have_left;                 // some have run one, whose children the job does not know
+  bool have_stopped;              // or have been told to, so SIGCONT may do more than run a handler
   // A vfork child cannot take a checkpoint, and would have to wait for the server if a batch
   // boundary ended the service of its parent's. So a batch boundary lets those that are under way
   // finish, and new ones wait for it.

@@ -97,6 +97,7 @@ struct Settings {
 
   size_t job_size;  // tells the runtime that it was built with this supervisor
   pid_t supervisor;
+  uint64_t stream;  // its StreamId
   Identity user;
   // See AssumedGroups. A slot holds its group plus one, or 0 while it is free.
   std::atomic<uint64_t> groups_generation, named_groups[32], more_named_groups;

@@ -101,10 +101,6 @@ struct ChildNews {
 struct Hold {
   Link<Hold> link;
   Description* description = nullptr;
-  // If it owns locks and a plain program has been given its file: an epoll set of the supervisor's,
-  // whose one member is that open file. The kernel takes it out at its last close, wherever that
-  // is.
-  int watch = -1;
   Position adopted_at = 0;  // when the process fetched the real end of a channel that was replaced
 };
 

@@ -19,7 +19,6 @@ using Urgency = Journal::Urgency;
 
 constexpr Time kHousekeeping = 500 * kMillisecond, kTroubleWorthTelling = 3 * kSecond;
 constexpr Time kLongestWakeup = 5 * kMillisecond, kLookAgainSoon = 10 * kMillisecond;
-constexpr Time kLookForCloses = 50 * kMillisecond;
 
 // Of the whole machine, whatever else runs there.
 bool has_spare_cores() {
@@ -28,17 +27,6 @@ bool has_spare_cores() {
   unsigned running;
   return load && std::sscanf(load->c_str(), "%*f %*f %*f %u", &running) == 1 &&
          running <= cores / 2 + 1;
-}
-
-// Its sender may have been killed since.
-void keep_watch(const Delivery& delivery, Fd set) REQUIRES_JOB_LOCK {
-  Process* const holder = job().processes.find(delivery.watcher);
-  if (!holder) return;
-  for (Hold& hold : holder->holds) {
-    if (hold.description != delivery.watch_for || hold.watch >= 0) continue;
-    hold.watch = set.release();
-    job().supervisor_files.add(1);
-  }
 }
 
 bool is_in_call_on_mount() {
@@ -86,9 +74,7 @@ void Supervisor::run() {
                               ? std::min(next_deadline(), next_reminder_)
                               : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
-    const Time longest = declared_.is_changing()        ? kLookAgainSoon
-                         : job().processes.outlived > 0 ? kLookForCloses
-                                                        : kHousekeeping;
+    const Time longest = declared_.is_changing() ? kLookAgainSoon : kHousekeeping;
     const timespec timeout = to_span(std::clamp<Time>(soonest - read_clock(), 0, longest));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},
@@ -105,11 +91,6 @@ void Supervisor::run() {
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     const Time now = read_clock();
-    if (job().processes.outlived > 0 && now >= next_look_for_closes_) {
-      const JobLock lock;
-      job().processes.release_what_outsiders_have_closed();
-      next_look_for_closes_ = now + kLookForCloses;
-    }
     close_batch_if_due(now);
     send_full_batches();
     receive_sinks();
@@ -117,6 +98,7 @@ void Supervisor::run() {
     declared_.advance(now);
     interrupts_.advance(now);
     pipeline_.advance();
+    hand_overs_.advance();
     if ((regions_need_watching() || job().has_metered_checkpoints) && now >= next_reminder_) {
       watch_regions();
       if (const JobLock lock; job().has_metered_checkpoints) checkpoints_.read_meters(now);
@@ -202,7 +184,7 @@ void Supervisor::keep_house(Time now) {
     if (now - trouble_since_ > kTroubleWorthTelling && !std::exchange(told_of_trouble_, true))
       tell_user("waiting: " + trouble_);
     give_up_if_told_to(now);
-  } else if (trouble_since_ && is_in_call_on_mount()) {
+  } else if (trouble_since_ && (is_in_call_on_mount() || hand_overs_.is_busy())) {
     give_up_if_told_to(now);
   }
   if (status_ == kRunning) send(AskLink{});
@@ -309,10 +291,8 @@ void Supervisor::receive_sinks() {
       job().sinks.arrivals.notify();
       continue;
     }
-    if (delivery.watch_for) {
-      const JobLock lock;
-      keep_watch(delivery, Fd(fd));
-      job().sinks.arrivals.notify();
+    if (delivery.handed_over) {
+      hand_overs_.add(*delivery.handed_over, Fd(fd));
       continue;
     }
     if (delivery.wanted) {

@@ -7,6 +7,7 @@
 
 #include "run/policy/cuts.h"
 #include "run/supervisor/batches/pipeline.h"
+#include "run/supervisor/hand_overs.h"
 #include "run/supervisor/interrupts.h"
 #include "run/supervisor/open_files.h"
 #include "run/supervisor/output/declared_folders.h"
@@ -64,12 +65,12 @@ class Supervisor {
   Releaser releaser_;
   Pipeline pipeline_;
   Interrupts interrupts_{pipeline_};
+  HandOvers hand_overs_;
 
   Time round_trip_;
   CutTimer cuts_{options_.policies};
   Time next_housekeeping_;
   Time next_reminder_ = 0;
-  Time next_look_for_closes_ = 0;
   bool asked_for_inos_ = true;
   std::string trouble_;
   Time trouble_since_ = 0;  // 0 while the servers answer

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+
 namespace ahead::server {
 namespace {
 
@@ -100,6 +102,18 @@ void add_lock(std::vector<Lock>& locks, Lock lock) {
   }
   unlock(locks, lock);
   locks.push_back(lock);
+}
+
+int change_owner(std::vector<Lock>& locks, const Lock& from, const Lock& to) {
+  const auto has_any = [&](const Lock& owner) {
+    return std::ranges::any_of(locks, [&](const Lock& held) { return same_owner(held, owner); });
+  };
+  if (!has_any(from)) return ENOENT;
+  if (has_any(to)) return EEXIST;
+  for (Lock& held : locks) {
+    if (same_owner(held, from)) held.stream = to.stream, held.owner = to.owner;
+  }
+  return 0;
 }
 
 }  // namespace ahead::server

@@ -25,4 +25,8 @@ void unlock(std::vector<Lock>& locks, const Lock& range);
 // Replaces what its owner held there, and joins it to its like on either side.
 void add_lock(std::vector<Lock>& locks, Lock lock);
 
+// Gives all that one owner holds to another. ENOENT if that is nothing, and EEXIST if the other
+// has locks already.
+int change_owner(std::vector<Lock>& locks, const Lock& from, const Lock& to);
+
 }  // namespace ahead::server

@@ -180,7 +180,9 @@ int Transaction::make(const Mutation& proposed) {
   searched_ = nullptr;
   Plan planned;
   // A user who has lost access to a file can still let go of their locks on it.
-  if (proposed.verb == Verb::lock && proposed.mode == F_UNLCK) return lock(proposed);
+  if (proposed.verb == Verb::lock &&
+      (proposed.mode == F_UNLCK || proposed.mode == Mutation::kTakeOver))
+    return lock(proposed);
   const int refusal = plan(*this, user_, proposed, planned);
   // One who may not even search the folder learns nothing, and must not slow down those who may.
   if (refusal != ESTALE && refusal != EACCES) date_check_.note_attempt(proposed);
@@ -315,15 +317,34 @@ void Transaction::inherit(InodeRow& created, AccessLists lists) {
   give_lists(created, std::move(lists));
 }
 
+int Transaction::take_over_locks(const Mutation& mutation, std::vector<Lock>& locks) {
+  const Lock heir = lock_of(session_, batch_.stream, mutation);
+  const Lock giver{
+      .stream = StreamId{mutation.offset}, .owner = mutation.length, .flock = heir.flock};
+  const StreamRow* const stream = state_.find(stream_key(giver.stream));
+  if (!stream || stream->uid != user_.uid || stream->session != session_ ||
+      giver.stream == batch_.stream)
+    return ENOENT;
+  if (stream->fenced) return ENOLCK;
+  state_.charge(stream->locked.size() / kItemsScannedPerWork);
+  if (const int error = change_owner(locks, giver, heir)) return error;
+  if (!holds_any(locks, giver.stream))
+    std::erase(state_.change(stream_key(giver.stream))->locked, mutation.ino);
+  return 0;
+}
+
 int Transaction::lock(const Mutation& mutation) {
   const Lock wanted = lock_of(session_, batch_.stream, mutation);
   auto& row = state_.change(locks_key(mutation.ino));
   std::vector<Lock>& locks = row ? row->locks : row.emplace().locks;
   state_.charge(locks.size() / kItemsScannedPerWork);
   const bool held_before = holds_any(locks, batch_.stream);
-  if (held_before || mutation.mode != F_UNLCK)
+  const bool takes_over = mutation.mode == Mutation::kTakeOver;
+  if (!takes_over && (held_before || mutation.mode != F_UNLCK))
     date_check_.check(last_mutation_, mutation, {}, state_);
-  if (mutation.mode == F_UNLCK) {
+  if (takes_over) {
+    if (const int error = take_over_locks(mutation, locks)) return error;
+  } else if (mutation.mode == F_UNLCK) {
     unlock(locks, wanted);
     lock_turns_.note_unlock(mutation.ino, wanted);
   } else if (mutation.has(Mutation::kClosing)) {

@@ -85,6 +85,7 @@ class Transaction final : private View {
   void inherit(InodeRow& created, AccessLists lists);
   void copy(const InodeRow& original, Ino ino);
   int lock(const Mutation& mutation);
+  int take_over_locks(const Mutation& mutation, std::vector<Lock>& locks);
   void touch(const Touch& touch, const Mutation& mutation);
   void add_home(Ino ino, Ino folder);
   void set_name(Ino folder, std::string_view name, Ino ino);

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <fcntl.h>
+#include <linux/ioctl.h>
+
+#include <cstdint>
 
 namespace ahead::inline wire {
 
@@ -17,5 +20,22 @@ inline constexpr int kKeepsLocks = O_ASYNC | O_NOFOLLOW;
 // With a job's StreamId in decimal, the name of an empty file there, which `ahead run` opens with
 // the same flags. Closing it ends the job: see client/daemon/job_deadlines.h.
 inline constexpr char kJobFilePrefix[] = "job-";
+
+// An ioctl by which locks of a job on that file become the mount's: see Mutation::kTakeOver. It
+// succeeds if there are none, and gives EINVAL if the servers are too old.
+struct JobsLocks {
+  enum class Kind : uint64_t {
+    flock,
+    open_file,  // F_OFD_SETLK
+    // These are taken over by the calling thread's next F_GETLK there, since only with a call
+    // about locks does the kernel say who the process is to it.
+    process
+  };
+
+  uint64_t stream = 0;
+  uint64_t owner = 0;
+  Kind kind{};
+};
+inline constexpr unsigned kTakeOverLocks = _IOW(0xAF, 0xE1, JobsLocks);
 
 }  // namespace ahead::inline wire

@@ -150,15 +150,24 @@ Description& process_locks_on(Ino ino) {
   return *locks;
 }
 
+Description* find_lock_owner(const Mutation& lock) {
+  if (lock.has(Mutation::kOnlyTests)) return nullptr;
+  for (const Hold& hold : process().holds) {
+    if (hold.description->opened_at == lock.owner) return hold.description;
+  }
+  return nullptr;
+}
+
 void forget(int fd, Descriptor becomes) {
   if (program().mappings) keep_description_for_mappings(fd);
   Descriptor unknown;
   Descriptor& closed = fd < program().descriptor_end ? program().descriptors[fd] : unknown;
   // Closing any descriptor of a file ends the process's fcntl locks on it.
-  const bool is_local = closed.id != FileId{} && becomes.id != closed.id;
-  const Ino ino = closed.kind == Descriptor::Kind::share ? closed.ino
-                  : is_local                             ? job().local.inos.find(closed.id)
-                                                         : Ino::none;
+  const Ino on_share = ino_on_share(closed);
+  const Ino ino = becomes.id != FileId{} && becomes.id == closed.id ? Ino::none
+                  : on_share != Ino::none                           ? on_share
+                  : closed.id != FileId{} ? job().local.inos.find(closed.id)
+                                          : Ino::none;
   Description* locks = ino == Ino::none ? nullptr : find_process_locks(ino);
   if (locks && closed.flags() & O_PATH) locks = nullptr;
   const bool last = closed.shared && !is_held(*closed.shared, fd);
@@ -194,7 +203,7 @@ long require_offset(Description& description) {
     description.writer_is_awaited = true;
     return need_progress("another process's write");
   }
-  return is_another_living_process(description.frozen_by)
+  return description.frozen_after
              ? need_progress("a file that is shared with a process outside the job")
              : 0;
 }

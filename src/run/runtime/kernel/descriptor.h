@@ -33,7 +33,7 @@ struct Descriptor {
 
   bool operator==(const Descriptor&) const = default;
   bool is_ours() const { return kind >= Kind::local; }
-  int flags() const { return shared ? shared->state.flags : own.flags; }
+  int flags() const { return shared && kind != Kind::inherited ? shared->state.flags : own.flags; }
   bool may_read() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_WRONLY; }
   bool may_write() const { return !(flags() & O_PATH) && (flags() & O_ACCMODE) != O_RDONLY; }
 
@@ -55,6 +55,7 @@ struct Descriptor {
   uint32_t locked_below = 0;   // its fcntl locks on local disk end by here; the largest is endless
   bool was_mapped = false;     // of a local file, whose flock a mapping keeps
   bool is_listed_by_us = false;     // a local folder whose offsets are vfs/listing.h's cookies
+  bool has_kernels_offset = false;  // a folder that an outsider shares, so the kernel lists it
   bool has_unsaved_writes = false;  // of a local file: see saves_at_close()
   bool was_written = false;         // by this process, if it is of a local file
   bool met_end = false;             // the last read was at the end of the file
@@ -120,6 +121,13 @@ inline Pipe* own_pipe(int fd) {
   const Descriptor& end = descriptor(fd);
   return end.kind == Descriptor::Kind::pipe ? end.shared->pipe : nullptr;
 }
+// None unless it is a file or folder of the share, whoever keeps its offset.
+inline Ino ino_on_share(const Descriptor& file) {
+  if (file.kind == Descriptor::Kind::share) return file.ino;
+  const bool is_on_mount = file.kind == Descriptor::Kind::inherited &&
+                           file.id.device == job().settings.device && S_ISREG(file.stream_type);
+  return is_on_mount ? Ino{file.id.inode} : Ino::none;
+}
 inline bool owns_locks(const Descriptor& file) {
   return file.shared && file.shared->locked != Ino::none;
 }
@@ -140,6 +148,8 @@ bool is_held(const Description& description, int except = -1);
 Description* find_process_locks(Ino ino);
 // The same, made if need be.
 Description& process_locks_on(Ino ino) REQUIRES_JOB_LOCK;
+// Null for a test, and if another thread has closed it.
+Description* find_lock_owner(const Mutation& lock) REQUIRES_JOB_LOCK;
 // The real descriptor is being closed.
 void forget(int fd, Descriptor becomes = {});
 

@@ -20,7 +20,7 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
-// Folders are the job's own, or a listing would not show the job's changes.
+// A folder is the job's own, so that paths can start there, but for its offset.
 void adopt(int fd) {
   struct stat status;
   if (stat_without_asking(fd, status) < 0) return;
@@ -29,12 +29,12 @@ void adopt(int fd) {
     return adopt_inherited(fd, fd == STDOUT_FILENO || fd == STDERR_FILENO);
   Descriptor adopted{.kind = kind,
                      .is_folder = S_ISDIR(status.st_mode),
+                     .has_kernels_offset = S_ISDIR(status.st_mode),
                      .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
                      .id = FileId::of(status)};
   if (adopted.is_folder && status.st_dev == job().settings.device) {
     adopted.kind = Kind::share;
     adopted.ino = Ino{status.st_ino};
-    sys(SYS_dup3, kPlaceholderFd, fd, 0);
   }
   OwnedFd kept(fd);
   install(kept, adopted);

@@ -2,7 +2,6 @@
 
 #include <asm/ioctls.h>
 #include <poll.h>
-#include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -17,6 +16,8 @@
 #include "run/runtime/syscalls/open.h"
 #include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/vfs/cwd.h"
+#include "run/runtime/vfs/inherited.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
 namespace {
@@ -31,7 +32,7 @@ struct WorkingFolder {
 };
 
 // The first thing that the launcher is sent. The arguments and the environment follow, end to end,
-// and then the descriptors, each with its number.
+// then the descriptors, each with its number, and then the LockedFiles.
 struct Request {
   ProcessAttributes attributes;
   pid_t session;
@@ -41,6 +42,12 @@ struct Request {
   size_t string_bytes;
   Path program;
   WorkingFolder cwd;
+};
+
+// A file of the share on which the process has fcntl locks, which outlast an execve.
+struct LockedFile {
+  long fd;
+  JobsLocks locks;
 };
 
 // Numbers for what is sent as a descriptor but does not become one.
@@ -80,34 +87,31 @@ long become_real(WorkingFolder& cwd) {
   if (found < 0) cwd.name.cut_to(0);  // it has been removed
   for (int fd = 0; fd < program().descriptor_end; fd++)
     AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
+  // The supervisor's copy must not keep a lock that the program means to end by a close.
+  for (int fd = 0; fd < program().descriptor_end; fd++) {
+    Descriptor uncounted = descriptor(fd);
+    if (!is_inherited_from_share(uncounted) || !uncounted.shared || owns_locks(uncounted)) continue;
+    uncounted.shared = nullptr;
+    forget(fd, uncounted);
+  }
   AHEAD_PASS(wait_until_files_committed(kReason));
   return redeliver_all_signals();
 }
 
-// A lock on the share stays the job's, which must keep it for as long as the program, or a child
-// that outlives it, has the file open. See Hold::watch.
-void watch_locked_files() {
+bool send_locked_files(int socket) {
   for (int fd = 0; fd < program().descriptor_end; fd++) {
     const Descriptor& file = descriptor(fd);
-    if (file.kind != Descriptor::Kind::share || !owns_locks(file)) continue;
-    const OwnedFd set(open_own([] { return sys(SYS_epoll_create1, EPOLL_CLOEXEC); }));
-    epoll_event always{.events = EPOLLIN};
-    if (sys(SYS_epoll_ctl, set.get(), EPOLL_CTL_ADD, fd, &always) < 0) continue;
-    bool is_sent = false;
-    const auto attempt = [&]() REQUIRES_JOB_LOCK -> long {
-      Hold* hold = process().holds.first();
-      while (hold && hold->description != file.shared) hold = hold->link.next;
-      if (!hold || hold->watch >= 0) return 0;
-      if (is_sent) return need_progress(kReason, job().sinks.arrivals);
-      AHEAD_PASS(admit_supervisor_file());
-      job().wakeups.supervisor = true;
-      if (send_to_supervisor({.watch_for = file.shared, .watcher = process().pid},
-                             static_cast<int>(set.get())) < 0)
-        return need_progress("too many local files with held changes");
-      return is_sent = true, need_nothing();
-    };
-    retry_on_restart([&] { return with_job_lock(attempt); });
+    if (!is_inherited_from_share(file) || file.flags() & O_PATH) continue;
+    const Description* const owner = find_process_locks(ino_on_share(file));
+    if (!owner) continue;
+    const LockedFile locked{fd,
+                            {job().settings.stream, owner->opened_at, JobsLocks::Kind::process}};
+    if (!send_all(socket, &locked, sizeof locked)) return false;
+    const JobLock lock;
+    job().locks.forget_owner(owner->opened_at);
   }
+  const LockedFile last{.fd = kNoMore};
+  return send_all(socket, &last, sizeof last);
 }
 
 bool send_numbered(int socket, int number, long fd) {
@@ -158,7 +162,7 @@ bool send_request(int socket, Request& request, const Launch& launch, const Init
   return send_all(socket, &request, sizeof request) &&
          send_all(socket, strings.data(), strings.size()) && send_descriptors(socket) &&
          send_local_cwd(socket) && send_terminal(socket) &&
-         send_all(socket, &kNoMore, sizeof kNoMore);
+         send_all(socket, &kNoMore, sizeof kNoMore) && send_locked_files(socket);
 }
 
 // Returns our end of a socket to a new launcher.
@@ -231,6 +235,18 @@ void receive_descriptors() {
   }
 }
 
+// With servers that are too old for this, the job keeps them until the program has ended.
+void take_over_locks() {
+  for (LockedFile file;;) {
+    if (!receive_all(kLauncherSocket, &file, sizeof file)) abandon_launch();
+    if (file.fd == kNoMore) return;
+    struct flock any {};
+    const long taken = sys(SYS_ioctl, file.fd, kTakeOverLocks, &file.locks)
+                           ?: sys(SYS_fcntl, file.fd, F_GETLK, &any);
+    if (taken < 0 && taken != -EINVAL) abandon_launch();
+  }
+}
+
 // The old program is gone, so the error can only be told as a shell would tell it.
 [[noreturn]] void report_failure(const Path& name, long error) {
   Path line;
@@ -255,7 +271,6 @@ void leave_job(const Launch& launch, const InitialStack& stack) {
   // Entered by its number, the folder would have another "..".
   if (request.cwd.ino != Ino::none && request.cwd.name.length == 0)
     give_up(launch, "its working folder cannot be reached by name");
-  watch_locked_files();
   const long socket = ask_for_launcher();
   const int to_launcher = static_cast<int>(socket);
   pid_t launcher = 0;
@@ -289,6 +304,7 @@ void launch_plain_program() {
   const bool joins_group = request.session == sys(SYS_getsid, 0);
   if ((joins_group ? sys(SYS_setpgid, 0, request.group) : sys(SYS_setsid)) < 0) abandon_launch();
   receive_descriptors();
+  take_over_locks();
   if (request.cwd.ino != Ino::none && !enter_by_name(request.cwd.ino, request.cwd.name))
     abandon_launch();
   if (request.attributes.apply() < 0) abandon_launch();

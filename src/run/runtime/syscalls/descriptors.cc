@@ -202,6 +202,7 @@ long OwnOps::get_flags(int fd) const {
 }
 
 long SeekableOps::get_flags(int fd) const {
+  if (descriptor(fd).has_kernels_offset) return FileOps::get_flags(fd);
   const long flags = OwnOps::get_flags(fd);
   return flags < 0 || flags & O_PATH ? flags : flags | kLargeFile;
 }
@@ -224,6 +225,7 @@ long FileOps::set_flags(int fd, int flags) const {
 long OwnOps::set_flags(int fd, int flags) const {
   Descriptor& file = descriptor(fd);
   if (file.flags() & O_PATH) return -EBADF;
+  if (file.has_kernels_offset) return FileOps::set_flags(fd, flags);
   return run::set_flags(file, (file.flags() & ~kChangeableFlags) | (flags & kChangeableFlags));
 }
 

@@ -8,6 +8,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/access.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/locks.h"
 #include "run/runtime/syscalls/names.h"
@@ -17,7 +18,6 @@
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/content.h"
-#include "run/runtime/vfs/direct_write.h"
 #include "run/runtime/vfs/holes.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
@@ -139,11 +139,8 @@ class ShareOps final : public SeekableOps {
       return pass(syscall_args(number, fd, bytes.data(), bytes.size(), at), "f", "a mapped file");
     };
     if (offset) return write_on_mount(SYS_pwrite64, *offset);
-    if (!file.shared || file.flags() & O_APPEND) return write_on_mount(SYS_write, 0);
-    AHEAD_PASS(wait_until_files_committed("a mapped file"));
-    return write_at_offset(file, bytes.size(), [&](uint64_t at) {
-      return retry_on_restart([&] { return write_on_mount(SYS_pwrite64, at); });
-    });
+    if (!(file.flags() & O_APPEND)) AHEAD_PASS(give_offset_to_kernel(fd));
+    return write_on_mount(SYS_write, 0);
   }
 
   long resize(int fd, uint64_t size) const override {

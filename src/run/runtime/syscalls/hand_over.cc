@@ -6,6 +6,7 @@
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/path.h"
@@ -17,66 +18,32 @@ using Kind = Descriptor::Kind;
 
 constexpr char kReason[] = "a file that is shared with a process outside the job";
 
-bool may_own_locks(const Description& description) REQUIRES_JOB_LOCK {
-  if (description.locked == Ino::none) return false;
-  const bool is_unlocked = description.unlocked_at != 0 &&
-                           description.unlocked_at <= job().journal.released &&
-                           !job().locks.has_undone_any_of(description.opened_at);
-  return description.locks[false].taken || !is_unlocked;
-}
-
-// Whether it owns a lock, or its closing would end a process's.
-bool bears_on_locks(const Descriptor& file) REQUIRES_JOB_LOCK {
-  bool locked = may_own_locks(*file.shared);
-  job().processes.for_each([&](const Process& process) {
-    for (const Hold& hold : process.holds) {
-      const Description& held = *hold.description;
-      locked |= held.role == Description::Role::process_locks && held.locked == file.ino;
-    }
-  });
-  return locked;
-}
-
-// A file whose creation was held is open both ways, whatever the program asked for. It is opened
-// anew, unless the supervisor already has that description or a lock may depend on it.
-long copy_local_descriptor(int fd) {
+// A local file whose creation was held is open both ways, whatever the program asked for. It is
+// opened anew, unless the supervisor already has that description or a lock may depend on it.
+long open_local_anew(int fd) {
   const Descriptor& file = descriptor(fd);
   const bool is_too_open =
       (file.flags() & O_ACCMODE) != O_RDWR && (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDWR;
   const bool is_needed =
       file.shared->kernel_fd >= 0 || owns_locks(file) || job().local.has_kernel_locks;
-  if (is_too_open && !is_needed) {
-    Path link;
-    set_path_by_descriptor(link, fd);
-    const long anew = sys(SYS_open, link.c_str(), file.flags() & (O_ACCMODE | O_SYNC));
-    if (anew >= 0) return anew;
-  }
-  return sys(SYS_fcntl, fd, F_DUPFD, 0);
+  if (!is_too_open || is_needed) return -ENOENT;
+  Path link;
+  set_path_by_descriptor(link, fd);
+  return open_own(link.c_str(), file.flags() & (O_ACCMODE | O_SYNC));
 }
 
-// Returns a new descriptor of the kernel's for the file, with its flags and at this offset.
-long open_for_real(int fd, uint64_t offset, int extra_flags) {
-  const Descriptor& file = descriptor(fd);
+long open_by_number(const Descriptor& file, int extra_flags) {
   Path path;
-  if (file.kind == Kind::share) set_path_by_inode(path, file.ino);
+  set_path_by_inode(path, file.ino);
   const MayWaitOnMount waiting;
-  const long real = open_own([&] {
-    return file.kind == Kind::share ? sys(SYS_open, path.c_str(), file.flags() | extra_flags)
-                                    : copy_local_descriptor(fd);
-  });
-  AHEAD_PASS(real);
-  sys(SYS_fcntl, real, F_SETFL, file.flags());
-  const bool is_at_end = offset == Description::kEndLost;
-  sys(SYS_lseek, real, is_at_end ? 0 : offset, is_at_end ? SEEK_END : SEEK_SET);
-  return real;
+  return open_own(path.c_str(), file.flags() | extra_flags);
 }
 
-// Puts `real` behind the descriptor. A local file usually is that very description already, and
-// closing it would end the process's fcntl locks.
-void replace(int fd, long real) {
-  const Descriptor& file = descriptor(fd);
-  if (file.kind == Kind::local && file.locked_below > 0) return;
-  replace_descriptor(fd, real, file.cloexec);
+// Any close of a descriptor of that local file would end them.
+bool has_kernel_locks_on(FileId file) {
+  return std::ranges::any_of(
+      std::span(program().descriptors, program().descriptor_end),
+      [&](const Descriptor& one) { return one.locked_below > 0 && one.id == file; });
 }
 
 // Opened by number, it would have the folder of all numbers for its "..".
@@ -92,78 +59,77 @@ long open_folder_by_path(const Descriptor& folder, const Path& path) {
   return -ENOENT;
 }
 
-long give_separate_description(int fd, int extra_flags) {
+// Returns a new descriptor of the kernel's for a file or folder of the share, once the mount shows
+// it as the job has seen it.
+long open_on_mount(int fd, int extra_flags) {
   const Descriptor& file = descriptor(fd);
-  uint64_t offset = 0;
-  if (!file.is_folder) AHEAD_PASS(current_offset(fd, offset));
   Path path;
   path.assign("");
-  long named = -ENOENT;
-  if (file.is_folder && file.kind == Kind::share)
-    named = append_path_of({.ino = file.ino, .mount = file.mount}, path);
+  const long named =
+      file.is_folder ? append_path_of({.ino = file.ino, .mount = file.mount}, path) : -ENOENT;
   if (named == kRestart) return named;
   AHEAD_PASS(wait_until_files_committed(kReason));
-  if (descriptor(fd).kind != Kind::share) return 0;
   // The kernel has a folder's flock too, on the description that the supervisor has been lent.
-  const bool is_lent = file.is_folder && file.shared && file.shared->is_lent;
-  const long by_path = is_lent     ? fetch_description(*file.shared)
-                       : named < 0 ? named
-                                   : open_folder_by_path(file, path);
-  if (by_path == kRestart) return kRestart;
-  const OwnedFd real(by_path >= 0 ? by_path : open_for_real(fd, offset, extra_flags));
-  AHEAD_PASS(real.get());
-  for (int other = 0; other < program().descriptor_end; other++) {
-    if (descriptor(other).shared == descriptor(fd).shared) replace(other, real.get());
+  const long by_path = file.shared->is_lent ? fetch_description(*file.shared)
+                       : named < 0          ? named
+                                            : open_folder_by_path(file, path);
+  return by_path >= 0 || by_path == kRestart ? by_path : open_by_number(file, extra_flags);
+}
+
+bool stays_with_job(const Descriptor& file) REQUIRES_JOB_LOCK {
+  return file.flags() & O_PATH ||
+         (file.is_folder && (file.kind == Kind::local || file.shared->state.offset != 0));
+}
+
+// Step 1. `real` is for the kernel. Sets `stays` instead, if the kernel has nothing to keep.
+long freeze(Descriptor& file, int real, bool& stays) REQUIRES_JOB_LOCK {
+  Description& description = *file.shared;
+  AHEAD_PASS(require_offset(description));
+  if ((stays = stays_with_job(file))) return 0;
+  if (!description.is_counted) AHEAD_PASS(admit_supervisor_file());
+  if (send_to_supervisor({.handed_over = &description}, real) < 0)
+    return need_progress("too many local files with held changes");
+  job().wakeups.supervisor = true;
+  description.count_kernel_fd();
+  description.frozen_after = description.last_use;
+  if (description.last_use > job().journal.released)
+    job().journal.ask_to_close_batch(Journal::Urgency::urgent);
+  if (file.kind == Kind::share) {
+    // An outsider may lock it unseen, and what follows its last close must find the lock free.
+    description.has_kernel_lock = description.has_public_lock = true;
+    description.on_mount = file.ino;
+  } else {
+    description.has_kernel_lock |= owns_locks(file);
+    // From now on it can be locked in the kernel, even if it lies in a folder of the job's own.
+    job().local.exposures.note_file(file.id, true);
   }
   return 0;
 }
 
-// Step 2. The description is frozen, and nothing that was done to it can be undone any more.
-long give_to_supervisor(int fd, Description& description, int extra_flags) {
-  const uint64_t offset = description.state.offset;
-  const OwnedFd real(open_for_real(
-      fd, offset == Description::kAtEnd ? description.appended.end : offset, extra_flags));
-  AHEAD_PASS(real.get());
-  if (description.kernel_fd >= 0) return 0;  // the supervisor opened it in the first place
-  return retry_on_restart([&] {
-    return deliver_to_supervisor({.kept_for = &description}, static_cast<int>(real.get()));
-  });
-}
-
 long hand_over_file(int fd, int extra_flags) {
   Descriptor& file = descriptor(fd);
+  if (file.has_kernels_offset) return 0;
   AHEAD_PASS(replace_stand_in(fd));
   AHEAD_PASS(leave_unlocking_to_kernel(fd));
   AHEAD_PASS(before_kernel_uses(file, true));
-  // First, so that no rollback takes back the wish to hand it over while it is frozen.
-  AHEAD_PASS(wait_until_files_committed(kReason));
-  Position frozen_at = 0;
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
     share_description(file);
-    AHEAD_PASS(require_offset(*file.shared));
-    const bool stays = file.is_folder || file.flags() & O_PATH ||
-                       (file.kind == Kind::share && bears_on_locks(file));
-    if (stays) return 0;
-    // From now on it can be locked in the kernel, even if it lies in a folder of the job's own.
-    if (file.kind == Kind::local) job().local.exposures.note_file(file.id, true);
-    if (!file.shared->is_counted) AHEAD_PASS(admit_supervisor_file());
-    file.shared->count_kernel_fd();
-    file.shared->frozen_by = process().pid;
-    frozen_at = file.shared->last_use;
-    return 0;
+    return require_offset(*file.shared);
   }));
-  if (frozen_at == 0) return give_separate_description(fd, extra_flags);
-
-  Description& description = *file.shared;
-  retry_on_restart([&] { return leave_unlocking_to_kernel(fd); });  // it may have been locked since
-  retry_on_restart([&] { return wait_until_committed(kReason, frozen_at); });
-  const long result = give_to_supervisor(fd, description, extra_flags);
-  const JobLock lock;
-  description.frozen_by = 0;
-  description.is_kernel_file = result == 0;
-  job().handed_over_files++;
-  job().journal.progress.notify();
-  return result;
+  const bool is_local = file.kind == Kind::local;
+  if (is_local) AHEAD_PASS(wait_until_files_committed(kReason));
+  OwnedFd opened(is_local ? open_local_anew(fd) : open_on_mount(fd, extra_flags));
+  if (!is_local) AHEAD_PASS(opened.get());
+  const int real = opened.get() < 0 ? fd : static_cast<int>(opened.get());
+  bool stays = false;
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return freeze(file, real, stays); }));
+  for (int other = 0; stays && real != fd && other < program().descriptor_end; other++) {
+    if (descriptor(other).shared == file.shared)
+      replace_descriptor(other, real, descriptor(other).cloexec);
+  }
+  opened.reset(-1);
+  return with_job_lock(
+      [&]() REQUIRES_JOB_LOCK { return file.shared->frozen_after ? need_progress(kReason) : 0; });
 }
 
 Descriptor as_inherited(const Descriptor& file) {
@@ -174,6 +140,9 @@ Descriptor as_inherited(const Descriptor& file) {
           // For a file of the share, see may_hold_for_handed_over().
           .holds_output = file.kind != Kind::share,
           .stream_type = S_IFREG,
+          .locked_below = file.locked_below,
+          // Its holders are still counted, so that its last close is known.
+          .shared = file.kind == Kind::share ? file.shared : nullptr,
           .own = {.flags = file.flags()},
           .description = file.shared->opened_at,
           .id = file.kind == Kind::share ? on_share : file.id};
@@ -190,6 +159,25 @@ long hand_over_descriptor(int fd, Recipient recipient) {
   if (is_file(fd)) AHEAD_PASS(hand_over_file(fd, recipient == Recipient::anybody ? O_SYNC : 0));
   notice_handed_over_files();
   return 0;
+}
+
+long give_offset_to_kernel(int fd) {
+  if (!is_file(fd) || !descriptor(fd).shared || descriptor(fd).is_folder) return 0;
+  return hand_over_descriptor(fd, Recipient::plain_program) ?: is_file(fd) ? 0 : kRestart;
+}
+
+void adopt_if_file(int fd, bool cloexec) {
+  struct stat status;
+  if (fd >= kMaxDescriptors || stat_without_asking(fd, status) < 0 || !S_ISREG(status.st_mode))
+    return;
+  Descriptor received{.kind = Kind::inherited,
+                      .cloexec = cloexec,
+                      .stream_type = S_IFREG,
+                      .own = {.flags = static_cast<int>(sys(SYS_fcntl, fd, F_GETFL))},
+                      .id = FileId::of(status)};
+  received.description = number_description(fd, received.id);
+  OwnedFd real(fd);
+  install(real, received);
 }
 
 bool may_hold_for_handed_over(int fd) {
@@ -209,17 +197,28 @@ void adopt_handed_over_files() {
   Program& mine = program();
   mine.handed_over_files_noticed = job().handed_over_files;
   for (int fd = 0; fd < mine.descriptor_end; fd++) {
-    const Descriptor& file = descriptor(fd);
-    if (!is_file(fd) || !file.shared || !has_become_kernels(*file.shared)) continue;
-    const OwnedFd real(retry_on_restart([&] { return fetch_description(*file.shared); }));
-    if (real.get() < 0) {
-      // Calls on this file fail with EMFILE, until one can fetch it.
-      mine.handed_over_files_noticed = kCouldNotAdopt;
-      return;
+    Descriptor& file = descriptor(fd);
+    if (!is_file(fd) || file.has_kernels_offset || !file.shared ||
+        !has_become_kernels(*file.shared))
+      continue;
+    // Such a local file is that very description already.
+    if (file.kind == Kind::share || !has_kernel_locks_on(file.id)) {
+      const OwnedFd real(retry_on_restart([&] { return fetch_description(*file.shared); }));
+      if (real.get() < 0) {
+        // Calls on this file fail with EMFILE, until one can fetch it.
+        mine.handed_over_files_noticed = kCouldNotAdopt;
+        return;
+      }
+      replace_descriptor(fd, real.get(), file.cloexec);
     }
-    replace(fd, real.get());
     mine.touches_outside = true;
-    forget(fd, as_inherited(file));
+    if (file.is_folder) {
+      file.has_kernels_offset = true;
+    } else if (file.kind == Kind::share) {
+      file = as_inherited(file);
+    } else {
+      forget(fd, as_inherited(file));
+    }
   }
 }
 

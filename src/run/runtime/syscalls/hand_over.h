@@ -4,11 +4,15 @@
 // moves the kernel's instead. In `{ a; strace b; c; } > out` all three must use one offset, or c
 // overwrites what b wrote. So the description becomes the kernel's for good, for all who hold it:
 //
-//   1. The process that hands it over freezes it. Others that want its offset wait.
-//   2. Once every earlier use has been released, it opens the file for real at that offset, and the
-//      supervisor keeps that description for as long as the job's own exists.
+//   1. The process that hands it over opens the file for real, sends that to the supervisor, and in
+//      the same step freezes the description. Others that want its offset or its locks wait.
+//   2. Once every earlier use has been released, the supervisor gives the real one that offset and
+//      those flags, and has the mount take over its locks. It keeps it until the job's last close.
 //   3. At its next call, each holder fetches it from the supervisor. From then on it is like a
 //      descriptor that the job has inherited. A holder that is rolled back fetches it again.
+//
+// A process's fcntl locks on the share are no part of this. They are always the job's, whichever
+// descriptor they are taken through, until that process becomes a plain program.
 //
 // Invariant: no use of the job's offset that came before the kernel's can be undone, and none comes
 // after it. Every use therefore calls require_offset() under the job's lock.
@@ -20,10 +24,16 @@ namespace ahead::run {
 
 enum class Recipient : uint8_t { plain_program, anybody };
 
-// Makes the kernel's descriptor `fd` usable by itself, whatever it stands for. A folder, and a file
-// of the share with a lock of its own or of a process's, stay the job's, since the lock could not
-// go along. For these the kernel gets a description of its own, at the same offset.
+// Makes the kernel's descriptor `fd` usable by itself, whatever it stands for. A folder that has
+// been partly listed stays the job's, since the mount has its names in another order.
 long hand_over_descriptor(int fd, Recipient recipient);
+
+// For a call that the kernel must make at an offset which processes of the job share. kRestart once
+// that is the kernel's. A loan of it would end badly if the borrower were stopped or killed.
+long give_offset_to_kernel(int fd);
+
+// A descriptor has come over a socket.
+void adopt_if_file(int fd, bool cloexec);
 
 // Before a process of the job writes to a file of the share that has been handed over. Such a write
 // can be held only if the job goes through the mount for that file from now on (vfs/inherited.h).

@@ -53,6 +53,7 @@ long transfer_in_kernel(SyscallArgs call) {
     if (appends_unknown_to_kernel(fd) && !(call.arguments[5] & kNoAppend))
       call.arguments[5] |= RWF_APPEND;
   }
+  if (call.arguments[3] == -1) AHEAD_PASS(give_offset_to_kernel(fd));
   return pass(call, "f", "a read or write with rare flags");
 }
 
@@ -196,6 +197,9 @@ long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   if (is_on_share) job().has_output_on_share = program().has_held_output = true;
   AHEAD_PASS(wait_until_committed("writing outside"));
   AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0])));
+  // The kernel sets the offset after an append by the size that it last heard of.
+  if (struct stat status; is_on_share && sys(SYS_fcntl, call.arguments[0], F_GETFL) & O_APPEND)
+    AHEAD_PASS(catch_up_inherited(static_cast<int>(call.arguments[0]), status));
   const long written = pass(call, "", "writing outside");
   // The mount saves in the background, and what the job does next does not pass through it.
   if (written > 0 && is_on_share) AHEAD_PASS(save_on_mount(call.arguments[0]));
@@ -273,26 +277,35 @@ FileId id_of_regular_file(int fd) {
              : FileId{};
 }
 
-// The kernel gets a copy of the offset, so its other users wait until that has been given back. No
-// guess of theirs is open by the time it is taken, and no other thread runs: see call_alone().
-long pass_with_offset_claimed(const SyscallArgs& call, int to, std::string_view roles,
-                              const char* reason) {
-  AHEAD_PASS(wait_until_files_committed(reason));
-  const Descriptor& file = descriptor(to);
-  Description& description = *file.shared;
-  Position last_use = 0;
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    AHEAD_PASS(require_offset(description));
-    // Its next piece would wait for us, and the servers would keep us waiting for that.
-    if (file.kind == Kind::share) AHEAD_PASS(await_long_write(file.ino));
-    description.writer = process().pid;
-    last_use = description.last_use;
-    return 0;
-  }));
-  const long result = wait_until_committed(reason, last_use) ?: pass(call, roles, reason);
-  const JobLock lock;
-  description.end_write(process());
-  return result;
+// For a source that is the kernel's. Its own copy would take the target's offset at the start and
+// set it at the end, over whatever those who share it have written meanwhile.
+long copy_from_outside(int from, int64_t* from_offset, int to, size_t count) {
+  constexpr size_t kMostAtOnce = 16 * kMiB;
+  if (from_offset && !writable(from_offset)) return -EFAULT;
+  if (from_offset && *from_offset < 0) return -EINVAL;
+  AHEAD_PASS(wait_until_files_committed("a copy from outside"));
+  const long start = from_offset ? *from_offset : sys(SYS_lseek, from, 0, SEEK_CUR);
+  AHEAD_PASS(start);
+  size_t done = 0;
+  for (count = std::min(count, kMostAtOnce); done < count;) {
+    const std::span<char> buffer = scratch<char>(std::min(count - done, kLargestWrite / 4));
+    const long got = [&] {
+      const MayWaitOnMount waiting;
+      return sys(SYS_pread64, from, buffer.data(), buffer.size(), start + done);
+    }();
+    const long written =
+        got <= 0 ? got : retry_on_restart([&] { return write_bytes(to, buffer.first(got)); });
+    if (written < 0 && done == 0) return written;
+    done += std::max(written, 0L);
+    if (written < std::ssize(buffer)) break;
+  }
+  if (from_offset) {
+    *from_offset += static_cast<int64_t>(done);
+  } else {
+    retry_on_restart([&] { return wait_until_committed("a copy from outside"); });
+    sys(SYS_lseek, from, start + done, SEEK_SET);
+  }
+  return static_cast<long>(done);
 }
 
 }  // namespace
@@ -439,6 +452,11 @@ bool appends_unknown_to_kernel(int fd) {
   return file.kind == Kind::local && file.may_write() && file.flags() & O_APPEND;
 }
 
+bool has_shared_offset(int fd) {
+  const Descriptor& file = descriptor(fd);
+  return is_file(fd) && file.shared && file.may_write() && !(file.flags() & O_APPEND);
+}
+
 long is_appending_file(int fd) {
   const Descriptor& file = descriptor(fd);
   if (is_file(fd)) return (file.flags() & O_APPEND) != 0;
@@ -453,12 +471,8 @@ long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, con
     return -EROFS;
   const bool is_on_share = is_inherited_from_share(descriptor(to));
   if (is_on_share) job().has_output_on_share = program().has_held_output = true;
-  const bool moves_shared_offset =
-      is_file(to) && descriptor(to).shared && (call.number == SYS_sendfile || !call.arguments[3]);
-  const auto from = static_cast<int>(call.arguments[call.number == SYS_sendfile]);
-  const long copied = moves_shared_offset && !is_file(from)
-                          ? pass_with_offset_claimed(call, to, roles, reason)
-                          : pass(call, roles, reason);
+  if (call.number == SYS_sendfile || !call.arguments[3]) AHEAD_PASS(give_offset_to_kernel(to));
+  const long copied = pass(call, roles, reason);
   // See write_stream_now().
   if (copied > 0 && is_on_share) AHEAD_PASS(save_on_mount(to));
   return copied;
@@ -468,6 +482,8 @@ long sys_sendfile(int to, int from, int64_t* offset, size_t count) {
   if (own_pipe(from) && own_pipe(to) && own_pipe(from)->socket && !offset)
     return sys_splice(from, nullptr, to, nullptr, count, 0);
   if (appends_unknown_to_kernel(to) && descriptor(from).may_read()) return -EINVAL;
+  if (!is_file(from) && has_shared_offset(to) && id_of_regular_file(from) != FileId{})
+    return copy_from_outside(from, offset, to, count);
   if (!is_file(from))
     return copy_in_kernel(syscall_args(SYS_sendfile, to, from, offset, count), to, "ff",
                           "sendfile");
@@ -496,8 +512,8 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
   if (!source.may_read() || (target.kind != Kind::outside && !target.may_write()) || appends)
     return -EBADF;
   if ((!is_file(from) || !is_file(to)) && from_id.device != to_id.device) return -EXDEV;
-  // The kernel would get a copy of the offset, which is lost if this process is killed meanwhile.
-  if (!is_file(from) && is_file(to) && target.shared && !to_offset) return -EXDEV;
+  if (!is_file(from) && has_shared_offset(to) && !to_offset && from_id != to_id)
+    return copy_from_outside(from, from_offset, to, count);
   // The kernel knows whether the ranges overlap.
   if (from_id == to_id || !is_file(from) || target.kind == Kind::outside)
     return copy_in_kernel(
@@ -510,6 +526,8 @@ long SeekableOps::list(int fd, std::span<char> buffer) const {
   Descriptor& folder = descriptor(fd);
   if (folder.flags() & O_PATH) return -EBADF;
   if (!folder.is_folder) return -ENOTDIR;
+  if (folder.has_kernels_offset)
+    return wait_until_files_committed("reading outside") ?: FileOps::list(fd, buffer);
   uint64_t offset;
   AHEAD_PASS(get_offset(folder, offset));
   const long used = read_names(fd, buffer, offset);

@@ -33,5 +33,7 @@ long sys_copy_file_range(int from, int64_t* from_offset, int to, int64_t* to_off
                          unsigned flags);
 
 long read_at(int fd, std::span<char> bytes, uint64_t offset);
+// Whether it is a file of the job's that is written at an offset which other processes may use.
+bool has_shared_offset(int fd);
 
 }  // namespace ahead::run

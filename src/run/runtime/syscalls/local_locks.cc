@@ -136,7 +136,7 @@ long attempt(Request& request, bool must_ask, bool& awaits_answer) REQUIRES_JOB_
   share_description(file);
   // Another thread may have adopted the kernel's description while this one was waiting.
   if (file.shared ? file.shared->is_kernel_file.load() : !request.by_process) return kRestart;
-  if (file.shared && file.shared->frozen_by) AHEAD_PASS(require_offset(*file.shared));
+  if (file.shared && file.shared->frozen_after) AHEAD_PASS(require_offset(*file.shared));
   Description& owner = request.by_process ? process_locks_on(lock.ino) : *file.shared;
   owner.locked = lock.ino;
   lock.owner = owner.opened_at;

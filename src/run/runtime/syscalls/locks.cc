@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/status.h"
+#include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
@@ -25,7 +26,8 @@ constexpr const char* kFolderLock = "a lock on a folder";
 
 // Gives the supervisor the folder's descriptor, which it closes with the description. Only its path
 // leads to the inode that plain programs lock. If it has none, they cannot open it either.
-long lend_folder(const Descriptor& folder) {
+long lend_folder(int fd) {
+  const Descriptor& folder = descriptor(fd);
   Path path;
   path.assign("");
   const long named = append_path_of({.ino = folder.ino, .mount = folder.mount}, path);
@@ -33,7 +35,8 @@ long lend_folder(const Descriptor& folder) {
   AHEAD_PASS(wait_until_files_committed(kFolderLock));
   const OwnedFd real([&] {
     const MayWaitOnMount waiting;
-    return open_own(path.c_str(), O_RDONLY | O_DIRECTORY);
+    return folder.has_kernels_offset ? open_own([&] { return sys(SYS_fcntl, fd, F_DUPFD, 0); })
+                                     : open_own(path.c_str(), O_RDONLY | O_DIRECTORY);
   }());
   if (real.get() == -ENOENT || real.get() == -ENOTDIR || real.get() == -EACCES) return 0;
   struct stat status;
@@ -42,7 +45,8 @@ long lend_folder(const Descriptor& folder) {
   if (Ino{status.st_ino} != folder.ino) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Description& description = *folder.shared;
-    if (description.is_lent) return 0;
+    if (description.frozen_after) return need_progress(kFolderLock);
+    if (description.is_lent || description.is_kernel_file) return 0;
     if (send_to_supervisor({.kept_for = &description}, static_cast<int>(real.get())) < 0)
       return need_progress("too many local files with held changes");
     description.is_lent = description.has_public_lock = true;
@@ -53,9 +57,12 @@ long lend_folder(const Descriptor& folder) {
 
 // The kernel keeps a folder's flock to itself, so the servers know nothing of plain programs'. A
 // job therefore takes both. Once it is committed, a rollback can only repeat this call.
-long lock_folder_in_kernel(const Descriptor& folder, uint32_t mode) {
-  if (!folder.shared->is_lent && mode != F_UNLCK) AHEAD_PASS(lend_folder(folder));
-  if (!folder.shared->is_lent) return 0;
+long lock_folder_in_kernel(int fd, uint32_t mode) {
+  const Descriptor& folder = descriptor(fd);
+  const auto is_in_kernel = [&] { return folder.shared->is_lent || folder.shared->is_kernel_file; };
+  if (!is_in_kernel() && (mode != F_UNLCK || folder.has_kernels_offset))
+    AHEAD_PASS(lend_folder(fd));
+  if (!is_in_kernel()) return 0;
   AHEAD_PASS(wait_until_files_committed(kFolderLock));
   const OwnedFd real(fetch_description(*folder.shared));
   if (real.get() < 0) return real.get() == kRestart ? kRestart : -ENOLCK;
@@ -65,16 +72,33 @@ long lock_folder_in_kernel(const Descriptor& folder, uint32_t mode) {
                                           : LOCK_UN));
 }
 
-long try_on_share(const Descriptor& file, Mutation& lock) {
-  const bool is_in_kernel = file.is_folder && lock.has(Mutation::kFlock);
-  if (is_in_kernel) AHEAD_PASS(lock_folder_in_kernel(file, lock.mode));
+long try_on_share(int fd, Mutation& lock) {
+  const bool is_in_kernel = descriptor(fd).is_folder && lock.has(Mutation::kFlock);
+  if (is_in_kernel) AHEAD_PASS(lock_folder_in_kernel(fd, lock.mode));
   const long result = retry_on_restart([&] { return mutate(lock, true); });
   if (is_in_kernel && result < 0)
-    retry_on_restart([&] { return lock_folder_in_kernel(file, F_UNLCK); });
+    retry_on_restart([&] { return lock_folder_in_kernel(fd, F_UNLCK); });
   return result;
 }
 
-long keep_trying_on_share(const Descriptor& file, Mutation lock, bool waits) {
+// The holder of a lock must see what the one before it wrote, through the kernel too. The mount
+// answers from the client's cache, which this guess checks.
+long refresh_inherited(Ino file) {
+  const auto is_that_file = [&](const Descriptor& one) {
+    return is_inherited_from_share(one) && ino_on_share(one) == file;
+  };
+  if (std::ranges::none_of(std::span(program().descriptors, program().descriptor_end),
+                           is_that_file))
+    return 0;
+  job().has_output_on_share = true;
+  if (const Position held = job().journal.last_on_mount; held > job().journal.released)
+    AHEAD_PASS(wait_until_committed("earlier output to a locked file", held));
+  Inode inode;
+  const long guessed = read_and_guess(file, Aspect::content, inode);
+  return guessed == kRestart ? guessed : 0;
+}
+
+long keep_trying_on_share(int fd, Mutation lock, bool waits) {
   if (lock.mode != F_WRLCK) AHEAD_PASS(save_real_mappings());
   for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
     if (waits)
@@ -84,9 +108,10 @@ long keep_trying_on_share(const Descriptor& file, Mutation lock, bool waits) {
     // A lock that is often taken is not worth running ahead of.
     thread().cautious = lock.mode != F_UNLCK && job().contended.has(key_of_locks(lock.ino));
     if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
-    const long result = try_on_share(file, lock);
+    const long result = try_on_share(fd, lock);
+    if (result == kLocksAreKernels) return kRestart;
     if (result == 0 && lock.mode != F_UNLCK)
-      return retry_on_restart([&] { return refresh_mappings(); });
+      return retry_on_restart([&] { return refresh_mappings() ?: refresh_inherited(lock.ino); });
     if (result != -EAGAIN || !waits) return result;
     timespec left = to_span(pause);
     const long slept = sleep_in(syscall_args(SYS_nanosleep, &left, &left));
@@ -94,53 +119,27 @@ long keep_trying_on_share(const Descriptor& file, Mutation lock, bool waits) {
   }
 }
 
-// A hand-over ends the description's locks, and like any close those of the process on that file.
-long await_hand_over(const Descriptor& file) REQUIRES_JOB_LOCK {
-  const bool has_begun = file.shared && (file.shared->frozen_by || file.shared->is_kernel_file);
-  return has_begun ? require_offset(*file.shared) : 0;
-}
-
-long lock_on_share(Descriptor& file, Mutation lock, bool by_process, bool waits) {
-  lock.ino = file.ino;
-  uint32_t ended_before = 0;
+long lock_on_share(int fd, Mutation lock, bool by_process, bool waits) {
+  Descriptor& file = descriptor(fd);
+  lock.ino = ino_on_share(file);
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    AHEAD_PASS(await_hand_over(file));
-    for (int fd = 0; by_process && fd < program().descriptor_end; fd++) {
-      const Descriptor& other = descriptor(fd);
-      if (other.kind == file.kind && other.ino == file.ino) AHEAD_PASS(await_hand_over(other));
-    }
     if (!by_process) share_description(file);
-    Description& owner = by_process ? process_locks_on(file.ino) : *file.shared;
-    owner.locked = file.ino;
-    owner.unlocked_at = 0;
+    Description& owner = by_process ? process_locks_on(lock.ino) : *file.shared;
+    if (owner.frozen_after || (owner.has_given_up_locks() && !file.is_folder))
+      return require_offset(owner);
+    owner.locked = lock.ino;
     owner.locks[lock.has(Mutation::kFlock)].taken = true;
     lock.owner = owner.opened_at;
-    if (!lock.has(Mutation::kFlock)) return 0;
-    owner.flocks_begun++;
-    ended_before = owner.flocks_ended;
     return 0;
   }));
-  const long result = keep_trying_on_share(file, lock, waits);
-  if (!lock.has(Mutation::kFlock)) return result;
-  const JobLock job_lock;
-  if (!file.shared || file.shared->opened_at != lock.owner) return result;  // closed meanwhile
-  file.shared->flocks_ended++;
-  const bool was_alone = file.shared->flocks_begun == ended_before + 1;
-  if (result == 0 && lock.mode == F_UNLCK && was_alone)
-    file.shared->unlocked_at = job().journal.last_change;
-  return result;
+  return keep_trying_on_share(fd, lock, waits);
 }
 
 long take(int fd, const Mutation& lock, bool by_process, bool waits) {
-  Descriptor& file = descriptor(fd);
-  if (file.kind != Descriptor::Kind::share && file.id.device == job().settings.device) {
-    const JobLock lock_of_job;
-    job().locks.note_untracked();
-  }
-  const long result = file.kind == Descriptor::Kind::share
-                          ? lock_on_share(file, lock, by_process, waits)
-                          : lock_local(fd, lock, by_process, waits);
-  if (result == 0 && lock.mode != F_UNLCK) note_lock_taken(file.kind == Descriptor::Kind::share);
+  const bool on_share = ino_on_share(descriptor(fd)) != Ino::none;
+  const long result = on_share ? lock_on_share(fd, lock, by_process, waits)
+                               : lock_local(fd, lock, by_process, waits);
+  if (result == 0 && lock.mode != F_UNLCK) note_lock_taken(on_share);
   return result;
 }
 
@@ -199,26 +198,25 @@ long find_own_conflict(const Mutation& lock, LockRange& conflict) REQUIRES_JOB_L
 }
 
 long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& range) {
-  const Description* owner = by_process ? find_process_locks(file.ino) : file.shared;
+  const Ino ino = ino_on_share(file);
+  const Description* owner = by_process ? find_process_locks(ino) : file.shared;
   lock.flags = Mutation::kOnlyTests;
-  lock.ino = file.ino;
+  lock.ino = ino;
   lock.owner = owner ? owner->opened_at : 0;
   LockRange own{.type = F_UNLCK};
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return find_own_conflict(lock, own); }));
   if (own.type != F_UNLCK) return await_verdict() ?: describe(own, by_process, range);
-  if (!job().contended.has(key_of_locks(file.ino))) {
+  if (!job().contended.has(key_of_locks(ino))) {
     const long guessed = mutate(lock, true);
     if (guessed == 0) return await_verdict() ?: (range.l_type = F_UNLCK, 0);
     if (guessed == kRestart) return guessed;
   }
   AHEAD_PASS(wait_until_files_committed("testing a lock"));
-  const LockRange wanted{file.ino, owner ? owner->opened_at : 0, lock.mode, lock.offset,
-                         lock.length};
+  const LockRange wanted{ino, owner ? owner->opened_at : 0, lock.mode, lock.offset, lock.length};
   AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
   const LockRange conflict = process().answers.last.conflict;
   describe(conflict, by_process, range);
-  if (by_process && conflict.type != F_UNLCK && !conflict.owner)
-    add_pid_from_mount(file.ino, range);
+  if (by_process && conflict.type != F_UNLCK && !conflict.owner) add_pid_from_mount(ino, range);
   return 0;
 }
 
@@ -255,6 +253,10 @@ long lock_on_disk(const SyscallArgs& call) {
     if (descriptor(fd).id == id) AHEAD_PASS(replace_stand_in(fd));
   }
   if (file.kind == Descriptor::Kind::local && file.shared) file.shared->has_kernel_lock = true;
+  if (id.device == job().settings.device) {
+    const JobLock lock;
+    job().locks.note_untracked();
+  }
   program().touches_outside = true;
   const long result = pass(call, "f", "a lock on local disk");
   if (result == 0) note_lock_taken(false);
@@ -264,11 +266,18 @@ long lock_on_disk(const SyscallArgs& call) {
 }  // namespace
 
 long FileOps::lock_whole(int fd, int operation) const {
+  if (owns_locks(descriptor(fd)) && is_inherited_from_share(descriptor(fd)))
+    return lock_whole_file(fd, operation);  // the servers could not move them
   return lock_on_disk(syscall_args(SYS_flock, fd, operation));
 }
 
 long FileOps::lock_range(int fd, int command, struct flock* range) const {
   const bool is_lock_of_process = command == F_SETLK || command == F_SETLKW;
+  // A process is one owner, whichever descriptors it has of the file.
+  if (const Descriptor& file = descriptor(fd);
+      is_inherited_from_share(file) &&
+      (is_lock_of_process || command == F_GETLK || owns_locks(file)))
+    return lock_range_of_file(fd, command, range);
   // It has locked the file under another descriptor, or before this one became the kernel's.
   if (const Ino ino = local_ino(descriptor(fd).id);
       (is_lock_of_process || command == F_GETLK) && ino != Ino::none && find_process_locks(ino))
@@ -334,9 +343,9 @@ long lock_range_of_file(int fd, int command, struct flock* range) {
   start += std::min(range->l_len, off_t{0});
   const int64_t length = range->l_len < 0 ? -range->l_len : range->l_len;
   if (!by_process && range->l_pid != 0) return -EINVAL;
-  const bool on_share = file.kind == Descriptor::Kind::share;
+  const bool on_share = ino_on_share(file) != Ino::none;
   const bool mapped =
-      on_share && is_mapped_for_writing(file.ino) && (start != 0 || range->l_len != 0);
+      on_share && is_mapped_for_writing(ino_on_share(file)) && (start != 0 || range->l_len != 0);
   const bool waits = command == F_SETLKW || command == F_OFD_SETLKW;
   const Mutation lock{
       .verb = Verb::lock,

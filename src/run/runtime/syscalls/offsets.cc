@@ -38,7 +38,7 @@ void begin_seek(Description& description) {
 long current_offset(int fd, uint64_t& offset) {
   const Descriptor& file = descriptor(fd);
   offset = file.own.offset;
-  if (!file.shared) return 0;
+  if (!file.shared || file.has_kernels_offset) return 0;
   if (file.kind == Kind::local && file.shared->state.offset == Description::kAtEnd)
     AHEAD_PASS(note_look_through(fd));
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
@@ -80,6 +80,7 @@ long SeekableOps::seek(int fd, int64_t offset, int whence) const {
   const SyscallArgs call = syscall_args(SYS_lseek, fd, offset, whence);
   Descriptor& file = descriptor(fd);
   if (file.flags() & O_PATH) return -EBADF;
+  if (file.has_kernels_offset) return pass(call, "", "seeking outside");
   if (whence < 0 || whence > SEEK_HOLE) return -EINVAL;
   if (whence >= SEEK_DATA) {
     const long edge = file.is_folder ? kUseMount : find_edge(fd, offset, whence);

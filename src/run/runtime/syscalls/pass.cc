@@ -52,7 +52,7 @@ class StandIn {
     const int fd = argument;
     if (is_hidden(fd)) return -EBADF;
     if (descriptor(fd).kind == Kind::pipe) AHEAD_PASS(make_pipe_real(fd));
-    if (!descriptor(fd).is_ours()) return 0;
+    if (!descriptor(fd).is_ours() || descriptor(fd).has_kernels_offset) return 0;
     AHEAD_PASS(replace_stand_in(fd));
     AHEAD_PASS(before_kernel_uses(descriptor(fd)));
     real_ = ours_ = fd;

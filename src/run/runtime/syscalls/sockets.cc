@@ -76,10 +76,6 @@ long bind_to_path(const SyscallArgs& call, const char* path) {
 // Sender and receiver go on to share one offset, which must therefore be the kernel's.
 long make_passable(int fd) {
   if (is_hidden(fd)) return -EBADF;
-  if (descriptor(fd).kind == Descriptor::Kind::share && owns_locks(descriptor(fd))) {
-    complain("a locked file of the share cannot be sent over a socket; use `ahead run --wait`");
-    return -EOPNOTSUPP;
-  }
   return hand_over_descriptor(fd, Recipient::anybody);
 }
 
@@ -123,6 +119,7 @@ void count_received(msghdr& message, bool cloexec) {
     sys(SYS_fstat, fd, &status);
     if (S_ISSOCK(status.st_mode) || S_ISFIFO(status.st_mode)) count_holders(fd, cloexec, true);
     adopt_if_signalfd(fd, cloexec);
+    adopt_if_file(fd, cloexec);
     return 0L;
   });
 }

@@ -84,20 +84,26 @@ long splice_from_pipe(int from, int to, int64_t* to_offset, size_t count, int fl
 
 bool is_regular(int fd) { return is_file(fd) || is_inherited_from_share(descriptor(fd)); }
 
-// Whether a splice from it (`O_RDONLY`) or to it (`O_WRONLY`) could wait for a pipe of the
-// kernel's.
-bool is_blocking_real_pipe(int fd, int access) {
+// Whether it is a pipe of the kernel's that can be read (`O_RDONLY`) or written (`O_WRONLY`).
+bool is_real_pipe(int fd, int access) {
   struct stat status;
   if (descriptor(fd).is_ours() || is_hidden(fd) || stat_without_asking(fd, status) < 0 ||
       !S_ISFIFO(status.st_mode))
     return false;
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
-  return !(flags & (O_NONBLOCK | O_PATH)) &&
-         ((flags & O_ACCMODE) == access || (flags & O_ACCMODE) == O_RDWR);
+  return !(flags & O_PATH) && ((flags & O_ACCMODE) == access || (flags & O_ACCMODE) == O_RDWR);
+}
+
+// The kernel's own splice would overwrite what those who share the file's offset write meanwhile.
+long read_and_write(int pipe, int file, size_t count) {
+  AHEAD_PASS(wait_until_committed("splice"));
+  const std::span<char> buffer = scratch<char>(std::min(count, kLargestWrite / 4));
+  const long got = take_input(syscall_args(SYS_read, pipe, buffer.data(), buffer.size()), "splice");
+  return got <= 0 ? got : retry_on_restart([&] { return write_bytes(file, buffer.first(got)); });
 }
 
 // Between a file and a pipe of the kernel's, the wait for the pipe comes first and by itself. What
-// is left cannot block, so it can keep the file's offset to itself, and let signal handlers wait.
+// is left cannot block, so it can let signal handlers wait.
 long splice_in_kernel(int from, int64_t* from_offset, int to, int64_t* to_offset, size_t count,
                       unsigned flags) {
   const auto splice = [&](unsigned with) {
@@ -108,8 +114,9 @@ long splice_in_kernel(int from, int64_t* from_offset, int to, int64_t* to_offset
   const bool reads_pipe = is_regular(to);
   const int pipe = reads_pipe ? from : to;
   if (own_pipe(pipe)) return make_pipe_real(pipe) ?: kRestart;
+  const bool is_pipe = is_real_pipe(pipe, reads_pipe ? O_RDONLY : O_WRONLY);
   const bool blocks =
-      !(flags & SPLICE_F_NONBLOCK) && is_blocking_real_pipe(pipe, reads_pipe ? O_RDONLY : O_WRONLY);
+      is_pipe && !(flags & SPLICE_F_NONBLOCK) && !(sys(SYS_fcntl, pipe, F_GETFL) & O_NONBLOCK);
   // The kernel gives its errors before it waits.
   const Descriptor& file = descriptor(reads_pipe ? to : from);
   const int64_t* const offset = reads_pipe ? to_offset : from_offset;
@@ -122,6 +129,10 @@ long splice_in_kernel(int from, int64_t* from_offset, int to, int64_t* to_offset
   if (blocks && is_valid) {
     AHEAD_PASS(wait_until_committed("splice"));
     AHEAD_PASS(await_real_pipe(pipe, reads_pipe ? POLLIN : POLLOUT));
+  }
+  if (is_pipe && is_valid && reads_pipe && !to_offset && has_shared_offset(to)) {
+    pollfd input{.fd = from, .events = POLLIN};
+    return blocks || sys(SYS_poll, &input, 1, 0) != 0 ? read_and_write(from, to, count) : -EAGAIN;
   }
   const long moved = splice(flags | SPLICE_F_NONBLOCK);
   return moved == -EAGAIN && blocks ? kRestart : moved;

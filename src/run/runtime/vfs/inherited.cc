@@ -24,18 +24,6 @@ bool can_hold_output(int fd, const struct stat& status) {
   return status.st_rdev != kTerminalMasters && sys(SYS_ioctl, fd, TCGETS, &settings) == 0;
 }
 
-// Where kcmp is forbidden, no two count as the same, which costs only time.
-uint64_t number_description(int fd, FileId id) {
-  const long me = sys(SYS_getpid);
-  for (int other = 0; other < program().descriptor_end; other++) {
-    const Descriptor& known = descriptor(other);
-    if (known.description && known.id == id && sys(SYS_kcmp, me, me, KCMP_FILE, fd, other) == 0)
-      return known.description;
-  }
-  const JobLock lock;
-  return job().journal.tick();
-}
-
 // The servers judge the job's changes as its user. On a shared host another may have opened the
 // descriptor, as in `sudo -u build ahead run make >log`, and only the mount writes as that one.
 long require_own_right_to_write(Ino file) {
@@ -48,6 +36,18 @@ long require_own_right_to_write(Ino file) {
 }
 
 }  // namespace
+
+// Where kcmp is forbidden, no two count as the same, which costs only time.
+uint64_t number_description(int fd, FileId id) {
+  const long me = sys(SYS_getpid);
+  for (int other = 0; other < program().descriptor_end; other++) {
+    const Descriptor& known = descriptor(other);
+    if (known.description && known.id == id && sys(SYS_kcmp, me, me, KCMP_FILE, fd, other) == 0)
+      return known.description;
+  }
+  const JobLock lock;
+  return job().journal.tick();
+}
 
 void adopt_inherited(int fd, bool is_standard) {
   struct stat status;
@@ -113,11 +113,13 @@ long stat_inherited_from_share(int fd, struct stat& status) {
 
 long catch_up_inherited(int fd, struct stat& status) {
   constexpr const char* kReason = "the status of an inherited file";
-  if (descriptor(fd).may_write()) {
-    AHEAD_PASS(wait_until_committed(kReason));
-  } else if (job().overlay.might_have(Ino{descriptor(fd).id.inode})) {
+  const Journal& journal = job().journal;
+  // Another descriptor of the file may have held output, and a lock may be unconfirmed.
+  if (descriptor(fd).may_write() || journal.last_on_mount > journal.released ||
+      job().locks.may_hold_any())
+    AHEAD_PASS(wait_until_committed(kReason, journal.last_on_mount));
+  if (job().overlay.might_have(Ino{descriptor(fd).id.inode}))
     AHEAD_PASS(wait_until_files_committed(kReason));
-  }
   const MayWaitOnMount waiting;
   return sys(SYS_fstat, fd, &status);
 }

@@ -19,9 +19,11 @@ namespace ahead::run {
 // the job's own standard output and error.
 void adopt_inherited(int fd, bool is_standard = false);
 
+// Descriptor::description for a regular file that the kernel has given us.
+uint64_t number_description(int fd, FileId id);
+
 inline bool is_inherited_from_share(const Descriptor& file) {
-  return file.kind == Descriptor::Kind::inherited && file.id.device == job().settings.device &&
-         S_ISREG(file.stream_type);
+  return file.kind == Descriptor::Kind::inherited && ino_on_share(file) != Ino::none;
 }
 
 // For a write to such a file in append mode, as in `ahead run make > log`, where make sets that

@@ -169,6 +169,9 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
   if (mutation.verb == Verb::set_attributes && mutation.has(Mutation::kSetGid))
     note_named(mutation.gid);
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Description* const owner = mutation.verb == Verb::lock ? find_lock_owner(mutation) : nullptr;
+    if (owner && owner->frozen_after) return require_offset(*owner);
+    if (owner && owner->has_given_up_locks()) return kLocksAreKernels;
     if (OwnLocks::Held* held =
             mutation.verb == Verb::lock ? job().locks.in_way_of(mutation) : nullptr)
       return held->stamp.observe(actor()) ? -EAGAIN : need_checkpoint();
@@ -203,6 +206,7 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     mutation.time = share_time();
     Change& change = record_change(actor(), mutation, planned);
     change.is_guess = true;
+    if (owner) owner->last_use = change.at;
     // It may be an inherited file, whose links or mode the kernel no longer remembers rightly.
     for (const Touch& touch : std::span(planned.touches, planned.touch_count)) {
       if (job().overlay.is_mapped(touch.ino)) job().has_output_on_share = true;

@@ -6,6 +6,9 @@
 
 namespace ahead::run {
 
+// What mutate() gives for a lock whose open file has been handed over while it was asked for.
+inline constexpr long kLocksAreKernels = -1102;
+
 // Fills in the time, and a creation's inode number. kUseMount if it relies on a fact that keeps
 // changing, unless it must `insist`. One that was worked out from its inode's `access_version`
 // starts over if that has moved on.

@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "base/durable.h"
+#include "run/supervisor/hand_overs.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -233,6 +234,7 @@ int LocalEffects::make(Output& output) {
   if (change.action == Action::close_local) {
     flush();
     if (change.mutation.verb == Verb::lock) locks_.unlock_all(*change.opened);
+    close_output_copy(*change.opened);
     return close_description(*change.opened), 0;
   }
   if (change.action == Action::sync_local) {

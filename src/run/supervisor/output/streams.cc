@@ -21,6 +21,12 @@ constexpr Time kSlowFor = 5 * kSecond;
 
 bool is_file(const Sink& sink) { return S_ISREG(sink.status.st_mode); }
 
+// The kernel sets the offset after an append by the size that it last heard of, and the job's own
+// changes to the share pass it by.
+void tell_size_to_kernel(const Sink& file) {
+  if (struct stat status; ::fcntl(file.fd, F_GETFL) & O_APPEND) ::fstat(file.fd, &status);
+}
+
 // The count written, or -1 with errno set: EOPNOTSUPP if the kernel cannot promise not to block.
 // The description is shared with outsiders, so O_NONBLOCK must not be set on it.
 ssize_t write_without_blocking(const Sink& sink, std::string_view bytes) {
@@ -91,7 +97,9 @@ int Streams::await_room(const Sink& sink, uint64_t bytes) {
 
 int Streams::make(Output& output) {
   Sink& sink = *output.sink;
-  const bool is_first_of_group = output.group == output.at;
+  // One long write() to a file is held as several records, and nobody's bytes may come between.
+  const bool goes_on = is_file(sink) && output.has_patch() && output.patch.offset > 0;
+  const bool is_first_of_group = output.group == output.at && !goes_on;
   if (&sink != gathered_for_ || is_first_of_group) write_gathered(false);
   if (output.action == Output::Action::append_from_now) {
     write_gathered(false);
@@ -103,6 +111,7 @@ int Streams::make(Output& output) {
     const uint64_t end = output.appended->append_end;
     const bool is_lost = end == Description::kEndLost;
     ::lseek(sink.fd, is_lost ? 0 : static_cast<off_t>(end), is_lost ? SEEK_END : SEEK_SET);
+    appended_to_.insert(&sink);
     return 0;
   }
   if (const auto promised = promised_.find(&sink); promised != promised_.end() && output.group)
@@ -115,17 +124,18 @@ int Streams::make(Output& output) {
     is_awaited_by_share_ |= output.risk != Risk::none;
   }
   if (gathered_.empty()) first_gathered_ = output.at;
-  gather(sink, {output.patch.data, output.patch.length});
+  gather(sink, {output.patch.data, output.patch.length}, goes_on);
   // Each datagram is the first of a group, so it is sent by itself.
-  return is_first_of_group ? write_gathered(true) : 0;
+  return is_first_of_group && !is_file(sink) ? write_gathered(true) : 0;
 }
 
 // A write of up to PIPE_BUF is never split, which keeps the lines of parallel writers whole. As
 // part of a larger write it could be, if the pipe fills while another process writes directly.
-void Streams::gather(Sink& sink, std::string_view bytes) {
+void Streams::gather(Sink& sink, std::string_view bytes, bool goes_on) {
   const bool may_split = S_ISFIFO(sink.status.st_mode) || S_ISSOCK(sink.status.st_mode);
   const size_t most = may_split ? kAtomicWrite : kMiB;
-  if (gathered_.empty() || gathered_.back().size() + bytes.size() > most) gathered_.emplace_back();
+  if (gathered_.empty() || (!goes_on && gathered_.back().size() + bytes.size() > most))
+    gathered_.emplace_back();
   gathered_.back() += bytes;
   gathered_for_ = &sink;
 }
@@ -134,6 +144,7 @@ void Streams::gather(Sink& sink, std::string_view bytes) {
 // saved.
 void Streams::flush() {
   write_gathered(false);
+  for (const Sink* log : std::exchange(appended_to_, {})) tell_size_to_kernel(*log);
   if (std::exchange(is_awaited_by_share_, false)) save_to_share();
 }
 
@@ -150,6 +161,7 @@ int Streams::write_gathered(bool may_refuse) {
   Pieces pieces = std::exchange(gathered_, {});
   if (!sink) return 0;
   if (is_file(*sink)) {
+    if (sink->id.device == job().settings.device) tell_size_to_kernel(*sink);
     for (const std::string& piece : pieces) write_to_file(*sink, piece);
     return 0;
   }

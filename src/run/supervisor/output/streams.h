@@ -12,6 +12,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 #include <span>
 
 #include "run/state/job.h"
@@ -45,7 +46,7 @@ class Streams {
   // Each is given to the kernel in one write.
   using Pieces = std::deque<std::string>;
 
-  void gather(Sink& sink, std::string_view bytes);
+  void gather(Sink& sink, std::string_view bytes, bool goes_on);
   int await_room(const Sink& sink, uint64_t bytes);
   int write_gathered(bool may_refuse);
   void write_to_file(const Sink& sink, std::string_view bytes);
@@ -56,7 +57,8 @@ class Streams {
   Sink* gathered_for_ = nullptr;
   Position first_gathered_ = 0;
   Pieces gathered_;
-  std::map<Key, Fd> unsaved_;  // files of the share, or of NFS and its like
+  std::map<Key, Fd> unsaved_;          // files of the share, or of NFS and its like
+  std::set<const Sink*> appended_to_;  // by changes to the share, since the last flush()
   bool is_awaited_by_share_ = false;
   // Of files: bytes for which test() has found room, and which have not been made yet.
   std::map<const Sink*, uint64_t> promised_;

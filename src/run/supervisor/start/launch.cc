@@ -114,6 +114,7 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   Settings& settings = job().settings;
   settings.job_size = sizeof(Job);
   settings.supervisor = ::getpid();
+  settings.stream = static_cast<uint64_t>(client.welcome.stream);
   settings.user = client.welcome.user;
   settings.groups_generation = client.welcome.groups_generation;
   if (client.welcome.lease_reader) {

@@ -57,7 +57,7 @@ void check_processes(const ProcessSet& processes) REQUIRES_JOB_LOCK {
       AHEAD_CHECK(process->real_pid != 0 || process->being_born);
     } else {
       AHEAD_CHECK(process->real_pid == 0 && !process->spawning);
-      for (const Hold& hold : process->holds) AHEAD_CHECK(hold.watch >= 0);
+      AHEAD_CHECK(process->holds.empty());
     }
     if (process->pid && process->real_pid)
       AHEAD_CHECK(job().processes.find_real(process->real_pid) == process);

@@ -1,0 +1,56 @@
+# An open file has one owner
+
+Closes uclient3, tclient8, cfiles2, vfiles2, vfiles6, xlast1, most of files3, and five faults of inherited descriptors that had no id.
+uclient5 and the watches of files3 are clean refusals, and their tests now assert that.
+
+## The problem
+
+A job keeps its files' offsets in its own memory, and their locks in its own stream. A plain program such as `sudo` has the kernel's offset and the mount's locks.
+The offset could pass from one to the other, and a lock could not. So a locked file was split in two, and each earlier fix had only narrowed when.
+Other calls borrowed the offset for a while, in a process that could be stopped or killed.
+
+| What a user saw | Cause |
+|---|---|
+| `{ flock 1; sudo echo one; echo two; } >log` saved only "two", and `sudo flock -u 9` did nothing | The split |
+| An `fcntl` lock ended when a child started `sudo`, and a colleague's update was overwritten. A process was refused its own lock | It was two owners, one for its own descriptors and one for the kernel's. The runtime's closes ended the second's locks |
+| A killed `sendfile` had its bytes overwritten. A stopped process kept its siblings from their output | The loans |
+| `ftruncate` at the offset cut a file from 5,010 bytes to 10 | The kernel had not heard of the job's own append |
+| A write of 100,000 bytes had another's line in the middle | It was held as two records, and the first was written alone |
+
+## The changes
+
+| Change | What it ends by itself |
+|---|---|
+| `Mutation::kTakeOver` changes the owner of locks in one step. The mount sends it for an ioctl | The split, the refusal to send a locked file, and the epoll set by which the supervisor watched for an outsider's last close |
+| The supervisor finishes a hand-over. A process only opens the file and freezes it, in one step under the job's lock | xlast1 |
+| Holders are counted after the hand-over too, and the last close is an effect that later changes wait for | vfiles2 |
+| A process's `fcntl` locks on the share are always the job's, whatever the descriptor. A plain program's launcher takes them over | The lost and the refused lock. Such a process can now be checkpointed, too |
+| A copy from outside is made by the job's own reads and writes | cfiles2, and its `EXDEV` |
+| A write through the mount hands its description over | vfiles6 |
+| An inherited folder, and one that is handed over unread, is listed by the kernel | Its second offset |
+| An `fstat` before each append through the kernel | The wrong offset |
+
+## Options
+
+- **Give up the lock and take it again.** A waiting colleague gets in between. Going through a shared lock still lets a reader in.
+- **Let the mount act in the job's stream.** No change to the servers, but two senders would have to number one stream's batches, and the stream outlive its job.
+- **A flag for the take-over.** An older server ignores unknown flags, and would have taken a lock. It refuses an unknown mode with `EINVAL`, so no version needs asking. The locks then stay the
+  job's, as a folder's always do, since the kernel tells the mount nothing of those.
+- **Make the hand-over an effect in the journal.** Effects are made before their batch is confirmed. A later one can still fail, and take back a read that had moved the offset.
+- **Have the supervisor open the file too.** That open waits for the job's own lease on the file to be broken.
+- **Refuse `sendfile` and `splice` with `EINVAL`.** `cat` and `cp` cope, but a program that works today might not. Handing the target over to the kernel's own copy is no cure either: that does not lock the offset, and
+  overwrites a sibling's write on any file system.
+- **Make every `fcntl` lock the kernel's once one is.** Every close that the runtime makes for itself would have had to be hidden from the mount.
+
+The mount used to release a closed file's lock only after all its job's batches so far. The next one may be asking for that very lock, so it now waits only for those from before the last close.
+
+## What it costs
+
+A round trip for each kind of lock that is handed over. After the job's last close of a handed-over file of the share, its next change waits for that close. Listing an inherited folder waits.
+
+## What remains
+
+A folder that the job has partly listed keeps a second offset, since the mount has its names in another order. A `splice` from an outsider's pipe takes the bytes before it writes them, so a write
+that fails loses them, with its error.
+
+**Tests.** `test_kernels_descriptors.py`, `test_files_of_plain_programs.py`, `test_locks_and_plain_programs.py` and `test_rare_file_calls.py`, in `tests/system`.

@@ -1,0 +1,158 @@
+"""Files of the share that a job has inherited, handed over or received, so that the kernel keeps their offsets."""
+import subprocess
+
+import pytest
+from file_rig import RUN, script_file
+from harness import PYTHON
+
+APPENDER = """import fcntl, os, sys
+how, size = sys.argv[1], int(sys.argv[2])
+if how == "mode": fcntl.fcntl(1, fcntl.F_SETFL, os.O_APPEND)
+os.write(1, b"a" * 5000)
+last = 3 if how == "twice" else 1
+os.write(last, b"b" * size), os.fsync(last)
+fcntl.fcntl(1, fcntl.F_SETFL, 0) if how == "mode" else os.ftruncate(last, os.lseek(last, 0, os.SEEK_CUR))
+"""
+
+
+@pytest.mark.parametrize("how, size, redirection", [("once", 1200000, ">>log"), ("twice", 10, ">>log 3>>log"), ("mode", 1200000, ">log")])
+def test_the_offset_after_an_append_counts_the_jobs_earlier_appends(lab, how, size, redirection):
+    lab.client("office", "20ms").plain(f"{{ {RUN} {PYTHON} {script_file(lab, APPENDER)} {how} {size}; echo done; }} {redirection}")
+    assert (lab.client("centre").mount / "log").read_bytes() == b"a" * 5000 + b"b" * size + b"done\n"
+
+
+def test_the_offset_after_an_outsiders_append_counts_the_jobs(lab):
+    tell = f"{PYTHON} -c 'import os; os.write(3, b\"b\"); print(os.lseek(3, 0, os.SEEK_CUR))'"
+    assert lab.client("office", "20ms").plain(f"exec 3>>log; {RUN} sh -c 'printf aaaa >&3'; {tell}").output == "5\n"
+
+
+WRITER = """import os, sys, time
+letter, count, size, pause = sys.argv[1].encode(), *map(float, sys.argv[2:])
+for _ in range(int(count)):
+    os.access("header", os.F_OK), os.write(1, letter * int(size) + b"\\n"), time.sleep(pause)
+"""
+RACES = {"local log": "{run} sh -c '{writer} a 60 100000 0.005 >&3' 3>>{log} & (cd /; {writer} b 8000 5 0.00005 >>{log}); wait",
+         "share": "{run} bash -c '{{ {writer} a 60 100000 0.001 & (cd /; setpriv {writer} b 300 5 0.001); wait; }} >log'; cp log {log}"}
+
+
+@pytest.mark.lab(leases=False)  # only a job with an open guess holds its writes
+@pytest.mark.parametrize("race", RACES)
+def test_nobody_writes_into_the_middle_of_a_long_held_write(lab, race):
+    log = lab.scratch / "log"
+    lab.client("office", "40ms").plain(": >header; " + RACES[race].format(run=RUN, writer=f"{PYTHON} {script_file(lab, WRITER)}", log=log))
+    assert set(log.read_bytes().splitlines()) == {b"a" * 100000, b"b" * 5}
+
+
+def run_with_two_descriptors(lab, program):
+    script = script_file(lab, f"import fcntl, os\n{program}")
+    return lab.client("office", "60ms").plain(f"echo old >file; {RUN} {PYTHON} {script} 3<>file 4<file").output
+
+
+def test_fstat_of_one_inherited_descriptor_shows_a_write_through_another(lab):
+    assert run_with_two_descriptors(lab, 'os.stat("."), os.write(3, b"x" * 100), print(os.fstat(4).st_size)') == "100\n"
+
+
+def test_a_process_is_one_owner_of_fcntl_locks_whichever_descriptors_it_uses(lab):
+    assert run_with_two_descriptors(lab, """
+def is_free():
+    return not os.waitpid(os.fork() or os._exit(fcntl.fcntl(3, fcntl.F_GETLK, b"\\1" + bytes(31))[0] != fcntl.F_UNLCK), 0)[1]
+fcntl.lockf(os.open("file", os.O_RDWR), fcntl.LOCK_SH), fcntl.lockf(3, fcntl.LOCK_EX | fcntl.LOCK_NB), print(is_free(), flush=True)
+os.close(4), print(is_free())""") == "False\nTrue\n"
+
+
+HOLDER = """import fcntl, os, subprocess, sys
+def start_plain_program():
+    subprocess.run(["setpriv", "true"], close_fds=False, check=True)
+def opened():
+    os.set_inheritable(file := os.open("file", os.O_RDWR), True)
+    return file
+locked = 3 if sys.argv[1] == "inherited" else opened()
+if sys.argv[1] == "handed over": start_plain_program()
+if sys.argv[1] == "received":
+    import socket
+    one, other = socket.socketpair()
+    socket.send_fds(one, [b"x"], [locked])
+    locked = socket.recv_fds(other, 1, 1)[1][0]
+other = opened()
+fcntl.lockf(locked, fcntl.LOCK_EX), start_plain_program(), os.fstat(other), print(flush=True), input()
+"""
+TRY_RANGE = f"""{PYTHON} -c 'import fcntl; fcntl.lockf(open("file", "a"), fcntl.LOCK_EX | fcntl.LOCK_NB)' 2>/dev/null"""
+
+
+@pytest.mark.parametrize("place", ["share", "local disk"])
+@pytest.mark.parametrize("through", ["inherited", "handed over", "received", "its own"])
+def test_an_fcntl_lock_is_kept_when_another_descriptor_of_its_file_is_handed_over(lab, through, place):
+    office, centre, go = lab.client("office", "20ms"), lab.client("centre"), f"cd {lab.scratch}; " * (place != "share")
+    centre.plain(f"{go}: >file")
+    inherited = f"3<>{'' if place == 'share' else f'{lab.scratch}/'}file" * (through == "inherited")
+    holder = office.start_plain(f"""{RUN} sh -c '{go}exec {PYTHON} {script_file(lab, HOLDER)} "{through}"' {inherited}""", stdin=subprocess.PIPE)
+    assert holder.read_line() == "\n", holder.errors
+    centre.plain(go + TRY_RANGE, status=1)
+    holder.tell(), holder.finish()
+    centre.plain(go + TRY_RANGE)
+
+
+def test_a_lock_through_an_inherited_descriptor_shows_what_the_last_holder_wrote(lab):
+    office, centre = lab.client("office", "60ms"), lab.client("centre")
+    program = script_file(lab, """import fcntl, os
+print(os.pread(3, 9, 0), flush=True), input(), fcntl.lockf(3, fcntl.LOCK_SH), print(os.fstat(3).st_size, os.pread(3, 9, 0))""")
+    job = office.start_plain(f"printf old >file; {RUN} {PYTHON} {program} 3<file", stdin=subprocess.PIPE)
+    assert job.read_line() == "b'old'\n"
+    centre.plain("printf newer 1<>file")
+    job.tell()
+    assert job.finish().output == "5 b'newer'\n"
+
+
+LOCKS = {"flock": "lambda how: fcntl.flock(9, how)", "fcntl": "lambda how: fcntl.lockf(9, how)",
+         "OFD": "lambda how: fcntl.fcntl(9, fcntl.F_OFD_SETLK, bytes([1 + (how == fcntl.LOCK_UN)]) + bytes(31))"}
+
+
+@pytest.mark.parametrize("flags", [(), ("--chaos", "0.3")], ids=["calm", "chaos"])
+@pytest.mark.parametrize("kind", LOCKS)
+def test_a_plain_program_owns_the_lock_that_it_is_started_with(lab, kind, flags):
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    program = script_file(lab, f"""import fcntl, os, sys
+lock = {LOCKS[kind]}
+if len(sys.argv) == 1:
+    os.dup2(os.open("file", os.O_RDWR | os.O_CREAT), 9, True), os.closerange(3, 9)
+    lock(fcntl.LOCK_EX), os.write(9, b"one "), os.execvp("setpriv", ["setpriv", sys.executable, __file__, "plain"])
+lock(fcntl.LOCK_EX | fcntl.LOCK_NB), os.write(9, b"two"), print(flush=True), input(), lock(fcntl.LOCK_UN), print(flush=True), input()""")
+    job = office.start(f"{PYTHON} {program}", *flags, stdin=subprocess.PIPE)
+    attempt = "flock -n file true" if kind == "flock" else TRY_RANGE
+    assert job.read_line() == "\n", job.errors
+    centre.plain(attempt, status=1)
+    job.tell(), job.read_line()
+    assert centre.plain(f"{attempt}; cat file").output == "one two"
+    job.tell(), job.finish()
+
+
+def test_a_waiting_colleague_never_gets_a_lock_in_the_middle_of_its_hand_over(lab):
+    office, centre = lab.client("office", "10ms"), lab.client("centre")
+    centre.plain(": >lock; : >log")
+    colleague = centre.start_plain("until [ -e done ]; do flock lock sh -c 'echo - >>log'; done")
+    office.run("for n in $(seq 10); do (flock 9; echo begin >>log; setpriv true; echo end >>log) 9<lock; done; : >done")
+    colleague.finish()
+    assert centre.plain("cat log").output.count("begin\nend\n") == 10
+
+
+def test_a_lock_ends_with_the_last_close_of_a_file_that_the_job_has_written_since_its_hand_over(lab):
+    lab.client("office", "10ms").run("for n in $(seq 20); do { flock -n 1; setpriv true; : >guess; echo $n; } >log; flock -n log true; done")
+
+
+def test_a_plain_program_ends_a_lock_by_closing_its_last_descriptor(lab):
+    lab.client("office", "10ms").run("exec 9>lock; flock 9; exec setpriv sh -c 'exec 9>&-; flock -n lock true'")
+
+
+def test_a_folder_keeps_one_offset_with_a_plain_program(lab):
+    names = script_file(lab, "import ctypes; print(ctypes.CDLL(None).syscall(217, 3, bytes(999), 999) > 0)")
+    assert lab.client("office", "10ms").run(f"""mkdir folder; exec 3<folder; setpriv {PYTHON} {names}; {PYTHON} {names}
+        flock 3; flock -n folder true || echo busy; : >/dev/fd/3/new; ls folder""").output.split() == ["True", "False", "busy", "new"]
+
+
+def test_a_received_file_brings_its_lock_along(lab):
+    program = script_file(lab, """import fcntl, os, socket, subprocess
+is_free = lambda: print(subprocess.call(["flock", "-n", "file", "true"]) == 0, flush=True)
+one, other = socket.socketpair()
+fcntl.flock(file := os.open("file", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX), socket.send_fds(one, [b"x"], [file]), os.close(file), is_free()
+fcntl.flock(socket.recv_fds(other, 1, 1)[1][0], fcntl.LOCK_UN), is_free()""")
+    assert lab.client("office", "10ms").run(f"{PYTHON} {program}").output == "False\nTrue\n"
