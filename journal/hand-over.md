@@ -27,6 +27,7 @@ Other calls borrowed the offset for a while, in a process that could be stopped 
 | A process's `fcntl` locks on the share are always the job's, whatever the descriptor. A plain program's launcher takes them over | The lost and the refused lock. Such a process can now be checkpointed, too |
 | A copy from outside is made by the job's own reads and writes | cfiles2, and its `EXDEV` |
 | A write through the mount hands its description over | vfiles6 |
+| A process that is stopped inside a direct write to a local file is let finish it, and then stops itself again | The same hang on local disk |
 | An inherited folder, and one that is handed over unread, is listed by the kernel | Its second offset |
 | An `fstat` before each append through the kernel | The wrong offset |
 

@@ -156,3 +156,17 @@ one, other = socket.socketpair()
 fcntl.flock(file := os.open("file", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX), socket.send_fds(one, [b"x"], [file]), os.close(file), is_free()
 fcntl.flock(socket.recv_fds(other, 1, 1)[1][0], fcntl.LOCK_UN), is_free()""")
     assert lab.client("office", "10ms").run(f"{PYTHON} {program}").output == "False\nTrue\n"
+
+
+def test_a_writer_that_is_stopped_keeps_nobody_from_a_local_file_and_stays_stopped(lab):
+    program = script_file(lab, """import os, signal, time
+out = os.open("out", os.O_RDWR | os.O_CREAT)
+if not (child := os.fork()):
+    while True: os.write(out, b"w" * (2 << 20)), os.lseek(out, 0, os.SEEK_SET)
+for _ in range(10):
+    time.sleep(0.02), os.kill(child, signal.SIGSTOP), os.waitpid(child, os.WUNTRACED), os.write(out, b"paused")
+    offset, _ = os.lseek(out, 0, os.SEEK_CUR), time.sleep(0.05)
+    assert os.lseek(out, 0, os.SEEK_CUR) == offset and os.pread(out, 6, offset - 6) == b"paused"
+    os.kill(child, signal.SIGCONT)
+os.kill(child, signal.SIGKILL)""")
+    lab.client("office").run(f"cd {lab.scratch}; {PYTHON} {program}", timeout=60)

@@ -201,7 +201,13 @@ long require_offset(Description& description) {
     return program().handed_over_files_noticed == kCouldNotAdopt ? -EMFILE : kRestart;
   if (is_another_living_process(description.writer)) {
     description.writer_is_awaited = true;
-    return need_progress("another process's write");
+    // Linux stops nobody in the middle of a write, so it goes on to the end: see direct_write.h.
+    Process& writer = *job().processes.find(description.writer);
+    if (writer.is_stopped && !std::exchange(writer.stops_again, true)) {
+      writer.told_of_continue = true;
+      sys(SYS_kill, writer.real_pid, SIGCONT);
+    }
+    return need_progress_or_pause("another process's write");
   }
   return description.frozen_after
              ? need_progress("a file that is shared with a process outside the job")

@@ -28,10 +28,13 @@ long write_at_offset(Descriptor& file, size_t size, auto write_at) {
   const long written = write_at(at);
   if (static_cast<size_t>(written) != size)
     retry_on_restart([&] { return set_offset(file, at + std::max(written, 0L), at + size); });
-  if (file.shared) {
+  if (!file.shared) return written;
+  const bool was_stopped = [&] {
     const JobLock lock;
     file.shared->end_write(process());
-  }
+    return process().stops_again;
+  }();
+  if (was_stopped) sys(SYS_kill, program().real_pid, SIGSTOP);  // see require_offset()
   return written;
 }
 
