@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "fs/content/walk.h"
 #include "fs/rules.h"
+#include "server/store/lists.h"
 #include "wire/protocol/xattrs.h"
 
 namespace ahead::server {
@@ -13,6 +14,16 @@ namespace {
 constexpr size_t kRowsAtOnce = 1000;
 constexpr uint64_t kBytesAtOnce = 16 * kMiB;
 constexpr size_t kMostRootedFolders = 1 << 20;
+
+bool has_sound_lists(const InodeRow& row) {
+  const AccessLists lists = lists_of(row);
+  for (const ListKind kind : kListKinds) {
+    if (!lists[kind].empty() && check_list_for(row.inode, kind, lists[kind]) != 0) return false;
+  }
+  InodeRow again{.inode = row.inode};
+  give_lists(again, lists);
+  return again.inode == row.inode && lists_of(again) == lists;
+}
 
 }  // namespace
 
@@ -58,6 +69,8 @@ void Fsck::check_inode(const InodeRow& row) {
   findings_.inodes++;
   usage_.add(inode);
   check_xattrs(inode);
+  expect(has_sound_lists(row), inode.ino,
+         "has access lists that are malformed, or differ from its mode");
   if (inode.is_symlink()) check_target(inode);
   if (inode.links == 0) {
     expect(state_.get(orphan_key(row.kept_since, inode.ino)).has_value(), inode.ino,

@@ -143,6 +143,18 @@ TEST_F(FsckTest, ASymlinkThatHoldsANulIsFound) {
   }
 }
 
+TEST_F(FsckTest, AnAccessListThatIsLostOrMalformedIsFound) {
+  const Ino file = ann.new_ino();
+  ASSERT_TRUE(passes(ann, {create(Ino::root, "f", file)}));
+  InodeRow spoilt = *row(file);
+  spoilt.inode.granted = Inode::kUnjudged;
+  put({inode_key(file), encode(spoilt)});
+  EXPECT_EQ(problems().size(), 1U);
+  spoilt.lists = std::optional(AccessLists{.access = "not a list"});
+  put({inode_key(file), encode(spoilt)});
+  EXPECT_EQ(problems().size(), 1U);
+}
+
 TEST_F(FsckTest, MalformedExtendedAttributesAreFound) {
   const Ino file = ann.new_ino();
   const std::string xattrs = encode_xattrs({{"user.a", "y"}});
