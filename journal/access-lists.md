@@ -44,6 +44,22 @@ A class of POSIX users gets the rights that each of its members is sure of, what
 Looking up who is in which group today would lose less, but would widen as soon as somebody joined a denied group. A test checks 300 random lists against every membership of three groups:
 nobody gains, and every list by which somebody loses is reported. No NFS server was at hand, so a preloaded library shows the attribute.
 
+## What it costs, and how it is checked
+
+Files without lists cost what they did: `Inode`, `Mutation`, `Plan` and `InodeRow` keep their sizes (128, 160, 184 and 240 bytes), and no row gains a byte.
+On a busy machine, 20,000 creations took the server 0.20 to 0.29 s of processor time, against 0.30 to 0.39 s before, which shows only that nothing large was added.
+Over a link of 100 ms, `ls -l`, `cp -p` and `sed -i` take as many round trips as before, on the mount and in a job. `cp -a` on the mount takes one more for each folder, whose default list it removes.
+
+Five users make some 3,000 random calls with random lists on the share and on ext4, on the mount, in jobs, under chaos and with leases. The answers differed only in which of two errors
+comes first, and for removing the default list of a file, which Linux lets anybody do.
+
+The recorder's trial `lists` shuts and opens a folder by its list alone. It held for 1.5 minutes with 76 faults. Two bugs were planted in the server, and each was caught within a minute:
+
+| Planted | Findings in 9 trials |
+|---|---|
+| A list is not replaced by one of the same length | 6: secrets were read, and a shut folder was used |
+| A named user also gets the rights of their groups | 4: a shut folder was used and written to |
+
 ## Wrong guesses
 
 - Linux does not read a list whose mask is empty, so a user whom it denies then counts among the others. An imported list of nothing but denials needs a mask that is not empty.

@@ -231,7 +231,8 @@ class TrialCheck:
     def walls(self):
         for _, actor in self.actors("owner"):
             owner = self.history.by_actor[actor["number"]]
-            promises = {"revocation": "P92", "membership": "P89 P91"}.get(self.gate["by"], "P89 P90") + " P76" * self.gate.get("pinned", False)
+            promises = {"revocation": "P92", "membership": "P89 P91", "list": "P120 P121"}.get(self.gate["by"], "P89 P90")
+            promises += " P76" * self.gate.get("pinned", False)
             visits = [step for _, visitor in self.actors("visitor") for step in self.history.by_actor[visitor["number"]] if step.report]
             secrets, spells = {(step.actor, step.index) for step in owner if step.verb == "put_secret"}, list(self.spells(owner))
             for step in visits:

@@ -14,7 +14,7 @@ from .trials import play_trials
 from .worker import is_sound
 
 LANES = (["order"], ["order"], ["crowd"], ["crowd"], ["sigkill", "order"], ["litmus"], ["litmus"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
-         ["bystander"], ["bystander"], ["bystander"], ["walls"], ["archive"], ["quota", "order", "revoke", "order"])
+         ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["quota", "order", "revoke", "order"])
 HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased"])
 
 
@@ -23,7 +23,7 @@ def lanes_for(trials, harsh):
     lanes = LANES + HARSH_LANES * harsh
     if trials is None:
         return lanes
-    spare = [kind for kind in trials if kind not in ("walls", "archive", "quota", "revoke")]
+    spare = [kind for kind in trials if kind not in ("walls", "lists", "archive", "quota", "revoke")]
     return [kinds for lane in lanes if (kinds := [kind for kind in lane if kind in trials] or spare)]
 
 

@@ -136,12 +136,16 @@ def roll_a_bystander_back(entries):
         return run["mode"] == "ahead"
 
 
-def read_a_secret(entries):
+def read_a_secret(entries, kind="walls"):
     for secret in steps_of(entries, "put_secret")[:1]:
         for step in steps_of(entries, "get"):
             if step.thing == secret.thing and step.actor != secret.actor and step.run["client"] != "near":
                 step.report["saw"] = [secret.report["wrote"]]
-                return entries[0]["kind"] == "walls"
+                return entries[0]["kind"] == kind
+
+
+def read_a_secret_that_a_list_denies(entries):
+    return read_a_secret(entries, "lists")
 
 
 def read_after_a_revocation(entries):
@@ -186,7 +190,8 @@ SPOILERS = {lose_a_saved_append: "P12", apply_an_append_twice: "P19", swap_two_a
             put_an_undone_value_on_a_disk: "P3", open_a_stale_file: "P1", miss_both_flags_across_volumes: "P73",
             miss_both_flags_with_local_disk: "P21", repeat_a_line: "P14", fail_a_job: "P16", hang_a_job: "P15", share_a_lock: "P42",
             misplace_an_append: "P26", leave_a_gap_in_a_killed_job: "P17",
-            roll_a_bystander_back: "P5", read_a_secret: "P89", read_after_a_revocation: "P92", make_a_refused_write: "P23",
+            roll_a_bystander_back: "P5", read_a_secret: "P89", read_a_secret_that_a_list_denies: "P120",
+            read_after_a_revocation: "P92", make_a_refused_write: "P23",
             miscount_a_quota: "P82", leave_a_file_out_of_a_snapshot: "P78", leave_a_file_out_of_a_backup: "P83"}
 
 

@@ -12,6 +12,8 @@ import shutil
 import signal
 import time
 
+from harness.access_lists import packed
+
 from .rig import BIN, DIRECTORY_REFRESH, EVERYBODY, LEASING, NEAR, QUOTA, SEATS, VIRTUAL, Failed, Seat, now
 from .runs import Run, start_together
 
@@ -288,6 +290,29 @@ class Walls(Trial):
             (self.rig.members / path).unlink(missing_ok=True)
 
 
+class Lists(Walls):
+    """The same by a folder's access list alone, which names the visitors or their group. The folder's mode never changes."""
+
+    def plan(self):
+        owner, *others = self.seats(4)
+        is_above = self.dice.random() < 0.25
+        owner, place = (NEAR, "wall/inner") if is_above else (owner, self.dice.choice(SHARE))
+        others = [seat for seat in others if seat.uid not in (0, owner.uid)]
+
+        def users(rights):
+            return ",".join(f"u:{uid}:{rights}" for uid in sorted({seat.uid for seat in others}))
+        opened, shut = self.dice.choice([(f"{users('rwx')},g::-", "g::-"), ("g::rwx", f"{users('rw')},g::rwx"),
+                                         (f"g::-,g:{EVERYBODY}:rwx", f"g::-,g:{EVERYBODY}:r")])
+        lists = {state: packed(f"u::rwx,{entries},m::rwx,o::-").hex() for state, entries in [("open", opened), ("shut", shut)]}
+        gate = self.thing("gate", place, "gate", by="list", owner=owner.uid, group=EVERYBODY, mode=0o770, lists=lists)
+        if is_above:
+            self.things[gate].update(path="wall", pinned=True)
+        self.add(owner, self.mode(), self.actor([("reopen", gate)] + self.contents(place, gate) * 3, "owner", self.dice.choice([0.05, 0.2])))
+        self.facts["starts_open"] = True
+        for seat in others:
+            self.add(seat, self.mode(), self.visitor(40))
+
+
 class Revoke(Walls):
     """A new user, or a new shared host, is revoked while it works."""
 
@@ -460,8 +485,8 @@ class Leased(Trial):
             self.add(seat, self.dice.choice(["plain", "plain", "ahead"]), self.actor([("get", cell) for cell in cells] * 25, pace=0.055))
 
 
-TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Revoke, Quota, Archive,
-                                                   Killed, Synchronous, Mapped, Wal, Leased)}
+TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
+                                                   Archive, Killed, Synchronous, Mapped, Wal, Leased)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92"}
 
 
