@@ -1,4 +1,5 @@
 """Access lists (ACLs) with stock clients and tools. test_random_access_lists.py compares their rules with local disk's."""
+import os
 import subprocess
 
 import pytest
@@ -6,13 +7,15 @@ from harness import Lab, ahead, eventually, local
 from test_directory import ALICE as MEMBER
 from test_directory import PROJECT, directory  # noqa: F401
 from test_found_by_history import ASK, ask
+from test_shared_host import Login
 
 ALICE, BOB, CAROL = "1001:500", "1002:1002", "1003:500"
 ON_THE_MOUNT_AND_IN_A_JOB = pytest.mark.parametrize("start", ["start_plain", "start"])
-WITH_AND_WITHOUT_LEASES = pytest.mark.parametrize("leases", [pytest.param(on, marks=pytest.mark.lab(leases=on)) for on in (False, True)])
+WITH_AND_WITHOUT_LEASES = pytest.mark.parametrize("leases",
+                                                  [pytest.param(on, marks=pytest.mark.lab(leases=on)) for on in (False, True)])
 # The owning group may do nothing with `granted`, and bob nothing with `denied`.
-TREE = """umask 022; mkdir -p tree/{team,plain}; cd tree; echo secret | tee granted denied plain/f >team/old; mkfifo pipe; ln -s granted link
-          chmod 600 granted; setfacl -m u:1002:rw granted pipe; setfacl -m u:1002:- denied
+TREE = """umask 022; mkdir -p tree/{team,plain}; cd tree; echo secret | tee granted denied plain/f >team/old
+          mkfifo pipe; ln -s granted link; chmod 600 granted; setfacl -m u:1002:rw granted pipe; setfacl -m u:1002:- denied
           setfacl -m u:1002:rx,d:u:1002:rwx,d:o::- team; mkdir team/new; echo new >team/new/f; setfacl -d -m g::rwx plain"""
 DESCRIBE = "find . ! -type l | LC_ALL=C sort | xargs getfacl -n | grep -v '^# \\(owner\\|group\\)'"
 READ = 'open("project/deep/file").read().strip()'
@@ -43,18 +46,21 @@ def test_the_usual_tools_copy_lists_in_and_out(lab, expected, start):
     _, alice, bob, carol = people(lab, ALICE, BOB, CAROL)
     tree = lab.scratch / "tree"
     getattr(alice, start)(f"""cp -a --no-preserve=owner {tree} cp; rsync -aA --no-o --no-g {tree}/ rsync
-        mkdir tar; tar --acls -C {tree} -c . | tar --acls --no-same-owner -xpC tar; cp -a --no-preserve=owner cp {tree}.back""").finish()
+        mkdir tar; tar --acls -C {tree} -c . | tar --acls --no-same-owner -xpC tar
+        cp -a --no-preserve=owner cp {tree}.back""").finish()
     assert local(DESCRIBE, f"{tree}.back").output == expected
     for copy in "cp", "rsync", "tar":
         assert getattr(alice, start)(DESCRIBE, cwd=copy).finish().output == expected
-        assert [reads(user, f"{copy}/{name}") for name in ("granted", "denied") for user in (bob, carol)] == [True, False, False, True]
+        assert [reads(user, f"{copy}/granted") for user in (bob, carol)] == [True, False]
+        assert [reads(user, f"{copy}/denied") for user in (bob, carol)] == [False, True]
 
 
 def test_a_job_sets_and_reads_lists_without_waiting(lab):
     _, alice = people(lab, ALICE, rtt="10ms")
     alice.plain(TREE)
-    job = alice.run("cd tree; ls -lR; getfacl -R .; cp -p granted plain/f team/new; setfacl -b denied; chmod 600 granted")
-    assert "user:1002:rw-" in job.output and "extended attributes" not in job.stats["waits"] and job.stats["rollbacks"] == 0
+    job = alice.run("cd tree; ls -lR; getfacl -R .; cp -p granted plain/f team/new; setfacl -b denied")
+    assert "user:1002:rw-" in job.output and "extended attributes" not in job.stats["waits"]
+    assert job.stats["rollbacks"] == 0
 
 
 @WITH_AND_WITHOUT_LEASES
@@ -73,7 +79,8 @@ def test_a_colleagues_setfacl_holds_from_the_moment_that_it_returns(lab, leases,
 def test_a_job_that_has_guessed_no_default_list_makes_its_files_again(lab):
     _, alice, bob = people(lab, ALICE, BOB)
     alice.plain("mkdir -m 777 drop")
-    job = bob.start("umask 077; ls drop; echo ready; read; echo x >drop/f; mkdir drop/d; stat -c %a drop/{f,d}", stdin=subprocess.PIPE)
+    job = bob.start("umask 077; ls drop; echo ready; read; echo x >drop/f; mkdir drop/d; stat -c %a drop/{f,d}",
+                    stdin=subprocess.PIPE)
     job.read_line()
     bob.link("--cut")
     alice.plain("setfacl -d -m u:1001:rwx,o::- drop")
@@ -106,9 +113,11 @@ def test_a_list_on_a_folder_above_a_volume_holds_in_that_volume(lab, set_in):
     root, bob, carol = people(lab, BOB, CAROL)
     root.plain("mkdir -m 750 teams; chgrp 500 teams; setfacl -m u:1002:rx,g::- teams")
     lab.volume("create", "teams/chip", group=2)
-    by_number = ".ahead-inodes/" + root.plain("umask 022; chmod 755 teams/chip; echo a >teams/chip/f; stat -c %i teams/chip/f").output.strip()
+    root.plain("umask 022; chmod 755 teams/chip; echo a >teams/chip/f")
+    by_number = f".ahead-inodes/{(root.mount / 'teams/chip/f').stat().st_ino}"
     for change, allowed in [("true", [True, False]), ("setfacl -m u:1002:-,u:1003:rx teams", [False, True]),
-                            ("chmod 700 teams", [False, False]), ("chmod 755 teams", [False, True]), ("setfacl -b teams", [True, False])]:
+                            ("chmod 700 teams", [False, False]), ("chmod 755 teams", [False, True]),
+                            ("setfacl -b teams", [True, False])]:
         getattr(root, set_in)(change)
         assert [reads(user, "teams/chip/f") for user in (bob, carol)] == allowed, change
         assert [user.plain(f"cat {by_number}", status=None).status == 0 for user in (bob, carol)] == allowed, change
@@ -151,6 +160,35 @@ def test_clones_backups_imports_and_exports_keep_lists_and_inherit_none(lab, exp
         assert client.plain("getfacl -n . into").output == root.plain("getfacl -n . into").output
 
 
+@pytest.mark.lab(servers=2, groups=2)
+def test_lists_on_and_above_a_volumes_root_outlast_a_move_and_a_restore(lab):
+    root, = people(lab)
+    root.plain("mkdir -m 755 teams; setfacl -m u:1002:-,d:u:1002:r teams")
+    lab.volume("create", "teams/chip", group=2)
+    root.plain("chmod 755 teams/chip; setfacl -m u:1003:-,d:u:1004:rwx teams/chip; echo a >teams/chip/f")
+    describe = "getfacl -Rn teams"
+    before = root.plain(describe).output
+    lab.volume("move", "teams/chip", group=1)
+    assert lab.client("later", user="0:0").plain(describe).output == before
+    ahead(f"backup {lab.folder} backup", lab.scratch)
+    with Lab() as new:
+        ahead(f"restore {new.folder} backup", lab.scratch)
+        assert new.client("root", user="0:0").plain(describe).output == before
+        readers = [new.client(f"user{uid}", user=f"{uid}:{uid}") for uid in (1002, 1003, 1004)]
+        assert [reads(reader, "teams/chip/f") for reader in readers] == [False, False, True]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a shared host")
+def test_each_user_of_a_shared_host_is_judged_by_the_list(lab):
+    root, = people(lab)
+    root.plain(TREE)
+    host = lab.shared_host("host")
+    cases = (1002, "granted", True), (1003, "granted", False), (1003, "denied", True), (1002, "denied", False)
+    for uid, name, is_allowed in cases * 2:
+        read = Login(host, uid).plain(f"cat tree/{name}", status=None)
+        assert (read.output == "secret\n") == is_allowed and ("Permission denied" in read.errors) != is_allowed, read.errors
+
+
 def test_a_second_import_narrows_a_list_freely_and_widens_one_only_if_told(lab, expected):
     root, bob = people(lab, BOB)
     again = f"import tree {root.mount}/tree"
@@ -169,7 +207,8 @@ def test_a_list_that_is_too_long_is_refused_and_an_import_narrows_the_mode_inste
     root, = people(lab)
     many = ",".join(f"u:{2000 + index}:{'r' if index else '-'}" for index in range(125))
     local(f"umask 022; mkdir tree; echo secret >tree/f; setfacl -m {many} tree/f", lab.scratch)
-    assert "Left out access lists (ACLs), which the share cannot hold: 1" in ahead(f"import tree {root.mount}", lab.scratch).errors
+    errors = ahead(f"import tree {root.mount}", lab.scratch).errors
+    assert "Left out access lists (ACLs), which the share cannot hold: 1" in errors
     assert root.plain("stat -c %a f").output == "600\n"
     for run in root.plain, root.run:
         assert "No space left" in run(f"setfacl -m {many} f", status=1).errors

@@ -18,7 +18,7 @@ def xdr(aces):
     """Each is as nfs4_getfacl shows it, such as "D:g:501:rw"."""
     packed = struct.pack(">I", len(aces))
     for kind, flags, who, rights in (ace.split(":") for ace in aces):
-        packed += struct.pack(">4I", "ADU".index(kind), sum(FLAGS[one] for one in flags), sum(BITS[one] for one in rights), len(who))
+        packed += struct.pack(">4I", "ADU".index(kind), sum(map(FLAGS.get, flags)), sum(map(BITS.get, rights)), len(who))
         packed += who.encode() + bytes(-len(who) % 4)
     return packed
 
@@ -51,15 +51,17 @@ def test_a_denied_user_stays_denied_and_what_is_narrowed_is_named(lab, import_fr
         user::rw- user:1002:--- group::r-- mask::r-- other::r--
         user::rw- group::--- other::---
         user::rwx user:1002:--- group::r-x mask::r-x other::---
-        default:user::rwx default:user:1002:--- default:group::r-x default:group:501:--- default:mask::r-x default:other::---""".split()
-    for loss in ("stranger: 'root@elsewhere.example' is unknown here", "stranger: others may lose r--", "appends: user 1002 may lose -w-",
-                 "team: group 501 may lose r-- in new files", "Narrowed 3 NFSv4 access lists"):
+        default:user::rwx default:user:1002:--- default:group::r-x default:group:501:---
+        default:mask::r-x default:other::---""".split()
+    for loss in ("stranger: 'root@elsewhere.example' is unknown here", "stranger: others may lose r--",
+                 "appends: user 1002 may lose -w-", "team: group 501 may lose r-- in new files", "Narrowed 3 NFSv4 access lists"):
         assert loss in errors
     client.plain("chmod 755 .")
     assert lab.client("bob", user="1002:500").plain("cat plain denied", status=1).output == "secret\n"
 
 
-@pytest.mark.parametrize("value", [b"fail", xdr(["D::1002:r"])[:-1], struct.pack(">I", 2**32 - 1)], ids=["error", "cut", "endless"])
+@pytest.mark.parametrize("value", [b"fail", xdr(["D::1002:r"])[:-1], struct.pack(">I", 2**32 - 1)],
+                         ids=["error", "cut", "endless"])
 def test_a_list_that_cannot_be_read_is_not_taken_for_none(import_from_filer, value):
     client, errors = import_from_filer({"f": (0o644, value)}, status=1)
     assert "access list" in errors and client.plain("ls").output == ""
@@ -68,8 +70,10 @@ def test_a_list_that_cannot_be_read_is_not_taken_for_none(import_from_filer, val
 def allowed_by_filer(aces, uid, groups):
     decided = {}
     for kind, flags, who, rights in (ace.split(":") for ace in aces):
-        matches = {"OWNER@": uid == UID, "GROUP@": GID in groups, "EVERYONE@": True, "bob@elsewhere.example": uid == 1002}.get(who)
-        if kind != "U" and "i" not in flags and (int(who) in (groups if "g" in flags else [uid]) if matches is None else matches):
+        matches = {"OWNER@": uid == UID, "GROUP@": GID in groups, "EVERYONE@": True, "bob@far.example": uid == 1002}.get(who)
+        if matches is None:
+            matches = int(who) in (groups if "g" in flags else [uid])
+        if kind != "U" and "i" not in flags and matches:
             decided = {right: kind == "A" for right in rights} | decided
     return 4 * decided.get("r", 0) + 2 * (decided.get("w", 0) and decided.get("a", 0)) + decided.get("x", 0)
 
@@ -86,7 +90,8 @@ def allowed_by_copy(path, uid, groups):
 
 def test_nobody_gains_by_a_random_list_and_every_loss_is_reported(import_from_filer):
     dice = random.Random(1)
-    whom = [":OWNER@", "g:GROUP@", ":EVERYONE@", ":EVERYONE@", ":1001", ":1002", ":1003", "g:500", "g:501", "g:502", ":bob@elsewhere.example"]
+    whom = [":OWNER@", "g:GROUP@", ":EVERYONE@", ":EVERYONE@", ":1001", ":1002", ":1003", "g:500", "g:501", "g:502",
+            ":bob@far.example"]
     lists = {f"f{index}": [f"{dice.choice('AAADDU')}:{dice.choice(['', '', '', '', 'i'])}{dice.choice(whom)}:"
                            + dice.choice(["r", "rx", "rwa", "rwax", "wa", "w", "a", "x"]) for _ in range(dice.randint(1, 7))]
              for index in range(300)}

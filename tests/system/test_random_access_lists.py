@@ -40,7 +40,8 @@ def random_calls(dice):
                [["chown", path, dice.choice([-1, *UIDS]), dice.choice(GIDS)]],
                [["rename", file, dice.choice(FILES)]], [["unlink", file]],
                [["try", path, kind, random_list(dice, is_spoilt=True)]],
-               [["mkfifo", f"{folder}/p", mode], ["get", f"{folder}/p", ACCESS], ["stat", f"{folder}/p"], ["unlink", f"{folder}/p"]],
+               [["mkfifo", f"{folder}/p", mode], ["get", f"{folder}/p", ACCESS], ["stat", f"{folder}/p"],
+                ["unlink", f"{folder}/p"]],
                [["symlink", f"{folder}/s"], ["stat", f"{folder}/s"], ["unlink", f"{folder}/s"]]]
     uses = [["list", folder], ["use", file, dice.choice([os.O_RDONLY, os.O_WRONLY, os.O_RDWR])]]
     return dice.choice(changes) + dice.sample(looks + uses, 3)
