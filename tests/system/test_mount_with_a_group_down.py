@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, eventually
+from test_mount_killed_callers import ends, python
 
 pytestmark = pytest.mark.lab(servers=2, groups=2, leases=True)
 
@@ -45,7 +46,6 @@ def test_a_write_is_saved_while_writes_to_that_group_fill_the_budget(lab):
         client.plain("echo text >home/note", timeout=30)
 
 
-@pytest.mark.known_bug("sclient7")
 def test_a_database_works_while_writes_to_that_group_are_unsaved(lab):
     with outage_beside(lab, WRITER) as (client, neighbour):
         neighbour.read_line()
@@ -79,3 +79,20 @@ def test_a_move_that_begins_in_a_known_outage_waits_for_it_without_holding_up_ot
         client.plain("mv home/a/x home/b/x")
     mover.finish()
     assert client.plain("ls tools/*/*").output == "tools/new/file\n"
+
+
+def test_the_release_of_a_lock_on_an_index_waits_for_its_holders_own_data_in_that_group(lab):
+    holder = python(lab, """
+        data, index = os.open("tools/old/file", os.O_WRONLY), os.open("home/a/x", os.O_RDWR)
+        pages = mmap.mmap(index, 0)
+        fcntl.lockf(index, fcntl.LOCK_EX, 1, 1)
+        print(); input()
+        os.write(data, b"data"), print()
+        pages[0] = 1
+        fcntl.lockf(index, fcntl.LOCK_UN, 1, 1)
+        open("home/released", "w")""")
+    with outage_beside(lab, holder) as (client, program):
+        program.read_line()
+        eventually(lambda: "no answer" in lab.logs()["office"])
+        assert not ends(program, 2)
+        assert lab.client("centre").plain("cat home/a/x; ls home").output == "text\na\nb\n"

@@ -434,7 +434,7 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   (*handle)->inode->end_call(request.thread);
   // A job does this as it locks the file, and must then find what others on this machine have
   // written.
-  if ((*handle)->inode->locked_while_mapped) request.mount.handles.drain_each();
+  if ((*handle)->inode->locked_while_mapped) drain_for_mapping(request.mount, **handle);
   AHEAD_TRY(save(**handle));
   AHEAD_TRY((*handle)->inode->report_loss_since((*handle)->all_earlier_losses, (*handle)->id));
   show_to_other_users(request.mount, *(*handle)->inode);

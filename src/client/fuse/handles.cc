@@ -109,8 +109,15 @@ std::vector<std::shared_ptr<OpenInode>> Handles::open_inodes() {
   return all;
 }
 
-void Handles::drain_each() {
-  for (const auto& open : open_inodes()) open->drain();
+void Handles::drain_each(const std::function<bool(Ino)>& is_needed) {
+  using namespace std::chrono_literals;
+  for (const auto& open : open_inodes()) {
+    const uint64_t batches = open->send_now();
+    const auto may_pass_over = [&] {
+      return share_.client().is_cut_off() && !is_needed(open->ino());
+    };
+    for (auto pause = 0ms; !open->drain(batches, pause) && !may_pass_over();) pause = 100ms;
+  }
 }
 
 void Handles::drain_guarded_by(StreamId guard) {

@@ -85,10 +85,10 @@ class Handles {
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);
   std::vector<std::shared_ptr<OpenInode>> open_inodes();
-  // For each inode that is open.
-  void drain_each();
   void drain_guarded_by(StreamId guard);
-  // While some servers do not answer, only the files that are needed.
+  // These two are for each inode that is open, but while some servers do not answer, only for those
+  // that are needed.
+  void drain_each(const std::function<bool(Ino)>& is_needed);
   Status refresh_each(const std::function<bool(Ino)>& is_needed);
   void drain_all(std::chrono::seconds at_most);
 

@@ -90,7 +90,7 @@ void save_guarded(MountState& mount, Handle& handle, bool is_mapped,
     mount.share.client().held_locks().await_jobs_batches(*guard, last_jobs_batch);
   }
   if (!is_mapped) return;
-  mount.handles.drain_each();
+  drain_for_mapping(mount, handle);
   if (!mount.page_keeper.write_back(inode.ino()) || !mount.self_access.drop_pages(inode.ino()) ||
       !handle.report_loss())
     inode.lose_locks();
@@ -241,6 +241,15 @@ Status test_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file,
 }
 
 }  // namespace
+
+// A volume that is down must not stop every database for a stranger's writes to it. Those that were
+// made under the lock are waited for in any case: see save_guarded().
+void drain_for_mapping(MountState& mount, const Handle& handle) {
+  mount.handles.drain_each([&](Ino ino) {
+    return volume_of(ino) == volume_of(handle.inode->ino()) ||
+           mount.share.client().held_locks().is_open_in_family(handle.opener, ino);
+  });
+}
 
 Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner> owner) {
   OpenInode& inode = *handle.inode;

@@ -61,6 +61,8 @@ Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name
                            std::string_view target = {});
 // Comes after the file's unsaved writes, and like them fails if its locks have been lost.
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations);
+// Waits for the writes to all the files that a mapping of this one may be an index of.
+void drain_for_mapping(MountState& mount, const Handle& handle);
 // Those of one owner, or else all that were taken through the handle. See announce_release().
 Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner> owner);
 // At each close. A lock of the open file ends with the last, for which nobody waits: see
