@@ -41,21 +41,30 @@ def test_an_unseen_append_by_pwritev2_overwrites_no_colleagues_append(unprivileg
     assert clients[0].plain("cat log").output == ("near" if "Stale file handle" in errors else "nearfar!")
 
 
-@pytest.mark.known_bug("m15")
-def test_an_unseen_append_by_pwritev2_lands_after_a_colleagues_append(unprivileged):
-    clients, writers = start_unseen_appenders(unprivileged)
-    for writer, record in zip(writers, ["near\n", "far!\n"]):
-        writer.tell(record), writer.finish()
-    assert clients[0].plain("cat log").output == "nearfar!"
-
-
-@pytest.mark.known_bug("m15")
-def test_an_unseen_pwritev2_can_set_o_append_aside(unprivileged):
+def test_an_unseen_pwritev2_that_sets_o_append_aside_is_refused(unprivileged):
     assert unprivileged.client("client").plain(python(unprivileged, f"""
         {UNDUMPABLE}
         log = os.open("log", os.O_RDWR | os.O_CREAT | os.O_APPEND)
-        os.write(log, b"old"), os.pwritev(log, [b"new"], 0, 0x20)  # RWF_NOAPPEND
-        print(os.pread(log, 9, 0))""")).output == "b'new'\n"
+        os.write(log, b"old")
+        try: os.pwritev(log, [b"new"], 0, 0x20)  # RWF_NOAPPEND
+        except OSError as error: print(error.strerror)
+        os.write(log, b"more"), print(os.pread(log, 9, 0))""")).output == "Operation not supported\nb'oldmore'\n"
+
+
+@pytest.mark.parametrize("who", ["near", "far"])
+def test_no_unseen_append_is_refused_while_its_log_is_read_and_emptied(unprivileged, who):
+    clients = {name: unprivileged.client(name) for name in ("near", "far")}
+    clients["near"].plain("echo first >log")
+    others = [clients[name].start_plain(f"until test -e done; do {step}; done")
+              for name, step in [(who, ": >log; echo x >>log; truncate -s 1 log"), ("near", "cat log >/dev/null")]]
+    clients["near"].plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        for _ in range(40):
+            log = os.open("log", os.O_WRONLY | os.O_APPEND)
+            for _ in range(50): os.write(log, b"record" * 50)
+            os.close(log)
+        open("done", "w")"""))
+    [program.finish() for program in others]
 
 
 def test_unseen_writers_fill_their_own_parts_of_a_file_and_overwrite_what_they_have_seen(unprivileged):

@@ -215,6 +215,9 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
     pages.has(offset, {buffer.get(), *length}, may_miss_change);
     pages.has_zeros({offset + *length, offset + size});
   }
+  if (*length < size && file->lock_owner == 0 &&
+      offset + *length < (*handle)->inode->kernel_size.allowed())
+    (*handle)->inode->possible_sizes.note_shrink(offset + *length);
   request.reply(fuse_reply_buf, buffer.get(), *length);
   return {};
 }
@@ -322,18 +325,24 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
     if (barrier) barrier_node = barrier->node;
     const auto call = file->writepage ? std::nullopt : call_of_write(request, handle);
     const bool opened_to_append = (file->flags & O_APPEND) && !file->writepage;
+    // It is RWF_NOAPPEND, which Linux itself refuses so before 6.9. To take it at its word would
+    // put an ordinary append over a colleague's bytes, were we ever wrong about the kernel's size.
+    if (!call && opened_to_append && handle.inode->possible_sizes.is_before_any_end(offset))
+      return Error{EOPNOTSUPP};
     const bool may_be_append = !call && !file->writepage && !opened_to_append &&
                                handle.inode->possible_sizes.contains(offset);
-    taken = take_write(request, handle,
-                       {.offset = static_cast<uint64_t>(offset),
-                        .append = call && call->appends ? *call->appends : opened_to_append,
-                        .may_be_append = may_be_append,
-                        .paged = !handle.direct || file->writepage,
-                        .data = {bytes, size},
-                        .thread = file->writepage ? 0 : request.thread,
-                        .barrier = barrier,
-                        .handle = handle.id},
-                       call, guards_of_write(request, handle, file->writepage));
+    taken =
+        take_write(request, handle,
+                   {.offset = static_cast<uint64_t>(offset),
+                    .append = call && call->appends ? *call->appends : opened_to_append,
+                    .may_be_append = may_be_append,
+                    .paged = !handle.direct || file->writepage,
+                    .data = {bytes, size},
+                    .thread = file->writepage ? 0 : request.thread,
+                    .barrier = barrier,
+                    .handle = handle.id,
+                    .receipt = will_be_awaited || barriers.must_writes_wait() ? nullptr : &receipt},
+                   call, guards_of_write(request, handle, file->writepage));
     if (taken && guard) guard->note_taken();
   }
   // After EINTR the thread may be in its next call already. Only one that is killed gets that in
@@ -549,6 +558,7 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   if (!open) return {};
   // The kernel sees to the pages itself.
   open->pages.has_zeros(zeroed);
+  if (resizes) open->possible_sizes.note_shrink(new_size);
   if (resizes) open->note_resize(new_size, writes);
   open->possible_sizes.note_write(least_size);
   const uint64_t rises = open->kernel_size.rises();
