@@ -141,18 +141,28 @@ def test_a_process_that_a_signal_ends_does_not_wait_for_its_writes(lab, ending):
     assert client.plain("sync file; head -c 7 file").output == "unsaved"
 
 
-@pytest.mark.parametrize("state", ["mapped", pytest.param("exiting", marks=pytest.mark.known_bug("mountb6"))])
-def test_a_process_can_be_killed_with_stores_to_a_mapping_or_as_it_exits(lab, state):
+def test_a_process_can_be_killed_with_stores_to_a_mapping(lab):
     client = lab.client("client")
-    writer = start_writer_in_a_cut(lab, client, "pages[0] = 1" if state == "mapped" else "os.write(file, b'unsaved')")
-    if state == "exiting":
-        writer.tell()
-        eventually(lambda: "VmSize" not in Path(f"/proc/{writer.process.pid}/status").read_text())
+    writer = start_writer_in_a_cut(lab, client, "pages[0] = 1")
     writer.process.kill()
     has_ended = ends(writer, 8)
     client.link("--heal")
     assert has_ended
-    assert client.run("head -c 1 file").output == ("\1" if state == "mapped" else "u")
+    assert client.run("head -c 1 file").output == "\1"
+
+
+def test_a_process_that_is_already_exiting_ends_with_its_own_status_once_its_writes_are_saved(lab):
+    """The kernel discards a signal for such a process, on any file system."""
+    near, far = lab.client("near"), lab.client("far")
+    writer = start_writer_in_a_cut(lab, far, "os.write(file, b'unsaved')")
+    writer.tell()
+    eventually(lambda: "VmSize" not in Path(f"/proc/{writer.process.pid}/status").read_text())
+    writer.process.kill()
+    has_ended = ends(writer, 3)
+    far.link("--heal")
+    assert not has_ended
+    writer.finish(0)
+    assert near.plain("head -c 7 file").output == "unsaved"
 
 
 def test_the_stores_of_a_process_killed_in_a_cut_do_not_land_over_a_colleagues_save(lab):

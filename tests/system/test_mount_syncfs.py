@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from harness import eventually, local
 from harness.lab import KERNEL
-from test_mount_killed_callers import ends, python
+from test_mount_killed_callers import python
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -17,11 +17,15 @@ needs_sync_barriers = pytest.mark.skipif(KERNEL < (6, 16), reason="no write retu
 on_either_kernel = pytest.mark.parametrize("old_kernel", [False, True], ids=["this-kernel", "old-kernel"])
 
 
+def pretend_old_kernel(lab):
+    local(f"cc -shared -fPIC -o old_fuse.so {Path(__file__).parent}/programs/old_fuse.c", lab.scratch)
+    lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/old_fuse.so"]
+
+
 def client_on(lab, name, old_kernel, **options):
     """With the default settings, even where the other clients of tests have `syncfs_may_miss_writes`."""
     if old_kernel:
-        local(f"cc -shared -fPIC -o old_fuse.so {Path(__file__).parent}/programs/old_fuse.c", lab.scratch)
-        lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/old_fuse.so"]
+        pretend_old_kernel(lab)
     client = lab.client(name, settings=["syncfs_may_miss_writes = false"], **options)
     eventually(lambda: "mounted at" in lab.logs()[name])
     assert ("cannot be held up" in lab.logs()[name]) == (old_kernel or KERNEL < (6, 16))
@@ -159,11 +163,13 @@ def test_syncfs_misses_no_write_on_an_older_kernel(lab, flags):
         os.close(file)
 
 
-@pytest.mark.known_bug("mount3")
-def test_syncfs_waits_for_the_stores_to_a_mapping(lab):
-    client = lab.client("client")
-    _, syncer = start_writer_in_a_cut(lab, client, "pages[0] = 1")
+def test_only_msync_waits_for_the_stores_to_a_mapping(lab):
+    near, far = lab.client("near"), lab.client("far")
+    writer, syncer = start_writer_in_a_cut(lab, far, "pages[0] = 1; print(); input(); pages.flush()")
     syncer.tell()
-    has_ended = ends(syncer, 3)
-    client.link("--heal")
-    assert not has_ended
+    assert syncer.read_line() == "Success\n"
+    writer.tell()
+    eventually(lambda: waits_in_the_kernel(writer) or "request_wait" in Path(f"/proc/{writer.process.pid}/wchan").read_text())
+    far.link("--heal")
+    writer.read_line(), far.daemon("kill")
+    assert near.plain("head -c 1 file").output == "\1"

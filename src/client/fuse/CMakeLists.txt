@@ -1,5 +1,6 @@
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3)
-ahead_part(fuse ahead_client ahead_config ahead_local PkgConfig::fuse3)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+ahead_part(fuse ahead_client ahead_config ahead_local PkgConfig::xxhash PkgConfig::fuse3)
 target_compile_definitions(ahead_fuse PUBLIC FUSE_USE_VERSION=312)
 
 add_executable(ahead-client main.cc)

@@ -314,7 +314,7 @@ Status take_write(Request& request, Handle& handle, Write write,
 }
 
 Status write_part(Request& request, Handle& handle, const char* bytes, size_t size, off_t offset,
-                  fuse_file_info* file, StalePages::Guard* guard) {
+                  fuse_file_info* file, StalePages::Guard* guard, SpoolReceipt& receipt) {
   if (file->flags & O_DSYNC) handle.writes_synchronously = true;
   Status taken = handle.report_loss();
   SyncBarriers& barriers = request.mount.all_users().front()->sync_barriers;
@@ -358,7 +358,8 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
   // the kernel sends no FSYNC after a synchronous write that has passed by the page cache.
   if (taken && file->writepage) {
     taken = save(handle, [&] { drain_pages(request, handle, size); });
-  } else if (taken && ((handle.direct && (file->flags & O_DSYNC)) || barriers.must_writes_wait())) {
+  } else if (taken && ((handle.direct && (file->flags & O_DSYNC)) || barriers.must_writes_wait() ||
+                       receipt.has_failed)) {
     taken = save(handle);
   }
   if (taken && barrier_node && !barriers.await(barrier_node)) taken = handle.report_loss();
@@ -377,8 +378,9 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   std::optional<StalePages::Guard> guard;
   if (!file->writepage && node_at(node) == own_node(mount, inode.ino()))
     guard.emplace(inode.stale_pages, offset, std::string_view(bytes, size));
+  SpoolReceipt receipt;
   const Status taken =
-      write_part(request, **handle, bytes, size, offset, file, guard ? &*guard : nullptr);
+      write_part(request, **handle, bytes, size, offset, file, guard ? &*guard : nullptr, receipt);
   MountState& first = *mount.all_users().front();
   auto found = taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
   if (found.is_unsure && !(*handle)->direct && !found.last_page_is_free)
@@ -398,7 +400,8 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
            guard->sees_earlier_stale_page(first.session, node))
       continue;
   }
-  taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
+  if (!taken) request.reply(fuse_reply_err, taken.error().code);
+  if (taken && request.reply(fuse_reply_write, size)) receipt.note_answer();
   if (guard) dropping.valid() ? dropping.get() : drop();
   guard.reset();
   inode.end_unseen_calls([&] {

@@ -16,7 +16,7 @@ std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, int access_mode) {
   if (handle->writes) written_.insert(ino);
   handle->inode = inodes_[ino].lock();
   if (!handle->inode)
-    inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, ino);
+    inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, spool_, ino);
   handle->inode->mark_fresh();
   handle->earlier_losses = handle->inode->losses(!handle->reads);
   handle->all_earlier_losses = handle->inode->losses();

@@ -67,6 +67,7 @@ class Handles {
  public:
   Handles(Share& share, uint64_t ids_from) : share_(share), last_id_(ids_from) {}
 
+  WriteSpool& spool() { return spool_; }
   std::shared_ptr<Handle> open(Ino ino, uint64_t node, int access_mode);
   void close(HandleId id);
   // EBADF if it has been closed, which an interrupted request may find.
@@ -116,6 +117,7 @@ class Handles {
 
   Share& share_;
   WriteBudget budget_;
+  WriteSpool spool_;
   std::mutex mutex_;
   uint64_t last_id_, last_drop_ = 0;
   std::unordered_map<HandleId, std::shared_ptr<Handle>> handles_;

@@ -27,7 +27,9 @@ std::jthread refresh_idle_readers(MountState& mount) {
     std::condition_variable_any never;
     while (!never.wait_for(lock, stop, std::chrono::seconds(kOpenFileRefreshSeconds),
                            [&] { return stop.stop_requested(); })) {
-      for (const auto& open : mount.handles.open_inodes()) refresh(mount, *open);
+      for (MountState* user : mount.all_users()) {
+        for (const auto& open : user->handles.open_inodes()) refresh(*user, *open);
+      }
     }
   });
 }

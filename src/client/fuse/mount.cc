@@ -106,6 +106,8 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   const std::string& path = config.mount;
   const std::string& source = config.folder;  // by which jobs find the daemon in mountinfo
   std::unique_ptr<Mount> mount(new Mount(client, path));
+  mount->replay_.emplace(client, config.folder);
+  mount->state_.handles.spool().begin(config.folder);
   fuse_session* session = mount->state_.session = new_session(mount->state_, source, host);
   if (!session) return Error{EIO, "cannot mount on " + path};
   AHEAD_TRY(mount_session(session, path, source, host));
@@ -135,7 +137,10 @@ Mount::~Mount() {
   const Clock::time_point deadline = Clock::now() + 5s;
   for (MountState* user : state_.all_users())
     user->handles.drain_all(std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now()));
-  for (MountState* user : state_.all_users()) user->share.client().stop();
+  for (MountState* user : state_.all_users()) {
+    user->handles.spool().keep_all();
+    user->share.client().stop();
+  }
   state_.sync_barriers.end();
   for (MountState* user : state_.all_users()) user->self_access.end();
   refresher_ = {};

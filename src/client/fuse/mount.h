@@ -6,6 +6,7 @@
 #include <string>
 
 #include "client/fuse/request.h"
+#include "client/fuse/spool_replay.h"
 #include "client/fuse/workers.h"
 
 namespace ahead::client::mount {
@@ -28,6 +29,7 @@ class Mount {
   std::optional<Workers> workers_;
   std::thread loop_;
   std::jthread refresher_;
+  std::optional<SpoolReplay> replay_;
 };
 
 }  // namespace ahead::client::mount

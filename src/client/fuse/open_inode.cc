@@ -18,8 +18,8 @@ bool is_droppable(const Write& write) { return write.is_abandoned && overwrites(
 
 }  // namespace
 
-OpenInode::OpenInode(Share& share, WriteBudget& budget, Ino ino)
-    : share_(share), budget_(budget), ino_(ino) {
+OpenInode::OpenInode(Share& share, WriteBudget& budget, WriteSpool& spool, Ino ino)
+    : share_(share), budget_(budget), spool_(spool), ino_(ino) {
   share_.client().hold(ino_);
 }
 
@@ -208,6 +208,8 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   possible_sizes.note_write(end_of(write));
   if (call_.left > 0) await_the_rest();
   write.time = share_.client().now();
+  if (waits) write.receipt = nullptr;
+  spool(write, guards);
   const bool is_a_part = write.thread != 0 && write.flags != 0;
   // Other clients may be waiting for this.
   const bool finishes_call = write.flags == Mutation::kContinues && write.append;
@@ -410,11 +412,14 @@ void OpenInode::send(Parcel& parcel, bool pipelined) {
   if (Inode saved; !pipelined)
     next_version_ = share_.cache().find_inode(ino_, saved) ? saved.content_version : 0;
   parcel.expired_by = {};
+  // One that the next daemon may send again must not then arrive a second time.
+  const bool may_overwrite = std::ranges::any_of(parcel.writes, overwrites);
   if (const Deadline deadline = share_.deadline(ino_, life_);
-      deadline.expires && std::ranges::any_of(parcel.writes, overwrites)) {
+      deadline.expires && (may_overwrite || parcel.spooled)) {
     batch.expires = {deadline.expires->date, ino_, next_version_};
-    parcel.expired_by = deadline.passed_by;
+    if (may_overwrite) parcel.expired_by = deadline.passed_by;
   }
+  if (parcel.spooled) parcel.spooled->note_sending(share_.client().now() + life_.count());
   next_version_ += parcel.writes.size();
   budget_.count_batches(+1);
   share_.client().submit(std::move(batch),
@@ -434,7 +439,7 @@ void OpenInode::send_again() {
       }
       for (const auto& barrier : parcel.barriers) barrier->error = EIO;
     }
-    std::erase_if(parcel.writes, is_droppable);
+    if (std::erase_if(parcel.writes, is_droppable) > 0 && parcel.spooled) parcel.spooled->discard();
   };
   attempt_++;
   for (Parcel& parcel : sent_) {

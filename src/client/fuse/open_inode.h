@@ -18,6 +18,7 @@
 #include "client/fuse/system_call.h"
 #include "client/fuse/user_pages.h"
 #include "client/fuse/write_budget.h"
+#include "client/fuse/write_spool.h"
 
 namespace ahead::client::mount {
 
@@ -25,6 +26,18 @@ class Request;
 
 // One open file description.
 enum class HandleId : uint64_t {};
+
+// Where a write has been spooled.
+struct SpoolReceipt {
+  void note_answer() const {
+    if (const auto kept = file.lock())
+      kept->add({.kind = SpoolRecord::Kind::answer, .number = number});
+  }
+
+  std::weak_ptr<SpoolFile> file;
+  uint64_t number = 0;
+  bool has_failed = false;  // so the write must be saved before it returns
+};
 
 struct Write {
   uint64_t offset = 0;
@@ -39,7 +52,8 @@ struct Write {
   uint32_t flags = 0;                    // Mutation::kUnfinished and kContinues
   std::shared_ptr<SyncBarrier> barrier;  // which its batch takes over
   HandleId handle{};
-  bool is_abandoned = false;  // see OpenInode::abandon
+  SpoolReceipt* receipt = nullptr;  // to fill in, if it may return before it is saved
+  bool is_abandoned = false;        // see OpenInode::abandon
 };
 
 struct LockOwner {
@@ -51,7 +65,7 @@ struct LockOwner {
 
 class OpenInode : public std::enable_shared_from_this<OpenInode> {
  public:
-  OpenInode(Share& share, WriteBudget& budget, Ino ino);
+  OpenInode(Share& share, WriteBudget& budget, WriteSpool& spool, Ino ino);
   ~OpenInode();
 
   Ino ino() const { return ino_; }
@@ -169,6 +183,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     std::vector<std::shared_ptr<void>> jobs_held_up;  // see HeldLocks
     std::optional<std::shared_ptr<void>> note;        // see Client::note_unsaved_writes
     std::set<std::shared_ptr<SyncBarrier>> barriers;
+    std::shared_ptr<SpoolFile> spooled;
     Clock::time_point expired_by;
     bool is_awaited = false;  // it is one write, whose caller waits for the verdict
     bool has_looked_for_holes = false;
@@ -193,6 +208,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void await_the_rest();
   void on_verdict(const Result<Verdict>& verdict, uint64_t attempt);
   void note_saved(const Parcel& parcel, const Verdict& verdict);
+  void spool(Write& write, const Guards& guards);
   void lose_stream();
   void note_loss(const Parcel& parcel);
   void drain_if_guarded_otherwise(Lock& lock, const Guards& guards);
@@ -203,6 +219,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
 
   Share& share_;
   WriteBudget& budget_;
+  WriteSpool& spool_;
   const Ino ino_;
 
   std::mutex locking_;  // see LockTurn; before turn_
@@ -225,6 +242,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool is_ending_unseen_calls_ = false;
   bool is_looking_for_holes_ = false;  // and sent_ will then be sent again
   uint64_t writes_ = 0;
+  uint64_t spooled_writes_ = 0;
   uint64_t parcels_sent_ = 0;
   uint64_t attempt_ = 0;                  // rises when sent_ is sent again
   std::chrono::nanoseconds life_{};       // of a batch of writes

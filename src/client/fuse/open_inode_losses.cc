@@ -1,4 +1,7 @@
-// Who suffers, and who is told, when an open file's writes are lost.
+// Who suffers, and who is told, when an open file's writes are lost; and how they outlast the
+// daemon.
+#include <algorithm>
+
 #include "client/fuse/open_inode.h"
 
 namespace ahead::client::mount {
@@ -10,7 +13,33 @@ void OpenInode::drain_if_guarded_otherwise(Lock& lock, const Guards& guards) {
   guards_ = guards;
 }
 
+void OpenInode::spool(Write& write, const Guards& guards) {
+  SpoolReceipt* const receipt = std::exchange(write.receipt, nullptr);
+  const bool follows_others =
+      std::ranges::any_of(sent_, [](const Parcel& one) { return bool(one.spooled); });
+  if (!receipt && !follows_others && !unsent_.spooled) return;
+  if (!unsent_.spooled) {
+    unsent_.spooled = spool_.make_file(ino_);
+    // Otherwise the verdict on the batch before gives it its base.
+    if (Inode saved; unsent_.spooled && !follows_others && share_.cache().find_inode(ino_, saved))
+      unsent_.spooled->note_base(saved);
+  }
+  const bool is_under_lock = !guards.empty() || !lock_owners_.empty();
+  const SpoolRecord record{
+      .kind = receipt ? SpoolRecord::Kind::write : SpoolRecord::Kind::awaited_write,
+      .flags = (write.append ? SpoolRecord::kAppends : 0) |
+               (write.may_be_append ? SpoolRecord::kAtEnd : 0) |
+               (is_under_lock ? SpoolRecord::kUnderLock : 0),
+      .number = ++spooled_writes_,
+      .offset = write.offset,
+      .time = write.time};
+  const bool is_kept =
+      unsent_.spooled && unsent_.spooled->add(record, receipt ? std::string_view(write.data) : "");
+  if (receipt) *receipt = {unsent_.spooled, record.number, !is_kept};
+}
+
 void OpenInode::note_loss(const Parcel& parcel) {
+  if (parcel.spooled) parcel.spooled->discard();
   for (const auto& barrier : parcel.barriers) barrier->error = loss_error_;
   losers_.insert(parcel.handles.begin(), parcel.handles.end());
   if (!parcel.writes.empty() && !loss_note_) loss_note_ = share_.client().note_lossy_file(ino_);

@@ -24,9 +24,11 @@ bool OpenInode::may_pages_lack(Version content) {
 // Each write raises the version by one, so a gap is somebody else's change.
 void OpenInode::note_saved(const Parcel& parcel, const Verdict& verdict) {
   const auto saved = std::ranges::find(verdict.inodes, ino_, &Inode::ino);
-  if (saved != verdict.inodes.end() &&
-      paged_version_ == saved->content_version - parcel.writes.size())
+  if (saved == verdict.inodes.end()) return;
+  if (paged_version_ == saved->content_version - parcel.writes.size())
     paged_version_ = saved->content_version;
+  if (const Parcel& next = sent_.empty() ? unsent_ : sent_.front(); next.spooled)
+    next.spooled->note_base(*saved);
 }
 
 }  // namespace ahead::client::mount

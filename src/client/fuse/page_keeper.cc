@@ -115,11 +115,11 @@ Status PageKeeper::write_back(Ino file) {
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
   // Its only errors are those of our own answers, perhaps to somebody's earlier stores.
   AHEAD_TRY(self_access_.run([&] { return sync_file_range(*descriptor, 0, 0, kAll), true; }));
-  barriers_.await_probe();
-  if (barriers_.does_kernel_await_pages()) return {};
+  reader_->barriers_.await_probe();
+  if (reader_->barriers_.does_kernel_await_pages()) return {};
   // A page that was stored to while it was being written is sent only once that is answered.
-  AHEAD_TRY(await_page_writes(file));
-  return await_page_writes(file);
+  AHEAD_TRY(reader_->await_page_writes(file));
+  return reader_->await_page_writes(file);
 }
 
 // The kernel has queued copies of the pages, and a marker comes out of that queue after them.

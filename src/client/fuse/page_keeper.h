@@ -40,6 +40,9 @@ class PageKeeper {
         barriers_(barriers) {}
   ~PageKeeper();
 
+  // For a later user of a shared host, before any other call. The first reads /dev/fuse for all.
+  void share_device_with(PageKeeper& first) { reader_ = &first; }
+
   // For a handle that reads and writes, before its open is answered.
   std::shared_ptr<Grip> grip(Ino file);
   // Before the kernel is given a page that a mapping could store to. Returns once jobs write the
@@ -75,6 +78,7 @@ class PageKeeper {
   const AdvisoryLocks& advisory_locks_;
   SelfAccess& self_access_;
   SyncBarriers& barriers_;
+  PageKeeper* reader_ = this;
   std::mutex reading_;
   std::mutex mutex_;
   std::condition_variable answered_;

@@ -91,6 +91,10 @@ Status take_place_if_without_account(uid_t uid) {
   return {};
 }
 
+std::string folder_of(const ClientConfig& host, uid_t uid) {
+  return concat(host.folder, "/users/", uid);
+}
+
 Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials host, uid_t uid,
                                              pid_t caller) {
   AHEAD_TRY(take_place_if_without_account(uid));
@@ -108,7 +112,7 @@ Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials ho
   const auto proxy = issue_proxy(host, user);
   AHEAD_TRY(proxy);
   config.guest = {uid, *proxy};
-  config.folder += concat("/users/", uid);
+  config.folder = folder_of(config, uid);
   config.cache_bytes = config.user_cache_bytes;
   AHEAD_TRY(make_passable_folder(config.folder));
   return Client::start(config);
@@ -222,7 +226,12 @@ Result<MountState*> SharedHost::try_to_start(User& user, uid_t uid, pid_t caller
     // Both the name service and the servers can take minutes, and must hold up nobody else. The
     // daemon does not wait for this thread when it stops, so it is given copies.
     std::packaged_task<Started()> start(
-        std::bind_front(start_client, config_, credentials_, uid, caller));
+        [config = config_, credentials = credentials_, uid, caller]() -> Started {
+          auto client = start_client(config, credentials, uid, caller);
+          AHEAD_TRY(client);
+          auto replay = std::make_unique<SpoolReplay>(**client, folder_of(config, uid));
+          return std::pair(std::move(*client), std::move(replay));
+        });
     user.starting = start.get_future();
     std::thread(std::move(start)).detach();
   }
@@ -234,10 +243,12 @@ Result<MountState*> SharedHost::try_to_start(User& user, uid_t uid, pid_t caller
     return user.error =
                Error{started.error().code == EACCES ? EACCES : EIO, started.error().message};
   }
-  user.client = std::move(*started);
+  std::tie(user.client, user.replay) = std::move(*started);
   user.mount = std::make_unique<MountState>(*user.client, arrived_.size() << kHandleUserShift);
   user.mount->session = arrived_.front()->session;
   user.mount->host = this;
+  user.mount->page_keeper.share_device_with(arrived_.front()->page_keeper);
+  user.mount->handles.spool().begin(folder_of(config_, uid));
   user.mount->number = arrived_.size();
   user.mount->self_access.begin(mount_path_, arrived_.front()->self_access.device());
   user.client->held_locks().begin(user.mount->self_access.device());

@@ -15,6 +15,7 @@
 #include <future>
 #include <shared_mutex>
 
+#include "client/fuse/spool_replay.h"
 #include "client/fuse/user_nodes.h"
 #include "client/office/office_cache.h"
 #include "wire/trust/credentials.h"
@@ -42,13 +43,14 @@ class SharedHost {
   Programs& programs() { return programs_; }
 
  private:
-  using Started = Result<std::unique_ptr<Client>>;
+  using Started = Result<std::pair<std::unique_ptr<Client>, std::unique_ptr<SpoolReplay>>>;
 
   struct User {
     std::future<Started> starting;
     Clock::time_point next_try;
     Error error;  // of the last try
     std::unique_ptr<Client> client;
+    std::unique_ptr<SpoolReplay> replay;
     std::unique_ptr<MountState> mount;
   };
 

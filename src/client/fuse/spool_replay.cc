@@ -1,0 +1,238 @@
+#include "client/fuse/spool_replay.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cinttypes>
+#include <cstring>
+#include <filesystem>
+#include <map>
+#include <span>
+#include <thread>
+
+#include "base/durable.h"
+#include "base/log.h"
+
+namespace ahead::client::mount {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = SpoolRecord::Kind;
+namespace files = std::filesystem;
+
+// What one run of the daemon has left of one file's writes.
+struct Leftover {
+  Ino ino{};
+  files::path run;
+  std::map<uint64_t, std::string> paths;  // by serial
+};
+
+struct SpooledWrite {
+  SpoolRecord record;
+  std::string bytes;
+  bool has_returned = false;
+  std::optional<std::pair<Version, std::string>> base;
+};
+
+// If the machine has been restarted, no caller is left to have seen its write fail.
+Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<SpooledWrite>& writes,
+                  Time& may_arrive_until) {
+  const Result<std::string> content = read_file(path);
+  AHEAD_TRY(content);
+  const size_t first = writes.size();
+  decltype(SpooledWrite::base) base;
+  SpoolRecord record;
+  for (std::string_view rest = *content; rest.size() >= sizeof record;) {
+    std::memcpy(&record, rest.data(), sizeof record);
+    const std::string_view bytes = rest.substr(sizeof record, record.length);
+    if (record.checksum != record.checksum_with(bytes)) break;
+    rest.remove_prefix(sizeof record + bytes.size());
+    if (record.kind == Kind::base) {
+      base = {record.offset, std::string(bytes)};
+    } else if (record.kind == Kind::sending) {
+      may_arrive_until = std::max(may_arrive_until, record.time);
+    } else if (record.kind != Kind::answer) {
+      writes.push_back(
+          {record, std::string(bytes), record.kind == Kind::write && !is_of_this_boot});
+    } else if (writes.size() > first && record.number >= writes[first].record.number) {
+      const size_t index = first + (record.number - writes[first].record.number);
+      if (index < writes.size()) writes[index].has_returned = true;
+    }
+  }
+  if (writes.size() > first) writes[first].base = base;
+  return {};
+}
+
+// How many of the writes the file has. Nothing if somebody else may have changed it since.
+std::optional<size_t> count_saved(std::span<const SpooledWrite> writes, const Inode& file) {
+  const std::string root(reinterpret_cast<const char*>(&file.content), sizeof file.content);
+  for (size_t count = writes.size(); count-- > 0;) {
+    const SpooledWrite& write = writes[count];
+    if (file.mtime == write.record.time && file.ctime == write.record.time) return count + 1;
+    if (write.base == std::pair(file.content_version, root)) return count;
+  }
+  return std::nullopt;
+}
+
+// A power cut can leave a gap, and what follows that may be built on what is missing.
+size_t count_sendable(std::span<const SpooledWrite> writes) {
+  size_t count = 0;
+  for (const SpooledWrite& write : writes) {
+    const SpoolRecord& record = write.record;
+    if (record.number != writes[0].record.number + count || record.flags & SpoolRecord::kUnderLock)
+      break;
+    count++;
+  }
+  return count;
+}
+
+// Returns how many of them were saved. They get the time of now, so that `make` sees the change.
+Result<size_t> send(Share& share, Inode file, std::span<const SpooledWrite> writes) {
+  for (size_t saved = 0, next = 0;; saved = next) {
+    StepWriter steps;
+    steps.add(guess_about(file, Aspect::content));
+    for (; next < writes.size() && steps.size() < kBatchTargetBytes &&
+           steps.count() < kBatchTargetScatteredWrites;
+         next++) {
+      const SpoolRecord& record = writes[next].record;
+      const bool appends = record.flags & SpoolRecord::kAppends;
+      if (!writes[next].has_returned) continue;
+      steps.add(Mutation{.verb = Verb::write,
+                         .flags = (appends ? Mutation::kAppend : 0u) |
+                                  (record.flags & SpoolRecord::kAtEnd ? Mutation::kAtEnd : 0u),
+                         .time = share.client().now(),
+                         .ino = file.ino,
+                         .offset = appends ? 0 : record.offset,
+                         .data = writes[next].bytes});
+    }
+    if (steps.count() == 1) return next;
+    const Result<Verdict> verdict = share.submit(std::move(steps)).get();
+    AHEAD_TRY(verdict);
+    // The change may be the old daemon's own batch, which has arrived after all.
+    if (!passed(*verdict) && saved == 0 && first_error(*verdict) == 0) return Error{EAGAIN};
+    if (!passed(*verdict)) return saved;
+    const auto changed = std::ranges::find(verdict->inodes, file.ino, &Inode::ino);
+    if (changed == verdict->inodes.end()) return next;
+    file = *changed;
+  }
+}
+
+// Each write lies at its own offset in a sparse file. Appends follow each other in a second.
+Status set_aside(const Leftover& leftover, std::span<const SpooledWrite> writes) {
+  const files::path folder = leftover.run.parent_path().parent_path() / "set-aside";
+  const std::string name =
+      folder / concat(uint64_t(leftover.ino), "-", leftover.run.filename().string());
+  std::map<std::string, Fd> made;
+  for (const SpooledWrite& write : writes) {
+    if (!write.has_returned || write.bytes.empty()) continue;
+    const bool appends = write.record.flags & SpoolRecord::kAppends;
+    const std::string path = name + (appends ? ".appended" : ".written");
+    if (!made.contains(path)) {
+      AHEAD_TRY(make_folder(folder));
+      AHEAD_TRY(assign(made[path], open_file(path, O_WRONLY | O_CREAT | O_TRUNC)));
+    }
+    if (!appends && lseek(made[path].get(), off_t(write.record.offset), SEEK_SET) < 0)
+      return system_error(path);
+    AHEAD_TRY(write_all(made[path].get(), write.bytes));
+  }
+  for (const auto& [path, file] : made) {
+    AHEAD_TRY(sync_path(path));
+    log_warning("writes to inode ", uint64_t(leftover.ino),
+                " from before the restart may not be saved, and cannot be sent now: the file has "
+                "changed, or was locked. They are in ",
+                path);
+  }
+  return made.empty() ? Status() : sync_path(folder);
+}
+
+Status replay(Share& share, const Leftover& leftover) {
+  const bool is_of_this_boot =
+      leftover.run.filename().string().starts_with(WriteSpool::this_boot());
+  std::vector<SpooledWrite> all;
+  Time may_arrive_until = 0;
+  for (const auto& [serial, path] : leftover.paths)
+    AHEAD_TRY(read_batch(path, is_of_this_boot, all, may_arrive_until));
+  // A killed daemon's socket goes on sending. The tenth is for the error of our clock.
+  if (share.client().now() < may_arrive_until + kSecond / 10) return Error{EAGAIN};
+  std::span<const SpooledWrite> left = all;
+  const Result<Inode> file = share.inode(leftover.ino, true);
+  if (!file && file.error().code == EIO) return file.error();
+  if (const std::optional<size_t> saved = file ? count_saved(left, *file) : std::nullopt) {
+    // The last that was saved shows whether the first of the rest follows it.
+    const bool follows = *saved == left.size() || left[*saved].base ||
+                         left[*saved].record.number == left[*saved - 1].record.number + 1;
+    left = left.subspan(*saved);
+    const Result<size_t> sent = send(share, *file, left.first(follows ? count_sendable(left) : 0));
+    AHEAD_TRY(sent);
+    if (*sent > 0)
+      log_info("sent the writes to inode ", uint64_t(leftover.ino), " from before the restart");
+    left = left.subspan(*sent);
+  }
+  AHEAD_TRY(set_aside(leftover, left));
+  for (const auto& [serial, path] : leftover.paths) AHEAD_TRY(remove_tree(path));
+  rmdir(leftover.run.c_str());  // after its last file
+  return {};
+}
+
+// What cannot be listed stays where it is, for the next daemon.
+std::vector<std::string> names_in(const std::string& folder) {
+  Result<std::vector<std::string>> names = list_folder(folder);
+  if (!names) log_warning("cannot look for unsaved writes: ", names.error().message);
+  return names ? std::move(*names) : std::vector<std::string>();
+}
+
+std::map<VolumeId, std::vector<Leftover>> find_leftovers(const std::string& folder) {
+  std::map<VolumeId, std::vector<Leftover>> found;
+  if (access(folder.c_str(), F_OK) < 0 && errno == ENOENT) return found;
+  for (const std::string& run_name : names_in(folder)) {
+    const std::string run = concat(folder, "/", run_name);
+    if (rmdir(run.c_str()) == 0) continue;
+    std::map<Ino, std::map<uint64_t, std::string>> paths;
+    for (const std::string& name : names_in(run)) {
+      uint64_t ino = 0, serial = 0;
+      if (std::sscanf(name.c_str(), "%" SCNu64 "-%" SCNu64, &ino, &serial) == 2)
+        paths[Ino{ino}][serial] = concat(run, "/", name);
+    }
+    for (auto& [ino, its] : paths) found[volume_of(ino)].push_back({ino, run, std::move(its)});
+  }
+  return found;
+}
+
+}  // namespace
+
+SpoolReplay::~SpoolReplay() {
+  stop_.request_stop();
+  const auto goes_on = [](const auto& volume) {
+    return volume.wait_for(0s) != std::future_status::ready;
+  };
+  if (std::ranges::any_of(volumes_, goes_on)) share_.client().stop();
+}
+
+SpoolReplay::SpoolReplay(Client& client, const std::string& clients_folder) : share_(client) {
+  const auto replay_all = [&share = share_,
+                           stop = stop_.get_token()](std::vector<Leftover> leftovers) {
+    for (auto pause = 100ms;; pause = std::min<std::chrono::milliseconds>(pause * 5 / 4, 60s)) {
+      std::erase_if(leftovers, [&](const Leftover& leftover) {
+        const Status done = replay(share, leftover);
+        if (!done && done.error().code != EAGAIN)
+          log_warning("cannot yet send writes from before the restart: ", done.error().message);
+        return bool(done);
+      });
+      for (const auto end = Clock::now() + pause; Clock::now() < end;
+           std::this_thread::sleep_for(50ms)) {
+        if (leftovers.empty() || stop.stop_requested()) return;
+      }
+    }
+  };
+  for (auto& [volume, leftovers] : find_leftovers(WriteSpool::folder_in(clients_folder)))
+    volumes_.push_back(std::async(std::launch::async, replay_all, std::move(leftovers)));
+  // A program that changed such a file first would have the writes set aside.
+  for (const auto& volume : volumes_) {
+    const auto least = Clock::now() + 5s;
+    while (volume.wait_for(100ms) != std::future_status::ready &&
+           (Clock::now() < least || !client.is_cut_off()) && Clock::now() < least + 55s)
+      continue;
+  }
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,98 @@
+// A copy, in the client's folder, of each write that has returned on the mount and is not yet
+// saved.
+//
+// A plain `sync` waits for nothing that a FUSE daemon can hold up, but it does flush the local
+// disk. So after `cp results .; sync; reboot` on a link that is down, the next daemon finds the
+// writes here and sends them: see spool_replay.h.
+//
+// Each batch of a file's writes has a SpoolFile, which is removed at its verdict. As a rule that is
+// long before the kernel writes it out.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/fd.h"
+#include "fs/inode.h"
+
+namespace ahead::client::mount {
+
+// As it is stored, before its `length` bytes. Zeros and torn ends fail the checksum.
+struct SpoolRecord {
+  enum class Kind : uint32_t {
+    write = 1,
+    // Its caller has been told that it was made. A write that failed must have no later effect.
+    answer,
+    // A write whose caller waits for the verdict. Only its time is kept.
+    awaited_write,
+    // The content to which the batch's first write is to be made: `offset` is its version, and the
+    // bytes are its root hash.
+    base,
+    // The batch has been sent, and may still arrive until `time`, whatever has become of the file.
+    sending,
+  };
+  static constexpr uint32_t kAppends = 1, kAtEnd = 2;
+  static constexpr uint32_t kUnderLock = 4;  // which has gone with the daemon that held it
+
+  uint64_t checksum_with(std::string_view bytes) const;
+
+  uint64_t checksum = 0;  // of the rest, and the bytes
+  Kind kind{};
+  uint32_t flags = 0;
+  uint64_t number = 0;  // of the write, in the sequence of its open file's
+  uint64_t offset = 0;
+  Time time = 0;
+  uint64_t length = 0;
+};
+
+class WriteSpool;
+
+// For any thread. Removes its file as it ends, unless the daemon is stopping.
+class SpoolFile {
+ public:
+  SpoolFile(const WriteSpool& spool, std::string path, Fd file)
+      : spool_(spool), path_(std::move(path)), file_(std::move(file)) {}
+  SpoolFile(const SpoolFile&) = delete;
+  ~SpoolFile();
+
+  // False if the disk has not taken it.
+  bool add(SpoolRecord record, std::string_view bytes = {});
+  void note_base(const Inode& file);
+  void note_sending(Time until) { add({.kind = SpoolRecord::Kind::sending, .time = until}); }
+  // Its writers are about to hear that it was lost, so not even a power cut may bring it back.
+  void discard();
+
+ private:
+  const WriteSpool& spool_;
+  const std::string path_;
+  const Fd file_;
+  std::atomic<bool> is_torn_ = false;
+};
+
+// For any thread, once it has begun.
+class WriteSpool {
+ public:
+  // Each run of the daemon has a folder below this one. Its name starts with this_boot().
+  static std::string folder_in(const std::string& clients_folder) {
+    return clients_folder + "/unsaved";
+  }
+  static std::string this_boot();
+
+  ~WriteSpool();
+
+  void begin(const std::string& clients_folder);
+  // It is named "INODE-SERIAL". Null if it cannot be made.
+  std::shared_ptr<SpoolFile> make_file(Ino ino);
+  // From here on, a write that fails is left for the next daemon.
+  void keep_all() { keeps_all_ = true; }
+  bool keeps_all() const { return keeps_all_; }
+
+ private:
+  std::string folder_;
+  std::atomic<uint64_t> last_serial_ = 0;
+  std::atomic<bool> keeps_all_ = false;
+};
+
+}  // namespace ahead::client::mount

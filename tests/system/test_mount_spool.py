@@ -1,0 +1,157 @@
+"""Writes that have returned on the mount, and are unsaved when its daemon ends, are sent by the next one."""
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import eventually
+from test_mount_killed_callers import python
+from test_mount_syncfs import helpers_of, needs_sync_barriers
+
+pytestmark = pytest.mark.lab(leases=False)
+STREAMS = {"settings": ["syncfs_may_miss_writes = true"]}  # on any kernel
+CONTENT = bytes(range(251)) * 20_000
+
+
+def start_writer(lab, client, flags="0", first="pass"):
+    client.plain("printf old >file")
+    writer = client.start_plain(python(lab, f"""
+        file = os.open("file", os.O_WRONLY | {flags})
+        {first}
+        while print() or (line := input()): exec(line)"""), stdin=subprocess.PIPE)
+    writer.read_line()
+    return writer
+
+
+def order(writer, step):
+    writer.tell(step + "\n")
+    assert writer.read_line() == "\n"
+
+
+def restart(client, ending="kill", meanwhile=lambda: None):
+    """What the link holds of the old daemon's is dropped."""
+    client.daemon(ending), client.lab.server(1, "kill"), client.lab.server(1, "start")
+    meanwhile(), client.link("--heal"), client.daemon("start")
+
+
+def spooled(client):
+    return sorted((client.folder / "state/unsaved").glob("*/*"), key=lambda path: int(path.name.split("-")[1]))
+
+
+def set_aside(client):
+    return {path.suffix: path.read_bytes() for path in client.folder.glob("state/set-aside/*")}
+
+
+def as_after_a_reboot(client):
+    for run in (client.folder / "state/unsaved").iterdir():
+        run.rename(run.with_name("earlier" + run.name))
+
+
+@pytest.mark.parametrize("ending", ["kill", "stop"])
+@pytest.mark.parametrize("flags, expected", [("0", CONTENT), ("os.O_APPEND", b"old" + CONTENT)], ids=["write", "append"])
+def test_the_next_daemon_sends_what_was_written_in_an_outage(lab, ending, flags, expected):
+    near, far = lab.client("near"), lab.client("far", **STREAMS)
+    writer = start_writer(lab, far, flags)
+    far.link("--cut")
+    order(writer, "[os.write(file, bytes(range(251)) * 100) for _ in range(200)]")
+    eventually(lambda: spooled(far))
+    restart(far, ending, lambda: as_after_a_reboot(far))
+    assert (near.mount / "file").read_bytes() == expected
+    assert not spooled(far) and not set_aside(far)
+
+
+def test_an_append_that_the_network_still_holds_is_made_once(lab):
+    """The old daemon's batch arrives only after the new one has sent it again, over another link."""
+    near, far = lab.client("near"), lab.client("far", **STREAMS)
+    writer = start_writer(lab, far, "os.O_APPEND")
+    far.link("--cut")
+    order(writer, "os.write(file, b'+')")
+    near.daemon("stop"), far.daemon("pause")
+    shutil.copytree(next((far.folder / "state/unsaved").iterdir()), near.folder / "state/unsaved/earlier")
+    near.daemon("start")
+    assert near.plain("cat file").output == "old+"
+    far.link("--heal"), time.sleep(1)
+    far.daemon("kill")
+    assert near.plain("cat file").output == "old+"
+
+
+def test_appends_that_were_partly_saved_are_each_made_once(lab):
+    near, far = lab.client("near"), lab.client("far", "200ms", mbit=20, **STREAMS)
+    writer = start_writer(lab, far, "os.O_APPEND")
+    order(writer, "[os.write(file, bytes(range(251)) * 100) for _ in range(200)]")
+    eventually(lambda: len(spooled(far)) < 4)
+    far.link("--cut")
+    restart(far, meanwhile=lambda: as_after_a_reboot(far))
+    assert (near.mount / "file").read_bytes() == b"old" + CONTENT
+
+
+@pytest.mark.parametrize("change", ["printf new >file", "touch -r file time; printf new 1<>file; touch -r time file"],
+                         ids=["saved", "time kept"])
+def test_late_writes_do_not_land_on_what_a_colleague_has_saved(lab, change):
+    near, far = lab.client("near"), lab.client("far", **STREAMS)
+    writer = start_writer(lab, far)
+    far.link("--cut")
+    order(writer, "os.pwrite(file, b'late', 1)")
+    restart(far, meanwhile=lambda: (as_after_a_reboot(far), near.plain(change)))
+    assert near.plain("cat file").output == "new"
+    assert set_aside(far) == {".written": b"\0late"} and "set-aside" in lab.logs()["far"]
+
+
+def test_writes_under_a_lock_that_has_gone_are_set_aside(lab):
+    near, far = lab.client("near"), lab.client("far", **STREAMS)
+    writer = start_writer(lab, far, first='fcntl.flock(os.open("lock", os.O_RDONLY | os.O_CREAT), fcntl.LOCK_EX)')
+    far.link("--cut")
+    order(writer, "os.write(file, b'late')")
+    restart(far, meanwhile=lambda: as_after_a_reboot(far))
+    assert (near.plain("cat file").output, set_aside(far)) == ("old", {".written": b"late"})
+
+
+@needs_sync_barriers
+def test_a_write_that_has_failed_is_not_sent_later(lab):
+    """Its barrier for syncfs cannot be raised, so it is still waiting when the daemon is killed."""
+    near, far = lab.client("near"), lab.client("far")
+    writer = start_writer(lab, far)
+    far.link("--cut")
+    order(writer, "os.write(file, b'O'), time.sleep(0.2)")
+    helper, = helpers_of(far)
+    os.kill(helper, signal.SIGSTOP)
+    writer.tell("os.write(file, b'failed')\n")
+    eventually(lambda: any(b"failed" in path.read_bytes() for path in spooled(far)))
+    restart(far)
+    writer.finish(1)
+    assert near.plain("cat file").output == "Old"
+
+
+def test_writes_that_were_reported_lost_are_not_sent_later(lab):
+    near, far = lab.client("near"), lab.client("far", settings=['patience = "2s"', *STREAMS["settings"]])
+    writer = start_writer(lab, far)
+    far.link("--cut")
+    writer.tell("os.write(file, b'lost'), os.fsync(file)\n")
+    assert "Input/output error" in writer.finish(1).errors
+    restart(far)
+    assert (near.plain("cat file").output, set_aside(far)) == ("old", {})
+
+
+def test_nothing_is_sent_beyond_what_a_power_cut_has_torn(lab):
+    near, far = lab.client("near"), lab.client("far", **STREAMS)
+    writer = start_writer(lab, far, "os.O_APPEND")
+    far.link("--cut")
+    order(writer, "os.write(file, b'1'), os.write(file, b'2'), os.write(file, b'torn'), os.write(file, bytes(3 << 20))")
+
+    def tear():
+        torn, = (path for path in spooled(far) if b"torn" in path.read_bytes())
+        torn.write_bytes(torn.read_bytes().replace(b"torn", bytes(4)))
+    restart(far, meanwhile=tear)
+    assert near.plain("cat file").output == "old12"
+
+
+def test_a_write_that_cannot_be_spooled_is_saved_before_it_returns(lab):
+    near, far = lab.client("near"), lab.client("far", "100ms", **STREAMS)
+    writer = start_writer(lab, far)
+    run, = (far.folder / "state/unsaved").iterdir()
+    run.rmdir()
+    order(writer, "os.write(file, b'new')")
+    far.daemon("kill")
+    assert near.plain("cat file").output == "new"
