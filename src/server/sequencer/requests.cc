@@ -19,6 +19,7 @@ bool is_roots_order(const Request::Question& question) {
 
 bool Sequencer::answers(const Request& request) {
   return std::holds_alternative<TestLock>(request.question) ||
+         std::holds_alternative<FenceStream>(request.question) ||
          std::holds_alternative<RenewLeases>(request.question) ||
          std::holds_alternative<ReportReads>(request.question) ||
          std::holds_alternative<LeaseInos>(request.question) ||
@@ -30,6 +31,8 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   const uint64_t id = request.id;
   const Request::Question& question = request.question;
   if (const auto* test = std::get_if<TestLock>(&question)) return test_lock(caller, id, *test);
+  if (const auto* order = std::get_if<FenceStream>(&question))
+    return {.id = id, .applied = sessions_.fence(caller, order->stream)};
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
   if (const auto* old = std::get_if<RenewLeases>(&question)) {
     LeaseRenewal none{.afresh = true};

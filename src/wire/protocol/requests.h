@@ -139,6 +139,15 @@ struct TestLock {
   AHEAD_FIELDS(ino, wanted)
 };
 
+// For a job that has died with batches in doubt: see wire/local/redo_log.h. Answered with
+// Reply::applied. The stream changes nothing more in that volume, and loses its locks there.
+struct FenceStream {
+  Ino root{};  // of the volume
+  StreamId stream{};
+
+  AHEAD_FIELDS(root, stream)
+};
+
 // Answered with Reply::space: the disk's, or that of the quota which the user will meet first.
 struct FetchSpace {
   Ino in{};  // any inode of the volume
@@ -243,7 +252,7 @@ struct Request {
                    TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases,
                    ListRevocations, ReportReads, ManageVolumes, ListQuotas, SetQuota, CountUsage,
                    CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots,
-                   FetchVersions>;
+                   FetchVersions, FenceStream>;
 
   uint64_t id = 0;
   Question question;
@@ -287,11 +296,12 @@ struct Reply {
   std::vector<FolderVersions> versions;
   std::optional<LogPoint> point;
   bool awaits_revocations = false;  // see AdmitUsers
+  uint64_t applied = 0;             // the id of the stream's last batch that changed anything
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
   AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
-                     point, awaits_revocations)
+                     point, awaits_revocations, applied)
 };
 
 }  // namespace ahead::inline wire

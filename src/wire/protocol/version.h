@@ -26,4 +26,7 @@ inline constexpr FormatVersion kLongWritesVersion = 7;
 // From this one on, files may have access lists.
 inline constexpr FormatVersion kAccessListsVersion = 9;
 
+// From this one on, the servers answer a FenceStream.
+inline constexpr FormatVersion kFenceStreamVersion = 9;
+
 }  // namespace ahead::inline wire
