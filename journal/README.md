@@ -128,3 +128,4 @@ three entries below are the place to start.
 | [speed-runs](speed-runs.md), [scale-runs](scale-runs.md), [conformance](conformance.md) | What did the benchmarks, the load and the standard test suites show for 0.1 and 0.2? |
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |
 | [client-for-rhel](client-for-rhel.md) | How does a client that is built on Debian 12 run on RHEL 8, and when do its jobs wait? |
+| [guarded-tmpdir](guarded-tmpdir.md) | How can changes to the share overtake a compiler's temporary files, and no outsider tell? |

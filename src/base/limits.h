@@ -65,6 +65,7 @@ inline constexpr int kOpenFileRefreshSeconds = 1;  // a file in use is checked a
 // has fewer than the second in all. They can always have the third for each kind and volume.
 inline constexpr size_t kMountThreadsOfUser = 512, kMaxMountThreads = 4096, kSureMountThreads = 4;
 inline constexpr unsigned kIdleMountThreads = 64;
+inline constexpr size_t kSharedGateThreads = 4;  // see client/fuse/gate.h
 
 // See server/sequencer/lock_turns.h.
 inline constexpr size_t kMaxLockTurnsOfFile = 64, kMaxFilesWithLockTurns = 16'384;
@@ -240,7 +241,10 @@ inline constexpr uint64_t kLeastMaxUndo = 1 * kMiB;
 inline constexpr uint64_t kDefaultMaxUndo = 2 * kGiB;
 inline constexpr uint64_t kDefaultClientMaxUndo = 8 * kGiB;  // of all its jobs together
 inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints
-inline constexpr uint64_t kMaxLookBytes = 64 * kMiB;      // of unconfirmed looks at local disk
+// See wire/local/redo_log.h. The log repeats part of the journal, and some of it after a rollback.
+inline constexpr uint64_t kMaxRedoBytes = 8 * kMaxJournalBytes;
+inline constexpr int kMaxRedoDepth = 2048;  // of folders: what a path of 4096 bytes can reach
+inline constexpr uint64_t kMaxLookBytes = 64 * kMiB;  // of unconfirmed looks at local disk
 inline constexpr uint64_t kMaxOpenBytes = 4 * kBatchTargetBytes;
 inline constexpr uint64_t kMaxOpenGuessBytes = 128 * kKiB;
 // Beside mutations. These are at most 40,000 guesses, which fit in the rest of kMaxBatchWork.

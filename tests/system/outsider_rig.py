@@ -1,9 +1,11 @@
 """What the tests of jobs that outsiders watch share."""
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import PYTHON
-from harness.stale import await_rest
+from harness import PYTHON, eventually
+from harness.stale import await_rest, proc_file
 
 
 class Scene:
@@ -29,6 +31,21 @@ class Scene:
     def heal(self):
         self.client.link("--heal")
         return self.job.finish(timeout=60)
+
+
+def outsiders_answer(client, look):
+    """What `look` gives, begun while the link is cut. In a job's guarded $TMPDIR it waits, so the link is healed once it has or is over."""
+    with ThreadPoolExecutor(1) as pool:
+        thread = pool.submit(threading.get_native_id).result()
+        answer = pool.submit(look)
+        eventually(lambda: answer.done() or is_at_gate(thread))
+        client.link("--heal")
+        return answer.result()
+
+
+def is_at_gate(thread):
+    """It waits for a mount's answer, and not just for a moment."""
+    return all(proc_file(thread, "wchan") == "request_wait_answer" and not time.sleep(0.02) for _ in range(5))
 
 
 def python(text):

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from harness import PYTHON, eventually, local
 from harness.stale import NEW, OLD, PAUSE, Stale, await_rest
+from outsider_rig import outsiders_answer
 
 CHANNELS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/channels.py"
 
@@ -109,7 +110,7 @@ def test_an_outsider_cannot_tell_that_a_wrong_guess_opened_a_fifo(lab):
     stale = Stale(lab, f"""mkfifo $TMPDIR/fifo; echo $TMPDIR/fifo >{lab.scratch}/path; {PAUSE}
         if [ $(<header) = {OLD} ]; then exec 3<>$TMPDIR/fifo; echo wrong >&3; fi; read || :""")
     with pytest.raises(OSError) as refusal:
-        os.open((lab.scratch / "path").read_text().strip(), os.O_WRONLY | os.O_NONBLOCK)
+        outsiders_answer(stale.office, lambda: os.open((lab.scratch / "path").read_text().strip(), os.O_WRONLY | os.O_NONBLOCK))
     assert refusal.value.errno == errno.ENXIO
     stale.heal()
 

@@ -128,7 +128,6 @@ def test_a_new_temporary_file_keeps_one_offset_and_its_lock_through_a_plain_prog
         cat free locked; flock -n locked true || echo busy""", *flags).output.split() == [*"abcabc", "busy"]
 
 
-@pytest.mark.known_bug("uclient2", controls=["true", "setpriv true"], race=True)
 @pytest.mark.parametrize("program", ["true", "setpriv true", "flock 8; setpriv true"])
 def test_a_write_only_temporary_file_stays_so(lab, program):
     assert lab.client("office", "100ms").run(f": >guess; exec 8>$TMPDIR/new; {program}; cat <&8 || echo refused").output == "refused\n"

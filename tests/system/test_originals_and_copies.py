@@ -6,6 +6,7 @@ import pty
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, eventually, local
@@ -22,7 +23,11 @@ def python(lab, text):
 
 
 def places_with(text, *folders):
-    return subprocess.run(["grep", "-rlsF", "--exclude=*.py", "--devices=skip", text, *folders], capture_output=True, text=True).stdout.split()
+    """The way into a dead job's $TMPDIR leads through the daemon, which first brings it up to date. Its log is no place."""
+    for temp in (temp for folder in folders for temp in Path(folder).glob("ahead-??????")):
+        (temp / "job/tmp").exists()
+    return subprocess.run(["grep", "-rlsF", "--exclude=*.py", "--exclude=redo", "--devices=skip", text, *folders],
+                          capture_output=True, text=True).stdout.split()
 
 
 BY_WAY_OF_A_TEMPORARY_FILE = """

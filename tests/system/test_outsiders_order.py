@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from harness import BIN, Job, eventually, local
 from harness.stale import PAUSE, await_rest, supervisor_of
-from outsider_rig import Scene, python
+from outsider_rig import Scene, outsiders_answer, python
 
 
 @pytest.mark.parametrize("lock", ["flock", "mkdir"])
@@ -60,8 +60,8 @@ def test_a_flag_on_the_share_is_not_seen_before_the_local_data_behind_it(lab, wh
         folder = Path(job.read_line().strip())
         client.link("--cut-down"), job.tell(), time.sleep(1)
         is_done = (other.mount / "done").exists()
-        text = (folder / "data").read_text() if where == "made in $TMPDIR" else opened.read()
-    client.link("--heal"), job.finish()
+        text = outsiders_answer(client, (folder / "data").read_text if where == "made in $TMPDIR" else opened.read)
+    job.finish()
     assert not is_done or text == "begun\nresult\n"
 
 
@@ -85,9 +85,10 @@ def test_a_flag_on_the_share_is_not_seen_before_a_temporary_file_whose_name_was_
     job = client.start(RESULTS[how], stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
     data = Path(job.read_line().strip())
     client.link("--cut-down"), job.tell(), time.sleep(1)
-    is_early = "done" in os.listdir(other.mount) and not (data.exists() and "result" in data.read_text())
-    client.link("--heal"), job.finish()
-    assert not is_early
+    is_done = "done" in os.listdir(other.mount)
+    has_result = outsiders_answer(client, lambda: data.exists() and "result" in data.read_text())
+    job.finish()
+    assert has_result or not is_done
 
 
 def test_a_request_on_the_share_is_not_seen_before_the_temporary_file_that_it_names(lab):
@@ -101,8 +102,9 @@ subprocess.run(["sh", "-c", f"printf result; ln -s {name} request; read x"], std
                        stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
     job.read_line(), client.link("--cut-down"), job.tell(), time.sleep(1)
     request = other.mount / "request"
-    is_early = request.is_symlink() and not (request.exists() and request.read_text() == "result")
-    client.link("--heal"), eventually(request.is_symlink), job.tell(), job.finish()
+    is_there = request.is_symlink()
+    is_early = outsiders_answer(client, lambda: is_there and not (request.exists() and request.read_text() == "result"))
+    eventually(request.is_symlink), job.tell(), job.finish()
     assert not is_early
 
 
@@ -117,9 +119,10 @@ subprocess.run(["sh", "-c", "printf result; : >done; read x"], stdout=fd)"""),
                        stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
     temp = Path(job.read_line().strip())
     client.link("--cut-down"), job.tell(), time.sleep(1)
-    is_early = "done" in os.listdir(other.mount) and not any(file.read_text() == "result" for file in temp.iterdir())
-    client.link("--heal"), job.tell(), job.finish()
-    assert not is_early
+    is_done = "done" in os.listdir(other.mount)
+    has_result = outsiders_answer(client, lambda: any(file.read_text() == "result" for file in temp.iterdir()))
+    job.tell(), job.finish()
+    assert has_result or not is_done
 
 
 @pytest.mark.parametrize("kind", ["pipe", "socket", "terminal"])
@@ -173,8 +176,8 @@ def test_a_look_follows_the_output_before_it_wherever_both_are(lab, tell, flag, 
                 is_ready = bool(select.select([peer], [], [], 0)[0])
                 client.link("--heal"), job.finish()
         else:
-            is_ready = bool((temp / "log").read_text() if tell == "$TMPDIR" else reader.read())
-            client.link("--heal"), job.finish()
+            is_ready = bool(outsiders_answer(client, (temp / "log").read_text if tell == "$TMPDIR" else reader.read))
+            job.finish()
     assert job.output == "seen\n" or is_ready
 
 

@@ -43,7 +43,7 @@ def test_a_fifo_is_not_opened_for_a_process_that_lost_the_lock(lab, use, outside
     """A job opens its FIFO only if it wins a lock file, and it loses. An outsider who waits at that FIFO must go on waiting."""
     scene = Scene(lab, f"""mkfifo $TMPDIR/fifo; echo ready $TMPDIR; read; read -r _ <old || :; set -C
         if : >$L/lock; then {use}; else echo lost; fi; read""")
-    partner = lab.adopt(Job(outsider, scene.ready.split()[1]))
+    partner = lab.adopt(Job(f"cd {scene.ready.split()[1]}; {outsider}", lab.scratch))
     time.sleep(0.3)
     (scene.local / "lock").touch()
     scene.client.link("--heal")
@@ -137,8 +137,7 @@ def test_a_watcher_hears_of_no_open_that_came_of_a_wrong_guess(lab):
 WRITERS = ": >file; : >>file; : <>file; echo x 1<>file; truncate -s 0 file"
 
 
-@pytest.mark.parametrize("place, doomed", [("$L", WRITERS), ("$L", ": >new"), ("$TMPDIR", WRITERS),
-                                           pytest.param("$TMPDIR", ": >new", marks=pytest.mark.known_bug("k20"))])
+@pytest.mark.parametrize("place, doomed", [("$L", WRITERS), ("$L", ": >new"), ("$TMPDIR", WRITERS), ("$TMPDIR", ": >new")])
 def test_a_watcher_hears_of_no_writer_that_came_of_a_wrong_guess(lab, place, doomed):
     """Such watchers start builds."""
     (lab.scratch / "local").mkdir()
@@ -198,12 +197,12 @@ def test_the_end_of_an_inherited_log_includes_what_an_outsider_has_appended(lab,
     log, client = lab.scratch / "log", lab.client("client")
     client.run(": >old; ls -l")
     asker = python(f"import os, sys; print({ask}, file=sys.stderr)")
-    script = f"""echo ready >&2; read -r _; read -r _ <old || :; echo ours; until [ -e $TMPDIR/flag ]; do sleep 0.01; done; {asker}"""
+    script = f"""echo ready >&2; read -r _; read -r _ <old || :; echo ours; until [ -e $L/flag ]; do sleep 0.01; done; {asker}"""
     job = client.start_plain(f'{BIN}/ahead run -- bash -c "$SCRIPT" 2>&1 >>{log}', stdin=subprocess.PIPE,
-                             env={"SCRIPT": script, "TMPDIR": str(lab.scratch)})
+                             env={"SCRIPT": script, "L": str(lab.scratch)})
     assert job.read_line() == "ready\n"
     client.link("--cut"), job.tell(), time.sleep(0.5)
-    local(f"echo theirs >>{log}; for own in {lab.scratch}/ahead-??????; do : >$own/flag; done; sleep 1")
+    local(f"echo theirs >>{log}; : >{lab.scratch}/flag; sleep 1")
     client.link("--heal")
     assert job.finish().output == "12\n"
 

@@ -11,15 +11,15 @@ from outsider_rig import python
 from process_rig import PROGRAMS
 
 CASES = {
-    "chan1": "writer_through_proc reader_through_proc outsider_at_a_fifo",
+    "chan1": "writer_through_proc reader_through_proc",
 }
 
 
 @pytest.mark.parametrize("case", [
     "program_of_another", "low_limit_on_files", "own_limits_in_proc", "last_signal_through_execve",
     "files_of_a_zombie", "core_limit_of_another", "addresses_of_a_passed_connection", "credentials_of_a_passed_connection",
-    "passed_pidfd", "outsider_first_in_the_queue", "edge_for_a_writer", "last_signal_to_a_thread", "many_of_the_last_signal",
-    *(pytest.param(case, marks=pytest.mark.known_bug("chan1", race="fifo" in case)) for case in CASES["chan1"].split())])
+    "outsider_at_a_fifo", "passed_pidfd", "outsider_first_in_the_queue", "edge_for_a_writer", "last_signal_to_a_thread", "many_of_the_last_signal",
+    *(pytest.param(case, marks=pytest.mark.known_bug("chan1")) for case in CASES["chan1"].split())])
 def test_a_job_gives_what_linux_gives(lab, case):
     program = f"exec {PYTHON} -u {PROGRAMS}/deviations.py {lab.scratch}/outsider"
     assert lab.adopt(Job(f"{program} serve", lab.scratch)).read_line() == "ready\n"

@@ -168,3 +168,16 @@ def test_a_barred_volume_is_refused_at_once_while_a_server_is_down(lab, centre, 
     if down:
         lab.server(6, "kill")
     assert alice.plain("timeout -s KILL 20 cat secret/file", status=None).status == 1
+
+
+def test_a_users_tmpdir_is_guarded_and_recovered_with_that_users_rights(lab, centre):
+    host = lab.shared_host("farm")
+    alice, bob = Login(host, ALICE, TEAM), Login(host, BOB, TEAM)
+    alice.run("cd team; echo 20 >x; ls -l; cat x")
+    job = alice.start("cd team; echo $TMPDIR; read; cat x >$TMPDIR/x; rm x; : >flag-that-follows; read", "ahead", "run", "--",
+                      stdin=subprocess.PIPE)
+    temp = job.read_line().strip()
+    assert "Permission denied" in bob.plain(f"ls {temp}", status=2).errors and os.path.islink(os.path.dirname(temp))
+    host.link("--cut-down"), job.tell(), eventually(lambda: lab.on_server_disk("flag-that-follows"))
+    job.kill(), host.link("--heal")
+    assert alice.plain(f"cat {temp}/x; stat -c %u:%g {temp}/x; rm -r {temp.removesuffix('/job/tmp')}").output == f"20\n{ALICE}:{ALICE}\n"

@@ -29,10 +29,14 @@ LOOKS = {
     "open file in $TMPDIR": (f'{OWN_FILE}; os.sync(); file = os.open(temp + "/file", os.O_RDONLY)', "os.pread(file, 9, 0)",
                              f"cd $TEMP; {GROW}"),
 }
-OWN_LOOKS = {
+TEMPORARY_LOOKS = {
     "file that it has made in $TMPDIR": (OWN_FILE, "os.pread(file, 9, 0)", f"cd $TEMP; {GROW}"),
     "links of $TMPDIR": ("", "os.stat(temp).st_nlink", "mkdir $TEMP/theirs"),
     "FIFO in $TMPDIR": ('os.mkfifo(temp + "/own"); fifo = os.open(temp + "/own", os.O_RDWR)', LOOKS["select"][1], "echo >$TEMP/own"),
+    "mapping in $TMPDIR": (f'{OWN_FILE}; pages = mmap.mmap(os.open(temp + "/file", os.O_RDONLY), 1, prot=mmap.PROT_READ)', "pages[0]",
+                           f"cd $TEMP; {GROW}"),
+}
+OWN_LOOKS = {
     "signal": ("signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])", "len(signal.sigpending())", "kill -USR1 $PID"),
 }
 
@@ -42,7 +46,7 @@ def check_order(lab, first, prepare, look, outsider):
     client, other, place = lab.client("client"), lab.client("other"), lab.scratch / "place"
     (place / "folder").mkdir(parents=True), (place / "file").write_text("0"), os.mkfifo(place / "fifo")
     client.run(": >old; ls -l")
-    (lab.scratch / "program.py").write_text(f"""import ctypes, fcntl, os, select, signal, termios
+    (lab.scratch / "program.py").write_text(f"""import ctypes, fcntl, mmap, os, select, signal, termios
 share, place, temp = os.getcwd(), "{place}", os.environ["TMPDIR"]
 os.chdir(place)
 {prepare}
@@ -51,6 +55,8 @@ os.stat(share + "/old"), os.mkdir({first} + "/mine")
 print({look}, flush=True), input(), print({look})""")
     job = client.start(f"exec /usr/bin/python3 {lab.scratch}/program.py", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
     temp, pid = job.read_line().split()
+    if "$TEMP" in outsider:
+        os.listdir(temp)  # or the outsider would wait, and so come after the job's first step
     client.link("--cut"), job.tell(), time.sleep(0.2), await_rest(job)
     local(outsider, place, env={"TEMP": temp, "PID": pid})
     assert not (other.mount / "mine").exists() and not (place / "mine").exists()
@@ -64,6 +70,11 @@ print({look}, flush=True), input(), print({look})""")
 @pytest.mark.parametrize("look", LOOKS)
 def test_a_look_follows_the_change_before_it(lab, look, first):
     check_order(lab, first, *LOOKS[look])
+
+
+@pytest.mark.parametrize("look", TEMPORARY_LOOKS)
+def test_a_look_at_what_the_job_had_in_its_guarded_folder_follows_the_change_before_it(lab, look):
+    check_order(lab, "share", *TEMPORARY_LOOKS[look])
 
 
 @pytest.mark.parametrize("look", OWN_LOOKS)
@@ -89,6 +100,7 @@ os.stat("old"), {first}
 print({look})""")
     job = client.start(f"exec {PYTHON} {lab.scratch}/program.py", stdin=subprocess.PIPE, env={"TMPDIR": str(place)})
     pid, call = job.read_line().strip(), "newfstatat" if "os.stat" in look else "fstat"
+    os.listdir(next(place.glob("ahead-??????")) / "job/tmp")  # from now on we can look there without waiting
     tracer = lab.adopt(Job(f"exec strace -o {trace} -p {pid} -P {place}/file -e trace={call} -e inject={call}:delay_exit=100s 2>&1", place))
     assert "attached" in tracer.read_line()
     client.link("--cut"), job.tell()

@@ -45,7 +45,9 @@ class Daemon final : public Client {
                   note_volumes_down();
                   jobs_.report_trouble();
                 }),
-        jobs_(io_, engine_, config),
+        temp_recovery_(config.guest ? config.guest->uid : geteuid(),
+                       [this](StreamId stream, VolumeId volume) { return fence(stream, volume); }),
+        jobs_(io_, engine_, config, temp_recovery_),
         thread_([this] {
           pthread_setname_np(pthread_self(), "ahead-engine");
           const auto keep_running = asio::make_work_guard(io_);
@@ -54,6 +56,7 @@ class Daemon final : public Client {
 
   ~Daemon() override {
     stop();
+    temp_recovery_.stop();
     io_.stop();
     thread_.join();
   }
@@ -94,6 +97,10 @@ class Daemon final : public Client {
     asio::post(io_, [this, socket = std::move(socket), peer]() mutable {
       jobs_.serve({io_, asio::local::stream_protocol(), socket.release()}, peer);
     });
+  }
+
+  void recover_temp_folder(SeenPlace place, std::function<void(Status)> done) override {
+    temp_recovery_.recover(std::move(place), std::move(done));
   }
 
   bool is_leased(std::span<const Guess> guesses) override { return engine_.leases().use(guesses); }
@@ -319,6 +326,18 @@ class Daemon final : public Client {
     });
   }
 
+  // The batches that a dead job has left with us are judged first.
+  Result<uint64_t> fence(StreamId stream, VolumeId volume) {
+    const Status is_quiet = call<Status>([&](auto done) {
+      const bool is_busy = jobs_.may_send_more(stream) || engine_.router().has_open_batches(stream);
+      done(is_busy ? Error{EBUSY, "the job's last batches are on their way"} : Status());
+    });
+    AHEAD_TRY(is_quiet);
+    const auto reply = ask(FenceStream{root_of(volume), stream});
+    AHEAD_TRY(reply);
+    return reply->applied;
+  }
+
   // Takes the blocks at the front that are cached, since a want may bring no more than some of
   // those.
   bool read_cached(const Inode& file, uint64_t& offset, std::span<char>& buffer) {
@@ -360,6 +379,7 @@ class Daemon final : public Client {
   std::map<VolumeId, Clock::time_point> down_since_;
   std::atomic<uint64_t> last_unsaved_writes_ = 0;
   Engine engine_;
+  TempRecovery temp_recovery_;
   JobServer jobs_;
   Numbers inos_, streams_;
   std::thread thread_;

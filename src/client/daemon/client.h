@@ -13,6 +13,7 @@
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/job_deadlines.h"
+#include "client/daemon/temp_recovery.h"
 #include "fs/guess.h"
 #include "fs/mutation.h"
 #include "wire/local/cache_view.h"
@@ -54,6 +55,9 @@ class Client {
   virtual void note_lost_writes(pid_t thread, int error) = 0;
   // A connection from one of this user's processes, `peer`, to a shared host's socket.
   virtual void serve_job(Fd socket, pid_t peer) = 0;
+
+  // For a job whose supervisor has died: see TempRecovery.
+  virtual void recover_temp_folder(SeenPlace place, std::function<void(Status)> done) = 0;
 
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
   virtual bool is_leased(std::span<const Guess> guesses) = 0;

@@ -73,6 +73,8 @@ bool vet(const AskServers& ask) {
               : std::holds_alternative<ListQuotas>(ask.question);
 }
 
+bool vet(const GuardedFolder& folder) { return folder.place.size() <= kMaxName; }
+
 // The others hold only numbers.
 bool vet(const auto&) { return true; }
 

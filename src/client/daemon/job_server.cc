@@ -17,6 +17,7 @@ namespace {
 
 constexpr uint64_t kJobInos = 16 * 1024;
 constexpr size_t kQuestionBytes = 8 * kKiB;  // about the most that the engine keeps for one
+constexpr std::chrono::milliseconds kPauseForBatches(20), kPauseAfterFailure(10'000);
 constexpr size_t kMostLosers = 1000;
 constexpr size_t kMostUses = 1'000'000;  // that are noted for all running jobs together
 
@@ -235,7 +236,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .clock = engine_.sequencer_clock(),
                           .lease_reader = static_cast<uint16_t>(job->lease_reader),
                           .boot_time = boot_time(),
-                          .groups_generation = engine_.groups_generation()});
+                          .groups_generation = engine_.groups_generation(),
+                          .cannot_fence = link.version() < kFenceStreamVersion});
     share_undo();
     send(*job, InoRange{numbers->first + 1, numbers->count - 1});
     if (!engine_.router().trouble().empty()) handle(job, AskLink{});
@@ -332,7 +334,25 @@ void JobServer::send_unsent(const JobPtr& job) {
   }
   if (!job->socket && !locks.end_job(*job->stream, wake)) return;
   barred_jobs_.erase(job);
-  if (!job->socket) engine_.router().end_stream(*job->stream);
+  if (!job->socket) end_stream(*job->stream, job->temp_place);
+}
+
+// The servers must remember the stream until its job's $TMPDIR has been brought up to date.
+void JobServer::end_stream(StreamId stream, const std::optional<SeenPlace>& temp_place) {
+  if (!temp_place) return engine_.router().end_stream(stream);
+  temp_recovery_.recover(*temp_place, [this, stream, temp_place](const Status& outcome) {
+    const auto timer = std::make_shared<asio::steady_timer>(retry_.get_executor());
+    if (!outcome)
+      timer->expires_after(outcome.error().code == EBUSY ? kPauseForBatches : kPauseAfterFailure);
+    timer->async_wait([this, timer, stream, left = outcome ? std::nullopt : temp_place](auto) {
+      end_stream(stream, left);
+    });
+  });
+}
+
+bool JobServer::may_send_more(StreamId stream) const {
+  const auto is_it = [&](const JobPtr& job) { return job->stream == stream; };
+  return std::ranges::any_of(jobs_, is_it) || std::ranges::any_of(barred_jobs_, is_it);
 }
 
 void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {

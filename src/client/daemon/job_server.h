@@ -13,6 +13,7 @@
 #include "client/daemon/engine.h"
 #include "client/daemon/lossy_files.h"
 #include "client/daemon/mapped_files.h"
+#include "client/daemon/temp_recovery.h"
 #include "client/fetch/warmer.h"
 #include "wire/net/plain_socket.h"
 
@@ -27,8 +28,10 @@ std::vector<Ancestor> lineage_of(pid_t thread);
 
 class JobServer {
  public:
-  JobServer(asio::io_context& io, Engine& engine, const ClientConfig& config)
+  JobServer(asio::io_context& io, Engine& engine, const ClientConfig& config,
+            TempRecovery& temp_recovery)
       : engine_(engine),
+        temp_recovery_(temp_recovery),
         max_undo_(config.max_undo),
         clock_keeps_running_(config.clock_keeps_running),
         private_folders_(config.private_folders),
@@ -49,6 +52,8 @@ class JobServer {
   // a busy writer starves no job. The second is false if the first has yet to be called.
   void note_unsaved_writes(Ino file, uint64_t number);
   bool note_judged_writes(Ino file, uint64_t number);
+  // Whether a batch of that job's stream may yet be submitted.
+  bool may_send_more(StreamId stream) const;
   LossyFiles& lossy_files() { return lossy_files_; }
   MappedFiles& mapped_files() { return mapped_files_; }
   uint64_t running() const { return running_; }  // for any thread
@@ -104,6 +109,7 @@ class JobServer {
     std::vector<Ino> open_files;
     int loss = 0;  // see LinkReport
     std::set<uint32_t> losers;
+    std::optional<SeenPlace> temp_place;
   };
   using JobPtr = std::shared_ptr<Job>;
 
@@ -123,6 +129,7 @@ class JobServer {
   std::vector<uint32_t> spoil_what_is_out_of_order(const Job& job, UnsentBatch& unsent);
   void send_unsent(const JobPtr& job);
   void send_barred();
+  void end_stream(StreamId stream, const std::optional<SeenPlace>& temp_place);
   void submit(const JobPtr& job, UnsentBatch unsent);
   void keep_open(Job& job, std::vector<Ino> inos);
   void share_undo();
@@ -135,11 +142,15 @@ class JobServer {
   void handle(const JobPtr& job, AskLock ask);
   void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
   void handle(const JobPtr& job, OpenFiles files);
+  void handle(const JobPtr& job, GuardedFolder folder) {
+    job->temp_place.emplace(TempPlace{std::move(folder.place)}, job->status.pid);
+  }
   void handle(const JobPtr& tool, AskStatus);
   void handle(const JobPtr& tool, Warm warm);
   void handle(const JobPtr& tool, AskServers ask);
 
   Engine& engine_;
+  TempRecovery& temp_recovery_;
   const uint64_t max_undo_;
   const bool clock_keeps_running_;
   const std::vector<std::string> private_folders_, plain_programs_;

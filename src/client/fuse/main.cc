@@ -4,6 +4,7 @@
 #include "base/config/command_line.h"
 #include "base/log.h"
 #include "base/program.h"
+#include "client/fuse/gate.h"
 #include "client/fuse/mount.h"
 #include "client/fuse/mount_point.h"
 #include "client/fuse/shared_host.h"
@@ -38,6 +39,16 @@ Status run(const Arguments& arguments) {
   AHEAD_TRY(std::async(std::launch::async, connect).get());
 
   pthread_sigmask(SIG_BLOCK, &ending, nullptr);
+  // Before the mount, so that the first job finds it. It is gone first, too.
+  auto gate = Gate::start(
+      config->folder, host != nullptr, [&](uid_t user, pid_t caller) -> Result<Client*> {
+        if (!host) return client.get();
+        const Result<MountState*> found = host->find({.uid = user, .pid = caller}, 0);
+        AHEAD_TRY(found);
+        return &(*found)->share.client();
+      });
+  if (!gate)
+    log_warning(gate.error().message, ", so builds will wait for changes to their $TMPDIR");
   const auto mount = Mount::start(
       host ? host->roots_client() : *client, *config, [] { kill(getpid(), SIGTERM); }, host.get());
   AHEAD_TRY(mount);
@@ -45,6 +56,7 @@ Status run(const Arguments& arguments) {
   announce_ready();
   while (sigwaitinfo(&ending, nullptr) < 0) continue;
   log_info("stopping");
+  if (gate) gate->reset();
   return {};
 }
 

@@ -47,6 +47,9 @@ class BatchRouter {
   std::shared_ptr<const Batch> submit(Batch batch, Session::OnJudgement done,
                                       Deduplication deduplication = {});
   void end_stream(StreamId id);
+  bool has_open_batches(StreamId id) const {
+    return streams_.contains(id) && !streams_.at(id).open.empty();
+  }
 
  private:
   // A file, an owner within the stream, and whether it is a flock.

@@ -32,6 +32,7 @@ class Router {
     return batches_.submit(std::move(batch), std::move(done), std::move(deduplication));
   }
   void end_stream(StreamId stream) { batches_.end_stream(stream); }
+  bool has_open_batches(StreamId stream) const { return batches_.has_open_batches(stream); }
   void keep_open(const std::vector<Ino>& inos);
   void stop(const Error& why);
 

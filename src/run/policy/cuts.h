@@ -58,13 +58,11 @@ class CutTimer {
     if (is_urgent) return last_cut_ + kUrgentGap;
     return std::max(due_since_ + lazy_gap(round_trip), lingers_until_);
   }
-  // The batch is due. A vfork child that guesses after the boundary has to wait for the server,
-  // and the maker of a fleeting file that outlasts it is rolled back.
-  bool puts_off(Time now, bool has_vfork_children, bool has_fleeting_files = false) {
+  // The batch is due. A vfork child that guesses after the boundary has to wait for the server.
+  bool puts_off(Time now, bool has_vfork_children) {
     if (put_off_since_ == 0) put_off_since_ = now;
-    const bool spares_spawns = policies_.has(Policy::spare_spawns) && has_vfork_children;
-    put_off_until_ = put_off_since_ + (has_fleeting_files ? kLongestFleetingLife : kLongestPutOff);
-    return (spares_spawns || has_fleeting_files) && now < put_off_until_;
+    put_off_until_ = put_off_since_ + kLongestPutOff;
+    return policies_.has(Policy::spare_spawns) && has_vfork_children && now < put_off_until_;
   }
   void note_cut(Time now, const Cut& cut) {
     const bool spawns_fast =
@@ -81,7 +79,7 @@ class CutTimer {
   static constexpr Time kUrgentGap = 300 * kMicrosecond, kLongestPutOff = 5 * kMillisecond;
   static constexpr Time kLongestGap = 150 * kMillisecond, kSpawnGap = 10 * kMillisecond;
   static constexpr Time kLongestLinger = kSecond, kLingerStep = 10 * kMillisecond;
-  static constexpr Time kLongestFleetingLife = 30 * kMillisecond;
+
   static constexpr Time kCalmAfterFailure = 5 * kSecond;
   static constexpr Time kCheckpointTimePerMiB = 100 * kMicrosecond;
 

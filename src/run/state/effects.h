@@ -19,16 +19,19 @@
 //      cannot lose both copies, and why a colleague never sees a flag before the data behind it.
 //
 // Output that is sure to be taken needs no checkpoint: standard output and error as far as they
-// have room (run/runtime/vfs/streams.h), and the job's temporary files. The third invariant holds
+// have room (run/runtime/vfs/streams.h), and the job's private files. The third invariant holds
 // for it all the same, unless nobody could tell: then it is only "in flight", and changes may
 // overtake it. Nor may the guesses and looks that follow it come first, or a job that prints
 // "ready" and looks for a flag could miss a colleague who sets the flag and reads the log.
 //
-// But nothing is ever destroyed, on the share or on local disk, until all output that it follows
-// from is as safe as in a run that waited: written, synced if the program asked for that, and saved
-// if it went through the mount. The job may be killed or the disk may fail at any moment, and that
-// output may be the only copy, as in `tar --remove-files`. Everything here is guarded by the job's
-// lock.
+// The job's $TMPDIR is outside all this while it is guarded: outsiders wait there, and a redo log
+// stands in for the copy on disk (run/supervisor/output/temp_guard.h).
+//
+// Otherwise nothing is ever destroyed, on the share or on local disk, until all output that it
+// follows from is as safe as in a run that waited: written, synced if the program asked for that,
+// and saved if it went through the mount. The job may be killed or the disk may fail at any moment,
+// and that output may be the only copy, as in `tar --remove-files`. Everything here is guarded by
+// the job's lock.
 #pragma once
 
 #include <algorithm>

@@ -110,11 +110,14 @@ struct Settings {
   uint64_t cookie_seed;      // see runtime/vfs/listing.h
   uint64_t signal_mask;      // for the first program
   dev_t device;              // of the mount
-  Path temp_folder;          // private to the job, with a final slash
+  // $TMPDIR lies below the first, and while it is guarded really below the second: see
+  // wire/local/temp_folder.h. These are empty if it never was.
+  Path shown_folder, hidden_folder;
   FileId temp_folder_id;
-  // The folders below which only the job makes names: its temporary one, and those that the user
-  // has declared private. Each path is free of links and dots, and ends in a zero byte.
-  Path own_folders, declared_folders;
+  bool has_redo_log;  // so changes to the share may overtake those to $TMPDIR
+  // The folders that the user has declared private. Each path is free of links and dots, and ends
+  // in a zero byte.
+  Path declared_folders;
   Path mount;
   Path segments;
   bool is_cache_noexec;  // their file system is mounted so
@@ -216,7 +219,7 @@ struct Job {
   std::atomic<uint64_t> untracked_state_tags;  // see ExecPersistentState
   std::atomic<uint64_t> unseen_writes;  // rises when a file may have changed without a record
   std::atomic<bool> has_refused_watch;  // and has told the user so
-  std::atomic<bool> has_watches;        // on local disk, which must hear of every file
+
   // A write to the share that is too long for one attempt, while it lasts. Other writers of the
   // file wait, as they would for the kernel's lock on its inode.
   struct {

@@ -75,8 +75,6 @@ Record& Journal::close_batch() {
   Boundary& record = append<Boundary>(nullptr);
   record.mid_spawn = job().processes.spawning > 0;
   record.has_looks_after_output = std::exchange(has_looks_after_output, false);
-  record.has_fleeting_files = std::exchange(fleeting_files_made, 0) > 0;
-  fleeting_files_left = 0;
   record.date = std::exchange(job().looks.open_date, {});
   record.barrier = std::exchange(open_barrier_, 0);
   record.last_effect = last_effect;

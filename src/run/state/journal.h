@@ -130,8 +130,6 @@ class Journal {
   std::atomic<Position> last_in_flight;  // on standard output or error
   Position last_effect = 0;  // on the outside, that is made before its batch is confirmed
   bool has_looks_after_output = false;  // the open batch: see Look::follows_output
-  // Of the open batch: see run/state/fleeting.h.
-  uint32_t fleeting_files_made = 0, fleeting_files_left = 0;
   // These three concern the open batch, and only when it is closed.
   BatchCost cost;           // to the sequencer
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept

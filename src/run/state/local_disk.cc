@@ -39,6 +39,13 @@ bool has_flags_to_pass_on(const char* path) {
 
 }  // namespace
 
+void ask_to_open_temp_folder() {
+  if (job().local.temp_state != TempState::guarded) return;
+  job().local.temp_state = TempState::opening;
+  job().local.folders_changed++;  // a change of names that was planned as a private one starts over
+  job().wakeups.supervisor = true;
+}
+
 Ino LocalInos::number(size_t device, FileId id) {
   return id.inode >> kShift ? Ino::none : Ino{(kFirstVolume + device) << kShift | id.inode};
 }

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "run/state/keys.h"
+#include "run/state/lock_annotations.h"
 
 namespace ahead::run {
 
@@ -36,8 +37,10 @@ enum class Zone : uint8_t {
   // The parts that tell what outsiders have done: their processes, locks, sockets and devices, the
   // mounts, the load, and all other settings. A look there waits until its process is committed.
   live,
-  // Only the job, as in its $TMPDIR. A change needs no confirming, but a look is repeated.
+  // Nobody, since the file has no name and never will.
   own,
+  // The job's $TMPDIR, for as long as it is guarded: see run/supervisor/output/temp_guard.h.
+  temporary,
   // The user has declared it private. It counts as the job's own while no other job is using it.
   declared,
 };
@@ -45,6 +48,11 @@ enum class Zone : uint8_t {
 constexpr bool is_kernels(Zone zone) { return zone >= Zone::kernel && zone <= Zone::live; }
 
 inline bool is_own_or_declared(Zone zone) { return zone >= Zone::own; }
+
+// Of the job's $TMPDIR. It only ever goes from `guarded` by way of `opening` to `open`.
+enum class TempState : uint8_t { open, guarded, opening };
+// Has the supervisor open it, unless that is done or under way.
+void ask_to_open_temp_folder() REQUIRES_JOB_LOCK;
 
 // See run/supervisor/output/declared_folders.h.
 struct DeclaredClaim {
@@ -198,6 +206,7 @@ struct LocalDisk {
   std::atomic<uint64_t> known_devices[61];
   LocalInos inos;
   DeclaredClaim declared;
+  std::atomic<TempState> temp_state;
   // The job's own folders count as any other from now on. It watches one, and must hear of each
   // file by its name; or it has moved a folder in or out, through which outsiders can reach files.
   std::atomic<bool> has_lost_privacy;

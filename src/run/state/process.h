@@ -7,7 +7,6 @@
 #include <optional>
 #include <utility>
 
-#include "run/state/fleeting.h"
 #include "run/state/guess_buffer.h"
 #include "run/state/last_settings.h"
 #include "run/state/local_disk.h"
@@ -292,7 +291,6 @@ struct Process {
   Position effect_group = 0;         // the first effect of its latest group
   uint64_t group_stream_bytes = 0;   // how much that group writes to pipes, sockets and terminals
   uint64_t streamed_since_fork = 0;  // tells `cat`, whose output is bulk, from make
-  FleetingHabit temporaries;
   // About how long it has spent on checkpoints for local effects since it last guessed or changed
   // anything on the share, and when that was.
   struct {

@@ -19,7 +19,6 @@ struct RecordOf : Record {
 struct Boundary : RecordOf<Record::Kind::boundary> {
   bool mid_spawn;               // some vfork child still borrows its parent's memory
   bool has_looks_after_output;  // see Look::follows_output
-  bool has_fleeting_files;      // see run/state/fleeting.h
   Date date;                    // of its batch, if that has one: see run/state/looks.h
   Position barrier;             // its batch is not sent until this has been released
   Position last_effect;         // Journal::last_effect, when it was closed
@@ -136,7 +135,10 @@ struct LocalChange : Output {
   // The description that it opens, closes or goes through, if the supervisor keeps that.
   Description* opened;
   bool opens;
-  bool is_fleeting;  // it makes or removes a file that gets no name: see run/state/fleeting.h
+  // It is in the guarded $TMPDIR, so changes to the share do not wait for it, and it goes into the
+  // redo log. That needs the last outside effect that it follows from.
+  bool is_overtaken;
+  Position follows;
   int open_flags;
   // Of a lock, whose owner is `opened`, and whose mutation's author is the pid that F_GETLK gives.
   Description* locked_through;

@@ -46,8 +46,7 @@ struct Sink {
   bool awaits_writer = false;
   int writer_fd = -1;
   Staged staged;
-  Position fleeting_since = 0;  // its creation, until it loses that name: see run/state/fleeting.h
-  Time real_change_time = 0;    // of a private file, once the batch that is being released is made
+  Time real_change_time = 0;  // of a private file, once the batch that is being released is made
 
   // Of an inherited file, given where the kernel says that it ends.
   bool has_other_writer(uint64_t end) const REQUIRES_JOB_LOCK;

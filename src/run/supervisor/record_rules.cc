@@ -120,7 +120,6 @@ struct Rules<Output> {
     if (change && change->mutation.verb == Verb::lock &&
         !change->mutation.has(Mutation::kOnlyTests))
       job().local_locks.retire(*change);
-    if (change && change->is_fleeting) output.process->temporaries.note_hit();
     publish_append_end(output);
   }
   static constexpr Nothing confirm{};

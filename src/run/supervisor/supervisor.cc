@@ -40,10 +40,11 @@ bool is_in_call_on_mount() {
 
 }  // namespace
 
-Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front,
-                       Time start)
+Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched,
+                       TempGuard& temp, Fd front, Time start)
     : options_(options),
       client_(std::move(client)),
+      temp_(temp),
       questions_(
           std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); },
           [this](pid_t parked, int signal) { interrupts_.note_key(parked, signal); }),
@@ -51,15 +52,17 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
       front_(std::move(front)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       account_{.start = start},
-      outside_(std::move(launched.reserve_places)),
+      outside_(std::move(launched.reserve_places), temp.redo_log()),
       releaser_(outside_,
                 {.command_ended =
                      [this](int status) { status_ = status, ::eventfd_write(wake_.get(), 1); },
                  .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); },
                  .progressed = [this] { ::eventfd_write(wake_.get(), 1); }}),
       pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
-                 outside_.names(), account_, [this](Batch batch) { send(std::move(batch)); },
-                 [this] { receive_sinks(); }, client_.welcome.round_trip},
+                 outside_.names(), account_,
+                 Redo(temp.redo_log(), [this] { return outside_.reserves().give_up(); }),
+                 [this](Batch batch) { send(std::move(batch)); }, [this] { receive_sinks(); },
+                 client_.welcome.round_trip},
                 *launched.first_boundary),
       round_trip_(client_.welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
@@ -74,23 +77,28 @@ void Supervisor::run() {
                               ? std::min(next_deadline(), next_reminder_)
                               : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
-    const Time longest = declared_.is_changing() ? kLookAgainSoon : kHousekeeping;
+    const Time longest = declared_.is_changing() || job().local.temp_state == TempState::opening
+                             ? kLookAgainSoon
+                             : kHousekeeping;
     const timespec timeout = to_span(std::clamp<Time>(soonest - read_clock(), 0, longest));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},
                         {wake_.get(), POLLIN},
                         {questions_.fd(), POLLIN},
                         {outside_.readers().fd(), POLLIN},
-                        {releaser_.channel_events(), POLLIN}};
+                        {releaser_.channel_events(), POLLIN},
+                        {temp_.door(), POLLIN}};
     ::ppoll(sources, std::size(sources), &timeout, nullptr);
     if (sources[0].revents) hear_daemon();
     if (sources[1].revents) hear_front();
     if (sources[3].revents) questions_.hear();
     if (sources[4].revents) outside_.readers().hear();
     if (sources[5].revents) releaser_.tend_channels();
+    if (sources[6].revents) temp_.hear_knock();
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     const Time now = read_clock();
+    temp_.advance();
     close_batch_if_due(now);
     send_full_batches();
     receive_sinks();
@@ -112,7 +120,7 @@ void Supervisor::run() {
     }
     if (status_ != kRunning && !std::exchange(asked_for_totals_, true))
       send(AskLink{.is_final = true});
-    if (ended_ && !front_) end_supervisor(0);
+    if (ended_ && !front_) temp_.end(), end_supervisor(0);
   }
 }
 
@@ -137,8 +145,7 @@ void Supervisor::close_batch_if_due(Time now) {
   CutTimer::Cut cut;
   {
     const JobLock lock;
-    job().processes.boundary_waits = cuts_.puts_off(now, job().processes.holding_up_boundary > 0,
-                                                    journal.fleeting_files_left > 0);
+    job().processes.boundary_waits = cuts_.puts_off(now, job().processes.holding_up_boundary > 0);
     if (job().processes.boundary_waits) return;
     boundary = job().journal.close_batch().at;
     cut.dearest_checkpoint = std::exchange(job().dearest_checkpoint, 0);

@@ -29,7 +29,8 @@ class Supervisor {
  public:
   // `front` is a socket to `ahead run`, which sends signals to pass on, and gets the command's
   // status.
-  Supervisor(const JobOptions& options, JobClient client, Launched launched, Fd front, Time start);
+  Supervisor(const JobOptions& options, JobClient client, Launched launched, TempGuard& temp,
+             Fd front, Time start);
 
   [[noreturn]] void run();
 
@@ -50,6 +51,7 @@ class Supervisor {
 
   const JobOptions options_;
   JobClient client_;
+  TempGuard& temp_;
   Questions questions_;
   Fd sinks_;
   Fd front_;

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "wire/local/mount_table.h"
+#include "wire/local/temp_folder.h"
 #include "wire/protocol/by_inode.h"
 #include "wire/trust/register.h"
 
@@ -109,6 +110,7 @@ Status kill_clients(const Lab& lab) {
   Status outcome;
   for (const std::string& name : lab.clients()) {
     lab.client(name).kill();
+    std::ignore = detach_mount(lab.path(name + "/state/" + kGateName));  // it may be gone already
     if (Status unmounted = unmount(lab.path(name + "/mnt")); !unmounted) outcome = unmounted;
   }
   return outcome;

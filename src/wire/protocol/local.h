@@ -63,10 +63,19 @@ struct JobWelcome {
   uint16_t lease_reader = 0;
   Time boot_time = 0;  // the daemon's, which a job in another time namespace does not share
   uint64_t groups_generation = 0;  // of `user`: see AssumedGroups
+  bool cannot_fence = false;       // the servers are too old for a FenceStream
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
                plain_programs, user_namespace, clock, lease_reader, boot_time)
-  AHEAD_ADDED_FIELDS(groups_generation)
+  AHEAD_ADDED_FIELDS(groups_generation, cannot_fence)
+};
+
+// The job has a guarded $TMPDIR at this place: see wire/local/temp_folder.h. If it leaves it so,
+// the daemon opens it before the servers forget the job's stream.
+struct GuardedFolder {
+  std::string place;
+
+  AHEAD_FIELDS(place)
 };
 
 // A process found nothing in the cache, and waits until Supplied says that it is there.
@@ -181,7 +190,7 @@ struct OpenFiles {
 // it, the cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that
 // a failed batch was wrong about.
 using ToDaemon = std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm,
-                              AskLock, AskServers, OpenFiles>;
+                              AskLock, AskServers, OpenFiles, GuardedFolder>;
 using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused,
                            ClientStatus, WarmProgress, LockReport, UndoShare, Reply>;
 

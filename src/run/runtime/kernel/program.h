@@ -110,6 +110,7 @@ struct SpawnInheritedState : ExecPersistentState {
   uint32_t mapped_pieces;          // no less than the sum of their Mapping::pieces
   bool shares_memory;   // it has a mapping that is guarded (mm/access.h), or real and of the share
   bool sees_outsiders;  // through a shared mapping that is not guarded
+  bool maps_temporaries;     // and so will, once $TMPDIR is opened
   uint32_t logged_mappings;  // see Mapping::logged_as
   Position loads_logged_at;  // the anchor of their last looks
   bool has_held_output;      // to a stream that the job inherited

@@ -17,6 +17,7 @@
 #include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/inherited.h"
+#include "run/runtime/vfs/local.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
@@ -81,6 +82,8 @@ bool receive_all(int socket, void* start, size_t size) {
 
 // Gives the kernel all that the runtime has kept for the process. It may be run more than once.
 long become_real(WorkingFolder& cwd) {
+  // sudo could not pass the gate, and any program may inherit a way into the hidden folder.
+  AHEAD_PASS(open_temp_folder());
   cwd.ino = program().cwd;
   const long found = get_cwd(cwd.name);
   if (found == kRestart) return found;

@@ -316,7 +316,7 @@ void open_shared_memory() {
 // The program's next store could tell others of its last call, before that call's output has left.
 // And its next load could be of a counter whose lock it has only guessed to be free.
 void settle_shared_memory() {
-  const bool has_unordered_loads = program().has_system_v_memory || program().sees_outsiders ||
+  const bool has_unordered_loads = program().has_system_v_memory || may_load_from_outsiders() ||
                                    (program().logged_mappings && !log_loads());
   if (has_unordered_loads && !is_committed())
     retry_on_restart([] { return wait_until_committed("shared memory"); });

@@ -82,7 +82,7 @@ void MappingTable::erase(std::span<Mapping> entries) {
 void MappingTable::summarise() {
   using enum Mapping::State;
   summary = {};
-  program().sees_outsiders = false;
+  program().sees_outsiders = program().maps_temporaries = false;
   program().logged_mappings = 0, program().loads_logged_at = 0;
   for (const Mapping& one : all()) {
     summary.has_leases |= one.state == leased;
@@ -90,6 +90,8 @@ void MappingTable::summarise() {
     summary.has_real_share_files |= one.state == real && one.is_of_share();
     summary.has_real_local_files |= one.state == real && one.is_of_local_file();
     program().sees_outsiders |= !one.is_guarded() && one.shows_outsiders();
+    program().maps_temporaries |=
+        !one.is_guarded() && one.state == Mapping::State::real && one.is_temporary;
     program().logged_mappings |= one.logged_as;
     if (!one.is_guarded()) continue;
     summary.is_guarded = true;

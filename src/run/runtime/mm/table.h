@@ -37,7 +37,8 @@ struct Mapping {
   // Whether a load could see a store from outside the job.
   bool shows_outsiders() const {
     if (state != State::real) return false;
-    return region ? region->privacy != Region::Privacy::job_only : may_change_outside;
+    if (region) return region->privacy != Region::Privacy::job_only;
+    return may_change_outside || (is_temporary && job().local.temp_state != TempState::guarded);
   }
   // Whether the runtime decides how far it may be touched: see access.h.
   bool is_guarded() const { return region || (shows_stores() && !is_of_share()); }
@@ -53,6 +54,7 @@ struct Mapping {
   bool is_being_lowered = false;    // between the two passes of lower_access()
   bool made_its_file = false;       // its descriptor came from the open() that created the file
   bool may_change_outside = false;  // its file, which is not of the share
+  bool is_temporary = false;        // its file is in $TMPDIR, and so may once that is opened
   uint32_t logged_as = 0;           // otherwise perhaps a bit, for one of Looks::mapped_files
   bool dont_fork = false, wipe_on_fork = false;
   int protection = 0;             // as the program has set it

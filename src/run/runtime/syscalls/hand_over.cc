@@ -151,6 +151,7 @@ Descriptor as_inherited(const Descriptor& file) {
 }  // namespace
 
 long hand_over_descriptor(int fd, Recipient recipient) {
+  if (descriptor(fd).zone == Zone::temporary) AHEAD_PASS(open_temp_folder());
   notice_handed_over_files();
   AHEAD_PASS(hand_over_epoll(fd));
   if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);

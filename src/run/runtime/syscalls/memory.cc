@@ -407,6 +407,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   mapping.logged_as = logged.value_or(0);
   mapping.may_change_outside =
       !mapping.is_of_share() && !logged && !(only_loads && is_private(file));
+  mapping.is_temporary = file.kind == Kind::local && file.zone == Zone::temporary;
   const bool has_held_writes =
       file.kind == Kind::local && !file.is_folder && job().sinks.might_have(file.id);
   return is_shared || mapping.is_of_share() || has_held_writes ? map_and_track(call, mapping, fd)

@@ -113,6 +113,7 @@ long path_of(SharedFile file, Path& path) {
 
 long show_cwd(Path& path) {
   AHEAD_PASS(get_cwd(path));
+  show_temp_folder(path);
   return program().cwd == Ino::none ? note_look_at_place(path) : 0;
 }
 
@@ -160,6 +161,7 @@ long read_own_link(const Target& link, Path& text) {
   AHEAD_PASS(link.in_share ? read_symlink(link.inode, text)
              : link.held   ? read_local_link(link, text)
                            : read_own_link(link, text));
+  if (link.own_link != Target::OwnLink::none) show_temp_folder(text);
   const size_t size = std::min<size_t>(text.length, buffer.size());
   return give_bytes(buffer.data(), text.bytes, size) ?: static_cast<long>(size);
 }
@@ -341,7 +343,6 @@ long sys_watch(const SyscallArgs& call) {
   if (found == kRestart) return found;
   if (found < 0 || !target.in_share) {
     if (found == 0 && is_own_or_declared(target.zone)) job().local.has_lost_privacy = true;
-    job().has_watches = true;
     const char* const roles[2][2] = {{"---dl", "---dp"}, {"-l", "-p"}};
     return pass(call, roles[is_inotify][follows],
                 is_inotify ? "inotify_add_watch" : "fanotify_mark");

@@ -104,22 +104,6 @@ long check_streams() {
   return 0;
 }
 
-long admit_fleeting_file(bool& is_fleeting) {
-  Process& me = actor();
-  Journal& journal = job().journal;
-  is_fleeting = &me == &process() && me.temporaries.expects_another() && !job().has_watches;
-  if (!is_fleeting) return 0;
-  if (job().processes.boundary_waits)
-    return need_progress("a batch to close between temporary files", job().processes.batch_closed);
-  // The first change to the share would do this, and so close the batch in the file's lifetime.
-  if (const Position effect = std::max(me.antecedents.effect, journal.last_effect);
-      effect > journal.released) {
-    if (journal.would_begin_turn(effect)) AHEAD_PASS(admit_barrier());
-    order_after(effect);
-  }
-  return me.may_guess() ? 0 : need_checkpoint();
-}
-
 bool order_batch_after_output(Position output) {
   Journal& journal = job().journal;
   if (output > journal.last_boundary()) return false;

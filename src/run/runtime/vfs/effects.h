@@ -42,10 +42,6 @@ long admit_barrier() REQUIRES_JOB_LOCK;
 // terminal full, and the process must then be able to go back and wait, out of the job's queue.
 long check_streams() REQUIRES_JOB_LOCK;
 
-// Comes before a file is made in the job's own folders, and says whether it is guessed to be
-// fleeting: see run/state/fleeting.h.
-long admit_fleeting_file(bool& is_fleeting) REQUIRES_JOB_LOCK;
-
 // Sets `risk` for a write to a private file or to the job's log: none if room has been reserved for
 // it, and otherwise testable.
 long reserve_room(FileId file, uint64_t offset, uint64_t bytes, Risk& risk) REQUIRES_JOB_LOCK;

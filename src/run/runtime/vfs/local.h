@@ -43,13 +43,22 @@ inline bool might_have_held_changes(FileId id) {
   return ino != Ino::none && job().overlay.might_have(ino);
 }
 // Whether nobody but the job looks at a file in this zone. A program that has left the filter, such
-// as gdb, is an outsider that knows the job's $TMPDIR.
+// as gdb, is an outsider that knows the job's folders.
 inline bool is_private(Zone zone) {
   const bool is_ours =
       zone == Zone::own ||
+      (zone == Zone::temporary && job().local.temp_state == TempState::guarded) ||
       (zone == Zone::declared && job().local.declared.state == DeclaredClaim::State::exclusive);
   return is_ours && job().processes.outside == 0 && !job().local.has_lost_privacy;
 }
+// Through a shared mapping that is not guarded.
+inline bool may_load_from_outsiders() {
+  return program().sees_outsiders || (program().maps_temporaries && !is_private(Zone::temporary));
+}
+// Before the job does what may bring outsiders into its $TMPDIR past the guard.
+long open_temp_folder();
+// Turns a path that leads by the hidden way to $TMPDIR into the one that programs are to see.
+void show_temp_folder(Path& path);
 // Comes before a use of a folder in this zone. kRestart if the job had first to agree with others
 // on who has it.
 long claim_if_declared(Zone zone);

@@ -382,8 +382,9 @@ long try_to_open(Target& target, int flags) {
       might_have_held_changes(id))
     AHEAD_PASS(require_local((reads ? R_OK : 0) | (changes ? W_OK : 0), target, AT_EACCESS));
   if (flags & O_TRUNC && !writes(flags)) return kMustWait;
-  // Somebody may watch all of /tmp, and would hear that the file is closed.
-  const bool is_heard = changes && target.zone == Zone::own && !target.held && !is_committed();
+  // Somebody may watch the whole disk, and would hear that the file is closed.
+  const bool is_heard =
+      changes && target.zone == Zone::temporary && !target.held && !is_committed();
   // Such an open cannot fail, and only the kernel knows whether somebody is running a program.
   if (is_heard && is_private(target) && target.status.st_mode & 0111) return kMustWait;
   if (is_private(target))
@@ -423,8 +424,10 @@ long hold_creation(Target& target, int flags, mode_t mode) {
     return kMustWait;
   Path path;
   folder_path_of(target, path);
+  // In the job's own folders this is the program's description, which a plain program may inherit.
+  const int access = is_own && writes(flags) ? flags & O_ACCMODE : O_RDWR;
   OwnedFd unnamed(open_unnamed(target, path.c_str(),
-                               O_TMPFILE | O_RDWR | (flags & (O_CLOEXEC | O_SYNC)), mode));
+                               O_TMPFILE | access | (flags & (O_CLOEXEC | O_SYNC)), mode));
   struct stat status;
   if (unnamed.get() < 0 || sys(SYS_fstat, unnamed.get(), &status) < 0)
     return unnamed.get() == kRestart ? kRestart : kMustWait;
@@ -432,11 +435,12 @@ long hold_creation(Target& target, int flags, mode_t mode) {
 
   // Checkpoints and the supervisor keep this descriptor for a while, and nobody can run a program
   // that is open for writing.
-  if (!is_own) AHEAD_PASS(reopen_for_reading(unnamed, flags & O_CLOEXEC));
+  const bool is_writable = is_own && writes(flags);
+  if (!is_writable) AHEAD_PASS(reopen_for_reading(unnamed, flags & O_CLOEXEC));
 
   LocalView view;
   File *file, *folder;
-  AHEAD_PASS(view.add_new(static_cast<int>(unnamed.get()), status, is_own, file));
+  AHEAD_PASS(view.add_new(static_cast<int>(unnamed.get()), status, is_writable, file));
   AHEAD_PASS(view.add_folder_of(target, folder));
   AHEAD_PASS(note_look_at_folder_of(target, folder->id));
   Mutation creation{.verb = Verb::create, .folder = folder->ino, .name = target.name};
@@ -444,7 +448,6 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   Description* description = nullptr;
   AHEAD_PASS(view.run([&]() REQUIRES_JOB_LOCK -> long {
     const Risk risk = is_own ? Risk::none : Risk::decisive;
-    if (is_own && target.zone == Zone::own) AHEAD_PASS(admit_fleeting_file(file->is_fleeting));
     if (!is_own) AHEAD_PASS(require_room_to_defer());
     AHEAD_PASS(view.prepare(&creation, user, risk));
     LocalChange& change = view.record(Action::change_local, creation, file, risk);
@@ -516,6 +519,11 @@ long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
 
 long change_names_now(std::span<Target* const> targets, const SyscallArgs& call,
                       const char* reason) {
+  // Other users cannot pass the gate, and a new mode, owner or name may be meant to let them in.
+  if (std::ranges::any_of(targets, [](const Target* one) {
+        return one->present && FileId::of(one->status) == job().settings.temp_folder_id;
+      }))
+    AHEAD_PASS(open_temp_folder());
   // Others' held changes in the job's own folders count on coming first. Elsewhere they are
   // guesses, and this call is just another outsider's.
   AHEAD_PASS(is_worth_holding(targets) ? wait_until_files_committed(reason)

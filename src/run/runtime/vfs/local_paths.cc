@@ -109,6 +109,29 @@ long restore_name(FileId id, Path& text) {
 
 }  // namespace
 
+long open_temp_folder() {
+  if (job().local.temp_state == TempState::open) return 0;
+  constexpr const char* kReason = "an outsider in $TMPDIR";
+  // It is for good, so a wrong guess must not do it.
+  if (job().local.temp_state == TempState::guarded) AHEAD_PASS(wait_until_committed(kReason));
+  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    ask_to_open_temp_folder();
+    return job().local.temp_state == TempState::open
+               ? kRestart
+               : need_progress(kReason, job().journal.progress);
+  });
+}
+
+void show_temp_folder(Path& path) {
+  const std::string_view hidden = job().settings.hidden_folder.text();
+  if (hidden.empty() || !is_below(path.text(), hidden)) return;
+  const std::string_view shown = job().settings.shown_folder.text();
+  AHEAD_CHECK(shown.size() <= hidden.size());
+  const size_t rest = path.length - hidden.size();
+  memmove(path.bytes + shown.copy(path.bytes, shown.size()), path.bytes + hidden.size(), rest);
+  path.cut_to(shown.size() + rest);
+}
+
 long claim_if_declared(Zone zone) {
   using enum DeclaredClaim::State;
   if (zone != Zone::declared) return 0;

@@ -272,9 +272,7 @@ long LocalView::await_watch(File& file, const Mutation& mutation) {
 
 // Whether nobody looks for the change, and it destroys nothing that the output may be a copy of.
 bool LocalView::may_pass_backlog(const Mutation& mutation) const {
-  const auto is_unseen = [](const File& file) {
-    return file.is_fleeting || file.zone == Zone::declared;
-  };
+  const auto is_unseen = [](const File& file) { return file.zone == Zone::declared; };
   const bool is_declared =
       name_count_ > 0 && names_[name_count_ - 1].target->zone == Zone::declared;
   return (is_declared || std::ranges::any_of(std::span(files_, file_count_), is_unseen)) &&
@@ -301,32 +299,12 @@ long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk ris
   return 0;
 }
 
-// Whether the change is a step in the life of a fleeting file.
-bool LocalView::track_fleeting_file(LocalChange& change, const File& subject) {
-  Journal& journal = job().journal;
-  const Verb verb = change.mutation.verb;
-  if (verb == Verb::create && subject.is_new && S_ISREG(subject.status.st_mode))
-    process().temporaries.note_made(subject.id);
-  // A check of guesses is as dear as a turn wherever the servers' holds cannot be used.
-  if (verb == Verb::remove)
-    process().temporaries.note_removed(subject.id, journal.turns() + actor().ordered_guesses.at);
-  if (subject.is_fleeting) {
-    subject.sink->fleeting_since = change.at;
-    journal.fleeting_files_made++, journal.fleeting_files_left++;
-    actor().depend_through(change.at);
-    return change.is_fleeting = true;
-  }
-  // The guess has failed if such a file is moved, replaced or given another name.
-  if (verb == Verb::rename || verb == Verb::link) {
-    for (File& file : std::span(files_, file_count_)) file.sink->fleeting_since = 0;
-  }
-  if (subject.sink->fleeting_since <= journal.last_boundary()) return false;
-  if (verb != Verb::remove) return true;
-  const Position made_at = std::exchange(subject.sink->fleeting_since, 0);
-  if (--journal.fleeting_files_left == 0 && job().processes.boundary_waits)
-    job().wakeups.supervisor = true;
-  // Whoever has seen a change from its lifetime, but not yet this effect, knows that it is there.
-  return change.is_fleeting = actor().antecedents.effect < made_at;
+// Whether a sure change concerns only the job's $TMPDIR, where an outsider would wait for it.
+bool LocalView::is_guarded(const File& subject) const {
+  if (!is_private(Zone::temporary) || !job().settings.has_redo_log) return false;
+  if (name_count_ == 0) return subject.zone == Zone::temporary;
+  return std::ranges::all_of(std::span(names_, name_count_),
+                             [](Name one) { return one.target->zone == Zone::temporary; });
 }
 
 // Whether outsiders who have seen a later change to the share cannot find this change of a private
@@ -348,7 +326,7 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
     file.sink->status = file.status;
     if (file.is_new) continue;
     Overlay::Node& node = job().overlay.adopt(to_inode(file.ino, file.status));
-    node.is_busy = file.id == job().settings.temp_folder_id;
+    node.is_busy = file.id == job().settings.temp_folder_id && is_private(Zone::temporary);
     // A direct writer counts its write and then looks for the node, so one of us sees the other.
     std::atomic_thread_fence(std::memory_order_seq_cst);
     node.outdated =
@@ -357,9 +335,11 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
   }
   LocalChange& change = append_local_change(actor(), action, mutation, risk);
   change.plan = plan_;
-  if (risk == Risk::none && action != Output::Action::open_local) {
-    actor().note_sure_output(change,
-                             track_fleeting_file(change, *subject) || may_be_overtaken(*subject));
+  if (risk == Risk::none && action == Output::Action::change_local && is_guarded(*subject)) {
+    change.is_overtaken = true;
+    change.follows = effect_before(actor(), mutation, plan_);
+  } else if (risk == Risk::none && action != Output::Action::open_local) {
+    actor().note_sure_output(change, may_be_overtaken(*subject));
   }
   for (File& file : std::span(files_, file_count_)) file.sink->last_use = change.at;
   change.sink = subject->sink;

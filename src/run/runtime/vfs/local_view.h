@@ -44,8 +44,7 @@ class LocalView final : public View {
     OwnedFd opened{-1};
     int fd = -1;  // -1 if it is reached only through the overlay
     bool is_writable = false;
-    bool is_new = false;       // the change creates it
-    bool is_fleeting = false;  // it is new, and guessed to be: see run/state/fleeting.h
+    bool is_new = false;  // the change creates it
     FileId id;
     Ino ino{};
     Zone zone{};
@@ -107,7 +106,7 @@ class LocalView final : public View {
   long validate() REQUIRES_JOB_LOCK;
   File& file_of(Ino ino);
   bool may_pass_backlog(const Mutation& mutation) const REQUIRES_JOB_LOCK;
-  bool track_fleeting_file(LocalChange& change, const File& subject) REQUIRES_JOB_LOCK;
+  bool is_guarded(const File& subject) const;
   bool may_be_overtaken(const File& subject) const REQUIRES_JOB_LOCK;
   static long give_sink(File& file) REQUIRES_JOB_LOCK;
   static long await_watch(File& file, const Mutation& mutation) REQUIRES_JOB_LOCK;

@@ -5,6 +5,7 @@
 #include "fs/snapshot.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/memo.h"
 #include "run/runtime/vfs/path.h"
 
@@ -58,7 +59,7 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const Program& mine = program();
   if (mine.forbids_lock_free_stats || mine.pinned.ino != Ino::none || actor().back_off_for > 0)
     return false;
-  if (mine.shares_memory || mine.sees_outsiders) return false;  // see mappings_after_call()
+  if (mine.shares_memory || may_load_from_outsiders()) return false;  // see mappings_after_call()
   if (have_mounts_changed() || !job().mounts.inner().empty()) return false;
   const Position after = job().journal.published();
   const Ino start = start_of(base, path);

@@ -10,9 +10,8 @@ namespace {
 // wait once, after which the process needs no checks until it next guesses.
 constexpr uint32_t kMostChecksForReads = 8;
 
-// Nobody else has any business in the job's $TMPDIR, but only a declared folder is promised that.
 bool may_be_changed_by_others(Zone zone, bool is_private) {
-  return !is_kernels(zone) && (!is_private || zone == Zone::own);
+  return !is_kernels(zone) && !is_private;
 }
 
 // Whether the process has anything unconfirmed in its past.
@@ -88,20 +87,8 @@ bool had_better_wait(const Look& look, std::string_view path, const Target& targ
                      !std::exchange(thread().has_waited_to_look, true));
 }
 
-// Whether it is of a file of the job's own that will never get a name, or has none that the kernel
-// knows its descriptor by.
-bool is_out_of_reach(const Look& look, const Target& target) {
-  if (!is_private(target)) return false;
-  if (look.parts & Look::kUnrepeatable) return true;
-  if (!target.held) return false;
-  const JobLock lock;
-  const Sink* sink = job().sinks.find(look.id);
-  return sink && sink->fleeting_since != 0;
-}
-
 // Sets `target.logged_at`.
 long log(Look look, std::string_view path, Target& target) {
-  if (is_out_of_reach(look, target)) return 0;
   const bool is_by_descriptor = target.kernel_follows;
   for (;;) {
     Process& me = actor();
@@ -184,16 +171,12 @@ uint8_t parts_of_content(const Target& target) {
   // A held change moves the change time, and a folder's other time, once more when it is made.
   if (target.held || might_have_held_changes(id))
     return S_ISREG(status.st_mode) ? Look::kContent : 0;
-  // Compilers ask about $TMPDIR itself, whose times their siblings keep moving.
-  if (id == job().settings.temp_folder_id && !target.kernel_follows) return Look::kAccess;
   // The job's own output moves a log's size and times, unseen by the overlay.
   if (is_own_output(id)) return Look::kAccess;
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISLNK(status.st_mode))
     return Look::kAccess;
-  // What the job uses in its $TMPDIR it has mostly just changed, and it must not wait for that.
-  return !is_private(target) && has_just_changed(status)
-             ? Look::kUnrepeatable
-             : Look::kAccess | Look::kContent | Look::kChanged;
+  return has_just_changed(status) ? Look::kUnrepeatable
+                                  : Look::kAccess | Look::kContent | Look::kChanged;
 }
 
 // Whether an entry that the log has for this file will be repeated whenever a new one would. That

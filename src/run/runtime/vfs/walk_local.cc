@@ -45,7 +45,9 @@ Zone kernels_zone_of(std::string_view folder) {
 
 // `folder` is absolute, and has neither links nor dots.
 Zone zone_of(std::string_view folder) {
-  if (is_below_any(folder, job().settings.own_folders)) return Zone::own;
+  if (job().local.temp_state != TempState::open &&
+      is_below(folder, job().settings.hidden_folder.text()))
+    return Zone::temporary;
   if (is_below_any(folder, job().settings.declared_folders)) return Zone::declared;
   if (is_below(folder, "/dev/shm")) return Zone::outside;
   if (is_below(folder, "/proc") || is_below(folder, "/sys")) return kernels_zone_of(folder);
@@ -274,8 +276,9 @@ long Walk::finish_on_disk(long result) {
     AHEAD_PASS(await_live_look(target_.zone));
     result = examine();
   }
-  if (result == 0 && FileId::of(target_.status) == job().settings.temp_folder_id)
-    target_.zone = Zone::own;
+  // The hidden path is about to change, so a look at it could not be repeated.
+  if (target_.zone == Zone::temporary && job().local.temp_state != TempState::guarded)
+    return open_temp_folder() ?: kRestart;
   if (result == 0 || is_about_path(result)) AHEAD_PASS(note_look_at_name(target_, result));
   if (result != 0) return result == -ENOENT ? 0 : result;
   return follow_ && S_ISLNK(target_.status.st_mode) ? follow_local_link() : 0;
@@ -315,6 +318,10 @@ long Walk::finish_on_disk(long result) {
 }
 
 long Walk::on_disk() {
+  // The gate would lead us the same way, but slowly.
+  if (const std::string_view shown = job().settings.shown_folder.text();
+      job().local.temp_state != TempState::open && is_below(rest_, shown))
+    return go_on({job().settings.hidden_folder.text(), rest_.substr(shown.size())});
   target_.in_share = false;
   target_.start_looking();
   target_.base = base_;

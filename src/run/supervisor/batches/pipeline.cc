@@ -17,10 +17,6 @@ const Boundary& end_of(const BatchRange& range) { return *range.boundary->as<Bou
 // A backlog is known by the time that its batch is released.
 bool awaits_effects(const BatchRange& range) {
   if (end_of(range).barrier > job().journal.released) return true;
-  // An earlier batch's effect could fail, and take the removal of such a file back.
-  if (end_of(range).has_fleeting_files &&
-      range.after->as<Boundary>()->last_effect > job().journal.confirmed)
-    return true;
   if (!job().streams.has_backlog()) return false;
   Streamed streamed;
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
@@ -150,6 +146,9 @@ void Pipeline::send_ready() {
   if (recheck_ || last_close_ > job().journal.released) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
     if (awaits_effects(pending_[sent_].range) || is_found_wrong(pending_[sent_])) return;
+    if (parts_.redo.awaits_release() &&
+        std::ranges::any_of(steps_in(pending_[sent_].range), &JournalStep::change))
+      return;
     if (is_held_back_ && !steps_in(pending_[sent_].range).empty()) return probe_link();
     send(pending_[sent_]);
   }
@@ -158,6 +157,7 @@ void Pipeline::send_ready() {
 void Pipeline::cool(Time now) {
   contention_.cool(now);
   dates_.cool(now);
+  parts_.redo.trim();
 }
 
 // A call guesses an inode's access before it judges the rights, so whatever went by the old groups
@@ -225,6 +225,10 @@ void Pipeline::send(Pending& batch) {
   batch.state = all_steps.empty() ? Pending::State::passed : Pending::State::sent;
   if (all_steps.empty()) return;
   batch.id = ++last_id_;
+  if (const auto first = std::ranges::find_if(all_steps, &JournalStep::change); batch.has_changes) {
+    parts_.redo.write({pending_.front().range.after, batch.range.boundary}, batch.id,
+                      volume_of(first->change->mutation));
+  }
   // A failed effect could bring back a process that has such a file open, after it is committed.
   // dead_temporaries() allows for this batch's own effects.
   const bool may_revive = batch.range.after->as<Boundary>()->last_effect > job().journal.confirmed;
@@ -290,6 +294,7 @@ void Pipeline::confirm(Pending& batch) {
       records_to_confirm(*batch.range.after, *batch.range.boundary);
   Confirmation confirmation{.append_ends = batch.verdict.append_ends};
   std::vector<pid_t> lingering;
+  parts_.redo.note_confirmed(batch.range);
   {
     const JobLock lock;
     for (Record* record : records) run::confirm(*record, confirmation);
@@ -378,15 +383,7 @@ bool Pipeline::undo_changes_behind_backlog(const Pending& batch) {
 
 // Some guesses are for the supervisor to check, before their batch is sent.
 bool Pipeline::is_found_wrong(Pending& batch) {
-  if (!batch.wrong_at_home) {
-    Blame& blame = batch.wrong_at_home.emplace(repeat_looks_after_output(batch.range));
-    for (const JournalStep& creation : lasting_files(batch.range)) {
-      blame.wrong.push_back(creation);
-      blame.add_cause({"a temporary file", "was kept for longer than the last ones"});
-      const JobLock lock;
-      creation.process->temporaries.note_miss();
-    }
-  }
+  if (!batch.wrong_at_home) batch.wrong_at_home = repeat_looks_after_output(batch.range);
   return !batch.wrong_at_home->wrong.empty();
 }
 
@@ -419,6 +416,7 @@ BatchRange Pipeline::close_unconfirmed() {
 
 void Pipeline::undo(const BatchRange& unconfirmed, Blame blame, Time start) {
   const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints);
+  parts_.redo.note_rollback();
   parts_.account.add({start, read_clock(), processes, std::move(blame.causes)});
   unsend();
 }

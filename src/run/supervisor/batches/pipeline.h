@@ -19,6 +19,7 @@
 #include "run/supervisor/batches/contention.h"
 #include "run/supervisor/batches/dates.h"
 #include "run/supervisor/batches/rechecks.h"
+#include "run/supervisor/batches/redo.h"
 #include "run/supervisor/output/releaser.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/undo/checkpoints.h"
@@ -37,6 +38,7 @@ class Pipeline {
     Releaser& releaser;
     NameWatch& names;
     Account& account;
+    Redo redo;
     std::function<void(Batch)> send;
     // Takes in the descriptors that processes have sent for their held output.
     std::function<void()> receive_sinks;

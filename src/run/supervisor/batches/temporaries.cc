@@ -66,25 +66,4 @@ std::unordered_set<Ino> dead_temporaries(const BatchRange& range,
   return files;
 }
 
-std::vector<JournalStep> lasting_files(const BatchRange& range) {
-  const Boundary& end = *range.boundary->as<Boundary>();
-  if (!end.has_fleeting_files) return {};
-  // An effect that fails could take a removal back, after the server has committed the batch.
-  const bool may_revive = end.last_effect > range.after->at;
-  std::unordered_map<const Sink*, JournalStep> made;
-  for_each_record(*range.after, *range.boundary, [&](Record& record) {
-    Output* const output = record.as<Output>();
-    const LocalChange* const change = output ? as_local_change(*output) : nullptr;
-    if (!change || !change->is_fleeting) return;
-    if (change->mutation.verb == Verb::create) {
-      made[change->sink] = {.at = record.at, .process = record.process};
-    } else if (!may_revive) {
-      made.erase(change->sink);
-    }
-  });
-  std::vector<JournalStep> lasting;
-  for (const auto& [file, creation] : made) lasting.push_back(creation);
-  return lasting;
-}
-
 }  // namespace ahead::run

@@ -12,8 +12,4 @@ namespace ahead::run {
 std::unordered_set<Ino> dead_temporaries(const BatchRange& range,
                                          const std::vector<JournalStep>& all_steps);
 
-// The creations of the batch's files that were guessed to be fleeting and are not: see
-// run/state/fleeting.h.
-std::vector<JournalStep> lasting_files(const BatchRange& range);
-
 }  // namespace ahead::run

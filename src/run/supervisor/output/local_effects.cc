@@ -8,6 +8,7 @@
 #include "base/durable.h"
 #include "run/supervisor/hand_overs.h"
 #include "run/supervisor/start/region.h"
+#include "wire/local/local_attributes.h"
 
 namespace ahead::run {
 namespace {
@@ -53,20 +54,6 @@ int write_bytes(int fd, LocalChange& change) {
   }
   if (tells_end) change.append_end = ::lseek(fd, 0, SEEK_CUR);
   return 0;
-}
-
-int set_attributes(const Sink& file, const Mutation& mutation) {
-  const std::string path = link_to(file.fd);
-  if (mutation.has(Mutation::kSetMode)) return error_of(::chmod(path.c_str(), mutation.mode));
-  if (mutation.has(Mutation::kSetUid))
-    return error_of(::fchownat(file.fd, "", mutation.uid, mutation.gid, AT_EMPTY_PATH));
-  const auto time = [&](Mutation::Flag flag, Time given) {
-    if (!mutation.has(flag)) return timespec{.tv_nsec = UTIME_OMIT};
-    return to_span(mutation.has(Mutation::kTimesAreNow) ? mutation.time : given);
-  };
-  const timespec times[2] = {time(Mutation::kSetAtime, mutation.atime),
-                             time(Mutation::kSetMtime, mutation.mtime)};
-  return error_of(::utimensat(AT_FDCWD, path.c_str(), times, 0));
 }
 
 // Both ways fail if the name has been taken.
@@ -264,11 +251,6 @@ int LocalEffects::mutate(LocalChange& change) {
   const Mutation& mutation = change.mutation;
   const std::string name(mutation.name);
   const bool changes_names = mutation.verb <= Verb::rename;
-  if (change.is_fleeting) {
-    const bool is_busy = change.folder->id == job().settings.temp_folder_id;
-    times_[change.folder] = is_busy ? std::nullopt : std::optional(mutation.time);
-    return 0;
-  }
   // Folders that others use are left with the kernel's times, which must never go back.
   if (changes_names && change.risk == Risk::none) {
     for (const Sink* folder : {change.folder, change.to_folder}) {
@@ -289,7 +271,7 @@ int LocalEffects::mutate(LocalChange& change) {
       return rename(change, name);
     case Verb::set_attributes:
       if (mutation.has(Mutation::kSetMtime)) times_.erase(change.sink);
-      return set_attributes(*change.sink, mutation);
+      return error_of(set_local_attributes(change.sink->fd, mutation));
     case Verb::resize:
     case Verb::write: {
       if (const int error = change.opens ? make_open(change) : 0) return error;

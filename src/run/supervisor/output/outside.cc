@@ -43,11 +43,13 @@ int Outside::make(Output& output) {
   } else if (output.risk != Risk::none) {
     streams_.flush();
   }
-  const int error = local_.make(output);
+  int error = local_.make(output);
   if (counts_folders_ && output.group == output.at && output.risk != Risk::check)
     count_folder_of(output);
   const bool had_room = output.risk == Risk::none && (error == ENOSPC || error == EDQUOT);
-  return had_room && reserves_.give_up() ? local_.make(output) : error;
+  if (had_room && reserves_.give_up()) error = local_.make(output);
+  if (error == 0 && as_local_change(output)->is_overtaken) redo_log_->note_made(output.at);
+  return error;
 }
 
 void Outside::count_folder_of(Output& output) {

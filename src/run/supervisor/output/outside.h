@@ -25,13 +25,14 @@
 #include "run/supervisor/output/local_effects.h"
 #include "run/supervisor/output/reserves.h"
 #include "run/supervisor/output/streams.h"
+#include "wire/local/redo_log.h"
 
 namespace ahead::run {
 
 class Outside {
  public:
-  explicit Outside(std::vector<ReservePlace> places)
-      : reserves_(std::move(places)), streams_(reserves_) {}
+  Outside(std::vector<ReservePlace> places, RedoLog* redo_log)
+      : redo_log_(redo_log), reserves_(std::move(places)), streams_(reserves_) {}
 
   // These are called on the releaser's thread, in the journal's order, without the job's lock. The
   // first two return 0 or an errno.
@@ -63,6 +64,7 @@ class Outside {
  private:
   void count_folder_of(Output& output);
 
+  RedoLog* redo_log_;
   bool counts_folders_ = false;
   std::mutex mutex_;  // for the next
   std::map<std::string, uint64_t> changed_folders_;

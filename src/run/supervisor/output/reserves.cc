@@ -37,8 +37,9 @@ std::vector<ReservePlace> find_reserve_places(int job_memory,
   if (struct stat memory; ::fstat(job_memory, &memory) == 0) reserves.memory_device = memory.st_dev;
   // Whoever watches a folder hears when a nameless file in it is closed.
   const StagingFolder& staging = job().local.staging[0];
-  add(job().settings.temp_folder_id.device,
-      std::string(staging.mount_id != 0 ? staging.path : job().settings.temp_folder.text()));
+  if (job().settings.temp_folder_id != FileId{})
+    add(job().settings.temp_folder_id.device,
+        std::string(staging.mount_id != 0 ? staging.path : job().settings.hidden_folder.text()));
   for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
     // A log on the share would otherwise be asked of the server.
     struct statx log;

@@ -14,32 +14,18 @@
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/supervisor.h"
+#include "wire/local/redo_replay.h"
 
 namespace ahead::run {
 namespace {
 
-// A folder in which only the job makes names, so that its exclusive creates need not wait.
-class TempFolder {
- public:
-  explicit TempFolder(const MountEntry& mount) {
-    const char* chosen = std::getenv("TMPDIR");
-    const std::string parent = chosen && *chosen == '/' ? chosen : "/tmp";
-    std::string path = parent + (parent.ends_with('/') ? "" : "/") + "ahead-XXXXXX";
-    if (is_within(parent, mount.point) || !::mkdtemp(path.data())) return;
-    ::setenv("TMPDIR", path.c_str(), 1);
-    path_ = path;
-  }
-
-  const std::string& path() const { return path_; }
-  // It stays if the job has left something in it.
-  void remove() const {
-    if (!path_.empty()) remove_staging_folder(path_ + kStagingSuffix);
-    ::rmdir(path_.c_str());
-  }
-
- private:
-  std::string path_;
-};
+// After the supervisor has ended without a status. If a change is in doubt, the daemon sees to it.
+void clean_up(const TempPlace& temp) {
+  remove_staging_folder(temp.path + kStagingSuffix);
+  std::ignore = recover_temp_folder(temp, [](StreamId, VolumeId) -> Result<uint64_t> {
+    return Error{EAGAIN, "in doubt"};
+  });
+}
 
 // Signals that are meant for the command.
 class Signals {
@@ -139,8 +125,9 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   return status;
 }
 
-[[noreturn]] void supervise(const JobOptions& options, JobClient client, const TempFolder& temp,
-                            const sigset_t& mask, Fd front, Time start) {
+[[noreturn]] void supervise(const JobOptions& options, JobClient client,
+                            const std::optional<TempPlace>& place, const sigset_t& mask, Fd front,
+                            Time start) {
   sigset_t all;
   sigfillset(&all);
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
@@ -151,10 +138,16 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   ::mallopt(M_TRIM_THRESHOLD, spare);
   // No batch may leave before `ahead run` has its file open.
   if (char go_ahead; ::read(front.get(), &go_ahead, 1) != 1) ::_exit(125);
+  TempGuard temp(place, client.mount.client_folder, client.welcome.stream);
   std::vector<int> keep = {client.socket.fd(), front.get()};
-  auto launched = launch(options, client, temp.path(), mask, keep);
+  if (temp.redo_log()) {
+    keep.insert(keep.end(), {temp.redo_log()->fd(), temp.door()});
+    if (const Status sent = client.socket.send(GuardedFolder{place->path}); !sent)
+      abandon_job(sent.error().message);
+  }
+  auto launched = launch(options, client, temp, mask, keep);
   if (!launched) abandon_job(launched.error().message);
-  Supervisor(options, std::move(client), std::move(*launched), std::move(front), start).run();
+  Supervisor(options, std::move(client), std::move(*launched), temp, std::move(front), start).run();
 }
 
 // Empty if the supervisor ended without a status.
@@ -197,7 +190,7 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
   auto declared = find_declared_folders(options, client);
   AHEAD_TRY(declared);
   options.private_folders = std::move(*declared);
-  const TempFolder temp(client.mount);
+  const std::optional<TempPlace> temp = make_temp_place(client.mount.point);
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) < 0)
     return system_error("socketpair");
@@ -213,15 +206,16 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
       open_file(concat(client.mount.point, "/", kByInodeFolder, "/", kJobFilePrefix,
                        static_cast<uint64_t>(client.welcome.stream)),
                 O_RDONLY | kKeepsLocks);
-  if (!job_file) return temp.remove(), job_file.error();
+  if (!job_file && temp) clean_up(*temp);
+  AHEAD_TRY(job_file);
   ::send(ours.get(), "", 1, MSG_NOSIGNAL);
 
   const std::optional<int> status = await_status(ours, signals);
   if (!status || WIFSIGNALED(*status)) restore_terminal(supervisor);
   if (status) return *status;
-  temp.remove();
   int ending = 0;
   ::waitpid(supervisor, &ending, 0);
+  if (temp) clean_up(*temp);
   // It has said why. If that was a signal to us, we end as the command would have.
   if (WIFEXITED(ending)) return WEXITSTATUS(ending) > 128 ? WEXITSTATUS(ending) - 128 : ending;
   return Error{EIO, std::string("the job's supervisor died (") + ::strsignal(WTERMSIG(ending)) +

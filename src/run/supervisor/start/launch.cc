@@ -109,8 +109,8 @@ Result<Fd> watch_mounts() {
   return table;
 }
 
-void fill_settings(const JobOptions& options, const JobClient& client,
-                   const std::string& temp_folder, const sigset_t& mask) {
+void fill_settings(const JobOptions& options, const JobClient& client, const TempGuard& temp,
+                   const sigset_t& mask) {
   Settings& settings = job().settings;
   settings.job_size = sizeof(Job);
   settings.supervisor = ::getpid();
@@ -135,13 +135,8 @@ void fill_settings(const JobOptions& options, const JobClient& client,
   settings.device = client.mount.device;
   std::ignore = ::getentropy(&settings.cookie_seed, sizeof settings.cookie_seed);
   std::memcpy(&settings.signal_mask, &mask, sizeof settings.signal_mask);
-  settings.temp_folder.assign(temp_folder.empty() ? "\n" : temp_folder + "/");
-  if (struct stat folder; ::stat(temp_folder.c_str(), &folder) == 0)
-    settings.temp_folder_id = FileId::of(folder);
-  if (char real[PATH_MAX]; ::realpath(temp_folder.c_str(), real)) {
-    settings.own_folders.assign({real, std::strlen(real) + 1});
-    name_staging_folders(temp_folder);
-  }
+  temp.fill_settings(!client.welcome.cannot_fence);
+  if (temp.place()) name_staging_folders(temp.place()->path);
   Dates::start(client.welcome.clock);
   for (const std::string& folder : options.private_folders)
     settings.declared_folders.append({folder.c_str(), folder.size() + 1});
@@ -210,9 +205,8 @@ void end_with_parent(pid_t parent) {
   if (const pid_t now = ::getppid(); now != parent && now != 0) ::_exit(125);
 }
 
-Result<Launched> launch(const JobOptions& options, const JobClient& client,
-                        const std::string& temp_folder, const sigset_t& mask,
-                        const std::vector<int>& keep) {
+Result<Launched> launch(const JobOptions& options, const JobClient& client, const TempGuard& temp,
+                        const sigset_t& mask, const std::vector<int>& keep) {
   const RaisedLimit limits[] = {RaisedLimit(RLIMIT_NOFILE), RaisedLimit(RLIMIT_FSIZE)};
   AHEAD_TRY(hide(create_job_memory(), kJobFd));
   AHEAD_TRY(hide(client.socket.open_index(), kIndexFd));
@@ -234,7 +228,7 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client,
   AHEAD_TRY(mounts);
   auto cache = map_cache();
   AHEAD_TRY(cache);
-  fill_settings(options, client, temp_folder, mask);
+  fill_settings(options, client, temp, mask);
   std::vector<ReservePlace> reserve_places = find_reserve_places(kJobFd, options.private_folders);
 
   // The new process needs the lock first thing, and so finds itself named.

@@ -4,6 +4,7 @@
 
 #include "run/state/job.h"
 #include "run/supervisor/output/reserves.h"
+#include "run/supervisor/output/temp_guard.h"
 #include "run/supervisor/start/client.h"
 #include "wire/local/cache_view.h"
 
@@ -20,9 +21,8 @@ struct Launched {
 // Sets up the job's memory, and starts its first process with the caller's descriptors and this
 // signal mask. The supervisor must have no other thread yet. Afterwards it has none of those
 // descriptors but standard error and `keep`, and its own process group.
-Result<Launched> launch(const JobOptions& options, const JobClient& client,
-                        const std::string& temp_folder, const sigset_t& mask,
-                        const std::vector<int>& keep);
+Result<Launched> launch(const JobOptions& options, const JobClient& client, const TempGuard& temp,
+                        const sigset_t& mask, const std::vector<int>& keep);
 
 // Replaces this process with the command, or ends it as a shell would.
 [[noreturn]] void execute(std::vector<std::string> command);

@@ -92,7 +92,6 @@ void end_supervisor(int status) {
     const StagingFolder& staging = job().local.staging[i];
     if (staging.mount_id != 0) remove_staging_folder(staging.path);
   }
-  if (has_job_memory) ::rmdir(job().settings.temp_folder.c_str());
   ::_exit(status);
 }
 

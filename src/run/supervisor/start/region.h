@@ -33,7 +33,7 @@ inline constexpr char kStagingSuffix[] = ".staging";
 // With whatever waits in it. That is all empty folders and links.
 void remove_staging_folder(const std::string& path);
 
-// Removes the job's staging folders and its temporary one, if that is empty, and exits.
+// Removes the job's staging folders, and exits.
 [[noreturn]] void end_supervisor(int status);
 // Ends the job at once. Every process dies with the supervisor, and held output is dropped.
 [[noreturn]] void abandon_job(const std::string& why, int status = 125);

@@ -1,0 +1,50 @@
+// The supervisor's part in guarding the job's $TMPDIR (wire/local/temp_folder.h).
+//
+// While the folder is guarded nobody else can look there, so changes to the share overtake the
+// changes to it, and looks at it are never checked. When an outsider comes, or the job is about to
+// start a plain program, the folder first counts as any other on local disk, and is opened once the
+// whole journal up to that moment has been made or undone. The outsider then finds what it would
+// have found had it come just after the job's last step.
+#pragma once
+
+#include <optional>
+
+#include "run/state/job.h"
+#include "wire/local/redo_log.h"
+
+namespace ahead::run {
+
+// Makes the place, below the caller's $TMPDIR. Nothing if that is on the share, or cannot be used.
+std::optional<TempPlace> make_temp_place(const std::string& mount_point);
+
+class TempGuard {
+ public:
+  // Lays the folder out, and sets $TMPDIR for the job. Where the daemon's gate is out of reach, as
+  // in some containers, the folder is open from the start.
+  TempGuard(std::optional<TempPlace> place, const std::string& client_folder, StreamId stream);
+
+  const std::optional<TempPlace>& place() const { return place_; }
+  // Null if the folder has never been guarded.
+  RedoLog* redo_log() { return log_ ? &*log_ : nullptr; }
+  // Once the job's memory is there. Changes overtake those to the folder only if the servers can
+  // say afterwards which have applied.
+  void fill_settings(bool servers_can_fence) const;
+
+  // The rest is for the main thread. This is readable when an outsider has come.
+  int door() const { return door_.get(); }
+  void hear_knock();
+  void advance();
+  // All of the job's changes have been made.
+  void end();
+
+ private:
+  Status guard(const std::string& client_folder, StreamId stream);
+  void open();
+
+  std::optional<TempPlace> place_;
+  std::optional<RedoLog> log_;
+  Fd door_;
+  Position opens_after_ = 0;
+};
+
+}  // namespace ahead::run

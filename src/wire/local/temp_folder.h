@@ -1,0 +1,47 @@
+// Where a job's $TMPDIR lies while it is guarded, and how it stops being so.
+//
+//   /tmp/ahead-XXXXXX/     The *place*. It can be searched but not listed.
+//     hidden/tmp/          The files. The job's runtime goes here by itself.
+//     job -> GATE/NAME     $TMPDIR is job/tmp, so everybody else comes this way.
+//     door                 A FIFO, through which the daemon tells the supervisor that somebody has.
+//     redo                 See redo_log.h. The supervisor has it locked for as long as it lives.
+//
+// GATE is a small mount of the daemon's that holds only symbolic links (client/fuse/gate.h).
+// Reading one waits until all that the job has done so far is made or undone, and the folder has
+// been *opened*: `hidden` takes the name `job`, for good. From then on it is a local folder like
+// any other, which needs neither the job nor the daemon. So locks, FIFOs, mappings and watches
+// there are always the kernel's own. journal/guarded-tmpdir.md says what else was considered.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace ahead::inline wire {
+
+// In the client's folder.
+inline constexpr char kGateName[] = "gate";
+
+struct TempPlace {
+  // Empty unless it is the gate_name() of an absolute path.
+  static std::optional<TempPlace> from_gate_name(std::string_view name);
+  std::string gate_name() const;
+
+  std::string hidden() const { return path + "/hidden"; }
+  std::string shown() const { return path + "/job"; }
+  std::string door() const { return path + "/door"; }
+  std::string redo() const { return path + "/redo"; }
+  static constexpr char kFolder[] = "/tmp";  // below either of the first two
+
+  bool is_guarded() const;
+  // Lets everybody in. Whoever has found the hidden path a moment earlier still gets there.
+  Status open() const;
+  // Once it is open and the job has ended. Whatever the job has left in its folder stays.
+  void clean_up() const;
+
+  std::string path;
+};
+
+}  // namespace ahead::inline wire

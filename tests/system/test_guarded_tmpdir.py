@@ -1,0 +1,192 @@
+"""Outsiders reach a job's $TMPDIR only through the daemon, so nothing waits for it until one does: see wire/local/temp_folder.h."""
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BIN, Job, eventually, local
+from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, supervisor_of
+from outsider_rig import is_at_gate, python
+
+# Nobody polls for it on the share, which would make its batch late.
+FLAG = "flag-that-follows"
+LOOP = """import os
+temp = os.environ["TMPDIR"]
+def loop(rounds):
+    for n in range(rounds):
+        with open(f"{temp}/{n}", "w") as file: file.write("x"), file.flush(), os.utime("old", (n, n))
+        os.unlink(f"{temp}/{n}")
+"""
+
+
+@pytest.fixture
+def parent(lab):
+    """The $TMPDIR that jobs are started with."""
+    (lab.scratch / "tmp").mkdir()
+    return lab.scratch / "tmp"
+
+
+def start(client, parent, script, *flags):
+    """The job has told its $TMPDIR, and goes on with the script once it is given a line."""
+    job = client.start(f"echo $TMPDIR; read; {script}", *flags, stdin=subprocess.PIPE, env={"TMPDIR": str(parent)})
+    return job, Path(job.read_line().strip())
+
+
+def is_guarded(temp):
+    return temp.parent.is_symlink()
+
+
+def visit(lab, script):
+    """Starts an outsider, and returns once it waits at the gate."""
+    outsider = lab.adopt(Job(f"exec {script}", lab.scratch))
+    eventually(lambda: is_at_gate(outsider.process.pid))
+    return outsider
+
+
+def test_a_loop_with_scratch_files_takes_no_turns(lab):
+    client = lab.client("client", "20ms")
+    client.run(": >old; ls -l")
+    job = client.run(python(f'{LOOP}loop(2000); print(os.listdir(temp), os.stat("old").st_mtime)'))
+    assert job.output == "[] 1999.0\n" and job.stats["barriers"] == 0
+
+
+def test_a_silent_build_takes_no_turns_and_is_not_rolled_back(lab):
+    client = lab.client("client", "20ms")
+    client.run("for n in $(seq 40); do echo \"int f$n;\" >$n.c; done")
+    for _ in range(2):
+        job = client.run("make -sBj4 $(seq -f %g.o 40)")
+        assert (job.stats["barriers"], job.stats["wrong_guesses"]) == (0, 0)
+    assert client.plain("nm *.o | grep -c ' f[0-9]'").output == "40\n"
+
+
+def test_the_job_sees_an_ordinary_folder_under_one_name(lab, parent):
+    job = lab.client("client", "20ms").run(f""": >guess; cd $TMPDIR; mkdir d; echo x >d/file; ln -s $TMPDIR/d link; exec 3<link/file
+        cp /bin/readlink .; {{ /bin/pwd; realpath . link/; readlink /proc/self/cwd /proc/self/fd/3; ./readlink /proc/self/exe; }} |
+            sed "s,^$TMPDIR,T,"; stat -c %F $TMPDIR; {python('import os, socket; socket.socket(socket.AF_UNIX).bind(os.environ["TMPDIR"] + "/s")')}
+        ls; [ -e $TMPDIR/../../door ] && echo guarded; rm -r *""", env={"TMPDIR": str(parent)})
+    assert job.output.split() == "T T T/d T T/d/file T/readlink directory d link readlink s guarded".split()
+    eventually(lambda: os.listdir(parent) == [])
+
+
+def test_the_path_outlives_the_job_and_the_daemon(lab, parent):
+    client = lab.client("client", "20ms")
+    temp = Path(client.run(": >guess; echo kept >$TMPDIR/file; echo $TMPDIR", env={"TMPDIR": str(parent)}).output.strip())
+    assert (temp / "file").read_text() == "kept\n"
+    client.daemon("stop")
+    assert os.listdir(temp) == ["file"]
+
+
+@pytest.mark.parametrize("keep, name", [(":", "data"), ("mv data moved", "moved"), ("ln data linked; rm data", "linked")])
+def test_an_outsider_who_has_seen_a_flag_on_the_share_waits_for_the_file_before_it(lab, parent, keep, name):
+    client, other = lab.client("client"), lab.client("other")
+    client.run("ls -l")
+    job, temp = start(client, parent, f"(cd $TMPDIR; echo result >data; {keep}); : >{FLAG}; read")
+    client.link("--cut-down"), job.tell(), eventually(lambda: lab.on_server_disk(FLAG))
+    assert os.listdir(other.mount) == [FLAG]
+    outsider = visit(lab, f"grep -r . {temp}")
+    client.link("--heal")
+    assert outsider.finish().output == f"{temp}/{name}:result\n"
+    job.tell(), job.finish()
+
+
+def test_an_outsider_finds_nothing_that_came_of_a_wrong_guess(lab, parent):
+    stale = Stale(lab, f"echo $TMPDIR >{lab.scratch}/name; {PAUSE}; read v <header; echo >$TMPDIR/$v", env={"TMPDIR": str(parent)})
+    outsider = visit(lab, f"ls {(lab.scratch / 'name').read_text().strip()}")
+    stale.heal()
+    assert OLD not in outsider.finish().output
+    assert os.listdir((lab.scratch / "name").read_text().strip()) == [NEW]
+
+
+def test_an_outsider_that_waits_can_be_killed(lab, parent):
+    client = lab.client("client")
+    job, temp = start(client, parent, ": >flag; read")
+    client.link("--cut"), job.tell(), await_rest(job)
+    outsider = visit(lab, f"ls {temp}")
+    outsider.process.terminate(), outsider.finish(-signal.SIGTERM, timeout=30)
+    client.link("--heal"), job.tell(), job.finish()
+
+
+def test_after_an_outsider_has_come_a_flag_waits_for_the_file_before_it(lab, parent):
+    client, other = lab.client("client"), lab.client("other")
+    client.run(": >old; ls -l")
+    job, temp = start(client, parent, "read _ <old || :; echo result >$TMPDIR/data; : >done; read")
+    assert os.listdir(temp) == [] and not is_guarded(temp)
+    client.link("--cut-down"), job.tell(), await_rest(job)
+    assert "done" not in os.listdir(other.mount) or (temp / "data").read_text() == "result\n"
+    client.link("--heal"), job.tell(), job.finish()
+
+
+@pytest.mark.parametrize("chaos", ["0", "30"])
+def test_a_scratch_file_is_never_found_after_a_change_that_follows_its_removal(lab, parent, chaos):
+    client, other = lab.client("client", "10ms"), lab.client("other")
+    client.run("touch -d @0 old; ls -l")
+    job, temp = start(client, parent, python(f"{LOOP}loop(200), input()"), "--chaos", chaos)
+    reached = job.tell() or 0
+    while reached < 199:
+        assert job.process.poll() is None
+        reached = (other.mount / "old").stat().st_mtime
+        assert reached == 0 or all(int(name) >= reached for _ in range(200) for name in os.listdir(temp))
+    job.tell(), job.finish()
+
+
+WORK = """mkdir -p $TMPDIR/d/e; mv x $TMPDIR/d/e; cd $TMPDIR; echo one >log; echo two >>log; ln log twin; ln -s d link; mv d moved
+    mkfifo fifo; echo long >short; truncate -s 2 short; chmod 604 short; echo >gone; rm gone old; touch -d @5 twin; cd - >/dev/null"""
+SURVEY = "find . -mindepth 1 -printf '%p %M %n %l\\n' | sort; cat log short moved/e/x; stat -c %Y log"
+
+
+def kill_after(lab, client, parent, victims, arrives):
+    """Runs WORK and raises a flag that is never confirmed, and kills. Gives the job's $TMPDIR."""
+    client.run("echo only copy >x; chmod 444 x; ls -l; cat x")
+    job = client.start(f"echo >$TMPDIR/old; sync; echo $TMPDIR; read; {WORK}; : >{FLAG}; read", stdin=subprocess.PIPE,
+                       env={"TMPDIR": str(parent)})
+    temp, supervisor = Path(job.read_line().strip()), supervisor_of(job)
+    client.link("--cut-down") if arrives else client.daemon("pause")
+    job.tell()
+    if arrives:
+        eventually(lambda: lab.on_server_disk(FLAG))
+        assert os.listdir(lab.client("other").mount) == [FLAG]
+    await_rest(job)
+    if "daemon" in victims:
+        client.daemon("kill")
+    if "front" in victims:
+        os.kill(job.process.pid, signal.SIGKILL)
+    if "supervisor" in victims:
+        os.kill(supervisor, signal.SIGKILL)
+    job.finish(None)
+    return temp
+
+
+@pytest.mark.parametrize("victims", ["supervisor", "front", "daemon"])
+def test_a_killed_job_leaves_what_its_saved_changes_follow_from(lab, parent, victims):
+    local(f"mkdir tmp2; export TMPDIR=$PWD/tmp2; echo >tmp2/old; echo only copy >x; chmod 444 x; {WORK}", lab.scratch)
+    client = lab.client("client")
+    temp = kill_after(lab, client, parent, victims, arrives=True)
+    client.link("--heal")
+    client.daemon("start") if victims == "daemon" else eventually(lambda: not is_guarded(temp))
+    assert local(f"cd {temp}; {SURVEY}").output == local(SURVEY, lab.scratch / "tmp2").output
+
+
+def test_a_killed_job_leaves_nothing_of_batches_that_never_arrived(lab, parent):
+    client = lab.client("client")
+    temp = kill_after(lab, client, parent, "daemon", arrives=False)
+    client.daemon("start")
+    found = sorted(os.listdir(temp))
+    assert (found, os.listdir(client.mount)) == (["old"], ["x"])
+
+
+def test_a_killed_job_leaves_nothing_that_came_of_a_wrong_guess(lab, parent):
+    stale = Stale(lab, f"echo $TMPDIR >{lab.scratch}/name; {PAUSE}; read v <header; echo >$TMPDIR/$v; : >flag; read",
+                  env={"TMPDIR": str(parent)})
+    os.kill(supervisor_of(stale.job), signal.SIGKILL), stale.job.finish(None), stale.office.link("--heal")
+    eventually(lambda: os.listdir(parent) == [])
+    assert "flag" not in os.listdir(stale.centre.mount)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
+def test_a_job_with_a_private_tmp_is_guarded_there(lab, parent):
+    (lab.scratch / "script").write_text("for n in 1 2 3; do echo $n >$TMPDIR/n; cat $TMPDIR/n >n; done; echo $TMPDIR; read")
+    job = lab.client("client", "20ms").start_plain(f"""unshare -m bash -ec 'mount -t tmpfs own $TMPDIR; mkfifo $TMPDIR/go
+        {BIN}/ahead run -- bash {lab.scratch}/script <>$TMPDIR/go | {{ read temp; stat -c %F ${{temp%/*}}; cat $temp/n; echo >$TMPDIR/go; }}'""",
+                                                   env={"TMPDIR": str(parent)})
+    assert job.finish().output == "symbolic link\n3\n"
