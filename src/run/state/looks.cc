@@ -10,6 +10,12 @@ namespace {
 // Most processes only load a few libraries. A compiler makes hundreds of looks.
 constexpr size_t kFirstBlockBytes = 4 * kKiB, kLaterBlockBytes = 16 * kKiB;
 
+void raise(std::atomic<Position>& position, Position to) {
+  for (Position known = position; known < to;) {
+    if (position.compare_exchange_weak(known, to)) return;
+  }
+}
+
 }  // namespace
 
 Look Look::of(const struct stat& status, uint8_t parts) {
@@ -91,11 +97,9 @@ void Looks::free_confirmed() {
   }
 }
 
-void Looks::note_look(Position journal_tail) {
-  for (Position known = last_look; known < journal_tail;) {
-    if (last_look.compare_exchange_weak(known, journal_tail)) return;
-  }
-}
+void Looks::note_look(Position journal_tail) { raise(last_look, journal_tail); }
+
+void SiblingsMarks::note_look(Key key, Position anchor) { raise(looks_[key % kSlots], anchor); }
 
 void Looks::date_open_batch() {
   open_date = dates_batches ? sequencer_clock.earliest(read_clock()) : Date{};

@@ -91,6 +91,25 @@ struct MappedFile {
   char path[200];
 };
 
+// A process that is committed has the kernel change local names at once. That would spoil a
+// sibling's look which has yet to be repeated, as when parallel compilers share the folder of their
+// cache. So each side leaves a mark and then reads the other's, and one of them waits. Keys share
+// slots.
+class SiblingsMarks {
+ public:
+  // Before a look that is sure to be repeated is logged.
+  void note_look(Key key, Position anchor);
+  Position last_look(Key key) const { return looks_[key % kSlots]; }
+  // It stays, so the look also learns of a change that came after the kernel's answer.
+  void note_changed_folder(FileId id) { changed_[id.key() % kSlots] = true; }
+  bool has_changed_folder(FileId id) const { return changed_[id.key() % kSlots]; }
+
+ private:
+  static constexpr size_t kSlots = 2048;
+  std::atomic<Position> looks_[kSlots];
+  std::atomic<bool> changed_[kSlots];
+};
+
 class Looks {
  public:
   // Afterwards the process's block has room for a look at a path of that length.
@@ -111,6 +130,7 @@ class Looks {
   // A batch has been begun.
   void date_open_batch() REQUIRES_JOB_LOCK;
 
+  SiblingsMarks marks;
   MappedFile mapped_files[32];  // added under the job's lock, and never changed
   uint32_t mapped_file_count;
   RemoteClock sequencer_clock;  // guarded by the job's lock, as are the next two

@@ -101,6 +101,8 @@ long path_of_open_file(int fd, Path& path);
 long absolute_local_path(int base, std::string_view path, Path& absolute);
 // The path from `target.base` to the folder that its last name is in.
 void folder_path_of(const Target& target, Path& path);
+// Empty if there is no such folder.
+FileId id_of_folder_of(const Target& target);
 // The error, if there is no folder for the target's last name to be in.
 long require_local_folder(const Target& target);
 // The same, also if that folder has been removed.
@@ -132,6 +134,8 @@ bool is_better_read_than_mapped(int fd);
 std::optional<uint32_t> plan_to_log_loads(int fd);
 // As a program that has such mappings is about to run again. False if it must wait instead.
 bool log_loads();
+// Before the kernel is asked to change that name: see SiblingsMarks.
+long await_siblings_looks(const Target& target);
 // Comes before a look. One in Zone::live could not be repeated, so it must not be made early.
 long await_live_look(Zone zone);
 

@@ -277,14 +277,6 @@ long steady_folder_times(Descriptor& folder, Target& target) {
   });
 }
 
-[[gnu::noinline]] FileId id_of_folder_of(const Target& target) {
-  Path path;
-  folder_path_of(target, path);
-  struct stat status;
-  return sys(SYS_newfstatat, target.base, path.c_str(), &status, 0) < 0 ? FileId{}
-                                                                        : FileId::of(status);
-}
-
 // Takes what the kernel has under a held name, unless the path would have to be walked anew.
 bool take_real_status(Target& target, FileId folder) {
   struct stat real;

@@ -289,6 +289,14 @@ void folder_path_of(const Target& target, Path& path) {
   if (path.length == 0) path.assign(".");
 }
 
+[[gnu::noinline]] FileId id_of_folder_of(const Target& target) {
+  Path path;
+  folder_path_of(target, path);
+  struct stat status;
+  return sys(SYS_newfstatat, target.base, path.c_str(), &status, 0) < 0 ? FileId{}
+                                                                        : FileId::of(status);
+}
+
 [[gnu::noinline]] long require_local_folder(const Target& target) {
   Path path;
   folder_path_of(target, path);

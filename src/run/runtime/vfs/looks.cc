@@ -81,10 +81,21 @@ long wait_instead() {
 // so it waits only once.
 bool had_better_wait(const Look& look, std::string_view path, const Target& target,
                      Position undated) {
+  if (!(look.parts & Look::kUnrepeatable)) return false;
+  if (undated) return true;  // it is sure to be repeated
   // Some folders, such as /tmp on a busy machine, have always just changed.
-  if (!(look.parts & Look::kUnrepeatable) || (target.is_folder() && !path.empty())) return false;
-  return undated || (actor().anchor.at > job().journal.confirmed &&
-                     !std::exchange(thread().has_waited_to_look, true));
+  return !(target.is_folder() && !path.empty()) && actor().anchor.at > job().journal.confirmed &&
+         !std::exchange(thread().has_waited_to_look, true);
+}
+
+// For a look that is sure to be repeated. False if a sibling may spoil it all the same.
+bool mark_for_siblings(const Look& look, const Target& target) {
+  if (target.zone == Zone::system) return true;
+  SiblingsMarks& marks = job().looks.marks;
+  if (target.has_plain_name()) marks.note_look(hash_text(target.name, 0), look.anchor.at);
+  if (!S_ISDIR(look.mode) || !(look.parts & Look::kContent)) return true;
+  marks.note_look(look.id.key(), look.anchor.at);
+  return !marks.has_changed_folder(look.id);
 }
 
 // Sets `target.logged_at`.
@@ -106,6 +117,7 @@ long log(Look look, std::string_view path, Target& target) {
     look.is_checked = undated != 0;
     look.anchor = undated ? Anchor{&me, me.last_check} : me.anchor;
     if (look.anchor.at <= job().journal.confirmed) return 0;
+    if ((undated || output) && !mark_for_siblings(look, target)) return wait_instead();
     AHEAD_PASS(add_to_log(look, path));
     target.logged_at = look.anchor.at;
     if (!undated && job().looks.redatings != target.redatings) return kRestart;
@@ -276,6 +288,18 @@ long note_look_at_content(Target& target) {
   if (target.kernel_follows ? needs_entry(descriptor(target.fd)) : begin_look())
     AHEAD_PASS(log_content(target));
   return restart_if_overtaken(target);
+}
+
+long await_siblings_looks(const Target& target) {
+  if (is_private(target.zone) || !target.has_plain_name()) return 0;
+  SiblingsMarks& marks = job().looks.marks;
+  const FileId folder = id_of_folder_of(target);
+  marks.note_changed_folder(folder);
+  const Position last =
+      std::max(marks.last_look(folder.key()), marks.last_look(hash_text(target.name, 0)));
+  return last > job().journal.confirmed
+             ? wait_until_committed("another process's look at a local folder", last)
+             : 0;
 }
 
 long await_live_look(Zone zone) {

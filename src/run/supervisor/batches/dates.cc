@@ -47,7 +47,8 @@ void LookRepeater::take_following_output(const BatchRange& range) {
 
 void LookRepeater::take_dated() {
   job().looks.for_each([&](const Look& look) {
-    if (!look.is_checked && look.anchor.at > job().journal.confirmed) take(look);
+    if (!look.is_checked && !look.follows_output && look.anchor.at > job().journal.confirmed)
+      take(look);
   });
 }
 

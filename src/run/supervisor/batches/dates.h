@@ -20,7 +20,8 @@ class LookRepeater {
   void take_checked(const BatchRange& range) REQUIRES_JOB_LOCK;
   // Takes those of this batch that follow output.
   void take_following_output(const BatchRange& range) REQUIRES_JOB_LOCK;
-  // Takes every unconfirmed look that counts on a date.
+  // Takes every unconfirmed look that counts on a date. One that follows output is repeated before
+  // its batch is sent again, and until then the kernel may lack what it has seen of that output.
   void take_dated() REQUIRES_JOB_LOCK;
   // The first look at that anchor which comes out otherwise now, or null.
   const Entry* repeat(Position anchor);
