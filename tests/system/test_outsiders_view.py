@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BIN, PYTHON, Job, local
+from harness import BIN, PYTHON, Job, eventually, local
 from harness.stale import NEW, OLD, PAUSE, Stale, proc_file, processes
 from outsider_rig import Scene, python
 from process_rig import check_against_local_disk
@@ -124,14 +124,20 @@ def test_a_job_cannot_write_through_a_mount_that_has_been_made_read_only(lab):
     assert outcome(f"{BIN}/ahead run --") == "old\nold\n"
 
 
-@pytest.mark.known_bug("k20")
-def test_a_watcher_hears_of_no_open_that_came_of_a_wrong_guess(lab):
-    """A job reads the local file that a stale header names. An outsider who watches that folder hears the stale name, though
-    the job is rolled back. See journal/bugs/watchers-hear-a-wrong-guess.md."""
+def test_a_watcher_hears_of_a_read_that_came_of_a_wrong_guess_and_then_of_the_right_one(lab):
+    """Nobody can read a file unheard: see journal/what-a-running-process-shows.md."""
     local(f"mkdir watched; echo x | tee watched/{OLD} >watched/{NEW}", lab.scratch)
     watch = Watch(lab.scratch / "watched", Watch.OPEN)
     Stale(lab, f"{PAUSE}; cat {lab.scratch}/watched/$(cat header)").heal()
-    assert watch.names() == [NEW]
+    assert watch.names() == [OLD, NEW]
+
+
+@pytest.mark.known_bug("k20")
+def test_a_watcher_hears_the_name_of_a_temporary_file_that_was_open_when_it_came(lab):
+    job = lab.client("client").start("exec 3>$TMPDIR/file; echo $TMPDIR; read", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    watch = Watch(Path(job.read_line().strip()), Watch.CLOSE_WRITE)
+    job.tell(), job.finish()
+    assert watch.names() == ["file"]
 
 
 WRITERS = ": >file; : >>file; : <>file; echo x 1<>file; truncate -s 0 file"
@@ -213,13 +219,15 @@ def test_statx_tells_all_of_a_file_with_held_changes(lab):
         script -qec '[ -e other ] || echo x; stat -Lc %t $(tty)' /dev/null""")
 
 
-@pytest.mark.known_bug("local2")
-def test_proc_shows_nothing_that_came_of_a_wrong_guess(lab):
-    """See journal/bugs/proc-shows-a-wrong-guess.md."""
+def test_proc_shows_a_process_that_came_of_a_wrong_guess_until_its_rollback(lab):
+    """Nobody can hide a process: see journal/what-a-running-process-shows.md."""
     stale = Stale(lab, f"{PAUSE}; exec -a $(cat header) head -n1")
-    shown = [proc_file(pid, "cmdline") for pid in processes(stale.job)]
+
+    def shown():
+        return {proc_file(pid, "cmdline").partition("\0")[0] for pid in processes(stale.job)} & {OLD, NEW}
+    eventually(lambda: shown() == {OLD})
+    stale.office.link("--heal"), eventually(lambda: shown() == {NEW})
     stale.job.tell(), stale.heal()
-    assert not any(line.startswith(OLD) for line in shown)
 
 
 @pytest.mark.parametrize("look", ['os.readlink(f"/proc/{child}/exe")', 'open(f"/proc/{child}/comm").read()'], ids=["exe", "comm"])
