@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from cluster_rig import await_spare, fresh_client, log, members, roles
-from harness import BIN, Job, eventually
+from harness import BIN, ROOT, Job, eventually, local
 from replica_rig import is_running, last_words
 
 WAITS = "cannot start a thread, and waits"
@@ -68,6 +68,34 @@ def test_a_server_that_is_chosen_and_cannot_start_its_threads_lets_another_lead(
         ann.plain("echo saved >f; sync f")
     lab.server(leader, "kill")
     assert ann.plain("echo again >>f; cat f").output == "saved\nagain\n"
+
+
+@pytest.mark.lab(servers=3)
+def test_a_sequencer_that_has_taken_its_clients_and_then_lacks_threads_lets_another_lead(lab):
+    shim = lab.scratch / "shim.so"
+    local(f"cc -shared -fPIC -o {shim} {ROOT}/tests/system/programs/no_helper_threads.c")
+    for server in 1, 2, 3:
+        (lab.folder / f"server-{server}/environment").write_text(f"LD_PRELOAD={shim}\nNO_HELPERS={lab.scratch}/{server}\n")
+    lab.server("all", "stop")
+    lab.server("all", "start")
+    ann = fresh_client(lab)
+    ann.plain("echo first >f; sync f")
+    await_spare(lab.folder, 1)
+    leader, *others = roles(lab)
+    for server in others:
+        (lab.scratch / str(server)).touch()
+    writer = ann.start_plain("read; echo second >>f; sync f", stdin=subprocess.PIPE)
+    lab.server(leader, "kill")
+    writer.tell()
+    for server in others:
+        await_waiting(lab, server)
+    lab.server(leader, "start")
+    writer.finish()
+    assert ann.run("cat f").output == "first\nsecond\n"
+    for server in others:
+        (lab.scratch / str(server)).unlink()
+    lab.server(leader, "kill")
+    assert ann.plain("echo third >>f; cat f").output == "first\nsecond\nthird\n"
 
 
 @pytest.mark.lab(servers=3)
