@@ -1,6 +1,7 @@
-"""The client's RPM. There is no RHEL here, so its programs are run on Debian's glibc, and on conda-forge's copy of RHEL 8's."""
+"""The client's RPM. There is no RHEL here, so its programs are run on Debian's glibc, and on conda-forge's copies of RHEL's."""
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 from harness import BIN, ROOT, local
@@ -32,28 +33,29 @@ def test_it_needs_nothing_that_rhel_8_lacks(programs, tmp_path):
     assert "ahead doctor" in local("zcat usr/share/man/man1/ahead.1.gz", tmp_path).output
 
 
-def use_rhel_8s_glibc(programs):
+def use_glibc(programs, version):
+    """Returns the path of its libc."""
     if not shutil.which("micromamba"):
-        pytest.skip("glibc 2.28 comes from conda-forge, which takes micromamba")
-    prefix = BIN.parent / "glibc-2.28"
+        pytest.skip("RHEL's glibc comes from conda-forge, which takes micromamba")
+    prefix = BIN.parent / f"glibc-{version}"
     if not (prefix / "lib/libgcc_s.so.1").exists():
-        local(f"micromamba create -qy -p {prefix} -c conda-forge sysroot_linux-64=2.28 libgcc-ng")
+        local(f"micromamba create -qy -p {prefix} -c conda-forge sysroot_linux-64={version} libgcc-ng")
     glibc = prefix / "x86_64-conda-linux-gnu/sysroot/lib64"
     for name in PROGRAMS:
-        local(f"patchelf --set-interpreter {glibc}/ld-2.28.so {name}", programs)
+        local(f"patchelf --set-interpreter {glibc}/ld-linux-x86-64.so.2 {name}", programs)
         local(f"patchelf --force-rpath --set-rpath {glibc}:{prefix}/lib {name}", programs)
+    return glibc / "libc.so.6"
 
 
-@pytest.mark.parametrize("glibc", ["2.28", "Debian's"])
+@pytest.mark.parametrize("glibc", ["2.28", "2.34", "Debian's"])
 def test_its_programs_mount_run_ahead_and_administer(programs, tmp_path, glibc):
-    if glibc == "2.28":
-        use_rhel_8s_glibc(programs)
+    libc = Path("/lib/x86_64-linux-gnu/libc.so.6") if glibc == "Debian's" else use_glibc(programs, glibc)
     for name in "ahead-lab", "ahead-server":
         shutil.copy(BIN / name, programs)
     session = f"""PATH=$PWD/usr/bin:{programs}:$PATH
         ahead-lab up lab --servers 1 --owner $$; trap 'ahead-lab down {tmp_path}/lab' EXIT
         ahead-lab client lab ann --rtt 20ms; ahead-lab client lab bob --rtt 0ms
-        grep -om1 'libc[-.][^/]*$' /proc/$(cut -d' ' -f1 lab/ann/pid)/maps
+        grep -om1 '/.*/libc[-.][^/]*$' /proc/$(cut -d' ' -f1 lab/ann/pid)/maps
         ahead doctor --config lab/ann/client.toml | grep -c '^ok'
         ahead user add lab root --out root >/dev/null
         mkdir tree; echo 'int main() {{ __builtin_puts("built"); }}' >tree/a.c; ahead import tree lab/bob/mnt/tree >/dev/null
@@ -61,5 +63,5 @@ def test_its_programs_mount_run_ahead_and_administer(programs, tmp_path, glibc):
         ahead run --chaos 20 --stats {tmp_path}/stats -- sh -c 'make -s a; ./a'
         cd {tmp_path}; lab/bob/mnt/tree/a"""
     output = local(session, tmp_path).output.split()
-    assert output == ["libc-2.28.so" if glibc == "2.28" else "libc.so.6", "6", "built", "built"]
+    assert output == [str(libc.resolve()), "6", "built", "built"]
     assert re.search(r'"guesses": *[1-9]', (tmp_path / "stats").read_text())
