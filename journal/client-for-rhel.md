@@ -48,6 +48,8 @@ The first two might yield to more work, but the result could not be checked with
 
 ## What was and was not tried
 
-- The RPM's programs on conda-forge's glibc 2.28 and on Debian's 2.36: a mount, a job with random rollbacks, an import and the doctor (`test_rpm.py`).
+- The RPM's programs on conda-forge's glibc 2.28 and 2.34, and on Debian's 2.36: a mount, a job with random rollbacks, an import and the doctor (`test_rpm.py`).
+- Once, with those programs: 136 tests of the mount, jobs, transfers, shared hosts and stepped clocks on 2.28, and the installation guide, with users from LDAP, on 2.36.
+- Linux 5.10 and 6.1, and the FUSE protocol of 4.18: see [older-kernels.md](older-kernels.md).
 - A seccomp filter that withholds each feature but the mount ids, all calls after 4.18, and all after 5.14 (`test_older_kernels.py`). It cannot change the FUSE protocol, or what a call that succeeds does.
-- **Not tried:** RHEL itself or its kernels, glibc 2.34, installing with `dnf`, SELinux, SSSD, RHEL's `fusermount3` and systemd.
+- **Not tried:** RHEL itself or its kernels, any real 4.18 or 5.14, installing with `dnf`, SELinux, SSSD, RHEL's `fusermount3` and systemd.

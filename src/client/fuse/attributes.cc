@@ -30,8 +30,7 @@ void tell_size_of_at_least(MountState& mount, Ino file, uint64_t least) {
 bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
   if (!open.kernel_size.is_growth(size)) return false;
   // This fails only once the mount has gone.
-  if (mount.all_users().front()->can_skip_flush)
-    std::ignore = mount.self_access.drop_pages(open.ino());
+  std::ignore = mount.self_access.drop_pages(open.ino());
   open.kernel_size.allow(size);
   // Each write that ends meanwhile makes the kernel ignore the reply, so that must come quickly.
   for (int tries = 0; tries < kTries; tries++) {
@@ -204,8 +203,7 @@ void tell_size(MountState& mount, Ino file) {
 }
 
 void drop_old_pages(MountState& mount, OpenInode& open, Version content) {
-  if (open.may_pages_lack(content) && mount.all_users().front()->can_skip_flush &&
-      mount.self_access.drop_pages(open.ino()))
+  if (open.may_pages_lack(content) && mount.self_access.drop_pages(open.ino()))
     open.note_pages_show(content);
 }
 

@@ -109,7 +109,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
     handles.forget_pages(inode.ino);
   handle->drop = handles.check_pages(inode);
   file.keep_cache = !handle->drop && !request.is_self_access();
-  file.noflush = request.is_self_access();
+  file.noflush = request.is_self_access() && SelfAccess::can_skip_flush;
   if ((file.flags & O_ACCMODE) != O_WRONLY) {
     const Result<Inode> latest = request.mount.share.inode(inode.ino);
     handle->inode->kernel_size.begin_reading(latest ? latest->size : inode.size);
@@ -132,7 +132,8 @@ void undo_open(Handles& handles, HandleId id, Ino ino) {
 
 Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   if (request.is_self_access() && (file->flags & PageKeeper::kOpenFlag)) {
-    file->keep_cache = file->noflush = true;
+    file->keep_cache = true;
+    file->noflush = SelfAccess::can_skip_flush;
     request.reply(fuse_reply_open, file);
     return {};
   }
@@ -385,7 +386,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   auto found = taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
   if (found.is_unsure && !(*handle)->direct && !found.last_page_is_free)
     found = guard->look_again(first.session, node).value_or(found);
-  const bool can_drop = first.can_skip_flush && ((*handle)->direct || found.last_page_is_free);
+  const bool can_drop = (*handle)->direct || found.last_page_is_free;
   // This fails only once the mount has gone.
   const auto drop = [&] {
     std::ignore = mount.self_access.drop_pages(inode.ino(), SelfAccess::kAtOnce);

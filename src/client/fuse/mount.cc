@@ -16,9 +16,8 @@ using namespace std::chrono_literals;
 
 constexpr uint32_t kDirectIoAllowMmap = 1 << 4;  // in flags2
 
-void negotiate(void* state, fuse_conn_info* connection) {
-  MountState& mount = *static_cast<MountState*>(state);
-  mount.can_skip_flush = connection->proto_minor >= 35;
+void negotiate(void*, fuse_conn_info* connection) {
+  SelfAccess::can_skip_flush = connection->proto_minor >= 35;
   // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages.
   connection->want =
       connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |

@@ -68,8 +68,6 @@ struct MountState {
   ReaderThrottle reader_throttle;
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
-  // From Linux 5.16 on. Before, a close takes the file's lock, which lseek holds during a GETATTR.
-  std::atomic<bool> can_skip_flush = false;
   // From Linux 6.6 on, but not on a shared host, where a user could then map another's pages.
   std::atomic<bool> can_map_direct_files = false;
   SharedHost* host = nullptr;

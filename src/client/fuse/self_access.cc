@@ -48,6 +48,7 @@ SelfAccess::SelfAccess() {
                 syscall(kCloseRange, STDERR_FILENO + 1, ~0u, kUnshare) == 0);
     close_other_descriptors();
     spare_thread_.emplace(1);
+    closer_.emplace(1);
   });
   std::future<void> has_left = leave_table.get_future();
   asio::post(starter_, [task = std::move(leave_table)]() mutable { task(); });
@@ -104,7 +105,12 @@ std::string SelfAccess::path_of(Ino file, std::string_view prefix) const {
 // The mount tells the kernel to keep no pages when the daemon itself opens a file.
 Status SelfAccess::drop_pages(Ino file, std::string_view prefix) {
   const std::string path = path_of(file, prefix);
-  return visit([&] { return bool(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))); });
+  return visit([&] {
+    Fd opened(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!opened) return false;
+    if (!can_skip_flush) start([descriptor = opened.release()] { close(descriptor); }, &*closer_);
+    return true;
+  });
 }
 
 bool SelfAccess::ask_between_writes(Ino file) {
@@ -148,7 +154,7 @@ Status SelfAccess::run(const std::function<bool()>& call) {
   return {};
 }
 
-bool SelfAccess::start(std::function<void()> call) {
+bool SelfAccess::start(std::function<void()> call, asio::thread_pool* on) {
   std::unique_lock counting(mutex_);
   if (ended_) return false;
   calls_++;
@@ -164,7 +170,8 @@ bool SelfAccess::start(std::function<void()> call) {
     threads_.erase(thread);
     if (--calls_ == 0) finished_.notify_all();
   };
-  asio::post(starter_, [this, make_call] {
+  asio::post(starter_, [this, make_call, on] {
+    if (on) return asio::post(*on, make_call);
     try {
       std::thread(make_call).detach();
     } catch (const std::system_error&) {

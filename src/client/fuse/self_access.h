@@ -53,6 +53,8 @@ class SelfAccess {
   Result<uint64_t> look_up(Ino file);
   // Mapped ones too. `prefix` may be kAtOnce.
   Status drop_pages(Ino file, std::string_view prefix = {});
+  // From Linux 5.16 on. Before, a close takes the file's lock, which lseek holds during a GETATTR.
+  static inline std::atomic<bool> can_skip_flush = false;
   // Has the kernel send a REMOVEXATTR. It holds the file's lock meanwhile, as it does throughout a
   // write(), so that request never comes between the parts of one. False if it was not sent.
   bool ask_between_writes(Ino file);
@@ -67,7 +69,7 @@ class SelfAccess {
   // `call` gives false and sets errno if it fails. It may use no descriptor of the daemon's.
   Status run(const std::function<bool()>& call);
   // Likewise, but it does not wait. False if the mount has ended, and the call is not made.
-  bool start(std::function<void()> call);
+  bool start(std::function<void()> call, asio::thread_pool* on = nullptr);
   // As run(), for a call that goes by the mount's path. That may have been moved or covered.
   Status visit(const std::function<bool()>& call);
 
@@ -84,6 +86,9 @@ class SelfAccess {
   std::set<pid_t> threads_;
   // For when no thread can be started, as when jobs' checkpoints have used up RLIMIT_NPROC.
   std::optional<asio::thread_pool> spare_thread_;
+  // Without can_skip_flush. A close that waited on the spare thread could hold up the very request
+  // that it waits for.
+  std::optional<asio::thread_pool> closer_;
   asio::thread_pool starter_{1};  // whose threads inherit its table of descriptors
 };
 

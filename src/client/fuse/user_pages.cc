@@ -11,11 +11,6 @@ constexpr uint64_t kPagesOfEntry = 64;
 
 uint64_t bit_of(uint64_t page) { return uint64_t{1} << page % kPagesOfEntry; }
 
-// Otherwise that takes the other user's lock on the file, while the caller may hold its own.
-bool can_drop_pages(MountState& mount) {
-  return mount.host && mount.host->users().front()->can_skip_flush;
-}
-
 void for_each_other(MountState& mount, Ino ino, auto visit) {
   if (!mount.host) return;
   for (MountState* other : mount.host->users()) {
@@ -141,7 +136,6 @@ void UserPages::drop(MountState& user, OpenInode& file, const UserPages* changer
 PageChange::PageChange(MountState& mount, OpenInode* file, Ino ino, ByteRange range, bool may_drop)
     : file_(file) {
   if (file_) file_->pages.changes_under_way_++;
-  may_drop &= can_drop_pages(mount);
   for_each_other(mount, ino, [&](MountState& other, OpenInode& theirs) {
     if (!other.handles.may_have_stores(ino)) return;
     theirs.pages.copy(theirs, range, may_drop ? SIZE_MAX : 2 * kCopiedPageBytesOfUser);
@@ -163,7 +157,6 @@ bool is_changed_by_others(MountState& mount, OpenInode& file) {
 }
 
 void show_to_other_users(MountState& mount, OpenInode& file) {
-  if (!can_drop_pages(mount)) return;
   for_each_other(mount, file.ino(), [&](MountState& other, OpenInode& theirs) {
     if (!theirs.pages.is_stale_ || !other.handles.may_have_stores(file.ino())) return;
     // One who has been shut out keeps her old pages, since she would be given no new ones.
