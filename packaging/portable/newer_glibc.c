@@ -38,17 +38,6 @@ pid_t gettid(void) { return syscall(SYS_gettid); }
 int close_range(unsigned first, unsigned last, int flags) {
   return syscall(SYS_close_range, first, last, flags);
 }
-pid_t _Fork(void) { return syscall(SYS_fork); }
-int fsopen(const char* type, unsigned flags) { return syscall(SYS_fsopen, type, flags); }
-int fsconfig(int fd, unsigned command, const char* key, const void* value, int number) {
-  return syscall(SYS_fsconfig, fd, command, key, value, number);
-}
-int fsmount(int fd, unsigned flags, unsigned attributes) {
-  return syscall(SYS_fsmount, fd, flags, attributes);
-}
-int move_mount(int from, const char* from_path, int to, const char* to_path, unsigned flags) {
-  return syscall(SYS_move_mount, from, from_path, to, to_path, flags);
-}
 
 uint32_t arc4random(void) {
   uint32_t number;
