@@ -27,6 +27,11 @@ A queued caller can be killed or stopped as a running one can, except in a write
 **Numbers.** With 900 callers waiting, the old daemon had 880 to 931 threads when the test looked, and the new one stays under the test's 662. With so many lock waiters a newcomer
 waits a turn or two of the queue even for a free lock.
 
+With 3,000 callers it had 524 threads, and 75 once they had gone. With every allowance cut to two threads, 290 tests of the mount and of shared hosts still passed.
+
+**Cost.** The daemon's processor time for a leased `stat a/b/f`, in five alternating runs on a very busy machine, was 87 to 160 µs (median 138), against 50 to 139 (median 124) for release 0.2.0. That includes other changes
+since, and is within the noise.
+
 **What is not charged.** The kernel sends RELEASE in nobody's name, so on a shared host those count as root's.
 
 **A wrong guess.** The first test of killing a queued caller hung. Its `mkdir` was waiting in the kernel, for the lock of the folder in which the others were looking names up, and had sent nothing.
