@@ -16,7 +16,7 @@ The kernel drops an ignored signal, so one that a wrong guess ignored was lost.
 | Catch and drop the ordinary ones; wait for the rest, with the signal blocked | Chosen |
 
 The earlier failures had two causes. The catcher stayed after the guess was confirmed, until the next call began, and a call that the world can see has just waited for that confirmation.
-So `call_outside` now hands the signals back to the kernel first. And a real-time signal has a count, so dropping cannot stand for ignoring. Those, `SIGSEGV` and `SIGBUS` wait, which hardly any program asks for. At first all faults did, but Perl ignores `SIGFPE` as it starts.
+So `call_outside` now hands the signals back to the kernel first. And a real-time signal has a count, so dropping cannot stand for ignoring. Those wait, which hardly any program asks for. At first the faults did too, but Perl ignores `SIGFPE` as it starts, and a plain `make` of one C file ignores `SIGSEGV` and `SIGBUS`.
 The set now lasts through `execve`, which removes the wait there: `nohup` no longer costs a round trip.
 
 `SIGCHLD` is left out. A rollback sends it afresh if there are zombies, and one that an outsider sends tells of nothing.

@@ -33,10 +33,9 @@ constexpr unsigned long kHasRestorer = 0x04000000;
 constexpr uint64_t kDumpCore =
     kFaults | bit_of(SIGABRT) | bit_of(SIGQUIT) | bit_of(SIGXCPU) | bit_of(SIGXFSZ);
 
-// To be caught and dropped is not the same for these: a real-time signal has a count and a queue
-// for each thread, and the runtime has faults of its own. Hardly any program ignores them, so that
-// waits.
-constexpr uint64_t kIgnoredOnlyForSure = kMemoryFaults | ~(bit_of(kFirstRealTimeSignal) - 1);
+// A real-time signal has a count and a queue for each thread, so to drop it is not to ignore it.
+// Hardly any program ignores one, so that waits.
+constexpr uint64_t kIgnoredOnlyForSure = ~(bit_of(kFirstRealTimeSignal) - 1);
 
 // A rollback sends SIGCHLD afresh. libc keeps signals 32 and 33 for itself, and ignores them in
 // every posix_spawn.
@@ -46,6 +45,8 @@ uint64_t caught_by_default() { return kDumpCore | kSharedSignals | program().end
 
 bool is_default(const SignalAction& action) { return action.handler == nullptr; }
 bool is_ignored(const SignalAction& action) { return action.handler == reinterpret_cast<void*>(1); }
+
+bool is_fault(const siginfo_t& info) { return bit_of(info.si_signo) & kFaults && info.si_code > 0; }
 
 bool is_default_stop(int signal) {
   return bit_of(signal) & kTerminalStops && is_default(program().actions[signal]);
@@ -202,7 +203,7 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
     return;
   }
   log_signal(*info, how_met(signal));
-  if (bit_of(signal) & program().ignored_on_a_guess & ~kIgnoredOnlyForSure) {
+  if (bit_of(signal) & program().ignored_on_a_guess & ~kIgnoredOnlyForSure && !is_fault(*info)) {
     drop_logged_signal(*info);
     return cut_sleep_short(*frame);
   }
@@ -278,7 +279,7 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
   const SignalAction action = program().actions[signal];
   if (is_default(action) && bit_of(signal) & caught_by_default()) return die_of(signal);
   // A fault cannot be ignored, though Perl asks that for SIGFPE as it starts.
-  if (is_ignored(action) && bit_of(signal) & kFaults && info->si_code > 0) return die_of(signal);
+  if (is_ignored(action) && is_fault(*info)) return die_of(signal);
   if (is_default(action)) {  // another thread has just changed it
     sys(SYS_rt_tgsigqueueinfo, program().real_pid, me.real_tid, signal, info);
     return leave_runtime();
