@@ -59,3 +59,12 @@ def test_proc_shows_a_process_of_the_job_as_linux_does(lab, what, flags):
     expected = client.plain(prefix + SCRIPTS[what]).output
     local("cp /bin/dash shell", lab.scratch)
     assert expected and client.run(prefix + SCRIPTS[what], *flags, timeout=60).output == expected
+
+
+def test_a_process_never_seems_to_have_the_name_of_the_runtime_or_of_a_checkpoint(lab):
+    (lab.scratch / "again").write_text(': >file; [ $1 = 150 ] || exec sh $0 $(($1 + 1))')
+    script = python(f"""import os
+child, names = os.spawnlp(os.P_NOWAIT, "sh", "sh", "{lab.scratch}/again", "0"), set()
+while not os.waitpid(child, os.WNOHANG)[0]: names.add(open(f"/proc/{{child}}/comm").read().strip())
+print(*names - {{open("/proc/self/comm").read().strip()}})""")
+    assert lab.client("client", "2ms").run(script, "--chaos", "10", timeout=100).output == "sh\n"

@@ -22,8 +22,8 @@ struct ProcName {
     status,
     children,
     limits,
-    comm,   // the kernel's, except for a zombie
-    statm,  // likewise
+    comm,
+    statm,  // the kernel's, except for a zombie
   };
 
   bool operator==(const ProcName&) const = default;

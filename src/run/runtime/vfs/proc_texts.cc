@@ -156,6 +156,26 @@ long list_children(const ProcName& name, Text& text) {
   return 0;
 }
 
+// Just after a rollback or an execve, a process has yet to give itself its program's name. It may
+// have been stopped there.
+long read_once_named(const char* path, Text& text) {
+  constexpr int kMostPauses = 1000;
+  constexpr timespec kPause = to_span(kMillisecond);
+  const auto has_name = [&](std::string_view name) {
+    const std::string_view line = text.view().substr(0, text.view().find('\n'));
+    const size_t at = line.find_first_of("(\t");
+    const std::string_view shown = at == line.npos ? line : line.substr(at + 1);
+    return shown.substr(0, shown.find(')')) == name;
+  };
+  for (int pauses = 0;; pauses++) {
+    const long got = text.read(path);
+    const bool is_runtimes =
+        has_name(kParkedName) || has_name("ahead-runtime") || has_name(Decimal(kRuntimeFd));
+    if (!is_runtimes || pauses == kMostPauses) return got;
+    sys(SYS_nanosleep, &kPause, 0);
+  }
+}
+
 long generate(const ProcName& name, Text& text) {
   if (name.kind == Kind::children) return list_children(name, text);
   Standing who;
@@ -166,13 +186,14 @@ long generate(const ProcName& name, Text& text) {
   if (who.real_pid) real_folder_of(name, who.real_pid, path);
   path.append(name.kind == Kind::stat     ? "/stat"
               : name.kind == Kind::limits ? "/limits"
+              : name.kind == Kind::comm   ? "/comm"
                                           : "/status");
   Text real;
-  const bool is_read = real.read(path.c_str()) > 0;
+  const bool is_read = read_once_named(path.c_str(), real) > 0;
   const auto translate = name.kind == Kind::stat     ? translate_stat
                          : name.kind == Kind::limits ? translate_limits
                                                      : translate_status;
-  translate(real.view(), name, who, text);
+  name.kind == Kind::comm ? text.add(real.view()) : translate(real.view(), name, who, text);
   if (who.real_pid) AHEAD_PASS(depend_on_process(name.pid, who.real_pid));
   return is_read ? 0 : -ESRCH;
 }
@@ -198,7 +219,7 @@ long find_text(int fd, uint64_t offset, const ProcText*& found) {
 
 long read_proc_text(int fd, std::span<char> bytes, uint64_t offset) {
   const ProcName name = descriptor(fd).proc;
-  if (name.kind == Kind::kernels || name.kind == Kind::comm || name.kind == Kind::statm) {
+  if (name.kind == Kind::kernels || name.kind == Kind::statm) {
     Standing who;
     AHEAD_PASS(find_standing(name.pid, who));
     if (who.real_pid != 0) {
