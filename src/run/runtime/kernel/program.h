@@ -182,6 +182,7 @@ struct Program : SpawnInheritedState {
   struct {
     std::atomic<uint32_t> awaited, round;
   } freezing;
+  siginfo_t* held_signals;  // null until there is one: see kernel/shared_signals.h
   size_t held_signal_count;
 
   // The rest is large, and touched sparsely.
@@ -189,9 +190,8 @@ struct Program : SpawnInheritedState {
   Path executable_path;  // on local disk
   Timer timers[kMaxTimers];
   Interest interests[kMaxInterests];
+  ProcText proc_texts[4];  // the last few to be generated
   Descriptor descriptors[kMaxDescriptors];
-  ProcText proc_texts[4];                   // the last few to be generated
-  siginfo_t held_signals[kMaxHeldSignals];  // see kernel/shared_signals.h
 };
 
 inline Program& program() { return *thread().program; }

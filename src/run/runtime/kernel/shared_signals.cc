@@ -1,5 +1,7 @@
 #include "run/runtime/kernel/shared_signals.h"
 
+#include <sys/mman.h>
+
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/state/relay.h"
@@ -28,8 +30,8 @@ void hold(const siginfo_t& info, bool is_awaited_here) {
     return;
   if (!is_awaited_here && pass_to_other_thread(info)) return;
   Program& mine = program();
-  if (mine.held_signal_count < std::size(mine.held_signals)) {
-    mine.held_signals[mine.held_signal_count++] = info;
+  if (mine.held_signal_count < kMaxHeldSignals) {
+    room_for_held_signals()[mine.held_signal_count++] = info;
   } else {
     drop_logged_signal(info);  // or it would keep its slot for ever
   }
@@ -108,6 +110,15 @@ std::optional<siginfo_t> take_held_signal(uint64_t set) {
 
 void release_held_signals(uint64_t set) {
   while (const std::optional<siginfo_t> info = take_held_signal(set)) queue_signal(*info, true);
+}
+
+siginfo_t* room_for_held_signals() {
+  siginfo_t*& room = program().held_signals;
+  if (room) return room;
+  const long mapped = sys(SYS_mmap, 0, kMaxHeldSignals * sizeof *room, PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapped < 0) die("a process has no memory left for its pending signals");
+  return room = reinterpret_cast<siginfo_t*>(mapped);
 }
 
 uint64_t held_signals() {

@@ -19,6 +19,8 @@ bool hold_if_blocked(const siginfo_t& info, const Frame& frame);
 void release_held_signals(uint64_t set);
 std::optional<siginfo_t> take_held_signal(uint64_t set);
 uint64_t held_signals();
+// Program::held_signals, which is mapped when it is first wanted.
+siginfo_t* room_for_held_signals();
 
 // Those that came while the thread waited for the Program's lock.
 void queue_put_off_signals();

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/loader/elf.h"
@@ -34,7 +35,8 @@ void handed_over(Program& mine, Launch& launch, auto move) {
     move(path->bytes, path->length + 1);
   }
   move(&mine.held_signal_count, sizeof mine.held_signal_count);
-  move(mine.held_signals, mine.held_signal_count * sizeof(siginfo_t));
+  if (mine.held_signal_count > 0)
+    move(room_for_held_signals(), mine.held_signal_count * sizeof(siginfo_t));
   move(&mine.descriptor_end, sizeof mine.descriptor_end);
   move(mine.descriptors, mine.descriptor_end * sizeof(Descriptor));
 }
