@@ -30,10 +30,10 @@ target_link_libraries(simulate-dates ahead_client ahead_server)
 target_link_options(simulate-dates PRIVATE LINKER:--as-needed)
 
 # All of src/run is compiled again, over the simulated kernel. job/seams.cc stands in for the
-# runtime's own libc and assertions, and for the view of the cache.
+# runtime's own libc and assertions, for the view of the cache, and for the probe of the kernel.
 set(src ${CMAKE_SOURCE_DIR}/src)
 file(GLOB_RECURSE real CONFIGURE_DEPENDS ${src}/run/*.cc ${src}/run/*.S ${src}/wire/local/*.cc)
-list(FILTER real EXCLUDE REGEX "/(arch/libc|kernel/check|kernel/store_hooks|local/cache_view)\\.cc$")
+list(FILTER real EXCLUDE REGEX "/(arch/libc|kernel/check|kernel/store_hooks|start/kernel_needs|local/cache_view)\\.cc$")
 ahead_simulator(job ${real})
 # The runtime's entry point gives way to the simulator's.
 target_compile_definitions(simulate-job PRIVATE

@@ -7,6 +7,7 @@
 
 #include "run/state/job.h"
 #include "run/state/probes.h"
+#include "run/supervisor/start/kernel_needs.h"
 #include "sim/job/daemon.h"
 #include "sim/job/history.h"
 #include "sim/job/kernel.h"
@@ -167,3 +168,6 @@ void write_left_out(Ino file, std::string_view bytes) {
 }
 
 }  // namespace ahead::run::probe
+
+// The simulated kernel has only the calls that its programs make.
+std::string ahead::run::what_the_kernel_lacks() { return ""; }
