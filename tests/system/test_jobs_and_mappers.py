@@ -58,12 +58,21 @@ def test_no_write_of_a_busy_job_is_undone_by_mappers_that_come_and_go(lab, old_k
     assert (lab.client("centre").mount / "table").read_bytes()[:600].count(b"w") == 600
 
 
-def test_a_long_write_of_a_job_is_whole_though_its_file_is_mapped_in_the_middle(lab):
+@pytest.mark.parametrize("is_cut", [False, True], ids=["steady", "parts expire"])
+def test_a_long_write_of_a_job_is_whole_though_its_file_is_mapped_in_the_middle(lab, is_cut):
     office, centre = lab.client("office", "20ms", mbit=200), lab.client("centre")
     office.plain("truncate -s 30000001 table")
     job = office.start(python(lab, 'print(os.write(os.open("table", os.O_WRONLY), bytes(range(1, 251)) * 120_000))'))
     eventually(lambda: centre.plain("head -c 1 table").output == "\1")
-    office.plain(python(lab, f"{MAP}; pages[-1] = 1"))
+    mapper = office.start_plain(python(lab, f"{MAP}; print(); input(); pages[-1] = 1"), stdin=subprocess.PIPE)
+    mapper.read_line()
+    if is_cut:
+        office.link("--cut"), mapper.tell()
+        eventually(lambda: "no answer" in lab.logs()["office"])
+        office.link("--heal")
+    else:
+        mapper.tell()
+    mapper.finish()
     assert job.finish().output == "30000000\n"
     assert (centre.mount / "table").read_bytes() == bytes(range(1, 251)) * 120_000 + b"\1"
 

@@ -357,7 +357,7 @@ bool JobServer::may_send_more(StreamId stream) const {
 
 void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   const std::vector<uint32_t> spoiled = spoil_what_is_out_of_order(*job, unsent);
-  auto changes = mapped_files_.note_changes(unsent.batch);
+  const MappedFiles::Changes changes = mapped_files_.note_sending(unsent.batch);
   Usage unnoted;
   const size_t uses_before = job->usage.size();
   std::map<Ino, bool> parts;  // whether the file's last is unfinished
@@ -375,8 +375,9 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
   engine_.submit(
       std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
       [this, job, parts, spoiled, changes, charged = unsent.charge, number = unsent.number,
-       takes_lock = unsent.takes_lock](Result<Verdict> verdict) mutable {
-        changes.reset();
+       takes_lock = unsent.takes_lock](Result<Verdict> verdict) {
+        mapped_files_.note_verdict(changes,
+                                   verdict && verdict->outcome == Verdict::Outcome::passed);
         engine_.held_locks().note_verdict(number);
         job->unjudged_parts -= parts.size();
         for (const auto& [file, is_unfinished] : parts) {

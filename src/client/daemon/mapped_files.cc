@@ -27,29 +27,33 @@ void MappedFiles::remove(Ino file) {
 
 bool MappedFiles::try_to_close(Ino file) {
   // A write that never ends is given up as the servers do. Any later part is refused.
-  std::erase_if(long_writes_, [](const auto& write) {
-    return Clock::now() > write.second + std::chrono::nanoseconds(kLongWritePatienceNanoseconds);
+  std::erase_if(long_writes_, [this](const auto& write) {
+    return !unjudged_.contains(write.first) &&
+           Clock::now() > write.second + std::chrono::nanoseconds(kLongWritePatienceNanoseconds);
   });
-  if (unjudged_->contains(file) || long_writes_.contains(file)) return false;
+  if (unjudged_.contains(file) || long_writes_.contains(file)) return false;
   return files_.at(file).is_closed = true;
 }
 
-std::shared_ptr<void> MappedFiles::note_changes(const Batch& batch) {
-  std::set<Ino> changed;
+MappedFiles::Changes MappedFiles::note_sending(const Batch& batch) {
+  Changes changes;
   for (StepReader reader(batch.steps); const Step* step = reader.next();) {
-    const Mutation* change = overwriting(*step);
-    if (!change) continue;
-    changed.insert(change->ino);
-    if (change->has(Mutation::kUnfinished)) {
-      long_writes_[change->ino] = Clock::now();
-    } else {
-      long_writes_.erase(change->ino);
+    if (const Mutation* change = overwriting(*step))
+      changes[change->ino] = change->has(Mutation::kUnfinished);
+  }
+  for (const auto& [file, is_unfinished] : changes) unjudged_.insert(file);
+  return changes;
+}
+
+void MappedFiles::note_verdict(const Changes& changes, bool has_passed) {
+  for (const auto& [file, is_unfinished] : changes) {
+    unjudged_.erase(unjudged_.find(file));
+    if (has_passed && !is_unfinished) {
+      long_writes_.erase(file);
+    } else if (has_passed || long_writes_.contains(file)) {
+      long_writes_[file] = Clock::now();
     }
   }
-  unjudged_->insert(changed.begin(), changed.end());
-  return {nullptr, [all = unjudged_, changed = std::move(changed)](void*) {
-            for (const Ino file : changed) all->erase(all->find(file));
-          }};
 }
 
 bool MappedFiles::would_be_undone(const Step& step) const {

@@ -28,8 +28,10 @@ class MappedFiles {
   // False while a job's change to its bytes awaits a verdict. After that, jobs' are refused.
   bool try_to_close(Ino file);
 
-  // Before a job's batch is sent. The result stands for its changes until the verdict.
-  std::shared_ptr<void> note_changes(const Batch& batch);
+  // The files that a job's batch overwrites, each with whether it leaves a write unfinished.
+  using Changes = std::map<Ino, bool>;
+  Changes note_sending(const Batch& batch);
+  void note_verdict(const Changes& changes, bool has_passed);
   bool would_be_undone(const Step& step) const;
   // The files whose stores must be saved before the step: it reads one, or gives one a new path or
   // time.
@@ -46,9 +48,10 @@ class MappedFiles {
   };
 
   std::map<Ino, File> files_;
-  // Outlived by the results of note_changes().
-  const std::shared_ptr<std::multiset<Ino>> unjudged_ = std::make_shared<std::multiset<Ino>>();
-  std::map<Ino, Clock::time_point> long_writes_;  // unfinished, each with the time of its last part
+  std::multiset<Ino> unjudged_;
+  // Those whose last part has yet to pass, each with the time of its latest. Any part may expire,
+  // and be sent again.
+  std::map<Ino, Clock::time_point> long_writes_;
 };
 
 }  // namespace ahead::client

@@ -241,9 +241,10 @@ LongWrite::~LongWrite() {
 bool is_written_on_mount(const Descriptor& file) {
   if (job().overlay.is_mapped(file.ino)) return true;
   if (!job().overlay.is_paged(file.ino) || file.flags() & O_APPEND) return false;
-  // The daemon waits for the rest of a write that began before the file was mapped.
+  // The daemon waits for the rest of a write that began before the file was mapped, but not for
+  // ever.
   const JobLock lock;
-  return !is_own_long_write();
+  return !is_own_long_write() || actor().refusal.error == kWallIsChanging;
 }
 
 long write_share(Descriptor& file, std::span<const char> bytes, std::optional<uint64_t> offset) {
