@@ -63,6 +63,8 @@ three entries below are the place to start.
 |---|---|
 | [client-cache](client-cache.md) | How can thousands of short processes read one cache without a lock? |
 | [client-prefetch](client-prefetch.md) | How is a cold cache filled without downloading the whole share? |
+| [page-keeper](page-keeper.md) | How do a rename, a job and `sendfile` come to agree with the kernel's pages? |
+| [write-spool](write-spool.md) | How does a plain `sync` keep writes that the servers do not have yet, and what can the mount not wait for? |
 | [client-link](client-link.md) | How does a client tell a dead sequencer from a slow link? |
 | [office-cache](office-cache.md) | How can an office share downloads through a machine that nobody trusts? |
 | [around-the-build](around-the-build.md) | What do the daemon and the servers spend on one build, and on its last write? |
