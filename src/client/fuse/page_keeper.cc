@@ -81,8 +81,10 @@ void PageKeeper::keep_jobs_to_pages(Ino file) {
   grip->listed = client_.note_mapped_file(file, saver_of(file));
   // A job locks first and looks at the list afterwards, so at least one of us sees the other.
   while (advisory_locks_.is_held(AdvisoryLock::written, file) ||
-         !client_.try_to_close_to_jobs(file))
+         !client_.try_to_close_to_jobs(file)) {
+    if (self_access_.has_ended()) return;  // and nothing more will be saved
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
   grip->are_jobs_kept = true;
 }
 

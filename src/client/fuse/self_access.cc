@@ -75,6 +75,11 @@ void SelfAccess::end() {
   finished_.wait(lock, [this] { return calls_ == 0; });
 }
 
+bool SelfAccess::has_ended() const {
+  const std::lock_guard lock(mutex_);
+  return ended_;
+}
+
 bool SelfAccess::is(pid_t thread) const {
   const std::lock_guard lock(mutex_);
   return threads_.contains(thread);

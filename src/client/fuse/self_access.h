@@ -46,6 +46,7 @@ class SelfAccess {
 
   dev_t device() const { return device_; }
   bool is(pid_t thread) const;
+  bool has_ended() const;
 
   // Walks the path, which starts with a slash at the share's root. The cache answers.
   Result<Ino> look_up(const std::string& path);
