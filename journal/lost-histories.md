@@ -41,6 +41,8 @@ The earlier objection was that the cluster's folder may be lost with the disks; 
 **Numbers from before format 8** (host10). The plan was to void those leases. But a client that runs through the upgrade has no way to take a new one, so each of its creations would fail, and old clients are promised to go on. The harm is only that a cache takes the new inode for the old, which it does by
 its versions. So an inode that is made under such a lease has its versions raised by 2^48 at the end of its batch. To its maker that looks like a colleague's change, and costs a rollback; restarting the client ends that.
 A store that has already been at 8 did not note where the boundary was. A volume's leases name their session only from 8, and the root volume counts each user's only from 8, so a user with more leases than were counted shows that it has such a past. A store that began at 8 is untouched.
+Tried by hand, with a store of format 7 that a00d642e had raised to 8, and a client that ran through the upgrade: a job of 130 files, git, SQLite and make over 10 ms gave the same output, with 173 rollbacks
+for 16, in 1.9 s for 1.0 (one run, on a busy machine). The plain mount took as long as before.
 
 ## What it costs
 

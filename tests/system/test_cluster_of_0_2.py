@@ -32,18 +32,22 @@ def test_its_three_servers_start_with_everything_in_them(lab):
     for number in 1, 2, 3:  # their disks are copies
         start(f"touch site/server-{number}/data/vouch; exec ahead server --config site/server-{number}/server.toml")
     eventually(lambda: re.search("at version (9|[0-9]{2}).*1 more may fail", run("ahead cluster status site", None), re.S))
-    start("""mkdir share; sed -i "s|~/share|$PWD/share|; s|~/.cache/ahead|$PWD/cache|" ann/client.toml; exec ahead client --config ann/client.toml""")
+    start("""mkdir share; sed -i "s|~/share|$PWD/share|; s|~/.cache/ahead|$PWD/cache|" ann/client.toml
+             exec ahead client --config ann/client.toml""")
     eventually(lambda: "is a mountpoint" in run("mountpoint share", None))
 
     for top in "chip", "chip/.snapshot/monday":
         assert run(f"cd share/{top}; {DESCRIBE}") == filled
-    assert run("cd share; cat {chip,board}/{,.snapshot/monday/}note board/late; seq 20000 | cmp - chip/late") == "after\nbefore\n" * 2 + "late\n"
+    assert run("cd share; cat {chip,board}/{,.snapshot/monday/}note board/late") == "after\nbefore\n" * 2 + "late\n"
+    run("seq 20000 | cmp - share/chip/late")
     assert "10.0 MiB" in run("ahead quota list site board") and "monday" in run("ahead snapshot list site /")
     assert "it is the sequencer" in run("ahead doctor --config ann/client.toml", None)
     assert "it is the sequencer" not in run("ahead doctor --config eve/client.toml", None)
 
-    assert run("cd share/chip; ahead run -- sh -c 'echo more >>note; mv project moved'; cat note moved/private") == "after\nmore\nplan\n"
-    run("ahead volume create site tools; ahead backup tape usb/tuesday --since usb/monday; ahead verify-backup usb/tuesday; ahead fsck site")
+    run("cd share/chip; ahead run -- sh -c 'echo more >>note; mv project moved'")
+    assert run("cd share/chip; cat note moved/private") == "after\nmore\nplan\n"
+    run("ahead volume create site tools; ahead backup tape usb/tuesday --since usb/monday")
+    run("ahead verify-backup usb/tuesday; ahead fsck site")
 
 
 def test_its_chain_of_backups_is_restored_with_the_volumes_numbers(lab):

@@ -154,14 +154,15 @@ def test_it_stays_closed_while_the_group_above_answers_but_holds_that_volume_bac
 
 
 @pytest.mark.lab(servers=2, groups=2)
-def test_a_volume_that_has_lost_the_closing_of_a_folder_above_is_not_open_for_a_moment(lab):
+@pytest.mark.parametrize("closing", ["chmod 700", "setfacl -m u:1002:-"])
+def test_a_volume_that_has_lost_the_closing_of_a_folder_above_is_not_open_for_a_moment(lab, closing):
     """Bob's read is waiting when the volume comes back."""
     root = lab.client("root", user="0:0")
     root.plain("chmod 755 .; mkdir -m 755 teams")
     lab.volume("create", "teams/chip", group=2)
     number = root.plain("cd teams/chip; echo secret >f; chmod 644 f; stat -c %i f").output.strip()
     lab.server(2, "stop"), local(f"cp -a {data(lab, 2)} copy", lab.scratch), lab.server(2, "start")
-    root.plain("chmod 700 teams")
+    root.plain(f"{closing} teams")
     lab.server(2, "kill")
     volumes = data(lab, 2) / "volumes"
     local(f"rm -r {volumes}/*; cp -a copy/volumes/* {volumes}", lab.scratch)

@@ -171,6 +171,7 @@ def test_a_server_that_starts_while_the_root_volume_is_down_hides_no_edit(lab):
     office.plain("echo old >work/source")
     job = paused_job(office, "echo old >object", before="cd work; ls >/dev/null")
     lab.server("all", "kill"), go_as_far_as_it_can(job)
+    (lab.folder / "server-2/data/vouch").touch()
     skew_clock(lab, 2, 600)
     job.finish()
     lab.server(1, "start")

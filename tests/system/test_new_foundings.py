@@ -525,6 +525,9 @@ def test_a_single_server_that_starts_alone_says_why_its_volumes_wait_and_loses_n
     lab.server("all", "kill"), lab.server(number, "start")
     eventually(lambda: f"holds its volumes back until it has heard from group {3 - number}" in log(lab, number))
     assert not lab.volumes()["/chip"]["sequencer"]
+    if number == 1:
+        waiting = ahead(f"snapshot list {lab.folder} chip --patience 5s", status=1)
+        assert "yet to hear from another group" in waiting.errors
     lab.server(3 - number, "start")
     assert fresh_client(lab).plain("cat chip/f").output == "saved\n"
 

@@ -86,7 +86,11 @@ def test_a_disk_from_before_a_group_was_added_serves_a_volume_that_has_moved_the
 
 
 def test_only_a_folder_from_before_that_group_too_gives_out_a_number_again_and_the_older_volume_keeps_its_store(lab):
-    folder = go_back_to_before_group_2(lab, lambda: (lab.volume("create", "board", group=2), roaming_client(lab).plain("echo earlier >board/f")))
+    def lost_work():
+        lab.volume("create", "board", group=2)
+        roaming_client(lab).plain("echo earlier >board/f")
+
+    folder = go_back_to_before_group_2(lab, lost_work)
     assert "has forgotten group 2" in ahead(f"volume create {lab.folder} other --patience 2s", status=1).errors
     assert "is volume 2" in ahead(f"volume create {folder} other").output
     fresh_client(lab).plain("echo later >other/f")
@@ -99,7 +103,7 @@ def test_only_a_folder_from_before_that_group_too_gives_out_a_number_again_and_t
 
 @contextlib.contextmanager
 def board_made_twice(lab, *lost_volumes):
-    """Each of those is a path and the options to make it with. The new /board takes the number of /filler, and the path of volume 3."""
+    """Each of those is a path and its options. The new /board takes the number of /filler, and the path of volume 3."""
     def lost_work():
         for words in "filler --group 2", *lost_volumes:
             ahead(f"volume create {lab.folder} {words}")
@@ -113,11 +117,13 @@ def board_made_twice(lab, *lost_volumes):
 
 
 def test_a_volume_of_the_lost_time_comes_back_beside_one_that_has_taken_its_path_and_keeps_its_wall(lab):
-    with board_made_twice(lab, "board --group 2 --owner 1001:1001 --mode 700", "board/rtl --group 2 --owner 1001:1001 --mode 755"):
+    owned = "--group 2 --owner 1001:1001"
+    with board_made_twice(lab, f"board {owned} --mode 700", f"board/rtl {owned} --mode 755"):
         assert "had lost its name" in lab.volume("create", "board.found-3").output
         assert roaming_client(lab, user="1003:1003").plain("cat board*/rtl/f", status=None).output == ""
         owner = roaming_client(lab, user="1001:1001")
-        assert owner.run("cat board/f board.found-3/{,rtl/}f | tee board/g board.found-3/rtl/g").output == "since\nbefore\nbefore\n"
+        seen = owner.run("cat board/f board.found-3/{,rtl/}f | tee board/g board.found-3/rtl/g")
+        assert seen.output == "since\nbefore\nbefore\n"
         ahead(f"fsck {lab.folder}"), ahead(f"backup {lab.folder} file", lab.scratch)
 
 

@@ -294,6 +294,8 @@ std::string_view Host::why_closed(VolumeId volume) const {
   // Its disk may be empty or old, and not show that the others are waiting for that.
   if (premises_.config.group == kFirstGroup && !has_logged_founding_ && !votes())
     return "it has yet to catch up with its group";
+  if (volume != VolumeId::root && !inquiry_.may_open_volumes())
+    return "it has yet to hear from another group since it started: see its log";
   if (inquiry_.doubts_ghosts_of(volume))
     return "it has yet to agree with the volumes above on who may pass their folders";
   return {};

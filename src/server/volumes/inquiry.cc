@@ -10,7 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 using cluster::rest;
 
-constexpr auto kAnswerWithin = 300ms;
 constexpr auto kShortestPause = 10ms, kLongestPause = 500ms;
 // An ordinary start waits for less, and has nothing to tell the operator.
 constexpr auto kWorthSaying = 1s;
@@ -36,7 +35,9 @@ void Inquiry::run(const Resident& base, std::stop_token stop) {
   const auto began = Clock::now();
   for (auto pause = kShortestPause; is_in_doubt_ || (is_first_ && !has_heard_every_volume_);
        pause = std::min(2 * pause, kLongestPause)) {
-    ask(caller, *premises_.directory.table());
+    // A silent server must not slow the first rounds, and a distant or busy one needs long to
+    // greet.
+    ask(caller, *premises_.directory.table(), 300ms + 4 * pause);
     const auto table = premises_.directory.table();
     const bool is_stale =
         table->version == 0 || (is_first_ && !is_up_to_date(table->version, base));
@@ -139,13 +140,13 @@ void Inquiry::take_operators_word() {
 
 // A later group puts back what the first has lost only when it adopts the first one's table (see
 // salvage.h), which may be the newest by its version and yet lack a move. So that is offered.
-void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table) {
+void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table,
+                  std::chrono::milliseconds patience) {
   std::vector<std::string> servers, answering;
   for (const GroupEntry& group : table.groups)
     std::ranges::copy(group.servers, std::back_inserter(servers));
   std::string roots_sequencer;
-  const auto statuses =
-      caller.ask_all(control_addresses(servers), cluster::AskVolumes{}, kAnswerWithin);
+  const auto statuses = caller.ask_all(control_addresses(servers), cluster::AskVolumes{}, patience);
   for (size_t i = 0; i < servers.size(); i++) {
     if (!statuses[i]) continue;
     // A peer may have dropped this very table, as one from before a new founding.
@@ -161,7 +162,7 @@ void Inquiry::ask(cluster::Caller& caller, const VolumeTable& table) {
   cluster::ExchangeTables question{table.version};
   // Release 0.2 says nothing of a table that is no newer than the one in the question.
   if (is_first_ && table.version > 0) question = {table.version - 1, table};
-  const auto tables = caller.ask_all(control_addresses(answering), question, kAnswerWithin);
+  const auto tables = caller.ask_all(control_addresses(answering), question, patience);
   for (size_t i = 0; i < tables.size(); i++) {
     if (!tables[i]) continue;
     adopt_(*tables[i]);

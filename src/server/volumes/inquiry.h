@@ -51,7 +51,7 @@ class Inquiry {
 
  private:
   bool await_table(const Resident& base, std::stop_token stop);
-  void ask(cluster::Caller& caller, const VolumeTable& table);
+  void ask(cluster::Caller& caller, const VolumeTable& table, std::chrono::milliseconds patience);
   // The first group that should have answered and has not, or 0.
   GroupId silent_group(const VolumeTable& table) const;
   // Each returns what it still waits for, or "".

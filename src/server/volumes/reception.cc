@@ -88,6 +88,8 @@ void Reception::on_stray(Connection& connection, const std::string& message) {
   if (entry && entry->group != premises_.config.group) {
     pong.reason = concat("the volume is on group ", entry->group);
     pong.elsewhere = table->servers_of(volume);
+  } else if (entry && !premises_.directory.why_closed(volume).empty()) {
+    pong.reason = premises_.directory.why_closed(volume);
   }
   connection.send(encode(ToClient{std::move(pong)}));
 }
