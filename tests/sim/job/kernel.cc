@@ -418,6 +418,12 @@ long Kernel::dispatch(long number, const Arguments& arguments) {
       return 0;
     case kFileGetAttr:
       return -ENOSYS;
+    case SYS_socketpair: {
+      const long made = files_.call(number, arguments);
+      // `ahead run` does not run on after its fork, so its go-ahead to the supervisor is sent now.
+      if (made == 0 && !front_) files_.call(SYS_write, {*pointer<int>(d), run::as_word(""), 1});
+      return made;
+    }
     case SYS_process_vm_readv:  // as under Yama; the simulated share collects no removed file
       return -EPERM;
     default:
