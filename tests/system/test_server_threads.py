@@ -115,5 +115,6 @@ def test_a_server_that_waits_can_be_stopped(lab):
         await_waiting(lab, 1)
         os.kill(lab.pid("server-1"), signal.SIGTERM)
         eventually(lambda: not is_running(lab, 1))
+    lab.server(1, "kill")  # which waits until the last of its threads has gone
     lab.server(1, "start")
     assert fresh_client(lab).plain("cat f").output == "saved\n"
