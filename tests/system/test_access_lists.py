@@ -203,6 +203,18 @@ def test_a_second_import_narrows_a_list_freely_and_widens_one_only_if_told(lab, 
     assert reads(bob, "tree/denied")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can choose any group")
+def test_an_import_that_cannot_keep_a_group_lets_neither_that_one_nor_the_new_one_gain(lab):
+    _, alice = people(lab, ALICE)
+    local("""umask 022; mkdir -p tree/team; cd tree; touch listed shuts_out; chgrp 77 *; chmod 604 shuts_out; chmod 664 listed
+             setfacl -m u:5:rw listed; setfacl -d -m g::rwx,o::- team""", lab.scratch)
+    ahead(f"import tree {alice.mount}/tree", lab.scratch)
+    assert alice.plain("getfacl -cn listed shuts_out; getfacl -cd team", cwd="tree").output.split() == """
+        user::rw- user:5:rw- group::r-- mask::rw- other::r--
+        user::rw- group::--- other::---
+        user::rwx group::--- other::---""".split()
+
+
 def test_a_list_that_is_too_long_is_refused_and_an_import_narrows_the_mode_instead(lab):
     root, = people(lab)
     many = ",".join(f"u:{2000 + index}:{'r' if index else '-'}" for index in range(125))

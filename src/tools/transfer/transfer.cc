@@ -229,7 +229,8 @@ class Pass {
     }
     if (loses_group(source)) {
       wanted.gid = user_.gid;
-      wanted.mode &= ~S_ISGID & (~S_IRWXG | (wanted.mode & S_IRWXO) << 3);
+      wanted.mode = (wanted.mode & ~(S_ISGID | 0777U)) |
+                    mode_of_list(for_another_group(list_under(wanted.mode, "")));
     }
     if (!source.lists.empty()) fit_lists(attained, copy, loses_group(source));
     return attained;
@@ -244,6 +245,7 @@ class Pass {
       wanted.left_out.emplace_back("default access lists (ACLs)");
       defaults.clear();
     }
+    if (has_another_group && !defaults.empty()) defaults = for_another_group(defaults);
     if (access.empty()) return;
     if (has_another_group) access = for_another_group(access);
     const bool is_kept = is_extended(access) && fits(access);
