@@ -186,7 +186,10 @@ def test_a_revoked_user_is_shut_out_from_the_start_of_a_new_founding(lab, surviv
     assert "ahead user list" in ahead(f"cluster status {lab.folder}", status=1).errors
     lab.server("all", "kill"), lab.server("all", "start")
     assert "it is the sequencer" not in doctor()
-    admit_users(lab)
+    if survivor == "up":  # whose store has the revocation, so the folder need not repeat it
+        ahead(f"user admit {lab.folder} --patience 60s")
+    else:
+        admit_users(lab)
     lab.client("ann").plain("ls")
     assert "it is the sequencer" not in doctor()
 
