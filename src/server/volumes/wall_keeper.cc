@@ -29,8 +29,9 @@ Result<UpdateGhost> sequencers_view_of(const Resident& volume, Ino folder) {
     const auto state = store.snapshot();
     if (server.office() == Epoch::none || !state->get(inode_key(root_of(volume.volume()))))
       return Error{EAGAIN, "it does not serve that volume"};
-    const InodeRow ghost = state->get(inode_key(folder)).value_or(InodeRow{});
-    return UpdateGhost{ghost.wall_change, ancestor_of(ghost), ghost.loosened.copy()};
+    const std::optional<InodeRow> ghost = state->get(inode_key(folder));
+    if (!ghost) return UpdateGhost{};
+    return UpdateGhost{ghost->wall_change, ancestor_of(*ghost), ghost->loosened.copy()};
   });
 }
 
