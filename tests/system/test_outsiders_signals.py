@@ -92,12 +92,7 @@ try: fcntl.lockf(wanted, fcntl.LOCK_EX), print("both")
 except OSError as error: print(errno.errorcode[error.errno])"""
 
 
-@pytest.mark.parametrize("jobs, outsiders", [(["ab"], ["ba"]), (["ab", "ba"], []),
-                                             (["ab bc"], ["ca"]), (["ab bc cd"], ["de ea"]), (["ab bc", "cd da"], []),
-                                             pytest.param(["ab cd"], ["bc da"], marks=pytest.mark.known_bug("k16"))],
-                         ids=["with an outsider", "between two jobs", "through two processes of a job", "through three",
-                              "through two of each of two jobs", "through a job twice"])
-def test_a_deadlock_over_several_local_files_is_reported(lab, jobs, outsiders):
+def start_ring(lab, jobs, outsiders):
     """In "ab", a process holds the file a and asks for the file b."""
     def script(pairs):
         return "".join(f"{python(RING)} {lab.scratch}/{own} {lab.scratch}/{wanted} | cat & " for own, wanted in pairs.split()) + "wait"
@@ -107,7 +102,29 @@ def test_a_deadlock_over_several_local_files_is_reported(lab, jobs, outsiders):
     for one, pairs in zip(started, jobs + outsiders):
         assert [one.read_line() for _ in pairs.split()] == ["held\n"] * len(pairs.split())
     (lab.scratch / "go").touch()
-    assert "".join(one.finish(timeout=20).output for one in started).count("EDEADLOCK") == 1
+    return started
+
+
+@pytest.mark.parametrize("jobs, outsiders", [(["ab"], ["ba"]), (["ab", "ba"], []), (["ab", "bc", "cd", "de", "ea"], []),
+                                             (["ab bc"], ["ca"]), (["ab bc cd"], ["de ea"]), (["ab bc", "cd da"], [])],
+                         ids=["with an outsider", "between two jobs", "among five jobs", "through two processes of a job",
+                              "through three", "through two of each of two jobs"])
+def test_a_deadlock_over_several_local_files_is_reported(lab, jobs, outsiders):
+    assert "".join(one.finish(timeout=20).output for one in start_ring(lab, jobs, outsiders)).count("EDEADLOCK") == 1
+
+
+LONG_RING = " ".join(own + wanted for own, wanted in zip("abcdefhijklmnp", "bcdefhijklmnpa"))
+
+
+@pytest.mark.parametrize("jobs, outsiders", [(["ab cd"], ["bc", "da"]), ([], [LONG_RING[:-3], "pa"])],
+                         ids=["through a job twice", "a long one, without any job"])
+def test_a_deadlock_that_is_not_reported_lasts_until_one_of_its_processes_is_ended(lab, jobs, outsiders):
+    """POSIX leaves it to the system which cycles it finds, and Linux too misses some."""
+    *others, last = start_ring(lab, jobs, outsiders)
+    with pytest.raises(subprocess.TimeoutExpired):
+        last.process.wait(3)
+    last.kill()
+    assert "".join(one.finish(timeout=20).output for one in others).split() == ["both"] * (len(" ".join(jobs + outsiders).split()) - 1)
 
 
 @pytest.mark.parametrize("how", ["hold", pytest.param("hold-in-thread", marks=pytest.mark.known_bug("k17"))])

@@ -15,6 +15,8 @@
 namespace ahead::run {
 namespace {
 
+constexpr Time kMoment = 3 * kMillisecond;
+
 auto start_on(Worker& thread, auto task) {
   const auto work = std::make_shared<std::packaged_task<decltype(task())()>>(std::move(task));
   auto result = work->get_future();
@@ -48,10 +50,15 @@ LockAnswer lock_range(int fd, const Mutation& lock, int set_command, int test_co
   return {tests && range.l_type != F_UNLCK ? EAGAIN : 0, range};
 }
 
-// Gives EAGAIN once it has blocked for a moment. The kernel finds a deadlock only among those who
-// block, and two jobs that do so now and then will soon do it together.
+// The kernel finds a deadlock only among those who block. Two jobs that each do so for a moment, at
+// the same pace, may never meet. So all who try early in a second block until the same time.
+Time time_to_block() {
+  constexpr Time kMeeting = 100 * kMillisecond;
+  return std::max(kMoment, kMeeting - read_clock(CLOCK_REALTIME) % kSecond);
+}
+
+// Gives EAGAIN once it has blocked for a moment.
 LockAnswer lock_or_find_deadlock(int fd, const Mutation& lock) {
-  constexpr timespec kMoment = to_span(3 * kMillisecond);
   struct sigaction interrupt {};
   interrupt.sa_handler = [](int) {};
   ::sigaction(SIGURG, &interrupt, nullptr);
@@ -63,7 +70,7 @@ LockAnswer lock_or_find_deadlock(int fd, const Mutation& lock) {
   sigset_t urgent;
   sigemptyset(&urgent), sigaddset(&urgent, SIGURG);
   ::pthread_sigmask(SIG_UNBLOCK, &urgent, nullptr);
-  const itimerspec again_and_again{kMoment, kMoment};
+  const itimerspec again_and_again{to_span(kMoment), to_span(time_to_block())};
   ::timer_settime(timer, 0, &again_and_again, nullptr);
   LockAnswer answer = lock_range(fd, lock, F_SETLKW, F_GETLK);
   ::timer_delete(timer);
