@@ -24,7 +24,7 @@ from .recorder import HANG_SECONDS, PROGRAMS, PYTHON, plight_of
 
 OPERATIONS = ("names rename link attributes truncate look listing write temporary slots mapping folder below vectors locks ranges burst bequest "
            "pipe stream datagrams eventfd fifo epoll ends conversation counter passing signals settings state standard_input "
-           "nap fork execute shell thread crowd victim helper scatter board window database outsider pool").split()
+           "nap fork execute shell thread crowd victim helper scatter board window database outsider pool plain").split()
 BELLS = "pipe stream eventfd fifo signal name lock".split()
 MODES = [["--chaos", "30"], ["--chaos", "10"], ["--chaos", "10", "--max-undo", "16MiB"], []]
 HARMLESS_FAULTS = "delete_cache pause_daemon cut_link cut_link_up cut_link_down slow_link kill_all_servers pause_all_servers".split()
@@ -67,9 +67,16 @@ def script(random, operations, turns, base, share):
     roots = random.sample(list(places.values()), random.choice([1, 1, 2, 3]))
     chosen = random.sample(operations, min(len(operations), random.choice([2, 4, 8, 99])))
     chosen += random.choice([[], ["write", "look"], ["settings", "settings", "execute", "shell"], ["names", "rename", "slots"],
-                             ["outsider", "names", "write", "temporary"], ["board", "window", "fork"]])
+                             ["outsider", "names", "write", "temporary"], ["board", "window", "fork"],
+                             ["plain", "slots", "slots", "locks", "ranges"]])
     return (f"umask 22; export LC_ALL=C; ROOTS={':'.join(roots)} SCRATCH=$TMPDIR/scratch CHOSEN='{' '.join(chosen)}' "
             f"OUTSIDER={base.parent}/outsider BELLS='{' '.join(random.sample(BELLS, 2))}' exec {PYTHON} {PROGRAMS}/random_program.py w {turns}")
+
+
+def inheritance(random, base, share):
+    """What starts the program: perhaps with one file open twice, on the share or on local disk."""
+    folder, (one, other) = random.choice([None, None, share, share, base / "local"]), random.choices(["<>", ">>"], k=2)
+    return ["sh", "-c", f'mkdir {folder}; INHERITED="8 9" exec "$@" 8{one}{folder}/inherited 9{other}{folder}/inherited', "-"] if folder else []
 
 
 def standard_input():
@@ -115,7 +122,8 @@ class DifferentialTest:
         for folder in (ahead / "tmp", waiting / "tmp"):
             folder.mkdir(parents=True)
         job = office.start(script(Random(plan), self.operations, self.turns, ahead, office.mount / str(number)), *flags, stdin=standard_input(),
-                           env={"HEADERS": str(office.mount / "headers"), "TMPDIR": str(ahead / "tmp")})
+                           env={"HEADERS": str(office.mount / "headers"), "TMPDIR": str(ahead / "tmp")},
+                           wrapper=inheritance(Random(plan), ahead, office.mount / str(number)))
         glimpsed, output = self._watch(job, ahead / "local", office)
         (replay := self.record.folder / f"{number}.ahead").write_text(f"# {flags} {job.script}\n{output}")
         seeds = [line.split()[2] for line in output.splitlines() if " throws " in line]
@@ -124,7 +132,8 @@ class DifferentialTest:
             yield "hang" if job.status is None else "error", f"status {job.status}: {job.errors[-600:]}"
             return
         reference = local(script(Random(plan), self.operations, self.turns, waiting, waiting / "share"), waiting, None, stdin=standard_input(),
-                     env={"HEADERS": str(self.lab.scratch / "headers"), "TMPDIR": str(waiting / "tmp"), "REPLAY": str(replay)})
+                     env={"HEADERS": str(self.lab.scratch / "headers"), "TMPDIR": str(waiting / "tmp"), "REPLAY": str(replay)},
+                     wrapper=inheritance(Random(plan), waiting, waiting / "share"))
         counts.update({key: job.stats[key] for key in ("guesses", "wrong_guesses", "processes_rolled_back")},
                       comparisons=1, operations=output.count("\n"))
         findings = [("leak", f"{token} reached a local file") for token in glimpsed - kept]

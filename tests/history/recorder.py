@@ -14,7 +14,7 @@ from .trials import play_trials
 from .worker import is_sound
 
 LANES = (["order"], ["order"], ["crowd"], ["crowd"], ["sigkill", "order"], ["litmus"], ["litmus"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
-         ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["quota", "order", "revoke", "order"])
+         ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["handover"], ["quota", "order", "revoke", "order"])
 HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased"])
 
 

@@ -30,6 +30,9 @@ class Run:
         words = ["env", "-C", rig.mount(seat.client)]
         if seat.shared:
             words = ["setpriv", f"--reuid={seat.uid}", f"--regid={seat.uid}", "--clear-groups", *words]
+        if any("inherit" in actor["habits"] for actor in actors):
+            lock = next(thing["path"] for thing in things.values() if thing["kind"] == "lock")
+            words += ["sh", "-c", 'exec "$@" 9<>"$0"', lock]
         if mode != "plain":
             words += [rig.top / "bin/ahead", "run", "--explain", "--stats", self._files / "stats", *LAUNCHERS[mode], "--"]
         self._errors, self._input_lock = tempfile.TemporaryFile(), threading.Lock()

@@ -435,6 +435,17 @@ class Killed(Trial):
                                    for _ in range(self.dice.randint(1, 2))))
 
 
+class Handover(Trial):
+    """Jobs lock and append through descriptors that they have inherited, or that a plain program gets while they hold the lock."""
+
+    def plan(self):
+        lock = self.thing("lock", self.dice.choice(SHARE))
+        log = self.thing("log", self.dice.choice(SHARE), lock=lock, locking=self.dice.choice(["flock", "fcntl"]))
+        for index, seat in enumerate(self.seats(self.dice.randint(2, 3))):
+            habits = ["hand over", "tell"] + [habit for habit in ("inherit", "leave the unlock") if self.dice.random() < 0.5]
+            self.add(seat, self.mode() if index else self.dice.choice(JOBS), self.actor([("bump", log)] * 6, pace=0.1, habits=habits))
+
+
 class Synchronous(Trial):
     """Appends are saved only by O_SYNC or O_DSYNC, on descriptors that stay open, while a reader beside the servers keeps looking."""
 
@@ -486,7 +497,7 @@ class Leased(Trial):
 
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
-                                                   Archive, Killed, Synchronous, Mapped, Wal, Leased)}
+                                                   Archive, Killed, Handover, Synchronous, Mapped, Wal, Leased)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92"}
 
 

@@ -31,6 +31,12 @@ def test_random_programs_under_wrong_guesses_match_a_run_on_local_disk(tmp_path)
     assert counts["comparisons"] == 12 and counts["processes_rolled_back"]
 
 
+@pytest.mark.unsanitized
+def test_open_files_that_are_shared_with_outsiders_match_those_on_local_disk(tmp_path):
+    findings, counts = compare_in_lab(Record(tmp_path), seed=1, cases=2, only="plain slots locks ranges".split(), most=8, turns=10)
+    assert findings == [] and counts["comparisons"] == 8
+
+
 @pytest.mark.parametrize("flags, verdict", [([], "calm"), (["--chaos", "50"], "undone")])
 def test_the_bystander_notices_a_rollback_and_nothing_else(lab, flags, verdict):
     """Otherwise the audit's check of promise 4 would pass whatever happened. Chaos gets some thirty chances."""

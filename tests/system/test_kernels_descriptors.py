@@ -15,9 +15,11 @@ fcntl.fcntl(1, fcntl.F_SETFL, 0) if how == "mode" else os.ftruncate(last, os.lse
 """
 
 
-@pytest.mark.parametrize("how, size, redirection", [("once", 1200000, ">>log"), ("twice", 10, ">>log 3>>log"), ("mode", 1200000, ">log")])
+@pytest.mark.parametrize("how, size, redirection",
+                         [("once", 1200000, ">>log"), ("twice", 10, ">>log 3>>log"), ("mode", 1200000, ">log")])
 def test_the_offset_after_an_append_counts_the_jobs_earlier_appends(lab, how, size, redirection):
-    lab.client("office", "20ms").plain(f"{{ {RUN} {PYTHON} {script_file(lab, APPENDER)} {how} {size}; echo done; }} {redirection}")
+    appender = script_file(lab, APPENDER)
+    lab.client("office", "20ms").plain(f"{{ {RUN} {PYTHON} {appender} {how} {size}; echo done; }} {redirection}")
     assert (lab.client("centre").mount / "log").read_bytes() == b"a" * 5000 + b"b" * size + b"done\n"
 
 
@@ -32,14 +34,16 @@ for _ in range(int(count)):
     os.access("header", os.F_OK), os.write(1, letter * int(size) + b"\\n"), time.sleep(pause)
 """
 RACES = {"local log": "{run} sh -c '{writer} a 60 100000 0.005 >&3' 3>>{log} & (cd /; {writer} b 8000 5 0.00005 >>{log}); wait",
-         "share": "{run} bash -c '{{ {writer} a 60 100000 0.001 & (cd /; setpriv {writer} b 300 5 0.001); wait; }} >log'; cp log {log}"}
+         "share": "{run} bash -c '{{ {writer} a 60 100000 0.001 & (cd /; setpriv {writer} b 300 5 0.001); wait; }} >log'"
+                  "; cp log {log}"}
 
 
 @pytest.mark.lab(leases=False)  # only a job with an open guess holds its writes
 @pytest.mark.parametrize("race", RACES)
 def test_nobody_writes_into_the_middle_of_a_long_held_write(lab, race):
     log = lab.scratch / "log"
-    lab.client("office", "40ms").plain(": >header; " + RACES[race].format(run=RUN, writer=f"{PYTHON} {script_file(lab, WRITER)}", log=log))
+    script = RACES[race].format(run=RUN, writer=f"{PYTHON} {script_file(lab, WRITER)}", log=log)
+    lab.client("office", "40ms").plain(f": >header; {script}")
     assert set(log.read_bytes().splitlines()) == {b"a" * 100000, b"b" * 5}
 
 
@@ -56,8 +60,8 @@ def test_a_process_is_one_owner_of_fcntl_locks_whichever_descriptors_it_uses(lab
     assert run_with_two_descriptors(lab, """
 def is_free():
     return not os.waitpid(os.fork() or os._exit(fcntl.fcntl(3, fcntl.F_GETLK, b"\\1" + bytes(31))[0] != fcntl.F_UNLCK), 0)[1]
-fcntl.lockf(os.open("file", os.O_RDWR), fcntl.LOCK_SH), fcntl.lockf(3, fcntl.LOCK_EX | fcntl.LOCK_NB), print(is_free(), flush=True)
-os.close(4), print(is_free())""") == "False\nTrue\n"
+fcntl.lockf(os.open("file", os.O_RDWR), fcntl.LOCK_SH), fcntl.lockf(3, fcntl.LOCK_EX | fcntl.LOCK_NB)
+print(is_free(), flush=True), os.close(4), print(is_free())""") == "False\nTrue\n"
 
 
 HOLDER = """import fcntl, os, subprocess, sys
@@ -85,7 +89,8 @@ def test_an_fcntl_lock_is_kept_when_another_descriptor_of_its_file_is_handed_ove
     office, centre, go = lab.client("office", "20ms"), lab.client("centre"), f"cd {lab.scratch}; " * (place != "share")
     centre.plain(f"{go}: >file")
     inherited = f"3<>{'' if place == 'share' else f'{lab.scratch}/'}file" * (through == "inherited")
-    holder = office.start_plain(f"""{RUN} sh -c '{go}exec {PYTHON} {script_file(lab, HOLDER)} "{through}"' {inherited}""", stdin=subprocess.PIPE)
+    command = f'{go}exec {PYTHON} {script_file(lab, HOLDER)} "{through}"'
+    holder = office.start_plain(f"{RUN} sh -c '{command}' {inherited}", stdin=subprocess.PIPE)
     assert holder.read_line() == "\n", holder.errors
     centre.plain(go + TRY_RANGE, status=1)
     holder.tell(), holder.finish()
@@ -116,7 +121,8 @@ lock = {LOCKS[kind]}
 if len(sys.argv) == 1:
     os.dup2(os.open("file", os.O_RDWR | os.O_CREAT), 9, True), os.closerange(3, 9)
     lock(fcntl.LOCK_EX), os.write(9, b"one "), os.execvp("setpriv", ["setpriv", sys.executable, __file__, "plain"])
-lock(fcntl.LOCK_EX | fcntl.LOCK_NB), os.write(9, b"two"), print(flush=True), input(), lock(fcntl.LOCK_UN), print(flush=True), input()""")
+lock(fcntl.LOCK_EX | fcntl.LOCK_NB), os.write(9, b"two"), print(flush=True), input()
+lock(fcntl.LOCK_UN), print(flush=True), input()""")
     job = office.start(f"{PYTHON} {program}", *flags, stdin=subprocess.PIPE)
     attempt = "flock -n file true" if kind == "flock" else TRY_RANGE
     assert job.read_line() == "\n", job.errors
@@ -136,7 +142,8 @@ def test_a_waiting_colleague_never_gets_a_lock_in_the_middle_of_its_hand_over(la
 
 
 def test_a_lock_ends_with_the_last_close_of_a_file_that_the_job_has_written_since_its_hand_over(lab):
-    lab.client("office", "10ms").run("for n in $(seq 20); do { flock -n 1; setpriv true; : >guess; echo $n; } >log; flock -n log true; done")
+    script = "for n in $(seq 20); do { flock -n 1; setpriv true; : >guess; echo $n; } >log; flock -n log true; done"
+    lab.client("office", "10ms").run(script)
 
 
 def test_a_plain_program_ends_a_lock_by_closing_its_last_descriptor(lab):
@@ -145,15 +152,18 @@ def test_a_plain_program_ends_a_lock_by_closing_its_last_descriptor(lab):
 
 def test_a_folder_keeps_one_offset_with_a_plain_program(lab):
     names = script_file(lab, "import ctypes; print(ctypes.CDLL(None).syscall(217, 3, bytes(999), 999) > 0)")
-    assert lab.client("office", "10ms").run(f"""mkdir folder; exec 3<folder; setpriv {PYTHON} {names}; {PYTHON} {names}
-        flock 3; flock -n folder true || echo busy; : >/dev/fd/3/new; ls folder""").output.split() == ["True", "False", "busy", "new"]
+    assert lab.client("office", "10ms").run(f"""mkdir folder; exec 3<folder
+        setpriv {PYTHON} {names}; {PYTHON} {names}
+        flock 3; flock -n folder true || echo busy; : >/dev/fd/3/new
+        ls folder""").output.split() == ["True", "False", "busy", "new"]
 
 
 def test_a_received_file_brings_its_lock_along(lab):
     program = script_file(lab, """import fcntl, os, socket, subprocess
 is_free = lambda: print(subprocess.call(["flock", "-n", "file", "true"]) == 0, flush=True)
 one, other = socket.socketpair()
-fcntl.flock(file := os.open("file", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX), socket.send_fds(one, [b"x"], [file]), os.close(file), is_free()
+fcntl.flock(file := os.open("file", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+socket.send_fds(one, [b"x"], [file]), os.close(file), is_free()
 fcntl.flock(socket.recv_fds(other, 1, 1)[1][0], fcntl.LOCK_UN), is_free()""")
     assert lab.client("office", "10ms").run(f"{PYTHON} {program}").output == "False\nTrue\n"
 

@@ -21,7 +21,7 @@ from process_operations import POLLER, QUEUES, SIGNALS  # noqa: E402
 
 HEADERS, CHOSEN, SCRATCH = os.environ["HEADERS"], os.environ["CHOSEN"].split(), os.environ["SCRATCH"]
 GO, DONE = signal.SIGRTMIN, signal.SIGRTMIN + 1
-CHANCES = {"window": 1, "database": 0.15}  # other operations that are methods start children, and get rarer with depth
+CHANCES = {"window": 1, "database": 0.15, "plain": 0.3}  # other operations that are methods start children, and get rarer with depth
 SEEDS = {}
 if "REPLAY" in os.environ:
     with open(os.environ["REPLAY"]) as replay:
@@ -143,6 +143,11 @@ class RandomProgram:
                    *pair(dice, token)]
         return os.waitpid(os.posix_spawn("/bin/bash", command, os.environ), 0)[1]
 
+    def plain(self, dice, token):
+        """A program that leaves the job uses the family's open files, whose offsets and locks are the kernel's from then on."""
+        command = ["setpriv", sys.executable, "-ISB", f"{os.path.dirname(__file__)}/plain_program.py", str(dice.random()), token]
+        return os.waitpid(os.posix_spawnp(command[0], command, os.environ), 0)[1]
+
     def thread(self, *_):
         child = RandomProgram(self.next_name())
         return in_thread(lambda: child.run(1))()
@@ -235,6 +240,8 @@ def found_the_family():
     os.dup2(os.open(ROOTS[-1], os.O_DIRECTORY), FOLDER)
     for slot in SLOTS:
         os.dup2(os.open(f"{ROOTS[slot % len(ROOTS)]}/slot{slot}", os.O_RDWR | os.O_CREAT, 0o644), slot)
+    for slot, inherited in zip(SLOTS[2:], os.environ.get("INHERITED", "").split()):
+        os.dup2(int(inherited), slot)
 
 
 if __name__ == "__main__":
