@@ -12,7 +12,7 @@ made again. Each of the earlier patches (stand-ins in the queue, a lifted backlo
 | Change | Ends | Other options |
 |---|---|---|
 | `socket`, `connect` and `accept` are the kernel's. The second queue, TCP in memory and `accepting.cc` are gone | arun3, bchan4, and the addresses and the queue of chan1 | None was built: three attempts at patching had failed |
-| A FIFO outside the job's own folders is the kernel's | chan1 for those | |
+| A FIFO outside `$TMPDIR`, also in a declared folder, is the kernel's | chan1 for those | |
 | The supervisor has a copy of each end of a socket pair, and refills that very pair | The credentials of chan1 | Whoever turns it real could make the new pair, but need not be its creator |
 | A pidfd that is sent over a socket arrives as the kernel's, for the process's first pid | The pidfd of chan1 | `ENOSYS` from `pidfd_open` would break programs that work today |
 | `EPOLLONESHOT` turns its channel real | The spent one-shot of local10 | |
@@ -36,7 +36,7 @@ The pair's difference was not looked into: the two builds ran side by side, each
 ## Still open (chan1)
 
 An outsider who opens a job's pipe through `/proc` cannot read it, and is no writer until it has written. A placeholder that cannot be opened would make that a clean refusal, but would also
-refuse `echo >/proc/PID/fd/1`, which works. To be exact, the bytes would have to be in the kernel before the outsider's `read`, which nothing can delay. A FIFO in the job's own folders still hears of an outsider late.
+refuse `echo >/proc/PID/fd/1`, which works. To be exact, the bytes would have to be in the kernel before the outsider's `read`, which nothing can delay. A FIFO in `$TMPDIR` is behind [the daemon's gate](guarded-tmpdir.md).
 
 ## Tests replaced
 

@@ -32,13 +32,16 @@ def test_one_who_has_seen_a_wrong_guess_in_proc_goes_back_with_it(lab, what):
 
 
 SCRIPTS = {
-    "working folder": "mkdir -p a/b; cd a/b; echo text >file; readlink /proc/$$/cwd; (cd /; cat /proc/$$/cwd/file; ls /proc/$$/cwd)",
-    "open file": "echo text >file; exec 7<file 8<.; (exec 7<&- 8<&-; readlink /proc/$$/fd/7; cat /proc/$$/fd/7 /proc/$$/fd/8/file); :",
+    "working folder": "mkdir -p a/b; cd a/b; echo text >file; readlink /proc/$$/cwd; "
+                      "(cd /; cat /proc/$$/cwd/file; ls /proc/$$/cwd)",
+    "open file": "echo text >file; exec 7<file 8<.; "
+                 "(exec 7<&- 8<&-; readlink /proc/$$/fd/7; cat /proc/$$/fd/7 /proc/$$/fd/8/file); :",
     "removed file": "echo text >file; exec 7<file; rm file; (exec 7<&-; cat /proc/$$/fd/7); :",
     "descriptors": "exec 7</dev/null; ls /proc/$$/fd /proc/self/fd | grep -v proc; :",
     "limits": "ulimit -n 90; ulimit -c 7; ulimit -v 9000000; grep -E 'open files|core|address' /proc/$$/limits; "
               "prlimit -p $$ -n -c -v; prlimit -p $$ --core=1024:1024; ulimit -c",
-    "long path": "d=$LOCAL/$(printf %0200d 0); mkdir -p $d; cp /bin/dash $d; $d/dash -c 'readlink /proc/$$/exe; cmp /proc/$$/exe /bin/dash; :'",
+    "long path": "d=$LOCAL/$(printf %0200d 0); mkdir -p $d; cp /bin/dash $d; "
+                 "$d/dash -c 'readlink /proc/$$/exe; cmp /proc/$$/exe /bin/dash; :'",
     "moved program": "$LOCAL/shell -c 'mv $LOCAL/shell $LOCAL/moved; readlink /proc/$$/exe; cmp /proc/$$/exe /bin/dash; "
                      "rm $LOCAL/moved; readlink /proc/$$/exe; :'",
     "fexecve": python('import os; os.execve(os.open("/bin/dash", 0), ["sh", "-c", "readlink /proc/$$/exe; :"], {})'),

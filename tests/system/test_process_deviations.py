@@ -27,6 +27,14 @@ def test_a_job_gives_what_linux_gives(lab, case):
     assert lab.client("client", "20ms").run(f"{program} {case}", timeout=60).output == expected
 
 
+def test_an_outsider_at_a_fifo_in_a_private_folder_counts_at_once(lab):
+    program, folder = f"exec {PYTHON} -u {PROGRAMS}/deviations.py {lab.scratch}/outsider", lab.scratch / "private"
+    folder.mkdir()
+    assert lab.adopt(Job(f"{program} serve", lab.scratch)).read_line() == "ready\n"
+    job = lab.client("client", "20ms").run(f"TMPDIR={folder} {program} outsider_at_a_fifo", "--private", str(folder), timeout=60)
+    assert job.output == "{'EAGAIN'}\n"
+
+
 @pytest.mark.parametrize("case, answer", [("high_descriptor", "EBADF"), ("sigsys", "('EINVAL', [])")])
 def test_what_the_runtime_keeps_for_itself_is_refused(lab, case, answer):
     assert lab.client("client").run(f"exec {PYTHON} -u {PROGRAMS}/deviations.py none {case}").output == answer + "\n"

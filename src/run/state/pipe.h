@@ -14,7 +14,7 @@
 //              each holder fetches its end at its next call: see supervisor/output/channels.h.
 //
 // A channel that has an address is the kernel's from the start, since its queue and its names could
-// not be made again later. Only a FIFO in the job's own folders is not.
+// not be made again later. Only a FIFO in $TMPDIR is not.
 #pragma once
 
 #include <span>

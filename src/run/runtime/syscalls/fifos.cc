@@ -38,7 +38,8 @@ bool may_be_own(const Target& target, FileId id) REQUIRES_JOB_LOCK {
   for ([[maybe_unused]] const Pipe& pipe : job().channels) count++;
   if (count >= kMostChannels || job().fifos.has_been_real(id) || job().processes.outside > 0)
     return false;
-  return is_private(target);
+  // Only in $TMPDIR does an outsider wait until the job has heard of it.
+  return target.zone != Zone::declared && is_private(target);
 }
 
 // The ends that stop waiting when one is opened in this way.

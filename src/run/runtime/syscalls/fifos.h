@@ -1,4 +1,4 @@
-// FIFOs in the job's own folders, such as GNU make's job server. Any other is the kernel's.
+// FIFOs in the job's $TMPDIR, such as GNU make's job server. Any other is the kernel's.
 //
 // Such a FIFO is a Pipe, found by its inode, with one end for each open(). The kernel's FIFO is
 // left alone until an open has been confirmed. Then the supervisor opens it too, and if an outsider
