@@ -27,3 +27,5 @@ give the kernel a member that it has closed. Doing that at the close would cost 
 the closing of another.
 
 **Test.** `tests/system/test_random_channels.py`, at 0 ms, at 4 ms and under `--chaos`.
+
+**Since.** local10 is [fixed](../channels-with-addresses.md).

@@ -24,3 +24,5 @@ never timed out. Three queued real-time signals became one at `execve`, and igno
 
 **Test.** `test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it` and the next three, in
 `tests/system/test_outsiders_signals.py`.
+
+**Since.** signals7 is [fixed](../what-a-new-process-lacks.md).
