@@ -47,11 +47,23 @@ The mount used to release a closed file's lock only after all its job's batches 
 
 ## What it costs
 
-A round trip for each kind of lock that is handed over. After the job's last close of a handed-over file of the share, its next change waits for that close. Listing an inherited folder waits.
+The mount takes over a lock in a round trip, and frees it in another. After the job's last close of a handed-over file of the share, its next change waits for that close. Listing an inherited folder waits.
+
+| Median seconds over 60 ms, on a busy machine | 0.2.0 | Now, with this release's other changes |
+|---|---|---|
+| `ahead run true`, 15 runs | 0.028 | 0.031 |
+| `setpriv echo a >out`, and then a change to the share, 5 runs | 0.24 | 0.26 |
+| `(flock 9; setpriv true) 9<lock`, and then such a change, 5 runs | 0.31 | 0.46 |
+| `{ cat <&3; echo; } >out` with 20 MB inherited, 3 runs | 11.2 | 0.44 |
 
 ## What remains
 
 A folder that the job has partly listed keeps a second offset, since the mount has its names in another order. A `splice` from an outsider's pipe takes the bytes before it writes them, so a write
 that fails loses them, with its error.
 
-**Tests.** `test_kernels_descriptors.py`, `test_files_of_plain_programs.py`, `test_locks_and_plain_programs.py` and `test_rare_file_calls.py`, in `tests/system`.
+Until the servers have version 9, a lock stays the job's and ends with the job's last holder. So a daemon that a plain program leaves behind does not keep it, as it did in 0.2.0.
+With 0.2.0's servers, 53 of 64 of these tests pass. The other eleven are that case and those in which a plain program uses the lock.
+
+The kernel still does not know of a job's own open files, so their mount can be made read-only. One real writer for each mount would refuse that for too long, and was not built.
+
+**Tests.** The differential test has the operation `plain` and inherited files, and the recorder the trial `handover`. Also `test_kernels_descriptors.py`, `test_files_of_plain_programs.py`, `test_locks_and_plain_programs.py` and `test_rare_file_calls.py`, in `tests/system`.

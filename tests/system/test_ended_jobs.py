@@ -4,17 +4,18 @@ import subprocess
 import time
 
 import pytest
-from harness import ahead, eventually
+from file_rig import script_file
+from harness import PYTHON, ahead, eventually
 
 
 def has_no_batches(client):
     return " 0 batches" in ahead(f"status {client.mount}", status=None).output
 
 
-def prepare(client, change, before=":"):
+def prepare(client, change):
     """A job that will make that change as the last thing that it does."""
     client.run("echo start >result")
-    job = client.start(f"{before}; echo ready; read; {change}", stdin=subprocess.PIPE)
+    job = client.start(f"echo ready; read; {change}", stdin=subprocess.PIPE)
     job.read_line()
     eventually(lambda: has_no_batches(client))
     return job
@@ -51,11 +52,20 @@ def test_nor_does_one_whose_last_batch_was_late_and_was_being_sent_again(lab):
     check_that_a_later_save_stands(office, centre)
 
 
-@pytest.mark.parametrize("change", ["echo old >>result", "mv other result", "rm result", "chmod 0 result"])
+CHANGES = {"append": 'os.write(file, b"old")', "rename": 'os.rename("other", "result")', "removal": 'os.remove("result")',
+           "mode": "os.fchmod(file, 0)"}
+
+
+@pytest.mark.parametrize("change", CHANGES)
 def test_nor_does_one_that_only_appends_or_changes_names_or_attributes(lab, change):
     office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
-    centre.plain("echo other >other")
-    job = prepare(office, f"exec {change}", before="cat other >/dev/null")
+    office.run("echo other >other; echo start >result; chmod 644 result")
+    program = script_file(lab, f"""import os
+file = os.open("result", os.O_WRONLY | os.O_APPEND)
+os.stat("other"), print(flush=True), input(), {CHANGES[change]}, os._exit(0)""")
+    job = office.start(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
+    job.read_line()
+    eventually(lambda: has_no_batches(office))
     office.link("--cut"), job.tell()
     eventually(lambda: not has_no_batches(office))
     job.process.kill(), job.finish(None)

@@ -5,6 +5,14 @@ import pytest
 from file_rig import RUN, script_file
 from harness import PYTHON
 
+
+def warm_client(lab, rtt):
+    """Until a client has heard how much room the share has, its jobs leave all such writes to the kernel."""
+    client = lab.client("office", rtt)
+    client.run("mkdir warm"), client.run("rmdir warm")
+    return client
+
+
 APPENDER = """import fcntl, os, sys
 how, size = sys.argv[1], int(sys.argv[2])
 if how == "mode": fcntl.fcntl(1, fcntl.F_SETFL, os.O_APPEND)
@@ -19,13 +27,13 @@ fcntl.fcntl(1, fcntl.F_SETFL, 0) if how == "mode" else os.ftruncate(last, os.lse
                          [("once", 1200000, ">>log"), ("twice", 10, ">>log 3>>log"), ("mode", 1200000, ">log")])
 def test_the_offset_after_an_append_counts_the_jobs_earlier_appends(lab, how, size, redirection):
     appender = script_file(lab, APPENDER)
-    lab.client("office", "20ms").plain(f"{{ {RUN} {PYTHON} {appender} {how} {size}; echo done; }} {redirection}")
+    warm_client(lab, "20ms").plain(f"{{ {RUN} {PYTHON} {appender} {how} {size}; echo done; }} {redirection}")
     assert (lab.client("centre").mount / "log").read_bytes() == b"a" * 5000 + b"b" * size + b"done\n"
 
 
 def test_the_offset_after_an_outsiders_append_counts_the_jobs(lab):
     tell = f"{PYTHON} -c 'import os; os.write(3, b\"b\"); print(os.lseek(3, 0, os.SEEK_CUR))'"
-    assert lab.client("office", "20ms").plain(f"exec 3>>log; {RUN} sh -c 'printf aaaa >&3'; {tell}").output == "5\n"
+    assert warm_client(lab, "20ms").plain(f"exec 3>>log; {RUN} sh -c 'printf aaaa >&3'; {tell}").output == "5\n"
 
 
 WRITER = """import os, sys, time
@@ -43,13 +51,13 @@ RACES = {"local log": "{run} sh -c '{writer} a 60 100000 0.005 >&3' 3>>{log} & (
 def test_nobody_writes_into_the_middle_of_a_long_held_write(lab, race):
     log = lab.scratch / "log"
     script = RACES[race].format(run=RUN, writer=f"{PYTHON} {script_file(lab, WRITER)}", log=log)
-    lab.client("office", "40ms").plain(f": >header; {script}")
+    warm_client(lab, "40ms").plain(f": >header; {script}")
     assert set(log.read_bytes().splitlines()) == {b"a" * 100000, b"b" * 5}
 
 
 def run_with_two_descriptors(lab, program):
     script = script_file(lab, f"import fcntl, os\n{program}")
-    return lab.client("office", "60ms").plain(f"echo old >file; {RUN} {PYTHON} {script} 3<>file 4<file").output
+    return warm_client(lab, "60ms").plain(f"echo old >file; {RUN} {PYTHON} {script} 3<>file 4<file").output
 
 
 def test_fstat_of_one_inherited_descriptor_shows_a_write_through_another(lab):
@@ -156,6 +164,13 @@ def test_a_folder_keeps_one_offset_with_a_plain_program(lab):
         setpriv {PYTHON} {names}; {PYTHON} {names}
         flock 3; flock -n folder true || echo busy; : >/dev/fd/3/new
         ls folder""").output.split() == ["True", "False", "busy", "new"]
+
+
+@pytest.mark.known_bug("files3")
+def test_a_partly_listed_folder_keeps_one_offset_with_a_plain_program(lab):
+    one_name = script_file(lab, "import ctypes; print(ctypes.CDLL(None).syscall(217, 3, bytes(24), 24) > 0)")
+    script = f"mkdir folder; exec 3<folder; {PYTHON} {one_name}; for n in 1 2; do setpriv {PYTHON} {one_name}; done"
+    assert lab.client("office", "10ms").run(f"{script}; {PYTHON} {one_name}").output.split() == ["True", "True", "False", "False"]
 
 
 def test_a_received_file_brings_its_lock_along(lab):
