@@ -10,7 +10,8 @@ MAP = 'file = os.open("table", os.O_RDWR); pages = mmap.mmap(file, 0)'
 
 
 def start_mapper(lab, office):
-    mapper = office.start_plain(python(lab, f'{MAP}; pages[0] = ord("A"); print(); input(); pages[1] = ord("B")'), stdin=subprocess.PIPE)
+    program = python(lab, f'{MAP}; pages[0] = ord("A"); print(); input(); pages[1] = ord("B")')
+    mapper = office.start_plain(program, stdin=subprocess.PIPE)
     mapper.read_line()
     return mapper
 
@@ -28,8 +29,9 @@ def test_a_job_that_has_read_a_file_sees_the_stores_of_a_later_mapper(lab, look)
     assert job.finish().output == "A.\n"
 
 
-@pytest.mark.parametrize("change, expected", [("printf XX >table", "XB"), ("truncate -s 3 table", "AB."), ("printf X >>table", "AB....X"),
-                                              ("fallocate -p -o 2 -l 2 table", "AB\0\0..")], ids=["rewrite", "truncate", "append", "punch"])
+@pytest.mark.parametrize("change, expected", [("printf XX >table", "XB"), ("truncate -s 3 table", "AB."),
+                                              ("printf X >>table", "AB....X"), ("fallocate -p -o 2 -l 2 table", "AB\0\0..")],
+                         ids=["rewrite", "truncate", "append", "punch"])
 def test_a_mappers_stores_do_not_undo_a_jobs_change(lab, change, expected):
     office = lab.client("office", "10ms")
     office.plain("printf ...... >table")
@@ -107,3 +109,26 @@ def test_a_job_runs_ahead_on_a_file_that_is_open_both_ways_and_not_mapped(lab):
         file.write(b"......"), file.seek(0), file.read()
         job = office.run("printf XX 1<>table; cat table")
     assert job.output == "XX...." and "a mapped file" not in job.stats["waits"]
+
+
+@on_either_kernel
+def test_jobs_and_programs_that_map_write_and_rename_at_once_lose_nothing(lab, old_kernel):
+    """Each publishes a file of its own again and again, and counts in its own byte of a common one, by a store or by a write."""
+    office, centre = client_on(lab, "office", old_kernel, rtt="4ms"), lab.client("centre")
+    office.plain("mkdir a b; truncate -s 65536 table")
+    programs = [(office.start_plain if me < 4 else office.start)(python(lab, f"""
+        for n in range(1, 31):
+            path = ["a", "b", "."][n % 3] + "/new{me}"
+            os.ftruncate(own := os.open(path, os.O_RDWR | os.O_CREAT), 40000)
+            with mmap.mmap(own, 0) as stores:
+                stores[:] = bytes([n]) * 40000
+                os.pwrite(own, b"w", 5), os.rename(path, "out{me}")
+                assert {me} >= 4 or open("{centre.mount}/out{me}", "rb").read() == stores[:]
+            os.close(own)
+            if {me} % 2:
+                {MAP}; pages[{me}] += 1; pages.close()
+            else:
+                file = os.open("table", os.O_RDWR); os.pwrite(file, bytes([os.pread(file, 1, {me})[0] + 1]), {me})
+            os.close(file)""")) for me in range(8)]
+    [program.finish() for program in programs]
+    assert (centre.mount / "table").read_bytes()[:8] == bytes([30]) * 8
