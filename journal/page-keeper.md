@@ -69,6 +69,8 @@ Seconds on a busy machine (a load of 150 on 32 cores), two runs of each, at 60 m
 
 A stopped job that holds that advisory lock keeps a first reader of the file's pages waiting.
 
+On Debian's 6.1 under QEMU, 15 cases of the tests below passed and none failed before the run's time was up. There, after `drop_caches`, a CREATE in the root took the 2 s, and the rename that followed had all its stores.
+
 ## What went wrong
 
 - We took a long write for over once its last part was *sent*. Under load a part came late and was sent again, after the file had been closed to jobs, and 8 runs of 24 ended short. It now takes the verdict.

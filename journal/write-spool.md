@@ -13,7 +13,7 @@ at the verdict. If the disk does not take it, the write waits. The next daemon [
 | A colleague has saved since | It is sent only if the file has the version and root that a batch was to be made to, or has both the times of one spooled write. Each batch guesses that version. Otherwise the bytes are set aside, with a warning |
 | Some of it was saved, and the verdict was lost | The same two tests say how much. We first meant to count versions and compare bytes, but a write that changes nothing makes a colleague's change pass for ours |
 | The old batch is still on its way | A killed daemon's socket goes on sending. So spooled appends now expire like other writes, and the replay waits until they have, about two seconds after they were sent |
-| Its call had failed | A record follows each answer, and a write without one is not sent. After a reboot all are, since that record may have missed the `sync`, and no caller is left. A batch whose loss is reported is emptied with `fdatasync` first |
+| Its call had failed | A record follows each answer, and a last write without one is not sent. (Asking that of every write left gaps, since the next can be spooled first.) After a reboot all are sent, since that record may have missed the `sync`, and no caller is left. A batch whose loss is reported is emptied with `fdatasync` first |
 | It was made under a lock | The next holder may have gone by the old bytes. It is set aside |
 | A power cut tore the spool | Records have checksums and numbers, and nothing after a gap is sent |
 

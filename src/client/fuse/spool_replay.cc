@@ -63,6 +63,17 @@ Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<Spo
   return {};
 }
 
+// The kernel lets one write at a time through, so all but the last were answered, even if the
+// thread that was to record that had yet to run. To pass one over would leave a gap in the file.
+void note_implied_answers(std::vector<SpooledWrite>& writes) {
+  SpooledWrite* earlier = nullptr;
+  for (SpooledWrite& write : writes) {
+    if (write.record.kind != Kind::write) continue;
+    if (earlier) earlier->has_returned = true;
+    earlier = &write;
+  }
+}
+
 // How many of the writes the file has. Nothing if somebody else may have changed it since.
 std::optional<size_t> count_saved(std::span<const SpooledWrite> writes, const Inode& file) {
   const std::string root(reinterpret_cast<const char*>(&file.content), sizeof file.content);
@@ -154,6 +165,7 @@ Status replay(Share& share, const Leftover& leftover) {
     AHEAD_TRY(read_batch(path, is_of_this_boot, all, may_arrive_until));
   // A killed daemon's socket goes on sending. The tenth is for the error of our clock.
   if (share.client().now() < may_arrive_until + kSecond / 10) return Error{EAGAIN};
+  note_implied_answers(all);
   std::span<const SpooledWrite> left = all;
   const Result<Inode> file = share.inode(leftover.ino, true);
   if (!file && file.error().code == EIO) return file.error();
