@@ -36,4 +36,7 @@ since, and is within the noise.
 
 **A wrong guess.** The first test of killing a queued caller hung. Its `mkdir` was waiting in the kernel, for the lock of the folder in which the others were looking names up, and had sent nothing.
 
+**Found by a second reading.** The kernel's answer to the daemon's own question (`FUSE_NOTIFY_REPLY`, which a write to a page that has just been read waits for) went through the queue. It bears libfuse's
+number and not the kernel's, so once that met the number of a request in hand, such as a lock waiter's, the daemon aborted. It could also be queued behind 512 of root's calls. It is now handled as it is read.
+
 **Tests.** `tests/system/test_mount_threads.py`.

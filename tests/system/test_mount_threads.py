@@ -93,3 +93,26 @@ def test_a_crowd_that_waits_for_one_group_stops_no_other_user_and_no_other_volum
         assert Login(host, user).start(f"echo text >{user}; cat {user}").finish(timeout=60).output == "text\n"
     assert len(threads_of(host.pid)) < THREADS_OF_USER + OTHER_THREADS
     lab.server(2, "resume"), crowd.finish()
+
+
+# A write to a page that has just been read makes the daemon ask the kernel what it has cached.
+REWRITER = """
+    file = os.open("data", os.O_RDWR | os.O_CREAT)
+    os.write(file, bytes(1 << 16)), os.fsync(file)
+    reader = os.open("data", os.O_RDONLY)
+    def rewrite(times):
+        for _ in range(times):
+            os.posix_fadvise(reader, 0, 0, os.POSIX_FADV_DONTNEED)
+            os.pread(reader, 4096, 0), os.pwrite(file, b"new", 100)
+"""
+
+
+def test_the_kernels_answer_to_the_daemon_is_not_taken_for_a_request_of_the_same_number(lab):
+    """Each side numbers its own questions from 1, and a waiter for a lock keeps a low number in use."""
+    client = lab.client("client")
+    holder = client.start_plain(python(lab, HOLDER), stdin=subprocess.PIPE)
+    holder.read_line()
+    waiter = client.start_plain("exec flock wanted true")
+    eventually(lambda: Path(f"/proc/{waiter.process.pid}/syscall").read_text().startswith("73 "))  # flock
+    client.plain(python(lab, REWRITER + "    rewrite(1000)"))
+    holder.tell(), holder.finish(), waiter.finish()

@@ -119,8 +119,10 @@ Workers::Entry* Workers::admit(const fuse_buf& message) {
     if (entry) entry->interrupt.assign(bytes.data(), bytes.size());
     if (entry && !entry->is_running) return nullptr;
   }
-  // These wait for nothing.
-  if (opcode == FUSE_INTERRUPT || opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET) {
+  // These wait for nothing. The last answers a question of ours, and bears our number for that,
+  // which may be the kernel's for a request too.
+  if (opcode == FUSE_INTERRUPT || opcode == FUSE_FORGET || opcode == FUSE_BATCH_FORGET ||
+      opcode == FUSE_NOTIFY_REPLY) {
     fuse_session_process_buf(session_, &message);
     return nullptr;
   }
