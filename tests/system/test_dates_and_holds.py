@@ -100,8 +100,9 @@ def test_a_hold_keeps_a_folder_open_to_the_job_that_has_looked_into_it(lab, chan
         assert (first.finish().output, second.finish().output) != ("", "first\n"), "each was before the other"
 
 
-@pytest.mark.parametrize("shut, reopen", [("mv gate/open gate/shut", "mv gate/shut gate/open"), ("chmod 700 gate", "chmod 755 gate")],
-                         ids=["a name", "a mode"])
+@pytest.mark.parametrize("shut, reopen", [("mv gate/open gate/shut", "mv gate/shut gate/open"), ("chmod 700 gate", "chmod 755 gate"),
+                                          ("setfacl -m u:1234:- gate", "setfacl -m u:1234:rx gate")],
+                         ids=["a name", "a mode", "an access list"])
 def test_a_folder_must_have_been_open_when_local_disk_was_read(lab, shut, reopen):
     """A colleague closes a folder while a local file is half written, and has opened it again when the job's guess is
     checked. The job must not both look into the folder and read the half."""

@@ -167,7 +167,7 @@ void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan,
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     if (touch.role != Touch::Role::created && touch.role != Touch::Role::folder)
       note(Use::change, touch.ino);
-    if (touch.changes_access && mutation.verb == Verb::set_attributes)
+    if (touch.changes_access && (mutation.verb == Verb::set_attributes || mutation.list_kind()))
       note(Use::new_mode, touch.ino);
   }
   // A creation gives its name an inode that has never been there before.
