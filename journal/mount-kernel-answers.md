@@ -28,9 +28,11 @@ Linux holds one mutex for a whole file system from before the last look-ups of a
 We built the third, and a narrow form of the first. In a known outage a move confirms each folder on its paths at once, and so waits where it holds nothing. One that has the mutex already is let go with `EIO`, as an
 interrupted one is, but only if all of these hold: its batch has expired, its volume has been known to be down for 6 s, another volume answers, and some thread is blocked in a rename. Otherwise it waits, as before.
 
-The kernel does not say who waits for its mutex, so the daemon reads `wchan` of the threads that it may look at, once a second while the rest holds. That does not tell on which file system they wait, nor whether their own volume is up, so a move can
-fail needlessly. If the kernel hides `wchan`, the old wait is back. Neither gives a wrong answer.
+The kernel does not say who waits for its mutex, so the daemon reads `wchan` of the threads that it may look at, once a second while the rest holds. If the kernel hides `wchan`, the old wait is back.
+
+At first any blocked rename counted, on any file system. A second reading found that of two moves in the volume that was down, the first then failed, where release 0.2 made both. So a blocked rename
+now counts only if its latest look-up, or else its starting folder, is on this mount and in a volume that is not down.
 
 **Cost.** In an outage, a round trip for each folder on a move's paths. Otherwise each move between folders is entered in the watcher's list and taken out again.
 
-**Tests.** The last three in `tests/system/test_mount_with_a_group_down.py`.
+**Tests.** The last five in `tests/system/test_mount_with_a_group_down.py`.

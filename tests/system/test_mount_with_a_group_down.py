@@ -96,3 +96,33 @@ def test_the_release_of_a_lock_on_an_index_waits_for_its_holders_own_data_in_tha
         eventually(lambda: "no answer" in lab.logs()["office"])
         assert not ends(program, 2)
         assert lab.client("centre").plain("cat home/a/x; ls home").output == "text\na\nb\n"
+
+
+def await_rename(job):
+    eventually(lambda: Path(f"/proc/{job.process.pid}/syscall").read_text().startswith(("82 ", "264 ")))
+
+
+def test_a_move_gives_way_to_one_that_has_looked_up_no_name(lab):
+    with outage_beside(lab, MOVER) as (client, neighbour):
+        await_rename(neighbour), eventually(lambda: is_cut_off(client))
+        client.plain(python(lab, """
+            os.rename("x", "x", src_dir_fd=os.open("home/a", os.O_PATH), dst_dir_fd=os.open("home/b", os.O_PATH))"""), timeout=60)
+
+
+def test_moves_that_all_wait_for_that_group_are_all_made(lab):
+    """The second waits in the kernel for the first, but would gain nothing by its failure."""
+    both = python(lab, """
+        os.chdir("tools"); open("old/other", "w").close(); old, new = (os.open(name, os.O_PATH) for name in ("old", "new"))
+        print(); input()
+        failures = []
+        def move(name):
+            try: os.rename(name, name, src_dir_fd=old, dst_dir_fd=new)
+            except OSError as error: failures.append(error)
+        threads = [threading.Thread(target=move, args=[name]) for name in ("file", "other")]
+        [thread.start() for thread in threads], [thread.join() for thread in threads], print(failures)""")
+    with outage_beside(lab, both) as (client, neighbour):
+        eventually(lambda: is_cut_off(client))
+        assert not ends(neighbour, 10)  # longer than a move waits before it gives way
+        lab.server(2, "start")
+        assert neighbour.finish().output == "[]\n"
+    assert client.plain("ls tools/new").output == "file\nother\n"

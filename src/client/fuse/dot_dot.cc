@@ -10,8 +10,7 @@ namespace ahead::client::mount {
 
 std::vector<Ino> DotDotGuesses::lineage(const CallPath& path, size_t climbs) const {
   if (path.text.starts_with('/')) return {};
-  std::string link = path.start == AT_FDCWD ? concat("/proc/", thread_, "/cwd")
-                                            : concat("/proc/", thread_, "/fd/", path.start);
+  std::string link = link_to_start(thread_, path.start);
   std::vector<Ino> folders;
   for (; folders.size() <= climbs; link += "/..") {
     const std::optional<KernelInode> at = kernel_inode(link);

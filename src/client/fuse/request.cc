@@ -9,6 +9,23 @@ namespace ahead::client::mount {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+// A folder to which the thread's rename has walked. Ino::none if that is on another file system.
+Ino place_of_rename(MountState& mount, pid_t thread) {
+  const std::optional<SystemCall> call = Caller(thread).system_call();
+  for (MountState* const user : mount.all_users()) {
+    if (const Ino reached = user->walks.reached_by(thread, call); reached != Ino::none)
+      return reached;
+  }
+  // It has looked up no name here.
+  if (call && (call->paths.empty() || call->paths[0].text.starts_with('/'))) return Ino::none;
+  const auto start = kernel_inode(link_to_start(thread, call ? call->paths[0].start : AT_FDCWD));
+  return start && start->device == mount.self_access.device() ? start->ino : Ino::none;
+}
+
+}  // namespace
+
 Interrupts::Interrupts() : watcher_([this](std::stop_token stop) { watch(stop); }) {}
 
 void Interrupts::add(Request& request) {
@@ -83,7 +100,11 @@ bool Request::holds_up_other_moves() {
   if (moves_in_ == Ino::none || Clock::now() < next_look_for_moves_ ||
       mount.share.client().down_alone_for(moves_in_) < kLongerThanAnElection)
     return false;
-  const bool is_awaited = is_any_rename_blocked();
+  // One that would then wait for the same servers gains nothing.
+  const bool is_awaited = std::ranges::any_of(blocked_renamers(), [this](pid_t renamer) {
+    const Ino place = place_of_rename(mount, renamer);
+    return place != Ino::none && mount.share.client().down_alone_for(place) == 0s;
+  });
   if (!is_awaited) next_look_for_moves_ = Clock::now() + 1s;
   return is_awaited;
 }

@@ -311,7 +311,13 @@ bool has_mount_point_called(pid_t thread, std::string_view name) {
   return !table || table->find(ending + " r") != std::string::npos;  // then comes "ro" or "rw"
 }
 
-bool is_any_rename_blocked() {
+std::string link_to_start(pid_t thread, int start) {
+  return start == AT_FDCWD ? concat("/proc/", thread, "/cwd")
+                           : concat("/proc/", thread, "/fd/", start);
+}
+
+std::vector<pid_t> blocked_renamers() {
+  std::vector<pid_t> blocked;
   const auto names_in = [](const std::string& folder) {
     const auto names = list_folder(folder);
     return names ? *names : std::vector<std::string>();
@@ -321,10 +327,11 @@ bool is_any_rename_blocked() {
     for (const std::string& thread : names_in(concat("/proc/", process, "/task"))) {
       // It is lock_rename(), or a function of the like name into which that has been inlined.
       const auto function = read_file(concat("/proc/", process, "/task/", thread, "/wchan"));
-      if (function && function->find("renam") != std::string::npos) return true;
+      if (function && function->find("renam") != std::string::npos)
+        blocked.push_back(std::stoi(thread));
     }
   }
-  return false;
+  return blocked;
 }
 
 std::set<Ino> working_folders(dev_t device) {

@@ -102,8 +102,11 @@ std::optional<KernelInode> kernel_inode(const std::string& path);
 // Whether anything is mounted on a folder of that name, anywhere that the thread can see.
 bool has_mount_point_called(pid_t thread, std::string_view name);
 
-// Whether a thread that we may look at is waiting for a kernel's lock in a rename, on any mount.
-bool is_any_rename_blocked();
+// Of the threads that we may look at, those that wait for a kernel's lock in a rename, on any
+// mount.
+std::vector<pid_t> blocked_renamers();
+// The /proc link to the folder in which a relative path of that thread's starts.
+std::string link_to_start(pid_t thread, int start);
 
 // Of the processes that we may look at, those on this device.
 std::set<Ino> working_folders(dev_t device);

@@ -398,6 +398,12 @@ std::unique_ptr<Walk> Walks::take(pid_t thread) {
               : std::make_unique<Walk>(share_, dentries_, self_access_.device(), thread);
 }
 
+Ino Walks::reached_by(pid_t thread, const std::optional<SystemCall>& call) {
+  const std::lock_guard lock(mutex_);
+  const auto kept = walks_.find(thread);
+  return kept != walks_.end() && kept->second->call() == call ? kept->second->reached() : Ino::none;
+}
+
 void Walks::keep(pid_t thread, std::unique_ptr<Walk> walk) {
   const std::lock_guard lock(mutex_);
   walks_[thread] = std::move(walk);

@@ -30,6 +30,9 @@ class Walk {
   const std::optional<SystemCall>& call() const { return call_; }
   bool on_descriptor() const { return call_ && call_->on_descriptor; }
 
+  // What the latest look-up found, or else the folder in which it looked.
+  Ino reached() const { return found_.ino != Ino::none ? found_.ino : folder_; }
+
   // Whether the kernel looks this name up under its lock for moves between folders.
   bool may_hold_move_lock(std::string_view name) const;
 
@@ -136,6 +139,8 @@ class Walks {
 
   std::unique_ptr<Walk> take(pid_t thread);
   void keep(pid_t thread, std::unique_ptr<Walk> walk);
+  // Walk::reached() of a thread that is between two requests of that call. Otherwise Ino::none.
+  Ino reached_by(pid_t thread, const std::optional<SystemCall>& call);
 
  private:
   Share& share_;
