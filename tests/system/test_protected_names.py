@@ -13,7 +13,9 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="other users' files ne
 STRICT_KERNEL = """
 import ctypes, os, struct, sys
 LOAD, AND, EQUAL, RETURN, OPENAT, OPENAT2 = 0x20, 0x54, 0x15, 0x06, 257, 437
-steps = [(LOAD, 0, 0, 0), (EQUAL, 4, 0, OPENAT2), (EQUAL, 0, 4, OPENAT), (LOAD, 0, 0, 32), (AND, 0, 0, os.O_CREAT | os.O_NONBLOCK | os.O_EXCL),
+# An openat2 whose size is 0 opens nothing: that is how a job finds out that the kernel has the call.
+steps = [(LOAD, 0, 0, 0), (EQUAL, 0, 2, OPENAT2), (LOAD, 0, 0, 40), (EQUAL, 5, 4, 0),
+         (EQUAL, 0, 4, OPENAT), (LOAD, 0, 0, 32), (AND, 0, 0, os.O_CREAT | os.O_NONBLOCK | os.O_EXCL),
          (EQUAL, 0, 1, os.O_CREAT | os.O_NONBLOCK), (RETURN, 0, 0, 0x50000 | 13), (RETURN, 0, 0, 0x7fff0000)]
 code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
 assert ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(code)), 0, 0) == 0
