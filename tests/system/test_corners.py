@@ -60,9 +60,9 @@ print(libc.setfsuid(77) == libc.setfsuid(77) == os.getuid())'""")
 
 
 def test_a_lock_is_not_lost_by_sending_its_descriptor(lab):
-    job = lab.client("client").run(f"""exec 3>file; flock 3
-        {PYTHON} -c 'import socket; ends = socket.socketpair(); socket.send_fds(ends[0], [b"x"], [3])'""", status=1)
-    assert "cannot be sent over a socket" in job.errors
+    send = f"""{PYTHON} -c 'import socket; ends = socket.socketpair(); socket.send_fds(ends[0], [b"x"], [3])'"""
+    job = lab.client("client").run(f"exec 3>file; flock 3; {send}; flock -n file true || echo busy; exec 3>&-; flock -n file echo free")
+    assert job.output == "busy\nfree\n"
 
 
 def test_a_job_sees_the_size_of_the_file_that_its_output_goes_to(lab):
