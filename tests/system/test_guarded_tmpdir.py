@@ -1,4 +1,5 @@
 """Outsiders reach a job's $TMPDIR only through the daemon, so nothing waits for it until one does: see wire/local/temp_folder.h."""
+import errno
 import os
 import signal
 import subprocess
@@ -190,3 +191,12 @@ def test_a_job_with_a_private_tmp_is_guarded_there(lab, parent):
         {BIN}/ahead run -- bash {lab.scratch}/script <>$TMPDIR/go | {{ read temp; stat -c %F ${{temp%/*}}; cat $temp/n; echo >$TMPDIR/go; }}'""",
                                                    env={"TMPDIR": str(parent)})
     assert job.finish().output == "symbolic link\n3\n"
+
+
+def test_a_guarded_file_is_not_called_absent_while_the_daemon_is_down(lab, parent):
+    client = lab.client("client")
+    temp = kill_after(lab, client, parent, "daemon", arrives=True)
+    local(f"fusermount3 -uzq {client.folder}/state/gate || :")
+    with pytest.raises(OSError) as refusal:
+        os.stat(temp / "log")
+    assert refusal.value.errno == errno.ELOOP

@@ -24,7 +24,7 @@ using namespace std::chrono_literals;
 constexpr int kMillisecondsBetweenLooks = 2;
 
 struct stat status_of(fuse_ino_t node, uid_t owner) {
-  const mode_t mode = node == FUSE_ROOT_ID ? S_IFDIR | 0555 : S_IFLNK | 0777;
+  const mode_t mode = node <= Gate::kLinksNode ? S_IFDIR | 0555 : S_IFLNK | 0777;
   return {.st_ino = node, .st_nlink = 1, .st_mode = mode, .st_uid = owner};
 }
 
@@ -64,10 +64,12 @@ Result<std::unique_ptr<Gate>> Gate::start(const std::string& folder, bool is_sha
     if (!detach_mount(path)) break;
   }
   AHEAD_TRY(make_folder(path));
+  if (::symlink(kGateLinks, (path + "/" + kGateLinks).c_str()) < 0 && errno != EEXIST)
+    return system_error(path);
 
   const fuse_lowlevel_ops operations = {
-      .lookup = [](fuse_req_t request, fuse_ino_t,
-                   const char* name) { of(request).look_up(request, name); },
+      .lookup = [](fuse_req_t request, fuse_ino_t folder,
+                   const char* name) { of(request).look_up(request, folder, name); },
       .forget =
           [](fuse_req_t request, fuse_ino_t node, uint64_t lookups) {
             of(request).forget(node, lookups);
@@ -75,8 +77,8 @@ Result<std::unique_ptr<Gate>> Gate::start(const std::string& folder, bool is_sha
           },
       .getattr =
           [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-            const struct stat status = status_of(
-                node, node == FUSE_ROOT_ID ? ::geteuid() : of(request).link_of(node).owner);
+            const struct stat status =
+                status_of(node, node <= kLinksNode ? ::geteuid() : of(request).link_of(node).owner);
             fuse_reply_attr(request, &status, 0);
           },
       .readlink =
@@ -130,7 +132,12 @@ void Gate::serve() {
   std::free(buffer.mem);
 }
 
-void Gate::look_up(fuse_req_t request, const char* name) {
+void Gate::look_up(fuse_req_t request, fuse_ino_t folder, const char* name) {
+  if (folder == FUSE_ROOT_ID) {
+    const fuse_entry_param links{.ino = kLinksNode, .attr = status_of(kLinksNode, ::geteuid())};
+    return void(std::string_view(name) == kGateLinks ? fuse_reply_entry(request, &links)
+                                                     : fuse_reply_err(request, ENOENT));
+  }
   const std::optional<TempPlace> place = TempPlace::from_gate_name(name);
   const Result<uid_t> owner =
       place ? find_owner(*place, device_, *fuse_req_ctx(request)) : Error{ENOENT};

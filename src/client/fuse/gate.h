@@ -21,6 +21,8 @@ namespace ahead::client::mount {
 
 class Gate {
  public:
+  static constexpr fuse_ino_t kLinksNode = FUSE_ROOT_ID + 1;
+
   // It may wait for that user's client to start.
   using FindClient = std::function<Result<Client*>(uid_t user, pid_t caller)>;
 
@@ -49,7 +51,7 @@ class Gate {
 
   static Gate& of(fuse_req_t request) { return *static_cast<Gate*>(fuse_req_userdata(request)); }
   void serve();
-  void look_up(fuse_req_t request, const char* name);
+  void look_up(fuse_req_t request, fuse_ino_t folder, const char* name);
   void forget(fuse_ino_t node, uint64_t lookups);
   Link link_of(fuse_ino_t node);
   // The link's text, or nothing if the visitor has to go on waiting.
@@ -69,7 +71,7 @@ class Gate {
   std::mutex mutex_;
   std::map<fuse_ino_t, Link> links_;
   std::map<std::pair<std::string, uid_t>, fuse_ino_t> nodes_;
-  fuse_ino_t last_node_ = FUSE_ROOT_ID;
+  fuse_ino_t last_node_ = kLinksNode;
 };
 
 }  // namespace ahead::client::mount

@@ -23,6 +23,9 @@ namespace ahead::inline wire {
 
 // In the client's folder.
 inline constexpr char kGateName[] = "gate";
+// The gate's folder of links. While no daemon runs it is a link to itself, and so gives ELOOP where
+// a bare mount point would tell an outsider that the files do not exist.
+inline constexpr char kGateLinks[] = "links";
 
 struct TempPlace {
   // Empty unless it is the gate_name() of an absolute path.

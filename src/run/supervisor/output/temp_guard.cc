@@ -71,7 +71,8 @@ TempGuard::TempGuard(std::optional<TempPlace> place, const std::string& client_f
 
 Status TempGuard::guard(const std::string& client_folder, StreamId stream) {
   const TempPlace& place = *place_;
-  const std::string gate = client_folder + "/" + kGateName + "/" + place.gate_name();
+  const std::string gate =
+      client_folder + "/" + kGateName + "/" + kGateLinks + "/" + place.gate_name();
   if (struct stat link; ::lstat(gate.c_str(), &link) < 0) return system_error(gate);
   auto log = RedoLog::create(place, stream);
   AHEAD_TRY(log);
