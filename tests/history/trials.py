@@ -184,6 +184,23 @@ class Litmus(Trial):
             self.add(seat, self.mode() if index else self.dice.choice(JOBS), self.actor(steps, habits=self.habits()))
 
 
+class Temporary(Trial):
+    """A job writes its $TMPDIR and the share in turn, and may be killed. An outsider reads the share, and after a while both."""
+
+    def plan(self):
+        own, flag = self.thing("log", "local", "temporary/log", is_temporary=True), self.thing("log", self.dice.choice(SHARE))
+        period = self.dice.choice([0.02, 0.06])
+        self.add(self.dice.choice([seat for seat in self.seats(len(SEATS)) if seat != NEAR]), self.dice.choice(JOBS),
+                 self.actor([("put", own), ("put", flag)] * 20, pace=period), prepare=[own])
+        comes_at = self.dice.uniform(0, 60 * period)
+        steps = [("get", name, round(comes_at + turn * period, 4)) for turn in range(10) for name in (flag, own)]
+        self.add(NEAR, "plain", self.actor(steps))
+
+    def afterwards(self):
+        with contextlib.suppress(OSError):
+            shutil.rmtree((self.rig.local / f"t{self.number}/temporary").readlink().parents[1])
+
+
 class Sqlite(Trial):
     """A database on local disk or on the share, in jobs that also make wrong guesses, perhaps with an outsider."""
 
@@ -497,7 +514,7 @@ class Leased(Trial):
 
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
-                                                   Archive, Killed, Handover, Synchronous, Mapped, Wal, Leased)}
+                                                   Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92"}
 
 
