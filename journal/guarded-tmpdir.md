@@ -1,6 +1,6 @@
 # The daemon guards `$TMPDIR`
 
-Closes uclient2, and the parts of order8, k20 and chan1 that concerned `$TMPDIR`. files4's change time stays open: see the end.
+Closes uclient2, wlate4 together with the new hand-over, and the parts of order8, k20 and chan1 that concerned `$TMPDIR`. files4's change time stays open: see the end.
 
 ## The problem
 
@@ -54,7 +54,8 @@ Fleeting files, which guessed that a temporary file would not outlast its batch,
 - An outsider's word to a FIFO was lost. The job's reader, waiting in `open`, had been given a real end, and closed it to call the kernel. The folder now opens after that close.
 - The daemon looked for the folder in its own mount namespace, so a job with a private `/tmp` went unguarded, and 15,000 small files did not finish in 40 s. It now looks through the caller's root.
 - Our first tests polled the share for the job's flag. That made the batch late, and it never passed while the verdict was cut off.
-- We took wlate4 for a fault of `$TMPDIR`. With the folder open, 2 locks of 60 were still lost.
+- We took wlate4 for a fault of `$TMPDIR`. With the folder open, 2 locks of 60 were still lost. None of 600 were once the supervisor made the whole hand-over too.
+- The recorder's new trial, under faults, found an outsider told `ENOENT` while the daemon was down. The bare mount point now gives `ELOOP`.
 
 ## What is left
 

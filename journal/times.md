@@ -57,7 +57,7 @@ job had seen, so a `make` outside the job that read the old content meanwhile ne
 | Leave every file the time at which its change is made, and let `stat` wait | Not built. Python asks for the status of each file that it opens. And what the job then writes on the share would look older than its local source, in every run |
 | Make writes to existing files wait | Not built. A round trip for each line of a log in `/tmp` |
 | Tell a reader by the access time | Not built. With `relatime` only the first read of a day moves it |
-| Watch each such file with inotify, and restamp a change that an outsider's open has overtaken | Chosen: `run/supervisor/output/outside_readers.h` |
+| Watch each such file with inotify, and restamp a change that an outsider's open has overtaken | Chosen then, and [since replaced](kernel-stamps-local-files.md) |
 
 It is the sequencer's rule again, with the same exception for a rename. We count opens and not reads, or `tail -f` would
 overtake every line. The first change that replaces an existing file's bytes waits until the watch is in place. That is

@@ -240,12 +240,12 @@ for place in ".", "{lab.scratch}":
 
 
 def test_a_new_local_file_is_renamed_and_given_a_mode_and_times_without_waiting(lab):
-    """Asking for its change time or its folder's would wait, so the script avoids chmod, test, and working in that folder."""
+    """Asking for its times or its folder's would wait, so the script avoids chmod, test, and working in that folder."""
     script = f"""cd {lab.scratch}; ln -s $OLDPWD/header header; mkdir place; echo old >place/kept; {PAUSE}
         read v <header; echo "echo $v" >place/new; perl -e 'chmod 0755, "place/new"'; touch -d @${{#v}} place/new
         {PYTHON} -c 'from os import *; chdir("place"), rename("new", "kept"); assert access("kept", X_OK) and not access("new", F_OK)'
-        stat -c '%a %X %Y %h' place/kept; env place/kept
-        [ $v = {NEW} ] || perl -e 'chmod 0700, "place/kept"'; exec -a done cat"""
+        said=$(env place/kept); [ $v = {NEW} ] || perl -e 'chmod 0700, "place/kept"'; (exec -a done cat)
+        stat -c '%a %X %Y %h' place/kept; echo $said"""
     stale = Stale(lab, script)
     assert "done\0" in [Path(f"/proc/{pid}/cmdline").read_text() for pid in processes(stale.job)]
     check_the_replaced_script(lab, stale)

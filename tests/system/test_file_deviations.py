@@ -29,7 +29,6 @@ for _ in range(4):
     assert office.plain(f"{LAUNCHERS[where]} {PYTHON} {reader}").output == "True\n" * 4
 
 
-@pytest.mark.known_bug("files7", controls=["open"])
 @pytest.mark.parametrize("look", ["stat -c %s source", "wc -c <source"], ids=["stat", "open"])
 def test_a_local_edit_is_newer_than_a_stamp_at_whose_time_it_had_not_been_made(lab, look):
     scene = Scene(lab, "echo ready; read; : >guess; echo new >>$L/source", before="echo old >$L/source")
@@ -38,7 +37,6 @@ def test_a_local_edit_is_newer_than_a_stamp_at_whose_time_it_had_not_been_made(l
     assert scene.colleague("cd $L; find source -newer stamp") == "source\n"
 
 
-@pytest.mark.known_bug("files7", controls=["alone"], race=True)
 @pytest.mark.parametrize("opens", [0, 1], ids=["alone", "with the job's"])
 def test_an_outsiders_open_is_noticed_though_it_comes_right_after_the_jobs(lab, opens):
     """The supervisor is paused, so that it reads neither event before the other has come."""
@@ -115,3 +113,12 @@ else:
     while fcntl.fcntl(files[0], fcntl.F_GETLK, bytes(32))[0] == fcntl.F_UNLCK: pass
     os.write(writer, b"."), signal.alarm(2), fcntl.lockf(files[0], fcntl.LOCK_EX)""")
     assert lab.client("client", "4ms").plain(f"{LAUNCHERS[where]} {PYTHON} {program}", timeout=60).output == f"{signal.SIGALRM}\n"
+
+
+@pytest.mark.parametrize("place", ["$PWD", "$TMPDIR"])
+def test_what_is_built_from_a_held_local_edit_is_no_older_than_it(lab, place):
+    """The kernel stamps the edit only once the link is back."""
+    scene = Scene(lab, f"""echo ready; read; : >guess; echo new >>$L/source; echo built >{place}/object
+        read; find $L/source -newer {place}/object; rm {place}/object""", before="echo old >$L/source")
+    scene.job.tell()
+    assert scene.heal().output == ""

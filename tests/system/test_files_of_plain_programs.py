@@ -217,7 +217,6 @@ for n, pause in enumerate(pauses):
 """
 
 
-@pytest.mark.known_bug("wlate4", controls=["flock-100ms"], race=True)
 @pytest.mark.parametrize("call, rtt", [("flock", "100ms"), ("lockf", "2ms")])
 def test_a_lock_on_a_temporary_file_that_is_taken_while_a_plain_program_starts_is_kept(lab, call, rtt):
     pauses = "0.04 " * 6 if call == "flock" else " ".join(str(n / 4000) for n in range(60))

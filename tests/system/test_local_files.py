@@ -82,13 +82,13 @@ FOLDER_WORK = """d=$(mktemp -d -p $PLACE); mkdir -p $d/a/b; cp header $d/a/b/f; 
     mv $d/a $d/c; (cd $d/c/b; [ "$(/bin/pwd -P)" = $d/c/b ]; cat f ../../g); [ ! -e $d/link/f ]; touch -d 2001-01-01 $d/g; stat -c %h:%Y $d/g"""
 
 
-# The same steps, but for those that do wait outside the job's own folders: mkdir, and asking for a change time, as cp and rm do.
+# The same steps, but for those that do wait outside the job's own folders: mkdir, and asking for a time, as cp and rm do.
 BARE_FOLDER_WORK = f"""d=$PLACE/d; {PYTHON} -c 'from os import *
 import sys
 d, text = sys.argv[1], read(open("header", 0), 99)
 chdir(d), write(open("a/b/f", O_WRONLY | O_CREAT), text), symlink("a/b", "link"), link("link/f", "g"), chmod("a", 0o700), rename("a", "c")
 chdir("c/b"), write(1, read(open("f", 0), 99) + read(open("../../g", 0), 99)), utime("../../g", (0, 978307200))
-assert getcwd() == d + "/c/b" and not access(d + "/link/f", F_OK)' $d; stat -c %h:%Y $d/g"""
+assert getcwd() == d + "/c/b" and not access(d + "/link/f", F_OK)' $d; stat -c %h $d/g; link $d/g $PLACE/../kept"""
 
 
 @pytest.mark.parametrize("place, work", [("$TMPDIR", f"{FOLDER_WORK}; ls $d $d/c; rm -r $d"),
@@ -104,7 +104,8 @@ def test_folders_links_and_modes_do_not_wait(lab, folder, place, work):
     eventually(lambda: any(proc_file(pid, "cmdline").startswith("got-there") for pid in processes(stale.job)), seconds=20)
     assert {path: path.lstat().st_mode for path in folder.rglob("*")} == before
     stale.job.tell()
-    assert stale.heal().output.split()[:3] == [NEW, NEW, "2:978307200"]
+    *texts, status = stale.heal().output.split()[:3]
+    assert texts == [NEW, NEW] and (status if place == "$TMPDIR" else f"{status}:{(folder.parent / 'kept').stat().st_mtime:.0f}") == "2:978307200"
     assert not list(folder.iterdir())
 
 
@@ -148,22 +149,21 @@ def test_two_jobs_never_both_win_a_race(lab, folder, race):
     assert outputs.count("won\n") == 1 or ("$other" in race and "won\n" not in outputs)
 
 
-def test_a_listing_with_held_names_is_a_guess_that_an_outsider_can_fail(lab, folder):
-    stale = Stale(lab, f"""{PAUSE}; cat calm; : >{folder}/ours; names=$(ls {folder}); (exec -a listed sleep 100) >&- &
-        echo $names; read; kill $!""", change=":")
-    eventually(lambda: any("listed\0" in proc_file(pid, "cmdline") for pid in processes(stale.job)), seconds=20)
+def test_a_listing_with_held_names_shows_what_an_outsider_adds_meanwhile(lab, folder):
+    stale = Stale(lab, f"""{PAUSE}; cat calm; : >{folder}/ours; names=$(ls {folder}); echo $names; read""", change=":")
     (folder / "theirs").touch()
     stale.job.tell()
-    assert stale.heal().output == "calm\nours theirs\n"
+    stale.office.link("--heal")
+    assert stale.job.finish().output == "calm\nours theirs\n"
 
 
-def test_the_end_of_a_held_append_is_a_guess_that_an_outsider_can_fail(lab, folder):
+def test_the_end_of_a_held_append_follows_what_an_outsider_appends_meanwhile(lab, folder):
     (folder / "log").write_text("1")
     stale = Stale(lab, f"""{PYTHON} -uc "import os; log = os.open('{folder}/log', os.O_WRONLY | os.O_APPEND); print('ready'); input()
-open('calm').read(); os.write(log, b'2'); print(os.lseek(log, 0, os.SEEK_CUR)); os.execvp('cat', ['told'])" """, change=":")
-    eventually(lambda: any("told\0" in proc_file(pid, "cmdline") for pid in processes(stale.job)), seconds=20)
+open('calm').read(); os.write(log, b'2'); print(os.lseek(log, 0, os.SEEK_CUR))" """, change=":")
     local("printf theirs >>log", folder)
-    assert stale.heal().output == "8\n"
+    stale.office.link("--heal")
+    assert stale.job.finish().output == "8\n"
 
 
 def test_a_folder_keeps_its_times_for_one_who_has_it_open_while_its_held_names_are_made(lab, folder):

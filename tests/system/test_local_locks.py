@@ -45,8 +45,8 @@ def test_locks_and_their_holders_run_ahead_of_a_cut_link(lab, kind, folder):
 path = {folder} + '/lock'
 def work():
     for _ in range(3):
-        with open(path, 'ab', 0) as file:
-            {kind}(file, LOCK_EX), open('calm').read(), file.write(b'x')
+        file = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)  # open() would ask for its times
+        {kind}(file, LOCK_EX), open('calm').read(), os.write(file, b'x'), os.close(file)
 open('calm').read()
 if not os.fork():
     work(), os._exit(0)

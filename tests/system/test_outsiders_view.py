@@ -87,7 +87,7 @@ def test_a_change_time_stays_until_the_next_change(lab, place, change):
     assert times[:4] == [times[0]] * 4 and times[0] < times[4] == times[5]
 
 
-@pytest.mark.parametrize("text", ["x", pytest.param("", marks=pytest.mark.known_bug("k10"))], ids=["written", "empty"])
+@pytest.mark.parametrize("text", ["x", ""], ids=["written", "empty"])
 def test_an_outsider_finds_the_change_time_that_a_writer_was_shown(lab, text):
     """`git checkout` asks its descriptor before it closes it."""
     program = f"import os; fd = os.open('$L/file', os.O_WRONLY | os.O_CREAT); os.write(fd, b'{text}') if '{text}' else 0; print(os.fstat(fd).st_ctime_ns)"

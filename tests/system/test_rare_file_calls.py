@@ -269,7 +269,6 @@ def test_an_outsider_finds_the_change_time_that_the_job_was_shown_in_its_tempora
     assert len(set(output.splitlines())) == 1
 
 
-@pytest.mark.known_bug("files4", race=True)
 def test_the_size_of_an_inherited_log_counts_a_line_that_comes_before_the_jobs(lab):
     log = lab.scratch / "log"
     program = script_file(lab, """import os

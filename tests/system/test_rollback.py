@@ -123,7 +123,7 @@ def test_bystanders_keep_running_and_keep_their_writes(lab):
     """$SRANDOM differs each time that a process runs, and only /proc shows it before it is confirmed."""
     stale = Stale(lab, f"""exec 3>>{lab.scratch}/log; {PAUSE}
         for name in calm header calm; do
-          (read v <$name; echo $v >>log; echo $v >&3; echo $v >made$BASHPID; exec -a "$v $SRANDOM" /usr/bin/tail -f /dev/null) &
+          (read v <$name; echo $v >>log; echo $v >made$BASHPID; echo $v >&3; exec -a "$v $SRANDOM" /usr/bin/tail -f /dev/null) &
         done >/dev/null; read; kill $(jobs -p); wait""")
 
     def calm():

@@ -83,7 +83,7 @@ def test_a_look_at_what_an_outsider_has_done_to_the_job_follows_the_change_befor
     check_order(lab, "share", *OWN_LOOKS[look])
 
 
-@pytest.mark.parametrize("first", ['os.mkdir("mine")', 'open(place + "/mine", "w").close()', 'open(temp + "/mine", "w").close()'],
+@pytest.mark.parametrize("first", ['os.mkdir("mine")', *(f'os.close(os.open({to} + "/mine", os.O_CREAT | os.O_WRONLY))' for to in ("place", "temp"))],
                          ids=["share", "local disk", "$TMPDIR"])
 @pytest.mark.parametrize("look", ["os.stat(place + '/file').st_size", "os.fstat(file).st_size"], ids=["stat", "fstat"])
 def test_a_look_whose_answer_is_slow_to_come_follows_the_step_before_it(lab, first, look):

@@ -98,13 +98,6 @@ struct Description {
   std::atomic<int> kernel_fd = -1;  // the supervisor's, from the open to the close
   bool is_counted = false;          // among the SupervisorFiles
   LocalChange* closing = nullptr;
-  // Of a local folder: the held change that its times were last shown with, the record that notes
-  // the kernel's change time once that has been made, and that time.
-  struct {
-    Position change = 0, note = 0;
-    Time modified = 0, changed = 0;  // as the job has been shown them
-    std::atomic<Time> real = 0;
-  } folder_times;
   bool is_lent = false;           // a holder has sent the supervisor `kernel_fd`, to lock it with
   bool has_public_lock = false;   // outsiders could meet the local locks that it owns
   bool was_held_jointly = false;  // its last holder was not the only one with a close to undo

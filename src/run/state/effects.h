@@ -77,6 +77,7 @@ struct Antecedents {
     change = std::max(change, more.change);
     doubtful_name = std::max(doubtful_name, more.doubtful_name);
     local = std::max(local, more.local);
+    stamp = std::max(stamp, more.stamp);
     told = std::max(told, more.told);
     undated = std::max(undated, more.undated);
     undated_write = std::max(undated_write, more.undated_write);
@@ -89,6 +90,7 @@ struct Antecedents {
   Position in_flight = 0;  // output that only those which destroy something must wait for
   Position risk = 0;       // the first of a group of effects that may cause a rollback
   Position local = 0;      // an effect on local disk that outsiders can see
+  Position stamp = 0;      // such an effect that gives a file its time, which the kernel picks
   // Output to a stream or a private file. Until it is released, guesses and looks at local disk
   // could come before it: see order_batch_after_output().
   Position told = 0;

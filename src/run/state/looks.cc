@@ -46,7 +46,7 @@ bool Look::is_borne_out_by(const Look& now) const {
   return id == now.id && (mode & S_IFMT) == (now.mode & S_IFMT) &&
          (!(parts & kAccess) || std::tie(mode, uid, gid) == std::tie(now.mode, now.uid, now.gid)) &&
          (!(parts & kContent) || (size == now.size && modified == now.modified)) &&
-         (!(parts & kChanged) || changed == now.changed);
+         (!(parts & kSize) || size == now.size) && (!(parts & kChanged) || changed == now.changed);
 }
 
 bool LookBlock::try_to_add(const Look& look, std::string_view path) {

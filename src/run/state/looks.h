@@ -46,6 +46,7 @@ struct Look {
     kChanged = 1 << 2,       // changed
     kUnrepeatable = 1 << 3,  // nothing could show that it still holds
     kText = 1 << 4,          // it is of a setting, and `size` is a digest of its text
+    kSize = 1 << 5,          // size alone
   };
 
   static Look of(const struct stat& status, uint8_t parts);

@@ -114,8 +114,8 @@ struct Delivery {
   int* slot = nullptr;  // keep it, and write its number here
   // Or answer on it, a socket, with the descriptor that it has opened for this description.
   Description* wanted = nullptr;
-  Description* kept_for = nullptr;     // or make it this one's `kernel_fd`
-  Sink* watched = nullptr;             // or watch who opens this file
+  Description* kept_for = nullptr;  // or make it this one's `kernel_fd`
+
   Description* handed_over = nullptr;  // or hand this one over: see supervisor/hand_overs.h
   uint64_t serial = 0;                 // given as it is sent
 };

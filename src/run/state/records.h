@@ -104,7 +104,6 @@ struct Output : Writing {
     close_local,
     sync_local,
     check_names,  // that a folder has just the names in its mutation's data, each ending in a zero
-    note_times,   // of a folder, in the description `opened`: see steady_change_time()
     lock_local,   // takes, frees or tests a lock: see run/state/local_locks.h
     check_local,  // repeats the looks that are anchored at it
   };

@@ -50,19 +50,6 @@ struct Sink {
 
   // Of an inherited file, given where the kernel says that it ends.
   bool has_other_writer(uint64_t end) const REQUIRES_JOB_LOCK;
-
-  // Of a regular file that outsiders can read. See run/supervisor/output/outside_readers.h.
-  struct Readers {
-    enum class Watch : uint8_t { none, asked, on, failed } watch{};
-    int number = -1;  // of the watch; the supervisor's
-    std::atomic<uint32_t> own_opens_begun = 0, own_opens_done = 0;
-    // The last held change that gave the file the present time, and whether the job has seen that.
-    std::atomic<Position> stamped_at = 0;
-    std::atomic<Time> stamp = 0;
-    std::atomic<bool> stamp_was_seen = false;
-    // The changes up to here get the time at which they are made instead.
-    std::atomic<Position> late_through = 0;
-  } readers;
 };
 
 class Sinks {
@@ -86,8 +73,7 @@ class Sinks {
   // Frees what nothing is held for up to `released`, and calls `close` with each sink.
   void sweep(Position released, auto close) REQUIRES_JOB_LOCK {
     for (Sink& sink : all_) {
-      if (sink.last_use > released || sink.fd < 0 || (sink.awaits_writer && sink.writer_fd < 0) ||
-          sink.readers.watch == Sink::Readers::Watch::asked)
+      if (sink.last_use > released || sink.fd < 0 || (sink.awaits_writer && sink.writer_fd < 0))
         continue;
       close(sink);
       drop(sink);
@@ -95,7 +81,6 @@ class Sinks {
   }
 
   EventCount arrivals;
-  uint32_t watches_asked;  // and not yet answered
   // Rises just before a stream that is a regular file is forgotten, after which only the kernel
   // knows what was held for it.
   std::atomic<uint64_t> streams_dropped;

@@ -85,16 +85,14 @@ void Supervisor::run() {
                         {front_.get(), POLLIN},
                         {wake_.get(), POLLIN},
                         {questions_.fd(), POLLIN},
-                        {outside_.readers().fd(), POLLIN},
                         {releaser_.channel_events(), POLLIN},
                         {temp_.door(), POLLIN}};
     ::ppoll(sources, std::size(sources), &timeout, nullptr);
     if (sources[0].revents) hear_daemon();
     if (sources[1].revents) hear_front();
     if (sources[3].revents) questions_.hear();
-    if (sources[4].revents) outside_.readers().hear();
-    if (sources[5].revents) releaser_.tend_channels();
-    if (sources[6].revents) temp_.hear_knock();
+    if (sources[4].revents) releaser_.tend_channels();
+    if (sources[5].revents) temp_.hear_knock();
     eventfd_t count;
     if (sources[2].revents) ::eventfd_read(wake_.get(), &count);
     const Time now = read_clock();
@@ -287,14 +285,6 @@ void Supervisor::receive_sinks() {
     if (delivery.kept_for) {
       const JobLock lock;
       delivery.kept_for->kernel_fd = fd;
-      job().sinks.arrivals.notify();
-      continue;
-    }
-    if (Sink* file = delivery.watched) {
-      const bool is_watched = outside_.readers().watch(*file, Fd(fd).get());
-      const JobLock lock;
-      job().sinks.watches_asked--;
-      file->readers.watch = is_watched ? Sink::Readers::Watch::on : Sink::Readers::Watch::failed;
       job().sinks.arrivals.notify();
       continue;
     }

@@ -57,12 +57,12 @@ struct Descriptor {
   bool is_listed_by_us = false;     // a local folder whose offsets are vfs/listing.h's cookies
   bool has_kernels_offset = false;  // a folder that an outsider shares, so the kernel lists it
   bool has_unsaved_writes = false;  // of a local file: see saves_at_close()
-  bool was_written = false;         // by this process, if it is of a local file
-  bool met_end = false;             // the last read was at the end of the file
-  uint32_t earlier_losses = 0;      // Job::lost_stores, when a file of the share was opened
-  Description* shared = nullptr;    // once it has been inherited, locked or appended to
-  Description::State own;           // until then; using this takes no lock and is no effect
-  uint64_t dup_group = 0;           // duplicates have the same, and keep `own` the same
+
+  bool met_end = false;           // the last read was at the end of the file
+  uint32_t earlier_losses = 0;    // Job::lost_stores, when a file of the share was opened
+  Description* shared = nullptr;  // once it has been inherited, locked or appended to
+  Description::State own;         // until then; using this takes no lock and is no effect
+  uint64_t dup_group = 0;         // duplicates have the same, and keep `own` the same
   uint64_t description =
       0;  // of an inherited regular file: the same for all its duplicates in the job
   ProcName proc;
@@ -72,10 +72,6 @@ struct Descriptor {
   Ino folder{};              // where it was found
   uint32_t snapshot_id = 0;  // see vfs/snapshots.h
   ValidatedVersion validated;
-  struct Times {
-    Time modified = 0, changed = 0;
-    bool operator==(const Times&) const = default;
-  } times_seen;  // of a local file with held writes
 };
 
 // For one that the runtime has opened: see spare_descriptors.h.

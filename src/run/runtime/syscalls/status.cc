@@ -26,16 +26,13 @@ long get_status(Target& target, unsigned wanted = STATX_BASIC_STATS) {
     return stat_inherited_from_share(target.fd, target.status);
   if (!target.in_share) {
     bool is_settled = false;
-    if (wanted & (STATX_CTIME | (target.is_folder() ? STATX_MTIME : 0)))
+    if (wanted & (STATX_ATIME | STATX_CTIME | STATX_MTIME))
       AHEAD_PASS(await_real_times(target, is_settled));
     if (is_settled) return 0;
     AHEAD_PASS(add_held_changes(target));
     AHEAD_PASS(note_look_at_content(target));
     if (!target.has_held_changes) keep_shown_change_time(target.status);
-    Descriptor& file = descriptor(target.fd);
-    return file.kind == Descriptor::Kind::local && target.kernel_follows
-               ? steady_change_time(file, target)
-               : 0;
+    return 0;
   }
   if (job().overlay.is_mapped(target.inode.ino)) {
     AHEAD_PASS(wait_until_files_committed("a mapped file"));

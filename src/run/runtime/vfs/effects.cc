@@ -73,8 +73,15 @@ long admit_barrier() {
   return lets_others_catch_up ? need_progress_or_pause(kReason) : 0;
 }
 
+long await_kernels_stamps() {
+  return actor().antecedents.stamp > job().journal.released
+             ? need_progress("the time of a local file with held changes", job().journal.progress)
+             : 0;
+}
+
 long admit_change(const Mutation& mutation, const Plan& plan) {
   Journal& journal = job().journal;
+  if (mutation.verb != Verb::lock) AHEAD_PASS(await_kernels_stamps());
   follow_siblings_guesses(mutation, plan);
   AHEAD_PASS(require_streams_drained());
   if (journal.close_batch_unless_it_may_change(volume_of(mutation))) return need_nothing();

@@ -34,6 +34,10 @@ void note_guess_after_effect(const Guess& guess) REQUIRES_JOB_LOCK;
 // batch, or that batch has changed another volume, it is closed and the attempt starts again.
 long admit_change(const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;
 
+// Before a change that keeps the time of its call. The kernel stamps a held write to a public local
+// file only as it is made, and an object must not be older than the source that it was built from.
+long await_kernels_stamps() REQUIRES_JOB_LOCK;
+
 // Comes before anything that raises a barrier behind all of the open batch, and so adds a round
 // trip to the queue of batches.
 long admit_barrier() REQUIRES_JOB_LOCK;

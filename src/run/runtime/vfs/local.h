@@ -163,8 +163,6 @@ long add_held_changes(Target& target);
 long await_real_times(Target& target, bool& is_settled);
 // After it, for a file that has none left. See Overlay::shown_time(). False if it changes nothing.
 bool keep_shown_change_time(struct stat& status);
-// And for a descriptor.
-long steady_change_time(Descriptor& file, Target& target);
 // As faccessat2 does, with a held mode.
 long require_local(int rights, Target& target, int flags);
 // Holds a change of mode or times, or gives kMustWait.

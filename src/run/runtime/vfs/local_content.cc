@@ -46,15 +46,6 @@ long notice_outsiders(Overlay::Node& node, const Target& target) REQUIRES_JOB_LO
   return 0;
 }
 
-// The supervisor gives a held change another time only while the job has not seen the first.
-long rely_on_time(FileId id) REQUIRES_JOB_LOCK {
-  Sink::Readers& readers = job().sinks.find(id)->readers;
-  readers.stamp_was_seen = true;
-  const bool is_being_restamped =
-      readers.late_through > job().journal.released && readers.stamped_at <= readers.late_through;
-  return is_being_restamped ? need_progress("the time of a file that others watch") : 0;
-}
-
 // The kernel's status is newer than the node's, so only what the job has changed is taken from the
 // node. The status of a held name, though, is as old as the node.
 void lay_over(const Overlay::Node& node, bool is_held, struct stat& status) {
@@ -93,16 +84,12 @@ long lay_over_busy(Overlay::Node& folder, struct stat& status) REQUIRES_JOB_LOCK
 }
 
 // Sets `until` if only the kernel will know, once that position has been released.
-long add_own_output(Target& target, Position& until) REQUIRES_JOB_LOCK {
+long find_own_output(Target& target, Position& until) REQUIRES_JOB_LOCK {
   struct stat& status = target.status;
   Sink* sink = job().sinks.find(FileId::of(status));
   if (!sink || sink->kind == Sink::Kind::file || !S_ISREG(status.st_mode)) return 0;
-  // Programs ask for the status of their standard output to choose a buffer, and should not wait.
-  if (descriptor(target.fd).kind != Descriptor::Kind::inherited) return until = sink->last_use, 0;
-  if (descriptor(target.fd).description != sink->description) return until = sink->last_use, 0;
-  if (sink->has_other_writer(status.st_size)) return until = sink->last_use, 0;
-  if (!sink->stamp.observe(actor())) return need_checkpoint();
-  status.st_size = std::max<off_t>(status.st_size, sink->saved_size + sink->held_bytes);
+  // An outsider may yet append before the held output.
+  until = sink->last_use;
   return 0;
 }
 
@@ -249,34 +236,6 @@ long write_now(int fd, Descriptor& file, std::span<const char> bytes,
                          [&](uint64_t at) { return write_at(fd, file, bytes, at); });
 }
 
-// A folder that others use gets the kernel's times when a held name is made. So the supervisor
-// notes what they then are, and for as long as they stay so, the descriptor shows the ones that it
-// did.
-long steady_folder_times(Descriptor& folder, Target& target) {
-  struct stat& status = target.status;
-  if (!target.has_held_changes && !(folder.shared && folder.shared->folder_times.note)) return 0;
-  AHEAD_PASS(await_verdict());
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    const Overlay::Node* node = job().overlay.find(local_ino(folder.id));
-    if (target.has_held_changes != (node != nullptr)) return kRestart;
-    share_description(folder);
-    auto& times = folder.shared->folder_times;
-    if (node && (times.change != node->last_change || times.note <= job().journal.last_rollback)) {
-      LocalChange& note = append_local_change(actor(), Output::Action::note_times, {}, Risk::none);
-      note.opened = folder.shared, note.sink = job().sinks.find(folder.id);
-      times.note = note.sink->last_use = folder.shared->last_use = note.at;
-      const bool is_new = std::exchange(times.change, node->last_change) != node->last_change;
-      if (is_new) times.modified = to_time(status.st_mtim), times.changed = to_time(status.st_ctim);
-    }
-    if (!node && times.note > job().journal.released) return need_progress("held output");
-    if (times.changed && (node || times.real == to_time(status.st_ctim))) {
-      status.st_mtim = to_span(times.modified);
-      status.st_ctim = to_span(times.changed);
-    }
-    return 0;
-  });
-}
-
 // Takes what the kernel has under a held name, unless the path would have to be walked anew.
 bool take_real_status(Target& target, FileId folder) {
   struct stat real;
@@ -310,13 +269,12 @@ long add_held_changes(Target& target) {
   const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (!is_still_true() || job().sinks.streams_dropped != target.streams_dropped) return kRestart;
     Overlay::Node* node = job().overlay.find(local_ino(id));
-    if (!node) return target.held ? kRestart : add_own_output(target, output_until);
+    if (!node) return target.held ? kRestart : find_own_output(target, output_until);
     if (node->is_busy) return lay_over_busy(*node, status);
     if (node->now.is_file() && !is_private(target))
       AHEAD_PASS(await_release_if_made(node->last_change));
     if (!target.has_held_changes) AHEAD_PASS(notice_outsiders(*node, target));
     AHEAD_PASS(observe_file(*node));
-    AHEAD_PASS(rely_on_time(id));
     lay_over(*node, target.held, status);
     if (is_private(target)) node->time_shown_at = node->last_change;
     target.has_held_changes = true;
@@ -328,17 +286,10 @@ long add_held_changes(Target& target) {
 }
 
 // Outsiders must find the times that the job has been shown, since git writes them down. But the
-// kernel gives a file a new change time when a held change is made, and a folder its other time
-// too. So the job asks only once that has happened.
-//
-// Two kinds of descriptor are spared, which libc and every interpreter ask about as they open them:
-// one of a folder, and one that has yet to be written, which will move its times anyway.
+// kernel stamps a file when a held change is made, so the job asks only once that has happened.
 long await_real_times(Target& target, bool& is_settled) {
-  const Descriptor& file = descriptor(target.fd);
-  const bool is_spared = target.kernel_follows && file.kind == Descriptor::Kind::local &&
-                         (file.is_folder || (file.may_write() && !file.was_written));
   const FileId id = FileId::of(target.status);
-  if (is_spared || is_private(target) || !might_have_held_changes(id)) return 0;
+  if (is_private(target) || !might_have_held_changes(id)) return 0;
   Position last = 0;
   if (const JobLock lock; const Overlay::Node* node = job().overlay.find(local_ino(id)))
     last = node->last_change;
@@ -361,21 +312,6 @@ bool keep_shown_change_time(struct stat& status) {
   const Time real = to_time(status.st_ctim), shown = job().overlay.shown_time(ino, real);
   status.st_ctim = to_span(shown);
   return shown != real;
-}
-
-// tar compares a file's change time before and after reading it, and that moves when a held change
-// is made. It does the same around the listing of a folder, whose time of change moves too.
-long steady_change_time(Descriptor& file, Target& target) {
-  struct stat& status = target.status;
-  if (is_private(file)) return 0;
-  if (file.is_folder) return steady_folder_times(file, target);
-  const Time modified = to_time(status.st_mtim);
-  if (file.times_seen.changed && file.times_seen.modified == modified) {
-    status.st_ctim = to_span(file.times_seen.changed);
-  } else if (target.has_held_changes) {
-    file.times_seen = {modified, to_time(status.st_ctim)};
-  }
-  return 0;
 }
 
 long require_local(int rights, Target& target, int flags) {
@@ -473,7 +409,6 @@ long write_local(int fd, Descriptor& file, std::span<const char> bytes,
                  std::optional<uint64_t> offset) {
   AHEAD_PASS(await_verdict());
   AHEAD_PASS(claim_if_declared(file.zone));
-  file.was_written = true;
   if (must_hold(file)) {
     if (const long held = hold_write(fd, file, bytes, offset); held != kMustWait) return held;
     AHEAD_PASS(wait_until_files_committed("writing a local file"));

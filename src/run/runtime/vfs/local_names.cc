@@ -268,9 +268,8 @@ Description* defer_open(LocalChange& change, int flags) REQUIRES_JOB_LOCK {
 bool may_defer_open() { return !program().took_local_locks; }
 
 long open_as_found(const Target& target, int flags) {
-  const FileId id = FileId::of(target.status);
-  const OwnOpen own(id, flags);
-  return target.held ? open_held(id, flags) : sys(SYS_openat, target.base, target.path, flags);
+  return target.held ? open_held(FileId::of(target.status), flags)
+                     : sys(SYS_openat, target.base, target.path, flags);
 }
 
 bool is_append_only(int fd) {

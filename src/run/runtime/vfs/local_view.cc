@@ -57,23 +57,6 @@ long observe_names(Overlay::Node& folder) {
   return 0;
 }
 
-OwnOpen::OwnOpen(FileId id, int flags) {
-  if (flags & O_PATH || !job().sinks.might_have(id)) return;
-  const JobLock lock;
-  Sink* sink = job().sinks.find(id);
-  if (!sink || sink->readers.watch == Sink::Readers::Watch::none) return;
-  sink->readers.own_opens_begun++;
-  id_ = id;
-}
-
-OwnOpen::~OwnOpen() {
-  if (!id_) return;
-  const JobLock lock;
-  Sink* sink = job().sinks.find(*id_);
-  if (sink && sink->readers.own_opens_done < sink->readers.own_opens_begun)
-    sink->readers.own_opens_done++;
-}
-
 long LocalView::add(FileId id, File*& file) {
   const Ino ino = job().local.inos.assign(id);
   if (ino == Ino::none || id.device == job().settings.device) return kMustWait;
@@ -238,38 +221,6 @@ long LocalView::give_sink(File& file) {
   return is_ready ? 0 : need_progress("too many local files with held changes");
 }
 
-// See run/supervisor/output/outside_readers.h. Only a change that replaces what an outsider could
-// read must wait until the watch is in place. A new file has no name until the supervisor, which
-// watches it by then, gives it one.
-long LocalView::await_watch(File& file, const Mutation& mutation) {
-  using enum Sink::Readers::Watch;
-  Sink& sink = *file.sink;
-  const bool touches = mutation.has(Mutation::kSetMtime) && mutation.has(Mutation::kTimesAreNow);
-  if (!S_ISREG(sink.status.st_mode) || mutation.verb == Verb::link ||
-      (mutation.verb == Verb::set_attributes && !touches))
-    return 0;
-  if (sink.readers.watch == none && file.fd >= 0) {
-    if (send_to_supervisor({.watched = &sink}, file.fd) < 0) return kMustWait;
-    sink.readers.watch = asked;
-    job().sinks.watches_asked++;
-    job().wakeups.supervisor = true;
-  }
-  const Overlay::Node* node = job().overlay.find(file.ino);
-  // A file that is made anew replaces the one that was removed, whose watch is earlier in the
-  // queue.
-  const bool is_made_anew = file.is_new && job().overlay.find(mutation.folder, mutation.name);
-  if (is_made_anew && job().sinks.watches_asked > (sink.readers.watch == asked))
-    return sink.last_use = job().journal.tick(),
-           need_progress("a watch on a local file", job().sinks.arrivals);
-  const bool is_replaced =
-      mutation.changes_bytes() || (mutation.verb == Verb::rename && file.ino != mutation.ino);
-  if (!is_replaced || (node && node->created_at > job().journal.passed)) return 0;
-  if (sink.readers.watch != asked) return sink.readers.watch == failed ? kMustWait : 0;
-  sink.last_use = std::max(sink.last_use, job().journal.tick());
-  job().journal.ask_to_close_batch(Journal::Urgency::due);
-  return need_progress("a watch on a local file", job().sinks.arrivals);
-}
-
 // Whether nobody looks for the change, and it destroys nothing that the output may be a copy of.
 bool LocalView::may_pass_backlog(const Mutation& mutation) const {
   const auto is_unseen = [](const File& file) { return file.zone == Zone::declared; };
@@ -289,13 +240,12 @@ long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk ris
   }
   if (mutation && plan_.touch_count == 0) return kMustWait;
   if (mutation) AHEAD_PASS(require_streams_drained());
+  if (mutation && risk == Risk::none) AHEAD_PASS(await_kernels_stamps());
   const bool cannot_fail =
       risk == Risk::none || (risk == Risk::testable && actor().may_join_group());
   if (mutation && cannot_fail && !may_pass_backlog(*mutation)) AHEAD_PASS(check_streams());
   AHEAD_PASS(admit_effect(risk));
   for (File& file : std::span(files_, file_count_)) AHEAD_PASS(give_sink(file));
-  if (!mutation || risk == Risk::none) return 0;
-  for (File& file : std::span(files_, file_count_)) AHEAD_PASS(await_watch(file, *mutation));
   return 0;
 }
 
@@ -343,13 +293,7 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
   }
   for (File& file : std::span(files_, file_count_)) file.sink->last_use = change.at;
   change.sink = subject->sink;
-  if (Sink::Readers& readers = change.sink->readers;
-      change.stamps_file() ||
-      (mutation.verb == Verb::set_attributes && mutation.has(Mutation::kSetMtime))) {
-    readers.stamp_was_seen = false;
-    readers.stamp = mutation.time;
-    readers.stamped_at = change.stamps_file() ? change.at : 0;
-  }
+  if (risk != Risk::none && change.stamps_file()) actor().antecedents.stamp = change.at;
   if (name_count_ > 0) change.folder = names_[0].folder->sink;
   if (name_count_ > 1) change.to_folder = names_[1].folder->sink;
   return change;

@@ -21,22 +21,6 @@ inline bool is_kernel_changing_names() REQUIRES_JOB_LOCK {
   return job().local.name_changer && job().processes.find_real(job().local.name_changer);
 }
 
-inline namespace in_runtime {
-
-// Around an open of a file that may have held changes, so that the supervisor does not take it for
-// an outsider's: see run/supervisor/output/outside_readers.h.
-class OwnOpen {
- public:
-  OwnOpen(FileId id, int flags);
-  OwnOpen(const OwnOpen&) = delete;
-  ~OwnOpen();
-
- private:
-  std::optional<FileId> id_;
-};
-
-}  // namespace in_runtime
-
 class LocalView final : public View {
  public:
   // An inode that the change involves.
@@ -109,7 +93,6 @@ class LocalView final : public View {
   bool is_guarded(const File& subject) const;
   bool may_be_overtaken(const File& subject) const REQUIRES_JOB_LOCK;
   static long give_sink(File& file) REQUIRES_JOB_LOCK;
-  static long await_watch(File& file, const Mutation& mutation) REQUIRES_JOB_LOCK;
 
   File files_[4];
   size_t file_count_ = 0;

@@ -176,13 +176,25 @@ bool is_own_output(FileId id) {
   return sink && sink->kind == Sink::Kind::stream;
 }
 
+// The time that a held write leaves would hide an outsider's write just before it. A new file has
+// no name until then, so it can have had none.
+uint8_t parts_of_held_file(FileId id) {
+  const JobLock lock;
+  const Overlay::Node* node = job().overlay.find(local_ino(id));
+  if (!node) return Look::kContent;
+  if (node->saved.ino == Ino::none) return Look::kSize;
+  const bool is_stamped = node->now.content_version != node->saved.content_version ||
+                          node->now.mtime != node->saved.mtime;
+  return is_stamped ? Look::kUnrepeatable : Look::kContent;
+}
+
 // What can be compared of a file's bytes or a folder's names. `target.status` has held changes.
 uint8_t parts_of_content(const Target& target) {
   const struct stat& status = target.status;
   const FileId id = FileId::of(status);
   // A held change moves the change time, and a folder's other time, once more when it is made.
   if (target.held || might_have_held_changes(id))
-    return S_ISREG(status.st_mode) ? Look::kContent : 0;
+    return S_ISREG(status.st_mode) ? parts_of_held_file(id) : 0;
   // The job's own output moves a log's size and times, unseen by the overlay.
   if (is_own_output(id)) return Look::kAccess;
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISLNK(status.st_mode))

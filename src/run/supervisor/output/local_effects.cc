@@ -56,6 +56,14 @@ int write_bytes(int fd, LocalChange& change) {
   return 0;
 }
 
+int stamp_now(const Sink& file, const Mutation& touch) {
+  const auto time = [&](Mutation::Flag flag) {
+    return timespec{.tv_nsec = touch.has(flag) ? UTIME_NOW : UTIME_OMIT};
+  };
+  const timespec times[2] = {time(Mutation::kSetAtime), time(Mutation::kSetMtime)};
+  return ::utimensat(AT_FDCWD, link_to(file.fd).c_str(), times, 0);
+}
+
 // Both ways fail if the name has been taken.
 int give_name(const LocalChange& change, const std::string& name) {
   Sink& file = *change.sink;
@@ -104,7 +112,6 @@ int open_description(const LocalChange& change) {
   if (change.opened->kernel_fd >= 0) return 0;
   const std::string name(change.mutation.name);
   if (const int error = expect(*change.folder, name, change.sink->id)) return error;
-  const OwnOpen own(*change.sink);
   Fd opened(::openat(change.folder->fd, name.c_str(),
                      change.open_flags | O_NONBLOCK | O_NOFOLLOW | O_NOCTTY | O_CLOEXEC));
   struct stat status;
@@ -116,7 +123,6 @@ int open_description(const LocalChange& change) {
 
 // Before a new file has its name, or if an outsider has moved it since.
 Fd open_without_name(const LocalChange& creation) {
-  const OwnOpen own(*creation.sink);
   return Fd(
       ::open(link_to(creation.sink->fd).c_str(), (creation.open_flags & ~O_NOFOLLOW) | O_CLOEXEC));
 }
@@ -135,7 +141,6 @@ int sync(const LocalChange& change) {
   if (::fsync(fd) == 0) return 0;
   if (errno != EBADF) return errno;
   // The file came to us through an O_PATH descriptor.
-  const OwnOpen own(*change.sink);
   const Fd opened(::open(link_to(fd).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   return opened ? error_of(::fsync(opened.get())) : errno;
 }
@@ -149,11 +154,6 @@ int check_names(const LocalChange& check) {
     seen.emplace_back(rest.substr(0, rest.find('\0')));
   std::ranges::sort(*names), std::ranges::sort(seen);
   return *names == seen ? 0 : ESTALE;
-}
-
-void note_times(const LocalChange& note) {
-  if (struct stat status; ::fstat(note.sink->fd, &status) == 0)
-    note.opened->folder_times.real = to_time(status.st_ctim);
 }
 
 void close_description(Description& description) {
@@ -179,10 +179,6 @@ void remove_staged(const Sink::Staged& staged) {
 int LocalEffects::test(std::span<Output* const> group) {
   // An open always begins its group, and the writes that follow cannot be tested without it.
   if (group.empty()) return 0;
-  readers_.hear();
-  for (Output* output : group) {
-    if (!readers_.judge(*as_local_change(*output))) return ESTALE;
-  }
   const LocalChange* first = as_local_change(*group.front());
   const bool opens = first && first->opens && first->mutation.verb != Verb::create;
   if (const int error = opens ? open_description(*first) : 0) return error;
@@ -216,7 +212,6 @@ int LocalEffects::make(Output& output) {
   LocalChange& change = *as_local_change(output);
   if (change.action == Action::check_local) return flush(), 0;  // see Releaser
   if (change.action == Action::check_names) return check_names(change);
-  if (change.action == Action::note_times) return flush(), note_times(change), 0;
   if (change.action == Action::lock_local) return flush(), lock(change);
   if (change.action == Action::close_local) {
     flush();
@@ -234,9 +229,6 @@ int LocalEffects::make(Output& output) {
   const int error = names_.was_freed_by_outsider(change) ? ESTALE : mutate(change);
   if (error != 0) names_.note_failed(change);
   if (error != 0 && change.opens) close_description(*change.opened);
-  const bool is_late = change.at <= change.sink->readers.late_through;
-  if (error == 0 && is_late && (change.stamps_file() || change.mutation.verb == Verb::rename))
-    times_[change.sink] = std::nullopt;
   return error;
 }
 
@@ -260,6 +252,9 @@ int LocalEffects::mutate(LocalChange& change) {
   switch (mutation.verb) {
     case Verb::create:
     case Verb::link: {
+      // A new file was made at the call, but is new to outsiders only now.
+      if (change.risk != Risk::none && change.stamps_file() && S_ISREG(mutation.mode))
+        ::utimensat(AT_FDCWD, link_to(change.sink->fd).c_str(), nullptr, 0);
       if (const int error = give_name(change, name); error != 0 || !change.opens) return error;
       if (open_description(change) != 0)
         change.opened->kernel_fd = open_without_name(change).release();
@@ -271,6 +266,8 @@ int LocalEffects::mutate(LocalChange& change) {
       return rename(change, name);
     case Verb::set_attributes:
       if (mutation.has(Mutation::kSetMtime)) times_.erase(change.sink);
+      if (change.risk != Risk::none && mutation.has(Mutation::kTimesAreNow))
+        return error_of(stamp_now(*change.sink, mutation));
       return error_of(set_local_attributes(change.sink->fd, mutation));
     case Verb::resize:
     case Verb::write: {
@@ -279,7 +276,8 @@ int LocalEffects::mutate(LocalChange& change) {
       const int error = mutation.verb == Verb::write
                             ? write_bytes(fd, change)
                             : error_of(::ftruncate(fd, static_cast<off_t>(mutation.offset)));
-      if (error == 0) times_[change.sink] = mutation.time;
+      if (error == 0 && change.risk == Risk::none) times_[change.sink] = mutation.time;
+      if (change.risk != Risk::none) times_.erase(change.sink);
       return error;
     }
     case Verb::zero:
@@ -292,8 +290,7 @@ int LocalEffects::mutate(LocalChange& change) {
 
 void LocalEffects::flush() {
   for (const auto& [file, time] : std::exchange(times_, {})) {
-    const timespec times[2] = {{.tv_nsec = UTIME_OMIT},
-                               time ? to_span(*time) : timespec{.tv_nsec = UTIME_NOW}};
+    const timespec times[2] = {{.tv_nsec = UTIME_OMIT}, to_span(time)};
     ::utimensat(AT_FDCWD, link_to(file->fd).c_str(), times, 0);
   }
 }

@@ -10,7 +10,6 @@
 
 #include "run/supervisor/output/lock_keeper.h"
 #include "run/supervisor/output/name_watch.h"
-#include "run/supervisor/output/outside_readers.h"
 
 namespace ahead::run {
 
@@ -19,18 +18,16 @@ class LocalEffects {
   int test(std::span<Output* const> group);
   int make(Output& output);
   void flush();
-  OutsideReaders& readers() { return readers_; }
   NameWatch& names() { return names_; }
 
  private:
   int mutate(LocalChange& change);
   int lock(const LocalChange& change);
 
-  OutsideReaders readers_;
   NameWatch names_;
   LockKeeper locks_;
-  // The time that each changed file is to have: what the job has seen, or else the present one.
-  std::map<const Sink*, std::optional<Time>> times_;
+  // The time that each changed private file is to have, which the job may have seen.
+  std::map<const Sink*, Time> times_;
 };
 
 // Of a folder or link that will never get its name, or has got it.

@@ -58,7 +58,6 @@ class Outside {
 
   // These are for the main thread.
   Reserves& reserves() { return reserves_; }
-  OutsideReaders& readers() { return local_.readers(); }
   NameWatch& names() { return local_.names(); }
 
  private:

@@ -129,12 +129,10 @@ void Releaser::retire(const BatchRange& range) {
   bool all_ended;
   uint32_t sink_files = 0;
   {
-    const OutsideReaders::Pause pause = outside_.readers().pause();
     const JobLock lock;
     Retirement retirement;
     for (Record* record : records) run::retire(*record, retirement);
     job().sinks.sweep(range.boundary->at, [&](const Sink& sink) {
-      outside_.readers().forget(sink, pause);
       if (sink.staged.number) abandoned.push_back(sink.staged);
       sink_files += 1 + sink.awaits_writer;
       if (sink.writer_fd >= 0) closing.emplace_back(sink.writer_fd);
