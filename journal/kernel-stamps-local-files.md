@@ -35,7 +35,7 @@ Across 60 ms, on four cores of a machine with a load near 90. Three runs each, o
 | The same with `ccache`, printing to a pipe | 7.3 to 8.5; 28 to 40 | 7.6 to 8.5; 29 to 31 |
 | The same, silent, with `$TMPDIR` opened by an outsider | 3.4 to 3.8; 0 to 1 | 4.2 to 5.3; 0 to 2 |
 
-Less runs ahead of a cut link. Python's `open` and libc's `opendir` ask for times, and `cat` for the size of its output, so each waits if that file has held changes. Five tests that
+Less runs ahead of a cut link. Python's `open` and libc's `opendir` ask for times, and `cat` for the size of its output, so each waits if that file has held changes. Eight tests that
 showed such calls running ahead now use calls that do not ask, or assert only the answer.
 
 A guarded `$TMPDIR` still shows the times of the calls: see the end of [guarded-tmpdir.md](guarded-tmpdir.md).

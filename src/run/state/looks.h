@@ -101,14 +101,14 @@ class SiblingsMarks {
   // Before a look that is sure to be repeated is logged.
   void note_look(Key key, Position anchor);
   Position last_look(Key key) const { return looks_[key % kSlots]; }
-  // It stays, so the look also learns of a change that came after the kernel's answer.
-  void note_changed_folder(FileId id) { changed_[id.key() % kSlots] = true; }
-  bool has_changed_folder(FileId id) const { return changed_[id.key() % kSlots]; }
+  // How many direct changes of that folder are under way. A process that is killed is never taken
+  // off, which makes looks wait more often.
+  std::atomic<uint32_t>& changers_of(FileId folder) { return changers_[folder.key() % kSlots]; }
 
  private:
   static constexpr size_t kSlots = 2048;
   std::atomic<Position> looks_[kSlots];
-  std::atomic<bool> changed_[kSlots];
+  std::atomic<uint32_t> changers_[kSlots];
 };
 
 class Looks {

@@ -134,8 +134,19 @@ bool is_better_read_than_mapped(int fd);
 std::optional<uint32_t> plan_to_log_loads(int fd);
 // As a program that has such mappings is about to run again. False if it must wait instead.
 bool log_loads();
-// Before the kernel is asked to change that name: see SiblingsMarks.
-long await_siblings_looks(const Target& target);
+// A change of one name that is left to the kernel, while it is under way: see SiblingsMarks.
+class DirectNameChange {
+ public:
+  DirectNameChange() = default;
+  DirectNameChange(const DirectNameChange&) = delete;
+  ~DirectNameChange();
+
+  // Waits for the looks that it would spoil.
+  long begin(const Target& target);
+
+ private:
+  std::optional<FileId> folder_;
+};
 // Comes before a look. One in Zone::live could not be repeated, so it must not be made early.
 long await_live_look(Zone zone);
 

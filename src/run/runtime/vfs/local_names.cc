@@ -128,7 +128,9 @@ class NameChanger {
 // Has the kernel change names. In the job's own folders held changes are not guesses, and could not
 // be rolled back if this one came between them and their making.
 long call_with_names(std::span<Target* const> targets, const SyscallArgs& call) {
-  for (const Target* target : targets) AHEAD_PASS(await_siblings_looks(*target));
+  DirectNameChange changes[2];
+  AHEAD_CHECK(targets.size() <= std::size(changes));
+  for (size_t i = 0; i < targets.size(); i++) AHEAD_PASS(changes[i].begin(*targets[i]));
   NameChanger changer;
   const auto is_folder = [](const Target* one) { return one->present && one->is_folder(); };
   if (std::ranges::any_of(targets, [](const Target* one) { return is_own_or_declared(one->zone); }))

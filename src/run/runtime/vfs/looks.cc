@@ -95,7 +95,11 @@ bool mark_for_siblings(const Look& look, const Target& target) {
   if (target.has_plain_name()) marks.note_look(hash_text(target.name, 0), look.anchor.at);
   if (!S_ISDIR(look.mode) || !(look.parts & Look::kContent)) return true;
   marks.note_look(look.id.key(), look.anchor.at);
-  return !marks.has_changed_folder(look.id);
+  if (marks.changers_of(look.id) > 0) return false;
+  // One may have come and gone since the kernel answered.
+  struct stat now;
+  return sys(SYS_newfstatat, target.base, target.path, &now, target.at_flags()) == 0 &&
+         look.is_borne_out_by(Look::of(now, 0));
 }
 
 // Sets `target.logged_at`.
@@ -302,11 +306,16 @@ long note_look_at_content(Target& target) {
   return restart_if_overtaken(target);
 }
 
-long await_siblings_looks(const Target& target) {
+DirectNameChange::~DirectNameChange() {
+  if (folder_) job().looks.marks.changers_of(*folder_)--;
+}
+
+long DirectNameChange::begin(const Target& target) {
   if (is_private(target.zone) || !target.has_plain_name()) return 0;
   SiblingsMarks& marks = job().looks.marks;
   const FileId folder = id_of_folder_of(target);
-  marks.note_changed_folder(folder);
+  folder_ = folder;
+  marks.changers_of(folder)++;
   const Position last =
       std::max(marks.last_look(folder.key()), marks.last_look(hash_text(target.name, 0)));
   return last > job().journal.confirmed
