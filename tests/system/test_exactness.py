@@ -244,7 +244,7 @@ def test_a_new_local_file_is_renamed_and_given_a_mode_and_times_without_waiting(
     script = f"""cd {lab.scratch}; ln -s $OLDPWD/header header; mkdir place; echo old >place/kept; {PAUSE}
         read v <header; echo "echo $v" >place/new; perl -e 'chmod 0755, "place/new"'; touch -d @${{#v}} place/new
         {PYTHON} -c 'from os import *; chdir("place"), rename("new", "kept"); assert access("kept", X_OK) and not access("new", F_OK)'
-        said=$(env place/kept); [ $v = {NEW} ] || perl -e 'chmod 0700, "place/kept"'; (exec -a done cat)
+        said=$(env place/kept); touch -ad @${{#v}} place/kept; [ $v = {NEW} ] || perl -e 'chmod 0700, "place/kept"'; (exec -a done cat)
         stat -c '%a %X %Y %h' place/kept; echo $said"""
     stale = Stale(lab, script)
     assert "done\0" in [Path(f"/proc/{pid}/cmdline").read_text() for pid in processes(stale.job)]
