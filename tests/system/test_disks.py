@@ -206,8 +206,9 @@ def test_a_follower_finds_a_flipped_bit_by_itself(lab):
     eventually(lambda: "mended chunk" in log(lab, follower))
 
 
-@pytest.mark.lab(servers=3)
+@pytest.mark.lab(servers=3, settings=['sweep_every = "1s"'])
 def test_a_store_with_a_damaged_table_is_replaced(lab):
+    """Readers mend the table's chunks one by one. It takes a sweep or a compaction to find the table itself damaged."""
     check = save_big_file(lab, 4)
     damage_store(lab, 1, "store/*.sst", start=0.1)
     eventually(lambda: make_leader(lab, 1) or check() or "copying the store" in log(lab, 1))
