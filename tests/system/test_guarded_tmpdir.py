@@ -1,4 +1,4 @@
-"""Outsiders reach a job's $TMPDIR only through the daemon, so nothing waits for it until one does: see wire/local/temp_folder.h."""
+"""Outsiders reach a job's $TMPDIR only through the daemon, so nothing waits until one does: see wire/local/temp_folder.h."""
 import errno
 import os
 import signal
@@ -62,9 +62,11 @@ def test_a_silent_build_takes_no_turns_and_is_not_rolled_back(lab):
 
 
 def test_the_job_sees_an_ordinary_folder_under_one_name(lab, parent):
-    job = lab.client("client", "20ms").run(f""": >guess; cd $TMPDIR; mkdir d; echo x >d/file; ln -s $TMPDIR/d link; exec 3<link/file
-        cp /bin/readlink .; {{ /bin/pwd; realpath . link/; readlink /proc/self/cwd /proc/self/fd/3; ./readlink /proc/self/exe; }} |
-            sed "s,^$TMPDIR,T,"; stat -c %F $TMPDIR; {python('import os, socket; socket.socket(socket.AF_UNIX).bind(os.environ["TMPDIR"] + "/s")')}
+    bind = python('import os, socket; socket.socket(socket.AF_UNIX).bind(os.environ["TMPDIR"] + "/s")')
+    job = lab.client("client", "20ms").run(f""": >guess; cd $TMPDIR; mkdir d; echo x >d/file; ln -s $TMPDIR/d link
+        exec 3<link/file; cp /bin/readlink .
+        {{ /bin/pwd; realpath . link/; readlink /proc/self/cwd /proc/self/fd/3; ./readlink /proc/self/exe; }} |
+            sed "s,^$TMPDIR,T,"; stat -c %F $TMPDIR; {bind}
         ls; [ -e $TMPDIR/../../door ] && echo guarded; rm -r *""", env={"TMPDIR": str(parent)})
     assert job.output.split() == "T T T/d T T/d/file T/readlink directory d link readlink s guarded".split()
     eventually(lambda: os.listdir(parent) == [])
@@ -92,7 +94,8 @@ def test_an_outsider_who_has_seen_a_flag_on_the_share_waits_for_the_file_before_
 
 
 def test_an_outsider_finds_nothing_that_came_of_a_wrong_guess(lab, parent):
-    stale = Stale(lab, f"echo $TMPDIR >{lab.scratch}/name; {PAUSE}; read v <header; echo >$TMPDIR/$v", env={"TMPDIR": str(parent)})
+    stale = Stale(lab, f"echo $TMPDIR >{lab.scratch}/name; {PAUSE}; read v <header; echo >$TMPDIR/$v",
+                  env={"TMPDIR": str(parent)})
     outsider = visit(lab, f"ls {(lab.scratch / 'name').read_text().strip()}")
     stale.heal()
     assert OLD not in outsider.finish().output
@@ -131,8 +134,9 @@ def test_a_scratch_file_is_never_found_after_a_change_that_follows_its_removal(l
     job.tell(), job.finish()
 
 
-WORK = """mkdir -p $TMPDIR/d/e; mv x $TMPDIR/d/e; cd $TMPDIR; echo one >log; echo two >>log; ln log twin; ln -s d link; mv d moved
-    mkfifo fifo; echo long >short; truncate -s 2 short; chmod 604 short; echo >gone; rm gone old; touch -d @5 twin; cd - >/dev/null"""
+WORK = """mkdir -p $TMPDIR/d/e; mv x $TMPDIR/d/e; cd $TMPDIR; echo one >log; echo two >>log; ln log twin; ln -s d link
+    mv d moved; mkfifo fifo; echo long >short; truncate -s 2 short; chmod 604 short; echo >gone; rm gone old
+    touch -d @5 twin; cd - >/dev/null"""
 SURVEY = "find . -mindepth 1 -printf '%p %M %n %l\\n' | sort; cat log short moved/e/x; stat -c %Y log"
 
 
@@ -188,7 +192,8 @@ def test_a_killed_job_leaves_nothing_that_came_of_a_wrong_guess(lab, parent):
 def test_a_job_with_a_private_tmp_is_guarded_there(lab, parent):
     (lab.scratch / "script").write_text("for n in 1 2 3; do echo $n >$TMPDIR/n; cat $TMPDIR/n >n; done; echo $TMPDIR; read")
     job = lab.client("client", "20ms").start_plain(f"""unshare -m bash -ec 'mount -t tmpfs own $TMPDIR; mkfifo $TMPDIR/go
-        {BIN}/ahead run -- bash {lab.scratch}/script <>$TMPDIR/go | {{ read temp; stat -c %F ${{temp%/*}}; cat $temp/n; echo >$TMPDIR/go; }}'""",
+        {BIN}/ahead run -- bash {lab.scratch}/script <>$TMPDIR/go |
+            {{ read temp; stat -c %F ${{temp%/*}}; cat $temp/n; echo >$TMPDIR/go; }}'""",
                                                    env={"TMPDIR": str(parent)})
     assert job.finish().output == "symbolic link\n3\n"
 

@@ -49,7 +49,7 @@ long refuse_if_above(const Target& upper, const Target& lower, int error) {
   return -error;
 }
 
-// To the kernel a fleeting file has never had a name: see run/state/fleeting.h.
+// To the kernel a file whose creation is held has never had a name, and so may be given one.
 long refuse_if_removed_from_disk(const Target& file) {
   if (!descriptor(file.fd).was_created || !file.kernel_follows) return 0;
   AHEAD_PASS(wait_until_files_committed("a link on local disk"));
