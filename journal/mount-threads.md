@@ -16,8 +16,8 @@ not the unlock for which its threads wait, nor the news that a caller has been k
 We only reasoned about those. What we built is a loop of our own (`client/fuse/workers.h`) that always reads, and a queue (`request_queue.h`) whose rules each answer one way
 in which a running request can wait for a queued one:
 
-- Lock waits, closes and unlocks, requests for a file's bytes, and all the rest have separate allowances of 512 for each user.
-- The daemon's own calls and the writing of pages are never queued. The running requests and the kernel's `max_background` bound them.
+- Lock waits, closes and unlocks, reads, other requests for a file's bytes, and all the rest have separate allowances of 512 for each user.
+- The daemon's own calls, RELEASE and the writing of pages are never queued. The running requests and the kernel's `max_background` bound them.
 - A request for bytes passes the queue if one about the same file is running, since it may hold the page that the other is dropping.
 - A lock waiter that has waited for about 0.2 s goes to the back of the queue if others are in it. Otherwise a holder that wants a second, free lock would wait behind those who wait for it.
 - Each user can always have four threads for each kind and volume, even when the mount has 4,096.
@@ -32,11 +32,15 @@ With 3,000 callers it had 524 threads, and 75 once they had gone. With every all
 **Cost.** The daemon's processor time for a leased `stat a/b/f`, in five alternating runs on a very busy machine, was 87 to 160 µs (median 138), against 50 to 139 (median 124) for release 0.2.0. That includes other changes
 since, and is within the noise.
 
-**What is not charged.** The kernel sends RELEASE in nobody's name, so on a shared host those count as root's.
-
 **A wrong guess.** The first test of killing a queued caller hung. Its `mkdir` was waiting in the kernel, for the lock of the folder in which the others were looking names up, and had sent nothing.
 
 **Found by a second reading.** The kernel's answer to the daemon's own question (`FUSE_NOTIFY_REPLY`, which a write to a page that has just been read waits for) went through the queue. It bears libfuse's
 number and not the kernel's, so once that met the number of a request in hand, such as a lock waiter's, the daemon aborted. It could also be queued behind 512 of root's calls. It is now handled as it is read.
+
+That reading also found a deadlock. Reads ahead and RELEASEs share the kernel's 256 places for background requests with the writing of pages, and keep them while they are in our queue. Reads had one allowance with
+`utimes`, which waits for a mapping's pages. So after an outage 512 of those waited for places that 256 reads behind them held, for good. Reads now have their own allowance, and RELEASE is never queued.
+
+Crowds of 900 that wrote, appended, mapped, renamed or closed all ended rightly, across a cut link too. But 900 that want three exclusive locks crawl, as in 0.2.0: in 20 s, 12 had had their turn, against 3 there. Each waiter asks
+the servers in turn, and the holder's own requests wait among theirs.
 
 **Tests.** `tests/system/test_mount_threads.py`.

@@ -1,10 +1,11 @@
 """More calls wait on the mount than its daemon has threads for."""
+import contextlib
 import os
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import eventually
+from harness import PYTHON, eventually
 from test_mount_killed_callers import python
 from test_shared_host import ALICE, EVE, Login
 
@@ -23,10 +24,18 @@ def threads_of(pid):
     return list(Path(f"/proc/{pid}/task").iterdir())
 
 
+def waiting_for_the_mount(job, function="request"):
+    count = 0
+    for thread in threads_of(job.process.pid):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # it has ended
+            count += function in (thread / "wchan").read_text()
+    return count
+
+
 def await_crowd(job):
     """Until all of its callers are waiting for the mount."""
     job.read_line()
-    eventually(lambda: sum("request" in (thread / "wchan").read_text() for thread in threads_of(job.process.pid)) >= CALLERS)
+    eventually(lambda: waiting_for_the_mount(job) >= CALLERS)
 
 
 def test_calls_that_wait_for_the_servers_share_a_bounded_number_of_threads(lab):
@@ -116,3 +125,32 @@ def test_the_kernels_answer_to_the_daemon_is_not_taken_for_a_request_of_the_same
     eventually(lambda: Path(f"/proc/{waiter.process.pid}/syscall").read_text().startswith("73 "))  # flock
     client.plain(python(lab, REWRITER + "    rewrite(1000)"))
     holder.tell(), holder.finish(), waiter.finish()
+
+
+def test_reads_that_wait_for_a_thread_do_not_keep_the_kernel_from_writing_pages(lab):
+    """It has only 256 reads and writes of pages on the way at once, and a new time must wait for the stores before it."""
+    client = lab.client("client")
+    lab.client("colleague").plain(f"{PYTHON} -c 'for n in range(300): open(f\"cold{{n}}\", \"w\").truncate(1 << 20)'")
+    crowd = client.start_plain(python(lab, f"""
+        import resource
+        resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096)), threading.stack_size(1 << 16)
+        def made(name): return os.open(name, os.O_RDWR | os.O_CREAT)
+        plain, mapped = ([made(f"{{kind}}{{n}}") for n in range({THREADS_OF_USER})] for kind in ("plain", "mapped"))
+        cold, views = [os.open(f"cold{{n}}", os.O_RDONLY) for n in range(300)], []
+        for file in mapped: os.ftruncate(file, 1), views.append(mmap.mmap(file, 1)), views[-1].write(b"x")
+        def fetch(file): os.posix_fadvise(file, 0, 4096, os.POSIX_FADV_WILLNEED)
+        threads = []
+        for call, files in (lambda file: os.fchmod(file, 0o600), plain), (os.utime, mapped), (fetch, cold):
+            print(); input()
+            for file in files: threads.append(threading.Thread(target=call, args=[file])), threads[-1].start()
+        print(), [thread.join() for thread in threads]"""), stdin=subprocess.PIPE)
+    crowd.read_line(), client.link("--cut")
+    for waiting in THREADS_OF_USER, 2 * THREADS_OF_USER:
+        crowd.tell(), crowd.read_line()
+        eventually(lambda: waiting_for_the_mount(crowd) >= waiting)
+    crowd.tell(), crowd.read_line()
+    # Until the kernel has sent all of those reads, or will send no more.
+    eventually(lambda: len(threads_of(crowd.process.pid)) == 2 * THREADS_OF_USER + 1
+               or waiting_for_the_mount(crowd, "fuse_get_req"))
+    client.link("--heal")
+    crowd.finish()

@@ -29,9 +29,12 @@ Kind kind_of(const fuse_in_header& header, std::span<const char> request) {
       if (part_at<fuse_lk_in>(request, sizeof header).lk.type == F_UNLCK) return Kind::close;
       return header.opcode == FUSE_SETLKW ? Kind::lock_wait : Kind::call;
     case FUSE_FLUSH:
+      return Kind::close;
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
-      return Kind::close;
+      return Kind::own;
+    case FUSE_READ:
+      return Kind::read;
     case FUSE_WRITE:
       return part_at<fuse_write_in>(request, sizeof header).write_flags & FUSE_WRITE_CACHE
                  ? Kind::own
@@ -41,7 +44,6 @@ Kind kind_of(const fuse_in_header& header, std::span<const char> request) {
                  ? Kind::bytes
                  : Kind::call;
     case FUSE_GETXATTR:  // the kernel asks in the course of a write
-    case FUSE_READ:
     case FUSE_SETATTR:
     case FUSE_FSYNC:
     case FUSE_FALLOCATE:
@@ -51,6 +53,8 @@ Kind kind_of(const fuse_in_header& header, std::span<const char> request) {
       return Kind::call;
   }
 }
+
+bool is_for_bytes(Kind kind) { return kind == Kind::bytes || kind == Kind::read; }
 
 size_t count_in(const auto& counts, const auto& key) {
   const auto found = counts.find(key);
@@ -112,7 +116,7 @@ RequestQueue::Entry* RequestQueue::start_next() {
     auto& [lane, entries] = *place;
     auto next = entries.begin();
     if (!has_room(lane)) {
-      if (lane.kind != Kind::bytes) continue;
+      if (!is_for_bytes(lane.kind)) continue;
       next = std::ranges::find_if(entries, [&](Entry* one) { return may_be_awaited(*one); });
       if (next == entries.end()) continue;
     }
@@ -156,7 +160,7 @@ bool RequestQueue::has_room(const Lane& lane) const {
 // The kernel sends a file's writes one at a time, but the thread of one that has been answered may
 // still be dropping pages, which the next has locked.
 bool RequestQueue::may_be_awaited(const Entry& entry) const {
-  if (entry.lane.kind != Kind::bytes) return false;
+  if (!is_for_bytes(entry.lane.kind)) return false;
   const auto running = of_file_.lower_bound({entry.node, 0});
   return running != of_file_.end() && running->first.first == entry.node &&
          (entry.opcode == FUSE_WRITE || !of_file_.contains({entry.node, entry.opcode}));
@@ -169,7 +173,7 @@ void RequestQueue::count(Entry& entry, bool is_running) {
   if (entry.lane.kind == Kind::own) own_ = is_running ? own_ + 1 : own_ - 1;
   step(of_lane_, entry.lane, is_running);
   step(of_kind_, std::pair(entry.lane.user, entry.lane.kind), is_running);
-  if (entry.lane.kind == Kind::bytes)
+  if (is_for_bytes(entry.lane.kind))
     step(of_file_, std::pair(entry.node, entry.opcode), is_running);
 }
 

@@ -8,6 +8,8 @@
 // - Each Kind has an allowance of its own, and waits only for later kinds.
 // - A request for a file's bytes may wait for another about the same file, since that one's caller
 //   has the file or a page of it locked in the kernel. So that one passes the queue.
+// - The kernel has only `max_background` reads ahead, RELEASEs and writes of pages on the way at
+//   once. So none of them may queue behind a request that waits for pages to be written.
 // - Those who wait for a lock take turns: see Workers::is_wanted_elsewhere().
 // - Each volume can always have a few threads, so one that is down stops no other.
 #pragma once
@@ -34,9 +36,11 @@ class RequestQueue {
     lock_wait,
     call,  // any other
     close,
-    bytes,
-    // The daemon's own, of which each running request makes one at a time, and the writing of
-    // pages, which the kernel limits. So these run out only if the daemon calls itself without end.
+    bytes,  // but for reading them
+    read,
+    // The daemon's own, of which each running request makes one at a time, and RELEASE and the
+    // writing of pages, which the kernel limits. So these run out only if the daemon calls itself
+    // without end.
     own,
   };
 
@@ -90,7 +94,7 @@ class RequestQueue {
   size_t total_ = 0, own_ = 0;
   std::map<Lane, size_t> of_lane_;
   std::map<std::pair<uid_t, Kind>, size_t> of_kind_;
-  std::map<std::pair<uint64_t, uint32_t>, size_t> of_file_;  // by node and opcode; Kind::bytes only
+  std::map<std::pair<uint64_t, uint32_t>, size_t> of_file_;  // for bytes, by node and opcode
 };
 
 }  // namespace ahead::client::mount
