@@ -107,6 +107,8 @@ Status put_list(Request& request, Ino ino, ListKind kind, std::string_view list)
     const Status made =
         save(request, change_of_list(*inode, kind, list), guess_about(*inode, Aspect::access));
     if (made) return {};
+    // Servers before version 9 take it for an extended attribute, which no FIFO or socket may have.
+    if (made.error().code == EPERM && share.user().owns(*inode)) return Error{EOPNOTSUPP};
     if (made.error().code != ERESTART) return Error{error_for_refused_list(made.error().code)};
   }
 }
