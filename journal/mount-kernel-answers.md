@@ -13,7 +13,7 @@ These rest on Linux's source. We did not run NFS.
 - **The offset after an append.** NFS asks for the size and then writes there, in two steps, so its offset can miss a colleague's append too, and its bytes can overwrite that; open(2) warns of it. Our window is longer, from the last open, lock or `fstat`, which is
   what close-to-open allows. Our bytes go to the true end.
 
-`tests/system/test_mount_stale_answers.py` asserts each.
+`tests/system/test_mount_stale_answers.py` asserts each. A second reading accepted all three, also without running NFS. The last is stronger than it says: NFS asks for the size only once its cached attributes have timed out.
 
 ## The lock for moves (sclient7)
 

@@ -1,6 +1,6 @@
 # A shared host keeps its one mount
 
-Closes host2. host5 is as on NFS between two mounts. **host1 stays open.**
+Closes host2. **host1 and host5 stay open.**
 
 **The problem.** Users of a shared host share the kernel's inodes. Whoever may search a folder can watch it (host1), whoever has a FIFO can open either end through `/proc/self/fd` (host2), and
 the pages that we keep apart are not one memory (host5). The plan had two cures: a mount for each user, which would also have removed `user_nodes.cc` and `user_pages.cc`, and the kernel's own checks.
@@ -46,8 +46,11 @@ kept a descriptor open for both.
 **host1.** Events go to the inode of the actor's folder, and the kernel has one entry for each name. So a user who may not list it could have another inode only if that entry changed hands at each turn, which breaks `getcwd`
 there and unmounts what is below ([the first attempts](bugs/a-searchable-folder-can-be-watched.md)). It keeps its entry and its expected failure.
 
-**host5 is what NFS does between clients.** Two users of a host are two clients, with their own connections and caches. On NFS a store reaches another client's mapping only after it has been written back and that client has
+**host5 was first closed as what NFS does between clients.** Two users of a host are two clients, with their own connections and caches. On NFS a store reaches another client's mapping only after it has been written back and that client has
 revalidated, and the same holds on one machine between two `nosharecache` mounts. One NFS mount does share pages between users, but that is the hole by which a user who has been shut out went on reading and forging them. Close-to-open
 asks for no more than we give: a store shows after `msync`, `close`, an open or a lock.
+
+A second reading rejected that. The argument was made for a mount for each user, which we did not build. What a shared host replaces is one NFS mount, where two users' mappings are one memory, as on a local disk,
+and POSIX asks for that. Nor is it impossible: one node for both is exact, at the price of that hole. So host5 has its entry and its expected failure again. It accepted host2's fix.
 
 **Tests.** `tests/system/test_shared_host_kernel.py`: `test_a_fifo_that_is_open_to_a_user_at_one_end_...` and `test_a_store_shows_in_another_users_mapping_once_it_is_synced_...`.

@@ -240,10 +240,16 @@ def test_stores_are_kept_apart_in_more_pages_than_the_daemon_keeps_copies_of(hos
     assert session(host, EVE)("(saved := open('counter', 'rb').read()).count(b'a'), saved.count(b'ab')") == "(10240, 160)"
 
 
+@pytest.mark.known_bug("host5")
+def test_a_store_shows_in_another_users_mapping_at_once(host):
+    alice, bob = two_with_a_mapping(host)
+    alice("view.write(b'x')")
+    assert bob("view[:]") == "b'x...'"
+
+
 def test_a_store_shows_in_another_users_mapping_once_it_is_synced_as_between_two_machines(host):
     alice, bob = two_with_a_mapping(host)
     alice("view.write(b'x')")
-    assert bob("view[:]") == "b'....'"
     alice("view.flush()")
     assert bob("view[:]") == "b'x...'"
 
