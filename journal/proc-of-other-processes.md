@@ -32,6 +32,14 @@ A wrong guess of ours: `maps` alone would do for `exe`. A program that the job h
 - A zombie has `stat`, `status`, `statm`, `comm`, `limits`, `task`, and an empty `cmdline` and `maps`. Its other files give `EACCES`, as most do for an ordinary user on Linux.
 - **K.** The link to an open file of the share that has been removed reads `.ahead-inodes/NUMBER`, and not its last name. NFS renames such a file to `.nfsNUMBER` (`nfs_sillyrename`), and its link shows that. POSIX has no `/proc`.
 
+## A second reading
+
+It checked the dependency and the proof about `.nfsNUMBER`, and ran `ps`, `top`, `pgrep`, `lsof`, `fuser`, `pmap` and `prlimit` against local disk. Three older faults were mended, and one is open:
+
+- A file that was open for writing across a rollback, such as `oom_score_adj` or `comm`, still led to the relay. It now follows the real process, as the others do.
+- `exe` kept its first name after a move if the program's code had been patched, as a static program's is, or had been loaded from a copy, as after a held `chmod`. Any private mapping now counts, and the loader keeps a page of a file that it copies.
+- `fdinfo` listed the runtime's descriptors. Its texts are still the kernel's (proc1). Exact ones need another process's offset, inode and locks together, which one `peek` does not give.
+
 ## Cost
 
 Nothing for a program that does not look. One who does costs the other a new checkpoint at its next guess, and a link in `fd` or `cwd` takes one question to the supervisor. Not timed.

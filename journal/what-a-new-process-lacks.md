@@ -20,7 +20,7 @@ So `call_outside` now hands the signals back to the kernel first. And a real-tim
 The set now lasts through `execve`, which removes the wait there: `nohup` no longer costs a round trip.
 
 `SIGCHLD` is left out. A rollback sends it afresh if there are zombies, and one that an outsider sends tells of nothing.
-So are libc's own signals 32 and 33, which no program can handle. At first they waited like other real-time ones, and `posix_spawn`, which ignores both, cost a round trip.
+So are libc's own signals 32 and 33, in the child of a `posix_spawn`, which ignores both and is never born if a guess is wrong. Anywhere else they wait like other real-time ones.
 
 ## A full log of signals (chan6)
 
@@ -43,13 +43,26 @@ gives `EPERM` if it finds another, so the runtime cannot put in the real one. On
 
 ## Core files (chan3)
 
-If core files are allowed, `sigprocmask` only notes that `SIGSEGV` is blocked, as it did for shared memory, so the fault is caught and confirmed first.
+If core files are allowed, `sigprocmask` only notes that a fault's signal is blocked, as it did with `SIGSEGV` for shared memory, so the fault is caught and confirmed first.
+
+## A second reading
+
+It checked the proof for priority-inheriting mutexes, which holds for a process that has been rolled back. For a holder in another process it holds because the two cannot know each other's future rollbacks.
+bash with job control, Python's `multiprocessing` and `asyncio`, Perl, Java, Node, make's job server and sockets that are passed on gave what local disk gives, also under `--chaos 25`. It found these:
+
+| Find | Cause | Outcome |
+|---|---|---|
+| With core files allowed, a handler that ran in `sigsuspend` had `SIGSEGV` blocked, and a blocked `SIGSEGV` from `kill` cut a sleep short and was kept for one thread | Noting the mask had been written for shared memory, and now reached every such program | Fixed, and widened to `SIGBUS`, `SIGFPE`, `SIGILL` and `SIGTRAP`, which now leave core files too |
+| `nohup` seemed not to ignore `SIGHUP`, in `ps` and `/proc` | The kernel catches what a guess ignores, now also after `execve` | Fixed: `Process` has the program's own sets of ignored and caught signals |
+| Signals 32 and 33 were lost | Every process was exempt, and not only a spawned child | Fixed |
+| An outsider's `SIGCHLD` was lost (signals8) | It is never logged | Open |
+| A raw `FUTEX_WAIT` returns 0 early when a signal comes that a guess ignores | The call is not trapped | No bug: futex(2) allows that, and libc's waits look again |
 
 ## Still open
 
 | Id | What | Why |
 |---|---|---|
-| chan3 | A fault in a handler whose mask blocks it, and other blocked faults | Hiding those needs the stub above for every handler, which breaks backtraces from handlers |
+| chan3 | A fault in a handler whose mask blocks it | Hiding those needs the stub above for every handler, which breaks backtraces from handlers |
 | chan4 | A later pid ends at the next rollback | It needs a relay for each rollback. Not tried |
 | chan4 | A process that is stuck on a mount loses its first pid | Waiting for it holds the job's lock, perhaps for good. Making it a relay later would keep its descriptors open past their closing. Not tried |
 | chan4 | Without `ptrace`, pending signals lose their count | Taking no checkpoints there would end all running ahead on such machines. Not tried |

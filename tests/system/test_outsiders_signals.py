@@ -204,7 +204,8 @@ def test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it(lab, the
     assert stale.heal().output == "handled\n"
 
 
-@pytest.mark.parametrize("name", ["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX", "SIGPIPE"])
+@pytest.mark.parametrize("name", ["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX", "SIGPIPE",
+                                  pytest.param("SIGCHLD", marks=pytest.mark.known_bug("signals8"))])
 def test_an_outsiders_rarer_signal_outlasts_a_wrong_guess_that_ignores_it(lab, name):
     stale = Stale(lab, "exec " + python(f"""import os, signal, time
 heard = []
@@ -225,6 +226,18 @@ def test_an_outsiders_signal_outlasts_a_wrong_guess_that_ignores_it_through_exec
     os.kill(int((lab.scratch / "pid").read_text()), getattr(signal, "SIG" + name))
     await_rest(stale.job)
     assert stale.heal().output == "handled\n"
+
+
+@pytest.mark.parametrize("number", [32, 33])
+def test_libcs_own_signals_outlast_a_wrong_guess_that_ignores_them(lab, number):
+    stale = Stale(lab, "exec " + python(f"""import ctypes, os, time
+def set_action(handler): ctypes.CDLL(None).syscall(13, {number}, (ctypes.c_long * 4)(handler), None, 8)
+set_action(0), open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
+if "{OLD}" in open("header").read(): set_action(1), time.sleep(600)
+time.sleep(10)"""), env={"PID": str(lab.scratch / "pid")})
+    os.kill(int((lab.scratch / "pid").read_text()), number)
+    await_rest(stale.job)
+    assert stale.heal(status=None).status in (-number, 128 + number)
 
 
 def test_real_time_signals_keep_their_count_through_a_wrong_guess_that_ignores_them(lab):

@@ -1,7 +1,7 @@
 """What one process of a job is shown of another in /proc."""
 import pytest
 from harness import local
-from harness.stale import NEW, OLD, Stale
+from harness.stale import NEW, OLD, PAUSE, Stale
 from outsider_rig import python
 
 # The parent hears from the child through /proc alone.
@@ -37,7 +37,10 @@ SCRIPTS = {
     "open file": "echo text >file; exec 7<file 8<.; "
                  "(exec 7<&- 8<&-; readlink /proc/$$/fd/7; cat /proc/$$/fd/7 /proc/$$/fd/8/file); :",
     "removed file": "echo text >file; exec 7<file; rm file; (exec 7<&-; cat /proc/$$/fd/7); :",
-    "descriptors": "exec 7</dev/null; ls /proc/$$/fd /proc/self/fd | grep -v proc; :",
+    "descriptors": "exec 7</dev/null; ls /proc/$$/fd /proc/self/fd >list; grep -v proc list",
+    "descriptors in fdinfo": "exec 7</dev/null; ls /proc/$$/fdinfo /proc/self/fdinfo >list; grep -v proc list",
+    "signals": ": >guess; trap '' TERM; trap : USR1; nohup grep SigIgn /proc/self/status; ps -o ignored,caught $$; "
+               ": >guess; env --ignore-signal=QUIT cut -d' ' -f33,34 /proc/self/stat",
     "limits": "ulimit -n 90; ulimit -c 7; ulimit -v 9000000; grep -E 'open files|core|address' /proc/$$/limits; "
               "prlimit -p $$ -n -c -v; prlimit -p $$ --core=1024:1024; ulimit -c",
     "long path": "d=$LOCAL/$(printf %0200d 0); mkdir -p $d; cp /bin/dash $d; "
@@ -71,3 +74,39 @@ child, names = os.spawnlp(os.P_NOWAIT, "sh", "sh", "{lab.scratch}/again", "0"), 
 while not os.waitpid(child, os.WNOHANG)[0]: names.add(open(f"/proc/{{child}}/comm").read().strip())
 print(*names - {{open("/proc/self/comm").read().strip()}})""")
     assert lab.client("client", "2ms").run(script, "--chaos", "10", timeout=100).output == "sh\n"
+
+
+@pytest.mark.parametrize("reads_first", [False, True])
+@pytest.mark.parametrize("name, text", [("oom_score_adj", "600"), ("comm", "renamed")])
+def test_a_file_of_proc_that_is_open_across_a_rollback_can_be_written(lab, name, text, reads_first):
+    stale = Stale(lab, "exec " + python(f"""import os
+file = os.open("/proc/self/{name}", os.O_RDWR)
+print("ready"), input(), open("header").read(), {reads_first} and os.pread(file, 99, 0)
+os.write(file, b"{text}"), print(open("/proc/self/{name}").read().strip())"""))
+    assert stale.heal().output == text + "\n"
+
+
+def test_a_static_program_that_has_moved_finds_itself(lab):
+    """Its code has system calls in it, so the runtime maps a patched copy."""
+    (lab.scratch / "move.c").write_text("""int main(int count, char** words) {
+        char name[999]; rename(words[0], words[1]); write(1, name, readlink("/proc/self/exe", name, sizeof name)); }""")
+    local("cc -w -static -o first move.c", lab.scratch)
+    assert lab.client("client").run(f"{lab.scratch}/first {lab.scratch}/second").output == f"{lab.scratch}/second"
+
+
+def test_a_program_that_was_started_with_a_held_change_finds_itself_once_it_has_moved(lab):
+    local("cp /bin/dash shell", lab.scratch)
+    stale = Stale(lab, f"""{PAUSE}; read v <header; cd {lab.scratch}; chmod 750 shell
+        ./shell -c 'mv shell moved; readlink /proc/$$/exe; :'""", change=":")
+    stale.office.link("--heal")
+    assert stale.job.finish().output == f"{lab.scratch}/moved\n"
+
+
+@pytest.mark.known_bug("proc1", controls=["mount"])
+@pytest.mark.parametrize("how", ["job", "mount"])
+def test_fdinfo_tells_how_far_a_file_has_been_read(lab, how):
+    client = lab.client("client")
+    script = python("""import os
+open("file", "w").write("some text"), os.read(file := os.open("file", os.O_RDONLY), 4)
+print(open(f"/proc/self/fdinfo/{file}").readline().split()[1])""")
+    assert (client.run if how == "job" else client.plain)(script).output == "4\n"

@@ -148,12 +148,28 @@ def test_a_fault_whose_signal_is_blocked_leaves_a_core_file(lab, how):
     assert "core" in run(lab, how, f"cd {lab.scratch}; ulimit -c unlimited; {crash} || ls")
 
 
-@pytest.mark.known_bug("chan3", controls=["mount"])
 @pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
 @in_a_job_and_on_the_mount
 def test_a_blocked_fault_of_another_kind_leaves_a_core_file(lab, how):
     (lab.scratch / "trap.c").write_text("#include <signal.h>\nint main() { sigblock(-1); __builtin_trap(); }")
     assert "core" in run(lab, how, f"cd {lab.scratch}; cc -w trap.c; ulimit -c unlimited; ./a.out || ls")
+
+
+@pytest.mark.known_bug("chan3", controls=["mount"])
+@pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
+@in_a_job_and_on_the_mount
+def test_a_fault_in_the_handler_of_a_fault_leaves_a_core_file(lab, how):
+    (lab.scratch / "trap.c").write_text("""#include <signal.h>
+void trap(int unused) { __builtin_trap(); }
+int main() { sigaction(SIGILL, &(struct sigaction){.sa_handler = trap}, 0), trap(0); }""")
+    assert "core" in run(lab, how, f"cd {lab.scratch}; cc trap.c; ulimit -c unlimited; ./a.out || ls")
+
+
+@pytest.mark.parametrize("name", ["SIGSEGV", "SIGBUS", "SIGFPE"])
+def test_allowing_core_files_does_not_change_what_a_blocked_fault_signal_does(lab, name):
+    local(f"cc -pthread -DFAULT={name} -o program {PROGRAMS}/blocked_faults.c", lab.scratch)
+    script = f"ulimit -c 1000; exec {lab.scratch}/program"
+    assert run(lab, "job", script) == local(script, lab.scratch).output
 
 
 @pytest.mark.known_bug("chan4", controls=["asleep"], race=True)

@@ -100,6 +100,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
   child.hear_from(actor);
   child.reaps_automatically = parent.reaps_automatically;
   child.ignores_stops = parent.ignores_stops;
+  child.dispositions = parent.dispositions;
   child.open_files.reset(parent.open_files.all().size());
   for (const Ino file : parent.open_files.all()) child.open_files.add(file);
   for (const Hold& hold : parent.holds) {

@@ -259,6 +259,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
            .streamed = antecedents.streamed,
            .runs = runs,
            .limits = limits,
+           .dispositions = dispositions,
            .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;

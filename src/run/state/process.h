@@ -44,6 +44,11 @@ struct KeptLimits {
   std::optional<rlim_t> hard_files;
 };
 
+// For /proc to show. The kernel has the runtime's handlers, also for what a guess ignores.
+struct Dispositions {
+  uint64_t ignored = 0, caught = 0;
+};
+
 // A place to go back to: a parked clone or, for a process that cannot be cloned, the start of the
 // system call that it is in. It then waits at the end of that call for the verdict.
 struct Checkpoint {
@@ -72,6 +77,7 @@ struct Checkpoint {
   Streamed streamed;             // likewise
   RunningProgram runs;           // likewise
   KeptLimits limits;             // likewise
+  Dispositions dispositions;     // likewise
   Time noticed = 0;              // by the supervisor
   uint64_t cost = 0;
   uint64_t faults = 0;         // that its process had taken
@@ -204,6 +210,7 @@ struct Process {
   char name[16] = {};        // of its program, for /proc to show while it is a zombie
   RunningProgram runs;
   KeptLimits limits;
+  Dispositions dispositions;
   uint64_t start_ticks = 0;  // as /proc first showed them
   State state{};
   int status = 0;      // as wait() gives it

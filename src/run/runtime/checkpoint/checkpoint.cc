@@ -47,7 +47,7 @@ class Uninherited {
     trap_processor_clocks();
     process().raised = raised_;
     process().reaps_automatically = reaps_automatically_;
-    publish_child_action();
+    publish_actions();
   }
 
  private:

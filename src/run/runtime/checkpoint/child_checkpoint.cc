@@ -44,7 +44,7 @@ bool fork_child_checkpoint(Checkpoint& checkpoint) {
   park();
   child.raised = 0;
   child.reaps_automatically = reaps_automatically;
-  publish_child_action();
+  publish_actions();
   return true;
 }
 

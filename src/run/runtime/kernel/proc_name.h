@@ -16,6 +16,7 @@ struct ProcName {
     process,      // /proc/PID, or /proc/PID/task/TID
     threads,      // /proc/PID/task
     descriptors,  // /proc/PID/fd
+    offsets,      // /proc/PID/fdinfo
     withheld,     // it exists, and cannot be opened
     kernels,      // the kernel's text is right
     stat,

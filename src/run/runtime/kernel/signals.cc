@@ -37,9 +37,12 @@ constexpr uint64_t kDumpCore =
 // Hardly any program ignores one, so that waits.
 constexpr uint64_t kIgnoredOnlyForSure = ~(bit_of(kFirstRealTimeSignal) - 1);
 
-// A rollback sends SIGCHLD afresh. libc keeps signals 32 and 33 for itself, and ignores them in
-// every posix_spawn.
-constexpr uint64_t kIgnoredAtOnce = bit_of(SIGCHLD) | bit_of(SIGSYS) | bit_of(32) | bit_of(33);
+// A rollback sends SIGCHLD afresh. libc ignores its own signals, 32 and 33, in the child of every
+// posix_spawn, which is never born if a guess is wrong.
+uint64_t ignored_at_once() {
+  return bit_of(SIGCHLD) | bit_of(SIGSYS) |
+         (program().borrows_memory ? bit_of(32) | bit_of(33) : 0);
+}
 
 uint64_t caught_by_default() { return kDumpCore | kSharedSignals | program().endings_caught; }
 
@@ -264,12 +267,17 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     return leave_runtime();
   }
   if (handle_memory_fault(signal, *info)) return leave_runtime();
-  if (signal == SIGSEGV && std::exchange(me.seems_to_block_segv, false)) {
+  // A call such as sigsuspend has put a mask of its own in the place of the program's.
+  const uint64_t hidden_now = me.mask_after_handler ? 0 : me.hidden_faults;
+  if (hidden_now & bit_of(signal)) {
     // The program has blocked it, so a fault is fatal, and a signal must wait.
-    open_shared_memory();
-    note_signal_mask(me, frame->mask |= bit_of(SIGSEGV));
-    if (info->si_code > 0) return frame->mask &= ~bit_of(SIGSEGV), die_of(SIGSEGV);
-    queue_signal(*info, true);
+    me.hidden_faults &= ~bit_of(signal);
+    if (signal == SIGSEGV) open_shared_memory();
+    note_signal_mask(me, frame->mask | bit_of(signal));
+    if (is_fault(*info)) return die_of(signal);
+    take_back_interruption(*frame);
+    frame->mask |= bit_of(signal);
+    queue_signal(*info, info->si_code == SI_TKILL);
     return leave_runtime();
   }
   if (hold_if_blocked(*info, *frame)) {
@@ -298,9 +306,9 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     set_action(signal, &reset, nullptr);
   }
   // The handler's return restores a mask without our knowing, so it must be the true one.
-  const uint64_t hidden = std::exchange(me.seems_to_block_segv, false) ? bit_of(SIGSEGV) : 0;
+  const uint64_t hidden = std::exchange(me.hidden_faults, 0);
   const uint64_t handler_mask =
-      frame->mask | hidden | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal));
+      frame->mask | hidden_now | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal));
   frame->mask = me.mask_after_handler.value_or(frame->mask) | hidden;
   me.mask_after_handler.reset();
   me.may_block_faults_unseen |= (frame->mask & kMemoryFaults) != 0;
@@ -416,14 +424,21 @@ void take_over_signals() {
     }
   }
   if (mine.stops_itself) catch_terminal_stops();
-  publish_child_action();
+  publish_actions();
 }
 
 bool ignores_stops(const SignalAction& action) {
   return is_ignored(action) || action.flags & SA_NOCLDSTOP;
 }
 
-void publish_child_action() { process().ignores_stops = ignores_stops(program().actions[SIGCHLD]); }
+void publish_actions() {
+  const Program& mine = program();
+  uint64_t handled = 0;
+  for (int signal = 1; signal <= 64; signal++)
+    handled |= is_default(mine.actions[signal]) ? 0 : bit_of(signal);
+  process().dispositions = {mine.ignored, handled & ~mine.ignored};
+  process().ignores_stops = ignores_stops(mine.actions[SIGCHLD]);
+}
 
 bool reaps_children(const SignalAction& action) {
   return is_ignored(action) || action.flags & SA_NOCLDWAIT;
@@ -437,7 +452,8 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
   const SignalAction before = mine.actions[signal];
   if (action) {
     if (signal == SIGSEGV && is_ignored(*action)) open_shared_memory();
-    const bool is_guess = is_ignored(*action) && !(bit & kIgnoredAtOnce) && actor().speculative() &&
+    const bool is_guess = is_ignored(*action) && !(bit & ignored_at_once()) &&
+                          actor().speculative() &&
                           (!is_ignored(before) || mine.ignored_on_a_guess & bit);
     mine.ignored_on_a_guess =
         is_guess ? mine.ignored_on_a_guess | bit : mine.ignored_on_a_guess & ~bit;
@@ -454,10 +470,8 @@ long set_action(int signal, const SignalAction* action, SignalAction* old) {
     }
     mine.ignored = is_ignored(*action) ? mine.ignored | bit : mine.ignored & ~bit;
     mine.actions[signal] = *action;
-    if (signal == SIGCHLD) {
-      mine.process->reaps_automatically = reaps_children(*action);
-      publish_child_action();
-    }
+    if (signal == SIGCHLD) mine.process->reaps_automatically = reaps_children(*action);
+    publish_actions();
     if (is_guess && bit & kIgnoredOnlyForSure) ignore_once_confirmed(signal);
   }
   if (old) *old = before;

@@ -15,8 +15,7 @@ constexpr uint64_t real_mask(uint64_t wanted) { return wanted & ~kReservedSignal
 inline uint64_t& program_mask() { return block_signals(), thread().frame->mask; }
 // The same as the program believes it to be: see mm/access.h and kernel/shared_signals.h.
 inline uint64_t apparent_mask() {
-  return program_mask() | thread().shared_signals.blocked |
-         (thread().seems_to_block_segv ? bit_of(SIGSEGV) : 0);
+  return program_mask() | thread().shared_signals.blocked | thread().hidden_faults;
 }
 inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }
 
@@ -29,7 +28,7 @@ bool reaps_children(const SignalAction& action);
 // And whether their stops send nothing.
 bool ignores_stops(const SignalAction& action);
 // Tells the job's table, which neither a rollback nor execve has changed.
-void publish_child_action();
+void publish_actions();
 long set_action(int signal, const SignalAction* action, SignalAction* old);
 // The kernel would forget an outsider's signal that a wrong guess ignores. So until the guess is
 // confirmed such a signal is caught, logged and dropped, also after execve. If the guess has been

@@ -239,7 +239,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.restarted_call.reset();
   child.left_to_trap.reset();
   child.may_block_faults_unseen = child.pins_memory = false;
-  child.seems_to_block_segv = thread().seems_to_block_segv;
+  child.hidden_faults = thread().hidden_faults;
   note_signal_mask(child, frame.mask);
   child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;
   child.frozen = {.frame = &frame};

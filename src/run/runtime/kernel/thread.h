@@ -115,7 +115,7 @@ struct Thread {
   // These three are explained in mm/access.h.
   bool pins_memory;
   bool blocks_segv;
-  bool seems_to_block_segv;
+  uint64_t hidden_faults;        // that it only seems to block
   greg_t faulted_at;             // the instruction for which it was last given a region
   bool may_block_faults_unseen;  // by returning from a handler
   bool waits_at_end;             // this call has a Checkpoint::Kind::call

@@ -59,6 +59,12 @@ long load(int fd, Loaded& loaded) {
     AHEAD_PASS(room);
     loaded.bias = round_up(room, image->alignment) - image->start;
   }
+  // A file with held changes is loaded from a copy. /proc/PID/exe then finds its name by a page
+  // that lies far beyond its end, so that no debugger takes it for the program's start.
+  constexpr long kFarOffset = 1L << 40;
+  const Descriptor& file = descriptor(fd);
+  if (file.kind == Descriptor::Kind::local && job().sinks.might_have(file.id))
+    sys(SYS_mmap, 0, kPage, PROT_NONE, MAP_PRIVATE, fd, kFarOffset);
   for (const ElfImage::Segment& segment : image->segments())
     AHEAD_PASS(map_segment(fd, segment, loaded.bias));
   return 0;

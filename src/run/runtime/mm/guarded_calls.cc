@@ -150,10 +150,10 @@ long call_pinned(const SyscallArgs& call, long (*run)(const SyscallArgs&)) {
 void set_program_mask(uint64_t wanted) {
   Thread& me = thread();
   // Or a fault would end the process before the runtime could allow its core file.
-  me.seems_to_block_segv = !may_be_in_handler() && wanted & bit_of(SIGSEGV) &&
-                           (program().shares_memory || process().limits.core.rlim_cur > 0) &&
-                           !me.may_block_faults_unseen;
-  program_mask() = real_mask(wanted) & ~(me.seems_to_block_segv ? bit_of(SIGSEGV) : 0);
+  const uint64_t needed = (process().limits.core.rlim_cur > 0 ? kFaults : 0) |
+                          (program().shares_memory ? bit_of(SIGSEGV) : 0);
+  me.hidden_faults = may_be_in_handler() || me.may_block_faults_unseen ? 0 : wanted & needed;
+  program_mask() = real_mask(wanted) & ~me.hidden_faults;
   note_signal_mask(me, program_mask());
   me.shared_signals.blocked = wanted & kSharedSignals;
   release_held_signals(~wanted);

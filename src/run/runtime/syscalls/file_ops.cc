@@ -30,7 +30,15 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
-class KernelOps final : public FileOps {};
+class KernelOps final : public FileOps {
+ public:
+  long read(const SyscallArgs& call) const override {
+    return follow_if_of_process(static_cast<int>(call.arguments[0])) ?: FileOps::read(call);
+  }
+  long write(const SyscallArgs& call) const override {
+    return follow_if_of_process(static_cast<int>(call.arguments[0])) ?: FileOps::write(call);
+  }
+};
 
 // How many bytes a call of the read family asks for.
 size_t room_of(const SyscallArgs& call) {

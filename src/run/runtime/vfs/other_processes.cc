@@ -49,7 +49,8 @@ long find_mapped_program(pid_t real_pid, FileId id, Path& text) {
   for (std::string_view rest(room.data(), size); rest.find('\n') != rest.npos;) {
     std::string_view line = rest.substr(0, rest.find('\n'));
     rest.remove_prefix(line.size() + 1);
-    if (line[line.find(' ') + 3] != 'x') continue;
+    // Code that has been patched lies in the job's memory, so any private part will do.
+    if (line[line.find(' ') + 4] != 'p' || line.find(" /memfd:") != line.npos) continue;
     for (int field = 0; field < 4; field++) line.remove_prefix(line.find(' ') + 1);
     if (line.substr(0, line.find(' ')) == std::string_view(inode) && line.find('/') != line.npos)
       return text.assign(line.substr(line.find('/'))) ? 0 : -ENAMETOOLONG;

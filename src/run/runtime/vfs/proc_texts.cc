@@ -64,6 +64,8 @@ void translate_stat(std::string_view real, const ProcName& name, const Standing&
       text.add(" ", Decimal(who.parent));
     } else if ((field == 5 || field == 6 || field == 8) && to_pid(value) > 0) {
       text.add(" ", Decimal(known_group(value)));
+    } else if ((field == 33 || field == 34) && !who.is_outside) {
+      text.add(" ", Decimal((field == 33 ? who.signals.ignored : who.signals.caught) & INT32_MAX));
     } else if (field == 22 && name.tid == 0) {
       text.add(" ", Decimal(steady_start_time(name.pid, value)));
     } else {
@@ -83,7 +85,13 @@ void translate_status(std::string_view real, const ProcName& name, const Standin
                      : label == "PPid:"                        ? who.parent
                      : label == "NSpgid:" || label == "NSsid:" ? known_group(value)
                                                                : 0;
-    if (id == 0) {
+    if ((label == "SigIgn:" || label == "SigCgt:") && !who.is_outside) {
+      const uint64_t signals = label == "SigIgn:" ? who.signals.ignored : who.signals.caught;
+      text.add(label, "\t");
+      for (int shift = 60; shift >= 0; shift -= 4)
+        text.add(std::string_view("0123456789abcdef").substr(signals >> shift & 15, 1));
+      text.add("\n");
+    } else if (id == 0) {
       text.add(line, "\n");
     } else {
       text.add(label, "\t", Decimal(id), "\n");
@@ -216,6 +224,13 @@ long find_text(int fd, uint64_t offset, const ProcText*& found) {
 }
 
 }  // namespace
+
+long follow_if_of_process(int fd) {
+  if (!descriptor(fd).proc.is_text()) return 0;
+  Standing who;
+  if (find_standing(descriptor(fd).proc.pid, who) == kRestart) return kRestart;
+  return who.real_pid ? follow_real_process(fd, who.real_pid) : 0;
+}
 
 long read_proc_text(int fd, std::span<char> bytes, uint64_t offset) {
   const ProcName name = descriptor(fd).proc;

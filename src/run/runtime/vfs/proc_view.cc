@@ -27,6 +27,7 @@ Kind kind_in_process(std::string_view name, bool is_last) {
       {"", Kind::process},      {"fd", Kind::descriptors},    {"stat", Kind::stat},
       {"status", Kind::status}, {"children", Kind::children}, {"limits", Kind::limits},
       {"comm", Kind::comm},     {"statm", Kind::statm}};
+  if (name == "fdinfo" && is_last) return Kind::offsets;
   for (const auto& [known, kind] : kKinds) {
     if (name == known) return is_last ? kind : Kind::none;
   }
@@ -182,7 +183,8 @@ long locate_zombie(std::string_view rest, Path& real, ProcName& name) {
   const std::string_view first = next_name(below);
   if (name.kind == Kind::none) return -ENOENT;
   const bool is_empty = first == "cmdline" || first.ends_with("maps");
-  if (name.kind == Kind::descriptors || (name.kind == Kind::kernels && !is_empty))
+  if (name.kind == Kind::descriptors || name.kind == Kind::offsets ||
+      (name.kind == Kind::kernels && !is_empty))
     name.kind = Kind::withheld;
   set_path(real, {name.tid ? "/proc/thread-self" : "/proc/self", rest});
   return 0;
@@ -207,6 +209,7 @@ long find_standing(pid_t pid, Standing& standing) {
       return -ESRCH;
     standing = {named->real_pid, is_orphan ? 1 : parent->pid, named->group, named->status};
     standing.is_outside = named->is_outside;
+    standing.signals = named->dispositions;
     if (named == job().first_process) standing.parent = job().settings.supervisor;
     memcpy(standing.name, named->name, sizeof standing.name);
     return 0;
@@ -273,6 +276,7 @@ void path_of(const ProcName& folder, Path& path) {
   if (folder.tid || folder.kind == Kind::threads) path.append("task/");
   if (folder.tid) path.append(Decimal(folder.tid)), path.append("/");
   if (folder.kind == Kind::descriptors) path.append("fd/");
+  if (folder.kind == Kind::offsets) path.append("fdinfo/");
 }
 
 ProcName proc_name_of(const Target& target) {
@@ -286,7 +290,8 @@ ProcName proc_name_of(const Target& target) {
 }
 
 long note_proc_file(int fd, const Target& target) {
-  if (descriptor(fd).kind == Descriptor::Kind::local) descriptor(fd).proc = proc_name_of(target);
+  if (descriptor(fd).kind == Descriptor::Kind::local || target.proc.is_text())
+    descriptor(fd).proc = proc_name_of(target);
   // The kernel has followed another process's link a second time.
   const ProcName& link = target.proc;
   if (link.kind != Kind::none || !link.real_pid || !target.kernel_follows) return 0;
@@ -306,9 +311,10 @@ long follow_real_process(int fd, pid_t real_pid) {
   for (int names = file.proc.tid ? 4 : 2; names > 0; names--) next_name(rest);
   real_folder_of(file.proc, real_pid, path);
   path.append(rest.substr(0, rest.find(' ')));
-  const OwnedFd present(open_own(path.c_str(), O_RDONLY));
+  const OwnedFd present(open_own(path.c_str(), sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE));
   if (present.get() < 0) return depend_on_process(file.proc.pid, real_pid) ?: -ESRCH;
   AHEAD_PASS(await_verdict());
+  sys(SYS_lseek, present.get(), sys(SYS_lseek, fd, 0, SEEK_CUR), SEEK_SET);
   AHEAD_PASS(replace_descriptor(fd, present.get(), file.cloexec));
   file.proc.real_pid = real_pid;
   return 0;

@@ -27,6 +27,7 @@ struct Standing {
   int status = 0;
   char name[sizeof Process::name] = {};
   bool is_outside = false;
+  Dispositions signals;
 };
 
 // -ESRCH if it has been waited for, or is no process of the job.

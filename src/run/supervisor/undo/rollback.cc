@@ -104,6 +104,7 @@ class Rollback {
         discard(process->handoff);
         process->runs = rewind.checkpoint->runs;
         process->limits = rewind.checkpoint->limits;
+        process->dispositions = rewind.checkpoint->dispositions;
         process->asleep = process->reminded = process->call_failed = false;
         process->waiting_for = nullptr;
         process->is_bound_to_heed = false;
