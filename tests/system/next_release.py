@@ -62,7 +62,7 @@ def build():
 
 def build_alone():
     source, wanted = FOLDER / "source", set()
-    for top in "CMakeLists.txt", "cmake", "src", "tests":
+    for top in "CMakeLists.txt", "cmake", "packaging", "src", "tests":
         for path in [ROOT / top, *(ROOT / top).rglob("*")]:
             if path.is_file() and path.suffix not in (".pyc", ".xz"):
                 copy = source / path.relative_to(ROOT)
