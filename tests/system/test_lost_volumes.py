@@ -213,3 +213,20 @@ def test_a_lost_volume_can_be_restored_after_a_further_founding(lab):
     found_again()
     ahead(f"restore {lab.folder} file --volume chip --patience 15s", lab.scratch)
     assert fresh_client(lab, settings=HASTY).plain("cat chip/f").output == "precious\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_half_made_volume_whose_folder_has_been_removed_does_not_make_its_server_unwell(lab):
+    """Its ghost of that folder can never match again."""
+    root = lab.client("root", user="0:0")
+    root.plain("mkdir teams")
+    lab.server(2, "stop")
+    making = lab.adopt(Job(f"exec {BIN}/ahead volume create {lab.folder} teams/board --group 2 --patience 200s", "."))
+    eventually(lambda: "no answer from the servers of volume 1" in making.errors)
+    root.plain("mkdir teams/board; : >teams/board/f")
+    lab.server(2, "start")
+    making.finish(1)
+    root.plain("rm -r teams")
+    lab.server(2, "stop"), lab.server(2, "start")
+    eventually(lambda: "keeps users out of /teams/board" in lab.logs()["server-2"] and lab.volumes()["/teams/board"]["sequencer"])
+    assert health(lab, 2) == "sequencer\n"

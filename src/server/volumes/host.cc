@@ -524,10 +524,14 @@ std::vector<VolumeStatus> Host::hosted() const {
   std::vector<VolumeStatus> statuses;
   for (const auto& [name, resident] : all) statuses.push_back(resident->status());
   const bool lacks_descriptors = !has_descriptors_for_a_volume();
+  const auto known = table();
   for (VolumeStatus& status : statuses) {
     status.lacks_descriptors = lacks_descriptors;
     status.newest_version = kNewestVersion;
-    const std::string_view why = status.is_sequencer ? why_closed(status.id) : "";
+    // A half-made volume stays closed for good once a folder above it has been removed.
+    const VolumeEntry* const entry = known->find(status.id);
+    const bool has_users = status.is_sequencer && (!entry || entry->is_attached);
+    const std::string_view why = has_users ? why_closed(status.id) : "";
     status.is_closed = !why.empty();
     if (status.is_closed) status.trouble = why;
   }
