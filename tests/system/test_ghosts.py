@@ -197,3 +197,17 @@ def test_a_volume_follows_the_folder_above_when_the_only_disk_that_had_its_chmod
     bob = lab.client("bob", user="1002:1002")
     assert bob.plain("stat -c %a teams").output == "755\n"
     eventually(lambda: bob.plain("cat teams/chip/f", status=None).output == "secret\n")
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_chmod_above_that_a_power_cut_has_left_unfinished_keeps_nobody_out_of_the_volume(lab):
+    """Its client is gone, and the servers wait 25 s for it. Group 2 holds the change up, and Bob can tell that it has begun."""
+    root, bob = lab.client("root", user="0:0"), lab.client("bob", user="1002:1002")
+    root.plain("chmod 755 .; mkdir -m 700 teams")
+    lab.volume("create", "teams/chip", group=1), lab.volume("create", "teams/board", group=2)
+    number = root.plain("cd teams/chip; echo saved >f; chmod 644 f; stat -c %i f").output.strip()
+    lab.server(2, "kill")
+    change = root.start_plain("chmod 755 teams")
+    eventually(lambda: bob.plain(f"cat .ahead-inodes/{number}", status=None).output or change.process.poll() is not None)
+    root.daemon("kill"), lab.server(1, "kill"), lab.server("all", "start")
+    assert fresh_client(lab, user="0:0", settings=["patience = '15s'"]).plain("cat teams/chip/f").output == "saved\n"

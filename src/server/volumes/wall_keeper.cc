@@ -31,6 +31,10 @@ Result<UpdateGhost> sequencers_view_of(const Resident& volume, Ino folder) {
       return Error{EAGAIN, "it does not serve that volume"};
     const std::optional<InodeRow> ghost = state->get(inode_key(folder));
     if (!ghost) return UpdateGhost{};
+    if (const auto change = state->get(wall_change_key());
+        change && change->folder == folder &&
+        (change->stage == Stage::proposed || change->stage == Stage::allowed))
+      return UpdateGhost{change->number, ancestor_of(*ghost), change->wall};
     return UpdateGhost{ghost->wall_change, ancestor_of(*ghost), ghost->loosened.copy()};
   });
 }
@@ -136,9 +140,11 @@ bool WallKeeper::is_ghost_true(const VolumeEntry& below, Ino folder,
     return Status();
   });
   if (has_no_root) return true;
-  if (!ghost || ghost->loosened) return false;
+  if (!ghost) return false;
 
   const auto is_same = [&](const UpdateGhost& truth) {
+    // A change whose client has died stays under way for a long time.
+    if (ghost->loosened && (!truth.loosened || truth.number != ghost->wall_change)) return false;
     return what_a_ghost_shows(truth.folder) == what_a_ghost_shows(ancestor_of(*ghost));
   };
   if (const auto above = find_resident(volume_of(folder))) {

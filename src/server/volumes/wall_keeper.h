@@ -9,7 +9,8 @@
 
 namespace ahead::server::volumes {
 
-// What the volume's sequencer has of that folder, be it a ghost or the folder itself.
+// What the volume's sequencer has of that folder, be it a ghost or the folder itself. The latter
+// comes with the change that loosens its ghosts, while one is under way.
 Result<UpdateGhost> sequencers_view_of(const Resident& volume, Ino folder);
 
 class WallKeeper {
