@@ -49,3 +49,5 @@ gap would have defeated that. So the table grows by a vacant entry then too, and
 ## Tests
 
 `test_backups_on_other_disks.py` and `test_nightly_backups.py`. Four older tests relied on a snapshot that was taken by hand being used unasked, and now name it with `--snapshot` or set a schedule.
+
+A second reading restored live backups, full and incremental, that were made during renames and failovers. Each was of one moment. Volumes that were restored one by one, out of order, kept their numbers and their walls.

@@ -58,3 +58,15 @@ that is left, a disk and a folder that are both from before that group.
 
 A rolling upgrade from the real programs of a00d642e was run by hand, once each, for three servers, two groups of three, and two single servers in both orders. Volumes nested both ways, and old clients wrote throughout.
 No write failed or was lost, a job of an old client was not rolled back afterwards, and `fsck` was clean.
+
+## What a second reading found
+
+- **An unfinished `chmod` closed a volume for 25 s.** A loosened ghost never counted as true, and a change whose client died with the servers stays under way that long. The volume above now names that change
+  in its answer, and a ghost that was loosened by the same one is true. One from a change that is over still waits to be mended.
+- **A half-made volume made `/health` fail for good.** Its parent folder can be removed, and its ghost then never matches. It stays closed, since it may have a name and users, but no longer counts against its server.
+  A group that is founded again with such a volume keeps its file `founder`, and so waits for the others at each start, until that is deleted.
+- **A list above an old group's volume** widens nothing, but one that denies a user shuts out all but the owner, and their running jobs get `ESTALE`. It ends within seconds of that group's upgrade. The documents now say so.
+- After a lost volume is restored, a client that had used it fails until it is restarted, as in 0.2. The recipe did not say so.
+
+Nothing else showed in rolling upgrades from the programs of a00d642e (two groups of one and of three, in both orders, with old and new clients and jobs), in 12 power cuts during moves, in founding two groups at once,
+or in a written-off group that came back.
