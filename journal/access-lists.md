@@ -72,6 +72,8 @@ The recorder's trial `lists` shuts and opens a folder by its list alone. It held
 ## A second reading
 
 - The sequencer noted a folder's new rights only for a `chmod` or `chown`. So a job could be backdated to a moment when a list kept it out, and read a local file that was half written then. A `setfacl` now counts too.
+- A filer shows an NFSv4 list for every file. `ahead export` to one took that for a POSIX list to be replaced, and so failed on every file. A destination's NFSv4 lists are now left alone, as in 0.2.
 - A server of 0.2 refuses a list on a FIFO with `EPERM`, so an import that met one first failed, where it should narrow the mode. That was found and checked by hand against 0.2.0's programs, as were its clients beside new servers,
   and a group of it below a folder with a list. None gained a right, and a volume with lists does not move to such a group.
 - Twenty everyday commands in folders with default lists left the same modes and lists as on ext4: on the mount, in jobs, under chaos and on a shared host. 18,000 inodes with the longest lists were cloned, restored and removed.
+  Some 260 tests of walls, snapshots, leases and the office cache were run with a `chmod` that sets a list instead. One failed, by the wait for a list that a job has just set.

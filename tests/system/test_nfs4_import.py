@@ -105,3 +105,14 @@ def test_nobody_gains_by_a_random_list_and_every_loss_is_reported(import_from_fi
             before, after = allowed_by_filer(aces, uid, groups), allowed_by_copy(client.mount / name, uid, groups)
             assert after & ~before == 0 and (after == before or is_reported), (aces, uid, groups)
     assert exact > 50
+
+
+def test_an_export_to_a_filer_sets_modes_and_narrows_them_for_lists(lab):
+    """Each file there shows an NFSv4 list, which no POSIX list can replace."""
+    client = lab.client("root", user="0:0")
+    client.plain("umask 022; mkdir -p tree/sub; echo text | tee tree/sub/plain >tree/denied; setfacl -m u:1002:- tree/denied")
+    local(f"cc -shared -fPIC -o filer.so {ROOT}/tests/system/programs/nfs4_destination.c", lab.scratch)
+    for _ in range(2):
+        errors = local(f"LD_PRELOAD=$PWD/filer.so {BIN}/ahead export {client.mount}/tree filer", lab.scratch).errors
+        assert "Left out access lists (ACLs), which the copy cannot hold: 1" in errors
+        assert local("stat -c %a sub sub/plain denied", lab.scratch / "filer").output == "755\n644\n600\n"

@@ -50,7 +50,7 @@ Status copy_tree(const Arguments& arguments, Direction direction) {
   const auto share =
       ShareTree::open(inward ? *to : *from, inward ? "ahead import" : "ahead export");
   AHEAD_TRY(share);
-  LocalTree local(inward ? *from : *to);
+  LocalTree local(inward ? *from : *to, inward);
   if (!options.verify_only) AHEAD_TRY(make_destination(*to));
 
   const Result<TransferReport> report =

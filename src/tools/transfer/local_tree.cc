@@ -64,7 +64,7 @@ Status read_nfs4_list(TreeEntry& entry, const std::string& route) {
   return {};
 }
 
-Status note_xattrs(TreeEntry& entry, const std::string& route) {
+Status note_xattrs(TreeEntry& entry, const std::string& route, bool is_source) {
   std::string names(XATTR_LIST_MAX, '\0');
   const ssize_t length = listxattr(route.c_str(), names.data(), names.size());
   AHEAD_TRY(checked(length, entry.path));
@@ -74,7 +74,8 @@ Status note_xattrs(TreeEntry& entry, const std::string& route) {
     if (const std::optional<ListKind> kind = list_kind_of(name)) {
       AHEAD_TRY(assign(entry.lists[*kind], read_list(entry, route, name)));
     } else if (name == kNfs4ListXattr) {
-      has_nfs4_list = !entry.inode.is_symlink();
+      // A filer shows one for every file. In a copy it is left alone, as no POSIX list replaces it.
+      has_nfs4_list = is_source && !entry.inode.is_symlink();
     } else if (!name.starts_with(kXattrPrefix) && name != "system.nfs4_dacl") {  // the same again
       entry.left_out.push_back("the attribute " + std::string(name));
     }
@@ -82,7 +83,7 @@ Status note_xattrs(TreeEntry& entry, const std::string& route) {
   return has_nfs4_list ? read_nfs4_list(entry, route) : Status();
 }
 
-Result<TreeEntry> entry_of(const Result<Fd>& file, std::string path) {
+Result<TreeEntry> entry_of(const Result<Fd>& file, std::string path, bool is_source) {
   AHEAD_TRY(file);
   struct stat status;
   AHEAD_TRY(checked(fstat(file->get(), &status), path));
@@ -98,7 +99,7 @@ Result<TreeEntry> entry_of(const Result<Fd>& file, std::string path) {
                        .mtime = to_time(status.st_mtim),
                        .has_xattrs = names > 0};
   TreeEntry entry{std::move(path), inode, status.st_dev};
-  if (inode.has_xattrs) AHEAD_TRY(note_xattrs(entry, route_to(*file)));
+  if (inode.has_xattrs) AHEAD_TRY(note_xattrs(entry, route_to(*file), is_source));
   return entry;
 }
 
@@ -203,7 +204,7 @@ Result<Fd> LocalTree::open_to_read(const TreeEntry& entry, int flags) {
 
 Identity LocalTree::user() const { return own_identity(); }
 
-Result<TreeEntry> LocalTree::top() { return entry_of(open_path(path_, O_PATH), path_); }
+Result<TreeEntry> LocalTree::top() { return entry_of(open_path(path_, O_PATH), path_, is_source_); }
 
 Result<TreeEntries> LocalTree::list_one(const TreeEntry& folder) {
   const Result<Fd> opened = open_to_read(folder, O_RDONLY | O_DIRECTORY);
@@ -213,7 +214,8 @@ Result<TreeEntries> LocalTree::list_one(const TreeEntry& folder) {
   TreeEntries entries;
   for (const std::string& name : *names) {
     const std::string path = folder.path_of(name);
-    AHEAD_TRY(assign(entries.emplace_back(), entry_of(open_in(*opened, name, O_PATH, path), path)));
+    AHEAD_TRY(assign(entries.emplace_back(),
+                     entry_of(open_in(*opened, name, O_PATH, path), path, is_source_)));
   }
   return entries;
 }
@@ -269,14 +271,15 @@ Result<TreeEntry> LocalTree::create(const TreeEntry& folder, std::string_view na
   const Result<Fd> parent = open(folder, O_PATH);
   AHEAD_TRY(parent);
   if (S_ISREG(mode))
-    return entry_of(open_in(*parent, name, O_WRONLY | O_CREAT | O_EXCL, path, mode & 07777), path);
+    return entry_of(open_in(*parent, name, O_WRONLY | O_CREAT | O_EXCL, path, mode & 07777), path,
+                    false);
   const int at = parent->get();
   AHEAD_TRY(checked(S_ISDIR(mode)   ? mkdirat(at, last.c_str(), mode)
                     : S_ISLNK(mode) ? symlinkat(std::string(target).c_str(), at, last.c_str())
                                     : mknodat(at, last.c_str(), mode, 0),
                     path));
   const Result<Fd> opened = open_in(*parent, name, O_PATH, path);
-  Result<TreeEntry> made = entry_of(opened, path);
+  Result<TreeEntry> made = entry_of(opened, path, false);
   AHEAD_TRY(made);
   // The folder's owner may have put something else there, which root would then give away. Some
   // file systems keep no modes, but an empty folder is one that she could have replaced anyway.

@@ -13,7 +13,7 @@ namespace ahead::tools {
 class LocalTree : public Tree {
  public:
   // `path` is absolute and without symlinks.
-  explicit LocalTree(std::string path) : path_(std::move(path)) {}
+  LocalTree(std::string path, bool is_source) : path_(std::move(path)), is_source_(is_source) {}
 
   Identity user() const override;
   Result<TreeEntry> top() override;
@@ -46,6 +46,7 @@ class LocalTree : public Tree {
   Result<TreeEntries> list_one(const TreeEntry& folder);
 
   std::string path_;
+  bool is_source_;
   std::string parent_path_;
   Fd parent_;
   std::pair<dev_t, Ino> writing_id_;
