@@ -1,6 +1,7 @@
 """Some tests of the mount's pages again, with the FUSE protocol of RHEL 8.
 
-Before Linux 5.16 each close takes the kernel's lock on the file, the daemon's own too. The caller that it serves may hold that."""
+Before Linux 5.16 each close takes the kernel's lock on the file, the daemon's own too.
+The caller that it serves may hold that."""
 import pytest
 from harness import ROOT, local
 from test_mount_pages import test_a_store_outlasts_the_write_to_the_same_bytes_before_it  # noqa: F401

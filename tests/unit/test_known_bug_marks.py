@@ -13,5 +13,5 @@ def test_what_a_known_bug_excuses(pytester, monkeypatch, body, outcomes):
     monkeypatch.setenv("PYTHONPATH", str(ROOT / "tests"))
     monkeypatch.setenv("AHEAD_STAGE", "marks")
     pytester.makeconftest((ROOT / "tests/conftest.py").read_text())
-    pytester.makepyfile(f"import pytest\nfrom harness import Defect\n@pytest.mark.known_bug('some')\ndef test(lab):\n    {body}\n")
+    pytester.makepyfile(f"import pytest\nfrom harness import Defect\n@pytest.mark.known_bug('x')\ndef test(lab):\n    {body}\n")
     pytester.runpytest_subprocess().assert_outcomes(**outcomes)
