@@ -19,8 +19,7 @@ The earlier failures had two causes. The catcher stayed after the guess was conf
 So `call_outside` now hands the signals back to the kernel first. And a real-time signal has a count, so dropping cannot stand for ignoring. Those wait, which hardly any program asks for. At first the faults did too, but Perl ignores `SIGFPE` as it starts, and a plain `make` of one C file ignores `SIGSEGV` and `SIGBUS`.
 The set now lasts through `execve`, which removes the wait there: `nohup` no longer costs a round trip.
 
-`SIGCHLD` is left out. A rollback sends it afresh if there are zombies, and one that an outsider sends tells of nothing.
-So are libc's own signals 32 and 33, in the child of a `posix_spawn`, which ignores both and is never born if a guess is wrong. Anywhere else they wait like other real-time ones.
+libc's own signals 32 and 33 are left out in the child of a `posix_spawn`, which ignores both and is never born if a guess is wrong. Anywhere else they wait like other real-time ones.
 
 ## A full log of signals (chan6)
 
@@ -55,7 +54,7 @@ bash with job control, Python's `multiprocessing` and `asyncio`, Perl, Java, Nod
 | With core files allowed, a handler that ran in `sigsuspend` had `SIGSEGV` blocked, and a blocked `SIGSEGV` from `kill` cut a sleep short and was kept for one thread | Noting the mask had been written for shared memory, and now reached every such program | Fixed, and widened to `SIGBUS`, `SIGFPE`, `SIGILL` and `SIGTRAP`, which now leave core files too |
 | `nohup` seemed not to ignore `SIGHUP`, in `ps` and `/proc` | The kernel catches what a guess ignores, now also after `execve` | Fixed: `Process` has the program's own sets of ignored and caught signals |
 | Signals 32 and 33 were lost | Every process was exempt, and not only a spawned child | Fixed |
-| An outsider's `SIGCHLD` was lost (signals8) | It is never logged | Open |
+| An outsider's `SIGCHLD` was lost (signals8) | It was never logged, and the relay dropped it | Fixed: it is counted, and a rollback to before one sends one, since they merge anyway |
 | A raw `FUTEX_WAIT` returns 0 early when a signal comes that a guess ignores | The call is not trapped | No bug: futex(2) allows that, and libc's waits look again |
 
 ## Still open

@@ -204,8 +204,7 @@ def test_an_outsiders_signal_is_not_lost_while_a_wrong_guess_ignores_it(lab, the
     assert stale.heal().output == "handled\n"
 
 
-@pytest.mark.parametrize("name", ["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX", "SIGPIPE",
-                                  pytest.param("SIGCHLD", marks=pytest.mark.known_bug("signals8"))])
+@pytest.mark.parametrize("name", ["SIGUSR1", "SIGALRM", "SIGRTMIN", "SIGRTMAX", "SIGPIPE", "SIGCHLD"])
 def test_an_outsiders_rarer_signal_outlasts_a_wrong_guess_that_ignores_it(lab, name):
     stale = Stale(lab, "exec " + python(f"""import os, signal, time
 heard = []
@@ -226,6 +225,28 @@ def test_an_outsiders_signal_outlasts_a_wrong_guess_that_ignores_it_through_exec
     os.kill(int((lab.scratch / "pid").read_text()), getattr(signal, "SIG" + name))
     await_rest(stale.job)
     assert stale.heal().output == "handled\n"
+
+
+@pytest.mark.parametrize("how", ["handled", "blocked", "relayed"])
+def test_an_outsiders_sigchld_comes_once_in_spite_of_a_rollback(lab, how):
+    stale = Stale(lab, "exec " + python(f"""import os, signal, time
+heard = []
+signal.signal(signal.SIGCHLD, lambda *_: heard.append(1))
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD] * {how == "blocked"})
+open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
+if "{OLD}" in open("header").read(): time.sleep(600)
+print("back"), input(), signal.pthread_sigmask(signal.SIG_SETMASK, [])
+for _ in range(50): heard or time.sleep(0.1)
+print(len(heard))"""), env={"PID": str(lab.scratch / "pid")})
+    pid = int((lab.scratch / "pid").read_text())
+    if how != "relayed":
+        os.kill(pid, signal.SIGCHLD), await_rest(stale.job)
+    stale.office.link("--heal")
+    assert stale.job.read_line() == "back\n"
+    if how == "relayed":
+        os.kill(pid, signal.SIGCHLD)
+    stale.job.tell()
+    assert stale.job.finish().output == "1\n"
 
 
 @pytest.mark.parametrize("number", [32, 33])

@@ -218,6 +218,7 @@ void Process::drop_pollers() {
 }
 
 void Process::keep_queued(siginfo_t info) {
+  count_if_sent_child_signal(info);
   if (is_serial(info.si_errno)) {
     const LoggedSignal& logged = signal_log[slot_of(info.si_errno)];
     if (logged.serial != unfinished(info.si_errno)) return;
@@ -260,6 +261,7 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
            .runs = runs,
            .limits = limits,
            .dispositions = dispositions,
+           .sent_child_signals = sent_child_signals,
            .follows_guesses = speculative()};
   // Guesses that take no lock do not announce themselves.
   if (guessing) added.last_dependency = added.at;

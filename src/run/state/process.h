@@ -72,13 +72,14 @@ struct Checkpoint {
   Handoff* start = nullptr;
   bool wanted = false;
   Position at = 0;
-  Position last_dependency = 0;  // the last that could send the process back here
-  Anchor anchor;                 // its process's, when it was taken
-  Streamed streamed;             // likewise
-  RunningProgram runs;           // likewise
-  KeptLimits limits;             // likewise
-  Dispositions dispositions;     // likewise
-  Time noticed = 0;              // by the supervisor
+  Position last_dependency = 0;     // the last that could send the process back here
+  Anchor anchor;                    // its process's, when it was taken
+  Streamed streamed;                // likewise
+  RunningProgram runs;              // likewise
+  KeptLimits limits;                // likewise
+  Dispositions dispositions;        // likewise
+  uint32_t sent_child_signals = 0;  // likewise
+  Time noticed = 0;                 // by the supervisor
   uint64_t cost = 0;
   uint64_t faults = 0;         // that its process had taken
   uint64_t metered_bytes = 0;  // that its process had, if it is metered: state/large_checkpoints.h
@@ -255,6 +256,15 @@ struct Process {
     ChildNews before, after;
   } told_of_exit;  // what its own Exit did to its parent's `last_exit`
   bool owed_child_signal = false;
+  // A SIGCHLD that a program has sent is counted rather than logged, each time the kernel hands it
+  // over. A rollback to before one makes news of it.
+  std::atomic<uint32_t> sent_child_signals = 0;
+  std::atomic<pid_t> child_signal_sender = 0;
+  void count_if_sent_child_signal(const siginfo_t& info) {
+    if (info.si_signo != SIGCHLD || info.si_code == kChildNewsCode || !names_sender(info)) return;
+    child_signal_sender = info.si_pid;
+    sent_child_signals++;
+  }
   List<Hold> holds;
   FileList open_files;                   // if Job::lists_open_files
   bool has_real_pipes = false;           // which its runtime may not have noticed yet

@@ -34,6 +34,8 @@ inline bool is_from_key(const siginfo_t& info) {
 // Marks the SIGCHLD that stands for the kernel's: see Process::last_exit. No program gets this
 // code.
 inline constexpr int kChildNewsCode = SI_DETHREAD;
+// The status of news that is no child's: a process of the job has sent SIGCHLD itself.
+inline constexpr int kSentByProgram = -1;
 inline void send_child_signal(pid_t real_pid) {
   const siginfo_t info{.si_signo = SIGCHLD, .si_code = kChildNewsCode};
   sys(SYS_rt_sigqueueinfo, real_pid, SIGCHLD, &info);

@@ -62,6 +62,7 @@ void queue_signal(const siginfo_t& info, bool for_thread) {
 
 // A rollback may come between any two of these stores, and goes by the serial in the log.
 bool try_to_log_signal(siginfo_t& info, LoggedSignal::Met met) {
+  process().count_if_sent_child_signal(info);
   const bool is_new = !is_serial(info.si_errno) && from_outside(info, program().real_pid);
   const uint32_t arrival = is_new ? ++process().signals_logged : 0;
   if (const int serial = is_new ? claim_slot(arrival) : 0) {

@@ -37,11 +37,10 @@ constexpr uint64_t kDumpCore =
 // Hardly any program ignores one, so that waits.
 constexpr uint64_t kIgnoredOnlyForSure = ~(bit_of(kFirstRealTimeSignal) - 1);
 
-// A rollback sends SIGCHLD afresh. libc ignores its own signals, 32 and 33, in the child of every
+// libc ignores its own signals, 32 and 33, in the child of every
 // posix_spawn, which is never born if a guess is wrong.
 uint64_t ignored_at_once() {
-  return bit_of(SIGCHLD) | bit_of(SIGSYS) |
-         (program().borrows_memory ? bit_of(32) | bit_of(33) : 0);
+  return bit_of(SIGSYS) | (program().borrows_memory ? bit_of(32) | bit_of(33) : 0);
 }
 
 uint64_t caught_by_default() { return kDumpCore | kSharedSignals | program().endings_caught; }
@@ -371,6 +370,7 @@ bool receive_signal(int signal, siginfo_t& info) {
   if (signal == SIGCHLD) {
     const ChildNews news = look_for_child_news();
     if (info.si_code != kChildNewsCode) {  // a program has sent it
+      if (info.si_code == kRelayedUserCode) info.si_code = SI_USER;
       if (news.status == kSentByProgram) program().child_news_taken = news.serial;
       return true;
     }

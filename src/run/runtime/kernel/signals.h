@@ -56,8 +56,6 @@ void catch_terminal_stops();
 void deliver_under_mask(uint64_t mask);
 // The program learns of a signal, by a handler or by waiting for it. False if it has already.
 bool receive_signal(int signal, siginfo_t& info);
-// The status of news that is no child's: a process of the job has sent SIGCHLD itself.
-inline constexpr int kSentByProgram = -1;
 // What a SIGCHLD would tell now. Its serial is 0 if that is nothing new, as when the exit that it
 // was sent for has been undone.
 ChildNews look_for_child_news();

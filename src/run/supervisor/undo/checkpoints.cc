@@ -106,6 +106,12 @@ void Checkpoints::resume(Checkpoint& checkpoint, uint64_t signals) {
   // Or it would wait for the backlog of a process that it no longer follows from.
   process.antecedents.streamed = checkpoint.streamed;
   process.handoff = std::exchange(checkpoint.start, nullptr);
+  if (process.sent_child_signals != checkpoint.sent_child_signals) {
+    const pid_t sender = job().processes.known_pid(process.child_signal_sender);
+    process.last_other_news = {++process.child_news_count, sender, kSentByProgram};
+  }
+  // The process drops it if it had taken that news by then.
+  if (process.last_other_news.status == kSentByProgram) signals |= bit_of(SIGCHLD);
   process.remove_checkpoint(checkpoint);
   // Whoever killed the clone meant to kill the process.
   if (pid == Checkpoint::kDied) return job().processes.exit(process, SIGKILL);

@@ -247,7 +247,9 @@ void pass_on_relayed(pid_t relay, siginfo_t info) {
   // What the kernel sends comes from the relay's old timers or its terminal, unless it is SIGIO.
   const bool is_for_owner = info.si_code > 0 && (signal == SIGIO || signal == SIGURG);
   const bool has_sender = names_sender(info) && info.si_pid != job().settings.supervisor;
-  if (is_runtime_signal(info) || signal == SIGCHLD) return;
+  if (is_runtime_signal(info) ||
+      (signal == SIGCHLD && (!has_sender || info.si_code == kChildNewsCode)))
+    return;
 
   const JobLock lock;
   Process* process = job().processes.find(relay);
