@@ -35,7 +35,16 @@ flags that no other program uses, or a search through `/proc/*/fd` would end the
 
 Two seconds and four round trips, plus twice the longer of two times: what the job's last verdict took, and what the bytes ahead of it should take. The
 link's rate is taken to be 20 Mbit/s until a verdict has measured it. An estimate that is too low costs a second sending, with more than twice the life. One that is too high
-keeps a killed job from being reaped on a cut link, for 29 s at most in a client's first upload. Neither changes an answer.
+keeps a killed job from being reaped on a cut link, for as long. Neither changes an answer.
+
+A second reading found that both came to much, since up to 32 MiB were dated at once. So a job now has only as much on its way as the link carries in half a first life, and at least
+one batch. A verdict of expiry measures the link too, and a batch is sent again only once the useless ones behind it have gone.
+
+| At 60 ms, one run each | 0.2.0 | With 32 MiB on its way | Now |
+|---|---|---|---|
+| A client's first 50 MiB at 8 Mbit/s | 53 s | 124 s, and 124 MB sent | 55 s, and 53 MB |
+| `SIGTERM` on a cut link, 2 s into writing 30 MiB | 1.2 s | 25 s | 2.7 s |
+| Three of them | 0.3 s | 26 s | 3.0 s |
 
 ## What it costs
 
@@ -44,7 +53,8 @@ Nobody had been told that they were saved.
 
 ## What remains
 
-If the daemon itself is killed, the kernel ends the wait, and what it had sent can land for the rest of its life of about 2 s. The job then ends with an error that says so.
+If the daemon itself is killed, the kernel ends the wait, and what it had sent can land for the rest of its life of about 2 s. The job then ends with an error that says so (tdesc1).
+If the daemon is stopped, nobody answers the close, and the kernel lets no signal end that wait (tdesc3). In 0.2.0 a kill worked then.
 Background processes that outlive `ahead run` have their batches expire once the supervisor dies, but nobody waits for that.
 
 **Tests.** `tests/system/test_ended_jobs.py`.

@@ -90,3 +90,45 @@ def test_opening_the_descriptors_of_ahead_run_does_not_end_its_job(lab):
     assert office.plain(script).output.endswith("Permission denied\n")
     job.tell(), job.finish()
     assert office.plain("cat result").output == "new\n"
+
+
+def test_a_job_that_was_sending_much_does_not_wait_for_all_of_it_to_expire(lab):
+    office = lab.client("office", rtt="60ms")
+    job = prepare(office, "head -c 30M /dev/urandom >result")
+    office.link("--cut"), job.tell()
+    eventually(lambda: "no answer" in ahead(f"status {office.mount}", status=None).output)
+    job.process.terminate()
+    job.finish(-signal.SIGTERM, timeout=15)
+
+
+def test_a_clients_first_upload_over_a_slow_link_is_not_sent_twice(lab):
+    office, size = lab.client("office", rtt="60ms", mbit=6), 14 << 20
+    office.run(f"head -c {size} /dev/urandom >result")
+    assert office.wire_bytes()[0] < 1.5 * size
+
+
+@pytest.mark.known_bug("tdesc1", race=True)
+def test_a_job_whose_daemon_is_killed_has_no_effect_once_it_has_ended(lab):
+    office, centre = lab.client("office", rtt="3s"), lab.client("centre")
+    centre.plain("echo start >result")
+    job = office.start("exec 3>>result; echo ready; read; echo old >&3", stdin=subprocess.PIPE)
+    job.read_line()
+    eventually(lambda: has_no_batches(office))
+    sent = office.wire_bytes()[0]
+    job.tell()
+    eventually(lambda: not has_no_batches(office) and office.wire_bytes()[0] > sent)
+    office.daemon("kill"), job.finish(None)
+    at_its_end = centre.plain("cat result").output
+    time.sleep(4)
+    assert centre.plain("cat result").output == at_its_end
+
+
+@pytest.mark.known_bug("tdesc3")
+def test_a_job_can_be_killed_while_its_daemon_is_stopped(lab):
+    office = lab.client("office")
+    job = prepare(office, ":")
+    office.daemon("pause"), job.process.kill()
+    try:
+        eventually(job.process.poll, seconds=5)
+    finally:
+        office.daemon("resume")

@@ -228,17 +228,21 @@ std::optional<Date> Engine::clock_of(VolumeId volume) const {
 }
 
 Session::Deadlines Engine::deadlines_in(VolumeId volume) {
-  return {.expiry_for =
-              [this, volume](const Batch& batch, size_t queued_bytes) {
-                return job_deadlines_.expiry_for(batch, clock_of(volume),
-                                                 router_.link(volume).timing().round_trip(),
-                                                 queued_bytes);
-              },
-          .is_to_be_sent_again =
-              [this](const Verdict& verdict) {
-                if (verdict.has_expired()) observe_clock(verdict.clock);
-                return job_deadlines_.note_verdict(verdict);
-              }};
+  return {
+      .expiry_for =
+          [this, volume](const Batch& batch, size_t queued_bytes) {
+            return job_deadlines_.expiry_for(
+                batch, clock_of(volume), router_.link(volume).timing().round_trip(), queued_bytes);
+          },
+      .window_for =
+          [this, volume](StreamId stream) {
+            return job_deadlines_.window_for(stream, router_.link(volume).timing().round_trip());
+          },
+      .is_to_be_sent_again =
+          [this](const Verdict& verdict) {
+            if (verdict.has_expired()) observe_clock(verdict.clock);
+            return job_deadlines_.note_verdict(verdict);
+          }};
 }
 
 std::optional<Date> Engine::sequencer_clock() const {

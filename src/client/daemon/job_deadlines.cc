@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace ahead::client {
+namespace {
+
+// Less would tell nothing of the link's rate.
+constexpr size_t kLeastWindow = kMiB;
+
+}  // namespace
 
 void JobDeadlines::add(StreamId job) {
   const std::lock_guard lock(mutex_);
@@ -38,10 +44,16 @@ std::optional<Expiry> JobDeadlines::expiry_for(const Batch& batch, std::optional
   Sending& sending = job.unjudged[batch.id];
   sending = {Clock::now(),
              std::max(sending.expired_by, clock ? surely_after(life) : Clock::time_point::max()),
-             queued_bytes};
+             queued_bytes, std::chrono::nanoseconds(round_trip)};
   if (!clock) return std::nullopt;
   clock->time += life.count();
   return Expiry{*clock};
+}
+
+size_t JobDeadlines::window_for(StreamId stream, Time round_trip) {
+  const std::lock_guard lock(mutex_);
+  if (!jobs_.contains(stream)) return SIZE_MAX;
+  return std::max<size_t>(kLeastWindow, first_life(round_trip) / 2 / time_per_kib_ * kKiB);
 }
 
 bool JobDeadlines::note_verdict(const Verdict& verdict) {
@@ -52,8 +64,11 @@ bool JobDeadlines::note_verdict(const Verdict& verdict) {
   if (const auto judged = job.unjudged.extract(verdict.id)) {
     const Sending& sending = judged.mapped();
     job.last_wait = Clock::now() - sending.sent;
-    if (sending.queued_bytes >= kMiB && !verdict.has_expired())
-      time_per_kib_ = job.last_wait / static_cast<int64_t>(sending.queued_bytes / kKiB);
+    const Clock::duration queueing =
+        std::max(job.last_wait - sending.round_trip, job.last_wait / 8);
+    if (sending.queued_bytes >= kLeastWindow)
+      time_per_kib_ = std::max(queueing / static_cast<int64_t>(sending.queued_bytes / kKiB),
+                               Clock::duration(1));
   }
   // Those behind it will be skipped.
   if (verdict.outcome != Verdict::Outcome::passed)

@@ -40,6 +40,9 @@ class JobDeadlines {
   // sequencer's. One that is not of a living job keeps the expiry that it has.
   std::optional<Expiry> expiry_for(const Batch& batch, std::optional<Date> clock, Time round_trip,
                                    size_t queued_bytes);
+  // How much of the stream may be on its way. More would need a longer life, for which a job that
+  // is killed must wait, and all of it would be sent again if the first came too late.
+  size_t window_for(StreamId stream, Time round_trip);
   // Returns whether its batch has come too late, and is to be sent again.
   bool note_verdict(const Verdict& verdict);
   // Ends the job unless it is detached, and returns once none of its batches can pass any more.
@@ -49,6 +52,7 @@ class JobDeadlines {
   struct Sending {
     Clock::time_point sent, expired_by;
     size_t queued_bytes = 0;
+    Clock::duration round_trip{};
   };
   struct Job {
     std::map<uint64_t, Sending> unjudged;  // by batch

@@ -83,11 +83,15 @@ void Session::advance(StreamId id) {
     } else if (first.after != 0) {
       finish_first(stream, Judgement{{id, first.id, Verdict::Outcome::skipped}});
     } else {
+      if (stream.is_draining &= stream.obsolete > 0) return;
       // One that does not follow from the one before waits until it is the first.
       for (; connected_ && stream.sent < std::min(stream.open.size(), stream.window);
            stream.sent++) {
         const OpenBatch& next = stream.open[stream.sent];
         if (stream.sent > 0 && next.after != stream.open[stream.sent - 1].id) break;
+        if (next.is_large() && deadlines_.window_for &&
+            stream.bulk_bytes() >= deadlines_.window_for(id))
+          break;
         if (next.is_large() && bulk_bytes() >= kBulkWindowBytes) {
           if (std::ranges::count(held_back_, id) == 0) held_back_.push_back(id);
           break;
@@ -99,13 +103,17 @@ void Session::advance(StreamId id) {
   }
 }
 
+size_t Session::Stream::bulk_bytes() const {
+  size_t bytes = 0;
+  for (size_t i = 0; last_bulk != 0 && i < sent; i++) {
+    if (open[i].is_large()) bytes += open[i].content->batch.steps.size();
+  }
+  return bytes;
+}
+
 size_t Session::bulk_bytes() const {
   size_t bytes = 0;
-  for (const auto& [id, stream] : streams_) {
-    for (size_t i = 0; stream.last_bulk != 0 && i < stream.sent; i++) {
-      if (stream.open[i].is_large()) bytes += stream.open[i].content->batch.steps.size();
-    }
-  }
+  for (const auto& [id, stream] : streams_) bytes += stream.bulk_bytes();
   return bytes;
 }
 
@@ -149,7 +157,7 @@ void Session::receive(Judgement judgement) {
   if (!stream.open.empty() && judgement.attempt < stream.open.front().content->batch.attempt())
     return;
   if (stream.obsolete > 0) {
-    stream.obsolete--;
+    if (--stream.obsolete == 0 && stream.is_draining) advance(id);
     return;
   }
   if (stream.last_bulk == batch) stream.last_bulk = 0;
@@ -170,6 +178,7 @@ void Session::receive(Judgement judgement) {
     stream.deduplicates = false;
   } else if (is_late || present_handles(stream.open.front(), judgement)) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;
+    stream.is_draining = is_late;
   } else {
     if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
     judgement.was_sent_again = stream.open.front().sendings > 1;

@@ -36,11 +36,13 @@ class Session {
   using OnReply = std::function<void(Reply)>;
   // Gives Batch::doubted_groups, each time that a batch is sent.
   using DoubtsAbout = std::function<std::vector<uint32_t>(const AssumedGroups&)>;
-  // Both or neither.
+  // All or none.
   struct Deadlines {
     // Gives Batch::expires, each time that a batch is sent. So many bytes, its own included, are
     // then on their way.
     std::function<std::optional<Expiry>(const Batch&, size_t queued_bytes)> expiry_for;
+    // No more of the stream's large batches are sent while so many bytes of them are on their way.
+    std::function<size_t(StreamId)> window_for;
     // Hears each verdict as it arrives.
     std::function<bool(const Verdict&)> is_to_be_sent_again;
   };
@@ -97,6 +99,8 @@ class Session {
   };
 
   struct Stream {
+    size_t bulk_bytes() const;  // of its large batches that are on their way
+
     std::deque<OpenBatch> open;
     size_t sent = 0;           // how many of them, on this connection
     size_t obsolete = 0;       // verdicts still to come for batches that have since been sent again
@@ -105,6 +109,7 @@ class Session {
     size_t window = SIZE_MAX;  // the most to have sent at once
     std::optional<Error> broken;
     bool ended = false;
+    bool is_draining = false;  // sent again behind the obsolete ones, a batch would expire again
     bool deduplicates = true;  // until the server has lacked a chunk, as it then will others
   };
 
