@@ -56,13 +56,19 @@ The mount takes over a lock in a round trip, and frees it in another. After the 
 | `(flock 9; setpriv true) 9<lock`, and then such a change, 5 runs | 0.31 | 0.46 |
 | `{ cat <&3; echo; } >out` with 20 MB inherited, 3 runs | 11.2 | 0.44 |
 
+## What a second reading found
+
+- **With 0.2.0's servers a lock was lost silently.** It stayed the job's, and so ended while a plain program's daemon or the receiver of a descriptor still had the file.
+  Now a job on such servers hands a file over before its first `flock` or OFD lock, which is then the mount's and never has to move. That costs round trips until the upgrade is done.
+  0.2.0's watch for the last close could not be kept, since the supervisor now holds the same open file. If a volume turns out to be older than any that the client had met, the job ends with a message.
+  A plain program still gets `EAGAIN` for its own `fcntl` lock there, as in 0.2.0, and keeps it. `test_locks_on_older_servers.py` needs 0.2.0's programs.
+- **An unlock no longer saved the job's mappings** once the lock had been handed over, so the next holder read old bytes of another file. A lock on an inherited descriptor never had. Now both do.
+- Nothing came of fencing after a hand-over, three failovers under contended hand-overs, or kills of the process and of the job at every 2 to 4 ms of one.
+
 ## What remains
 
 A folder that the job has partly listed keeps a second offset, since the mount has its names in another order. A `splice` from an outsider's pipe takes the bytes before it writes them, so a write
-that fails loses them, with its error.
-
-Until the servers have version 9, a lock stays the job's and ends with the job's last holder. So a daemon that a plain program leaves behind does not keep it, as it did in 0.2.0.
-With 0.2.0's servers, 53 of 64 of these tests pass. The other eleven are that case and those in which a plain program uses the lock.
+that fails loses them, with its error (tdesc2). Peeking by `tee` would double or drop bytes silently when the pipe has a second reader, which is worse.
 
 The kernel still does not know of a job's own open files, so their mount can be made read-only. One real writer for each mount would refuse that for too long, and was not built.
 

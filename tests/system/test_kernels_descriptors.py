@@ -195,3 +195,32 @@ for _ in range(10):
     os.kill(child, signal.SIGCONT)
 os.kill(child, signal.SIGKILL)""")
     lab.client("office").run(f"cd {lab.scratch}; {PYTHON} {program}", timeout=60)
+
+
+@pytest.mark.parametrize("lock", ["its own", "handed over", "inherited"])
+def test_an_unlock_saves_the_stores_to_another_files_mapping_whoever_keeps_the_lock(lab, lock):
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    centre.plain(": >lock; printf old >data")
+    program = script_file(lab, """import fcntl, mmap, os, subprocess, sys
+lock = 3 if sys.argv[1] == "inherited" else os.open("lock", os.O_RDWR)
+fcntl.flock(lock, fcntl.LOCK_EX)
+if sys.argv[1] == "handed over": subprocess.run(["setpriv", "true"], pass_fds=[lock], check=True)
+pages = mmap.mmap(os.open("data", os.O_RDWR), 3)
+pages.resize(mmap.PAGESIZE + 1), print(flush=True), input()  # The kernel has the mapping from then on.
+pages[:3] = b"new"
+fcntl.flock(lock, fcntl.LOCK_UN), input()""")
+    job = office.start_plain(f"{RUN} {PYTHON} {program} '{lock}' 3<>lock", stdin=subprocess.PIPE)
+    assert job.read_line() == "\n", job.errors
+    job.tell()
+    assert centre.plain("flock lock head -c 3 data").output == "new"
+    job.tell(), job.finish()
+
+
+@pytest.mark.known_bug("tdesc2", controls=["plain"])
+@pytest.mark.parametrize("how", ["plain", "run"])
+def test_a_splice_that_cannot_write_leaves_its_bytes_in_an_outsiders_pipe(lab, how):
+    program = script_file(lab, """import os, resource
+out = os.open("out", os.O_WRONLY | os.O_CREAT)
+os.fork() or os._exit(0), os.wait(), resource.setrlimit(resource.RLIMIT_FSIZE, (2, 2))
+print(os.splice(0, out, 6), os.read(0, 6))""")
+    assert lab.client("office").plain(f"printf abcdef | {RUN * (how == 'run')} {PYTHON} {program}").output == "2 b'cdef'\n"

@@ -15,6 +15,11 @@
 namespace ahead::client {
 namespace {
 
+bool can_move_locks(const Router& router, const Link& root) {
+  constexpr FormatVersion kTakeOverVersion = 9;
+  return root.version() >= kTakeOverVersion && !router.has_met_older_than(kTakeOverVersion);
+}
+
 constexpr uint64_t kJobInos = 16 * 1024;
 constexpr size_t kQuestionBytes = 8 * kKiB;  // about the most that the engine keeps for one
 constexpr std::chrono::milliseconds kPauseForBatches(20), kPauseAfterFailure(10'000);
@@ -237,7 +242,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .lease_reader = static_cast<uint16_t>(job->lease_reader),
                           .boot_time = boot_time(),
                           .groups_generation = engine_.groups_generation(),
-                          .cannot_fence = link.version() < kFenceStreamVersion});
+                          .cannot_fence = link.version() < kFenceStreamVersion,
+                          .cannot_move_locks = !can_move_locks(engine_.router(), link)});
     share_undo();
     send(*job, InoRange{numbers->first + 1, numbers->count - 1});
     if (!engine_.router().trouble().empty()) handle(job, AskLink{});

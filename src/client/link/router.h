@@ -47,6 +47,7 @@ class Router {
   uint64_t bytes_received() const { return sum(&Link::bytes_received); }
   size_t open_batches() const;
   size_t open_requests() const;
+  bool has_met_older_than(FormatVersion version) const;
 
  private:
   static constexpr size_t kMostIdleLinks = 8;

@@ -104,6 +104,7 @@ struct Settings {
   uint64_t max_undo;  // but this follows the client's other jobs
   Policies policies;
   bool patches_code;
+  bool cannot_move_locks;  // see JobWelcome
   bool checks_invariants;  // the dear ones, under --chaos: see supervisor/undo/invariants.h
   uint64_t index_bytes;
   LeaseReader lease_reader;  // 0 if the job may not use read leases

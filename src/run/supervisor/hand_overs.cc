@@ -9,14 +9,16 @@
 namespace ahead::run {
 namespace {
 
-// False if they stay the job's: the mount hears nothing of a folder's locks, and servers before
-// version 9 cannot move any.
+// False if they stay the job's, since the mount hears nothing of a folder's locks.
 bool move_locks_to_mount(const Description& description, int fd) {
   for (const bool is_flock : {false, true}) {
     const JobsLocks locks{job().settings.stream, description.opened_at,
                           is_flock ? JobsLocks::Kind::flock : JobsLocks::Kind::open_file};
     if (!description.locks[is_flock].taken || ::ioctl(fd, kTakeOverLocks, &locks) == 0) continue;
-    if (errno == EINVAL || errno == ENOTTY) return false;
+    if (errno == ENOTTY) return false;
+    // The client had not met this volume's servers when the job began: see lock_on_share().
+    if (errno == EINVAL)
+      abandon_job("a locked file is on servers of an older release; run the job again");
     abandon_job(system_error("cannot hand over a locked file").message);
   }
   return true;

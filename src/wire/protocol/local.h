@@ -20,7 +20,7 @@ inline constexpr char kMountType[] = "fuse.aheadfs";
 inline constexpr char kSocketName[] = "socket";
 // A job reads its daemon's memory, so the two must match exactly; nothing is negotiated here. These
 // messages carry the servers' batches and verdicts, so their version is part of this one.
-inline constexpr uint32_t kLocalProtocolVersion = 101 * kNewestVersion + 4;
+inline constexpr uint32_t kLocalProtocolVersion = 101 * kNewestVersion + 5;
 // Release 0.2's. Its messages are still answered, as they differ only by added fields. But it is
 // given none of the daemon's memory, so its `ahead run` starts no job.
 inline constexpr uint32_t kFormerLocalProtocolVersion = 101 * 7 + 3;
@@ -64,10 +64,11 @@ struct JobWelcome {
   Time boot_time = 0;  // the daemon's, which a job in another time namespace does not share
   uint64_t groups_generation = 0;  // of `user`: see AssumedGroups
   bool cannot_fence = false;       // the servers are too old for a FenceStream
+  bool cannot_move_locks = false;  // some are too old for Mutation::kTakeOver
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
                plain_programs, user_namespace, clock, lease_reader, boot_time)
-  AHEAD_ADDED_FIELDS(groups_generation, cannot_fence)
+  AHEAD_ADDED_FIELDS(groups_generation, cannot_fence, cannot_move_locks)
 };
 
 // The job has a guarded $TMPDIR at this place: see wire/local/temp_folder.h. If it leaves it so,

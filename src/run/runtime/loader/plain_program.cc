@@ -93,7 +93,7 @@ long become_real(WorkingFolder& cwd) {
   // The supervisor's copy must not keep a lock that the program means to end by a close.
   for (int fd = 0; fd < program().descriptor_end; fd++) {
     Descriptor uncounted = descriptor(fd);
-    if (!is_inherited_from_share(uncounted) || !uncounted.shared || owns_locks(uncounted)) continue;
+    if (!is_inherited_from_share(uncounted) || !uncounted.shared) continue;
     uncounted.shared = nullptr;
     forget(fd, uncounted);
   }

@@ -6,6 +6,7 @@
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/file_ops.h"
+#include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -122,6 +123,9 @@ long keep_trying_on_share(int fd, Mutation lock, bool waits) {
 long lock_on_share(int fd, Mutation lock, bool by_process, bool waits) {
   Descriptor& file = descriptor(fd);
   lock.ino = ino_on_share(file);
+  // A lock that could not follow its open file to a plain program is the mount's from the start.
+  if (job().settings.cannot_move_locks && !by_process && !file.is_folder)
+    return hand_over_descriptor(fd, Recipient::plain_program) ?: kRestart;
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     if (!by_process) share_description(file);
     Description& owner = by_process ? process_locks_on(lock.ino) : *file.shared;
@@ -254,6 +258,7 @@ long lock_on_disk(const SyscallArgs& call) {
   }
   if (file.kind == Descriptor::Kind::local && file.shared) file.shared->has_kernel_lock = true;
   if (id.device == job().settings.device) {
+    AHEAD_PASS(save_real_mappings());  // the lock may stand for other files than its own
     const JobLock lock;
     job().locks.note_untracked();
   }
@@ -266,17 +271,13 @@ long lock_on_disk(const SyscallArgs& call) {
 }  // namespace
 
 long FileOps::lock_whole(int fd, int operation) const {
-  if (owns_locks(descriptor(fd)) && is_inherited_from_share(descriptor(fd)))
-    return lock_whole_file(fd, operation);  // the servers could not move them
   return lock_on_disk(syscall_args(SYS_flock, fd, operation));
 }
 
 long FileOps::lock_range(int fd, int command, struct flock* range) const {
   const bool is_lock_of_process = command == F_SETLK || command == F_SETLKW;
   // A process is one owner, whichever descriptors it has of the file.
-  if (const Descriptor& file = descriptor(fd);
-      is_inherited_from_share(file) &&
-      (is_lock_of_process || command == F_GETLK || owns_locks(file)))
+  if (is_inherited_from_share(descriptor(fd)) && (is_lock_of_process || command == F_GETLK))
     return lock_range_of_file(fd, command, range);
   // It has locked the file under another descriptor, or before this one became the kernel's.
   if (const Ino ino = local_ino(descriptor(fd).id);

@@ -115,6 +115,7 @@ void fill_settings(const JobOptions& options, const JobClient& client, const Tem
   settings.job_size = sizeof(Job);
   settings.supervisor = ::getpid();
   settings.stream = static_cast<uint64_t>(client.welcome.stream);
+  settings.cannot_move_locks = client.welcome.cannot_move_locks;
   settings.user = client.welcome.user;
   settings.groups_generation = client.welcome.groups_generation;
   if (client.welcome.lease_reader) {
