@@ -13,11 +13,11 @@ at the verdict. If the disk does not take it, the write waits. The next daemon [
 | A colleague has saved since | It is sent only if the file has the version and root that a batch was to be made to, or has both the times of one spooled write. Each batch guesses that version. Otherwise the bytes are set aside, with a warning |
 | Some of it was saved, and the verdict was lost | The same two tests say how much. We first meant to count versions and compare bytes, but a write that changes nothing makes a colleague's change pass for ours |
 | The old batch is still on its way | A killed daemon's socket goes on sending. So spooled appends now expire like other writes, and the replay waits until they have, about two seconds after they were sent |
-| Its call had failed | A record follows each answer, and a last write without one is not sent. (Asking that of every write left gaps, since the next can be spooled first.) After a reboot all are sent, since that record may have missed the `sync`, and no caller is left. A batch whose loss is reported is emptied with `fdatasync` first |
+| Its call had failed | A record comes just before each answer, and a last write without one is not sent. (Asking that of every write left gaps, since the next can be spooled first.) After a reboot all are sent, since that record may have missed the `sync`, and no caller is left. A batch whose loss is reported is emptied with `fdatasync` first |
 | It was made under a lock | The next holder may have gone by the old bytes. It is set aside |
 | A power cut tore the spool | Records have checksums and numbers, and nothing after a gap is sent |
 
-The tests are cautious, so bytes can be set aside needlessly: after a `chmod`, if the sequencer gave a write a later time and the verdict was lost, or if the daemon is killed in the middle of a replay. A real power cut was not
+The tests are cautious, so bytes can be set aside needlessly: after a `chmod` or a `touch`, or if the sequencer gave a write a later time and the verdict was lost. A real power cut was not
 tested, only a spool that was renamed or damaged. A `close` that gave EIO as the daemon ended does not stop the replay of the writes that had returned before it.
 
 It costs one more copy into the page cache. On a busy machine, at 60 ms, `cp` of 20 MB took 0.47 and 0.40 s, against 0.41 and 0.45 in 0.2.0. 10,000 writes of 100 bytes took 0.46 and 0.32 s, against 0.31 and 0.37.
@@ -55,3 +55,18 @@ hold a live process's stores, where NFS waits in the same flush. Both are under 
 
 The release of a lock on part of a mapped file waited for every unsaved write on the mount, since an index may describe any file. While servers do not answer, it now waits for the writes made under that lock, those to its
 own volume, and those to files that its opener or that one's ancestors have open. That is the rule by which taking the lock refreshes files. A stranger's data in another volume is published by the stranger's own lock.
+
+## A second reading
+
+Each of these failed on the real programs, and now has a test in `test_mount_spool.py`.
+
+- **A stop turned 64 MiB into zeros, without a warning.** A writer that waited for room was let in when the stop failed its earlier batches. Its write began a new spool file, whose base
+  was the file as saved, and the replay took that for proof that all before it had been saved. Nothing new is spooled once the daemon stops.
+- **A write that had returned was dropped** if the daemon was killed at once, in 2 runs of 4 on one core, since its record followed the answer. It now comes first. So a call that fails because
+  the daemon dies between the two is made later, as it could be anyway: its batch has left by then.
+- **Writes went into another share's empty file** of the same number and version, and numbers are given out alike in every share. The base now has the atime, which as a rule is the file's birth.
+- **They were sent as whoever ran the next daemon.** The run's folder now names the uid.
+- **A replay that was killed** left a fifth of the appends in the file, and set all of them aside. It now notes each batch before and after. What is known to be saved is no longer set aside.
+
+Left as it is: with a colleague polling the log, 3 restarts of 3 set the last 90 or so appends aside, some of them saved already, since the sequencer had given them later times. Without the poller all 3 were exact.
+A full disk lost nothing. The proofs for mount3, m15 and mountb6 were checked, by reading, and hold.

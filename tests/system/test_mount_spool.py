@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from harness import eventually
+from harness import BIN, Lab, eventually, local
 from test_mount_killed_callers import python
 from test_mount_syncfs import helpers_of, needs_sync_barriers
 
@@ -69,7 +69,7 @@ def test_an_append_that_the_network_still_holds_is_made_once(lab):
     far.link("--cut")
     order(writer, "os.write(file, b'+')")
     near.daemon("stop"), far.daemon("pause")
-    shutil.copytree(next((far.folder / "state/unsaved").iterdir()), near.folder / "state/unsaved/earlier")
+    shutil.copytree(far.folder / "state/unsaved", near.folder / "state/unsaved", dirs_exist_ok=True), as_after_a_reboot(near)
     near.daemon("start")
     assert near.plain("cat file").output == "old+"
     far.link("--heal"), time.sleep(1)
@@ -155,3 +155,78 @@ def test_a_write_that_cannot_be_spooled_is_saved_before_it_returns(lab):
     order(writer, "os.write(file, b'new')")
     far.daemon("kill")
     assert near.plain("cat file").output == "new"
+
+
+def test_a_write_is_sent_though_the_daemon_is_killed_as_soon_as_that_returns(lab):
+    """They share a core, on which the daemon gives way to the writer that it wakes."""
+    near, far = lab.client("near"), lab.client("far", **STREAMS)
+    writer = start_writer(lab, far, "os.O_APPEND")
+    far.link("--cut")
+    core = min(os.sched_getaffinity(0))
+    local(f"taskset -apc {core} {far.pid}; taskset -apc {core} {writer.process.pid}; chrt -aip 0 {far.pid}")
+    order(writer, f"os.write(file, b'1'), os.write(file, b'2'), os.kill({far.pid}, signal.SIGKILL)")
+    restart(far)
+    assert near.plain("cat file").output == "old12"
+
+
+@pytest.mark.parametrize("meanwhile", ["", "X"], ids=["alone", "a colleague appends"])
+def test_a_replay_that_was_cut_short_is_taken_up_where_it_ended(lab, meanwhile):
+    near, far = lab.client("near"), lab.client("far", mbit=8, **STREAMS)
+    writer = start_writer(lab, far, "os.O_APPEND")
+    far.link("--cut")
+    order(writer, "[os.write(file, bytes(range(251)) * 100) for _ in range(200)]")
+    far.daemon("kill"), lab.server(1, "kill"), lab.server(1, "start"), far.link("--heal")
+    daemon = subprocess.Popen([BIN / "ahead", "client", "--config", far.folder / "client.toml"])
+    try:
+        eventually(lambda: any(path.stat().st_size > 100 for path in spooled(far) if path.name.endswith(str(2**64 - 1))))
+        far.link("--cut")
+    finally:
+        daemon.kill(), daemon.wait()
+    restart(far, meanwhile=lambda: meanwhile and near.plain(f"printf {meanwhile} >>file"))
+    saved, aside = (near.mount / "file").read_bytes(), set_aside(far).get(".appended", b"")
+    if meanwhile:
+        assert (b"old" + CONTENT).startswith(saved[:-1]) and CONTENT.endswith(aside)
+        assert len(aside) < len(CONTENT) <= len(saved) - 4 + len(aside)
+    else:
+        assert (saved, aside) == (b"old" + CONTENT, b"")
+
+
+def test_writes_are_not_sent_to_another_shares_file_of_the_same_number(lab):
+    """As when the client's configuration has been given other servers."""
+    far = lab.client("far", **STREAMS)
+    writer = far.start_plain(python(lab, """
+        file = os.open("file", os.O_WRONLY | os.O_CREAT)
+        print(os.fstat(file).st_ino), input(), os.write(file, b"secret"), print(), input()"""), stdin=subprocess.PIPE)
+    number = writer.read_line()
+    far.link("--cut"), writer.tell(), writer.read_line(), far.daemon("kill")
+    with Lab(leases=False) as other:
+        client = other.client("far")
+        assert client.plain(": >other; stat -c %i other").output == number
+        client.daemon("stop")
+        shutil.copytree(far.folder / "state/unsaved", client.folder / "state/unsaved", dirs_exist_ok=True)
+        client.daemon("start")
+        assert (client.plain("cat other").output, set_aside(client)) == ("", {".written": b"secret"})
+
+
+def test_writes_are_not_sent_as_another_user(lab):
+    root, far = lab.client("root", user="0:0"), lab.client("far", user="1001:1001", **STREAMS)
+    root.plain("chmod 777 .")
+    writer = start_writer(lab, far)
+    far.link("--cut")
+    order(writer, "os.write(file, b'late')")
+    root.daemon("stop"), far.daemon("kill"), lab.server(1, "kill"), lab.server(1, "start")
+    shutil.copytree(far.folder / "state/unsaved", root.folder / "state/unsaved", dirs_exist_ok=True)
+    root.daemon("start")
+    assert (root.plain("cat file").output, set_aside(root)) == ("old", {".written": b"late"})
+
+
+def test_a_copy_that_waits_for_room_as_the_daemon_stops_keeps_all_that_had_returned(lab):
+    near, far = lab.client("near"), lab.client("far", **STREAMS)
+    writer = start_writer(lab, far, first='os.mkdir("folder")')
+    far.link("--cut")
+    writer.tell("while True: print(os.write(file, b'x' * (1 << 20)))\n")
+    eventually(lambda: sum(path.stat().st_size for path in spooled(far)) >= 64 << 20)
+    restart(far, "stop")
+    returned = sum(map(int, writer.finish(1).output.split()))
+    saved = (near.mount / "file").read_bytes()
+    assert (len(saved), saved.count(b"x"), set_aside(far)) == (returned, returned, {})

@@ -380,7 +380,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   if (!file->writepage && node_at(node) == own_node(mount, inode.ino()))
     guard.emplace(inode.stale_pages, offset, std::string_view(bytes, size));
   SpoolReceipt receipt;
-  const Status taken =
+  Status taken =
       write_part(request, **handle, bytes, size, offset, file, guard ? &*guard : nullptr, receipt);
   MountState& first = *mount.all_users().front();
   auto found = taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
@@ -401,8 +401,8 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
            guard->sees_earlier_stale_page(first.session, node))
       continue;
   }
-  if (!taken) request.reply(fuse_reply_err, taken.error().code);
-  if (taken && request.reply(fuse_reply_write, size)) receipt.note_answer();
+  if (taken && !receipt.note_answer()) taken = save(**handle);
+  taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
   if (guard) dropping.valid() ? dropping.get() : drop();
   guard.reset();
   inode.end_unseen_calls([&] {

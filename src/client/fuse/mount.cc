@@ -106,7 +106,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   const std::string& source = config.folder;  // by which jobs find the daemon in mountinfo
   std::unique_ptr<Mount> mount(new Mount(client, path));
   mount->replay_.emplace(client, config.folder);
-  mount->state_.handles.spool().begin(config.folder);
+  mount->state_.handles.spool().begin(config.folder, client.user().uid);
   fuse_session* session = mount->state_.session = new_session(mount->state_, source, host);
   if (!session) return Error{EIO, "cannot mount on " + path};
   AHEAD_TRY(mount_session(session, path, source, host));

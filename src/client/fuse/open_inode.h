@@ -29,9 +29,10 @@ enum class HandleId : uint64_t {};
 
 // Where a write has been spooled.
 struct SpoolReceipt {
-  void note_answer() const {
-    if (const auto kept = file.lock())
-      kept->add({.kind = SpoolRecord::Kind::answer, .number = number});
+  // Before the write returns. False if it must then be saved first.
+  bool note_answer() const {
+    const auto kept = file.lock();
+    return !kept || kept->add({.kind = SpoolRecord::Kind::answer, .number = number});
   }
 
   std::weak_ptr<SpoolFile> file;

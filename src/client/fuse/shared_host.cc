@@ -248,7 +248,7 @@ Result<MountState*> SharedHost::try_to_start(User& user, uid_t uid, pid_t caller
   user.mount->session = arrived_.front()->session;
   user.mount->host = this;
   user.mount->page_keeper.share_device_with(arrived_.front()->page_keeper);
-  user.mount->handles.spool().begin(folder_of(config_, uid));
+  user.mount->handles.spool().begin(folder_of(config_, uid), user.client->user().uid);
   user.mount->number = arrived_.size();
   user.mount->self_access.begin(mount_path_, arrived_.front()->self_access.device());
   user.client->held_locks().begin(user.mount->self_access.device());

@@ -25,14 +25,27 @@ struct Leftover {
   Ino ino{};
   files::path run;
   std::map<uint64_t, std::string> paths;  // by serial
+
+  // For a replay's own records. It is read last.
+  std::string progress() const { return run / concat(uint64_t(ino), "-", UINT64_MAX); }
 };
 
 struct SpooledWrite {
   SpoolRecord record;
   std::string bytes;
   bool has_returned = false;
-  std::optional<std::pair<Version, std::string>> base;
+  std::optional<std::string> base;
+  std::vector<Time> times;  // with which it has been sent
 };
+
+void note_progress(std::span<SpooledWrite> writes, const SpoolRecord& note,
+                   std::string_view bytes) {
+  for (SpooledWrite& write : writes) {
+    if (write.record.number != note.number || write.record.time != note.time) continue;
+    if (note.kind == Kind::resending) write.times.push_back(Time(note.offset));
+    if (note.kind == Kind::resent_up_to) write.base = bytes;
+  }
+}
 
 // If the machine has been restarted, no caller is left to have seen its write fail.
 Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<SpooledWrite>& writes,
@@ -48,12 +61,16 @@ Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<Spo
     if (record.checksum != record.checksum_with(bytes)) break;
     rest.remove_prefix(sizeof record + bytes.size());
     if (record.kind == Kind::base) {
-      base = {record.offset, std::string(bytes)};
+      base = bytes;
+    } else if (record.kind == Kind::resending || record.kind == Kind::resent_up_to) {
+      note_progress(writes, record, bytes);
     } else if (record.kind == Kind::sending) {
       may_arrive_until = std::max(may_arrive_until, record.time);
     } else if (record.kind != Kind::answer) {
-      writes.push_back(
-          {record, std::string(bytes), record.kind == Kind::write && !is_of_this_boot});
+      writes.push_back({.record = record,
+                        .bytes = std::string(bytes),
+                        .has_returned = record.kind == Kind::write && !is_of_this_boot,
+                        .times = {record.time}});
     } else if (writes.size() > first && record.number >= writes[first].record.number) {
       const size_t index = first + (record.number - writes[first].record.number);
       if (index < writes.size()) writes[index].has_returned = true;
@@ -63,8 +80,8 @@ Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<Spo
   return {};
 }
 
-// The kernel lets one write at a time through, so all but the last were answered, even if the
-// thread that was to record that had yet to run. To pass one over would leave a gap in the file.
+// The kernel lets one write at a time through, so all but the last have ended, even if the caller
+// was killed before its answer. To pass one over would leave a gap in the file.
 void note_implied_answers(std::vector<SpooledWrite>& writes) {
   SpooledWrite* earlier = nullptr;
   for (SpooledWrite& write : writes) {
@@ -76,11 +93,12 @@ void note_implied_answers(std::vector<SpooledWrite>& writes) {
 
 // How many of the writes the file has. Nothing if somebody else may have changed it since.
 std::optional<size_t> count_saved(std::span<const SpooledWrite> writes, const Inode& file) {
-  const std::string root(reinterpret_cast<const char*>(&file.content), sizeof file.content);
+  const std::string base = SpoolRecord::base_of(file);
   for (size_t count = writes.size(); count-- > 0;) {
     const SpooledWrite& write = writes[count];
-    if (file.mtime == write.record.time && file.ctime == write.record.time) return count + 1;
-    if (write.base == std::pair(file.content_version, root)) return count;
+    if (file.mtime == file.ctime && std::ranges::count(write.times, file.mtime) > 0)
+      return count + 1;
+    if (write.base == base) return count;
   }
   return std::nullopt;
 }
@@ -98,8 +116,17 @@ size_t count_sendable(std::span<const SpooledWrite> writes) {
 }
 
 // Returns how many of them were saved. They get the time of now, so that `make` sees the change.
-Result<size_t> send(Share& share, Inode file, std::span<const SpooledWrite> writes) {
+Result<size_t> send(Share& share, Inode file, std::span<const SpooledWrite> writes,
+                    const Leftover& leftover) {
+  // Without these notes, the next daemon would only set aside more than it need.
+  const auto note = [&](Kind kind, const SpoolRecord& write, Time time, std::string_view base) {
+    SpoolRecord record{
+        .kind = kind, .number = write.number, .offset = uint64_t(time), .time = write.time};
+    if (const Result<Fd> notes = open_file(leftover.progress(), O_WRONLY | O_APPEND | O_CREAT))
+      record.append_to(*notes, base);
+  };
   for (size_t saved = 0, next = 0;; saved = next) {
+    Time time = 0;
     StepWriter steps;
     steps.add(guess_about(file, Aspect::content));
     for (; next < writes.size() && steps.size() < kBatchTargetBytes &&
@@ -111,12 +138,13 @@ Result<size_t> send(Share& share, Inode file, std::span<const SpooledWrite> writ
       steps.add(Mutation{.verb = Verb::write,
                          .flags = (appends ? Mutation::kAppend : 0u) |
                                   (record.flags & SpoolRecord::kAtEnd ? Mutation::kAtEnd : 0u),
-                         .time = share.client().now(),
+                         .time = time = std::max(time + 1, share.client().now()),
                          .ino = file.ino,
                          .offset = appends ? 0 : record.offset,
                          .data = writes[next].bytes});
     }
     if (steps.count() == 1) return next;
+    note(Kind::resending, writes[next - 1].record, time, {});
     const Result<Verdict> verdict = share.submit(std::move(steps)).get();
     AHEAD_TRY(verdict);
     // The change may be the old daemon's own batch, which has arrived after all.
@@ -125,14 +153,19 @@ Result<size_t> send(Share& share, Inode file, std::span<const SpooledWrite> writ
     const auto changed = std::ranges::find(verdict->inodes, file.ino, &Inode::ino);
     if (changed == verdict->inodes.end()) return next;
     file = *changed;
+    if (next < writes.size())
+      note(Kind::resent_up_to, writes[next].record, 0, SpoolRecord::base_of(file));
   }
 }
 
 // Each write lies at its own offset in a sparse file. Appends follow each other in a second.
 Status set_aside(const Leftover& leftover, std::span<const SpooledWrite> writes) {
   const files::path folder = leftover.run.parent_path().parent_path() / "set-aside";
+  // A daemon that dies while it removes the spool leaves fewer writes, which must not replace
+  // these.
   const std::string name =
-      folder / concat(uint64_t(leftover.ino), "-", leftover.run.filename().string());
+      folder / concat(uint64_t(leftover.ino), "-", leftover.run.filename().string(), "-",
+                      leftover.paths.begin()->first);
   std::map<std::string, Fd> made;
   for (const SpooledWrite& write : writes) {
     if (!write.has_returned || write.bytes.empty()) continue;
@@ -150,13 +183,15 @@ Status set_aside(const Leftover& leftover, std::span<const SpooledWrite> writes)
     AHEAD_TRY(sync_path(path));
     log_warning("writes to inode ", uint64_t(leftover.ino),
                 " from before the restart may not be saved, and cannot be sent now: the file has "
-                "changed, or was locked. They are in ",
+                "changed, or was locked, or they were another user's. They are in ",
                 path);
   }
   return made.empty() ? Status() : sync_path(folder);
 }
 
-Status replay(Share& share, const Leftover& leftover) {
+Status replay(Share& share, Leftover leftover) {
+  if (access(leftover.progress().c_str(), F_OK) == 0)
+    leftover.paths[UINT64_MAX] = leftover.progress();
   const bool is_of_this_boot =
       leftover.run.filename().string().starts_with(WriteSpool::this_boot());
   std::vector<SpooledWrite> all;
@@ -169,12 +204,20 @@ Status replay(Share& share, const Leftover& leftover) {
   std::span<const SpooledWrite> left = all;
   const Result<Inode> file = share.inode(leftover.ino, true);
   if (!file && file.error().code == EIO) return file.error();
-  if (const std::optional<size_t> saved = file ? count_saved(left, *file) : std::nullopt) {
+  const bool is_own = leftover.run.filename().string().ends_with(concat("-", share.user().uid));
+  const std::optional<size_t> saved = file && is_own ? count_saved(left, *file) : std::nullopt;
+  if (!saved) {
+    // A write has a base only once all before it have been judged.
+    const auto last = std::find_if(left.rbegin(), left.rend(),
+                                   [](const SpooledWrite& write) { return bool(write.base); });
+    if (last != left.rend()) left = left.last(last - left.rbegin() + 1);
+  } else {
     // The last that was saved shows whether the first of the rest follows it.
     const bool follows = *saved == left.size() || left[*saved].base ||
                          left[*saved].record.number == left[*saved - 1].record.number + 1;
     left = left.subspan(*saved);
-    const Result<size_t> sent = send(share, *file, left.first(follows ? count_sendable(left) : 0));
+    const Result<size_t> sent =
+        send(share, *file, left.first(follows ? count_sendable(left) : 0), leftover);
     AHEAD_TRY(sent);
     if (*sent > 0)
       log_info("sent the writes to inode ", uint64_t(leftover.ino), " from before the restart");
@@ -182,6 +225,7 @@ Status replay(Share& share, const Leftover& leftover) {
   }
   AHEAD_TRY(set_aside(leftover, left));
   for (const auto& [serial, path] : leftover.paths) AHEAD_TRY(remove_tree(path));
+  AHEAD_TRY(remove_tree(leftover.progress()));
   rmdir(leftover.run.c_str());  // after its last file
   return {};
 }

@@ -19,24 +19,30 @@ uint64_t SpoolRecord::checksum_with(std::string_view bytes) const {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), of_fields);
 }
 
+// Another share, or this one after a restore, can have an empty file of the same number and
+// version. Neither reading nor writing changes the atime, so as a rule that says when the file was
+// made.
+std::string SpoolRecord::base_of(const Inode& file) {
+  return concat(
+      file.content_version, " ", file.atime, " ",
+      std::string_view(reinterpret_cast<const char*>(&file.content), sizeof file.content));
+}
+
+bool SpoolRecord::append_to(const Fd& file, std::string_view bytes) {
+  length = bytes.size();
+  checksum = checksum_with(bytes);
+  const iovec pieces[] = {{this, sizeof *this}, {const_cast<char*>(bytes.data()), bytes.size()}};
+  return writev(file.get(), pieces, 2) == ssize_t(sizeof *this + bytes.size());
+}
+
 SpoolFile::~SpoolFile() {
   if (!spool_.keeps_all()) unlink(path_.c_str());
 }
 
 bool SpoolFile::add(SpoolRecord record, std::string_view bytes) {
-  record.length = bytes.size();
-  record.checksum = record.checksum_with(bytes);
-  const iovec pieces[] = {{&record, sizeof record},
-                          {const_cast<char*>(bytes.data()), bytes.size()}};
-  if (!is_torn_ && writev(file_.get(), pieces, 2) == ssize_t(sizeof record + bytes.size()))
-    return true;
+  if (!is_torn_ && record.append_to(file_, bytes)) return true;
   is_torn_ = true;
   return false;
-}
-
-void SpoolFile::note_base(const Inode& file) {
-  add({.kind = SpoolRecord::Kind::base, .offset = file.content_version},
-      {reinterpret_cast<const char*>(&file.content), sizeof file.content});
 }
 
 void SpoolFile::discard() {
@@ -53,14 +59,15 @@ std::string WriteSpool::this_boot() {
 
 WriteSpool::~WriteSpool() { rmdir(folder_.c_str()); }
 
-void WriteSpool::begin(const std::string& clients_folder) {
-  folder_ = concat(folder_in(clients_folder), "/", this_boot(), "-", wall_time().count());
+void WriteSpool::begin(const std::string& clients_folder, uint32_t uid) {
+  folder_ = concat(folder_in(clients_folder), "/", this_boot(), "-", wall_time().count(), "-", uid);
   if (const Status made = make_folder(folder_); !made)
     log_warning("writes wait for the servers, for want of a spool: ", made.error().message);
 }
 
 std::shared_ptr<SpoolFile> WriteSpool::make_file(Ino ino) {
-  if (folder_.empty()) return nullptr;
+  // Its base would say that the batches which have just failed were saved.
+  if (folder_.empty() || keeps_all_) return nullptr;
   std::string path = concat(folder_, "/", uint64_t(ino), "-", ++last_serial_);
   Result<Fd> file = open_file(path, O_WRONLY | O_APPEND | O_CREAT | O_EXCL);
   return file ? std::make_shared<SpoolFile>(*this, std::move(path), std::move(*file)) : nullptr;

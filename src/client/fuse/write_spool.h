@@ -23,20 +23,26 @@ namespace ahead::client::mount {
 struct SpoolRecord {
   enum class Kind : uint32_t {
     write = 1,
-    // Its caller has been told that it was made. A write that failed must have no later effect.
+    // Its caller is being told that it was made. A write that failed must have no later effect.
     answer,
     // A write whose caller waits for the verdict. Only its time is kept.
     awaited_write,
-    // The content to which the batch's first write is to be made: `offset` is its version, and the
-    // bytes are its root hash.
+    // The content to which the batch's first write is to be made: the bytes are base_of() it.
     base,
     // The batch has been sent, and may still arrive until `time`, whatever has become of the file.
     sending,
+    // A replay may be cut short too. These are about the write that has their `number` and `time`:
+    // it is being sent again with `offset` for its time, or it is next, and the bytes are its base.
+    resending,
+    resent_up_to,
   };
   static constexpr uint32_t kAppends = 1, kAtEnd = 2;
   static constexpr uint32_t kUnderLock = 4;  // which has gone with the daemon that held it
 
+  static std::string base_of(const Inode& file);
   uint64_t checksum_with(std::string_view bytes) const;
+  // False if the disk has not taken it.
+  bool append_to(const Fd& file, std::string_view bytes);
 
   uint64_t checksum = 0;  // of the rest, and the bytes
   Kind kind{};
@@ -59,7 +65,9 @@ class SpoolFile {
 
   // False if the disk has not taken it.
   bool add(SpoolRecord record, std::string_view bytes = {});
-  void note_base(const Inode& file);
+  void note_base(const Inode& file) {
+    add({.kind = SpoolRecord::Kind::base}, SpoolRecord::base_of(file));
+  }
   void note_sending(Time until) { add({.kind = SpoolRecord::Kind::sending, .time = until}); }
   // Its writers are about to hear that it was lost, so not even a power cut may bring it back.
   void discard();
@@ -74,7 +82,8 @@ class SpoolFile {
 // For any thread, once it has begun.
 class WriteSpool {
  public:
-  // Each run of the daemon has a folder below this one. Its name starts with this_boot().
+  // Each run of the daemon has a folder below this one. Its name starts with this_boot(), and
+  // ends with "-UID".
   static std::string folder_in(const std::string& clients_folder) {
     return clients_folder + "/unsaved";
   }
@@ -82,8 +91,8 @@ class WriteSpool {
 
   ~WriteSpool();
 
-  void begin(const std::string& clients_folder);
-  // It is named "INODE-SERIAL". Null if it cannot be made.
+  void begin(const std::string& clients_folder, uint32_t uid);
+  // It is named "INODE-SERIAL". Null if it cannot be made, or after keep_all().
   std::shared_ptr<SpoolFile> make_file(Ino ino);
   // From here on, a write that fails is left for the next daemon.
   void keep_all() { keeps_all_ = true; }
