@@ -17,7 +17,7 @@ on it takes no lock on a file or folder, so it works inside a RENAME, LINK or SE
 |---|---|
 | Threads with one table of descriptors of their own, not a process | What matters is only that they do not hold `/dev/fuse`. All of `SelfAccess` now uses that table. They must never wake the client, whose `eventfd` is in the other table |
 | The private folder is not pinned | A pin makes `fusermount3 -u` fail for good. A kept file pins it anyway. If the kernel has forgotten it during a CREATE in the root, the open is waited for 2 s and ends after the answer |
-| A write lease gives `EAGAIN` | It follows from the descriptor. NFS does the same without a delegation, and no colleague's `open` ever broke such a lease. The three searches of `/proc` for leases are gone (bmount3) |
+| A write lease gives `EAGAIN` | It follows from the descriptor. NFS does the same without a delegation, and no colleague's `open` ever broke such a lease. Two of the three searches of `/proc` for leases are gone (bmount3) |
 | Single pages start the rest | A drop, and now each `mmap`, still sends dirty pages one by one. At the second, the keeper starts the rest of the file |
 
 **Before Linux 6.16** the kernel queues copies of the pages, and `sync_file_range` does not wait. `fsync` would, but takes the file's lock, which the RENAME holds. We had planned
@@ -50,7 +50,7 @@ showed the bug, because a write within `--max-undo` is recorded whole before any
 From Linux 6.6 every handle that can write is direct, since `fcntl` can set `O_APPEND` at any time (tclient6). Once a second, open files that have changed have their pages dropped unasked (bmount6). `POSIX_FADV_DONTNEED` was not used: it spares
 mapped pages, but the look-up before it does not, and it cannot tell the kernel of a new size. So the whole file is refreshed, as a local disk would show it, unless it runs or its opener has it mapped as code.
 
-**tclient6 before Linux 6.6 and on a shared host is K.** A direct file cannot be mapped there, so a handle that reads too must use the pages, and `fuse_perform_write` copies an append into them at the size that the kernel knows.
+**tclient6 before Linux 6.6 is I** (we first said K, and took in shared hosts: see the second reading). A direct file cannot be mapped there, so a handle that reads too must use the pages, and `fuse_perform_write` copies an append into them at the size that the kernel knows.
 NFS does the same: `nfs_file_write` revalidates the size, and `generic_perform_write` then puts the bytes into its pages at that offset, whatever another client appends meanwhile. open(2) says that
 `O_APPEND` may corrupt files on NFS for that reason. Here only the reader's view is wrong, and the saved file is right.
 
@@ -78,3 +78,18 @@ On Debian's 6.1 under QEMU, 15 cases of the tests below passed and none failed b
 
 Tests: `test_mount_publishing.py`, `test_jobs_and_mappers.py`, `test_shared_host_stores.py`, `test_mount_reading.py` and `test_jobs_after_the_mount.py` in `tests/system`. Most run a second time with
 `programs/old_fuse.c`, which takes the waiting out of `sync_file_range`.
+
+## A second reading
+
+- **A library was changed under its program,** which crashed where 0.2.0 ran on, if the thread or the parent that loaded it had ended. Once an opener has gone, all processes are now searched, once for each handle.
+- **A lock broke its taker's own write lease,** on a file that was open one way only, so that `SIGIO` killed it. The search for that lease had been removed with the two cases that tested it. Both are back,
+  and so is the test that such a holder still finds a colleague's change.
+- **With the daemon out of descriptors, a mapper's `rename` overtook its stores,** since not being able to read its maps passed for having none. It now fails. Another process's still overtakes them (pages1):
+  to refuse those too would stop every folder's `rename` for the sake of files that are rarely mapped.
+- **tclient6 is not K,** since POSIX does not let a read give bytes that were never there. Before Linux 6.6 it is I: the kernel fills the page before the daemon hears, and a direct file cannot be mapped. On a shared host with a newer kernel it is
+  our own choice not to map direct files, so it is back among the known issues.
+- **The zeros on older kernels (pages2) are not fixed.** We tried letting a look-up give a direct append's size only after the follower's page has been dropped. On 5.10 under QEMU one case of two still
+  read 36 zeros, where both had failed before, so that was not kept.
+
+Nothing was found by 15 s of random mapped and plain writes against a model (on the mount, in jobs, and as on an old kernel), SQLite in WAL mode on one and two machines, git, two linkers, or a daemon that was stopped or killed
+with mappings open. Stopping a large job's process group held up no reader, since its supervisor is outside that group and goes on saving.

@@ -1,4 +1,5 @@
 """What programs on one mount see of a log that only grows."""
+import os
 import subprocess
 
 import pytest
@@ -22,6 +23,19 @@ while time.time() < end:
 def test_a_follower_reads_what_the_log_holds_while_two_clients_append(lab, mode):
     here, there = lab.client("here", "4ms"), lab.client("there", "2ms")
     here.plain(": >log")
+    follow_while_both_append(lab, here, there, mode)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
+@pytest.mark.known_bug("tclient6", race=True, controls=["ab"])
+@pytest.mark.parametrize("mode", ["ab", "a+b"])
+def test_a_follower_on_a_shared_host_reads_what_the_log_holds_while_two_clients_append(lab, mode):
+    there = lab.client("there", "2ms", user="0:0")
+    there.plain(": >log; chmod 777 . log")
+    follow_while_both_append(lab, lab.shared_host("here", "4ms"), there, mode)
+
+
+def follow_while_both_append(lab, here, there, mode):
     writers = [client.start_plain(appender(name, mode)) for client, name in [(here, "one"), (here, "two"), (there, "three")]]
     followed = here.plain(python("""import os, time
 log, end = os.open("log", os.O_RDONLY), time.time() + 8

@@ -1,4 +1,5 @@
 """A program on the mount writes a new version, and gives it its name before it closes it."""
+import resource
 import subprocess
 
 import pytest
@@ -155,3 +156,20 @@ def test_a_mount_can_be_unmounted_once_its_mapped_files_are_closed(lab):
     office = lab.client("office")
     office.plain(python(lab, f'{MAPPER}os.rename("new", "netlist")'))
     eventually(lambda: subprocess.run(["fusermount3", "-u", office.mount]).returncode == 0)
+
+
+@pytest.mark.parametrize("renamer", ["the mapper", pytest.param("another", marks=pytest.mark.known_bug("pages1", race=True))])
+@pytest.mark.parametrize("others_are_written", [True, False])
+def test_no_rename_overtakes_the_stores_when_the_daemon_is_out_of_descriptors(lab, renamer, others_are_written):
+    office, centre = lab.client("office"), lab.client("centre")
+    resource.prlimit(office.pid, resource.RLIMIT_NOFILE, (100, 100))
+    mapper = office.start_plain(python(lab, f"""
+        files = [os.open(str(name), os.O_RDWR | os.O_CREAT) for name in range(110)]
+        for file in files if {others_are_written} else files[-1:]: os.write(file, b".")
+        pages = mmap.mmap(files[-1], 0); pages[0] = ord("A")
+        if "{renamer}" == "the mapper": ctypes.CDLL(None).rename(b"109", b"out")
+        print(); input()"""), stdin=subprocess.PIPE)
+    assert mapper.read_line()
+    if renamer == "another":
+        office.plain("mv 109 out", status=None)
+    assert centre.plain("cat out", status=None).output != "."

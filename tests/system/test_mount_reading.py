@@ -6,6 +6,7 @@ import time
 
 import pytest
 from harness import PYTHON, eventually
+from harness.lab import KERNEL
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -90,7 +91,7 @@ def test_a_log_can_be_read_while_a_colleague_appends_to_it(lab, way):
 
 
 @pytest.mark.parametrize("look", ["os.stat('log')", "os.close(os.open('log', os.O_RDONLY))", "os.lseek(log, 0, os.SEEK_END)"])
-@pytest.mark.parametrize("writer", ["near", "far"])
+@pytest.mark.parametrize("writer", ["near", pytest.param("far", marks=[pytest.mark.known_bug("pages2", race=True)] * (KERNEL < (6, 6)))])
 def test_a_follower_reads_no_zeros_while_another_program_looks_at_the_log(lab, look, writer):
     clients = {name: lab.client(name) for name in ("near", "far")}
     clients["near"].plain("touch log")
@@ -154,8 +155,9 @@ def test_an_open_file_shows_a_colleagues_change_that_leaves_its_size_and_time(la
 
 
 @pytest.mark.parametrize("change", ["os.ftruncate(file, 2)", "os.posix_fallocate(file, 0, 9999)", "os.utime(file, (5, 5))",
-                                    "assert os.lseek(file, 0, os.SEEK_DATA) == 0 and os.lseek(file, 0, os.SEEK_HOLE) == 4"],
-                         ids=["truncate", "allocate", "time", "seek"])
+                                    "assert os.lseek(file, 0, os.SEEK_DATA) == 0 and os.lseek(file, 0, os.SEEK_HOLE) == 4",
+                                    "fcntl.flock(file, fcntl.LOCK_EX)", "fcntl.lockf(file, fcntl.LOCK_EX, 2, 1)"],
+                         ids=["truncate", "allocate", "time", "seek", "lock", "lock of a range"])
 def test_the_holder_of_a_kernel_lease_does_not_break_it_itself(lab, change):
     lab.client("office").plain(python(lab, f"""
         import fcntl
@@ -164,6 +166,25 @@ def test_the_holder_of_a_kernel_lease_does_not_break_it_itself(lab, change):
         os.write(file, b"text"), os.fsync(file)
         {change}
         os.fstat(file)"""))
+
+
+def test_the_holder_of_a_kernel_lease_still_finds_a_colleagues_change_under_a_lock(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("printf old >file")
+    holder = office.start_plain(python(lab, """
+        file = os.open("file", os.O_RDONLY)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+        def give_up(): signal.sigwait([signal.SIGIO]), fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        threading.Thread(target=give_up, daemon=True).start()
+        pages = mmap.mmap(file, 0, prot=mmap.PROT_READ); pages[0]
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        print(); input()
+        fcntl.flock(file, fcntl.LOCK_EX)
+        print(pages[:].decode())"""), stdin=subprocess.PIPE)
+    holder.read_line()
+    centre.plain("printf new 1<>file")
+    holder.tell()
+    assert holder.finish().output == "new\n"
 
 
 @pytest.mark.parametrize("made", [True, False], ids=["new", "old"])
@@ -189,12 +210,17 @@ def test_a_reader_that_stays_open_and_only_uses_sendfile_sees_a_colleagues_chang
         eventually(lambda: look() == new)
 
 
-def test_the_code_of_a_library_in_use_is_not_changed_unasked(lab):
+@pytest.mark.parametrize("loader", ["load()", "thread = threading.Thread(target=load); thread.start(); thread.join()",
+                                    "load(); os.fork() and os._exit(0)"], ids=["itself", "a thread that ends", "a parent that ends"])
+def test_the_code_of_a_library_in_use_is_not_changed_unasked(lab, loader):
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("printf old | tee library data")
-    user = office.start_plain(python(lab, """
-        code, data = (mmap.mmap(os.open(name, os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ | rights)
-                      for name, rights in [("library", mmap.PROT_EXEC), ("data", 0)])
+    user = office.start_plain(python(lab, f"""
+        def load():
+            global code, data
+            code, data = (mmap.mmap(os.open(name, os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ | rights)
+                          for name, rights in [("library", mmap.PROT_EXEC), ("data", 0)])
+        {loader}
         print(code[:].decode(), data[:].decode())
         for new in b"one", b"two":
             while data[:] != new: time.sleep(0.01)

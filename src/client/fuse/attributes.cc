@@ -210,6 +210,7 @@ void drop_old_pages(MountState& mount, OpenInode& open, Version content) {
 Status take_stores(Request& request, Ino file) {
   const Status taken = request.mount.page_keeper.write_back(file);
   if (taken || taken.error().code == ESTALE) return taken;
+  if (taken.error().code == EMFILE && !shows_mappings(request.thread)) return Error{ENFILE};
   // The daemon cannot reach its own mount, as when that has been moved. Few files are mapped.
   return maps_shared(request.thread, uint64_t(file)) ? Error{EIO} : Status();
 }

@@ -87,7 +87,10 @@ bool Handles::is_running(Ino ino) {
   }
   lock.unlock();
   return std::ranges::any_of(readers, [&](const auto& reader) {
-    return reader->runs || maps_as_code(reader->opener, uint64_t(ino));
+    if (reader->runs || maps_as_code(reader->opener, uint64_t(ino))) return true;
+    // A thread may load a library and end, and so does the parent of a program that detaches.
+    if (shows_mappings(reader->opener) || reader->has_outlived_opener.exchange(true)) return false;
+    return reader->runs = anybody_maps_as_code(uint64_t(ino));
   });
 }
 

@@ -39,7 +39,8 @@ struct Handle {
   std::optional<PageDrop> drop;  // by its open, which the kernel is through with by its close
   std::shared_ptr<PageKeeper::Grip> grip;  // if it reads and writes
   bool reads = false, writes = false;
-  std::atomic<bool> runs = false;  // it is execve's
+  std::atomic<bool> runs = false;  // it is execve's, or has been found mapped as code
+  std::atomic<bool> has_outlived_opener = false;
   std::atomic<pid_t> opener = 0;
   bool keeps_locks = false;                        // at its close: see kKeepsLocks
   bool direct = false;                             // its writes pass by the page cache

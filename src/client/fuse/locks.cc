@@ -30,13 +30,23 @@ Mutation lock_request(fuse_ino_t node, uint64_t owner, const struct flock& range
           .owner = owner};
 }
 
-// The holder of a lock must see what the one before it wrote, even through a mapping.
-Status show_latest(MountState& mount, Ino ino) {
+// A drop of the pages breaks an F_SETLEASE, whose holder is the file's only opener on this machine.
+// It is spared that if nothing but its own saved writes has changed the file.
+bool would_break_lease_needlessly(MountState& mount, const Inode& file, pid_t taker) {
+  const auto open = taker != 0 && !mount.host ? mount.handles.open_inode(file.ino) : nullptr;
+  return open && !open->has_unsaved() && open->losses() == 0 &&
+         !open->may_pages_lack(file.content_version) &&
+         locks_under_write_lease(taker, uint64_t(file.ino));
+}
+
+// The holder of a lock must see what the one before it wrote, even through a mapping. `taker` is
+// given if the lock is on this very file.
+Status show_latest(MountState& mount, Ino ino, pid_t taker = 0) {
   tell_size(mount, ino);
   const Result<Inode> file = mount.share.inode(ino);
   AHEAD_TRY(file);
   const std::optional<PageDrop> drop = mount.handles.check_pages(*file);
-  if (!drop) return {};
+  if (!drop || would_break_lease_needlessly(mount, *file, taker)) return {};
   if (!mount.self_access.drop_pages(ino)) return Error{EIO};
   mount.handles.note_dropped(*drop);
   return {};
@@ -119,7 +129,7 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   if (taken && takes && mount.share.client().has_jobs())
     mount.share.client().held_locks().note_ancestors(lock.ino, request.thread);
   if (taken && takes) taken = show_other_users_stores(mount);
-  if (taken && takes) taken = show_latest(mount, lock.ino);
+  if (taken && takes) taken = show_latest(mount, lock.ino, request.thread);
   if (taken && takes) taken = show_others_latest(mount, request.thread, lock.ino, is_mapped);
   if (taken) taken = request.set_interruptible(Interruptible::if_killed);
   // If this fails too, the stream has ended, and the lock with it.

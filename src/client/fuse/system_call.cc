@@ -5,6 +5,7 @@
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 #include <csignal>
@@ -350,6 +351,32 @@ bool maps_for_writing(pid_t thread, uint64_t inode) { return has_mapping(thread,
 bool maps_shared(pid_t thread, uint64_t inode) { return has_mapping(thread, inode, "s"); }
 
 bool maps_as_code(pid_t thread, uint64_t inode) { return has_mapping(thread, inode, "x"); }
+
+bool anybody_maps_as_code(uint64_t inode) {
+  const auto names = list_folder("/proc");
+  return names && std::ranges::any_of(*names, [&](const std::string& name) {
+           return isdigit(name[0]) && maps_as_code(std::stoi(name), inode);
+         });
+}
+
+bool shows_mappings(pid_t thread) {
+  return std::ifstream(concat("/proc/", thread, "/maps")).peek() != EOF;
+}
+
+bool locks_under_write_lease(pid_t thread, uint64_t inode) {
+  const std::optional<SystemCall> call = Caller(thread).system_call();
+  long number = -1;
+  Arguments arguments{};
+  if (!call || !parse_registers(call->registers, number, arguments)) return false;
+  const std::string file = concat(":", inode, " 0 EOF");
+  std::ifstream info(concat("/proc/", thread, "/fdinfo/", static_cast<int>(arguments[0])));
+  for (std::string line; std::getline(info, line);) {
+    if (line.ends_with(file) && line.find(" LEASE ") != line.npos &&
+        line.find(" WRITE ") != line.npos)
+      return true;
+  }
+  return false;
+}
 
 uint64_t pending_signals(pid_t thread) {
   const auto status = read_file("/proc/" + std::to_string(thread) + "/status");

@@ -119,6 +119,13 @@ bool maps_for_writing(pid_t thread, uint64_t inode);
 bool maps_shared(pid_t thread, uint64_t inode);
 // Likewise, but executable, shared or not.
 bool maps_as_code(pid_t thread, uint64_t inode);
+// The same for every process that can be seen. It is slow.
+bool anybody_maps_as_code(uint64_t inode);
+// False once the thread has ended, or if it cannot be seen.
+bool shows_mappings(pid_t thread);
+// For a thread in flock or fcntl: whether that call's descriptor has a write lease (F_SETLEASE) on
+// a file with this inode number.
+bool locks_under_write_lease(pid_t thread, uint64_t inode);
 
 // The signals that wait for `thread` and that it does not block: signal N is bit N - 1.
 // They include SIGKILL if any is sure to end it.
