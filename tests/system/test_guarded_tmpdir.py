@@ -205,3 +205,14 @@ def test_a_guarded_file_is_not_called_absent_while_the_daemon_is_down(lab, paren
     with pytest.raises(OSError) as refusal:
         os.stat(temp / "log")
     assert refusal.value.errno == errno.ELOOP
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
+@pytest.mark.parametrize("chaos", ["0", "20"])
+def test_a_job_goes_on_when_its_redo_log_has_no_room(lab, parent, chaos):
+    """Empty files take no blocks, but their names do in the log."""
+    (lab.scratch / "script").write_text(f""": >guess; for half in a b; do
+        (for n in $(seq 500); do : >$TMPDIR/$half-{"0" * 200}$n; done; echo $half >>log) & done; wait; ls $TMPDIR | wc -l; sort log""")
+    job = lab.client("client", "200ms").plain(f"""unshare -m bash -ec 'mount -t tmpfs -o size=100k own $TMPDIR
+        {BIN}/ahead run --chaos {chaos} -- bash {lab.scratch}/script'""", env={"TMPDIR": str(parent)})
+    assert job.output == "1000\na\nb\n"

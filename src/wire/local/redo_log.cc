@@ -59,6 +59,8 @@ Result<pid_t> RedoLog::find_supervisor(const TempPlace& place) {
 
 Status RedoLog::append(const RedoFrame& frame, uint64_t through) {
   const Result<uint64_t> end = write_redo_frame(fd(), header_->end, frame);
+  // What has been written of it would keep the disk full.
+  if (!end) std::ignore = ::ftruncate(fd(), std::max<off_t>(header_->end, kKeptBytes));
   AHEAD_TRY(end);
   frames_.push_back({through, header_->end = *end});
   return {};

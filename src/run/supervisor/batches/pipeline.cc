@@ -146,12 +146,30 @@ void Pipeline::send_ready() {
   if (recheck_ || last_close_ > job().journal.released) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
     if (awaits_effects(pending_[sent_].range) || is_found_wrong(pending_[sent_])) return;
-    if (parts_.redo.awaits_release() &&
-        std::ranges::any_of(steps_in(pending_[sent_].range), &JournalStep::change))
-      return;
-    if (is_held_back_ && !steps_in(pending_[sent_].range).empty()) return probe_link();
-    send(pending_[sent_]);
+    std::vector<JournalStep> steps = steps_in(pending_[sent_].range);
+    if (is_held_back_ && !steps.empty()) return probe_link();
+    if (!may_overtake_temporaries(pending_[sent_], steps)) return;
+    send(pending_[sent_], std::move(steps));
   }
+}
+
+// If the redo log has no room, the share's changes go back, and then wait as for any local disk.
+bool Pipeline::may_overtake_temporaries(Pending& batch, const std::vector<JournalStep>& steps) {
+  const auto first = std::ranges::find_if(steps, &JournalStep::change);
+  if (first == steps.end()) return true;
+  if (parts_.redo.awaits_release(batch.range)) return false;
+  if (parts_.redo.write({pending_.front().range.after, batch.range.boundary}, last_id_ + 1,
+                        volume_of(first->change->mutation)))
+    return true;
+  if (parts_.redo.awaits_release(batch.range)) return false;
+  const Position overtaken = Redo::first_overtaken(batch.range);
+  Blame blame{.causes = {{"$TMPDIR", "had no room for its redo log"}}};
+  for (const JournalStep& step : steps) {
+    if (step.change && step.change->is_guess && step.at > overtaken)
+      blame.wrong.push_back({.at = step.at, .process = step.process});
+  }
+  batch.wrong_at_home = std::move(blame);
+  return batch.wrong_at_home->wrong.empty();
 }
 
 void Pipeline::cool(Time now) {
@@ -212,12 +230,11 @@ const BufferedGuess* Pipeline::choose_to_spoil(const std::vector<JournalStep>& a
                                                          : guesses[random_() % guesses.size()];
 }
 
-void Pipeline::send(Pending& batch) {
+void Pipeline::send(Pending& batch, std::vector<JournalStep> all_steps) {
   if (end_of(batch.range).last_effect > batch.range.after->at) {
     parts_.receive_sinks();
     parts_.names.watch(batch.range);
   }
-  std::vector<JournalStep> all_steps = steps_in(batch.range);
   if (batch.guesses == 0) parts_.account.guesses += all_steps.size();
   batch.guesses = all_steps.size();
   batch.has_changes = std::ranges::any_of(all_steps, &JournalStep::change);
@@ -225,10 +242,6 @@ void Pipeline::send(Pending& batch) {
   batch.state = all_steps.empty() ? Pending::State::passed : Pending::State::sent;
   if (all_steps.empty()) return;
   batch.id = ++last_id_;
-  if (const auto first = std::ranges::find_if(all_steps, &JournalStep::change); batch.has_changes) {
-    parts_.redo.write({pending_.front().range.after, batch.range.boundary}, batch.id,
-                      volume_of(first->change->mutation));
-  }
   // A failed effect could bring back a process that has such a file open, after it is committed.
   // dead_temporaries() allows for this batch's own effects.
   const bool may_revive = batch.range.after->as<Boundary>()->last_effect > job().journal.confirmed;

@@ -93,7 +93,8 @@ class Pipeline {
 
   void collect(Position boundary);
   void send_ready();
-  void send(Pending& batch);
+  bool may_overtake_temporaries(Pending& batch, const std::vector<JournalStep>& steps);
+  void send(Pending& batch, std::vector<JournalStep> all_steps);
   void add_date(const Pending& batch, const std::vector<JournalStep>& steps, Batch& message);
   void probe_link();
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);

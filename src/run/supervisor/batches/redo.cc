@@ -63,24 +63,40 @@ RedoChange describe(const LocalChange& change) {
 
 }  // namespace
 
-void Redo::write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume) {
-  if (!log_) return;
+bool Redo::write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume) {
+  if (!log_ || has_failed_) return !has_failed_;
   trim();
   RedoFrame frame{batch, volume, written_through_, job().journal.released};
   std::vector<const LocalChange*> changes = overtaken_changes(unconfirmed, written_through_);
   written_through_ = unconfirmed.boundary->at;
-  if (changes.empty() && log_->is_empty()) return;
+  if (changes.empty() && log_->is_empty()) return true;
   drop_short_lives(changes, frame.released);
   for (const LocalChange* change : changes) frame.changes.push_back(describe(*change));
-  Status written = log_->append(frame, written_through_);
-  if (!written && make_room_()) written = log_->append(frame, written_through_);
-  if (!written) abandon_job("cannot write held output to $TMPDIR: " + written.error().message);
+  if (log_->append(frame, written_through_)) return true;
+  const JobLock lock;
+  job().settings.has_redo_log = false;
+  unwritten_through_ = std::max(unwritten_through_, job().journal.last_local);
+  has_failed_ = true;
+  return false;
+}
+
+Position Redo::first_overtaken(const BatchRange& batch) {
+  const std::vector<const LocalChange*> changes = overtaken_changes(batch, 0);
+  return changes.empty() ? batch.boundary->at : changes.front()->at;
+}
+
+// The log may have left out a confirmed file for the sake of a removal that is now undone.
+void Redo::note_rollback() {
+  const Position confirmed = job().journal.confirmed;
+  if (written_through_ <= confirmed) return;
+  written_through_ = confirmed;
+  if (!log_->is_empty()) unwritten_through_ = std::max(unwritten_through_, confirmed);
 }
 
 void Redo::note_confirmed(const BatchRange& range) {
   if (log_ && range.boundary->at > written_through_ &&
       !overtaken_changes(range, written_through_).empty())
-    unwritten_through_ = range.boundary->at;
+    unwritten_through_ = std::max(unwritten_through_, range.boundary->at);
 }
 
 }  // namespace ahead::run

@@ -1,8 +1,6 @@
 // Writes down the changes to the guarded $TMPDIR that a batch overtakes: see wire/local/redo_log.h.
 #pragma once
 
-#include <functional>
-
 #include "run/supervisor/batches/draft.h"
 #include "wire/local/redo_log.h"
 
@@ -11,26 +9,27 @@ namespace ahead::run {
 // For the main thread, without the job's lock.
 class Redo {
  public:
-  // `make_room` frees what it can of the folder's disk, and says whether there was any.
-  Redo(RedoLog* log, std::function<bool()> make_room)
-      : log_(log), make_room_(std::move(make_room)) {}
+  explicit Redo(RedoLog* log) : log_(log) {}
 
-  // Whether a batch that changes the share has to wait. Changes that were confirmed without having
-  // been written down are the releaser's by now, which is about to make them.
-  bool awaits_release() const { return unwritten_through_ > job().journal.released; }
-  // Before such a batch is sent. `unconfirmed` ends with it.
-  void write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume);
-  void note_confirmed(const BatchRange& range);
-  void note_rollback() {
-    written_through_ = std::min(written_through_, job().journal.confirmed.load());
+  // Whether this batch has to wait, if it changes the share: earlier changes that have not been
+  // written down have yet to be made.
+  bool awaits_release(const BatchRange& batch) const {
+    return std::min(unwritten_through_, batch.after->at) > job().journal.released;
   }
+  // Before such a batch is sent. `unconfirmed` ends with it. False once the disk has been too full
+  // for the log. No change that the job makes from then on is overtaken.
+  bool write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume);
+  // The place of the batch's first change that may be overtaken, or else of its end.
+  static Position first_overtaken(const BatchRange& batch);
+  void note_confirmed(const BatchRange& range);
+  void note_rollback();
   void trim() {
     if (log_) log_->trim(job().journal.released);
   }
 
  private:
   RedoLog* log_;
-  std::function<bool()> make_room_;
+  bool has_failed_ = false;
   Position written_through_ = 0, unwritten_through_ = 0;
 };
 
