@@ -216,3 +216,15 @@ def test_a_job_goes_on_when_its_redo_log_has_no_room(lab, parent, chaos):
     job = lab.client("client", "200ms").plain(f"""unshare -m bash -ec 'mount -t tmpfs -o size=100k own $TMPDIR
         {BIN}/ahead run --chaos {chaos} -- bash {lab.scratch}/script'""", env={"TMPDIR": str(parent)})
     assert job.output == "1000\na\nb\n"
+
+
+def test_a_killed_job_leaves_no_flag_without_a_replacement_that_follows_a_declared_folder(lab, parent):
+    client, declared = lab.client("client"), lab.scratch / "declared"
+    declared.mkdir(), client.run("ls -l")
+    job = client.start(f"""echo old >$TMPDIR/result; echo >{declared}/first; sync; echo $TMPDIR; read
+        echo >{declared}/second; echo new >$TMPDIR/part; mv $TMPDIR/part $TMPDIR/result; : >{FLAG}; read""", "--private", declared,
+                       stdin=subprocess.PIPE, env={"TMPDIR": str(parent)})
+    temp = Path(job.read_line().strip())
+    client.link("--cut-down"), job.tell(), await_rest(job)
+    os.kill(supervisor_of(job), signal.SIGKILL), job.finish(None), client.link("--heal")
+    assert (temp / "result").read_text() == "new\n" or FLAG not in os.listdir(client.mount)

@@ -285,9 +285,12 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
   }
   LocalChange& change = append_local_change(actor(), action, mutation, risk);
   change.plan = plan_;
-  if (risk == Risk::none && action == Output::Action::change_local && is_guarded(*subject)) {
+  // One that replaces a file may wait for output which later changes to the share do not, as to a
+  // declared folder. The redo log could then not make it, so those changes must wait for it.
+  if (risk == Risk::none && action == Output::Action::change_local && is_guarded(*subject) &&
+      effect_before(actor(), mutation, plan_) == actor().antecedents.effect) {
     change.is_overtaken = true;
-    change.follows = effect_before(actor(), mutation, plan_);
+    change.follows = actor().antecedents.effect;
   } else if (risk == Risk::none && action != Output::Action::open_local) {
     actor().note_sure_output(change, may_be_overtaken(*subject));
   }
