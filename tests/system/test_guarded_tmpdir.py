@@ -228,3 +228,14 @@ def test_a_killed_job_leaves_no_flag_without_a_replacement_that_follows_a_declar
     client.link("--cut-down"), job.tell(), await_rest(job)
     os.kill(supervisor_of(job), signal.SIGKILL), job.finish(None), client.link("--heal")
     assert (temp / "result").read_text() == "new\n" or FLAG not in os.listdir(client.mount)
+
+
+@pytest.mark.parametrize("walk", ["rm -r $PARENT/*; mkdir -p $TMPDIR", python("""import os
+here = os.open("/", os.O_PATH)
+for name in os.environ["TMPDIR"].split("/")[1:]: here = os.open(name, os.O_PATH | os.O_NOFOLLOW | os.O_DIRECTORY, dir_fd=here)""")],
+                         ids=["rm", "no links"])
+def test_a_job_that_comes_to_its_folder_from_above_finds_an_ordinary_one(lab, parent, walk):
+    job = lab.client("client", "20ms").run(f": >guess; {walk}; : >$TMPDIR/file; find $PARENT -type f; echo $TMPDIR/file",
+                                           env={"TMPDIR": str(parent), "PARENT": str(parent)})
+    found, wanted = job.output.split()
+    assert found == wanted

@@ -181,3 +181,18 @@ def test_a_users_tmpdir_is_guarded_and_recovered_with_that_users_rights(lab, cen
     host.link("--cut-down"), job.tell(), eventually(lambda: lab.on_server_disk("flag-that-follows"))
     job.kill(), host.link("--heal")
     assert alice.plain(f"cat {temp}/x; stat -c %u:%g {temp}/x; rm -r {temp.removesuffix('/job/tmp')}").output == f"20\n{ALICE}:{ALICE}\n"
+
+
+@pytest.mark.parametrize("script", ["du $1", "sleep 1 >/dev/null 2>&1 &"], ids=["within", "left behind"])
+def test_a_user_can_remove_the_folder_that_holds_a_jobs_tmpdir(lab, centre, script):
+    Login(lab.shared_host("farm"), ALICE).plain(
+        f"top=$(mktemp -d); TMPDIR=$top ahead run -- bash -ec ': >guess; : >$TMPDIR/file; {script}' - $top; rm -rf $top")
+
+
+@pytest.mark.parametrize("how", [f"setfacl -m u:{BOB}:rx $TMPDIR", "rmdir $TMPDIR; mkdir $TMPDIR"], ids=["list", "made anew"])
+def test_a_job_can_let_another_user_into_its_tmpdir(lab, centre, how):
+    host = lab.shared_host("farm")
+    job = Login(host, ALICE).start(f"umask 22; : >guess; {how}; echo hello >$TMPDIR/file; echo $TMPDIR; read; rm $TMPDIR/file",
+                                   "ahead", "run", "--", stdin=subprocess.PIPE)
+    assert Login(host, BOB).plain(f"cat {job.read_line().strip()}/file").output == "hello\n"
+    job.tell(), job.finish()

@@ -68,6 +68,9 @@ Status TempRecovery::recover_now(const SeenPlace& seen, const FileRightsOf& righ
   const auto reached = seen.reach();
   // A job that ends well removes the place itself.
   if (!reached) return reached.error().code == ENOENT ? Status() : reached.error();
+  // It has cleaned up, and what it left may be in its caller's hands by now.
+  if (struct stat hidden; ::lstat(reached->place.hidden().c_str(), &hidden) < 0 && errno == ENOENT)
+    return {};
   rights.join_group_of(reached->place);
   return recover_temp_folder(reached->place, fence_);
 }

@@ -115,7 +115,8 @@ void Supervisor::run() {
         for (const pid_t pid : spent) ::kill(pid, SIGKILL);
       });
     }
-    if (status_ != kRunning && !std::exchange(asked_for_totals_, true))
+    if (status_ != kRunning && temp_.hand_back(ended_, now) &&
+        !std::exchange(asked_for_totals_, true))
       send(AskLink{.is_final = true});
     if (ended_ && !front_) temp_.end(), end_supervisor(0);
   }

@@ -51,7 +51,8 @@ Status TempPlace::open() const {
 }
 
 void TempPlace::clean_up() const {
-  ::unlink(hidden().c_str());
+  // The last two are left if open() was cut short.
+  for (const std::string& file : {hidden(), redo(), door()}) ::unlink(file.c_str());
   for (const std::string& folder : {shown() + kFolder, shown(), path}) ::rmdir(folder.c_str());
 }
 

@@ -170,6 +170,19 @@ bool is_as_good_as_new(const Target& target, int flags) {
   return writes(flags) ? open.may_write() : open.may_read();
 }
 
+// Whether the open would show how $TMPDIR is guarded, as when du or rm -r descends to it from
+// above. Its place cannot be listed, and one name on the way is a link.
+[[gnu::noinline]] bool meets_guard(const Target& target, int flags) {
+  const bool is_link = S_ISLNK(target.status.st_mode);
+  const bool lists = target.is_folder() && !(target.status.st_mode & S_IRUSR) && !(flags & O_PATH);
+  if (job().local.temp_state == TempState::open || !(is_link || lists)) return false;
+  Path guard = job().settings.shown_folder;
+  if (lists) drop_last_name(guard);
+  struct stat status;
+  return sys(SYS_newfstatat, AT_FDCWD, guard.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0 &&
+         FileId::of(status) == FileId::of(target.status);
+}
+
 long open_on_disk(Target& target, int flags, mode_t mode) {
   if (!target.present) return create_local_file(target, flags, mode);
   // This brings the descriptor's own word up to date.
@@ -225,6 +238,8 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   if (flags & O_CREAT && target.ends_in_slash) return -EISDIR;
   if (target.present && exclusive) return -EEXIST;
   if (!target.present && !(flags & O_CREAT)) return -ENOENT;
+  if (target.present && !target.in_share && meets_guard(target, flags))
+    return open_temp_folder() ?: kRestart;
   if (target.present && flags & O_DIRECTORY && !target.is_folder()) return -ENOTDIR;
   if (target.proc.kind == ProcName::Kind::withheld && !(flags & O_PATH)) return -EACCES;
   const bool creates = !target.present;

@@ -320,6 +320,9 @@ long sys_change_xattr(const SyscallArgs& call) {
     const long result = sets ? change_share_xattr(target, name, value, static_cast<int>(a[4]))
                              : change_share_xattr(target, name, std::nullopt, 0);
     if (result != kUseMount) return result;
+  } else if (job().local.temp_state != TempState::open &&
+             FileId::of(target.status) == job().settings.temp_folder_id) {
+    return open_temp_folder() ?: kRestart;  // an access list may be meant to let other users in
   } else if (n == SYS_fsetxattr) {
     if (const long held = hold_access_list(call, target); held != kUseMount) return held;
   }

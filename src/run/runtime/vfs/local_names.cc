@@ -469,6 +469,10 @@ long hold_name_change(Mutation mutation, std::span<Target* const> targets) {
   if (!is_worth_holding(targets)) return kMustWait;
   const Target &first = *targets.front(), &last = *targets.back();
   const bool is_own = is_private(first.zone) && is_private(last.zone);
+  // A new $TMPDIR in its stead may be open to other users: see change_names_now().
+  if (first.present && FileId::of(first.status) == job().settings.temp_folder_id &&
+      first.zone == Zone::temporary)
+    return kMustWait;
   // What lies below such a folder would change its zone.
   const bool moves_folder =
       mutation.verb == Verb::rename && (first.is_folder() || (last.present && last.is_folder()));

@@ -169,8 +169,8 @@ void Releaser::retire(const BatchRange& range) {
   for (const Sink::Staged& staged : abandoned) remove_staged(staged);
   outside_.when_drained([this, status, all_ended] {
     events_.progressed();
-    if (status) events_.command_ended(*status);
     if (all_ended) events_.job_ended();
+    if (status) events_.command_ended(*status);
   });
 }
 

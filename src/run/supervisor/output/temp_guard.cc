@@ -13,6 +13,7 @@ namespace {
 
 // With these modes, whatever the user's umask. Only $TMPDIR's own decides who may use it.
 constexpr mode_t kSearchable = S_IRWXU | S_IXGRP | S_IXOTH;
+constexpr Time kLongestHandBack = 2 * kSecond;
 
 Status make_folder_with(const std::string& path, mode_t mode) {
   return ::mkdir(path.c_str(), mode) < 0 || ::chmod(path.c_str(), mode) < 0 ? system_error(path)
@@ -136,9 +137,16 @@ void TempGuard::open() {
   job().journal.progress.notify();
 }
 
+bool TempGuard::hand_back(bool has_job_ended, Time now) {
+  if (has_job_ended) end();
+  if (job().local.temp_state == TempState::open) return true;
+  if (handed_back_at_ == 0) handed_back_at_ = now, hear_knock();
+  return now - handed_back_at_ > kLongestHandBack;
+}
+
 void TempGuard::end() {
   if (job().local.temp_state != TempState::open) open();
-  if (place_) place_->clean_up();
+  if (place_) std::exchange(place_, std::nullopt)->clean_up();
 }
 
 }  // namespace ahead::run

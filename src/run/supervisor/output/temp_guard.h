@@ -34,6 +34,9 @@ class TempGuard {
   int door() const { return door_.get(); }
   void hear_knock();
   void advance();
+  // The command has ended, and its caller may go on to collect or remove the folder. False while it
+  // is worth waiting for that to be opened, though processes that were left behind hold it up.
+  bool hand_back(bool has_job_ended, Time now);
   // All of the job's changes have been made.
   void end();
 
@@ -45,6 +48,7 @@ class TempGuard {
   std::optional<RedoLog> log_;
   Fd door_;
   Position opens_after_ = 0;
+  Time handed_back_at_ = 0;
 };
 
 }  // namespace ahead::run
