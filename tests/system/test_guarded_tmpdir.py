@@ -239,3 +239,12 @@ def test_a_job_that_comes_to_its_folder_from_above_finds_an_ordinary_one(lab, pa
                                            env={"TMPDIR": str(parent), "PARENT": str(parent)})
     found, wanted = job.output.split()
     assert found == wanted
+
+
+def test_the_guard_of_a_long_job_does_not_look_unused_to_a_cleaner_of_tmp(lab, parent):
+    job, temp = start(lab.client("client"), parent, ":")
+    parts = [temp.parent.with_name(name) for name in ("door", "redo", "job")]
+    for part in parts:
+        os.utime(part, (5, 5), follow_symlinks=False)
+    eventually(lambda: all(min(part.lstat().st_atime, part.lstat().st_mtime) > 5 for part in parts), 20)
+    job.tell(), job.finish()

@@ -183,6 +183,7 @@ void Supervisor::keep_house(Time now) {
   remind_busy_processes();
   outside_.reserves().drop_idle();
   declared_.review();
+  temp_.keep_fresh();
   interrupts_.cancel_killed(now);
   pipeline_.advance();
   if (trouble_since_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0)) {

@@ -13,7 +13,7 @@ namespace {
 
 // With these modes, whatever the user's umask. Only $TMPDIR's own decides who may use it.
 constexpr mode_t kSearchable = S_IRWXU | S_IXGRP | S_IXOTH;
-constexpr Time kLongestHandBack = 2 * kSecond;
+constexpr Time kLongestHandBack = 2 * kSecond, kLongestUntouched = 600 * kSecond;
 
 Status make_folder_with(const std::string& path, mode_t mode) {
   return ::mkdir(path.c_str(), mode) < 0 || ::chmod(path.c_str(), mode) < 0 ? system_error(path)
@@ -124,6 +124,15 @@ void TempGuard::advance() {
     if (job().journal.released < opens_after_ || !make_fifos_real()) return;
   }
   open();
+}
+
+void TempGuard::keep_fresh() const {
+  struct stat link;
+  if (job().local.temp_state == TempState::open || ::lstat(place_->shown().c_str(), &link) < 0 ||
+      read_clock(CLOCK_REALTIME) - to_time(link.st_mtim) < kLongestUntouched)
+    return;
+  for (const std::string& path : {place_->door(), place_->redo(), place_->shown()})
+    ::utimensat(AT_FDCWD, path.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
 }
 
 void TempGuard::open() {

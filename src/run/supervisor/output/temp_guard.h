@@ -34,6 +34,8 @@ class TempGuard {
   int door() const { return door_.get(); }
   void hear_knock();
   void advance();
+  // Keeps the cleaners of /tmp from taking the link and the door of a shell that lives for weeks.
+  void keep_fresh() const;
   // The command has ended, and its caller may go on to collect or remove the folder. False while it
   // is worth waiting for that to be opened, though processes that were left behind hold it up.
   bool hand_back(bool has_job_ended, Time now);
