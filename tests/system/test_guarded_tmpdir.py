@@ -134,9 +134,10 @@ def test_a_scratch_file_is_never_found_after_a_change_that_follows_its_removal(l
     job.tell(), job.finish()
 
 
-WORK = """mkdir -p $TMPDIR/d/e; mv x $TMPDIR/d/e; cd $TMPDIR; echo one >log; echo two >>log; ln log twin; ln -s d link
+# A plain cd would look at the times of /tmp, and so hold the flag back whenever another test changes that folder.
+WORK = """mkdir -p $TMPDIR/d/e; mv x $TMPDIR/d/e; cd -P $TMPDIR; echo one >log; echo two >>log; ln log twin; ln -s d link
     mv d moved; mkfifo fifo; echo long >short; truncate -s 2 short; chmod 604 short; echo >gone; rm gone old
-    touch -d @5 twin; cd - >/dev/null"""
+    touch -d @5 twin; cd -P - >/dev/null"""
 SURVEY = "find . -mindepth 1 -printf '%p %M %n %l\\n' | sort; cat log short moved/e/x; stat -c %Y log"
 
 

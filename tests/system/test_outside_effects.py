@@ -87,7 +87,8 @@ def test_nothing_is_destroyed_if_the_disk_fails_a_copy_that_had_room(lab, how):
     assert "File too large" in job.finish(status=125).errors
     # A copy in $TMPDIR may have gone into the redo log before the fault came.
     copy = next(lab.scratch.glob("ahead-??????"), lab.scratch) / "job/tmp/1"
-    assert lab.client("centre").plain(SUMS, status=None).output == sums or local(f"md5sum <{copy}").output.split()[0] == sums.split()[0]
+    changed = set(sums.splitlines()) - set(lab.client("centre").plain(SUMS, status=None).output.splitlines())
+    assert not changed or changed == {local(f"md5sum <{copy}").output.strip().replace("-", "dir/1")}
 
 
 def test_a_new_file_that_has_the_bytes_of_a_removed_one_is_not_destroyed_either(lab):
