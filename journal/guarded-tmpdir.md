@@ -66,3 +66,20 @@ the kernel's. Waiting at each `stat` is exact, and is what an opened folder does
 
 **The recorder's trial is weak.** `--trials temporary` is in no default lane, since its outsider gets errors while a daemon is down, which the checker counts as findings. It did not catch a planted bug that opened the
 folder without waiting, in 69 trials. Its job prints after each step, so nothing overtakes. Holding those lines back did not catch it either, in 25: the outsider has only its first call, and a window of half a round trip.
+
+## What a second reading found
+
+Each was shown on the real programs, but for the last.
+
+| Fault | Cure |
+|---|---|
+| A disk with no room for the redo log ended a job whose own files fitted | The share's changes go back, and the job overtakes nothing from then on. Giving up the reserve for the log could have cost the held writes their room |
+| A rename over a file waited for earlier output to a declared folder, so the log left it out, and a killed job had its flag without its result | Such a change is not overtaken |
+| An ordinary user's `rm -rf` of the folder above failed, within the job or after a command that left a process behind. So did a walk with `O_NOFOLLOW` | Opening the place or the link opens the folder. So does the command's end, and `ahead run` waits up to 2 s for that. `mkdir -p` and `realpath` open neither |
+| Neither `setfacl` nor a new `$TMPDIR` let another user in | Both open the folder |
+| `systemd-tmpfiles` took the link of a job that was older than its limit, and the files vanished at the next plain program | The supervisor touches the link, the door and the log every ten minutes |
+| A file that the log had left out as short-lived could be confirmed while its removal was undone. No test can hold the releaser in that window | The next batch waits for what was confirmed before a rollback |
+
+36 kills at random moments of `mv` of 25 small trees lost nothing: of the supervisor, and kills and stops of the daemon, as root and as a user of a shared host, half of them under `--chaos`.
+
+Two things worked before the gate and still do not, and are known issues. FUSE keeps root out of a user's mount, and an outsider that is not root cannot list the place.

@@ -30,3 +30,5 @@ We set out to prove that they are, since nobody can delay an outsider's `kill` o
 step that others can see. Before making each such step the supervisor could check that no signal has come and no limit has changed, and otherwise roll the process back to just before that step.
 A signal that comes between the check and the step is one that came during the call. That needs a checkpoint before every write of output and every change, and a batch that is late or has no date
 must then go one step at a time. It is very dear, but it is not impossible, so order8 keeps its entry and its expected failure. We did not build it.
+
+A second reading checked both proofs and their tests, and agrees that order8 and the rest of k20 stay open.
