@@ -45,6 +45,12 @@ one batch. A verdict of expiry measures the link too, and a batch is sent again 
 | A client's first 50 MiB at 8 Mbit/s | 53 s | 124 s, and 124 MB sent | 55 s, and 53 MB |
 | `SIGTERM` on a cut link, 2 s into writing 30 MiB | 1.2 s | 25 s | 2.7 s |
 | Three of them | 0.3 s | 26 s | 3.0 s |
+| A client's first 5 MiB at 1 Mbit/s | 42 s | 107 s, and 13 MB sent | The same |
+| 100 KiB, just after the round trip has grown to 10 s | 10 s | 20 s, sent twice | The same |
+| A client's first 100 MiB at 1 Gbit/s, two runs | | 1.21 and 1.29 s | 1.32 and 1.35 s |
+| Its next 100 MiB | | 1.14 and 1.07 s | 1.15 and 1.07 s |
+
+At 1 Mbit/s one batch of 4 MiB outlasts any first guess, so batches expire until a large one has measured the link.
 
 ## What it costs
 
