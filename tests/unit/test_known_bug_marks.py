@@ -1,6 +1,6 @@
 """The mark of a known bug must hide nothing but that bug."""
 import pytest
-from harness import ROOT
+from harness import BIN, ROOT
 
 
 @pytest.mark.parametrize("body, outcomes", [
@@ -12,6 +12,7 @@ from harness import ROOT
 def test_what_a_known_bug_excuses(pytester, monkeypatch, body, outcomes):
     monkeypatch.setenv("PYTHONPATH", str(ROOT / "tests"))
     monkeypatch.setenv("AHEAD_STAGE", "marks")
+    monkeypatch.setenv("AHEAD_BIN", str(BIN))
     pytester.makeconftest((ROOT / "tests/conftest.py").read_text())
     pytester.makepyfile(f"import pytest\nfrom harness import Defect\n@pytest.mark.known_bug('x')\ndef test(lab):\n    {body}\n")
     pytester.runpytest_subprocess().assert_outcomes(**outcomes)
