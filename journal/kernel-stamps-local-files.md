@@ -39,3 +39,5 @@ Less runs ahead of a cut link. Python's `open` and libc's `opendir` ask for time
 showed such calls running ahead now use calls that do not ask, or assert only the answer.
 
 A guarded `$TMPDIR` still shows the times of the calls: see the end of [guarded-tmpdir.md](guarded-tmpdir.md).
+
+A second reading ran `make`, `tar`, `git` and `rsync` between local disk and the share, with and without `--chaos`, and found no wrong time.

@@ -213,7 +213,8 @@ def test_a_guarded_file_is_not_called_absent_while_the_daemon_is_down(lab, paren
 def test_a_job_goes_on_when_its_redo_log_has_no_room(lab, parent, chaos):
     """Empty files take no blocks, but their names do in the log."""
     (lab.scratch / "script").write_text(f""": >guess; for half in a b; do
-        (for n in $(seq 500); do : >$TMPDIR/$half-{"0" * 200}$n; done; echo $half >>log) & done; wait; ls $TMPDIR | wc -l; sort log""")
+        (for n in $(seq 500); do : >$TMPDIR/$half-{"0" * 200}$n; done; echo $half >>log) & done
+        wait; ls $TMPDIR | wc -l; sort log""")
     job = lab.client("client", "200ms").plain(f"""unshare -m bash -ec 'mount -t tmpfs -o size=100k own $TMPDIR
         {BIN}/ahead run --chaos {chaos} -- bash {lab.scratch}/script'""", env={"TMPDIR": str(parent)})
     assert job.output == "1000\na\nb\n"
@@ -223,8 +224,8 @@ def test_a_killed_job_leaves_no_flag_without_a_replacement_that_follows_a_declar
     client, declared = lab.client("client"), lab.scratch / "declared"
     declared.mkdir(), client.run("ls -l")
     job = client.start(f"""echo old >$TMPDIR/result; echo >{declared}/first; sync; echo $TMPDIR; read
-        echo >{declared}/second; echo new >$TMPDIR/part; mv $TMPDIR/part $TMPDIR/result; : >{FLAG}; read""", "--private", declared,
-                       stdin=subprocess.PIPE, env={"TMPDIR": str(parent)})
+        echo >{declared}/second; echo new >$TMPDIR/part; mv $TMPDIR/part $TMPDIR/result; : >{FLAG}; read""",
+                       "--private", declared, stdin=subprocess.PIPE, env={"TMPDIR": str(parent)})
     temp = Path(job.read_line().strip())
     client.link("--cut-down"), job.tell(), await_rest(job)
     os.kill(supervisor_of(job), signal.SIGKILL), job.finish(None), client.link("--heal")
@@ -233,7 +234,8 @@ def test_a_killed_job_leaves_no_flag_without_a_replacement_that_follows_a_declar
 
 @pytest.mark.parametrize("walk", ["rm -r $PARENT/*; mkdir -p $TMPDIR", python("""import os
 here = os.open("/", os.O_PATH)
-for name in os.environ["TMPDIR"].split("/")[1:]: here = os.open(name, os.O_PATH | os.O_NOFOLLOW | os.O_DIRECTORY, dir_fd=here)""")],
+for name in os.environ["TMPDIR"].split("/")[1:]:
+    here = os.open(name, os.O_PATH | os.O_NOFOLLOW | os.O_DIRECTORY, dir_fd=here)""")],
                          ids=["rm", "no links"])
 def test_a_job_that_comes_to_its_folder_from_above_finds_an_ordinary_one(lab, parent, walk):
     job = lab.client("client", "20ms").run(f": >guess; {walk}; : >$TMPDIR/file; find $PARENT -type f; echo $TMPDIR/file",

@@ -196,3 +196,12 @@ def test_a_job_can_let_another_user_into_its_tmpdir(lab, centre, how):
                                    "ahead", "run", "--", stdin=subprocess.PIPE)
     assert Login(host, BOB).plain(f"cat {job.read_line().strip()}/file").output == "hello\n"
     job.tell(), job.finish()
+
+
+@pytest.mark.known_bug("gate1")
+def test_a_user_can_measure_the_folder_that_holds_a_running_jobs_tmpdir(lab, centre):
+    alice = Login(lab.shared_host("farm"), ALICE)
+    job = alice.start("top=$(mktemp -d); TMPDIR=$top ahead run -- bash -c 'echo $0; read' $top; rm -rf $top", stdin=subprocess.PIPE)
+    measure = alice.plain(f"du {job.read_line()}", status=None)
+    job.tell(), job.finish()
+    assert measure.errors == ""
