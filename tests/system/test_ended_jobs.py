@@ -5,7 +5,7 @@ import time
 
 import pytest
 from file_rig import script_file
-from harness import PYTHON, ahead, eventually
+from harness import BIN, PYTHON, ahead, eventually
 
 
 def has_no_batches(client):
@@ -132,3 +132,13 @@ def test_a_job_can_be_killed_while_its_daemon_is_stopped(lab):
         eventually(job.process.poll, seconds=5)
     finally:
         office.daemon("resume")
+
+
+@pytest.mark.parametrize("mishap", ["error=EIO", "signal=SIGKILL"])
+def test_a_job_that_ends_as_it_starts_leaves_no_supervisor_to_hold_its_output(lab, mishap):
+    """As when the daemon dies, or `ahead run` is killed, between the fork of the supervisor and the word to begin."""
+    office, calls = lab.client("office"), lab.scratch / "calls"
+    traced = f"strace -o {calls} -e trace=openat"
+    office.plain(f"{traced} {BIN}/ahead run -- true")
+    number = calls.read_text().partition("/job-")[0].count("openat(")
+    assert office.plain(f"{traced} -e inject=openat:{mishap}:when={number} {BIN}/ahead run -- echo ran | cat", None, timeout=30).output == ""

@@ -198,8 +198,10 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
   save_terminal();
   const pid_t supervisor = ::fork();
   if (supervisor < 0) return system_error("fork");
-  if (supervisor == 0)
+  if (supervisor == 0) {
+    ours = Fd();  // or it would not hear that we have ended before the job began
     supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
+  }
   theirs = Fd();
   // After the fork, since any close of it ends the job: see client/daemon/job_deadlines.h.
   const Result<Fd> job_file =
