@@ -3,6 +3,7 @@ import shutil
 import socket
 import subprocess
 import threading
+import time
 
 import pytest
 from cluster_rig import await_spare, data, server, spare_host
@@ -19,6 +20,16 @@ def admits(address, credentials):
         return answers(address, credentials, PING)
     except (ConnectionError, socket.timeout):
         return False
+
+
+def running_by_itself(lab, number):
+    """A single server with that one's address and credentials."""
+    folder = lab.scratch / f"server-{number}"
+    (folder / "data").mkdir(parents=True)
+    (folder / "data/found").touch()
+    (folder / "server.toml").write_text(f"listen = '{lab.server_config(number)['listen']}'\ndata = 'data'\n"
+                                        f"credentials = '{lab.folder}/server-{number}/credentials'\n")
+    return server(lab.scratch, number)
 
 
 @pytest.mark.lab(servers=6, groups=2, seconds=115)
@@ -41,6 +52,29 @@ def test_a_removal_that_a_group_has_missed_fails_and_holds_there_once_it_is_back
     assert not any(admits(address_of(lab, number), lab.folder / "server-3/credentials") for number in (4, 5, 6))
     await_spare(lab.folder / "server-4", 1)
     ahead(f"cluster remove {lab.folder} 3")
+
+
+@pytest.mark.lab(servers=6, groups=2, seconds=115)
+def test_a_removed_server_does_not_make_a_client_give_up_on_a_volume_that_has_moved(lab):
+    """The client last heard from the new group that the volume was elsewhere, and now hears that from the old one."""
+    lab.volume("create", "chip", group=1)
+    ann = lab.client("ann")
+    ann.plain("echo kept >chip/file")
+    writer = ann.start_plain("cd chip; echo; while read; do echo more >>file; echo; done; cat file", stdin=subprocess.PIPE)
+    writer.read_line(), await_spare(lab.folder, 1)
+    lab.server(3, "kill")
+    ahead(f"cluster remove {lab.folder} 3")
+    eventually(lambda: ann.plain("echo a >a") and list(ann.folder.rglob("retired-servers-*")))
+    with running_by_itself(lab, 3):
+        lab.server("1,2", "pause"), writer.tell(), time.sleep(3), lab.server("1,2", "resume")  # so that it asks every server
+        writer.read_line()
+        ann.daemon("pause")
+        lab.volume("move", "chip", group=2)
+        lab.server("4,5,6", "pause")
+        ann.daemon("resume"), writer.tell()
+        time.sleep(10)  # One who is shut out gives up after five seconds.
+        lab.server("4,5,6", "resume")
+        assert writer.finish().output.split() == ["kept", "more", "more"]
 
 
 @pytest.mark.lab(servers=2, groups=2)
@@ -106,12 +140,7 @@ def test_a_removed_servers_key_cannot_pose_as_a_server_to_a_client(lab):
     eventually(lambda: ann.plain("echo a >a") and list(ann.folder.rglob("retired-servers-*")))
     ann.daemon("stop")
     lab.server("1,2", "stop")
-    thief = lab.scratch / "server-3"
-    (thief / "data").mkdir(parents=True)
-    (thief / "data/found").touch()
-    (thief / "server.toml").write_text(f"listen = '{lab.server_config(3)['listen']}'\ndata = 'data'\n"
-                                       f"credentials = '{lab.folder}/server-3/credentials'\n")
-    with server(lab.scratch, 3):
+    with running_by_itself(lab, 3):
         eventually(lambda: admits(address_of(lab, 3), ann.folder / "credentials"))
         try:
             daemon = local(f"timeout 20 {BIN}/ahead client --config {ann.folder}/client.toml", status=None)

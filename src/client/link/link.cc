@@ -341,12 +341,17 @@ void Link::on_close(Line& line, const Error& why) {
 }
 
 // The servers of other groups have no say: they let in a host that is barred from this volume.
+// But if it is we who refuse a server, such as a removed one, the volume may have moved to them.
 bool Link::is_shut_out() const {
   const auto is_no_use = [](const Server& one) {
     return one.refuses_us || one.holds_volume == false;
   };
-  return std::ranges::any_of(servers_, &Server::refuses_us) &&
-         std::ranges::all_of(servers_, is_no_use);
+  const auto has_judged_us = [](const Server& one) {
+    return one.refuses_us && !one.problem.starts_with("its credentials");
+  };
+  return std::ranges::any_of(servers_, has_judged_us)
+             ? std::ranges::all_of(servers_, is_no_use)
+             : !servers_.empty() && std::ranges::all_of(servers_, &Server::refuses_us);
 }
 
 void Link::note_elsewhere(Line& line, const Pong& pong, bool is_news) {
