@@ -88,8 +88,9 @@ Tests: `test_mount_publishing.py`, `test_jobs_and_mappers.py`, `test_shared_host
   to refuse those too would stop every folder's `rename` for the sake of files that are rarely mapped.
 - **tclient6 is not K,** since POSIX does not let a read give bytes that were never there. Before Linux 6.6 it is I: the kernel fills the page before the daemon hears, and a direct file cannot be mapped. On a shared host with a newer kernel it is
   our own choice not to map direct files, so it is back among the known issues.
-- **The zeros on older kernels (pages2) are not fixed.** We tried letting a look-up give a direct append's size only after the follower's page has been dropped. On 5.10 under QEMU one case of two still
-  read 36 zeros, where both had failed before, so that was not kept.
+- **The zeros on older kernels (pages2) are rarer, and not gone.** Such a kernel keeps its pages across a direct write, so the daemon must drop the follower's. We read two holes in that. A look-up could give the append's size before
+  the drop. And a page that was read just after the append was found right and kept, though nothing then dropped it for the next. Under QEMU both cases failed on 5.10 before, and one of two with the first hole closed. With both closed,
+  one of six failed on 5.10 (72 zeros, with `stat`), and neither of two on 6.1. What is left may be [the kernel's own zeroing](older-kernels.md#runs-on-real-kernels) when a `stat` tells it of growth. On 7.3, twelve runs of 15 s with three lookers showed none.
 
 Nothing was found by 15 s of random mapped and plain writes against a model (on the mount, in jobs, and as on an old kernel), SQLite in WAL mode on one and two machines, git, two linkers, or a daemon that was stopped or killed
 with mappings open. Stopping a large job's process group held up no reader, since its supervisor is outside that group and goes on saving.

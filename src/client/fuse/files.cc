@@ -386,6 +386,8 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   auto found = taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
   if (found.is_unsure && !(*handle)->direct && !found.last_page_is_free)
     found = guard->look_again(first.session, node).value_or(found);
+  // Even a page that has this write would lack the next, which old kernels do not drop it for.
+  found.may_be_stale |= found.was_read && (*handle)->direct && !mount.can_map_direct_files;
   const bool can_drop = (*handle)->direct || found.last_page_is_free;
   // This fails only once the mount has gone.
   const auto drop = [&] {
@@ -402,6 +404,8 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
       continue;
   }
   if (taken && !receipt.note_answer()) taken = save(**handle);
+  // Only now has the page gone that a follower of the file has read, with its padding of zeros.
+  if (taken && (*handle)->direct) inode.kernel_size.allow(offset + size);
   taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
   if (guard) dropping.valid() ? dropping.get() : drop();
   guard.reset();

@@ -204,7 +204,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
 
   writes_++;
   // The kernel takes that size by itself, and sees to the pages that the write goes through.
-  write.paged ? kernel_size.note_known(end_of(write)) : kernel_size.allow(end_of(write));
+  if (write.paged) kernel_size.note_known(end_of(write));
   possible_sizes.note_write(end_of(write));
   if (call_.left > 0) await_the_rest();
   write.time = share_.client().now();
