@@ -3,6 +3,7 @@ import errno
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -141,6 +142,16 @@ WORK = """mkdir -p $TMPDIR/d/e; mv x $TMPDIR/d/e; cd -P $TMPDIR; echo one >log; 
 SURVEY = "find . -mindepth 1 -printf '%p %M %n %l\\n' | sort; cat log short moved/e/x; stat -c %Y log"
 
 
+def await_unconfirmed_flag(lab, client):
+    """A batch that is late or has expired is sent again only once its verdict is heard. A slow link then lets that one through."""
+    patience = time.monotonic() + 3
+    eventually(lambda: lab.on_server_disk(FLAG) or time.monotonic() > patience)
+    if not lab.on_server_disk(FLAG):
+        client.link("--rtt", "2s"), client.link("--heal")
+        eventually(lambda: lab.on_server_disk(FLAG))
+        client.link("--cut-down"), client.link("--rtt", "0ms")
+
+
 def kill_after(lab, client, parent, victims, arrives):
     """Runs WORK and raises a flag that is never confirmed, and kills. Gives the job's $TMPDIR."""
     client.run("echo only copy >x; chmod 444 x; ls -l; cat x")
@@ -150,7 +161,7 @@ def kill_after(lab, client, parent, victims, arrives):
     client.link("--cut-down") if arrives else client.daemon("pause")
     job.tell()
     if arrives:
-        eventually(lambda: lab.on_server_disk(FLAG))
+        await_unconfirmed_flag(lab, client)
         assert os.listdir(lab.client("other").mount) == [FLAG]
     await_rest(job)
     if "daemon" in victims:
