@@ -54,7 +54,9 @@ bash with job control, Python's `multiprocessing` and `asyncio`, Perl, Java, Nod
 | With core files allowed, a handler that ran in `sigsuspend` had `SIGSEGV` blocked, and a blocked `SIGSEGV` from `kill` cut a sleep short and was kept for one thread | Noting the mask had been written for shared memory, and now reached every such program | Fixed, and widened to `SIGBUS`, `SIGFPE`, `SIGILL` and `SIGTRAP`, which now leave core files too |
 | `nohup` seemed not to ignore `SIGHUP`, in `ps` and `/proc` | The kernel catches what a guess ignores, now also after `execve` | Fixed: `Process` has the program's own sets of ignored and caught signals |
 | Signals 32 and 33 were lost | Every process was exempt, and not only a spawned child | Fixed |
-| An outsider's `SIGCHLD` was lost (signals8) | It was never logged, and the relay dropped it | Fixed: it is counted, and a rollback to before one sends one, since they merge anyway |
+| An outsider's `SIGCHLD` was lost | It was never logged, and the relay dropped it | Fixed: it is counted, and a rollback to before one sends one, since they merge anyway |
+| Of 200 signals 64 to a program with busy threads, 38 were handled; 104 in 0.2.0 | A thread that waits for the program's lock must take that signal, and had room for 32 | Fixed: it has room for 4,096. That alone gave 203 under `--chaos`, since a checkpoint kept those that the log had no room for. Now a rollback reads them from the threads, and the checkpoint forgets them |
+| A backtrace ends at a handler of 63 or 64 (signals8), which is new | libgcc knows a signal frame only by the bytes of libc's restorer | Open. Trapping such a restorer would put every `rt_sigreturn` through the filter, and nested handlers were worse |
 | A raw `FUTEX_WAIT` returns 0 early when a signal comes that a guess ignores | The call is not trapped | No bug: futex(2) allows that, and libc's waits look again |
 
 ## Still open

@@ -309,6 +309,12 @@ def test_the_last_signal_is_not_lost_while_threads_wait_for_one_that_is_stalled(
     assert stale.job.finish(timeout=60).output == "12\n"
 
 
+@pytest.mark.parametrize("chaos", ["0", "25"])
+def test_a_burst_of_the_last_signal_reaches_busy_threads_whole(lab, chaos):
+    local(f"cc -pthread -o program {PROGRAMS}/signal_burst.c", lab.scratch)
+    assert lab.client("client", "10ms").run(f"exec {lab.scratch}/program", "--chaos", chaos, timeout=150).output == "400\n"
+
+
 def test_threads_that_go_back_again_and_again_get_each_signal_once(lab):
     local(f"cc -pthread -o program {PROGRAMS}/counting_under_chaos.c", lab.scratch)
     job = lab.client("client", "10ms").start(f"exec {lab.scratch}/program {lab.scratch}/stop", "--chaos", "20")

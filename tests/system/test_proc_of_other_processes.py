@@ -47,6 +47,16 @@ SCRIPTS = {
                  "$d/dash -c 'readlink /proc/$$/exe; cmp /proc/$$/exe /bin/dash; :'",
     "moved program": "$LOCAL/shell -c 'mv $LOCAL/shell $LOCAL/moved; readlink /proc/$$/exe; cmp /proc/$$/exe /bin/dash; "
                      "rm $LOCAL/moved; readlink /proc/$$/exe; :'",
+    "a process that keeps starting programs": "exec 7>held; echo 'exec sh again' >again; sh again & " + python("""import os, sys
+links = [f"/proc/{sys.argv[1]}/{name}" for name in ("cwd", "fd/7")]
+print(sorted({os.readlink(link) for link in links * 1500}))""") + " $!; kill $!",
+    "a first thread that has ended": "exec 7>held; rm -f told; " + python("""import ctypes, threading, time
+def go_on():
+    time.sleep(0.2), open("told", "w").close(), time.sleep(60)
+threading.Thread(target=go_on).start(), ctypes.CDLL(None).pthread_exit(0)""") + """ &
+        until [ -e told ]; do sleep 0.1; done
+        for try in {1..100}; do readlink /proc/$!/task/*/fd/7 >found || :; [ -s found ] && break; sleep 0.1; done
+        sort -u found; kill $!""",
     "fexecve": python('import os; os.execve(os.open("/bin/dash", 0), ["sh", "-c", "readlink /proc/$$/exe; :"], {})'),
     "zombie": python("""import os, resource
 child = os.fork() or (resource.setrlimit(resource.RLIMIT_CORE, (5, 5)), os._exit(0))

@@ -126,6 +126,15 @@ def test_a_handler_for_the_last_signal_is_not_entered_again_while_it_runs(lab, h
     assert run(lab, how, thread_deviations(lab, "nesting")) == "1\n"
 
 
+@pytest.mark.known_bug("signals8", controls=["62"])
+@pytest.mark.parametrize("number", [62, 64])
+def test_a_backtrace_leads_out_of_a_handler(lab, number):
+    (lab.scratch / "trace.c").write_text(f"""void trace(int unused) {{ void* frames[32]; printf("%d", backtrace(frames, 32) > 4); }}
+int main() {{ signal({number}, trace), raise({number}); }}""")
+    local("cc -w trace.c", lab.scratch)
+    assert run(lab, "job", f"{lab.scratch}/a.out") == "1"
+
+
 @in_a_job_and_on_the_mount
 def test_the_holder_of_a_mutex_inherits_the_priority_of_its_waiter(lab, how):
     if local("chrt -f 1 true", status=None).status != 0:

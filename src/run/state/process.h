@@ -270,6 +270,7 @@ struct Process {
   bool has_real_pipes = false;           // which its runtime may not have noticed yet
   const Pipe* last_pipe_read = nullptr;  // only compared
   Handoff* handoff = nullptr;
+  uint32_t handoffs_made = 0;
   bool is_copy_of_parent = false;     // it was forked, and has not called execve
   uint8_t child_checkpoints_due = 0;  // see run/runtime/checkpoint/child_checkpoint.h
   bool being_born = false;            // its parent has yet to return from clone

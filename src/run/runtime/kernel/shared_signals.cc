@@ -4,10 +4,21 @@
 
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/waiting.h"
 #include "run/state/relay.h"
 
 namespace ahead::run {
 namespace {
+
+constexpr size_t kMostPutOffInSleep = 16;
+
+siginfo_t* map_room(siginfo_t*& room) {
+  if (room) return room;
+  const long mapped = sys(SYS_mmap, 0, kMaxHeldSignals * sizeof *room, PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapped < 0) die("a process has no memory left for its pending signals");
+  return room = reinterpret_cast<siginfo_t*>(mapped);
+}
 
 std::span<siginfo_t> held() { return {program().held_signals, program().held_signal_count}; }
 
@@ -53,14 +64,20 @@ extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, Frame*
       thread().inside && frame->mask & bit_of(SIGSYS) && !(frame->mask & bit_of(signal));
   if (!waits_for_lock && !(thread().shared_signals.sleeps_through & bit_of(signal))) return true;
   // That holder may be taking a checkpoint, which must know this one when it is delivered again.
-  log_signal(*info, program().actions[signal].handler ? LoggedSignal::Met::by_handler
-                                                      : LoggedSignal::Met::by_default);
-  auto& shared = thread().shared_signals;
-  if (shared.count_put_off < std::size(shared.put_off))
-    shared.put_off[shared.count_put_off++] = *info;
+  try_to_log_signal(*info, program().actions[signal].handler ? LoggedSignal::Met::by_handler
+                                                             : LoggedSignal::Met::by_default);
+  PutOffSignals& put_off = thread().put_off;
+  if (put_off.count < kMaxHeldSignals) {
+    // A rollback may come between any two of these stores, and must find it once.
+    siginfo_t& copy = map_room(put_off.first)[put_off.count] = *info;
+    put_off.real_pid = program().real_pid;
+    std::atomic_signal_fence(std::memory_order_release);
+    thread().in_hand = &copy;
+    std::atomic_signal_fence(std::memory_order_release);
+    put_off.count++;
+  }
   // The rest stay in the kernel until it has woken and made room.
-  if (!waits_for_lock && shared.count_put_off >= std::size(shared.put_off) / 2)
-    frame->mask |= bit_of(signal);
+  if (!waits_for_lock && put_off.count >= kMostPutOffInSleep) frame->mask |= bit_of(signal);
   return false;
 }
 
@@ -75,15 +92,25 @@ extern "C" [[gnu::used, noreturn]] void end_shared_handler(Frame* frame) {
 }
 
 void queue_put_off_signals() {
-  auto& shared = thread().shared_signals;
-  for (const siginfo_t& info : std::span(shared.put_off, std::exchange(shared.count_put_off, 0)))
+  PutOffSignals& put_off = thread().put_off;
+  if (put_off.count == 0) return;
+  const JobLock lock;  // or a rollback could find them in neither place
+  for (const siginfo_t& info : std::span(put_off.first, std::exchange(put_off.count, 0)))
     queue_signal(info, false);
 }
 
 void hold_put_off_signals() {
-  auto& shared = thread().shared_signals;
-  for (const siginfo_t& info : std::span(shared.put_off, std::exchange(shared.count_put_off, 0)))
+  PutOffSignals& put_off = thread().put_off;
+  for (const siginfo_t& info : std::span(put_off.first, std::exchange(put_off.count, 0)))
     hold(info, false);
+}
+
+void forget_unlogged_signals(PutOffSignals& put_off) {
+  const auto is_unlogged = [&](const siginfo_t& info) {
+    return !is_serial(info.si_errno) && from_outside(info, put_off.real_pid);
+  };
+  put_off.count -=
+      std::ranges::remove_if(std::span(put_off.first, put_off.count), is_unlogged).size();
 }
 
 bool hold_if_blocked(const siginfo_t& info, const Frame& frame) {
@@ -112,14 +139,7 @@ void release_held_signals(uint64_t set) {
   while (const std::optional<siginfo_t> info = take_held_signal(set)) queue_signal(*info, true);
 }
 
-siginfo_t* room_for_held_signals() {
-  siginfo_t*& room = program().held_signals;
-  if (room) return room;
-  const long mapped = sys(SYS_mmap, 0, kMaxHeldSignals * sizeof *room, PROT_READ | PROT_WRITE,
-                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (mapped < 0) die("a process has no memory left for its pending signals");
-  return room = reinterpret_cast<siginfo_t*>(mapped);
-}
+siginfo_t* room_for_held_signals() { return map_room(program().held_signals); }
 
 uint64_t held_signals() {
   uint64_t set = 0;

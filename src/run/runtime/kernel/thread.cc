@@ -234,7 +234,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.in_use = {};
   child.about_to_take = 0;
   child.shared_signals.blocked = thread().shared_signals.blocked;
-  child.shared_signals.sleeps_through = child.shared_signals.count_put_off = 0;
+  child.shared_signals.sleeps_through = child.put_off.count = 0;
   child.has_blocked = false;
   child.restarted_call.reset();
   child.left_to_trap.reset();
@@ -325,6 +325,7 @@ void revive_threads() {
   restore_kernel_state(thread());
   for (Thread& other : program().threads) {
     if (&other == &thread()) continue;
+    forget_unlogged_signals(other.put_off);
     char* stack = reinterpret_cast<char*>(other.frozen.frame) - 128;
     if (clone_thread(kFlags, stack, &other.real_tid, nullptr, other.frozen.tls, &other) < 0) {
       die("cannot restart a thread after a rollback");

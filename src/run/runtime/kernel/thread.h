@@ -93,6 +93,7 @@ struct Thread {
   // and to sigtimedwait.
   siginfo_t* volatile in_hand;
   siginfo_t* volatile awaited;
+  PutOffSignals put_off;
   Frame fast_frame;
 
   Link<Thread> link;
@@ -146,8 +147,6 @@ struct Thread {
     uint64_t sleeps_through;    // while it is asleep: those that do not end its call
     uint64_t was_awaited;       // by a call that a signal has just interrupted
     bool is_polling;            // perhaps a signalfd
-    size_t count_put_off;
-    siginfo_t put_off[32];
   } shared_signals;
   Thread* spawn;  // lent to each of its vfork children in turn
   struct {
@@ -208,6 +207,7 @@ static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, fram
 static_assert(offsetof(Thread, fast_frame.machine.gregs[REG_RSP]) == THREAD_FAST_STACK_POINTER);
 static_assert(offsetof(Thread, in_hand) == THREAD_IN_HAND);
 static_assert(offsetof(Thread, awaited) == THREAD_AWAITED);
+static_assert(offsetof(Thread, put_off) == THREAD_PUT_OFF);
 static_assert(offsetof(siginfo_t, si_code) == SIGNAL_CODE && SI_TKILL == FROM_THREAD);
 static_assert(offsetof(Frame, mask) == FRAME_MASK);
 

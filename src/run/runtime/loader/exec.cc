@@ -145,6 +145,7 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
     const JobLock lock;
     discard(process().handoff);
     process().handoff = &reserve_handoff(launch);
+    process().handoffs_made++;
     job().processes.let_batch_close(process());
   }
   fill_handoff(*process().handoff, launch);

@@ -8,7 +8,7 @@ namespace ahead::run {
 namespace {
 
 // In vfork and in execve its tables are not in their place. The first may block for good, as in
-// opening a FIFO.
+// opening a FIFO. Returns how often it has begun an execve.
 long await_own_memory(pid_t pid) {
   constexpr int kMostPauses = 2000;
   constexpr timespec kPause = to_span(kMillisecond);
@@ -16,7 +16,8 @@ long await_own_memory(pid_t pid) {
     {
       const JobLock lock;
       const Process* owner = job().processes.find(pid);
-      if (!owner || !owner->real_pid || (!owner->spawning && !owner->handoff)) return 0;
+      if (!owner || !owner->real_pid) return 0;
+      if (!owner->spawning && !owner->handoff) return owner->handoffs_made;
     }
     sys(SYS_nanosleep, &kPause, 0);
   }
@@ -25,12 +26,17 @@ long await_own_memory(pid_t pid) {
 
 // Every process has its Program at the same address.
 long peek(const ProcName& owner, uintptr_t address, PeekedBytes& bytes) {
-  AHEAD_PASS(await_own_memory(owner.pid));
-  const long result =
-      ask_supervisor({.kind = Note::Kind::peek, .child = owner.real_pid, .address = address},
-                     "another process's files");
+  // A first thread that has ended before the others has no memory.
+  const pid_t asked = owner.tid && owner.tid != owner.pid ? owner.tid : owner.real_pid;
+  if (asked != owner.real_pid && sys(SYS_tgkill, owner.real_pid, asked, 0) < 0)
+    return depend_on_process(owner.pid, owner.real_pid) ?: -ENOENT;
+  const long execs = await_own_memory(owner.pid);
+  AHEAD_PASS(execs);
+  const long result = ask_supervisor({.kind = Note::Kind::peek, .child = asked, .address = address},
+                                     "another process's files");
   if (result == kRestart) return result;
   bytes = process().answers.last.bytes;
+  if (await_own_memory(owner.pid) != execs) return kRestart;
   AHEAD_PASS(depend_on_process(owner.pid, owner.real_pid));
   return result == 0 ? 0 : result == -EPERM ? -EACCES : -ENOENT;
 }

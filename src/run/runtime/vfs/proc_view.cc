@@ -158,10 +158,10 @@ long list_threads(pid_t pid, uint64_t offset, Entries& entries) {
   Path path;
   set_path(path, {"/proc/", Decimal(who.real_pid), "/task"});
   const OwnedFd folder(open_own(path.c_str(), O_RDONLY | O_DIRECTORY));
-  AHEAD_PASS(folder.get());
-  AHEAD_PASS(copy_entries(folder.get(), offset, entries,
-                          [&](pid_t real) { return known_tid(real, pid, who.real_pid); }));
-  return depend_on_process(pid, who.real_pid);
+  const auto known = [&](pid_t real) { return known_tid(real, pid, who.real_pid); };
+  const long result =
+      folder.get() < 0 ? folder.get() : copy_entries(folder.get(), offset, entries, known);
+  return depend_on_process(pid, who.real_pid) ?: std::min(result, 0L);
 }
 
 long list_descriptors(int fd, pid_t pid, uint64_t offset, Entries& entries) {
@@ -169,9 +169,9 @@ long list_descriptors(int fd, pid_t pid, uint64_t offset, Entries& entries) {
   AHEAD_PASS(find_standing(pid, who));
   if (who.real_pid == 0) return 0;
   AHEAD_PASS(follow_real_process(fd, who.real_pid));
-  AHEAD_PASS(copy_entries(fd, offset, entries,
-                          [&](int open) { return is_hidden(open) && !who.is_outside ? 0 : open; }));
-  return depend_on_process(pid, who.real_pid);
+  const long result = copy_entries(
+      fd, offset, entries, [&](int open) { return is_hidden(open) && !who.is_outside ? 0 : open; });
+  return depend_on_process(pid, who.real_pid) ?: std::min(result, 0L);
 }
 
 // The kernel has nothing of a zombie's, so the caller's own file of that name stands in, and is not

@@ -211,12 +211,19 @@ void SignalHarvest::keep_queue(pid_t tid, uint32_t which) {
 void SignalHarvest::keep_in_hand(pid_t tid) {
   user_regs_struct registers;
   if (sys(SYS_ptrace, PTRACE_GETREGS, tid, 0, &registers) < 0) return;
+  PutOffSignals put_off{};
+  peek(tid, registers.gs_base + THREAD_PUT_OFF, put_off);
+  const auto first = reinterpret_cast<uintptr_t>(put_off.first);
+  const size_t bytes = std::min(put_off.count, kMaxHeldSignals) * sizeof(siginfo_t);
+  for (size_t at = 0; at < bytes; at += sizeof(siginfo_t)) {
+    if (siginfo_t info; peek(tid, first + at, info)) keep(info);
+  }
   for (const int field : {THREAD_AWAITED, THREAD_IN_HAND}) {
     uintptr_t address = 0;
     peek(tid, registers.gs_base + field, address);
     if (field == THREAD_IN_HAND && std::ranges::count(job().signal_entries, registers.rip) > 0)
       address = registers.rsi;
-    if (siginfo_t info; address && peek(tid, address, info)) keep(info);
+    if (siginfo_t info; address && address - first >= bytes && peek(tid, address, info)) keep(info);
   }
 }
 
