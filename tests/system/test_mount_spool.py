@@ -99,6 +99,20 @@ def test_late_writes_do_not_land_on_what_a_colleague_has_saved(lab, change):
     assert set_aside(far) == {".written": b"\0late"} and "set-aside" in lab.logs()["far"]
 
 
+@pytest.mark.known_bug("spool1", race=True)
+def test_what_a_killed_daemon_had_sent_does_not_land_on_a_later_save(lab):
+    """The long round trip gives the batch ten seconds to live."""
+    near, far = lab.client("near"), lab.client("far", "2s", **STREAMS)
+    writer = start_writer(lab, far)
+    far.link("--cut")
+    order(writer, "os.pwrite(file, b'late', 0)")
+    time.sleep(0.5)  # for it to be sent
+    far.daemon("kill")
+    near.plain("printf saved 1<>file")
+    far.link("--heal"), time.sleep(3)  # for it to arrive
+    assert near.plain("cat file").output == "saved"
+
+
 def test_writes_under_a_lock_that_has_gone_are_set_aside(lab):
     near, far = lab.client("near"), lab.client("far", **STREAMS)
     writer = start_writer(lab, far, first='fcntl.flock(os.open("lock", os.O_RDONLY | os.O_CREAT), fcntl.LOCK_EX)')
