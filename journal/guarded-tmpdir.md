@@ -64,8 +64,8 @@ the kernel's. Waiting at each `stat` is exact, and is what an opened folder does
 
 **Ways past the gate.** Root can list the place, and `/proc/PID/cwd` leads there, as to all else of a process ([local2](what-a-running-process-shows.md)).
 
-**The recorder's trial is weak.** `--trials temporary` is in no default lane, since its outsider gets errors while a daemon is down, which the checker counts as findings. It did not catch a planted bug that opened the
-folder without waiting, in 69 trials. Its job prints after each step, so nothing overtakes. Holding those lines back did not catch it either, in 25: the outsider has only its first call, and a window of half a round trip.
+**The recorder's first trial was weak.** `temporary` did not catch a planted bug that opened the folder without waiting, in 69 trials. Its job printed after each step, so nothing overtook.
+Holding one line back did not catch it either, in 25. [The trial `overtaken`](audit-runs.md#the-checks-before-030) does.
 
 ## What a second reading found
 

@@ -17,8 +17,8 @@ COPY = ROOT / "build-planted"
 @dataclass
 class Bug:
     edits: list  # (file under src, text, what replaces it)
-    shows_as: tuple  # the kinds of finding that count as catching it
-    options: str = "--only cut_link_down --gap 0.2"  # caches go stale
+    shows_as: tuple  # the kinds of finding that count as catching it, or for the recorder the promises
+    options: str = "--only cut_link_down --gap 0.2"  # caches go stale. After "history" they are the recorder's.
 
 
 BUGS = {
@@ -97,6 +97,30 @@ BUGS = {
          """  std::ofstream(std::filesystem::read_symlink("/proc/self/fd/2").parent_path() / "data/failed", std::ios::app)
                 << batch.steps;\n""")],
         ("leak",), "--only"),
+    "access-list-not-replaced": Bug([
+        ("server/store/lists.cc", "if (kind) lists[*kind] =", "if (kind && lists[*kind].size() != mutation.data.size()) lists[*kind] =")],
+        ("p121",), "history --trials lists --faults"),
+    "lock-dropped-at-hand-over": Bug([
+        ("server/sequencer/transaction.cc", "take_over_locks(mutation, locks)) return error;", "take_over_locks(mutation, locks)) return error;\n    locks.clear();")],
+        ("p129",), "history --trials handover --faults"),
+    "tmpdir-opened-at-once": Bug([
+        ("run/supervisor/output/temp_guard.cc", "job().journal.released < opens_after_ || ", "")],
+        ("p124",), "history --trials overtaken --faults"),
+    "tmpdir-not-redone": Bug([
+        ("run/supervisor/batches/redo.cc", "frame.changes.push_back(describe(*change));", "describe(*change);")],
+        ("p125",), "history --trials overtaken --faults"),
+    "spool-sent-twice": Bug([
+        ("client/fuse/spool_replay.cc", "return count + 1;", "return count;")],
+        ("p127",), "history --trials spool --faults"),
+    "spool-not-set-aside": Bug([
+        ("client/fuse/spool_replay.cc", "set_aside(leftover, left)", "set_aside(leftover, left.first(0))")],
+        ("p127",), "history --trials spool --faults"),
+    "spool-sent-over-a-colleague": Bug([
+        ("client/fuse/spool_replay.cc", "  return std::nullopt;\n}", "  return 0;\n}")],
+        ("p127",), "history --trials spool --faults"),
+    "killed-job-ends-at-once": Bug([
+        ("client/daemon/job_deadlines.cc", "if (last <= Clock::now()) return;", "if (last <= Clock::time_point::max()) return;")],
+        ("p130",), "history --trials ended --faults"),
 }
 
 
@@ -114,11 +138,15 @@ def build(name, bug):
 
 
 def is_caught(name, bug, programs):
-    options = ["--seconds", "60", "--cases", "6", "--workloads", "0", "--record", COPY / name / "record", *bug.options.split()]
-    done = subprocess.run([sys.executable, "-m", "audit", *options],
+    record, words = ["--record", COPY / name / "record"], bug.options.split()
+    if words[0] == "history":
+        command = [*words, "--minutes", "2", *record]
+    else:
+        command = ["audit", "--seconds", "60", "--cases", "6", "--workloads", "0", *record, *words]
+    done = subprocess.run([sys.executable, "-m", *command],
                           env={**os.environ, "AHEAD_BIN": str(programs)}, capture_output=True, text=True)
     lines = done.stdout.splitlines()
-    proof = [line for line in lines if line.partition(":")[0].lower() in bug.shows_as]
+    proof = [line for line in lines if line[:1].strip() and set(line.partition(":")[0].lower().split()) & set(bug.shows_as)]
     print(f"{name}: {'caught' if proof else 'MISSED'}; {lines[-1]}", *proof[:1], done.stderr, sep="\n    ", flush=True)
     return bool(proof)
 

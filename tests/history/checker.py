@@ -1,4 +1,5 @@
 """Checks a record. Each finding names the promises of docs/promises.md that it breaks."""
+import errno
 import itertools
 import math
 from collections import Counter, defaultdict
@@ -8,7 +9,8 @@ from .order import APPENDED, WRITES, Graph, History, key_of
 from .rig import LOCK_LEASE
 
 COPIES = {"snapshot": "P78", "clone": "P81", "live clone": "P81", "backup": "P83"}
-HARSH_TRIALS = {"killed": "P100", "synchronous": "P99", "mapped": "P28", "wal": "P44", "leased": "P39"}  # and their aims
+AIMS = {"killed": "P100", "synchronous": "P99", "mapped": "P28", "wal": "P44", "leased": "P39", "temporary": "P124 P125",
+        "overtaken": "P124 P125", "spool": "P127", "handover": "P129", "ended": "P130"}  # of the trials that have one
 SILENCES = ("cut", "cut_up", "cut_down", "pause_daemon", "long_cut", "long_pause", "stopped_clock")
 
 
@@ -29,10 +31,10 @@ class TrialCheck:
     def findings(self):
         self.counts["operations"] += sum(len(actor["reports"]) for run in self.runs for actor in run["actors"])
         for check in (self.outcomes, self.output, self.values, self.logs, self.losses, self.order, self.locks, self.offsets, self.disks,
-                      self.bystander, self.walls, self.quota):
+                      self.bystander, self.walls, self.quota, self.spool):
             for promises, sort, text in check():
-                if self.trial["kind"] in HARSH_TRIALS:
-                    promises = " ".join(dict.fromkeys([*promises.split(), HARSH_TRIALS[self.trial["kind"]]]))
+                if self.trial["kind"] in AIMS:
+                    promises = " ".join(dict.fromkeys([*promises.split(), *AIMS[self.trial["kind"]].split()]))
                     sort += f", in the trial {self.trial['kind']}"
                 yield Finding(promises, sort, f"trial {self.trial['number']} ({self.trial['kind']}): {text}")
 
@@ -67,6 +69,12 @@ class TrialCheck:
         """P44 lets a second machine fail with a message."""
         return self.things[name].get("one_machine") and report["error"].endswith(("SQLITE_BUSY", "SQLITE_BUSY_RECOVERY", "SQLITE_PROTOCOL"))
 
+    def met_a_dead_guard(self, name, report):
+        """P126 lets a call on a job's $TMPDIR fail while that job's daemon is down."""
+        faults = self.faults_during(report["begin"], report["end"], *(run["client"] for run in self.runs))
+        return (self.things[name].get("is_temporary") and any(fault["fatal"] for fault in faults)
+                and any(f"[Errno {number}]" in report["error"] for number in (errno.ENOTCONN, errno.ECONNABORTED, errno.ELOOP)))
+
     def outcomes(self):
         for run in self.runs:
             self.counts["wrong guesses"] += run.get("stats", {}).get("wrong_guesses", 0)
@@ -84,6 +92,8 @@ class TrialCheck:
                 self.counts["runs that died with a reason"] += 1
             elif errors and all(self.was_turned_away(name, report) for (_, name, _), report in errors):
                 self.counts["machines turned away from a mapped database"] += 1
+            elif errors and all(self.met_a_dead_guard(name, report) for (_, name, _), report in errors):
+                self.counts["outsiders of a $TMPDIR whose daemon was down"] += 1
             elif errors:
                 (verb, name, _), report = errors[0]
                 thing = self.things[name]
@@ -278,6 +288,21 @@ class TrialCheck:
                 yield "P82", "a write that fitted was refused", f"{dict(used)}"
             if facts["usage"] != used or facts["usage_after_removal"]:
                 yield "P82", "usage is miscounted", f"{facts}, not {dict(used)}"
+
+    def spool(self):
+        """A write that had returned is in the file, or in what the next daemon has set aside."""
+        facts, missing = self.trial["facts"], []
+        for step in self.history.steps.values():
+            if "unsaved" not in step.report or step.thing not in self.history.longest:
+                continue
+            if step.report["wrote"] in self.history.longest[step.thing]:
+                self.counts["unwaited writes that were saved"] += 1
+            elif step.report["wrote"] in facts["set_aside"]:
+                self.counts["unwaited writes set aside" + " with no colleague" * (not facts["has_colleague"])] += 1
+            else:
+                missing.append(step)
+        if missing:
+            yield "P127", "a write that had returned is nowhere", f"{missing[0]}, and {len(missing) - 1} more; {self.context(missing[0].run)}"
 
 
 def check(entries, counts=None):

@@ -45,6 +45,8 @@ ROUND_TRIPS = {seat.client: rtt for seat, (rtt, *_) in WORKSTATIONS.items()} | {
 LEASING = {seat.client for seat, (_, leases, *_) in WORKSTATIONS.items() if leases == "on"} | {"farm"}
 # In a harsh run this one is a virtual machine that gets paused. It wants leases, but has no word that its clock keeps running.
 VIRTUAL = "u4204"
+# Each of these belongs to one lane of trials, which alone harm it.
+CRASHING, CUT_OFF = Seat("crashing", 4206), Seat("cutoff", 4207)
 
 
 class Failed(Exception):
@@ -139,6 +141,8 @@ class Rig:
                 leases, options = "on", [*options, "--set=clock_keeps_running = false"]
             self.add_client(seat.client, rtt, leases, f"--user={seat.uid}:{seat.uid}+directory", *(option.format(office) for option in options))
         self.add_client("farm", ROUND_TRIPS["farm"], "on", "--shared", "--user=host;users=4200-4299")
+        for seat in CRASHING, CUT_OFF:
+            self.add_client(seat.client, "60ms", "on", f"--user={seat.uid}:{EVERYBODY}")
         for client in ROUND_TRIPS if self.harsh else ():
             with open(self.lab / client / "environment", "a") as file:
                 file.writelines(f"{name}={value}\n" for name, value in self._on_machine(client).items())

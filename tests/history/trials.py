@@ -14,8 +14,9 @@ import time
 
 from harness.access_lists import packed
 
-from .rig import BIN, DIRECTORY_REFRESH, EVERYBODY, LEASING, NEAR, QUOTA, SEATS, VIRTUAL, Failed, Seat, now
-from .runs import Run, start_together
+from .rig import BIN, CRASHING, CUT_OFF, DIRECTORY_REFRESH, EVERYBODY, LEASING, NEAR, QUOTA, SEATS, VIRTUAL, Failed, Seat, now
+from .runs import HANG, Run, start_together
+from .worker import WIDTH, short
 
 SHARE = ("root", "one", "two", "three", "four")
 CELLS = ("replace", "overwrite", "symlink", "pointer", "names", "xattr", "size")
@@ -187,14 +188,18 @@ class Litmus(Trial):
 class Temporary(Trial):
     """A job writes its $TMPDIR and the share in turn, and may be killed. An outsider reads the share, and after a while both."""
 
-    def plan(self):
+    def add_job(self, seat, period):
+        """Returns one round of the outsider's steps."""
         own, flag = self.thing("log", "local", "temporary/log", is_temporary=True), self.thing("log", self.dice.choice(SHARE))
+        steps = [("put", name, round(turn * period, 4)) for turn in range(30) for name in (own, flag)]
+        self.add(seat, self.dice.choice(JOBS), self.actor(steps, habits=["taciturn"]), prepare=[own])
+        return [("get", flag), ("get", own)]
+
+    def plan(self):
         period = self.dice.choice([0.02, 0.06])
-        self.add(self.dice.choice([seat for seat in self.seats(len(SEATS)) if seat != NEAR]), self.dice.choice(JOBS),
-                 self.actor([("put", own), ("put", flag)] * 20, pace=period), prepare=[own])
+        looks = self.add_job(self.dice.choice([seat for seat in self.seats(len(SEATS)) if seat != NEAR]), 2 * period)
         comes_at = self.dice.uniform(0, 60 * period)
-        steps = [("get", name, round(comes_at + turn * period, 4)) for turn in range(10) for name in (flag, own)]
-        self.add(NEAR, "plain", self.actor(steps))
+        self.add(NEAR, "plain", self.actor([(*look, round(comes_at + turn * period, 4)) for turn in range(10) for look in looks]))
 
     def afterwards(self):
         with contextlib.suppress(OSError):
@@ -513,9 +518,120 @@ class Leased(Trial):
             self.add(seat, self.dice.choice(["plain", "plain", "ahead"]), self.actor([("get", cell) for cell in cells] * 25, pace=0.055))
 
 
+class Outage(Trial):
+    """The only run is cut off in mid-work, on a client of its own, and harmed. Then a colleague takes `last_steps`."""
+    SEAT, CUTS = CUT_OFF, ()
+
+    def meanwhile(self, runs):
+        victim = runs[0]
+        colleague = Run(self.rig, self.number, self.things, NEAR, "plain", [self.actor(self.last_steps)])
+        colleague.ready.wait()
+        while not victim.entry["actors"][0]["reports"] and "ended" not in victim.entry:
+            time.sleep(0.01)
+        time.sleep(self.dice.uniform(0, 0.5))
+        self.cut_at = now()
+        try:
+            self.rig.command("link", self.SEAT.client, self.dice.choice(self.CUTS))
+            time.sleep(self.dice.uniform(0.05, 0.5))
+            self.harm(victim)
+        finally:
+            start_together([colleague])
+            try:
+                self.mend(colleague)
+            finally:
+                self.done.append(colleague.finish())
+
+    def note(self, kind, fatal=False):
+        self.rig.record.add("fault", kind=kind, target=self.SEAT.client, begin=self.cut_at, end=now(), fatal=fatal)
+
+    def kill_job(self, victim):
+        victim.entry["killed"] = now()
+        victim.process.kill() if self.dice.random() < 0.5 else victim.signal(signal.SIGKILL)
+
+    def heal(self):
+        self.rig.command("link", self.SEAT.client, "--heal")
+
+    def start_daemon(self):
+        self.rig.insist(lambda _: self.rig.command("daemon", self.SEAT.client, "start"))
+
+
+class Overtaken(Outage, Temporary):
+    """A job's change to the share is saved, but it hears no verdict, and it or its daemon may be killed. An outsider then reads its $TMPDIR."""
+    CUTS = ("--cut-down",)
+
+    def plan(self):
+        self.last_steps = self.add_job(self.SEAT, 0.05) * 2
+
+    def harm(self, victim):
+        fate = self.dice.choice(["lose_verdict", "lose_verdict_and_job", "lose_verdict_and_daemon"])
+        if fate.endswith("job"):
+            self.kill_job(victim)
+        elif fate.endswith("daemon"):
+            self.rig.command("daemon", self.SEAT.client, "kill")
+            self.heal()
+            self.start_daemon()
+        self.note(fate, fatal=fate.endswith("daemon"))
+
+    def mend(self, colleague):
+        time.sleep(1)  # in which it must wait, or be given the job's writes
+        self.heal()
+
+
+class Ended(Outage):
+    """A job that keeps changing a file is cut off and killed. A colleague then saves that file, and the link comes back."""
+    CUTS = "--cut", "--cut-up"
+
+    def plan(self):
+        cell = self.thing(self.dice.choice(["overwrite", "replace"]), self.dice.choice(SHARE))
+        self.add(self.SEAT, self.dice.choice(JOBS), self.actor([("smudge", cell)] * 200, pace=0.02))
+        self.last_steps = [("put", cell)]
+
+    def harm(self, victim):
+        self.kill_job(victim)
+        victim.process.wait()
+        self.note("kill_cut_off_job")
+
+    def mend(self, colleague):
+        colleague.finish()
+        self.heal()
+        time.sleep(0.5)  # for what lay on the link to arrive
+
+
+class Spool(Outage):
+    """The daemon ends while writes that have returned on its mount are unsaved. A colleague may save that file before the next starts."""
+    SEAT, CUTS = CRASHING, ("--cut", "--cut-up", "--cut-down", "--heal")
+
+    def plan(self):
+        self.overwrites = self.dice.random() < 0.3
+        name = self.thing("overwrite" if self.overwrites else "log", self.dice.choice(SHARE))
+        self.add(self.SEAT, "plain", self.actor([("smudge" if self.overwrites else "scribble", name)] * 300, pace=0.01))
+        self.last_steps = [("put", name)] * (self.overwrites or self.dice.random() < 0.3)
+
+    def harm(self, victim):
+        self.rig.command("daemon", self.SEAT.client, self.dice.choice(["kill", "kill", "kill", "stop"]))
+        victim.finish()
+        self.note("end_daemon_with_unsaved_writes", fatal=True)
+        time.sleep(3 * self.overwrites)  # Until it expires, what a dead daemon had sent can land on a later save: a known issue.
+
+    def mend(self, colleague):
+        colleague.finish()
+        self.heal()
+        self.start_daemon()
+        state = self.rig.lab / self.SEAT.client / "state"
+        deadline = now() + HANG
+        while left := list(state.glob("unsaved/*/*")):  # In an outage it mounts first.
+            if now() > deadline:
+                raise Failed(f"{left} was neither sent nor set aside in {HANG} s")
+            time.sleep(0.1)
+        appended = "".join(path.read_text() for path in state.glob("set-aside/*.appended"))
+        self.facts.update(set_aside=[short(appended[start:start + WIDTH - 1]) for start in range(0, len(appended), WIDTH)],
+                          has_colleague=bool(self.last_steps))
+        shutil.rmtree(state / "set-aside", ignore_errors=True)
+
+
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
-                                                   Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased)}
-PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92"}
+                                                   Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased, Overtaken, Ended, Spool)}
+PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
 
 
 def play_trials(rig, dice, kinds, finished):
