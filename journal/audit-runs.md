@@ -39,6 +39,10 @@ found 215 bugs, some of which lose saved writes or give stale data. So a run bel
 | `--harsh --seed 101` | `997f6e61` | 12 | 86,657 | 472 | 15,554 | 0 |
 | `--harsh --seed 111` | `997f6e61` | 12 | 120,453 | 588 | 17,892 | 1 |
 | `--seed 121`, by the saved copy | `c09b970a` | 10 | 78,096 | 487 | 12,014 | 0 |
+| `--harsh --seed 201`: see [below](#the-checks-before-030) | `f8cade24` | 8 | 37,920 | 301 | 6,772 | 4 |
+| `--seed 203 --trials spool ended --faults`, their first form | `f8cade24` | 1.2 | 2,034 | 25 | 0 | 6 |
+| `--seed 205 --trials spool ended overtaken --faults` | `f8cade24` | 1.5 | 2,166 | 30 | 0 | 0 |
+| `--harsh --seed 211`, with those trials | `443746bc` | 5 | 38,353 | 258 | 6,926 | 0 |
 
 All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
 A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
@@ -160,6 +164,38 @@ gave up on 19 trials. A separate check of P7 found lead9, which is fixed too.
 At `997f6e61`, half an hour each of two more checks found nothing. `./dev audit --groups 2` made 22,190 operations under 1,520 faults, and
 `./dev audit differential` 279 comparisons of 130,755 operations under 476. Seed 81 had held for ten minutes at `dd6cb7b7`, through 511 faults.
 Those who read the code and aimed at it meanwhile found some fifty more bugs, which these runs did not. So more remain.
+
+## The checks before 0.3.0
+
+Somebody who wrote none of the code compared the list of promises with 0.2.0's. All 114 were there, word for word. P124 to P141 were added from the documents.
+The machine's load was between 100 and 650, on 32 cores.
+
+| Promises | Finding | Run | Cause |
+|---|---|---|---|
+| P15 | Two jobs never closed their output, after their daemon had stopped just as they began | Seed 201 | New in this release, and fixed. The supervisor waited for the word to begin on a socket whose other end it held too |
+| P10, P16 | Two jobs gave up on a volume after seconds, while it moved and a server was being replaced | Seed 201 | In 0.2.0 too, and fixed. The client took its own refusal of the removed server for that server's refusal of it. Every other server had last said that the volume was elsewhere, so it thought itself shut out |
+| P127 | A write on the mount landed on a colleague's later save, after its daemon had been killed | Seed 203 | In 0.2.0 too, and **open** (spool1). A batch is good until it expires, and only a living daemon keeps its caller that long. The trial now lets three seconds pass before such a save, and a test of its own shows the bug |
+
+We first took the last for a regression, since its test passed twice on 0.2.0. But the lab's link does not always deliver what a dead client has left in it, and a third try failed there too.
+
+**New trials.** Each planted bug is in `tests/audit/plant.py`. These runs had no faults but the trial's own.
+
+| Trial | Planted | Minutes | Findings |
+|---|---|--:|--:|
+| `overtaken` | `$TMPDIR` is opened without waiting for the job's changes | 1 | 5 |
+| `overtaken` | The redo log holds no changes | 1 | 3 |
+| `ended` | A killed job does not wait for its batches to expire | 1.5 | 4 |
+| `spool` | The last write that was saved is sent again | 1.5 | 6 |
+| `spool` | Nothing is set aside | 1.5 | 5 |
+| `spool` | Writes are sent though the file has changed | 1.5 | 19 |
+| `handover` | Locks are dropped as they are taken over | 0.5 | 16 |
+| `lists` | A list is not replaced by one of the same length | 1 | 50 |
+
+`overtaken` cuts only the link's way down, so the window between a saved change and its verdict lasts as long as it likes. It still missed both its bugs at first, in 20 and 19 trials. Its job printed after each change to the share,
+and the next one waits for that line, by when the write to `$TMPDIR` has been made too. The job now prints every tenth step.
+An outsider of a `$TMPDIR` is excused only `ENOTCONN`, `ECONNABORTED` and `ELOOP`, in a call during which the job's daemon was down.
+
+No trial covers the waits after a start or a new founding, backups on several disks, the RPM, or the spool after a power cut. Only system tests do, and the last only with a renamed spool.
 
 ## Results with volumes, leases and private objects
 
