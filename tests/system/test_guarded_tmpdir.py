@@ -143,7 +143,7 @@ SURVEY = "find . -mindepth 1 -printf '%p %M %n %l\\n' | sort; cat log short move
 
 
 def await_unconfirmed_flag(lab, client):
-    """A batch that is late or has expired is sent again only once its verdict is heard. A slow link then lets that one through."""
+    """A batch that is late or has expired is sent again only once its verdict is heard. A slow link lets that through."""
     patience = time.monotonic() + 3
     eventually(lambda: lab.on_server_disk(FLAG) or time.monotonic() > patience)
     if not lab.on_server_disk(FLAG):

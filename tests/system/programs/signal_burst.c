@@ -1,4 +1,5 @@
-// A child sends bursts of signal 64 to threads that keep making calls. Prints how many were handled.
+// A child sends bursts of signal 64 to threads that keep making calls. Prints how many were
+// handled.
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
