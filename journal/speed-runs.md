@@ -245,3 +245,25 @@ with the worst in brackets. Both sides had read leases. The two rows for `tar` a
 A change to the share now waits for the output before it, so a job that logs each step to a file or a pipe takes a round trip a step to be saved.
 [A compiler's temporary files count as output](bugs/flag-before-the-log.md), which is what doubles the time of a full build. gcc makes none with `-pipe`.
 Before Linux 6.16 each write on the plain mount waits too: see the [changelog](../CHANGELOG.md).
+
+## The main job while it prints
+
+The builds above were silent, and nobody edited during them, which hid the two largest costs. `./dev bench main-job` prints on a terminal and has a colleague. These are three
+alternating runs of 0.2.0 (`a00d642e`) and of `cc178e98`, which has the guarded `$TMPDIR` and the other changes that ended the known losses, but no work on speed. 32 AMD EPYC cores.
+
+| Times local disk | 0.2.0 | `cc178e98` |
+|---|---|---|
+| `ahead shell`: empty cache | 2.93, 2.71, 2.93 | 2.68, 3.13, 3.40 |
+| full | 2.77, 2.72, 2.16 | 2.60, 2.13, 2.54 |
+| incremental | 1.84, 1.68, 1.56 | 1.62, 1.65, 1.70 |
+| no-op | 1.17, 1.22, 1.10 | 1.11, 1.56, 1.09 |
+| while a colleague edits | 17.5, 19.1, 15.7 | 13.5, 4.5, 16.5 |
+| `ahead run`: empty cache | 2.70, 2.84, 2.23 | 2.67, 2.17, 2.25 |
+| full | 2.79, 2.67, 2.28 | 2.71, 2.39, 3.10 |
+| incremental | 1.83, 1.24, 1.55 | 1.69, 2.13, 1.79 |
+| no-op | 1.16, 1.67, 1.10 | 1.07, 1.14, 1.15 |
+| while a colleague edits | 17.0, 22.1, 18.8 | 11.9, 6.2, 12.5 |
+| Seconds for which the processors waited for their host | 3, 120, 742 | 10, 1,761, 159 |
+
+Only the first pair was quiet. The 4.5 and the 6.2 come of a local build that took 14 s for 4. In the quiet pair the contended builds went from 69 and 64 s to 54 and 45 s, and nothing
+else moved beyond the noise. That is as foreseen: freeing `$TMPDIR` gains nothing for a build that prints, until its output makes no turns either.
