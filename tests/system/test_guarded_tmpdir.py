@@ -210,6 +210,16 @@ def test_a_job_with_a_private_tmp_is_guarded_there(lab, parent):
     assert job.finish().output == "symbolic link\n3\n"
 
 
+def test_an_outsider_who_waits_at_the_gate_is_told_that_the_daemon_has_stopped(lab, parent):
+    client = lab.client("client")
+    job, temp = start(client, parent, ":")
+    os.kill(supervisor := supervisor_of(job), signal.SIGSTOP)
+    outsider = visit(lab, f"ls {temp}")
+    client.daemon("stop")
+    outsider.finish(2), os.kill(supervisor, signal.SIGKILL)
+    assert os.strerror(errno.ENOTCONN) in outsider.errors
+
+
 def test_a_guarded_file_is_not_called_absent_while_the_daemon_is_down(lab, parent):
     client = lab.client("client")
     temp = kill_after(lab, client, parent, "daemon", arrives=True)

@@ -128,7 +128,8 @@ void Gate::serve() {
       fuse_session_process_buf(session_, &buffer);
     visitors_.remove_if([this](Visitor& visitor) { return try_to_answer(visitor); });
   }
-  for (const Visitor& visitor : std::exchange(visitors_, {})) fuse_reply_err(visitor.request, EIO);
+  for (const Visitor& visitor : std::exchange(visitors_, {}))
+    fuse_reply_err(visitor.request, ENOTCONN);
   std::free(buffer.mem);
 }
 
