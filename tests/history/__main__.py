@@ -9,8 +9,8 @@ import sys
 import tempfile
 
 from . import checker, faults, recorder, selftest
+from .lanes import TRIALS
 from .rig import Record
-from .trials import TRIALS
 
 SCHEDULES = faults.ServerFaults, faults.VolumeFaults, faults.ClientFaults
 FAULTS = sorted({name for schedule in SCHEDULES for name in schedule.PACK + schedule.HARSH})

@@ -9,8 +9,8 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 from .faults import ClientFaults, ServerFaults, VolumeFaults
+from .lanes import play_trials
 from .rig import BIN, Failed, Record, Rig, Seat, now, run
-from .trials import play_trials
 from .worker import is_sound
 
 LANES = (["order"], ["order"], ["crowd"], ["crowd"], ["sigkill", "order"], ["litmus"], ["litmus"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],

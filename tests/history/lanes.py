@@ -1,0 +1,29 @@
+"""All kinds of trial, and the loop that plays them one after another."""
+import contextlib
+import itertools
+import shutil
+
+from .outages import Ended, Overtaken, Spool
+from .rig import Failed
+from .trials import (Archive, Bystander, Crowd, Handover, Killed, Leased, Lists, Litmus, Mapped, Order, Quota, Revoke, Sigkill,
+                     Sqlite, Synchronous, Temporary, Wal, Walls)
+
+TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
+                                                   Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased, Overtaken, Ended, Spool)}
+PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
+
+
+def play_trials(rig, dice, kinds, finished):
+    """One lane of the load. Kinds that use a volume of their own must be in only one lane."""
+    for kind in itertools.cycle(kinds):
+        if rig.stopping.is_set():
+            return
+        trial = TRIALS[kind](rig, dice)
+        try:
+            trial.plan()
+            trial.play()
+            finished.append(trial)
+        except (Failed, OSError) as failure:
+            rig.trouble(PROMISE_OF.get(kind, "P16"), f"trial {trial.number} ({kind}) could not be played: {failure}")
+            with contextlib.suppress(OSError):
+                shutil.rmtree(rig.mount("near") / f"quota/t{trial.number}")
