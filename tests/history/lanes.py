@@ -9,7 +9,8 @@ from .trials import (Archive, Bystander, Crowd, Handover, Killed, Leased, Lists,
                      Sqlite, Synchronous, Temporary, Wal, Walls)
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
-                                                   Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased, Overtaken, Ended, Spool)}
+                                                   Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased,
+                                                   Overtaken, Ended, Spool)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
 
 
