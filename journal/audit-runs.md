@@ -197,6 +197,9 @@ We first took the last for a regression, since its test passed twice on 0.2.0. B
 and the next one waits for that line, by when the write to `$TMPDIR` has been made too. The job now prints every tenth step.
 An outsider of a `$TMPDIR` is excused only `ENOTCONN`, `ECONNABORTED` and `ELOOP`, in a call during which the job's daemon was down.
 
+**`simulate-job`,** at `443746bc`, ran seeds 42,000,001 to at least 42,066,302 before it was stopped. Only that last one failed, and it does so again: the job ends, and the search for an order uses up its 20 s.
+The search puts a walk to the folder `e` after a sibling's rename of it, and then cannot explain an `unlink` there. The walk had begun earlier, which by reading explains that. No whole order has been found.
+
 No trial covers the waits after a start or a new founding, backups on several disks, the RPM, or the spool after a power cut. Only system tests do, and the last only with a renamed spool.
 
 ## Results with volumes, leases and private objects
