@@ -56,6 +56,9 @@ Fleeting files, which guessed that a temporary file would not outlast its batch,
 - Our first tests polled the share for the job's flag. That made the batch late, and it never passed while the verdict was cut off.
 - We took wlate4 for a fault of `$TMPDIR`. With the folder open, 2 locks of 60 were still lost. None of 600 were once the supervisor made the whole hand-over too.
 - The recorder's new trial, under faults, found an outsider told `ENOENT` while the daemon was down. The bare mount point now gives `ELOOP`.
+- **The redo log could lose the only copy.** A late batch is sent again under a new id, with no rollback. Its new frame came after the frames of the batches behind it, and did not void them. So if it passed, they did not, and the job was
+  killed, the replay removed a file from `$TMPDIR` whose copy on the share had never been made. A frame now voids whatever lies beyond its batch. 44 random kills had missed it. The test that kills moves at many moments met it once,
+  and not again in 60 runs, so that this was its cause is inferred; a directed test loses the file without the fix.
 
 ## What is left
 

@@ -155,7 +155,7 @@ def await_unconfirmed_flag(lab, client):
 def kill_after(lab, client, parent, victims, arrives):
     """Runs WORK and raises a flag that is never confirmed, and kills. Gives the job's $TMPDIR."""
     client.run("echo only copy >x; chmod 444 x; ls -l; cat x")
-    job = client.start(f"echo >$TMPDIR/old; sync; echo $TMPDIR; read; {WORK}; : >{FLAG}; read", stdin=subprocess.PIPE,
+    job = client.start(f"echo >$TMPDIR/old; sync -f /; echo $TMPDIR; read; {WORK}; : >{FLAG}; read", stdin=subprocess.PIPE,
                        env={"TMPDIR": str(parent)})
     temp, supervisor = Path(job.read_line().strip()), supervisor_of(job)
     client.link("--cut-down") if arrives else client.daemon("pause")
@@ -182,6 +182,32 @@ def test_a_killed_job_leaves_what_its_saved_changes_follow_from(lab, parent, vic
     client.link("--heal")
     client.daemon("start") if victims == "daemon" else eventually(lambda: not is_guarded(temp))
     assert local(f"cd {temp}; {SURVEY}").output == local(SURVEY, lab.scratch / "tmp2").output
+
+
+@pytest.mark.lab(leases=False)
+def test_a_late_batch_that_is_sent_again_brings_no_changes_of_the_batch_behind_it(lab, parent):
+    """The first batch is late, and then passes. The second, which moves the file back, has a wrong guess and never does."""
+    client, centre = lab.client("client"), lab.client("centre")
+    client.run("echo only copy >x; echo old >header; ls -l; cat x header")
+    job = client.start(python(f"""import os, time
+def move(source, target):
+    data, copy = os.read(os.open(source, os.O_RDONLY), 99), os.open(target, os.O_WRONLY | os.O_CREAT)
+    os.write(copy, data), os.close(copy), os.unlink(source)
+print(temp := os.environ["TMPDIR"], flush=True), input()
+move("x", temp + "/x"), os.mkdir("{FLAG}"), os.path.exists("{lab.scratch}/look"), time.sleep(0.4)
+os.read(os.open("header", os.O_RDONLY), 9), move(temp + "/x", "back"), input()"""),
+                       stdin=subprocess.PIPE, env={"TMPDIR": str(parent)})
+    temp, supervisor = Path(job.read_line().strip()), supervisor_of(job)
+    client.link("--cut")
+    centre.plain("echo new >header")
+    job.tell(), time.sleep(0.8)
+    centre.plain(f"[ ! -e {FLAG} ]")
+    client.link("--rtt", "2s"), client.link("--heal")
+    eventually(lambda: lab.on_server_disk(FLAG))
+    os.kill(supervisor, signal.SIGKILL)
+    client.link("--rtt", "0ms"), job.finish(None)
+    eventually(lambda: not temp.parent.exists() or not is_guarded(temp))
+    assert "only copy" in local(f"cat {temp}/x {centre.mount}/back", status=None).output
 
 
 def test_a_killed_job_leaves_nothing_of_batches_that_never_arrived(lab, parent):
@@ -244,7 +270,7 @@ def test_a_job_goes_on_when_its_redo_log_has_no_room(lab, parent, chaos):
 def test_a_killed_job_leaves_no_flag_without_a_replacement_that_follows_a_declared_folder(lab, parent):
     client, declared = lab.client("client"), lab.scratch / "declared"
     declared.mkdir(), client.run("ls -l")
-    job = client.start(f"""echo old >$TMPDIR/result; echo >{declared}/first; sync; echo $TMPDIR; read
+    job = client.start(f"""echo old >$TMPDIR/result; echo >{declared}/first; sync -f /; echo $TMPDIR; read
         echo >{declared}/second; echo new >$TMPDIR/part; mv $TMPDIR/part $TMPDIR/result; : >{FLAG}; read""",
                        "--private", declared, stdin=subprocess.PIPE, env={"TMPDIR": str(parent)})
     temp = Path(job.read_line().strip())
