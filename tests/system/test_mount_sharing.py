@@ -268,7 +268,9 @@ def test_a_refused_write_is_reported_by_close(lab):
     owner.plain("touch f; chmod 666 f")
     fd = os.open(other.mount / "f", os.O_WRONLY)
     owner.plain("chmod 644 f")
+    other.link("--cut")  # or the refusal may come back in time for the write itself to report it
     os.write(fd, b"refused")
+    other.link("--heal")
     assert outcome(os.close, os.dup(fd)) == outcome(os.close, fd) == "EACCES"
     assert read(other.mount / "f") == ""
 

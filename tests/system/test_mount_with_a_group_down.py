@@ -95,7 +95,10 @@ def test_the_release_of_a_lock_on_an_index_waits_for_its_holders_own_data_in_tha
         program.read_line()
         eventually(lambda: "no answer" in lab.logs()["office"])
         assert not ends(program, 2)
-        assert lab.client("centre").plain("cat home/a/x; ls home").output == "text\na\nb\n"
+        # The kernel may write the store back at any time, so it is the lock that must keep colleagues from it.
+        assert lab.client("centre").plain(python(lab, """
+            try: fcntl.lockf(os.open("home/a/x", os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 1)
+            except BlockingIOError: print("locked", *sorted(os.listdir("home")))""")).output == "locked a b\n"
 
 
 def await_rename(job):

@@ -9,9 +9,11 @@ from outsider_rig import python
 
 def test_a_look_at_a_folder_that_the_job_has_just_changed(lab):
     client = lab.client("client", "20ms")
-    job = client.run(python(f"""import os
+    job = client.run(python(f"""import ctypes, os
+root = os.open("/", os.O_RDONLY)
 for n in range(20):
-    os.sync(), os.mkdir(f"{lab.scratch}/{{n}}"), os.mkdir(f"made{{n}}"), os.write(1, b"."), os.stat(f"{lab.scratch}/{{n}}")"""))
+    ctypes.CDLL(None).syncfs(root)
+    os.mkdir(f"{lab.scratch}/{{n}}"), os.mkdir(f"made{{n}}"), os.write(1, b"."), os.stat(f"{lab.scratch}/{{n}}")"""))
     assert job.output == "." * 20 and job.stats["processes_rolled_back"] == 0
 
 
