@@ -122,6 +122,7 @@ three entries below are the place to start.
 | [simulator](simulator.md) | How does the real code run under a seed, and can that fail? |
 | [defences](defences.md) | How do assertions, lock annotations and the simulator's seam work in a runtime that has no libc? |
 | [audit](audit.md) | Does all that racing clients saw fit one run in which each call waited? |
+| [ci](ci.md) | How did CI come from 43 minutes to about 20, and what does it no longer hide? |
 | [chance-failures](chance-failures.md) | Which tests fail one run in fifty, and was the test or the system wrong? |
 | [read-through](read-through.md) | What was still wrong after all those tests, and which questions found it? |
 | [shared-hosts](shared-hosts.md) | How can one mount and one cache serve users who do not trust each other? |
