@@ -75,6 +75,11 @@ class TrialCheck:
         return (self.things[name].get("is_temporary") and any(fault["fatal"] for fault in faults)
                 and any(f"[Errno {number}]" in report["error"] for number in (errno.ENOTCONN, errno.ECONNABORTED, errno.ELOOP)))
 
+    def was_never_made(self, name, report):
+        """The job that was to make this file in its $TMPDIR died at its start, for which it answers itself."""
+        return (self.things[name].get("is_temporary") and report["error"].startswith("FileNotFoundError")
+                and any(not run.get("prepared") for run, _ in self.actors("racer") if run["mode"] != "plain"))
+
     def outcomes(self):
         for run in self.runs:
             self.counts["wrong guesses"] += run.get("stats", {}).get("wrong_guesses", 0)
@@ -94,6 +99,8 @@ class TrialCheck:
                 self.counts["machines turned away from a mapped database"] += 1
             elif errors and all(self.met_a_dead_guard(name, report) for (_, name, _), report in errors):
                 self.counts["outsiders of a $TMPDIR whose daemon was down"] += 1
+            elif errors and all(self.was_never_made(name, report) for (_, name, _), report in errors):
+                self.counts["outsiders of a job that never began"] += 1
             elif errors:
                 (verb, name, _), report = errors[0]
                 thing = self.things[name]
