@@ -110,12 +110,14 @@ def test_a_sweep_that_reads_one_flipped_bit_deletes_no_live_content(lab):
     os.link(table, kept)
     flip(kept, offset)
 
-    # The control: without a sweep, the flipped bit leaves no trace.
+    # The control: without a sweep, the flipped bit leaves no trace. A compaction may meet it first, and the server then stops.
     lab.server(1, "start")
-    ann.plain("mkdir control")
+    control = ann.start_plain("mkdir control")
+    eventually(lambda: control.process.poll() is not None or not is_running(lab, 1))
     lab.server(1, "stop")
     flip(kept, offset)
     lab.server(1, "start")
+    control.finish()
     ahead(f"fsck {lab.folder}")
     lab.server(1, "stop")
 
