@@ -23,6 +23,9 @@ minutes of processor time, and each sanitizer needs another.
 The first whole run, from an empty compiler cache and beside other work, took 1,218 s. ASan was last, so the side stages now have five workers for four. That run also failed three tests. Two were
 races in the tests, and one was [a loss of data](guarded-tmpdir.md#what-went-wrong-on-the-way). That is why a failure is never retried.
 
+The second run, with a warm cache, took 733 s, and failed one old test whose control raced with a compaction. Both runs had the processors saturated when they failed. So the suite now has 16 workers
+and not 20, and lint runs at the lowest priority. Whether that makes it steadier has not been measured.
+
 ## What did not work, or was not tried
 
 - **Sorting alone.** xdist's default gives each worker a run of consecutive tests, so one would get all the longest. `--dist loadgroup` hands them out singly.
