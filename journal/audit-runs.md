@@ -45,6 +45,7 @@ found 215 bugs, some of which lose saved writes or give stale data. So a run bel
 | `--harsh --seed 211`, with those trials | `443746bc` | 5 | 38,353 | 258 | 6,926 | 0 |
 | `--harsh --seed 212` | `c8972aff` | 8 | 65,054 | 465 | 11,089 | 1 |
 | `--harsh --seed 202` | `476e61ec` | 10 | 116,506 | 697 | 17,002 | 3 |
+| `--harsh --seed 231` | `6c694e84` | 6 | 94,117 | 487 | | 2 |
 
 All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
 A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
@@ -178,6 +179,8 @@ The machine's load was between 75 and 650, on 32 cores.
 | P10, P16 | Two jobs gave up on a volume after seconds, while it moved and a server was being replaced | Seed 201 | In 0.2.0 too, and fixed. The client took its own refusal of the removed server for that server's refusal of it. Every other server had last said that the volume was elsewhere, so it thought itself shut out |
 | P16, P124 | An outsider who was waiting at a job's `$TMPDIR` got `EIO` when the daemon was stopped | Seed 212 | New in this release, and fixed. They get `ENOTCONN`, as later callers do |
 | P124 | Three outsiders found no file in a job's `$TMPDIR` | Seed 202 | The recorder's fault. Each job had died with its daemon before it began, so there was no file. That is now excused only if the job never said that it had made it. The record then holds |
+| P36 | A server aborted in RocksDB: `data_block_hash_index.cc:79: Assertion 'num_buckets_ > 0' failed` | Seed 231 | **Open**, and not traced. The run had corrupt reads, so a block that was parsed without its checksum is the first suspect |
+| P5 | A bystander was rolled back, during moves, a cut link, a paused daemon and a wrong clock | Seed 231 | **Open**, and not traced. The checker files it under B13 |
 | P127 | A write on the mount landed on a colleague's later save, after its daemon had been killed | Seed 203 | In 0.2.0 too, and **open** (spool1). A batch is good until it expires, and only a living daemon keeps its caller that long. The trial now lets three seconds pass before such a save, and a test of its own shows the bug |
 
 We first took the last for a regression, since its test passed twice on 0.2.0. But the lab's link does not always deliver what a dead client has left in it, and a third try failed there too.

@@ -24,7 +24,7 @@ The first whole run, from an empty compiler cache and beside other work, took 1,
 races in the tests, and one was [a loss of data](guarded-tmpdir.md#what-went-wrong-on-the-way). That is why a failure is never retried.
 
 The second run, with a warm cache, took 733 s, and failed one old test whose control raced with a compaction. Both runs had the processors saturated when they failed. So the suite now has 16 workers
-and not 20, and lint runs at the lowest priority. Whether that makes it steadier has not been measured.
+and not 20, and lint runs at the lowest priority. The third run passed, in 795 s with a warm cache. One pass does not show that it is steadier.
 
 ## What did not work, or was not tried
 

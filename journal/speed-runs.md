@@ -267,3 +267,18 @@ alternating runs of 0.2.0 (`a00d642e`) and of `cc178e98`, which has the guarded 
 
 Only the first pair was quiet. The 4.5 and the 6.2 come of a local build that took 14 s for 4. In the quiet pair the contended builds went from 69 and 64 s to 54 and 45 s, and nothing
 else moved beyond the noise. That is as foreseen: freeing `$TMPDIR` gains nothing for a build that prints, until its output makes no turns either.
+
+The same again on a quiet host, where no run waited over 12 s for it. These are the figures of the manual.
+
+| Times local disk | 0.2.0 | `346cca71` |
+|---|---|---|
+| `ahead shell`: empty cache | 2.86, 2.86, 2.80 | 2.69, 2.79, 2.71 |
+| full | 2.74, 2.69, 2.64 | 2.54, 2.67, 2.74 |
+| incremental | 1.74, 1.72, 1.69 | 1.70, 1.80, 1.74 |
+| no-op | 1.14, 1.13, 1.11 | 1.05, 1.25, 1.18 |
+| while a colleague edits | 17.1, 19.0, 18.8 | 11.6, 13.3, 12.2 |
+| `ahead run`: empty cache | 2.67, 2.63, 2.79 | 2.82, 2.83, 2.76 |
+| full | 2.63, 2.77, 2.67 | 2.68, 2.74, 2.63 |
+| incremental | 1.67, 1.81, 1.77 | 1.79, 1.60, 1.65 |
+| no-op | 1.22, 1.23, 1.13 | 1.22, 1.14, 1.16 |
+| while a colleague edits | 14.8, 14.6, 14.6 | 12.3, 11.2, 10.6 |
