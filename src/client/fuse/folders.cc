@@ -1,6 +1,7 @@
 #include <dirent.h>
 
 #include "client/fuse/operations.h"
+#include "wire/local/listing_order.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -61,6 +62,12 @@ Status open_folder(Request& request, fuse_ino_t node, fuse_file_info* file) {
   return {};
 }
 
+auto cookies_by(uint64_t seed) {
+  return [seed](const Snapshot::Entry& entry) {
+    return static_cast<off_t>(cookie_of(entry.name, seed));
+  };
+}
+
 // The first pass shows the folder as of its open or later; a rewind asks again.
 Status take_snapshot(Request& request, Handle& handle) {
   Share& share = request.mount.share;
@@ -74,6 +81,8 @@ Status take_snapshot(Request& request, Handle& handle) {
   if (!handle.snapshot) handle.snapshot.emplace();
   handle.snapshot->parent = folder->parent;
   renew(handle.snapshot->entries, *names);
+  if (handle.cookie_seed)
+    std::ranges::sort(handle.snapshot->entries, {}, cookies_by(*handle.cookie_seed));
   return {};
 }
 
@@ -89,9 +98,13 @@ Status read_folder(Request& request, fuse_ino_t node, size_t size, off_t place,
   if (place == 0 && entries.add(".", ino_of(node), DT_DIR, 1)) place++;
   if (place == 1 && entries.add("..", handle.snapshot->parent, DT_DIR, kFirstName)) place++;
   const std::vector<Snapshot::Entry>& all = handle.snapshot->entries;
-  for (; place >= kFirstName && place - kFirstName < std::ssize(all); place++) {
-    const auto& [name, ino, type] = all[place - kFirstName];
-    if (ino != Ino::none && !entries.add(name, ino, type, place + 1)) break;
+  const auto cookie = cookies_by(handle.cookie_seed.value_or(0));
+  off_t at = handle.cookie_seed ? std::ranges::upper_bound(all, place, {}, cookie) - all.begin()
+                                : place - kFirstName;
+  for (; place >= kFirstName && at < std::ssize(all); at++) {
+    const auto& [name, ino, type] = all[at];
+    const off_t next = handle.cookie_seed ? cookie(all[at]) : kFirstName + at + 1;
+    if (ino != Ino::none && !entries.add(name, ino, type, next)) break;
   }
   request.reply(fuse_reply_buf, entries.bytes().data(), entries.bytes().size());
   return {};
@@ -103,6 +116,17 @@ Status close_folder(Request& request, fuse_ino_t, fuse_file_info* file) {
 }
 
 }  // namespace
+
+Status list_by_cookies(Request& request, fuse_file_info* file, const void* seed) {
+  const auto found = request.mount.handles.find(file->fh);
+  AHEAD_TRY(found);
+  Handle& handle = **found;
+  const std::lock_guard lock(handle.mutex);
+  std::memcpy(&handle.cookie_seed.emplace(), seed, sizeof(uint64_t));
+  handle.snapshot.reset();
+  request.reply(fuse_reply_ioctl, 0, nullptr, size_t{0});
+  return {};
+}
 
 void add_folder_operations(fuse_lowlevel_ops& operations) {
   operations.opendir = serve<open_folder>;

@@ -50,7 +50,8 @@ struct Handle {
   uint64_t all_earlier_losses = 0;  // for fsync, which answers for everybody's writes
   std::mutex mutex;
   std::optional<Snapshot> snapshot;
-  bool listed_by_open = false;  // see Walk::has_listed
+  std::optional<uint64_t> cookie_seed;  // see kListByCookies
+  bool listed_by_open = false;          // see Walk::has_listed
   // The thread that opened it or wrote last, and its guards as of that generation of HeldLocks.
   pid_t writer = 0;
   Guards guards;

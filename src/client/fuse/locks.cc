@@ -4,6 +4,7 @@
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
 #include "client/fuse/system_call.h"
+#include "wire/local/listing_order.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::client::mount {
@@ -210,9 +211,12 @@ Status take_over(Request& request, Handle& handle, const JobsLocks& from, uint64
 }
 
 Status control(Request& request, fuse_ino_t, unsigned command, void*, fuse_file_info* file,
-               unsigned, const void* bytes, size_t size, size_t) {
+               unsigned flags, const void* bytes, size_t size, size_t) {
+  if (command == kListByCookies && flags & FUSE_IOCTL_DIR)
+    return list_by_cookies(request, file, bytes);
   JobsLocks from;
-  if (command != kTakeOverLocks || size != sizeof from) return Error{ENOTTY};
+  if (command != kTakeOverLocks || size != sizeof from || flags & FUSE_IOCTL_DIR)
+    return Error{ENOTTY};
   std::memcpy(&from, bytes, sizeof from);
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);

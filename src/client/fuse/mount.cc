@@ -19,9 +19,9 @@ constexpr uint32_t kDirectIoAllowMmap = 1 << 4;  // in flags2
 void negotiate(void*, fuse_conn_info* connection) {
   SelfAccess::can_skip_flush = connection->proto_minor >= 35;
   // With AUTO_INVAL_DATA, each read first compares the file's time with that of its cached pages.
-  connection->want =
-      connection->capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-                             FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA);
+  connection->want = connection->capable &
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+                      FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_IOCTL_DIR);
   connection->want |= FUSE_CAP_DONT_MASK;  // a folder's default list overrules the umask
   connection->max_background = 256;
   connection->congestion_threshold = 192;

@@ -15,6 +15,9 @@ void add_xattr_operations(fuse_lowlevel_ops& operations);
 // Comes last, since it passes on to the others what is not about such a file.
 void add_job_file_operations(fuse_lowlevel_ops& operations);
 
+// Answers kListByCookies.
+Status list_by_cookies(Request& request, fuse_file_info* file, const void* seed);
+
 inline uint64_t handle_in(fuse_file_info* file) { return file ? file->fh : 0; }
 uint64_t handle_in(const auto&) { return 0; }
 

@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include "run/supervisor/start/region.h"
+#include "wire/local/listing_order.h"
 #include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
@@ -37,6 +38,9 @@ void hand_over(Description& description, Fd real) {
   const uint64_t offset = state.offset == Description::kAtEnd ? append_end : state.offset;
   const bool is_at_end = offset == Description::kEndLost;
   ::fcntl(real.get(), F_SETFL, state.flags);
+  // Only a folder takes this. One that is at its start keeps the mount's small offsets.
+  if (description.on_mount != Ino::none && offset != 0)
+    ::ioctl(real.get(), kListByCookies, &job().settings.cookie_seed);
   ::lseek(real.get(), is_at_end ? 0 : static_cast<off_t>(offset), is_at_end ? SEEK_END : SEEK_SET);
   const bool has_moved_locks =
       real && description.on_mount != Ino::none && move_locks_to_mount(description, real.get());

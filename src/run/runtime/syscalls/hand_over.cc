@@ -77,8 +77,7 @@ long open_on_mount(int fd, int extra_flags) {
 }
 
 bool stays_with_job(const Descriptor& file) REQUIRES_JOB_LOCK {
-  return file.flags() & O_PATH ||
-         (file.is_folder && (file.kind == Kind::local || file.shared->state.offset != 0));
+  return file.flags() & O_PATH || (file.is_folder && file.kind == Kind::local);
 }
 
 // Step 1. `real` is for the kernel. Sets `stays` instead, if the kernel has nothing to keep.

@@ -24,8 +24,7 @@ namespace ahead::run {
 
 enum class Recipient : uint8_t { plain_program, anybody };
 
-// Makes the kernel's descriptor `fd` usable by itself, whatever it stands for. A folder that has
-// been partly listed stays the job's, since the mount has its names in another order.
+// Makes the kernel's descriptor `fd` usable by itself, whatever it stands for.
 long hand_over_descriptor(int fd, Recipient recipient);
 
 // For a call that the kernel must make at an offset which processes of the job share. kRestart once

@@ -82,14 +82,8 @@ class Builder {
   }
 
   static void index(const ListedName& listed) {
-    const std::string_view name = listed.name();
-    const bool dots = name == "." || name == "..";
     program().listing.count++;
-    entries().front() = {
-        dots ? name.size()
-             : std::clamp<uint64_t>(hash_text(name, job().settings.cookie_seed) >> 1, 3,
-                                    kLastCookie - 1),
-        &listed};
+    entries().front() = {cookie_of(listed.name(), job().settings.cookie_seed), &listed};
   }
 
   size_t used_ = 0;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "run/runtime/vfs/facts.h"
+#include "wire/local/listing_order.h"
 
 namespace ahead::run {
 
@@ -11,8 +12,6 @@ struct FolderEntry {
   uint64_t cookie;
   const ListedName* listed;
 };
-
-inline constexpr uint64_t kLastCookie = INT64_MAX;
 
 // The folder's names, "." and ".." among them, valid until the next call. Unless `afresh`, they may
 // be those that the last call gave.
