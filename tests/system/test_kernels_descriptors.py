@@ -2,7 +2,7 @@
 import subprocess
 
 import pytest
-from file_rig import RUN, script_file
+from file_rig import RUN, in_own_mounts, script_file
 from harness import PYTHON
 
 
@@ -166,11 +166,20 @@ def test_a_folder_keeps_one_offset_with_a_plain_program(lab):
         ls folder""").output.split() == ["True", "False", "busy", "new"]
 
 
-@pytest.mark.known_bug("files3")
 def test_a_partly_listed_folder_keeps_one_offset_with_a_plain_program(lab):
     one_name = script_file(lab, "import ctypes; print(ctypes.CDLL(None).syscall(217, 3, bytes(24), 24) > 0)")
     script = f"mkdir folder; exec 3<folder; {PYTHON} {one_name}; for n in 1 2; do setpriv {PYTHON} {one_name}; done"
     assert lab.client("office", "10ms").run(f"{script}; {PYTHON} {one_name}").output.split() == ["True", "True", "False", "False"]
+
+
+def test_a_job_and_a_plain_program_that_take_turns_at_a_folder_get_each_name_once(lab):
+    one_name = script_file(lab, """import ctypes
+entry = ctypes.create_string_buffer(24)
+if ctypes.CDLL(None).syscall(217, 3, entry, 24) > 0: print(entry.raw[19:].split(b"\\0")[0].decode())""")
+    job = lab.client("office", "10ms").run(f"""mkdir folder; for n in $(seq 12); do : >folder/$n; done; exec 3<folder
+        for n in $(seq 7); do {PYTHON} {one_name}; done
+        for n in $(seq 5); do setpriv {PYTHON} {one_name}; {PYTHON} {one_name}; done""")
+    assert sorted(job.output.split()) == sorted([".", "..", *map(str, range(1, 13))])
 
 
 def test_a_received_file_brings_its_lock_along(lab):
@@ -216,7 +225,6 @@ fcntl.flock(lock, fcntl.LOCK_UN), input()""")
     job.tell(), job.finish()
 
 
-@pytest.mark.known_bug("tdesc2", controls=["plain"])
 @pytest.mark.parametrize("how", ["plain", "run"])
 def test_a_splice_that_cannot_write_leaves_its_bytes_in_an_outsiders_pipe(lab, how):
     program = script_file(lab, """import os, resource
@@ -224,3 +232,16 @@ out = os.open("out", os.O_WRONLY | os.O_CREAT)
 os.fork() or os._exit(0), os.wait(), resource.setrlimit(resource.RLIMIT_FSIZE, (2, 2))
 print(os.splice(0, out, 6), os.read(0, 6))""")
     assert lab.client("office").plain(f"printf abcdef | {RUN * (how == 'run')} {PYTHON} {program}").output == "2 b'cdef'\n"
+
+
+@pytest.mark.parametrize("how", ["plain", "run"])
+def test_a_splice_to_a_full_local_disk_leaves_its_bytes_in_an_outsiders_pipe(lab, how):
+    small = lab.scratch / "small"
+    program = script_file(lab, f"""import os
+out = os.open("{small}/out", os.O_WRONLY)
+os.fork() or os._exit(0), os.wait()
+try: os.splice(0, out, 6)
+except OSError as error: print(error.strerror, os.read(0, 6))""")
+    job = in_own_mounts(lab.client("office"), f"""mkdir {small}; mount -t tmpfs -o size=4k none {small}; echo >{small}/full; : >{small}/out
+        printf abcdef | {RUN * (how == 'run')} {PYTHON} {program}""")
+    assert job.output == "No space left on device b'abcdef'\n"

@@ -106,20 +106,6 @@ long read_sequentially(int fd, std::span<char> bytes) {
   }
 }
 
-long keep_to_size_limit(int fd, std::span<const char>& bytes, Offset offset) {
-  uint64_t start = offset.value_or(0);
-  if (descriptor(fd).flags() & O_APPEND) {
-    struct stat status;
-    AHEAD_PASS(sys_fstat(fd, &status));
-    start = status.st_size;
-  } else if (!offset) {
-    AHEAD_PASS(current_offset(fd, start));
-  }
-  const uint64_t limit = *program().size_limit;
-  bytes = bytes.first(std::min(bytes.size(), limit - std::min(limit, start)));
-  return bytes.empty() ? refuse_oversize() : 0;
-}
-
 // Calls `move(bytes, offset, done)` for one piece after another, until one falls short.
 long in_pieces(int fd, std::span<const iovec> parts, Offset offset, size_t largest, auto move) {
   size_t done = 0;
@@ -421,10 +407,25 @@ long SeekableOps::read_piece(int fd, std::span<char> bytes, Offset offset) const
   return offset ? read_at(fd, bytes, *offset) : read_sequentially(fd, bytes);
 }
 
+long keep_to_size_limit(int fd, size_t& size, Offset offset) {
+  uint64_t start = offset.value_or(0);
+  if (descriptor(fd).flags() & O_APPEND) {
+    struct stat status;
+    AHEAD_PASS(sys_fstat(fd, &status));
+    start = status.st_size;
+  } else if (!offset) {
+    AHEAD_PASS(current_offset(fd, start));
+  }
+  const uint64_t limit = *program().size_limit;
+  size = std::min(size, limit - std::min(limit, start));
+  return size == 0 ? refuse_oversize() : 0;
+}
+
 long SeekableOps::write_piece(int fd, std::span<const char> bytes, Offset offset) const {
-  if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, bytes, offset));
+  size_t size = bytes.size();
+  if (program().size_limit) AHEAD_PASS(keep_to_size_limit(fd, size, offset));
   if (!offset) AHEAD_PASS(prepare_offset_for_write(fd));
-  return store(fd, bytes, offset);
+  return store(fd, bytes.first(size), offset);
 }
 
 long read_at(int fd, std::span<char> bytes, uint64_t offset) {

@@ -36,4 +36,7 @@ long read_at(int fd, std::span<char> bytes, uint64_t offset);
 // Whether it is a file of the job's that is written at an offset which other processes may use.
 bool has_shared_offset(int fd);
 
+// Cuts the size of a write down to what `ulimit -f` allows, and fails if that is nothing.
+long keep_to_size_limit(int fd, size_t& size, std::optional<uint64_t> offset);
+
 }  // namespace ahead::run

@@ -10,6 +10,7 @@
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/inherited.h"
+#include "run/runtime/vfs/mounts.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
@@ -94,8 +95,12 @@ bool is_real_pipe(int fd, int access) {
   return !(flags & O_PATH) && ((flags & O_ACCMODE) == access || (flags & O_ACCMODE) == O_RDWR);
 }
 
-// The kernel's own splice would overwrite what those who share the file's offset write meanwhile.
+// The kernel's own splice takes the offset at its start and sets it at its end. On the mount those
+// are a round trip apart, and what a sibling wrote in between would be overwritten. Bytes that have
+// left the pipe cannot go back, so whatever could refuse the write at once is asked first.
 long read_and_write(int pipe, int file, size_t count) {
+  if (is_read_only(descriptor(file).mount)) return -EROFS;
+  if (program().size_limit) AHEAD_PASS(keep_to_size_limit(file, count, std::nullopt));
   AHEAD_PASS(wait_until_committed("splice"));
   const std::span<char> buffer = scratch<char>(std::min(count, kLargestWrite / 4));
   const long got = take_input(syscall_args(SYS_read, pipe, buffer.data(), buffer.size()), "splice");
@@ -130,7 +135,8 @@ long splice_in_kernel(int from, int64_t* from_offset, int to, int64_t* to_offset
     AHEAD_PASS(wait_until_committed("splice"));
     AHEAD_PASS(await_real_pipe(pipe, reads_pipe ? POLLIN : POLLOUT));
   }
-  if (is_pipe && is_valid && reads_pipe && !to_offset && has_shared_offset(to)) {
+  if (is_pipe && is_valid && reads_pipe && !to_offset && has_shared_offset(to) &&
+      file.kind == Descriptor::Kind::share) {
     pollfd input{.fd = from, .events = POLLIN};
     return blocks || sys(SYS_poll, &input, 1, 0) != 0 ? read_and_write(from, to, count) : -EAGAIN;
   }
