@@ -65,10 +65,17 @@ The mount takes over a lock in a round trip, and frees it in another. After the 
 - **An unlock no longer saved the job's mappings** once the lock had been handed over, so the next holder read old bytes of another file. A lock on an inherited descriptor never had. Now both do.
 - Nothing came of fencing after a hand-over, three failovers under contended hand-overs, or kills of the process and of the job at every 2 to 4 ms of one.
 
-## What remains
+## Three remainders, and how they went
 
-A folder that the job has partly listed keeps a second offset, since the mount has its names in another order. A `splice` from an outsider's pipe takes the bytes before it writes them, so a write
-that fails loses them, with its error (tdesc2). Peeking by `tee` would double or drop bytes silently when the pipe has a second reader, which is worse.
+- **A partly listed folder kept a second offset** (files3). The job's offsets are hashes of names, and the mount's are places in a list. Giving the mount hashes everywhere would have
+  deleted its table of places, but a 32-bit program gets `EOVERFLOW` for such an offset. So only a folder that is handed over part way is switched, by an `ioctl` with the job's seed.
+  The old test passed even while that `ioctl` was being refused, since "." and ".." have the same offsets in both orders. The new one has twelve names.
+- **A `splice` from an outsider's pipe took bytes that it then failed to write** (tdesc2). Peeking by `tee` would double or drop bytes silently when the pipe has a second reader.
+  To a local file the kernel now makes the call, which is exactly what happens outside a job. To the share it is still a read and a write, since the kernel's own would leave
+  the offset unlocked for a round trip. But a read-only mount and `ulimit -f` are asked first. A full share is then reported after the bytes have left the pipe, as on NFS, which takes them into its page cache.
+- **`fdinfo` told of the placeholder** (proc1). We had thought that one `peek` could not give another process's offset. It gives the table's entry, whose description is in the job's memory.
+
+## What remains
 
 The kernel still does not know of a job's own open files, so their mount can be made read-only. One real writer for each mount would refuse that for too long, and was not built.
 

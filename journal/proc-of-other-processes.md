@@ -39,7 +39,7 @@ It checked the dependency and the proof about `.nfsNUMBER`, and ran `ps`, `top`,
 - A `peek` that met the start of an `execve` gave `ENOENT` for `cwd` or a descriptor, and so did one at a process whose first thread had ended, and a listing that met a rollback. The first and last start over, and the second asks the thread that was named.
 - A file that was open for writing across a rollback, such as `oom_score_adj` or `comm`, still led to the relay. It now follows the real process, as the others do.
 - `exe` kept its first name after a move if the program's code had been patched, as a static program's is, or had been loaded from a copy, as after a held `chmod`. Any private mapping now counts, and the loader keeps a page of a file that it copies.
-- `fdinfo` listed the runtime's descriptors. Its texts are still the kernel's (proc1). Exact ones need another process's offset, inode and locks together, which one `peek` does not give.
+- `fdinfo` listed the runtime's descriptors. Its texts were [mended later](hand-over.md#three-remainders-and-how-they-went) (proc1).
 
 ## Cost
 

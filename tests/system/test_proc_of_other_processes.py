@@ -112,7 +112,6 @@ def test_a_program_that_was_started_with_a_held_change_finds_itself_once_it_has_
     assert stale.job.finish().output == f"{lab.scratch}/moved\n"
 
 
-@pytest.mark.known_bug("proc1", controls=["mount"])
 @pytest.mark.parametrize("how", ["job", "mount"])
 def test_fdinfo_tells_how_far_a_file_has_been_read(lab, how):
     client = lab.client("client")
@@ -120,3 +119,25 @@ def test_fdinfo_tells_how_far_a_file_has_been_read(lab, how):
 open("file", "w").write("some text"), os.read(file := os.open("file", os.O_RDONLY), 4)
 print(open(f"/proc/self/fdinfo/{file}").readline().split()[1])""")
     assert (client.run if how == "job" else client.plain)(script).output == "4\n"
+
+
+@pytest.mark.parametrize("asker", ["itself", "its child"])
+@pytest.mark.parametrize("how", ["job", "mount"])
+def test_fdinfo_agrees_with_the_calls_for_every_kind_of_descriptor(lab, how, asker):
+    client = lab.client("client", "20ms")
+    script = python(f"""import fcntl, os, subprocess
+def text(fd):
+    path = f"/proc/{{os.getpid()}}/fdinfo/{{fd}}"
+    return open(path).read() if {asker == "itself"} else subprocess.check_output(["cat", path], text=True)
+fds = [*os.pipe2(os.O_NONBLOCK), 1]
+for folder in ".", os.environ["TMPDIR"] if {how == "job"} else ".", "{lab.scratch}":
+    fds += [os.open(f"{{folder}}/fdinfo{{os.getpid()}}-{{len(fds) + n}}", os.O_CREAT | flags)
+            for n, flags in enumerate([os.O_RDWR, os.O_WRONLY | os.O_APPEND])]
+for fd in fds:
+    if fd != fds[0]: os.write(fd, b"x" * fd)
+    told = dict(line.split(":", 1) for line in text(fd).splitlines())
+    assert int(told["pos"]) == (0 if fd in fds[:2] else fd), (fd, told)
+    assert int(told["flags"], 8) == fcntl.fcntl(fd, fcntl.F_GETFL) | os.O_CLOEXEC * (not os.get_inheritable(fd)), (fd, told)
+    assert int(told["ino"]) == os.fstat(fd).st_ino, (fd, told)
+    if fd == fds[3]: assert any(line.split()[0] == told["mnt_id"].strip() and "fuse" in line for line in open("/proc/self/mountinfo"))""")
+    (client.run if how == "job" else client.plain)(f"exec >{lab.scratch}/out; {script}")

@@ -21,6 +21,8 @@ struct ValidatedVersion {
   bool operator==(const ValidatedVersion&) const = default;
 };
 
+inline constexpr int kLargeFile = 0100000;  // the kernel reports it; libc's is 0
+
 struct Descriptor {
   enum class Kind : uint8_t {
     outside,    // a socket, a terminal, or anything else that is the kernel's alone; or closed

@@ -24,7 +24,8 @@ struct ProcName {
     children,
     limits,
     comm,
-    statm,  // the kernel's, except for a zombie
+    open_file,  // /proc/PID/fdinfo/N
+    statm,      // the kernel's, except for a zombie
   };
 
   bool operator==(const ProcName&) const = default;
@@ -33,6 +34,7 @@ struct ProcName {
   bool is_text() const { return kind >= Kind::kernels; }
 
   Kind kind{};
+  uint16_t fd = 0;  // of an open_file
   pid_t pid = 0;
   pid_t tid = 0;       // 0 unless it is below /proc/PID/task/TID
   pid_t real_pid = 0;  // whose file the kernel has opened; 0 for a zombie

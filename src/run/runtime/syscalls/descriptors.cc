@@ -27,7 +27,6 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
-constexpr int kLargeFile = 0100000;  // the kernel reports it; libc's is 0
 constexpr int kDuplicateQuery = 1027,
               kCreatedQuery = 1028;  // fcntl commands of Linux 6.10 and 6.12
 constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK | O_NOATIME;

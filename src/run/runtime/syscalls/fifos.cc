@@ -8,7 +8,6 @@ namespace ahead::run {
 namespace {
 
 constexpr char kReason[] = "opening a FIFO or device";
-constexpr int kLargeFile = 0100000;  // the kernel reports it; libc's is 0
 // The supervisor has a descriptor or three for each.
 constexpr int kMostChannels = 200;
 

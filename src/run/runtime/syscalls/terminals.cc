@@ -19,7 +19,6 @@ namespace {
 using Keystroke = Terminal::Keystroke;
 
 constexpr dev_t kControlling = 5 << 8 | 0, kMultiplexer = 5 << 8 | 2;
-constexpr int kLargeFile = 0100000;  // the kernel reports it; libc's is 0
 constexpr int kKeptFlags = O_ACCMODE | O_NONBLOCK | O_APPEND;
 // The kernel keeps 4,095 characters of input, and drops the rest of a line that is longer.
 constexpr size_t kMostKeys = 4000;

@@ -119,14 +119,20 @@ long find_cwd_of(const ProcName& owner, SharedFile& folder) {
   return 0;
 }
 
-// The entry may be changing. Its inode is one word, and the rest only helps to find a name.
-long find_file_of(const ProcName& owner, int fd, SharedFile& file) {
+long find_descriptor_of(const ProcName& owner, int fd, Descriptor& entry) {
+  if (owner.pid == process().pid) return entry = descriptor(fd), 0;
   static_assert(sizeof(Descriptor) <= sizeof(PeekedBytes));
   const InoTable& table = job().open_file_places.descriptors;
   PeekedBytes bytes;
   AHEAD_PASS(peek(owner, table.first_at - offsetof(Descriptor, ino) + fd * table.stride, bytes));
-  Descriptor entry;
   memcpy(&entry, bytes.data(), sizeof entry);
+  return 0;
+}
+
+// The entry may be changing. Its inode is one word, and the rest only helps to find a name.
+long find_file_of(const ProcName& owner, int fd, SharedFile& file) {
+  Descriptor entry;
+  AHEAD_PASS(find_descriptor_of(owner, fd, entry));
   file = {entry.ino, entry.folder, entry.mount};
   return 0;
 }

@@ -19,6 +19,8 @@ long depend_on_process(pid_t pid, pid_t real_pid);
 // may not be read.
 long find_cwd_of(const ProcName& owner, SharedFile& folder);
 long find_file_of(const ProcName& owner, int fd, SharedFile& file);
+// A copy of the entry, which may be changing unless it is the caller's own.
+long find_descriptor_of(const ProcName& owner, int fd, Descriptor& entry);
 
 // The kernel runs the runtime, but knows a local program by its mapping, also once it has been
 // moved or removed. Gives what /proc/PID/exe reads for such a one.

@@ -1,9 +1,12 @@
 #include "run/runtime/vfs/proc_texts.h"
 
+#include <bit>
+
 #include "run/runtime/kernel/kept_limits.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/other_processes.h"
+#include "run/runtime/vfs/proc_open_files.h"
 #include "run/runtime/vfs/proc_view.h"
 
 namespace ahead::run {
@@ -184,11 +187,46 @@ long read_once_named(const char* path, Text& text) {
   }
 }
 
+void add_octal(uint64_t number, Text& text) {
+  for (int digit = (static_cast<int>(std::bit_width(number)) + 2) / 3; digit >= 0; digit--)
+    text.add(Decimal(number >> 3 * digit & 7));
+}
+
+long describe_open_file(ProcName name, pid_t real_pid, Text& text) {
+  name.real_pid = real_pid;
+  Path path;
+  OpenFileFacts facts;
+  AHEAD_PASS(find_open_file_facts(name, path, facts));
+  Text real;
+  AHEAD_PASS(real.read(path.c_str()));
+  for (std::string_view rest = real.view(); !rest.empty(); text.add("\n")) {
+    const std::string_view line = next_word(rest, '\n');
+    const std::string_view label = line.substr(0, line.find('\t'));
+    const std::optional<uint64_t> value = label == "pos:"      ? facts.offset
+                                          : label == "flags:"  ? facts.flags
+                                          : label == "mnt_id:" ? facts.mount
+                                          : label == "ino:"    ? facts.inode
+                                                               : std::nullopt;
+    if (!value) {
+      text.add(line);
+    } else if (label == "flags:") {
+      text.add(label, "\t"), add_octal(*value, text);
+    } else {
+      text.add(label, "\t", Decimal(*value));
+    }
+  }
+  return 0;
+}
+
 long generate(const ProcName& name, Text& text) {
   if (name.kind == Kind::children) return list_children(name, text);
   Standing who;
   AHEAD_PASS(find_standing(name.pid, who));
   if (who.real_pid == 0 && name.kind != Kind::limits) return describe_zombie(name, who, text), 0;
+  if (name.kind == Kind::open_file) {
+    const long result = describe_open_file(name, who.real_pid, text);
+    return result == kRestart ? result : depend_on_process(name.pid, who.real_pid) ?: result;
+  }
   Path path;
   path.assign("/proc/self");  // for a zombie, only the labels are taken from it
   if (who.real_pid) real_folder_of(name, who.real_pid, path);

@@ -46,7 +46,12 @@ ProcName name_below(pid_t pid, pid_t tid, std::string_view rest) {
     if ((tid = to_pid(thread)) == 0) return {};
     name = next_name(rest);
   }
-  return {.kind = kind_in_process(name, next_name(rest).empty()), .pid = pid, .tid = tid};
+  const std::string_view below = next_name(rest);
+  static_assert(kMaxDescriptors - 1 <= UINT16_MAX);
+  if (const uint64_t fd = parse_decimal(below).value_or(kMaxDescriptors);
+      name == "fdinfo" && fd < kMaxDescriptors)
+    return {.kind = Kind::open_file, .fd = static_cast<uint16_t>(fd), .pid = pid, .tid = tid};
+  return {.kind = kind_in_process(name, below.empty()), .pid = pid, .tid = tid};
 }
 
 // Only a process itself knows which of its threads is which. Of another's, we know only the first.
@@ -184,7 +189,7 @@ long locate_zombie(std::string_view rest, Path& real, ProcName& name) {
   if (name.kind == Kind::none) return -ENOENT;
   const bool is_empty = first == "cmdline" || first.ends_with("maps");
   if (name.kind == Kind::descriptors || name.kind == Kind::offsets ||
-      (name.kind == Kind::kernels && !is_empty))
+      name.kind == Kind::open_file || (name.kind == Kind::kernels && !is_empty))
     name.kind = Kind::withheld;
   set_path(real, {name.tid ? "/proc/thread-self" : "/proc/self", rest});
   return 0;
