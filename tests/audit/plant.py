@@ -119,7 +119,7 @@ BUGS = {
         ("client/fuse/spool_replay.cc", "  return std::nullopt;\n}", "  return 0;\n}")],
         ("p127",), "history --trials spool --faults"),
     "killed-job-ends-at-once": Bug([
-        ("client/daemon/job_deadlines.cc", "if (last <= Clock::now()) return;", "if (last <= Clock::time_point::max()) return;")],
+        ("client/daemon/job_deadlines.cc", "sender->quiet_at = last;", "sender->quiet_at = std::min(last, Clock::now());")],
         ("p130",), "history --trials ended --faults"),
 }
 

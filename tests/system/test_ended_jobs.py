@@ -1,7 +1,9 @@
 """A job that has been ended must not change the share after others have gone on."""
+import os
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from file_rig import script_file
@@ -86,8 +88,8 @@ def test_a_job_that_lives_sends_an_expired_batch_again_and_it_applies_once(lab):
 def test_opening_the_descriptors_of_ahead_run_does_not_end_its_job(lab):
     office = lab.client("office")
     job = prepare(office, "echo new >result")
-    script = f"for link in /proc/{job.process.pid}/fd/*; do [[ $(readlink $link) != */job-* ]] || cat $link 2>&1 || :; done"
-    assert office.plain(script).output.endswith("Permission denied\n")
+    script = f"for link in /proc/{job.process.pid}/fd/*; do [[ $(readlink $link) != */ahead-exit ]] || wc -c <$link; done"
+    assert office.plain(script).output == "0\n"
     job.tell(), job.finish()
     assert office.plain("cat result").output == "new\n"
 
@@ -107,7 +109,6 @@ def test_a_clients_first_upload_over_a_slow_link_is_not_sent_twice(lab):
     assert office.wire_bytes()[0] < 1.5 * size
 
 
-@pytest.mark.known_bug("tdesc1", race=True)
 def test_a_job_whose_daemon_is_killed_has_no_effect_once_it_has_ended(lab):
     office, centre = lab.client("office", rtt="3s"), lab.client("centre")
     centre.plain("echo start >result")
@@ -123,7 +124,6 @@ def test_a_job_whose_daemon_is_killed_has_no_effect_once_it_has_ended(lab):
     assert centre.plain("cat result").output == at_its_end
 
 
-@pytest.mark.known_bug("tdesc3")
 def test_a_job_can_be_killed_while_its_daemon_is_stopped(lab):
     office = lab.client("office")
     job = prepare(office, ":")
@@ -134,11 +134,63 @@ def test_a_job_can_be_killed_while_its_daemon_is_stopped(lab):
         office.daemon("resume")
 
 
+def test_a_job_that_is_killed_while_its_daemon_is_stopped_still_outlasts_its_changes(lab):
+    office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
+    job = prepare(office, "echo old >>result")
+    office.link("--cut"), job.tell()
+    eventually(lambda: not has_no_batches(office))
+    office.daemon("pause"), job.process.kill(), job.finish(None), office.daemon("resume")
+    check_that_a_later_save_stands(office, centre)
+
+
+def test_a_process_that_outlives_ahead_run_and_dies_with_its_job_outlasts_its_changes(lab):
+    """As when a batch system kills what a job has left behind. The long round trip gives the batch six seconds to live."""
+    office, centre = lab.client("office", rtt="1s"), lab.client("centre")
+    centre.plain("echo start >result")
+    os.mkfifo(lab.scratch / "go")
+    script = f"exec 3>>result; (read <{lab.scratch}/go; echo old >&3; exec sleep 1000) &>/dev/null & echo $!"
+    process = Path("/proc", office.run(script).output.strip())
+    supervisor = int((process / "stat").read_text().rpartition(")")[2].split()[1])
+    with open(lab.scratch / "go", "w") as go:
+        eventually(lambda: has_no_batches(office))
+        office.link("--cut"), go.write("\n")
+    eventually(lambda: not has_no_batches(office))
+    os.kill(supervisor, signal.SIGKILL)
+    eventually(lambda: not process.exists())
+    check_that_a_later_save_stands(office, centre)
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL], ids=["SIGTERM", "SIGKILL"])
+def test_a_call_on_the_mount_that_fails_as_its_daemon_ends_has_no_later_effect(lab, ending):
+    office, centre = lab.client("office", rtt="1s"), lab.client("centre")
+    centre.plain("echo start >result")
+    program = script_file(lab, 'import os\nfile = os.open("result", os.O_WRONLY)\nprint(flush=True), input(), os.ftruncate(file, 1)')
+    caller = office.start_plain(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
+    caller.read_line()
+    eventually(lambda: has_no_batches(office))
+    office.link("--cut"), caller.tell()
+    eventually(lambda: not has_no_batches(office))
+    os.kill(office.pid, ending), caller.finish(1)
+    centre.plain("echo new >result")
+    office.link("--heal"), time.sleep(2)  # for it to arrive
+    assert centre.plain("cat result").output == "new\n"
+
+
+def test_a_daemon_stops_if_nobody_can_hold_up_its_jobs(lab):
+    office = lab.client("office")
+    children = Path(f"/proc/{office.pid}/task/{office.pid}/children").read_text().split()
+    keeper, = [child for child in children if Path(f"/proc/{child}/comm").read_text() == "ahead-exits\n"]
+    os.kill(int(keeper), signal.SIGKILL)
+    eventually(lambda: "ahead-exits has died" in lab.logs()["office"])
+    office.daemon("stop"), office.daemon("start")
+    assert office.run("echo ran").output == "ran\n"
+
+
 @pytest.mark.parametrize("mishap", ["error=EIO", "signal=SIGKILL"])
 def test_a_job_that_ends_as_it_starts_leaves_no_supervisor_to_hold_its_output(lab, mishap):
     """As when the daemon dies, or `ahead run` is killed, between the fork of the supervisor and the word to begin."""
     office, calls = lab.client("office"), lab.scratch / "calls"
     traced = f"strace -o {calls} -e trace=openat"
     office.plain(f"{traced} {BIN}/ahead run -- true")
-    number = calls.read_text().partition("/job-")[0].count("openat(")
+    number = calls.read_text().rpartition('"/proc/self/fd/')[0].count("openat(")
     assert office.plain(f"{traced} -e inject=openat:{mishap}:when={number} {BIN}/ahead run -- echo ran | cat", None, timeout=30).output == ""

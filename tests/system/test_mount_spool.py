@@ -99,7 +99,6 @@ def test_late_writes_do_not_land_on_what_a_colleague_has_saved(lab, change):
     assert set_aside(far) == {".written": b"\0late"} and "set-aside" in lab.logs()["far"]
 
 
-@pytest.mark.known_bug("spool1", race=True)
 def test_what_a_killed_daemon_had_sent_does_not_land_on_a_later_save(lab):
     """The long round trip gives the batch ten seconds to live."""
     near, far = lab.client("near"), lab.client("far", "2s", **STREAMS)

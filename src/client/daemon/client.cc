@@ -69,8 +69,12 @@ class Daemon final : public Client {
   }
 
   void stop() override {
+    call<bool>([&](auto done) { done(is_stopping_ = true); });
+    while (!mount_deadlines_.is_quiet()) std::this_thread::sleep_for(std::chrono::milliseconds(2));
     call<bool>([&](auto done) {
       engine_.stop();
+      for (auto& [batch, fail] : std::exchange(too_late_, {}))
+        engine_.submit(std::move(batch), nullptr, std::move(fail));
       done(true);
     });
   }
@@ -105,7 +109,6 @@ class Daemon final : public Client {
 
   bool is_leased(std::span<const Guess> guesses) override { return engine_.leases().use(guesses); }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
-  JobDeadlines& job_deadlines() override { return engine_.job_deadlines(); }
   std::shared_ptr<void> keep_jobs_from(Ino file) override {
     asio::post(io_, [this, file] { jobs_.keep_from(file); });
     return {nullptr, [this, file](void*) { asio::post(io_, [this, file] { jobs_.allow(file); }); }};
@@ -197,12 +200,17 @@ class Daemon final : public Client {
 
   void submit(Batch batch, std::function<void(Result<Verdict>)> done) override {
     asio::post(io_, [this, batch = std::move(batch), done = std::move(done)]() mutable {
+      if (is_stopping_ && !engine_.stopped())
+        return void(too_late_.emplace_back(std::move(batch), std::move(done)));
       auto holding = engine_.held_locks().hold_up_jobs(batch.guards);
-      engine_.submit(std::move(batch), nullptr,
-                     [holding, done = std::move(done)](Result<Verdict> verdict) mutable {
-                       holding.reset();
-                       done(std::move(verdict));
-                     });
+      auto on_its_way = note_expiry(batch);
+      engine_.submit(
+          std::move(batch), nullptr,
+          [holding, on_its_way, done = std::move(done)](Result<Verdict> verdict) mutable {
+            holding.reset();
+            on_its_way.reset();
+            done(std::move(verdict));
+          });
     });
   }
 
@@ -287,6 +295,15 @@ class Daemon final : public Client {
   }
 
  private:
+  std::shared_ptr<void> note_expiry(const Batch& batch) {
+    if (!batch.expires) return nullptr;
+    const Date& date = batch.expires->date;
+    const std::optional<Date> now = engine_.clock_of(date.volume);
+    // At any other sequencer it has expired already.
+    if (!now || now->epoch != date.epoch) return nullptr;
+    return mount_deadlines_.add(std::chrono::nanoseconds(date.time - now->time));
+  }
+
   void note_volumes_down() {
     const std::lock_guard lock(down_mutex_);
     const auto before = std::exchange(down_since_, {});
@@ -378,6 +395,10 @@ class Daemon final : public Client {
   mutable std::mutex down_mutex_;
   std::map<VolumeId, Clock::time_point> down_since_;
   std::atomic<uint64_t> last_unsaved_writes_ = 0;
+  MountDeadlines mount_deadlines_;
+  bool is_stopping_ = false;
+  // What the mount has submitted since. It is never sent.
+  std::vector<std::pair<Batch, std::function<void(Result<Verdict>)>>> too_late_;
   Engine engine_;
   TempRecovery temp_recovery_;
   JobServer jobs_;

@@ -34,7 +34,8 @@ class Client {
   // Returns once a server has accepted the user, with the root folder's inode in the cache.
   static Result<std::unique_ptr<Client>> start(const ClientConfig& config);
   virtual ~Client() = default;
-  // Makes every waiting and later call fail with EIO, so that their threads can be joined.
+  // Makes every waiting and later call fail with EIO, so that their threads can be joined. It
+  // first waits until the changes that are on their way have been judged or have expired.
   virtual void stop() = 0;
 
   virtual const Identity& user() const = 0;  // whose groups may change at any time
@@ -62,7 +63,6 @@ class Client {
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
   virtual bool is_leased(std::span<const Guess> guesses) = 0;
   virtual HeldLocks& held_locks() = 0;
-  virtual JobDeadlines& job_deadlines() = 0;
   // While the result lasts, a job's batch that uses this file is not sent.
   virtual std::shared_ptr<void> keep_jobs_from(Ino file) = 0;
   // The result stands for writes of the mount's, until they have been judged. What jobs do with

@@ -10,54 +10,64 @@ constexpr size_t kLeastWindow = kMiB;
 
 }  // namespace
 
-void JobDeadlines::add(StreamId job) {
-  const std::lock_guard lock(mutex_);
-  jobs_.try_emplace(job);
+std::shared_ptr<void> MountDeadlines::add(std::chrono::nanoseconds life) {
+  const auto place = state_->expired_by.insert(surely_after(life));
+  state_->sender->quiet_at = *state_->expired_by.rbegin();
+  return {nullptr, [state = state_, place](void*) {
+            state->expired_by.erase(place);
+            state->sender->quiet_at = *state->expired_by.rbegin();
+          }};
+}
+
+void JobDeadlines::Job::publish() const {
+  Clock::time_point last;
+  for (const auto& [id, sending] : unjudged) last = std::max(last, sending.expired_by);
+  sender->quiet_at = last;
+}
+
+uint64_t JobDeadlines::add(StreamId job) {
+  return (jobs_[job].sender = ExitTable::add_sender())->ticket;
 }
 
 void JobDeadlines::remove(StreamId job) {
-  const std::lock_guard lock(mutex_);
-  jobs_.erase(job);
-  judged_.notify_all();
+  jobs_.at(job).sender->has_ended = true;
+  removed_.push_back(job);
+  std::erase_if(removed_, [this](StreamId one) {
+    return jobs_.at(one).sender->quiet_at.load() <= Clock::now() && jobs_.erase(one);
+  });
 }
 
-bool JobDeadlines::has(StreamId job) {
-  const std::lock_guard lock(mutex_);
-  return jobs_.contains(job);
+bool JobDeadlines::is_alive(StreamId job) const {
+  const auto found = jobs_.find(job);
+  return found != jobs_.end() && !found->second.sender->has_ended;
 }
 
-void JobDeadlines::detach(StreamId job) {
-  const std::lock_guard lock(mutex_);
-  if (const auto found = jobs_.find(job); found != jobs_.end()) found->second.is_detached = true;
-}
+void JobDeadlines::detach(StreamId job) { jobs_.at(job).sender->is_detached = true; }
 
 std::optional<Expiry> JobDeadlines::expiry_for(const Batch& batch, std::optional<Date> clock,
                                                Time round_trip, size_t queued_bytes) {
-  const std::lock_guard lock(mutex_);
-  const auto found = jobs_.find(batch.stream);
-  if (!batch.expires || found == jobs_.end() || found->second.has_ended) return batch.expires;
-  Job& job = found->second;
+  if (!batch.expires || !is_alive(batch.stream)) return batch.expires;
+  Job& job = jobs_.at(batch.stream);
   const Clock::duration queueing = time_per_kib_ * static_cast<int64_t>(queued_bytes / kKiB);
   const std::chrono::nanoseconds life =
       first_life(round_trip) + 2 * std::max(queueing, job.last_wait);
   // An earlier copy may still be on its way.
   Sending& sending = job.unjudged[batch.id];
-  sending = {Clock::now(),
-             std::max(sending.expired_by, clock ? surely_after(life) : Clock::time_point::max()),
-             queued_bytes, std::chrono::nanoseconds(round_trip)};
+  sending = {Clock::now(), std::max(sending.expired_by, surely_after(life)), queued_bytes,
+             std::chrono::nanoseconds(round_trip)};
+  job.publish();
+  if (job.sender->has_ended) return batch.expires;
   if (!clock) return std::nullopt;
   clock->time += life.count();
   return Expiry{*clock};
 }
 
 size_t JobDeadlines::window_for(StreamId stream, Time round_trip) {
-  const std::lock_guard lock(mutex_);
   if (!jobs_.contains(stream)) return SIZE_MAX;
   return std::max<size_t>(kLeastWindow, first_life(round_trip) / 2 / time_per_kib_ * kKiB);
 }
 
 bool JobDeadlines::note_verdict(const Verdict& verdict) {
-  const std::lock_guard lock(mutex_);
   const auto found = jobs_.find(verdict.stream);
   if (found == jobs_.end()) return false;
   Job& job = found->second;
@@ -73,21 +83,8 @@ bool JobDeadlines::note_verdict(const Verdict& verdict) {
   // Those behind it will be skipped.
   if (verdict.outcome != Verdict::Outcome::passed)
     job.unjudged.erase(job.unjudged.upper_bound(verdict.id), job.unjudged.end());
-  judged_.notify_all();
-  return verdict.has_expired() && !job.has_ended;
-}
-
-void JobDeadlines::wait_out(StreamId job) {
-  std::unique_lock lock(mutex_);
-  for (auto found = jobs_.find(job); found != jobs_.end(); found = jobs_.find(job)) {
-    if (found->second.is_detached && !found->second.has_ended) return;
-    found->second.has_ended = true;
-    Clock::time_point last;
-    for (const auto& [id, sending] : found->second.unjudged)
-      last = std::max(last, sending.expired_by);
-    if (last <= Clock::now()) return;
-    judged_.wait_until(lock, last);
-  }
+  job.publish();
+  return verdict.has_expired() && !job.sender->has_ended;
 }
 
 }  // namespace ahead::client

@@ -2,15 +2,15 @@
 //
 // A batch in a connection's buffers cannot be recalled, and after an outage it would land on top of
 // what a colleague has saved meanwhile. So each batch with a change expires soon after it is sent,
-// and is sent again only while its job lives. `ahead run` cannot end, even by SIGKILL, until all of
-// them have been judged or have expired: see client/fuse/job_files.cc.
+// and is sent again only while its job lives. Neither the job nor the daemon can end, even by
+// SIGKILL, until all of them have been judged or have expired: see client/fuse/exit_keeper.h.
 #pragma once
 
-#include <condition_variable>
 #include <map>
-#include <mutex>
+#include <set>
 
 #include "base/clock.h"
+#include "client/daemon/exit_table.h"
 #include "wire/protocol/batch.h"
 
 namespace ahead::client {
@@ -26,13 +26,30 @@ inline Clock::time_point surely_after(std::chrono::nanoseconds life) {
   return Clock::now() + life + life / kWorstDrift;
 }
 
-// For any thread.
+// The same for the mount's changes, which come with their expiry. On the engine's thread.
+class MountDeadlines {
+ public:
+  // For a change that is about to be sent. Keep the result until its verdict.
+  std::shared_ptr<void> add(std::chrono::nanoseconds life);
+  bool is_quiet() const { return state_->sender->quiet_at.load() <= Clock::now(); }  // any thread
+
+ private:
+  struct State {
+    std::shared_ptr<ExitTable::Sender> sender = ExitTable::add_sender();
+    std::multiset<Clock::time_point> expired_by = {Clock::time_point()};
+  };
+
+  const std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+// On the engine's thread.
 class JobDeadlines {
  public:
-  void add(StreamId job);
+  // Returns JobWelcome::exit_ticket.
+  uint64_t add(StreamId job);
   // Whatever is sent for it from then on has expired already.
   void remove(StreamId job);
-  bool has(StreamId job);
+  bool is_alive(StreamId job) const;
   // Its command has ended in good order, so its background processes may outlive `ahead run`.
   void detach(StreamId job);
 
@@ -45,8 +62,6 @@ class JobDeadlines {
   size_t window_for(StreamId stream, Time round_trip);
   // Returns whether its batch has come too late, and is to be sent again.
   bool note_verdict(const Verdict& verdict);
-  // Ends the job unless it is detached, and returns once none of its batches can pass any more.
-  void wait_out(StreamId job);
 
  private:
   struct Sending {
@@ -57,12 +72,12 @@ class JobDeadlines {
   struct Job {
     std::map<uint64_t, Sending> unjudged;  // by batch
     Clock::duration last_wait{};           // for a verdict, which tells of an overloaded server
-    bool is_detached = false;
-    bool has_ended = false;
+    std::shared_ptr<ExitTable::Sender> sender;
+
+    void publish() const;
   };
 
-  std::mutex mutex_;
-  std::condition_variable judged_;
+  std::vector<StreamId> removed_;  // they stay among the jobs until they are quiet
   std::map<StreamId, Job> jobs_;
   // A guess at first, which is a link of 20 Mbit/s. A wrong one costs only a second sending.
   Clock::duration time_per_kib_ = std::chrono::microseconds(400);

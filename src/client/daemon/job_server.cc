@@ -219,6 +219,9 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
       reader = leases.new_reader();
     job->lease_reader = reader;
   }
+  const Fd& exit_file = ExitTable::exit_file();
+  if (may_map && exit_file && !job->socket->send_descriptor(exit_file.get()))
+    return send(*job, JobRefused{"the client has too many files open to start a job"});
   leases.note_activity();
   job->hello = std::move(hello);
   Link& link = engine_.link();
@@ -227,8 +230,9 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   engine_.take_numbers(kJobInos, [this, job, &link, charged = charge(job, 4 * kQuestionBytes)](
                                      Result<InoRange> numbers) {
     if (!numbers) return send(*job, JobRefused{numbers.error().message});
+    if (!job->socket) return;
+    const uint64_t ticket = engine_.job_deadlines().add(StreamId{numbers->first});
     job->stream = StreamId{numbers->first};
-    if (job->socket) engine_.job_deadlines().add(*job->stream);
     send(*job, JobWelcome{.stream = *job->stream,
                           .user = engine_.user(),
                           .segments_folder = engine_.cache().folder_for_jobs(),
@@ -243,7 +247,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .boot_time = boot_time(),
                           .groups_generation = engine_.groups_generation(),
                           .cannot_fence = link.version() < kFenceStreamVersion,
-                          .cannot_move_locks = !can_move_locks(engine_.router(), link)});
+                          .cannot_move_locks = !can_move_locks(engine_.router(), link),
+                          .exit_ticket = ExitTable::exit_file() ? ticket : 0});
     share_undo();
     send(*job, InoRange{numbers->first + 1, numbers->count - 1});
     if (!engine_.router().trouble().empty()) handle(job, AskLink{});

@@ -4,6 +4,7 @@
 #include "base/config/command_line.h"
 #include "base/log.h"
 #include "base/program.h"
+#include "client/fuse/exit_keeper.h"
 #include "client/fuse/gate.h"
 #include "client/fuse/mount.h"
 #include "client/fuse/mount_point.h"
@@ -29,6 +30,8 @@ Status run(const Arguments& arguments) {
   const auto credentials = Credentials::load(config->credentials);
   AHEAD_TRY(credentials);
   const auto holder = credentials->holder();
+  const auto keeper = ExitKeeper::start(config->folder);
+  AHEAD_TRY(keeper);
   std::unique_ptr<SharedHost> host;
   std::unique_ptr<Client> client;
   const auto connect = [&] {
@@ -57,6 +60,7 @@ Status run(const Arguments& arguments) {
   while (sigwaitinfo(&ending, nullptr) < 0) continue;
   log_info("stopping");
   if (gate) gate->reset();
+  if (keeper->has_died()) return Error{EIO, concat("its process ", kExitKeeperName, " has died")};
   return {};
 }
 
@@ -66,6 +70,8 @@ Status run(const Arguments& arguments) {
 int main(int argc, char** argv) {
   if (argc == 1 && std::string_view(argv[0]) == ahead::client::mount::kSyncHelperName)
     ahead::client::mount::run_sync_helper();
+  if (argc == 2 && std::string_view(argv[0]) == ahead::client::mount::kExitKeeperName)
+    ahead::client::mount::run_exit_keeper(argv[1]);
   const ahead::Command command = {
       "client",
       "Run your client daemon, or a shared host's, and mount the share",

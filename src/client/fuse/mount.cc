@@ -36,7 +36,6 @@ fuse_lowlevel_ops all_operations() {
   add_lock_operations(operations);
   add_xattr_operations(operations);
   add_page_operations(operations);
-  add_job_file_operations(operations);
   return operations;
 }
 

@@ -22,7 +22,8 @@ namespace {
 
 bool is_dead_mount(const std::string& path) {
   struct statfs found;
-  return statfs(path.c_str(), &found) != 0 && errno == ENOTCONN;
+  // The second is for a call that has waited while a killed daemon was ending.
+  return statfs(path.c_str(), &found) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
 }
 
 // Puts a new mount beneath the one at `path`, and returns its /dev/fuse. That takes root, and

@@ -414,8 +414,7 @@ void OpenInode::send(Parcel& parcel, bool pipelined) {
   parcel.expired_by = {};
   // One that the next daemon may send again must not then arrive a second time.
   const bool may_overwrite = std::ranges::any_of(parcel.writes, overwrites);
-  if (const Deadline deadline = share_.deadline(ino_, life_);
-      deadline.expires && (may_overwrite || parcel.spooled)) {
+  if (const Deadline deadline = share_.deadline(ino_, life_); deadline.expires) {
     batch.expires = {deadline.expires->date, ino_, next_version_};
     if (may_overwrite) parcel.expired_by = deadline.passed_by;
   }

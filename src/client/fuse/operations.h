@@ -12,8 +12,6 @@ void add_file_operations(fuse_lowlevel_ops& operations);
 void add_folder_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 void add_xattr_operations(fuse_lowlevel_ops& operations);
-// Comes last, since it passes on to the others what is not about such a file.
-void add_job_file_operations(fuse_lowlevel_ops& operations);
 
 // Answers kListByCookies.
 Status list_by_cookies(Request& request, fuse_file_info* file, const void* seed);

@@ -69,19 +69,21 @@ Result<uint32_t> DaemonSocket::receive_length() {
     do {
       got = receive_with_descriptor(socket_.get(), bytes, passed, 0);
     } while (got == -EINTR);
-    if (passed >= 0) (index_ ? lease_uses_ : index_) = Fd(passed);
+    Fd owned(passed);  // none if we have too many files open
     if (got <= 0 || !read_exactly(socket_.get(), bytes.subspan(got))) return daemon_gone();
+    if (length == 0) passed_.push_back(std::move(owned));
   }
   return length;
 }
 
 Result<Fd> DaemonSocket::open_index() const {
-  if (!index_) return Error{EMFILE, "the client daemon could not pass its cache to this process"};
-  return open_file("/proc/self/fd/" + std::to_string(index_.get()), O_RDONLY);
+  if (passed_.empty() || !passed_[0])
+    return Error{EMFILE, "the client daemon could not pass its cache to this process"};
+  return open_file("/proc/self/fd/" + std::to_string(passed_[0].get()), O_RDONLY);
 }
 
 Result<Fd> DaemonSocket::open_lease_uses() const {
-  Fd copy(::fcntl(lease_uses_.get(), F_DUPFD_CLOEXEC, 0));
+  Fd copy(::fcntl(passed_.at(1).get(), F_DUPFD_CLOEXEC, 0));
   if (!copy) return system_error("the client's table of read leases");
   return copy;
 }

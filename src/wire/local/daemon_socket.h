@@ -22,6 +22,9 @@ class DaemonSocket {
   Result<Fd> open_index() const;
   // The same for the LeaseUses, if JobWelcome::lease_reader is set.
   Result<Fd> open_lease_uses() const;
+  // Needs JobWelcome::exit_ticket to be set.
+  const Fd& exit_file() const { return passed_.back(); }
+  void close_passed() { passed_.clear(); }
   int fd() const { return socket_.get(); }
 
  private:
@@ -30,7 +33,7 @@ class DaemonSocket {
   Result<uint32_t> receive_length();
 
   Fd socket_;
-  Fd index_, lease_uses_;
+  std::vector<Fd> passed_;  // before the JobWelcome, in their order
 };
 
 }  // namespace ahead::inline wire

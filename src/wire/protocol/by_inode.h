@@ -17,10 +17,6 @@ inline constexpr char kByInodeFolder[] = ".ahead-inodes";
 // locks when that is closed. It says so with these flags, which mean nothing else for such a file.
 inline constexpr int kKeepsLocks = O_ASYNC | O_NOFOLLOW;
 
-// With a job's StreamId in decimal, the name of an empty file there, which `ahead run` opens with
-// the same flags. Closing it ends the job: see client/daemon/job_deadlines.h.
-inline constexpr char kJobFilePrefix[] = "job-";
-
 // An ioctl by which locks of a job on that file become the mount's: see Mutation::kTakeOver. It
 // succeeds if there are none, and gives EINVAL if the servers are too old.
 struct JobsLocks {

@@ -65,10 +65,12 @@ struct JobWelcome {
   uint64_t groups_generation = 0;  // of `user`: see AssumedGroups
   bool cannot_fence = false;       // the servers are too old for a FenceStream
   bool cannot_move_locks = false;  // some are too old for Mutation::kTakeOver
+  // If not 0, a last descriptor has come, of the exit file: see wire/local/exit_hold.h.
+  uint64_t exit_ticket = 0;
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
                plain_programs, user_namespace, clock, lease_reader, boot_time)
-  AHEAD_ADDED_FIELDS(groups_generation, cannot_fence, cannot_move_locks)
+  AHEAD_ADDED_FIELDS(groups_generation, cannot_fence, cannot_move_locks, exit_ticket)
 };
 
 // The job has a guarded $TMPDIR at this place: see wire/local/temp_folder.h. If it leaves it so,

@@ -50,6 +50,11 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   return JobClient{std::move(mount), std::move(*mounts), std::move(*socket), std::move(*welcome)};
 }
 
+Result<Fd> JobClient::hold_exit(uint64_t flags) const {
+  if (welcome.exit_ticket == 0) return Fd();
+  return wire::hold_exit(socket.exit_file(), welcome.exit_ticket | flags);
+}
+
 Error lost_writes(int error) {
   return {EIO, std::string("not all that the command wrote to the share was saved: ") +
                    std::strerror(error)};

@@ -2,6 +2,7 @@
 
 #include "run/supervisor/start/options.h"
 #include "wire/local/daemon_socket.h"
+#include "wire/local/exit_hold.h"
 #include "wire/local/mount_table.h"
 
 namespace ahead::run {
@@ -14,6 +15,8 @@ struct JobClient {
   // differently on the way. Empty unless that matters here, so that the job must use the plain
   // mount.
   std::string why_paths_need_kernel() const;
+  // See wire/local/exit_hold.h.
+  Result<Fd> hold_exit(uint64_t flags = 0) const;
 
   MountEntry mount;                 // of the whole share
   std::vector<MountEntry> aliases;  // the other places where it, or a part of it, is mounted

@@ -203,13 +203,10 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
     supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
   }
   theirs = Fd();
-  // After the fork, since any close of it ends the job: see client/daemon/job_deadlines.h.
-  const Result<Fd> job_file =
-      open_file(concat(client.mount.point, "/", kByInodeFolder, "/", kJobFilePrefix,
-                       static_cast<uint64_t>(client.welcome.stream)),
-                O_RDONLY | kKeepsLocks);
-  if (!job_file && temp) clean_up(*temp);
-  AHEAD_TRY(job_file);
+  const Result<Fd> hold = client.hold_exit(kUnlessDetached);
+  if (!hold && temp) clean_up(*temp);
+  AHEAD_TRY(hold);
+  client.socket.close_passed();
   ::send(ours.get(), "", 1, MSG_NOSIGNAL);
 
   const std::optional<int> status = await_status(ours, signals);

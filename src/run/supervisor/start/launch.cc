@@ -206,7 +206,7 @@ void end_with_parent(pid_t parent) {
   if (const pid_t now = ::getppid(); now != parent && now != 0) ::_exit(125);
 }
 
-Result<Launched> launch(const JobOptions& options, const JobClient& client, const TempGuard& temp,
+Result<Launched> launch(const JobOptions& options, JobClient& client, const TempGuard& temp,
                         const sigset_t& mask, const std::vector<int>& keep) {
   const RaisedLimit limits[] = {RaisedLimit(RLIMIT_NOFILE), RaisedLimit(RLIMIT_FSIZE)};
   AHEAD_TRY(hide(create_job_memory(), kJobFd));
@@ -247,6 +247,11 @@ Result<Launched> launch(const JobOptions& options, const JobClient& client, cons
   std::set<int> kept(keep.begin(), keep.end());
   kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, kRuntimeFd, notes->get(), sinks->get()});
   kept.insert(mounts->release());
+  // Until we have ended, nobody can reap the processes that outlive `ahead run` either.
+  Result<Fd> exit_hold = client.hold_exit();
+  AHEAD_TRY(exit_hold);
+  if (*exit_hold) kept.insert(exit_hold->release());
+  client.socket.close_passed();
   close_all_but(std::move(kept));
   ::setpgid(0, 0);
   if (::chdir("/") < 0) return system_error("/");

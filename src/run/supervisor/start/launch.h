@@ -21,7 +21,7 @@ struct Launched {
 // Sets up the job's memory, and starts its first process with the caller's descriptors and this
 // signal mask. The supervisor must have no other thread yet. Afterwards it has none of those
 // descriptors but standard error and `keep`, and its own process group.
-Result<Launched> launch(const JobOptions& options, const JobClient& client, const TempGuard& temp,
+Result<Launched> launch(const JobOptions& options, JobClient& client, const TempGuard& temp,
                         const sigset_t& mask, const std::vector<int>& keep);
 
 // Replaces this process with the command, or ends it as a shell would.

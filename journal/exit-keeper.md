@@ -1,0 +1,41 @@
+# Nobody sees a sender die before its changes have expired
+
+Closes tdesc1, spool1 and tdesc3, which [dead-jobs](dead-jobs.md) and [write-spool](write-spool.md) had left.
+
+## The problem
+
+`ahead run` kept a file of the mount open, and the daemon answered its close once the job's batches had expired. So the daemon's death ended the wait (tdesc1), and gave the mount's
+callers their errors at once (spool1). A stopped daemon never ended it (tdesc3). Reading showed two more holes. A supervisor that was killed first made the daemon forget the job, so nobody
+waited. And a daemon that was stopped in good order failed its callers while their changes were on the way.
+
+## The change
+
+The file is now served by [a small process of its own](../src/client/fuse/exit_keeper.h), which reads the times of expiry from shared memory. `ahead run`, the supervisor **and the daemon** each hold it open.
+
+The kernel sends FLUSH for each of a dying process's files before it releases any of them. So while a killed daemon waits for the keeper, its `/dev/fuse`, its jobs' sockets and the lock on its folder
+stay open. No caller gets an error, no job hears of the death, and no new daemon starts. A killed supervisor's children stay zombies for as long, which covers the processes that outlive `ahead run`.
+
+A process names its job by a `read` at a secret offset. The kernel passes the same `lock_owner` with that and with its FLUSH, so a child's close, or a search through `/proc`, does nothing.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Tell the supervisor and the spool each deadline before sending | Not built. It is a message for each batch, and `SIGKILL` of `ahead run` still needs somebody to answer a close |
+| A helper that holds a copy of `/dev/fuse` | Not built. It serves the mount alone, and the daemon is seen to be dead too early |
+| The supervisor traces a thread of `ahead run`, and reaps it late | Not built. Yama and containers forbid that, and a batch system kills both |
+| Make every write conditional on the file's version | Not built. A far writer would never win against a near one, and renames have no version |
+| A keeper with a mount of its own | Chosen |
+
+## What it costs
+
+One process and one unattached mount for each daemon. A job makes six calls on it, where it made four on the share's mount. A daemon that is killed with changes on their way lingers for
+their life, which is 2 s and four round trips as a rule. An idle one ends at once.
+
+## What remains is I
+
+If the keeper is killed in the same instant as the daemon, no process is left to hold anything, and the kernel fails the mount's calls at once. A request that an NFS client has sent can likewise be carried out after its caller was killed.
+If the keeper is frozen too, as with the daemon's whole control group, jobs cannot end until it is thawed: FLUSH is the only wait in a dying process that an ordinary user can control, and no signal ends it.
+If the keeper alone dies, the daemon stops with an error, so that its service manager starts both again.
+
+**Tests.** `tests/system/test_ended_jobs.py` and `test_mount_spool.py`. The three that were expected to fail pass unchanged.
