@@ -31,11 +31,12 @@ def run_here(flow, options):
         if trouble:
             cells[1 if rows[1].local else 0] = trouble
         print(flow, *cells, flush=True)
+        print(f"{flow} waited for:", *(f"[{row.cells()[-1]}]" for row in rows if row.share), file=sys.stderr)
 
 
 def run_apart(flow, options):
     """Even the clearing up has a limit, since a build server that is stuck does not stop when asked."""
-    command = [sys.executable, __file__, "--only", flow, "--patience", str(options.patience)]
+    command = [sys.executable, __file__, "--only", flow, "--launcher", options.launcher, "--patience", str(options.patience)]
     done = subprocess.run(["timeout", "-s", "KILL", str(4 * options.patience), *command], stdout=subprocess.PIPE, text=True)
     return done.stdout.strip() or f"{flow} FAILED -"
 
@@ -44,6 +45,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--at-once", type=int, default=6)
     parser.add_argument("--patience", type=float, default=30, help="seconds after which a step on the share is given up")
+    parser.add_argument("--launcher", choices=["shell", "run"], default="shell")
     parser.add_argument("--only", choices=FLOWS, metavar="FLOW")
     options = parser.parse_args(namespace=argparse.Namespace(flags=[]))
     if options.only:

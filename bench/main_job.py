@@ -1,17 +1,16 @@
 """The main job as an engineer meets it: make prints its commands on a terminal, and a colleague edits during one build."""
 import argparse
 import contextlib
-import os
-import pty
+import json
 import random
 import re
-import time
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
 from builds import workspace
-from measure import RTT, Times, Twin, benchmark, milliseconds
+from measure import PATIENCE, RTT, Times, Twin, benchmark, milliseconds
+from terminal import on_a_terminal
 
 from harness import BIN, Client, Lab
 from harness.workspace import DIGEST, LIBRARIES, edit, shared_header
@@ -32,17 +31,10 @@ done
 """
 
 
-def on_a_terminal(command: list[str], folder: Path) -> tuple[float, Counter[int]]:
+def time_printing(command: list[str], folder: Path) -> tuple[float, Counter[int]]:
     """Its seconds, and how often it printed each byte, since parallel commands print in any order."""
-    started, printed = time.monotonic(), b""
-    pid, screen = pty.fork()
-    if pid == 0:
-        os.execvp("env", ["env", "-C", str(folder), *command])
-    with open(screen, "rb", buffering=0) as reader, contextlib.suppress(OSError):  # EIO once the last writer has gone
-        while more := reader.read(1 << 16):
-            printed += more
-    assert os.waitpid(pid, 0)[1] == 0, f"{command} failed: {printed[-1000:]!r}"
-    return time.monotonic() - started, Counter(re.sub(rb"ahead: .*\n", b"", printed))
+    seconds, printed = on_a_terminal(command, folder, PATIENCE)
+    return seconds, Counter(re.sub(rb"ahead: .*\n", b"", printed))
 
 
 @contextlib.contextmanager
@@ -58,14 +50,15 @@ def colleague_editing(twin: Twin, stop: Path) -> Iterator[None]:
 
 def time_build(row: Times, twin: Twin, office: Client, launcher: str, jobs: int, with_colleague: bool) -> None:
     make, before = ["make", f"-j{jobs}"], office.wire_bytes()
+    stats = office.lab.scratch / "stats.json"
+    ahead = [str(BIN / "ahead"), launcher, "--stats", str(stats), "--"]
     with colleague_editing(twin, office.lab.scratch / "stop") if with_colleague else contextlib.nullcontext():
-        seconds, printed = on_a_terminal([str(BIN / "ahead"), launcher, "--", *make], office.mount / twin.name)
-    up, down = (now - then for now, then in zip(office.wire_bytes(), before))
-    local_seconds, expected = on_a_terminal(make, twin.folder)
+        seconds, printed = time_printing(ahead + make, office.mount / twin.name)
+    row.note_share(office, before, seconds, json.loads(stats.read_text()))
+    local_seconds, expected = time_printing(make, twin.folder)
     assert printed == expected, f"{row.name}: the build printed something else"
     twin.both(DIGEST)
-    for samples, sample in (row.share, seconds), (row.local, local_seconds), (row.bytes_up, up), (row.bytes_down, down):
-        samples.append(sample)
+    row.local.append(local_seconds)
 
 
 @benchmark

@@ -71,14 +71,17 @@ class Times:
     def time_share(self, client, script, *flags, cwd, plain=False, timeout=PATIENCE):
         before = client.wire_bytes()
         job = (client.plain if plain else client.run)(script, *flags, cwd=cwd, timeout=timeout)
-        self.share.append(job.seconds)
-        for total, now, then in zip((self.bytes_up, self.bytes_down), client.wire_bytes(), before):
-            total.append(now - then)
-        if not plain:
-            self.saving.append(job.stats.get("seconds_saving", 0))
-            self.waits = dict(Counter(self.waits) + Counter(job.stats["waits"]))
-            self.processes_rolled_back += job.stats["processes_rolled_back"]
+        self.note_share(client, before, job.seconds, None if plain else job.stats)
         return job.output
+
+    def note_share(self, client, bytes_before, seconds, stats):
+        self.share.append(seconds)
+        for total, now, then in zip((self.bytes_up, self.bytes_down), client.wire_bytes(), bytes_before):
+            total.append(now - then)
+        if stats:
+            self.saving.append(stats.get("seconds_saving", 0))
+            self.waits = dict(Counter(self.waits) + Counter(stats["waits"]))
+            self.processes_rolled_back += stats["processes_rolled_back"]
 
     def time_local(self, script, cwd):
         job = local(script, cwd, timeout=PATIENCE)

@@ -9,18 +9,21 @@ Each file in flows/ begins with a line that describes it, and defines these bash
     finish     optionally, stops a build server
 
 Each run starts with a new copy of the project, a new client and an empty home folder, in which the tool keeps its cache. It
-times `work` once like that, and once more after an edit.
+times `work` on a terminal, once like that, and once more after an edit.
 """
+import json
 import statistics
 from pathlib import Path
 
-from measure import BENCHMARKS, RTT, Figure, Times, Twin, benchmark, milliseconds
+from measure import BENCHMARKS, PATIENCE, RTT, Figure, Times, Twin, benchmark, milliseconds
 from programs import SAMPLES
+from terminal import on_a_terminal
 
-from harness import local
+from harness import BIN, local
 
 FLOWS = {path.stem: path for path in sorted(Path(__file__).with_name("flows").glob("*.sh"))}
-COLD_BAR, EDIT_BAR, WORST_EDIT_BAR = 1.5, 1.25, 2.5
+COLD_BAR, EDIT_BAR, WORST_EDIT_BAR = 1.2, 1.2, 2
+BASH = ["bash", "-eo", "pipefail", "-c"]
 
 
 class Side:
@@ -44,8 +47,11 @@ def run_once(lab, options, flow, name, centre, cold, edited):
             if edit:
                 local(here(f"edit {edit}"), twin.folder)
                 office.run(there(f"edit {edit}"), cwd=name)
-            row.time_local(here("work"), twin.folder)
-            row.time_share(office, there("work"), *options.flags, cwd=name, timeout=options.patience)
+            row.local.append(on_a_terminal([*BASH, here("work")], twin.folder, PATIENCE)[0])
+            stats, before = lab.scratch / f"{name}-{edit}.json", office.wire_bytes()
+            ahead = [str(BIN / "ahead"), options.launcher, "--stats", str(stats), *options.flags, "--"]
+            seconds = on_a_terminal([*ahead, *BASH, there("work")], office.mount / name, options.patience)[0]
+            row.note_share(office, before, seconds, json.loads(stats.read_text()))
             ours, theirs = local(here("check"), twin.folder).output, centre.run(there("check"), cwd=name).output
             assert ours and ours == theirs, f"WRONG ANSWER: {theirs[-300:]!r} on the share and {ours[-300:]!r} on local disk"
     finally:
