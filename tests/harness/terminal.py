@@ -4,6 +4,7 @@ import pty
 import select
 
 from .job import eventually
+from .stale import proc_file
 
 CONTROL_C, CONTROL_Z = "\x03", "\x1a"
 
@@ -38,7 +39,16 @@ class Terminal:
     def expect(self, text):
         assert self.shows(text, seconds=20), f"no {text!r} in {self.unread!r}"
 
+    def session(self):
+        """The leader of the job's session. `ahead shell` starts one on a terminal of its own."""
+        children = map(int, proc_file(self.pid, f"task/{self.pid}/children").split())
+        return next((child for child in children if os.getsid(child) == child), self.pid)
+
+    def foreground(self):
+        """The process group, on that session's terminal."""
+        return int(proc_file(self.session(), "stat").rpartition(")")[2].split()[5])
+
     def resume(self):
-        shell = os.tcgetpgrp(self.master)
+        shell = self.foreground()
         self.type("fg\n")
-        eventually(lambda: os.tcgetpgrp(self.master) != shell)
+        eventually(lambda: self.foreground() != shell)

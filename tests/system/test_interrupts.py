@@ -70,8 +70,8 @@ class CutOffShell(Terminal):
         (lab.scratch / ".tcshrc").write_text("set prompt='ready> '")
         super().__init__([str(BIN / "ahead"), "shell"], self.office.mount,
                          {"SHELL": shell, "HOME": str(lab.scratch), "PS1": "ready> "})
-        self.process = types.SimpleNamespace(pid=self.pid)  # for await_rest
         self.expect("ready> ")
+        self.process = types.SimpleNamespace(pid=self.session())  # for await_rest
         self.type("expr 6 + 36\n", "42")
         self.expect("ready> ")
         self.office.link("--cut")

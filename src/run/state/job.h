@@ -9,6 +9,7 @@
 
 #include "fs/volume.h"
 #include "run/policy/switches.h"
+#include "run/state/copied_output.h"
 #include "run/state/failure.h"
 #include "run/state/family.h"
 #include "run/state/heap.h"
@@ -264,6 +265,7 @@ struct Job {
   LocalDisk local;
   Looks looks;
   TroubledStreams streams;
+  CopiedOutput copied;
   DiskReserves reserves;
   UnlistedNames unlisted_names;
   alignas(64) ShareMounts mounts;

@@ -118,6 +118,7 @@ struct Output : Writing {
   // still be true. See run/supervisor/batches/rechecks.h.
   Position guesses_follow;
   bool awaits_readers;  // a check that fails if what it has `streamed` is in a backlog
+  bool adds_returns;    // on the job's own terminal, by its modes at the time
   const Change* appended;
 
   char* data() { return reinterpret_cast<char*>(this + 1); }

@@ -8,6 +8,7 @@ namespace ahead::tools {
 std::vector<Command> delegated_commands() {
   const std::vector<Parameter> job = {
       {"--wait", "Turn speculation off: every call waits for the server"},
+      {"--relay-output", "Let output lag behind the share, so that printing costs no round trips"},
       {"--max-undo SIZE", "Cap the job's unconfirmed state", format_size(kDefaultMaxUndo)},
       {"--private FOLDER", "Declare that only jobs use this local folder, such as a tool's cache"},
       {"--stats FILE", "Write the job's figures as JSON when it ends"},

@@ -34,14 +34,20 @@ Status set_option(std::string_view name, std::string_view value, JobOptions& opt
   return {};
 }
 
+bool* find_flag(std::string_view name, JobOptions& options) {
+  if (name == "--wait") return &options.wait;
+  if (name == "--explain") return &options.explain;
+  return name == "--relay-output" ? &options.relays_output : nullptr;
+}
+
 Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
-  JobOptions options;
+  JobOptions options{.is_shell = command == "shell"};
   while (!words.empty() && words[0][0] == '-') {
     const std::string_view word = words[0], name = word.substr(0, word.find('='));
     words = words.subspan(1);
     if (word == "--") break;
-    if (word == "--wait" || word == "--explain") {
-      (word == "--wait" ? options.wait : options.explain) = true;
+    if (bool* flag = find_flag(word, options)) {
+      *flag = true;
       continue;
     }
     if (name != "--stats" && name != "--trace" && name != "--max-undo" && name != "--chaos" &&

@@ -16,6 +16,7 @@ constexpr char kStatsFile[] = "/stats";
 void* run_job(void*) {
   const Result<int> status = run::run_job({
       .command = {"random-program"},
+      .relays_output = workload().relayed_output,
       .max_undo = one_of({kDefaultMaxUndo, kDefaultMaxUndo, 2 * kMiB}),
       .stats_file = kStatsFile,
   });

@@ -20,7 +20,8 @@ const Workload& workload() {
                     .signals = has("signals", 30),
                     .full_disk = has("full_disk", 15),
                     .refused_writes = has("refused_writes", 15),
-                    .broken_pipe = has("broken_pipe", 15)};
+                    .broken_pipe = has("broken_pipe", 15),
+                    .relayed_output = has("relayed_output", 25)};
   }();
   return drawn;
 }

@@ -22,6 +22,7 @@ struct Workload {
   bool full_disk;        // a local file has little room
   bool refused_writes;   // so has a file of the share
   bool broken_pipe;      // the reader of an inherited pipe goes away
+  bool relayed_output;   // the job has --relay-output
 };
 
 const Workload& workload();

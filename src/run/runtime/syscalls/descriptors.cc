@@ -18,6 +18,7 @@
 #include "run/runtime/syscalls/sessions.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/syscalls/transfers.h"
+#include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/streams.h"
@@ -251,7 +252,8 @@ long FileOps::control(int fd, unsigned request, long argument) const {
   // A terminal's new modes must not apply to earlier output.
   AHEAD_PASS(wait_until_committed("ioctl"));
   if (const long waited = await_backlog(fd); waited != -EAGAIN) AHEAD_PASS(waited);
-  return pass(call, "", "ioctl");
+  const long result = pass(call, "", "ioctl");
+  return request == TCSBRK && result == 0 ? await_screen(fd) : result;  // which is tcdrain
 }
 
 long SeekableOps::control(int fd, unsigned request, long argument) const {

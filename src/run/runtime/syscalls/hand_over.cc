@@ -6,6 +6,7 @@
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
+#include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
@@ -153,6 +154,7 @@ long hand_over_descriptor(int fd, Recipient recipient) {
   if (descriptor(fd).zone == Zone::temporary) AHEAD_PASS(open_temp_folder());
   notice_handed_over_files();
   AHEAD_PASS(hand_over_epoll(fd));
+  AHEAD_PASS(stop_relaying_if_handed_over(fd));
   if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);
   // A process of this job that receives the file cannot tell that it is on the share. With O_SYNC
   // none of its writes lingers in the mount, where the job would miss it when it reads by name.

@@ -19,6 +19,7 @@
 #include "run/runtime/syscalls/splice.h"
 #include "run/runtime/syscalls/status.h"
 #include "run/runtime/syscalls/transfers.h"
+#include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/inherited.h"
@@ -182,6 +183,7 @@ long write_stream_now(const SyscallArgs& call, const Descriptor& stream) {
   const bool is_on_share = is_inherited_from_share(stream);
   if (is_on_share) job().has_output_on_share = program().has_held_output = true;
   AHEAD_PASS(wait_until_committed("writing outside"));
+  AHEAD_PASS(follow_copied_output(static_cast<int>(call.arguments[0])));
   AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0])));
   // The kernel sets the offset after an append by the size that it last heard of.
   if (struct stat status; is_on_share && sys(SYS_fcntl, call.arguments[0], F_GETFL) & O_APPEND)
@@ -348,7 +350,8 @@ long FileOps::write(const SyscallArgs& call) const {
   const bool is_handed_over = is_inherited_from_share(to) && to.may_write() && !to.holds_output;
   if (is_handed_over && !may_hold_for_handed_over(fd)) return write_stream_now(call, to);
   // If it wrote a log on the share itself, it would have to wait for the server.
-  if (is_committed() && !is_inherited_from_share(to)) return write_stream_now(call, to);
+  if (is_committed() && !is_inherited_from_share(to) && !has_relayed_output_held(to))
+    return write_stream_now(call, to);
   if (has_rare_flags(call)) return write_stream_now(call, to);
   Transfer transfer;
   AHEAD_PASS(transfer.decode(call));
@@ -473,6 +476,9 @@ long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, con
   const bool is_on_share = is_inherited_from_share(descriptor(to));
   if (is_on_share) job().has_output_on_share = program().has_held_output = true;
   if (call.number == SYS_sendfile || !call.arguments[3]) AHEAD_PASS(give_offset_to_kernel(to));
+  // The kernel may wait for its source, and would then write whatever has been held meanwhile.
+  if (call.number != SYS_copy_file_range) AHEAD_PASS(stop_relaying_if_handed_over(to));
+  AHEAD_PASS(follow_copied_output(to) ?: await_backlog(to));
   const long copied = pass(call, roles, reason);
   // See write_stream_now().
   if (copied > 0 && is_on_share) AHEAD_PASS(save_on_mount(to));

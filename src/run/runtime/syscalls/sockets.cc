@@ -16,6 +16,7 @@
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/signals.h"
+#include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/local.h"
@@ -107,6 +108,7 @@ long require_socket(int fd) {
 // For a call that sends, or that must not overtake what has been sent.
 long use_socket(const SyscallArgs& call, bool nonblocking) {
   AHEAD_PASS(wait_until_committed("a socket"));
+  AHEAD_PASS(follow_copied_output(static_cast<int>(call.arguments[0])));
   AHEAD_PASS(await_backlog(static_cast<int>(call.arguments[0]), nonblocking));
   return pass(call, "", "a socket");
 }

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <array>
 
+#include "run/runtime/kernel/line_discipline.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/syscalls/groups.h"
@@ -59,10 +60,8 @@ bool outsider_has_written(int master) {
 // ---- The line discipline.
 
 bool is_plain(const termios& modes) {
-  return modes.c_line == 0 && !(modes.c_iflag & (ISTRIP | IUCLC | PARMRK)) &&
-         !(modes.c_lflag & (EXTPROC | TOSTOP | FLUSHO | PENDIN)) &&
-         !(modes.c_oflag & OPOST &&
-           (modes.c_oflag & (OLCUC | OCRNL | ONOCR) || (modes.c_oflag & TABDLY) == XTABS));
+  return has_plain_output(modes) && !(modes.c_iflag & (ISTRIP | IUCLC | PARMRK)) &&
+         !(modes.c_lflag & (EXTPROC | PENDIN));
 }
 
 // Whether the key does more than add to the input.
@@ -80,8 +79,7 @@ bool is_special(const termios& modes, cc_t key) {
 class Screen {
  public:
   Screen(const termios& modes, uint64_t room)
-      : expands_(modes.c_oflag & OPOST && modes.c_oflag & ONLCR),
-        room_(std::min(room, sizeof bytes_)) {}
+      : expands_(adds_returns(modes)), room_(std::min(room, sizeof bytes_)) {}
   bool has_room() const { return size_ + 2 <= room_; }
   void show(char byte) {
     if (byte == '\n' && expands_) bytes_[size_++] = '\r';

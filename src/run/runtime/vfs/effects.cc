@@ -1,5 +1,6 @@
 #include "run/runtime/vfs/effects.h"
 
+#include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/facts.h"
 
 namespace ahead::run {
@@ -83,6 +84,7 @@ long admit_change(const Mutation& mutation, const Plan& plan) {
   Journal& journal = job().journal;
   if (mutation.verb != Verb::lock) AHEAD_PASS(await_kernels_stamps());
   follow_siblings_guesses(mutation, plan);
+  follow_relayed_copy(mutation, plan);
   AHEAD_PASS(require_streams_drained());
   if (journal.close_batch_unless_it_may_change(volume_of(mutation))) return need_nothing();
   // The overlay may not have the file yet, and so not know that the write only adds to it.

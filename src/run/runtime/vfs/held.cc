@@ -27,14 +27,19 @@ Output& hold(Output::Action action, Sink* sink, std::string_view data, Risk risk
   return output;
 }
 
+Output& hold_part_of_write(Sink& sink, std::span<const char> bytes, size_t done, Risk risk) {
+  const std::string_view part(bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData));
+  Output& output = hold(Output::Action::patch, &sink, part, risk);
+  output.patch = {
+      .verb = Verb::write, .offset = done, .length = part.size(), .data = output.data()};
+  job().sinks.apply(output);
+  return output;
+}
+
 void hold_write(Sink& sink, std::span<const char> bytes, Risk risk) {
   for (size_t done = 0; done < bytes.size(); done += kMaxRecordData) {
-    const std::string_view part(bytes.data() + done, std::min(bytes.size() - done, kMaxRecordData));
-    Output& output = hold(Output::Action::patch, &sink, part, risk);
+    const Output& output = hold_part_of_write(sink, bytes, done, risk);
     if (risk == Risk::decisive) risk = Risk::testable;  // the rest joins its group
-    output.patch = {
-        .verb = Verb::write, .offset = done, .length = part.size(), .data = output.data()};
-    job().sinks.apply(output);
     if (risk == Risk::none) actor().note_sure_output(output, false);
     if (risk != Risk::none) actor().antecedents.told = output.at;
     if (sink.bit) actor().antecedents.streamed.learn({output.at, sink.bit});

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
 #include "run/runtime/vfs/mutate.h"
@@ -44,6 +45,10 @@ bool can_hold_for(int fd, const struct stat& status) {
          (S_ISCHR(status.st_mode) && (status.st_rdev >> 8 & 0xfff) == kPseudoTerminals);
 }
 
+bool is_relayed(const Stream& stream) {
+  return job().copied.is_relayed(stream.id) && !job().copied.is_bypassed && !stream.takes_messages;
+}
+
 long examine(int fd, const Descriptor& descriptor, Stream& stream) {
   stream = {descriptor.id, descriptor.stream_type, descriptor.holds_output, descriptor.is_standard};
   if (stream.is_inherited && !descriptor.may_write()) return -EBADF;
@@ -57,12 +62,13 @@ long examine(int fd, const Descriptor& descriptor, Stream& stream) {
     stream.id = FileId::of(status);
     stream.type = status.st_mode;
   }
-  if (S_ISREG(stream.type)) return 0;
+  if (S_ISREG(stream.type) || job().copied.is_own_terminal(stream.id)) return 0;
   // An inherited stream may be full for a moment because the supervisor is writing to it.
   pollfd state{.fd = fd, .events = POLLOUT};
   sys(SYS_poll, &state, 1, 0);
   if (state.revents & ~POLLOUT) return kMustWait;
-  if (!state.revents && !(stream.is_inherited && job().sinks.might_have(stream.id)))
+  if (!state.revents && !(stream.is_inherited && job().sinks.might_have(stream.id)) &&
+      !is_relayed(stream))
     return kMustWait;
   stream.takes_messages = takes_messages(fd, stream.type);
   stream.buffer = StreamBuffer::of(fd, stream.type);
@@ -73,9 +79,15 @@ long examine(int fd, const Descriptor& descriptor, Stream& stream) {
 long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
   Journal& journal = job().journal;
   const TroubledStream* trouble = job().streams.find(stream.id);
-  if (trouble && (trouble->is_broken || trouble->backlog > 0)) return kMustWait;
+  if (trouble && trouble->is_broken) return kMustWait;
+  const uint64_t backlog = trouble ? trouble->backlog : 0;
   const Sink* sink = job().sinks.find(stream.id);
   const uint64_t held = (sink ? sink->held_bytes : 0) + size;
+  if (is_relayed(stream)) {
+    risk = Risk::none;
+    return held + backlog <= kMaxTerminalOutput ? 0 : kMustWait;
+  }
+  if (backlog > 0) return kMustWait;
   const bool is_terminal = S_ISCHR(stream.type);
   const uint64_t room =
       is_terminal && stream.is_standard ? kMaxTerminalOutput : stream.buffer.room();
@@ -130,14 +142,15 @@ long hold_part(int fd, const Stream& stream, std::span<const char> bytes) {
     AHEAD_PASS(find_sink(fd, stream.id, sink));
     program().has_held_output |= stream.is_inherited;
     sink->is_standard |= stream.is_standard;
-    hold_write(*sink, bytes, risk);
+    const bool is_copied = risk == Risk::none && is_relayed(stream);
+    is_copied ? hold_for_copier(*sink, bytes) : hold_write(*sink, bytes, risk);
     if (S_ISREG(stream.type) && stream.id.device == job().settings.device) {
       job().journal.last_on_mount = job().journal.tail();
       job().has_output_on_share = true;
     }
     if (risk != Risk::none && !S_ISREG(stream.type)) actor().group_stream_bytes += bytes.size();
     actor().streamed_since_fork += bytes.size();
-    if (risk == Risk::none) note_in_flight(stream, *sink, bytes.size());
+    if (risk == Risk::none && !is_copied) note_in_flight(stream, *sink, bytes.size());
     if (!stream.is_inherited) job().journal.last_sent = job().journal.tail();
     return bytes.size();
   });
@@ -149,6 +162,7 @@ long hold_stream_write(int fd, const Descriptor& descriptor, std::span<const cha
   Stream stream;
   AHEAD_PASS(examine(fd, descriptor, stream));
   if (bytes.empty() || !readable(bytes.data(), bytes.size())) return kMustWait;
+  if (job().copied.is_own_terminal(stream.id)) return hold_for_own_terminal(fd, bytes);
   if (stream.takes_messages && bytes.size() > kMaxRecordData) return kMustWait;
   const bool is_whole =
       S_ISREG(stream.type) || stream.takes_messages || (S_ISCHR(stream.type) && stream.is_standard);
@@ -179,7 +193,8 @@ long await_backlog(int fd, bool nonblocking) {
 long await_true_room(int fd, const Descriptor& stream) {
   const bool has_buffer = S_ISFIFO(stream.stream_type) || S_ISSOCK(stream.stream_type);
   if (!has_buffer || !job().sinks.might_have(stream.id)) return 0;
-  const uint64_t room = StreamBuffer::of(fd, stream.stream_type).room();
+  const uint64_t room = is_relayed({stream.id}) ? kMaxTerminalOutput
+                                                : StreamBuffer::of(fd, stream.stream_type).room();
   Position last_held = 0;
   if (const JobLock lock; const Sink* sink = job().sinks.find(stream.id)) {
     if (sink->held_bytes + kAtomicWrite > room) last_held = sink->last_use;

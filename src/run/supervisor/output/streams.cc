@@ -97,6 +97,8 @@ int Streams::await_room(const Sink& sink, uint64_t bytes) {
 
 int Streams::make(Output& output) {
   Sink& sink = *output.sink;
+  if (output.action == Output::Action::patch && job().copied.is_own_terminal(sink.id))
+    return copier_.add(output), 0;
   // One long write() to a file is held as several records, and nobody's bytes may come between.
   const bool goes_on = is_file(sink) && output.has_patch() && output.patch.offset > 0;
   const bool is_first_of_group = output.group == output.at && !goes_on;
@@ -257,6 +259,7 @@ void Streams::when_drained(std::function<void()> done) {
   promised_.clear();
   // Whoever lets go of this last makes the call.
   const std::shared_ptr<void> caller(nullptr, [done = std::move(done)](void*) { done(); });
+  copier_.note_release(caller);
   const std::lock_guard lock(mutex_);
   for (Writer& writer : writers_) {
     if (writer.unfinished > 0) writer.thread.post([caller] {});

@@ -16,6 +16,7 @@
 #include <span>
 
 #include "run/state/job.h"
+#include "run/supervisor/output/copier_feed.h"
 #include "run/supervisor/output/reserves.h"
 #include "run/supervisor/output/worker.h"
 
@@ -54,6 +55,7 @@ class Streams {
   Writer* busy_writer_of(FileId stream);
 
   Reserves& reserves_;
+  CopierFeed copier_;
   Sink* gathered_for_ = nullptr;
   Position first_gathered_ = 0;
   Pieces gathered_;

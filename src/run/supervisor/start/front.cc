@@ -14,6 +14,7 @@
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
 #include "run/supervisor/supervisor.h"
+#include "run/supervisor/terminal/own_terminal.h"
 #include "wire/local/redo_replay.h"
 
 namespace ahead::run {
@@ -54,20 +55,7 @@ class Signals {
 
 // The terminal sends its signals to the whole group, the command included.
 bool needs_passing_on(const signalfd_siginfo& info) {
-  return info.ssi_signo != SIGCHLD && info.ssi_code != SI_KERNEL;
-}
-
-int end_like(int status) {
-  if (!WIFSIGNALED(status)) return WEXITSTATUS(status);
-  const rlimit no_core{};
-  ::setrlimit(RLIMIT_CORE, &no_core);
-  sigset_t fatal;
-  sigemptyset(&fatal);
-  sigaddset(&fatal, WTERMSIG(status));
-  ::signal(WTERMSIG(status), SIG_DFL);
-  ::raise(WTERMSIG(status));
-  ::sigprocmask(SIG_UNBLOCK, &fatal, nullptr);
-  return 128 + WTERMSIG(status);
+  return info.ssi_signo != SIGCHLD && !own_terminal().has_reached_command(info);
 }
 
 Result<LinkReport> ask_link(DaemonSocket& daemon) {
@@ -104,16 +92,16 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   int ends[2];
   if (::pipe2(ends, O_CLOEXEC) < 0) return system_error("pipe");
   Fd watched(ends[0]), held_by_parent(ends[1]);
-  const pid_t parent = ::getpid(), child = ::fork();
-  if (child < 0) return system_error("fork");
-  if (child == 0) {
+  const Result<pid_t> child = own_terminal().fork(OwnTerminal::Child::command);
+  AHEAD_TRY(child);
+  if (*child == 0) {
     held_by_parent = Fd();
-    end_with_parent(parent);
+    end_with_parent(::getppid());
     if (pollfd hang_up{.fd = watched.get()}; ::poll(&hang_up, 1, 0) > 0) ::_exit(125);
     ::sigprocmask(SIG_SETMASK, &signals.original_mask(), nullptr);
     execute(options.command);
   }
-  const int status = await_child(child, client.socket, signals);
+  const int status = await_child(*child, client.socket, signals);
   account.command_end = account.end = read_clock();
   account.waits["--wait"] = account.end - account.start;
   const auto link = ask_link(client.socket);
@@ -196,8 +184,9 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
     return system_error("socketpair");
   Fd ours(ends[0]), theirs(ends[1]);
   save_terminal();
-  const pid_t supervisor = ::fork();
-  if (supervisor < 0) return system_error("fork");
+  const Result<pid_t> forked = own_terminal().fork(OwnTerminal::Child::supervisor);
+  AHEAD_TRY(forked);
+  const pid_t supervisor = *forked;
   if (supervisor == 0) {
     ours = Fd();  // or it would not hear that we have ended before the job began
     supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
@@ -237,9 +226,11 @@ Result<int> run_job(const JobOptions& options) {
   std::string obstacle = options.wait ? "" : what_the_kernel_lacks();
   if (!options.wait && obstacle.empty()) obstacle = client->why_paths_need_kernel();
   if (!obstacle.empty()) tell_user(obstacle + ", so this job does not run ahead");
+  AHEAD_TRY(own_terminal().open(options));
   const Result<int> status = options.wait || !obstacle.empty()
                                  ? run_waiting(options, *client, signals)
                                  : run_ahead(options, std::move(*client), signals, start);
+  own_terminal().close(!status || WIFSIGNALED(*status));
   AHEAD_TRY(status);
   return end_like(*status);
 }

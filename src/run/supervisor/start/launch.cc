@@ -15,6 +15,7 @@
 #include "base/program.h"
 #include "run/state/probes.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/terminal/own_terminal.h"
 #include "wire/protocol/space.h"
 
 namespace ahead::run {
@@ -200,6 +201,19 @@ class RaisedLimit {
 
 void note_space(const Space& space) { describe_space(space, job().space); }
 
+int end_like(int status) {
+  if (!WIFSIGNALED(status)) return WEXITSTATUS(status);
+  const rlimit no_core{};
+  ::setrlimit(RLIMIT_CORE, &no_core);
+  sigset_t fatal;
+  sigemptyset(&fatal);
+  sigaddset(&fatal, WTERMSIG(status));
+  ::signal(WTERMSIG(status), SIG_DFL);
+  ::raise(WTERMSIG(status));
+  ::sigprocmask(SIG_UNBLOCK, &fatal, nullptr);
+  return 128 + WTERMSIG(status);
+}
+
 void end_with_parent(pid_t parent) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   // It is 0 for the first process of a new pid namespace, which cannot tell.
@@ -230,6 +244,7 @@ Result<Launched> launch(const JobOptions& options, JobClient& client, const Temp
   auto cache = map_cache();
   AHEAD_TRY(cache);
   fill_settings(options, client, temp, mask);
+  own_terminal().describe_to_job(options);
   std::vector<ReservePlace> reserve_places = find_reserve_places(kJobFd, options.private_folders);
 
   // The new process needs the lock first thing, and so finds itself named.
@@ -252,6 +267,8 @@ Result<Launched> launch(const JobOptions& options, JobClient& client, const Temp
   AHEAD_TRY(exit_hold);
   if (*exit_hold) kept.insert(exit_hold->release());
   client.socket.close_passed();
+  for (const int fd : own_terminal().descriptors()) kept.insert(fd);
+  own_terminal().send_notices_to_copier();
   close_all_but(std::move(kept));
   ::setpgid(0, 0);
   if (::chdir("/") < 0) return system_error("/");

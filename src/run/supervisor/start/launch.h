@@ -30,6 +30,9 @@ Result<Launched> launch(const JobOptions& options, JobClient& client, const Temp
 // Gives the job the share's free space, as the kernel would for the mount.
 void note_space(const Space& space) REQUIRES_JOB_LOCK;
 
+// For a status that wait() has given: returns the same exit code, or dies of the same signal.
+int end_like(int status);
+
 // For a child that has just been forked. It ends at once if its parent has gone already.
 void end_with_parent(pid_t parent);
 

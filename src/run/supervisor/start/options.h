@@ -16,6 +16,13 @@ struct JobOptions {
   // a small build took 137 times local disk's time over 40 ms (docs/speed.md). Turn it on when a
   // message advises it, or to rule speculation out as a cause. See journal/plain-programs.md.
   bool wait = false;
+  // It is `ahead shell`, whose terminal may lag behind the share: run/state/copied_output.h.
+  bool is_shell = false;
+  // Lets standard output and error lag too, whatever they are. That saves a round trip each time
+  // the job turns from printing to changing the share. It is off since whoever reads that output
+  // may count on finding a line there once the share shows what came after it. Turn it on for a
+  // command that prints as it works, unless somebody does. See journal/own-terminal.md.
+  bool relays_output = false;
   // Says where the time went, and what caused each rollback. It is off since it adds to the
   // command's output. Turn it on when a job is slow: it traced 58 s of one build's 66 to their
   // cause. Its own cost was not measured. See journal/local-locks.md.

@@ -21,7 +21,13 @@ struct Saved {
   pid_t foreground;
 };
 
+struct Own {
+  termios modes;
+  int fd, notices;
+};
+
 std::optional<Saved> saved;
+std::optional<Own> own;
 
 // It is opened only when it is needed, since the supervisor may outlive the terminal's session.
 Fd open_terminal() { return Fd(::open("/dev/tty", O_RDWR | O_NOCTTY | O_NONBLOCK | O_CLOEXEC)); }
@@ -37,6 +43,15 @@ bool is_group_of_job(pid_t group, pid_t supervisor) {
   return status && status->find("\nPPid:\t" + std::to_string(supervisor) + "\n") != status->npos;
 }
 
+void restore_own_terminal() {
+  termios now;
+  if (::tcgetattr(own->fd, &now) < 0) return;
+  ::tcsetattr(own->fd, TCSANOW, &own->modes);
+  if (own->modes.c_lflag & ~now.c_lflag & ICANON) leave_full_screen(own->notices);
+}
+
+}  // namespace
+
 // What a full-screen program turns on, and no mode of the kernel's covers: the alternate screen
 // (left without moving the cursor, in case it was not in use), a hidden cursor, colours, the
 // application keypad, mouse reports and bracketed paste.
@@ -48,7 +63,10 @@ void leave_full_screen(int terminal) {
                           "\33[?1000l\33[?1002l\33[?1004l\33[?1006l\33[?2004l\r\n");
 }
 
-}  // namespace
+void save_own_terminal(int terminal, int notices) {
+  own = {.fd = terminal, .notices = notices};
+  ::tcgetattr(terminal, &own->modes);
+}
 
 void save_terminal() {
   // In `ahead run make | less` the modes are less's, and must stay if make is interrupted.
@@ -61,6 +79,7 @@ void save_terminal() {
 }
 
 void restore_terminal(pid_t supervisor) {
+  if (own) return restore_own_terminal();
   const Fd terminal = saved ? open_terminal() : Fd();
   const pid_t foreground = ::tcgetpgrp(terminal.get());
   termios now;

@@ -1,0 +1,40 @@
+# A terminal of the job's own, and relayed output
+
+## The problem
+
+A turn is output followed by a change to the share. If an outsider reads that output from the kernel, an exact turn costs a round trip. A `make` that prints its commands took 2.7 times
+local disk's time, and `tar xvf` 68 ms a file. `tar xvf | cat` was fast already, since `tar` never hears from `cat`. So the job needs a copier between its programs and the screen.
+
+## Options
+
+Only the last was built. The others were dropped from reading the code, or for the order that they allow.
+
+| Option | Outcome |
+|---|---|
+| Run a `script` inside the job, on [the imitated terminal](private-channels.md) | That terminal turns real for good at the first erased character or Ctrl-C, so the whole line discipline would have to be imitated. The supervisor is outside its session, so `sudo` has no `/dev/tty`. The copier depends on every writer, is rolled back with each, and ends the checkpoint of each writer that it reads |
+| Let changes overtake output to the inherited terminal, for a whole shell | Right only while every writer queues behind the held output. The first `sudo` ends that. It is what `--relay-output` does, for one command |
+| A kernel pseudo-terminal, into which the supervisor writes held output when it is confirmed | Not exact. A job prints "before" and makes a flag, a colleague sees the flag, and the user types or `wall` writes: that is shown before "before" |
+| The same, but the copier puts what it reads behind all output that is held at that moment | Not exact either. It may read an echo late, after the program's answer to it has been held |
+| Each held write looks at the master first | Every process would keep the master open, and the terminal could never be hung up |
+| Each held write leaves a mark in the kernel's terminal, and the copier puts the confirmed bytes in its place | Chosen |
+
+The kernel then does all that is hard: keys, modes, sessions, hang-ups, and the order of all writers. A held write costs a `poll`, a `TCGETS` and a write of 33 bytes. The copier is a thread
+of `ahead shell`, and is never rolled back.
+
+## What follows from it
+
+- Echo queues behind a background command's held lines, so in an outage it stops. Letting it pass is the third option. Notices go by a pipe of their own.
+- Ctrl-C flushes the kernel's buffer, and marks with it. Output whose mark is missing is placed when it arrives, and a direct write repeats the last mark, so that the prompt comes last.
+- A window of 4 MiB would keep scrolling after Ctrl-C on a slow screen. So a flush also discards the window, if the screen is further behind than a kernel's terminal could be.
+- The modes that matter are those at the time of the write. Only `ONLCR` is imitated. Under any rarer mode the writer waits, and the kernel writes.
+
+## `--relay-output`
+
+A real pipe in front of the inherited stream was not built. A committed process, or a plain program, would write into it and then remove the original, with the only copy in the copier's memory.
+Instead the command keeps its descriptors, and the held output is the copier's buffer. A direct write waits until that is empty. A plain program cannot, so it ends the relaying.
+
+## What we got wrong
+
+- A `splice` that was already blocked on its source overtook lines that were held later. It now ends the relaying too.
+- Ctrl-Z was first passed to the user's whole process group at once. A script around `ahead shell` then stopped first, and the user's shell took a terminal that was still raw.
+- After a hang-up, the kernel's `SIGHUP` to the session's leader merged with the one that was to be passed on, and with `--wait` the command lived on.

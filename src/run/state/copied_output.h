@@ -1,0 +1,37 @@
+// Output that reaches its reader through a copier, as under `script` or in `make | cat`. Its writer
+// does not hear when it has arrived, so later changes to the share need not wait for that, and
+// printing costs no round trips. It is still held until all that it follows from is saved.
+//
+//   The job's own terminal  `ahead shell` copies it to the screen: supervisor/terminal/copier.h.
+//   An inherited stream     With --relay-output the supervisor is the copier, and the held output
+//                           is its buffer. All that the job writes there must queue behind that.
+#pragma once
+
+#include "run/state/local_disk.h"
+#include "run/state/lock.h"
+
+namespace ahead::run {
+
+struct CopiedOutput {
+  bool is_own_terminal(FileId id) const { return id == terminal && id != FileId{}; }
+  bool is_relayed(FileId id) const {
+    return (id == relayed[0] || id == relayed[1]) && id != FileId{};
+  }
+
+  FileId relayed[2];
+  // A plain program has been given one of those. It cannot queue, so from then on nothing does.
+  bool is_bypassed;
+  uint64_t relayed_bits;  // of those that are pipes or sockets: see TroubledStreams::bit_of()
+
+  FileId terminal;
+  uint64_t terminal_device;
+  uint64_t mark_secret;  // see terminal_mark.h
+  int copier_fd;         // the supervisor's socket
+  std::atomic<Position> last_marked;
+  std::atomic<Position> last_placed;   // by the copier, in its queue for the screen
+  std::atomic<uint64_t> unsent_bytes;  // released, and not yet taken by the copier
+  uint64_t drains_asked, drains_done;
+  EventCount drained;
+};
+
+}  // namespace ahead::run

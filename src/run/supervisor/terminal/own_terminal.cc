@@ -1,0 +1,187 @@
+#include "run/supervisor/terminal/own_terminal.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include "run/supervisor/start/launch.h"
+#include "run/supervisor/start/region.h"
+#include "run/supervisor/start/terminal.h"
+
+namespace ahead::run {
+namespace {
+
+// Forks, and returns only in the child. The parent keeps nothing open but `screen`, passes on the
+// signals of its own parent, gives any others to `hear`, and ends as the child does.
+void stand_for_child(int screen, const std::function<void(const siginfo_t&)>& hear) {
+  const pid_t parent = ::getppid(), child = ::fork();
+  if (child == 0) return;
+  if (child < 0) {
+    tell_user(system_error("fork").message);
+    ::_exit(125);
+  }
+  ::prctl(PR_SET_NAME, "ahead-terminal");
+  ::dup2(screen, STDIN_FILENO);
+  ::close_range(STDIN_FILENO + 1, ~0U, 0);
+  std::ignore = ::chdir("/");
+  sigset_t all;
+  sigfillset(&all);
+  int status = 0;
+  for (siginfo_t info{}; ::waitpid(child, &status, WNOHANG) == 0;) {
+    // After a hang-up the parent's SIGHUP may have merged with the kernel's.
+    const bool is_for_child =
+        info.si_signo == SIGHUP || (info.si_code == SI_USER && info.si_pid == parent);
+    if (is_for_child && ::getppid() == parent) {
+      ::kill(child, info.si_signo);
+    } else {
+      hear(info);
+    }
+    if (::sigwaitinfo(&all, &info) < 0 || info.si_signo == SIGCONT) info = {};
+  }
+  ::_exit(end_like(status));
+}
+
+FileId id_of(int fd) {
+  struct stat status;
+  return stat_without_asking(fd, status) == 0 ? FileId::of(status) : FileId{};
+}
+
+}  // namespace
+
+OwnTerminal& own_terminal() {
+  static auto* const terminal = new OwnTerminal;
+  return *terminal;
+}
+
+Status OwnTerminal::open(const JobOptions& options) {
+  const std::optional<Screen> screen = options.is_shell ? Screen::find() : std::nullopt;
+  if (!screen) return {};
+  copiers_.master = Fd(::posix_openpt(O_RDWR | O_NOCTTY | O_CLOEXEC | O_NONBLOCK));
+  // On a machine that has run out of them, the screen is relayed like any inherited stream.
+  if (!copiers_.master) return {};
+  const int master = copiers_.master.get(), on = 1;
+  ::unlockpt(master);
+  slave_ = Fd(::ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC));
+  int sockets[2], pipe[2];
+  if (::tcsetattr(slave_.get(), TCSANOW, &screen->usual_modes()) < 0 ||
+      ::ioctl(master, TIOCPKT, &on) < 0 ||
+      ::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets) < 0 ||
+      ::pipe2(pipe, O_CLOEXEC | O_NONBLOCK) < 0 ||
+      ::getentropy(&mark_secret_, sizeof mark_secret_) < 0)
+    return system_error("cannot give the job a terminal");
+  copiers_.supervisor = Fd(sockets[0]), to_copier_ = Fd(sockets[1]);
+  copiers_.notices = Fd(pipe[0]), notices_ = Fd(pipe[1]);
+  Screen::copy_size_to(master);
+  screen_ = screen;
+  is_error_on_screen_ = Screen::is_on(STDERR_FILENO);
+  return {};
+}
+
+void OwnTerminal::type_unseen(const std::string& keys) const {
+  if (keys.empty()) return;
+  termios silent = screen_->usual_modes();
+  silent.c_lflag &= ~(ECHO | ECHONL);
+  ::tcsetattr(slave_.get(), TCSANOW, &silent);
+  std::ignore = write_all(copiers_.master.get(), keys);
+  // The kernel takes them in by a thread of its own, and a poll waits for that.
+  pollfd taken{.fd = slave_.get(), .events = POLLIN};
+  ::poll(&taken, 1, 0);
+  ::tcsetattr(slave_.get(), TCSANOW, &screen_->usual_modes());
+}
+
+Result<pid_t> OwnTerminal::fork(Child child) {
+  if (screen_) {
+    type_unseen(screen_->take_over());
+    save_own_terminal(slave_.get(), notices_.get());
+  }
+  const pid_t front = ::getpid(), front_group = ::getpgrp(), pid = ::fork();
+  if (pid < 0) return system_error("fork");
+  if (!screen_) return pid;
+  if (pid == 0) return start_session(front, front_group, child), 0;
+
+  leader_ = pid;
+  to_copier_ = Fd();
+  auto* const copier = new Copier(*screen_, std::move(copiers_), mark_secret_);
+  AHEAD_TRY(copier->start(leader_));
+  copier_ = copier;
+  if (is_error_on_screen_) standard_error_ = Fd(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, 0));
+  send_notices_to_copier();
+  return pid;
+}
+
+// The leader stands where `ahead run` would in the user's session. So it gives that group the keys'
+// signals, and a script around `ahead shell -- make` stops or ends with make.
+void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
+  sigset_t all;
+  sigfillset(&all);
+  ::sigprocmask(SIG_BLOCK, &all, nullptr);
+  ::prctl(PR_SET_PDEATHSIG, SIGHUP);
+  copiers_ = {};
+  const Fd screen(::dup(STDOUT_FILENO));
+  if (::setsid() < 0 || ::ioctl(slave_.get(), TIOCSCTTY, 0) < 0) {
+    tell_user(system_error("cannot give the job a terminal").message);
+    ::_exit(125);
+  }
+  for (int fd = STDIN_FILENO; fd <= (is_error_on_screen_ ? STDERR_FILENO : STDOUT_FILENO); fd++)
+    ::dup2(slave_.get(), fd);
+  const pid_t leader = ::getpid();
+  stand_for_child(screen.get(), [&](const siginfo_t& info) {
+    if (::getppid() != front) {
+      if (screen_->restore()) leave_full_screen(STDIN_FILENO);
+      ::_exit(125);
+    }
+    const int signal = info.si_signo;
+    // An editor that has read Ctrl-Z stops its group by itself.
+    if (signal == SIGTSTP) ::kill(front, signal);
+    if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT))
+      ::kill(front_group > 1 ? -front_group : front, signal);
+  });
+  if (child == Child::supervisor) return;
+  // Ctrl-Z stops only a group that has a parent in another, as the supervisor is.
+  end_with_parent(leader);
+  stand_for_child(screen.get(), [](const siginfo_t&) { ::setpgid(0, 0); });
+}
+
+std::vector<int> OwnTerminal::descriptors() const {
+  if (!screen_) return {};
+  return {slave_.get(), to_copier_.get(), notices_.get()};
+}
+
+void OwnTerminal::describe_to_job(const JobOptions& options) const {
+  CopiedOutput& copied = job().copied;
+  if (struct stat status; screen_ && ::fstat(slave_.get(), &status) == 0) {
+    copied.terminal = FileId::of(status);
+    copied.terminal_device = status.st_rdev;
+    copied.mark_secret = mark_secret_;
+    copied.copier_fd = to_copier_.get();
+  }
+  for (size_t count = 0; const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
+    const bool is_wanted = options.relays_output || (options.is_shell && ::isatty(fd));
+    if (is_wanted && id_of(fd) != copied.terminal) copied.relayed[count++] = id_of(fd);
+  }
+}
+
+void OwnTerminal::send_notices_to_copier() const {
+  if (is_error_on_screen_) ::dup2(notices_.get(), STDERR_FILENO);
+}
+
+bool OwnTerminal::has_reached_command(const signalfd_siginfo& info) const {
+  return screen_ ? static_cast<pid_t>(info.ssi_pid) == leader_ : info.ssi_code == SI_KERNEL;
+}
+
+void OwnTerminal::close(bool is_asked_for) {
+  if (!screen_) return;
+  if (copier_) copier_->finish(is_asked_for);
+  screen_->restore();
+  if (standard_error_) ::dup2(standard_error_.get(), STDERR_FILENO);
+  // Unless it has been waited for, and its pid may be another's.
+  if (leader_ && ::waitpid(leader_, nullptr, WNOHANG) == 0) {
+    ::kill(leader_, SIGKILL);
+    ::waitpid(leader_, nullptr, 0);
+  }
+}
+
+}  // namespace ahead::run

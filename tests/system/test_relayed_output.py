@@ -1,0 +1,62 @@
+"""`ahead run --relay-output` answers as if the command's output went through `cat`."""
+import subprocess
+
+import pytest
+from harness import BIN, PYTHON, eventually
+from harness.stale import NEW, PAUSE, Stale, await_rest
+from harness.terminal import Terminal
+
+RELAY = "--relay-output"
+TURNS = "for i in $(seq 40); do echo $i; touch $i; : >$TMPDIR/$i; done"
+NUMBERS = [str(i) for i in range(1, 41)]
+
+
+@pytest.mark.parametrize("chaos", [0, 30])
+@pytest.mark.parametrize("sink", ["", "| cat", ">$HOME/log; cat $HOME/log", ">log; cat log"], ids=["terminal", "pipe", "local file", "share"])
+def test_printing_makes_no_turns(lab, sink, chaos):
+    script = f"{BIN}/ahead run {RELAY} --chaos {chaos} --stats ~/stats bash -c '{TURNS}' {sink}; echo end"
+    terminal = Terminal(["/bin/bash", "-c", script], lab.client("client", "20ms").mount, {"HOME": str(lab.scratch)})
+    terminal.expect("end")
+    assert terminal.transcript.split() == [*NUMBERS, "end"]
+    assert chaos or '"barriers":0,' in (lab.scratch / "stats").read_text()
+
+
+def test_a_wrong_guess_is_never_shown(lab):
+    assert Stale(lab, f"{PAUSE}; cat header; : >flag; cat header", RELAY).heal().output == f"{NEW}\n" * 2
+
+
+def test_the_job_finds_its_own_lines_in_its_log(lab):
+    log = lab.scratch / "log"
+    lab.client("client", "20ms").plain(f"{BIN}/ahead run {RELAY} sh -c ': >first; echo line; wc -l <{log}; cat {log} | cat' >{log}")
+    assert log.read_text().startswith("line\n1\nline\n1\n")
+
+
+@pytest.mark.parametrize("destroy", ["rm original", ": >original", "mv made original"])
+def test_only_what_destroys_waits_for_a_slow_reader(lab, destroy):
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    office.run("seq 100000 >original; cat original; ls -l")
+    job = office.start(f": >first; cat original; : >made; until [ -e go ]; do sleep 0.1; done; : >going; {destroy}", RELAY)
+    eventually((centre.mount / "made").exists), (centre.mount / "go").touch()
+    eventually((centre.mount / "going").exists), await_rest(job)
+    centre.plain("sleep 0.5; test -s original")
+    assert job.finish().output.split() == [str(i) for i in range(1, 100001)]
+    centre.plain("test ! -s original")
+
+
+@pytest.mark.parametrize("writer", ["sh -c 'echo ready; read x; echo after'", "setpriv sh -c 'echo ready; read x; echo after'",
+                                    f"{PYTHON} -uc 'import os; print(\"ready\"); os.splice(0, 1, 6)'"],
+                         ids=["committed", "plain program", "splice"])
+def test_no_writer_of_the_job_overtakes_a_held_line(lab, writer):
+    office, centre, go = lab.client("office"), lab.client("centre"), lab.scratch / "go"
+    office.run("ls -a")
+    job = office.start(f"{{ until [ -e {go} ]; do sleep 0.1; done; : >first; echo before; : >flag; }} & {writer}; wait", RELAY,
+                       stdin=subprocess.PIPE)
+    job.read_line(), office.link("--rtt", "1s"), go.touch()
+    eventually((centre.mount / "flag").exists)
+    job.tell("after\n")
+    assert job.finish().output == "before\nafter\n"
+
+
+def test_a_writer_learns_that_its_reader_has_gone(lab):
+    script = f"set +e; {BIN}/ahead run {RELAY} sh -c 'while :; do echo line; : >>file; done' | head -1; echo ${{PIPESTATUS[0]}}"
+    assert lab.client("client", "20ms").plain(script, timeout=60).output == "line\n141\n"
