@@ -16,11 +16,14 @@ class Timing {
   void add_sample(Time round_trip, Time our_now, Time server_now) {
     const Time known = round_trip_;
     round_trip_ = known == 0 || round_trip < known ? round_trip : (known + round_trip) / 2;
+    shortest_ = std::min(shortest_, round_trip);
 
     const Time least = server_now - our_now, most = least + round_trip;
     if (least - kTolerance <= clock_offset_ && clock_offset_ <= most + kTolerance) return;
     const Time smallest = std::clamp<Time>(0, least, most);
-    clock_offset_ = std::abs(smallest) < kSmallSkew ? smallest : least + round_trip / 2;
+    // A ping may have been held up on its way out, as by a cut link or a paused daemon. The middle
+    // of its round trip then lies in the server's future, and the server would restamp every edit.
+    clock_offset_ = std::abs(smallest) < kSmallSkew ? smallest : least + shortest_ / 2;
   }
 
   // It read that at some time before `our_now`. Returns whether that shows a step forward.
@@ -49,6 +52,7 @@ class Timing {
   static constexpr Time kSmallSkew = 250 * kMillisecond;
   static constexpr Time kTolerance = kMillisecond;
 
+  Time shortest_ = INT64_MAX;  // of all round trips
   std::atomic<Time> round_trip_ = 0;
   std::atomic<Time> clock_offset_ = 0;
 };

@@ -156,12 +156,25 @@ TEST(Timing, CorrectsOnlyACertainSkew) {
   EXPECT_EQ(timing.clock_offset(), kSecond / 10);
   timing.add_sample(kSecond / 10, 100 * kSecond, 100 * kSecond - kSecond / 5);
   EXPECT_EQ(timing.clock_offset(), -kSecond / 10);
+}
+
+TEST(Timing, TakesALargeSkewFromTheMiddleOfTheRoundTrip) {
+  Timing timing;
   timing.add_sample(2 * kSecond, 100 * kSecond, 399 * kSecond);
   EXPECT_EQ(timing.clock_offset(), 300 * kSecond);
   timing.add_sample(8 * kSecond, 200 * kSecond, 499 * kSecond);
   EXPECT_EQ(timing.clock_offset(), 300 * kSecond);
   timing.add_sample(2 * kSecond, 600 * kSecond, 599 * kSecond);
   EXPECT_EQ(timing.clock_offset(), 0);
+}
+
+TEST(Timing, APingThatWasHeldUpDoesNotPutTheClockInTheServersFuture) {
+  constexpr Time kSkew = 2 * kSecond, kOneWay = 30 * kMillisecond, kNow = 100 * kSecond;
+  Timing timing;
+  timing.add_sample(2 * kOneWay, kNow, kNow - kOneWay);
+  ASSERT_TRUE(timing.note_past_reading(kNow, kNow + kSkew - kOneWay - 5 * kMillisecond));
+  timing.add_sample(1800 * kMillisecond, kNow, kNow + kSkew - kOneWay);
+  EXPECT_EQ(timing.clock_offset(), kSkew);
 }
 
 }  // namespace
