@@ -29,8 +29,16 @@ TEST_F(ContentionTest, AFactThatFailsNowAndThenIsStillGuessed) {
   }
 }
 
+TEST_F(ContentionTest, SoIsOneThatFailsOftenButPassesInBetween) {
+  for (int saves = 0; saves < 10; saves++) {
+    fail(), fail();
+    EXPECT_FALSE(job().contended.has(kFact));
+    contention_.note_pass(kFact);
+  }
+}
+
 TEST_F(ContentionTest, OneThatKeepsFailingIsAskedForEverLongerUpToALimit) {
-  fail();
+  fail(), fail();
   Time last = 0;
   for (int failures = 0; failures < 4; failures++) {
     fail();

@@ -7,14 +7,27 @@ void Contention::note_failure(Key key, Time now, Time round_trip) {
   // of a long stretch of work also gets through.
   constexpr int kMostDoublings = 6;
   Fact& fact = facts_[key];
+  const bool is_contended = ++fact.failures >= kFailuresInARow;
   const Time period = std::max(500 * kMillisecond, 8 * round_trip)
-                      << std::min(fact.failures, kMostDoublings);
-  if (++fact.failures > 1) {
+                      << std::clamp(fact.failures + 1 - kFailuresInARow, 0, kMostDoublings);
+  if (is_contended) {
     fact.contended_until = now + period;
     job().contended.add(key);
   }
   fact.remembered_until =
-      std::max(now, fact.contended_until) + (fact.failures > 1 ? 8 * period : period);
+      std::max(now, fact.contended_until) + (is_contended ? 8 * period : period);
+}
+
+void Contention::note_pass(Key key) {
+  const auto fact = facts_.find(key);
+  if (fact != facts_.end() && fact->second.contended_until == 0) facts_.erase(fact);
+}
+
+void Contention::note_pass(const BatchRange& batch) {
+  if (facts_.empty()) return;
+  for (const JournalStep& step : steps_in(batch)) {
+    if (step.guess) note_pass(key_of(step.guess->guess()));
+  }
 }
 
 void Contention::cool(Time now) {

@@ -297,7 +297,7 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
   batch->verdict = verdict;
   batch->state = batch->flight.passed ? Pending::State::passed : Pending::State::failed;
   has_failed_batch_ |= !batch->flight.passed;
-  if (batch->flight.passed) dates_.note_pass();
+  if (batch->flight.passed) dates_.note_pass(), contention_.note_pass(batch->range);
   if (unanswered_id_ == verdict.id) unanswered_id_ = 0;
   advance();
 }
