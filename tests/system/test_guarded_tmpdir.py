@@ -1,6 +1,7 @@
 """Outsiders reach a job's $TMPDIR only through the daemon, so nothing waits until one does: see wire/local/temp_folder.h."""
 import errno
 import os
+import resource
 import signal
 import subprocess
 import time
@@ -265,6 +266,27 @@ def test_a_job_goes_on_when_its_redo_log_has_no_room(lab, parent, chaos):
     job = lab.client("client", "200ms").plain(f"""unshare -m bash -ec 'mount -t tmpfs -o size=100k own $TMPDIR
         {BIN}/ahead run --chaos {chaos} -- bash {lab.scratch}/script'""", env={"TMPDIR": str(parent)})
     assert job.output == "1000\na\nb\n"
+
+
+@pytest.mark.parametrize("ballast, first", [(600 << 20, "pass"), (0, 'os.pwrite(file, b"only copy".ljust(17), 0)')],
+                         ids=["no checkpoint", "merged"])
+def test_no_write_overtakes_a_copy_that_the_redo_log_had_no_room_for(lab, parent, ballast, first):
+    client = lab.client("client")
+    client.run("printf %-17s 'only copy' >x; ls -l; cat x")
+    job = client.start("exec " + python(f"""import os
+file, copy = os.open("x", os.O_RDWR), os.open(os.environ["TMPDIR"] + "/x", os.O_WRONLY | os.O_CREAT)
+data, ballast = os.read(file, 99), b"x" * {ballast}
+os.write(file, b" "), os.write(copy, b" "), os.fsync(file), print(os.environ["TMPDIR"], flush=True), os.read(0, 1)
+os.write(file, b" ")
+{first}
+os.write(copy, data), os.pwrite(file, b"{FLAG}", 0), os.read(0, 1)"""), stdin=subprocess.PIPE, env={"TMPDIR": str(parent)})
+    temp, supervisor = Path(job.read_line().strip()), supervisor_of(job)
+    resource.prlimit(supervisor, resource.RLIMIT_FSIZE, (1000, 1000))
+    client.link("--cut-down"), job.tell(), await_rest(job)
+    patience = time.monotonic() + 2  # for what must not come
+    eventually(lambda: lab.on_server_disk(FLAG) or time.monotonic() > patience)
+    os.kill(supervisor, signal.SIGKILL), client.link("--heal"), job.finish(None)
+    assert "only copy" in local(f"cat {temp}/x {lab.client('other').mount}/x", status=None).output
 
 
 def test_a_killed_job_leaves_no_flag_without_a_replacement_that_follows_a_declared_folder(lab, parent):

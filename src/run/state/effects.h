@@ -72,6 +72,7 @@ struct Antecedents {
   void learn(const Antecedents& more) {
     effect = std::max(effect, more.effect);
     in_flight = std::max(in_flight, more.in_flight);
+    overtaken = std::max(overtaken, more.overtaken);
     streamed.learn(more.streamed);
     risk = std::max(risk, more.risk);
     change = std::max(change, more.change);
@@ -88,6 +89,7 @@ struct Antecedents {
 
   Position effect = 0;     // an effect that changes to the share must wait for
   Position in_flight = 0;  // output that only those which destroy something must wait for
+  Position overtaken = 0;  // a change to the guarded $TMPDIR, which goes into the redo log
   Position risk = 0;       // the first of a group of effects that may cause a rollback
   Position local = 0;      // an effect on local disk that outsiders can see
   Position stamp = 0;      // such an effect that gives a file its time, which the kernel picks

@@ -52,7 +52,7 @@ bool replace(const Process& actor, Overlay::Node& node, const Mutation& write) R
 bool merge_write(Process& actor, const Mutation& write, Description* through) {
   Overlay::Node* node = job().overlay.find(write.ino);
   if (!node || node->version_seen) return false;
-  order_after(effect_before(actor, write, {}));
+  order_after(actor, effect_before(actor, write, {}));
   Change* last = companion(node->body.newest(), actor);
   if (!last || last->at != node->stamp.at()) return false;
   if (!extend(*last, *node, write, through) && (through || !replace(actor, *node, write)))

@@ -94,8 +94,11 @@ Position effect_before(const Process& actor, const Mutation& mutation, const Pla
   return awaits_all ? past.in_flight : past.effect;
 }
 
-void order_after(Position effect) {
+void order_after(const Process& actor, Position effect) {
   Journal& journal = job().journal;
+  // If the redo log finds its disk full, a change that overtakes one to $TMPDIR in its own batch is
+  // rolled back. A large simulator's write cannot be, so it needs a batch that can be held back.
+  if (!actor.may_guess()) journal.close_batch_that_holds(actor.antecedents.overtaken);
   if (effect <= journal.released) return;
   journal.close_batch_that_holds(effect);
   journal.raise_barrier(effect);
@@ -110,7 +113,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   journal.last_changed_volume = volume_of(mutation);
   Mutation placed = mutation;
   if (through) placed.offset = through->state.offset;
-  order_after(effect_before(actor, placed, plan));
+  order_after(actor, effect_before(actor, placed, plan));
   Change& change = append_with<Change>(actor, mutation);
   change.mutation.flags |= Mutation::kHasAuthor;
   change.mutation.author = actor.pid;

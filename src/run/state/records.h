@@ -264,8 +264,9 @@ bool may_destroy_original(const Mutation& mutation, const Plan& plan,
 // The last effect on the outside that must have been made before this change is sent.
 Position effect_before(const Process& actor, const Mutation& mutation,
                        const Plan& plan) REQUIRES_JOB_LOCK;
-// Has the open batch wait for that effect, after closing the one that holds it.
-void order_after(Position effect) REQUIRES_JOB_LOCK;
+// Has the open batch, which is to take the actor's change, wait for that effect, after closing the
+// one that holds it.
+void order_after(const Process& actor, Position effect) REQUIRES_JOB_LOCK;
 
 // Journals a planned mutation and applies it to the overlay, which must have its inodes.
 // A write may go through a shared description.

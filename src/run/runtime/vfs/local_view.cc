@@ -291,6 +291,7 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
       effect_before(actor(), mutation, plan_) == actor().antecedents.effect) {
     change.is_overtaken = true;
     change.follows = actor().antecedents.effect;
+    actor().antecedents.overtaken = change.at;
   } else if (risk == Risk::none && action != Output::Action::open_local) {
     actor().note_sure_output(change, may_be_overtaken(*subject));
   }

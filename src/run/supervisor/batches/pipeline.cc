@@ -154,6 +154,8 @@ void Pipeline::send_ready() {
 }
 
 // If the redo log has no room, the share's changes go back, and then wait as for any local disk.
+// Even the batch's first does, since a later write may have been merged into it. Those that have no
+// checkpoint overtake nothing in their own batch: see order_after().
 bool Pipeline::may_overtake_temporaries(Pending& batch, const std::vector<JournalStep>& steps) {
   const auto first = std::ranges::find_if(steps, &JournalStep::change);
   if (first == steps.end()) return true;
@@ -162,10 +164,10 @@ bool Pipeline::may_overtake_temporaries(Pending& batch, const std::vector<Journa
                         volume_of(first->change->mutation)))
     return true;
   if (parts_.redo.awaits_release(batch.range)) return false;
-  const Position overtaken = Redo::first_overtaken(batch.range);
+  if (!Redo::has_overtaken(batch.range)) return true;
   Blame blame{.causes = {{"$TMPDIR", "had no room for its redo log"}}};
   for (const JournalStep& step : steps) {
-    if (step.change && step.change->is_guess && step.at > overtaken)
+    if (step.change && !step.change->is_undated)
       blame.wrong.push_back({.at = step.at, .process = step.process});
   }
   batch.wrong_at_home = std::move(blame);

@@ -83,10 +83,7 @@ bool Redo::write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume)
   return false;
 }
 
-Position Redo::first_overtaken(const BatchRange& batch) {
-  const std::vector<const LocalChange*> changes = overtaken_changes(batch, 0);
-  return changes.empty() ? batch.boundary->at : changes.front()->at;
-}
+bool Redo::has_overtaken(const BatchRange& batch) { return !overtaken_changes(batch, 0).empty(); }
 
 // The log may have left out a confirmed file for the sake of a removal that is now undone.
 void Redo::note_rollback() {

@@ -19,8 +19,7 @@ class Redo {
   // Before such a batch is sent. `unconfirmed` ends with it. False once the disk has been too full
   // for the log. No change that the job makes from then on is overtaken.
   bool write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume);
-  // The place of the batch's first change that may be overtaken, or else of its end.
-  static Position first_overtaken(const BatchRange& batch);
+  static bool has_overtaken(const BatchRange& batch);
   void note_confirmed(const BatchRange& range);
   void note_rollback();
   void trim() {
