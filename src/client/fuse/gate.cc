@@ -11,6 +11,7 @@
 
 #include "base/durable.h"
 #include "base/limits.h"
+#include "base/log.h"
 #include "client/daemon/job_server.h"
 #include "client/daemon/temp_recovery.h"
 #include "client/fuse/system_call.h"
@@ -37,9 +38,14 @@ Result<uid_t> find_owner(const TempPlace& place, dev_t gate, const fuse_ctx& cal
   return reached->owner;
 }
 
-// The supervisor is the real parent of all of them.
+// The supervisor is the real parent of all of them, but also of plain programs such as gdb.
 bool is_of_job(pid_t thread, pid_t supervisor) {
-  return std::ranges::count(lineage_of(thread), supervisor, &Ancestor::pid) > 0;
+  const std::vector<Ancestor> lineage = lineage_of(thread);
+  if (!lineage.empty() && lineage[0].pid == supervisor) return true;
+  std::error_code error;
+  return lineage.size() > 1 && lineage[1].pid == supervisor &&
+         std::filesystem::read_symlink(concat("/proc/", thread, "/fd/", kJobMemoryFd), error) ==
+             concat("/memfd:", kJobMemoryName, " (deleted)");
 }
 
 Status knock(const TempPlace& place) {

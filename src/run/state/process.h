@@ -198,7 +198,8 @@ struct Process {
   pid_t real_pid = 0;  // 0 while no real process stands behind it
   // It runs a plain program, which has no runtime: see runtime/loader/plain_program.h.
   bool is_outside = false;
-  bool has_relay = false;  // at `pid`; see state/relay.h
+  bool needs_temp_ajar = false;  // that program has privileges, and so cannot pass the gate
+  bool has_relay = false;        // at `pid`; see state/relay.h
   // That relay is the real leader of its session: see runtime/syscalls/sessions.h.
   bool has_session_keeper = false;
   pid_t relay_pid = 0;  // the real process that it had when it left the job

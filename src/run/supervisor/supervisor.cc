@@ -76,9 +76,8 @@ void Supervisor::run() {
                               ? std::min(next_deadline(), next_reminder_)
                               : next_deadline();
     const Time soonest = std::min(deadline, interrupts_.deadline() ?: deadline);
-    const Time longest = declared_.is_changing() || job().local.temp_state == TempState::opening
-                             ? kLookAgainSoon
-                             : kHousekeeping;
+    const Time longest =
+        declared_.is_changing() || temp_.is_changing() ? kLookAgainSoon : kHousekeeping;
     const timespec timeout = to_span(std::clamp<Time>(soonest - read_clock(), 0, longest));
     pollfd sources[] = {{client_.socket.fd(), POLLIN},
                         {front_.get(), POLLIN},

@@ -11,6 +11,13 @@
 // been *opened*: `hidden` takes the name `job`, for good. From then on it is a local folder like
 // any other, which needs neither the job nor the daemon. So locks, FIFOs, mappings and watches
 // there are always the kernel's own. journal/guarded-tmpdir.md says what else was considered.
+//
+// FUSE keeps root out of a user's mount, so while the job runs sudo the folder is left *ajar*:
+//
+//     job -> way -> hidden
+//
+// The kernel sets a link's access time when it is followed. If that of `job` has not moved by the
+// time that `way` leads to the gate again, nobody has come, and so nobody holds anything there.
 #pragma once
 
 #include <optional>
@@ -27,6 +34,10 @@ inline constexpr char kGateName[] = "gate";
 // a bare mount point would tell an outsider that the files do not exist.
 inline constexpr char kGateLinks[] = "links";
 
+// The gate knows a job's own processes from its plain programs by this descriptor.
+inline constexpr int kJobMemoryFd = 1014;
+inline constexpr char kJobMemoryName[] = "ahead-job";
+
 struct TempPlace {
   // Empty unless it is the gate_name() of an absolute path.
   static std::optional<TempPlace> from_gate_name(std::string_view name);
@@ -36,9 +47,16 @@ struct TempPlace {
   std::string shown() const { return path + "/job"; }
   std::string door() const { return path + "/door"; }
   std::string redo() const { return path + "/redo"; }
+  std::string way() const { return path + "/way"; }
   static constexpr char kFolder[] = "/tmp";  // below either of the first two
 
   bool is_guarded() const;
+  // It fails where a visit would leave no trace, as on a disk that is mounted noatime.
+  Status leave_ajar() const;
+  // While it is ajar.
+  bool was_visited() const;
+  // Puts the link to `gate` back. False if somebody may have come, and then it must be opened.
+  bool shut(const std::string& gate) const;
   // Lets everybody in. Whoever has found the hidden path a moment earlier still gets there.
   Status open() const;
   // Once it is open and the job has ended. Whatever the job has left in its folder stays.

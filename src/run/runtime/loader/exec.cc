@@ -27,7 +27,7 @@ constexpr int kMaxInterpreters = 4;
 void handed_over(Program& mine, Launch& launch, auto move) {
   move(static_cast<ExecPersistentState*>(&mine), sizeof(ExecPersistentState));
   move(&launch.program_fd, sizeof launch.program_fd);
-  move(&launch.is_plain, sizeof launch.is_plain);
+  move(&launch.plain, sizeof launch.plain);
   move(&launch.signal_mask, sizeof launch.signal_mask);
   move(&launch.again, sizeof launch.again);
   for (Path* path : {&launch.name, &mine.cwd_path, &mine.executable_path}) {
@@ -159,11 +159,12 @@ long start(const Target& target, Launch& launch, const char* const* arguments,
 
 // The kernel will look the program up again, in another process. There /proc/self/exe and the
 // descriptor that fexecve was given would mean something else.
-long start_plain(Target& target, const char* name, int fd, const char* const* arguments,
-                 const char* const* environment) {
+long start_plain(PlainKind listed, Target& target, const char* name, int fd,
+                 const char* const* arguments, const char* const* environment) {
   Launch launch;
   launch.program_fd = fd;
-  launch.is_plain = true;
+  launch.plain = std::max(
+      listed, carries_privileges(target, fd) ? PlainKind::privileged : PlainKind::ordinary);
   Path& path = launch.name;
   path.assign(name);
   const bool is_own = path.text().starts_with("/proc/") || path.text().starts_with("/dev/fd/");
@@ -202,13 +203,13 @@ long sys_execveat(int base, const char* path, const char* const* given,
   }
   Arguments arguments(given);
   // A listed script, such as valgrind's, takes its interpreter out of the job.
-  bool plain = program().leaves_at_exec;
+  PlainKind plain = program().leaves_at_exec ? PlainKind::sandbox : PlainKind::none;
   for (const char* name = launch.name.c_str();; name = arguments.list()[0]) {
     AHEAD_PASS(require_executable(target));
-    plain |= is_listed_as_plain(name, target);
+    plain = std::max(plain, listed_kind_of(name, target));
     const long fd = open_program(target);
     // Only the kernel can load a program that may be run but not read.
-    if (fd == -EACCES) return start_plain(target, name, -1, arguments.list(), environment);
+    if (fd == -EACCES) return start_plain(plain, target, name, -1, arguments.list(), environment);
     AHEAD_PASS(fd);
     launch.program_fd = static_cast<int>(fd);
     char buffer[kHeadBytes];
@@ -217,13 +218,14 @@ long sys_execveat(int base, const char* path, const char* const* given,
     if (const std::optional<Shebang> script = parse_shebang(head)) {
       result = arguments.interpose(*script, name);
     } else if (parse_elf(head)) {
-      result = plain || carries_privileges(target, launch.program_fd)
-                   ? start_plain(target, name, launch.program_fd, arguments.list(), environment)
-                   : start(target, launch, arguments.list(), environment);
+      result =
+          plain != PlainKind::none || carries_privileges(target, launch.program_fd)
+              ? start_plain(plain, target, name, launch.program_fd, arguments.list(), environment)
+              : start(target, launch, arguments.list(), environment);
     } else if (result >= 0) {
-      result = is_foreign_program(name, head)
-                   ? start_plain(target, name, launch.program_fd, arguments.list(), environment)
-                   : -ENOEXEC;
+      result = is_foreign_program(name, head) ? start_plain(plain, target, name, launch.program_fd,
+                                                            arguments.list(), environment)
+                                              : -ENOEXEC;
     }
     close_program(launch.program_fd);
     AHEAD_PASS(result);
@@ -266,7 +268,7 @@ bool receive_handoff(Launch& launch) {
   job().heap.touch_next(sizeof(Checkpoint));
   touch(job().checkpoints.last());
   const RunningProgram runs =
-      launch.is_plain ? RunningProgram{} : identify_program(launch.program_fd);
+      launch.plain != PlainKind::none ? RunningProgram{} : identify_program(launch.program_fd);
   {
     const JobLock lock;
     job().processes.note_program(me, runs);

@@ -7,10 +7,18 @@
 
 namespace ahead::run {
 
+// What a plain program may do that keeps it from the gate to $TMPDIR, from the least to the most.
+enum class PlainKind : uint8_t {
+  none,        // it is no plain program
+  ordinary,    // nothing, as gdb or a 32-bit program
+  privileged,  // it may become root, as sudo
+  sandbox,     // it may leave the gate's mount behind, or bind $TMPDIR's parent, as bwrap
+};
+
 // What the old program leaves for the new one's runtime.
 struct Launch {
-  int program_fd;         // -1 for a plain program that cannot be read
-  bool is_plain = false;  // see plain_program.h
+  int program_fd;     // -1 for a plain program that cannot be read
+  PlainKind plain{};  // see plain_program.h
   uint64_t signal_mask;
   // If it is started again in a rollback: what a clone would have kept.
   struct Again {

@@ -8,9 +8,10 @@ namespace ahead::run {
 namespace {
 
 // Like the names in the configuration, each may begin or end with a star.
-constexpr std::string_view kKnownPlainPrograms =
-    "gdb/gdb-*/*-gdb/gdbserver/lldb/lldb-*/rr/strace/ltrace/perf/valgrind/valgrind.bin/proot/"
-    "bwrap/unshare/nsenter/chroot/podman/apptainer/singularity/runuser/setpriv/";
+constexpr std::string_view kKnownTracers =
+    "gdb/gdb-*/*-gdb/gdbserver/lldb/lldb-*/rr/strace/ltrace/perf/valgrind/valgrind.bin/";
+constexpr std::string_view kKnownSandboxes =
+    "proot/bwrap/unshare/nsenter/chroot/podman/apptainer/singularity/runuser/setpriv/";
 
 // Takes the text up to the next `separator` off the front, and the separator too.
 std::string_view take_until(std::string_view& text, char separator) {
@@ -30,9 +31,10 @@ bool is_among(std::string_view patterns, std::string_view name) {
   return false;
 }
 
-bool is_listed(std::string_view name) {
-  return is_among(kKnownPlainPrograms, name) ||
-         is_among(job().settings.plain_programs.text(), name);
+PlainKind kind_by_name(std::string_view name) {
+  if (is_among(kKnownSandboxes, name) || is_among(job().settings.plain_programs.text(), name))
+    return PlainKind::sandbox;
+  return is_among(kKnownTracers, name) ? PlainKind::ordinary : PlainKind::none;
 }
 
 bool is_32_bit_program(std::string_view head) {
@@ -85,9 +87,11 @@ bool has_registered_interpreter(std::string_view path, std::string_view head) {
 
 }  // namespace
 
-bool is_listed_as_plain(std::string_view path, const Target& file) {
+PlainKind listed_kind_of(std::string_view path, const Target& file) {
   const std::string_view name = path.substr(path.rfind('/') + 1);
-  return is_listed(name) || (file.has_plain_name() && file.name != name && is_listed(file.name));
+  return std::max(kind_by_name(name), file.has_plain_name() && file.name != name
+                                          ? kind_by_name(file.name)
+                                          : PlainKind::none);
 }
 
 // Even a program that would gain nothing leaves: root's own sudo must be able to change its user.

@@ -5,12 +5,13 @@
 // sandboxes are known by their names, to which the client's configuration may add.
 #pragma once
 
+#include "run/runtime/loader/exec.h"
 #include "run/runtime/vfs/path.h"
 
 namespace ahead::run {
 
 // By the name that execve was given, or by that of the file that this leads to.
-bool is_listed_as_plain(std::string_view path, const Target& file);
+PlainKind listed_kind_of(std::string_view path, const Target& file);
 
 // Whether it is setuid or setgid, or has file capabilities. `fd` is open on it.
 bool carries_privileges(const Target& file, int fd);

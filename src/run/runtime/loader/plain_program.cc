@@ -80,14 +80,32 @@ bool receive_all(int socket, void* start, size_t size) {
   __builtin_unreachable();
 }
 
+bool is_named_in(const char* const* arguments, std::string_view path) {
+  for (; *arguments; arguments++) {
+    if (std::string_view(*arguments).find(path) != path.npos) return true;
+  }
+  return false;
+}
+
+// A plain program is an outsider in $TMPDIR. Most never go there, and builds are slower once the
+// folder has been opened. A descriptor there opens it as it is handed over.
+long clear_way_to_temp_folder(PlainKind kind, const char* const* arguments,
+                              const WorkingFolder& cwd) {
+  const std::string_view shown = job().settings.shown_folder.text();
+  const bool starts_inside =
+      cwd.ino == Ino::none && (cwd.name.length == 0 || is_below(cwd.name.text(), shown));
+  if (kind == PlainKind::sandbox || starts_inside || is_named_in(arguments, shown))
+    return open_temp_folder();
+  return kind == PlainKind::privileged ? leave_temp_folder_ajar() : 0;
+}
+
 // Gives the kernel all that the runtime has kept for the process. It may be run more than once.
-long become_real(WorkingFolder& cwd) {
-  // sudo could not pass the gate, and any program may inherit a way into the hidden folder.
-  AHEAD_PASS(open_temp_folder());
+long become_real(PlainKind kind, const char* const* arguments, WorkingFolder& cwd) {
   cwd.ino = program().cwd;
   const long found = get_cwd(cwd.name);
   if (found == kRestart) return found;
   if (found < 0) cwd.name.cut_to(0);  // it has been removed
+  AHEAD_PASS(clear_way_to_temp_folder(kind, arguments, cwd));
   for (int fd = 0; fd < program().descriptor_end; fd++)
     AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
   // The supervisor's copy must not keep a lock that the program means to end by a close.
@@ -269,7 +287,7 @@ void take_over_locks() {
 void leave_job(const Launch& launch, const InitialStack& stack) {
   if (launch.program_fd >= 0) close_program(launch.program_fd);
   Request request{};
-  if (retry_on_restart([&] { return become_real(request.cwd); }) < 0)
+  if (retry_on_restart([&] { return become_real(launch.plain, stack.arguments, request.cwd); }) < 0)
     give_up(launch, "one of its open files cannot be opened there");
   // Entered by its number, the folder would have another "..".
   if (request.cwd.ino != Ino::none && request.cwd.name.length == 0)

@@ -73,7 +73,7 @@ extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
     plan_redelivery();
     start_redelivery();
   }
-  if (launch.is_plain) leave_job(launch, stack);
+  if (launch.plain != PlainKind::none) leave_job(launch, stack);
   checkpoint_before_loading(launch, stack);
   load_and_enter(launch, stack);
 }

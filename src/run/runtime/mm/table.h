@@ -38,7 +38,7 @@ struct Mapping {
   bool shows_outsiders() const {
     if (state != State::real) return false;
     if (region) return region->privacy != Region::Privacy::job_only;
-    return may_change_outside || (is_temporary && job().local.temp_state != TempState::guarded);
+    return may_change_outside || (is_temporary && !job().local.keeps_outsiders_from_temp());
   }
   // Whether the runtime decides how far it may be touched: see access.h.
   bool is_guarded() const { return region || (shows_stores() && !is_of_share()); }

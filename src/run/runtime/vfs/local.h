@@ -46,8 +46,7 @@ inline bool might_have_held_changes(FileId id) {
 // as gdb, is an outsider that knows the job's folders.
 inline bool is_private(Zone zone) {
   const bool is_ours =
-      zone == Zone::own ||
-      (zone == Zone::temporary && job().local.temp_state == TempState::guarded) ||
+      zone == Zone::own || (zone == Zone::temporary && job().local.keeps_outsiders_from_temp()) ||
       (zone == Zone::declared && job().local.declared.state == DeclaredClaim::State::exclusive);
   return is_ours && job().processes.outside == 0 && !job().local.has_lost_privacy;
 }
@@ -57,6 +56,8 @@ inline bool may_load_from_outsiders() {
 }
 // Before the job does what may bring outsiders into its $TMPDIR past the guard.
 long open_temp_folder();
+// The same until this process has ended, and for good only if somebody comes meanwhile.
+long leave_temp_folder_ajar();
 // Turns a path that leads by the hidden way to $TMPDIR into the one that programs are to see.
 void show_temp_folder(Path& path);
 // Comes before a use of a folder in this zone. kRestart if the job had first to agree with others

@@ -15,6 +15,8 @@ namespace {
 constexpr mode_t kSearchable = S_IRWXU | S_IXGRP | S_IXOTH;
 constexpr Time kLongestHandBack = 2 * kSecond, kLongestUntouched = 600 * kSecond;
 
+static_assert(kJobMemoryFd == kJobFd);
+
 Status make_folder_with(const std::string& path, mode_t mode) {
   return ::mkdir(path.c_str(), mode) < 0 || ::chmod(path.c_str(), mode) < 0 ? system_error(path)
                                                                             : Status();
@@ -36,6 +38,14 @@ bool make_fifos_real() REQUIRES_JOB_LOCK {
       are_real &= pipe.fifo.has_outside_partner || !(end->state.offset & Pipe::kAwaitsPartner);
   }
   return are_real;
+}
+
+bool is_needed_ajar() REQUIRES_JOB_LOCK {
+  bool is_needed = false;
+  job().processes.for_each([&](const Process& process) {
+    is_needed |= process.needs_temp_ajar && process.state == Process::State::running;
+  });
+  return is_needed;
 }
 
 }  // namespace
@@ -72,7 +82,7 @@ TempGuard::TempGuard(std::optional<TempPlace> place, const std::string& client_f
 
 Status TempGuard::guard(const std::string& client_folder, StreamId stream) {
   const TempPlace& place = *place_;
-  const std::string gate =
+  const std::string& gate = gate_ =
       client_folder + "/" + kGateName + "/" + kGateLinks + "/" + place.gate_name();
   if (struct stat link; ::lstat(gate.c_str(), &link) < 0) return system_error(gate);
   auto log = RedoLog::create(place, stream);
@@ -114,16 +124,46 @@ void TempGuard::hear_knock() {
 }
 
 void TempGuard::advance() {
-  if (job().local.temp_state != TempState::opening) return;
+  const LocalDisk& local = job().local;
+  if (local.temp_state == TempState::guarded) {
+    if (local.temp_latch == TempLatch::ajar)
+      place_->was_visited() ? hear_knock() : shut_unless_needed();
+    if (local.temp_latch == TempLatch::lifting && is_ready_for_outsiders()) leave_ajar();
+  }
+  if (local.temp_state == TempState::opening && is_ready_for_outsiders()) open();
+}
+
+// Whether all that the job did while it took the folder for private has been made or undone.
+bool TempGuard::is_ready_for_outsiders() {
+  const JobLock lock;
+  AHEAD_CHECK(!job().local.keeps_outsiders_from_temp());
+  if (opens_after_ == 0) {
+    opens_after_ = job().journal.close_batch().at;
+    job().journal.ask_to_close_batch(Journal::Urgency::urgent);  // which has that batch sent
+  }
+  if (job().journal.released < opens_after_ || !make_fifos_real()) return false;
+  opens_after_ = 0;
+  return true;
+}
+
+void TempGuard::leave_ajar() {
+  if (!place_->leave_ajar()) return hear_knock();
+  const JobLock lock;
+  job().local.temp_latch = TempLatch::ajar;
+  job().journal.progress.notify();
+}
+
+void TempGuard::shut_unless_needed() {
   {
     const JobLock lock;
-    if (opens_after_ == 0) {
-      opens_after_ = job().journal.close_batch().at;
-      job().journal.ask_to_close_batch(Journal::Urgency::urgent);  // which has that batch sent
-    }
-    if (job().journal.released < opens_after_ || !make_fifos_real()) return;
+    if (is_needed_ajar()) return;
+    job().local.temp_latch = TempLatch::lifting;  // the next sudo waits
   }
-  open();
+  if (!place_->shut(gate_)) return hear_knock();
+  const JobLock lock;
+  if (is_needed_ajar()) return;
+  job().local.temp_latch = TempLatch::shut;
+  job().local.folders_changed++;
 }
 
 void TempGuard::keep_fresh() const {
@@ -131,8 +171,12 @@ void TempGuard::keep_fresh() const {
   if (job().local.temp_state == TempState::open || ::lstat(place_->shown().c_str(), &link) < 0 ||
       read_clock(CLOCK_REALTIME) - to_time(link.st_mtim) < kLongestUntouched)
     return;
-  for (const std::string& path : {place_->door(), place_->redo(), place_->shown()})
-    ::utimensat(AT_FDCWD, path.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+  // While it is ajar, a new access time would pass for a visit.
+  const timespec now[2] = {
+      {.tv_nsec = job().local.temp_latch == TempLatch::ajar ? UTIME_OMIT : UTIME_NOW},
+      {.tv_nsec = UTIME_NOW}};
+  for (const std::string& path : {place_->door(), place_->redo(), place_->way(), place_->shown()})
+    ::utimensat(AT_FDCWD, path.c_str(), now, AT_SYMLINK_NOFOLLOW);
 }
 
 void TempGuard::open() {

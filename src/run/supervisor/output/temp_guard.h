@@ -1,10 +1,13 @@
 // The supervisor's part in guarding the job's $TMPDIR (wire/local/temp_folder.h).
 //
 // While the folder is guarded nobody else can look there, so changes to the share overtake the
-// changes to it, and looks at it are never checked. When an outsider comes, or the job is about to
-// start a plain program, the folder first counts as any other on local disk, and is opened once the
-// whole journal up to that moment has been made or undone. The outsider then finds what it would
-// have found had it come just after the job's last step.
+// changes to it, and looks at it are never checked. When an outsider comes, which a plain program
+// is, the folder first counts as any other on local disk, and is opened once the whole journal up
+// to that moment has been made or undone. The outsider then finds what it would have found had it
+// come just after the job's last step.
+//
+// Leaving it ajar begins in the same way. It ends with the last program that needs it, in the
+// folder's being guarded again, or with the first visitor, in its being opened.
 #pragma once
 
 #include <optional>
@@ -34,6 +37,8 @@ class TempGuard {
   int door() const { return door_.get(); }
   void hear_knock();
   void advance();
+  // Whether advance() should be called again within moments.
+  bool is_changing() const { return opens_after_ != 0; }
   // Keeps the cleaners of /tmp from taking the link and the door of a shell that lives for weeks.
   void keep_fresh() const;
   // The command has ended, and its caller may go on to collect or remove the folder. False while it
@@ -44,11 +49,15 @@ class TempGuard {
 
  private:
   Status guard(const std::string& client_folder, StreamId stream);
+  bool is_ready_for_outsiders();
+  void leave_ajar();
+  void shut_unless_needed();
   void open();
 
   std::optional<TempPlace> place_;
   std::optional<RedoLog> log_;
   Fd door_;
+  std::string gate_;  // the link there
   Position opens_after_ = 0;
   Time handed_back_at_ = 0;
 };

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include "base/durable.h"
 #include "run/supervisor/start/dead_holder.h"
+#include "wire/local/temp_folder.h"
 
 namespace ahead::run {
 
@@ -26,7 +27,7 @@ void abandon_job_if_failed() {
 static bool has_job_memory = false;
 
 Result<Fd> create_job_memory() {
-  Fd memory(::memfd_create("ahead-job", MFD_CLOEXEC));
+  Fd memory(::memfd_create(kJobMemoryName, MFD_CLOEXEC));
   if (!memory || ::ftruncate(memory.get(), kJobBytes) < 0 ||
       ::mmap(&job(), kJobBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED_NOREPLACE,
              memory.get(), 0) == MAP_FAILED) {
