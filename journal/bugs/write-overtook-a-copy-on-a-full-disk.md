@@ -9,16 +9,15 @@
 - A change with no checkpoint, as a very large process's write is.
 - A write that was merged into an earlier one, whose record lies *before* the copy's.
 
-**Fix.** Every change of the batch that has a checkpoint goes back, wherever it lies. One that has none closes the open batch first, if that holds a change to `$TMPDIR` in its own causal past.
-Its batch is still sent at once while the log works, and can be held back when it does not.
+**Fix.** A change notes the last change to `$TMPDIR` in its causal past, also when a write is merged into it, and goes back by that. On a disk with no room for two whole journals, one that has no checkpoint
+first closes the batch that holds that change. Its own batch is still sent at once while the log works, and can be held back when it does not. If the log fails on a disk that had that room half a second earlier, the job ends, and nothing is sent.
 
 | Option | Outcome |
 |---|---|
 | A barrier before each such write | Not built. A simulator that writes a scratch file and a trace in turn would pay a round trip for each |
-| End the job | Not built. It loses nothing, but that job works on local disk |
+| Always end the job | Not built. It loses nothing, but on a small disk that job works without us |
 | Reserve the log's room at each call | Not built. Frames are written again after a rollback, and btrfs can refuse a write to allocated blocks |
-| A batch boundary | Chosen |
-
-**Cost.** COST
+| Always a batch boundary | Built first. 20,000 pairs of small writes by a process of 600 MB took 15,600 batches for 26, and 7.7 to 11 s for 0.7, on a busy machine |
+| A boundary where room is short | Chosen. That cost remains on such a disk |
 
 **Test.** `test_no_write_overtakes_a_copy_that_the_redo_log_had_no_room_for`. Both cases lost the bytes before.

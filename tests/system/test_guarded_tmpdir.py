@@ -1,4 +1,5 @@
 """Outsiders reach a job's $TMPDIR only through the daemon, so nothing waits until one does: see wire/local/temp_folder.h."""
+import contextlib
 import errno
 import os
 import resource
@@ -268,6 +269,20 @@ def test_a_job_goes_on_when_its_redo_log_has_no_room(lab, parent, chaos):
     assert job.output == "1000\na\nb\n"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
+def test_so_does_a_process_that_is_too_large_for_checkpoints(lab, parent):
+    (lab.scratch / "script").write_text(python("""import os
+file, ballast = os.open("log", os.O_WRONLY | os.O_CREAT), b"x" * (600 << 20)
+os.write(file, b"."), os.fsync(file), os.write(file, b".")
+for n in range(1000):
+    os.close(os.open(f"{os.environ['TMPDIR']}/{n:0200}", os.O_WRONLY | os.O_CREAT))
+    if n % 500 == 499: os.write(file, b".")"""))
+    client = lab.client("client", "200ms")
+    client.plain(f"""unshare -m bash -ec 'mount -t tmpfs -o size=100k own $TMPDIR
+        {BIN}/ahead run -- bash {lab.scratch}/script'""", env={"TMPDIR": str(parent)})
+    assert client.plain("cat log").output == "...."
+
+
 @pytest.mark.parametrize("ballast, first", [(600 << 20, "pass"), (0, 'os.pwrite(file, b"only copy".ljust(17), 0)')],
                          ids=["no checkpoint", "merged"])
 def test_no_write_overtakes_a_copy_that_the_redo_log_had_no_room_for(lab, parent, ballast, first):
@@ -285,7 +300,9 @@ os.write(copy, data), os.pwrite(file, b"{FLAG}", 0), os.read(0, 1)"""), stdin=su
     client.link("--cut-down"), job.tell(), await_rest(job)
     patience = time.monotonic() + 2  # for what must not come
     eventually(lambda: lab.on_server_disk(FLAG) or time.monotonic() > patience)
-    os.kill(supervisor, signal.SIGKILL), client.link("--heal"), job.finish(None)
+    with contextlib.suppress(ProcessLookupError):  # it ends the job if the write cannot go back
+        os.kill(supervisor, signal.SIGKILL)
+    client.link("--heal"), job.finish(None)
     assert "only copy" in local(f"cat {temp}/x {lab.client('other').mount}/x", status=None).output
 
 

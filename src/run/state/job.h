@@ -116,7 +116,8 @@ struct Settings {
   // wire/local/temp_folder.h. These are empty if it never was.
   Path shown_folder, hidden_folder;
   FileId temp_folder_id;
-  bool has_redo_log;  // so changes to the share may overtake those to $TMPDIR
+  bool has_redo_log;                    // so changes to the share may overtake those to $TMPDIR
+  std::atomic<bool> redo_log_has_room;  // for a whole journal, when the supervisor last looked
   // The folders that the user has declared private. Each path is free of links and dots, and ends
   // in a zero byte.
   Path declared_folders;

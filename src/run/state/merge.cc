@@ -60,6 +60,7 @@ bool merge_write(Process& actor, const Mutation& write, Description* through) {
   actor.effects++;
   last->mutation.heard = actor.heard;
   last->streamed = actor.antecedents.streamed;
+  last->overtakes = actor.antecedents.overtaken;
   actor.changed = std::max(actor.changed, write.time);
   if (write.time > node->now.ctime)
     node->now.mtime = node->now.ctime = last->mutation.time = write.time;

@@ -98,7 +98,8 @@ void order_after(const Process& actor, Position effect) {
   Journal& journal = job().journal;
   // If the redo log finds its disk full, a change that overtakes one to $TMPDIR in its own batch is
   // rolled back. A large simulator's write cannot be, so it needs a batch that can be held back.
-  if (!actor.may_guess()) journal.close_batch_that_holds(actor.antecedents.overtaken);
+  if (!actor.may_guess() && !job().settings.redo_log_has_room)
+    journal.close_batch_that_holds(actor.antecedents.overtaken);
   if (effect <= journal.released) return;
   journal.close_batch_that_holds(effect);
   journal.raise_barrier(effect);
@@ -121,6 +122,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   actor.changed = std::max(actor.changed, mutation.time);
   change.plan = plan;
   change.streamed = actor.antecedents.streamed;
+  change.overtakes = actor.antecedents.overtaken;
   if (through) change.write_through(*through);
 
   actor.note_effect(change);

@@ -154,8 +154,8 @@ void Pipeline::send_ready() {
 }
 
 // If the redo log has no room, the share's changes go back, and then wait as for any local disk.
-// Even the batch's first does, since a later write may have been merged into it. Those that have no
-// checkpoint overtake nothing in their own batch: see order_after().
+// On a disk that was known to be short of room, those that have no checkpoint overtake nothing in
+// their own batch: see order_after().
 bool Pipeline::may_overtake_temporaries(Pending& batch, const std::vector<JournalStep>& steps) {
   const auto first = std::ranges::find_if(steps, &JournalStep::change);
   if (first == steps.end()) return true;
@@ -164,11 +164,12 @@ bool Pipeline::may_overtake_temporaries(Pending& batch, const std::vector<Journa
                         volume_of(first->change->mutation)))
     return true;
   if (parts_.redo.awaits_release(batch.range)) return false;
-  if (!Redo::has_overtaken(batch.range)) return true;
   Blame blame{.causes = {{"$TMPDIR", "had no room for its redo log"}}};
   for (const JournalStep& step : steps) {
-    if (step.change && !step.change->is_undated)
-      blame.wrong.push_back({.at = step.at, .process = step.process});
+    if (!step.change || step.change->overtakes <= batch.range.after->at) continue;
+    if (step.change->is_undated)
+      abandon_job("cannot write the redo log of $TMPDIR, though its disk had room");
+    blame.wrong.push_back({.at = step.at, .process = step.process});
   }
   batch.wrong_at_home = std::move(blame);
   return batch.wrong_at_home->wrong.empty();
@@ -178,6 +179,7 @@ void Pipeline::cool(Time now) {
   contention_.cool(now);
   dates_.cool(now);
   parts_.redo.trim();
+  parts_.redo.measure_room();
 }
 
 // A call guesses an inode's access before it judges the rights, so whatever went by the old groups

@@ -1,5 +1,7 @@
 #include "run/supervisor/batches/redo.h"
 
+#include <sys/resource.h>
+
 #include <unordered_map>
 
 #include "run/supervisor/start/region.h"
@@ -83,7 +85,15 @@ bool Redo::write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume)
   return false;
 }
 
-bool Redo::has_overtaken(const BatchRange& batch) { return !overtaken_changes(batch, 0).empty(); }
+// The log and the files themselves may each take a whole journal.
+void Redo::measure_room() const {
+  constexpr uint64_t kAmple = 2 * kMaxJournalBytes;
+  struct statfs disk;
+  rlimit size;
+  job().settings.redo_log_has_room =
+      log_ && ::fstatfs(log_->fd(), &disk) == 0 && disk.f_bavail * disk.f_bsize >= kAmple &&
+      ::getrlimit(RLIMIT_FSIZE, &size) == 0 && size.rlim_cur >= kAmple;
+}
 
 // The log may have left out a confirmed file for the sake of a removal that is now undone.
 void Redo::note_rollback() {

@@ -9,7 +9,7 @@ namespace ahead::run {
 // For the main thread, without the job's lock.
 class Redo {
  public:
-  explicit Redo(RedoLog* log) : log_(log) {}
+  explicit Redo(RedoLog* log) : log_(log) { measure_room(); }
 
   // Whether this batch has to wait, if it changes the share: earlier changes that have not been
   // written down have yet to be made.
@@ -19,7 +19,7 @@ class Redo {
   // Before such a batch is sent. `unconfirmed` ends with it. False once the disk has been too full
   // for the log. No change that the job makes from then on is overtaken.
   bool write(const BatchRange& unconfirmed, uint64_t batch, VolumeId volume);
-  static bool has_overtaken(const BatchRange& batch);
+  void measure_room() const;
   void note_confirmed(const BatchRange& range);
   void note_rollback();
   void trim() {
