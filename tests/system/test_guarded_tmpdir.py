@@ -275,7 +275,7 @@ def test_so_does_a_process_that_is_too_large_for_checkpoints(lab, parent):
 file, ballast = os.open("log", os.O_WRONLY | os.O_CREAT), b"x" * (600 << 20)
 os.write(file, b"."), os.fsync(file), os.write(file, b".")
 for n in range(1000):
-    os.close(os.open(f"{os.environ['TMPDIR']}/{n:0200}", os.O_WRONLY | os.O_CREAT))
+    os.close(os.open(os.environ["TMPDIR"] + f"/{n:0200}", os.O_WRONLY | os.O_CREAT))
     if n % 500 == 499: os.write(file, b".")"""))
     client = lab.client("client", "200ms")
     client.plain(f"""unshare -m bash -ec 'mount -t tmpfs -o size=100k own $TMPDIR

@@ -93,7 +93,8 @@ long clear_way_to_temp_folder(PlainKind kind, const char* const* arguments,
                               const WorkingFolder& cwd) {
   const std::string_view shown = job().settings.shown_folder.text();
   const bool starts_inside =
-      cwd.ino == Ino::none && (cwd.name.length == 0 || is_below(cwd.name.text(), shown));
+      cwd.ino == Ino::none &&
+      (cwd.name.length == 0 || is_below(cwd.name.text(), job().settings.hidden_folder.text()));
   if (kind == PlainKind::sandbox || starts_inside || is_named_in(arguments, shown))
     return open_temp_folder();
   return kind == PlainKind::privileged ? leave_temp_folder_ajar() : 0;
