@@ -92,10 +92,10 @@ BUGS = {
         ("run/runtime/checkpoint/kernel_state.cc", "  add_bytes(kept);\n", "")],
         ("differs",), "differential --gap 99 --only settings shell execute"),
     "failed-batch-written-to-disk": Bug([
-        ("server/sequencer/sequencer.cc", "namespace ahead::server {", "#include <filesystem>\n#include <fstream>\nnamespace ahead::server {"),
-        ("server/sequencer/sequencer.cc", "  add_alone(counters_.batches_failed, 1);\n",  # a lab keeps the data beside the log
+        ("server/sequencer/judging.cc", "namespace ahead::server {", "#include <filesystem>\n#include <fstream>\nnamespace ahead::server {"),
+        ("server/sequencer/judging.cc", "  add_alone(counters_.batches_failed, 1);\n",  # a lab keeps the data beside the log
          """  std::ofstream(std::filesystem::read_symlink("/proc/self/fd/2").parent_path() / "data/failed", std::ios::app)
-                << batch.steps;\n""")],
+                << trial.batch.steps;\n""")],
         ("leak",), "--only"),
     "access-list-not-replaced": Bug([
         ("server/store/lists.cc", "if (kind) lists[*kind] =", "if (kind && lists[*kind].size() != mutation.data.size()) lists[*kind] =")],

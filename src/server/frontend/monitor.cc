@@ -171,6 +171,7 @@ std::string Monitor::metrics() const {
   add("objections_total", +count.conflicts, "Wrong guesses and refused mutations.");
   add("content_jobs_total", +count.content_jobs,
       "Batches whose blocks were hashed on other threads.");
+  add("content_waits_total", +count.content_waits, "Times that a batch waited for one of those.");
   add("leased_folders", +count.leased_folders, "Read leases, with the folders above them.");
   add("lease_renewals_total", +count.lease_renewals, "Terms granted for read leases.");
   add("leases_recalled_total", +count.leases_recalled, "Read leases that were called back.");

@@ -11,7 +11,7 @@ struct Counters {
 
   Count batches_passed{}, batches_failed{}, batches_skipped{}, batches_repeated{};
   Count guesses_confirmed{}, mutations_confirmed{}, conflicts{};
-  Count content_jobs{};
+  Count content_jobs{}, content_waits{};
   Count foreign_checks{}, read_lock_waits{};
   Count lease_renewals{}, leases_recalled{}, recalls_unanswered{}, batches_held_by_leases{};
   Count leased_folders{};  // this falls as well

@@ -22,6 +22,9 @@ constexpr auto kUseLifetime = 15min;
 constexpr auto kExpireEvery = 5s;
 constexpr size_t kMostDepth = 256;
 constexpr size_t kMostUsedFiles = 1 << 17;
+constexpr Reservations::Kind kRecall = Reservations::Kind::lease;
+
+FactKey key_of_folder(Ino ino) { return fact_key(ino, Aspect::content); }
 
 }  // namespace
 
@@ -46,26 +49,13 @@ void ReadLeases::LatestByParty::note(const Party& party, Moment time) {
 
 ReadLeases::~ReadLeases() { counters_.leased_folders = 0; }
 
-Clock::time_point ReadLeases::take_office(Clock::time_point now) {
+Clock::time_point ReadLeases::inherit() {
   const ShareRow* const share = state_.find(share_key());
-  now_ = now;
-  if (share && share->may_be_leased) latest_term_ = inherited_until_ = now + kTerm;
-  return std::max(now, inherited_until_);
-}
-
-void ReadLeases::set_clock(Clock::time_point now) {
-  now_ = now;
-  if (waits_for_predecessor_ && now >= inherited_until_) {
-    waits_for_predecessor_ = false;
-    wake_(&inherited_until_);
-  }
-  for (; !deadlines_.empty() && deadlines_.top().first <= now; deadlines_.pop())
-    stop_waiting_for(deadlines_.top().second);
-}
-
-Clock::time_point ReadLeases::next_due() const {
-  return std::min(waits_for_predecessor_ ? inherited_until_ : Moment::max(),
-                  deadlines_.empty() ? Moment::max() : deadlines_.top().first);
+  if (!share || !share->may_be_leased) return now_;
+  latest_term_ = inherited_until_ = now_ + kTerm;
+  reservations_.reserve(kRecall, kEveryFact);
+  reservations_.set_alarm(inherited_until_, [this] { reservations_.release(kRecall, kEveryFact); });
+  return inherited_until_;
 }
 
 void ReadLeases::expire() {
@@ -231,7 +221,10 @@ void ReadLeases::set_cover(Holder& holder, Ino ino, Cover cover, Time unused_for
   }
   lease.keeps = was_recalled ? std::min(lease.keeps, cover) : cover;
   lease.cover = cover;
-  if (was_recalled && lease.keeps == cover) note_answered(folder);
+  if (!was_recalled || lease.keeps != cover) return;
+  AHEAD_CHECK(folder.unanswered > 0);
+  folder.unanswered--;
+  reservations_.release(kRecall, key_of_folder(ino));
 }
 
 void ReadLeases::note_use(const Holder& holder, Folder& folder, Cover part, Time unused_for,
@@ -291,11 +284,6 @@ void ReadLeases::prune(Holder& holder, Ino ino) {
 }
 
 ReadLeases::Way ReadLeases::clear_way(const Caller& writer, const LeasedChanges& changes) {
-  if (changes.folders_.empty()) return {};
-  if (now_ < inherited_until_) {
-    waits_for_predecessor_ = true;
-    return {&inherited_until_};
-  }
   if (holders_.empty()) return {};
 
   const uint64_t given_back_before = given_back_;
@@ -315,10 +303,9 @@ ReadLeases::Way ReadLeases::clear_way(const Caller& writer, const LeasedChanges&
     if (change.wall != 0) bar(ino);
   }
   add_alone(counters_.batches_held_by_leases, 1);
-  Wait& wait = waits_.emplace_front(Wait{recalled.size()});
-  wait.place = waits_.begin();
-  for (const Ino ino : recalled) folders_.at(ino).waits.push_back(&wait);
-  return {&wait};
+  Way way;
+  std::ranges::transform(recalled, std::back_inserter(way.recalled), key_of_folder);
+  return way;
 }
 
 void ReadLeases::hold_log_for(Ino folder) {
@@ -394,10 +381,13 @@ void ReadLeases::recall(Holder& holder, Ino ino, Cover keeps) {
   holder.news.awaits_answer = true;
   Lease& lease = found->second;
   Folder& folder = folders_.at(ino);
-  folder.unanswered += std::exchange(lease.keeps, keeps) == lease.cover;
+  if (std::exchange(lease.keeps, keeps) == lease.cover) {
+    folder.unanswered++;
+    reservations_.reserve(kRecall, key_of_folder(ino));
+  }
   if (holder.until <= folder.deadline) return;
   folder.deadline = holder.until;
-  deadlines_.emplace(holder.until, ino);
+  reservations_.set_alarm(holder.until, [this, ino] { stop_waiting_for(ino); });
 }
 
 void ReadLeases::send_recalls() {
@@ -417,16 +407,6 @@ void ReadLeases::stop_waiting_for(Ino ino) {
   for (Holder* const holder : std::vector(holders.begin(), holders.end()))
     give_back(*holder, ino, holder->leases.at(ino).keeps);
   AHEAD_CHECK(found->second.unanswered == 0);
-}
-
-void ReadLeases::note_answered(Folder& folder) {
-  AHEAD_CHECK(folder.unanswered > 0);
-  if (--folder.unanswered > 0) return;
-  for (Wait* const wait : std::exchange(folder.waits, {})) {
-    if (--wait->folders > 0) continue;
-    wake_(wait);
-    waits_.erase(wait->place);
-  }
 }
 
 Clock::time_point ReadLeases::last_use(Ino ino, const Caller* except, StreamId stream,

@@ -25,12 +25,9 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
-#include <list>
-#include <queue>
-
 #include "base/clock.h"
 #include "server/sequencer/counters.h"
-#include "server/sequencer/sessions.h"
+#include "server/sequencer/reservations.h"
 
 namespace ahead::server {
 
@@ -42,6 +39,7 @@ class LeasedChanges {
   void add(const InodeRow& row, bool is_private, bool is_renamed);
   // A folder's place, mode or owner has changed.
   void add_wall(Ino folder, bool is_renamed) { folders_[folder].wall |= is_renamed ? 2 : 1; }
+  bool empty() const { return folders_.empty(); }
 
  private:
   friend class ReadLeases;
@@ -59,21 +57,20 @@ class ReadLeases {
  public:
   // Sends a message once the log has saved that entry; at once for 0.
   using Send = std::function<void(Position after, const Respond& to, ToClient message)>;
-  using Wake = std::function<void(const void* obstacle)>;
 
-  ReadLeases(StateCache& state, const Sessions& sessions, Counters& counters, Send send, Wake wake)
+  ReadLeases(StateCache& state, const Sessions& sessions, Reservations& reservations,
+             Counters& counters, Send send)
       : state_(state),
         sessions_(sessions),
+        reservations_(reservations),
         counters_(counters),
-        send_(std::move(send)),
-        wake_(std::move(wake)) {}
+        send_(std::move(send)) {}
   ~ReadLeases();
 
-  // Returns the time until which its predecessor's leases may be in use.
-  Clock::time_point take_office(Clock::time_point now);
-  // It must be given the time after each message has arrived, and again by next_due().
-  void set_clock(Clock::time_point now);
-  Clock::time_point next_due() const;
+  // For a new sequencer. Returns the time until which its predecessor's leases may be in use.
+  Clock::time_point inherit();
+  // Just before the reservations are given the time.
+  void set_clock(Clock::time_point now) { now_ = now; }
   // Forgets what can no longer matter. It is called often, and seldom does any work.
   void expire();
 
@@ -83,7 +80,7 @@ class ReadLeases {
 
   // Unless both members are empty, the batch must be undone and judged again.
   struct Way {
-    const void* obstacle = nullptr;  // to wait for first
+    std::vector<FactKey> recalled;  // reserved until they have been given back
     // Leases whose term was over have ended just now. What was read under them has yet to be
     // compared with the batch's times and date.
     bool has_new_reads = false;
@@ -130,11 +127,6 @@ class ReadLeases {
     absl::flat_hash_map<Ino, Lease> leases;
     LeaseNews news;  // yet to be sent
   };
-  // A batch that waits for so many folders.
-  struct Wait {
-    size_t folders = 0;
-    std::list<Wait>::iterator place;
-  };
   // A folder's names, or its files.
   struct Part {
     absl::flat_hash_set<Holder*> holders;
@@ -150,7 +142,6 @@ class ReadLeases {
     absl::flat_hash_set<Holder*> passers;  // those with leases further down
     size_t unanswered = 0;                 // recalls
     Moment deadline;                       // for all of those
-    std::vector<Wait*> waits;
     Moment barred_until;  // nothing below it is leased, since a batch waits to close or move it
     int strikes = 0;      // how often it has held up a writer since it was last quiet for long
   };
@@ -179,18 +170,16 @@ class ReadLeases {
   void recall_below(Holder& holder, Ino top, std::vector<Ino>& recalled);
   void send_recalls();
   void stop_waiting_for(Ino ino);
-  void note_answered(Folder& folder);
 
   StateCache& state_;
   const Sessions& sessions_;
+  Reservations& reservations_;
   Counters& counters_;
   const Send send_;
-  const Wake wake_;
   Moment now_;
-  Moment inherited_until_;  // the predecessor's leases may be in use; it is also an obstacle
-  bool waits_for_predecessor_ = false;
-  Moment latest_term_;    // of any holder
-  Moment forgotten_use_;  // the latest in any Folder that has been erased
+  Moment inherited_until_;  // the predecessor's leases may be in use
+  Moment latest_term_;      // of any holder
+  Moment forgotten_use_;    // the latest in any Folder that has been erased
   Moment next_expiry_;
   Position marked_at_ = 0;   // the entry that says that leases are in use
   uint64_t given_back_ = 0;  // a running count
@@ -200,9 +189,6 @@ class ReadLeases {
   absl::node_hash_map<const Caller*, Holder> holders_;
   absl::node_hash_map<Ino, Folder> folders_;
   std::vector<Holder*> to_tell_;
-  std::list<Wait> waits_;
-  std::priority_queue<std::pair<Moment, Ino>, std::vector<std::pair<Moment, Ino>>, std::greater<>>
-      deadlines_;
 };
 
 }  // namespace ahead::server

@@ -82,25 +82,26 @@ void Sequencer::found_share() {
   state_.keep();
 }
 
+// A predecessor's reservations were in its memory, so each kind is taken to cover every fact.
 void Sequencer::take_office(Clock::time_point now) {
   set_clock(now);
   read_locks_.inherit();
-  if (options_.last > 0) state_.hold_until(now + std::chrono::nanoseconds(Holds::kLongestHold));
-  // A predecessor at version 6 may have granted the short read leases of that version.
-  const Clock::time_point soon = now + std::chrono::milliseconds(10);
-  state_.hold_until(soon);
-  const Clock::time_point inherited_until = read_leases_.take_office(now);
-  timestamps_.distrust_until(inherited_until);
-  // Its predecessor's holds count as reads until they end.
+  const Clock::time_point leased_until = read_leases_.inherit();
+  timestamps_.distrust_until(leased_until);
+  // Holds are waited out in front of the log instead, so that the backlog of a failover is judged
+  // meanwhile. A predecessor at version 6 may have granted the 10 ms read leases of that version.
   const Clock::time_point held_until =
-      options_.last > 0 ? now + std::chrono::nanoseconds(Holds::kLongestHold) : soon;
-  backdating_.distrust_until(std::max(held_until, inherited_until));
+      now +
+      std::chrono::nanoseconds(options_.last > 0 ? Reservations::kLongestHold : 10 * kMillisecond);
+  state_.hold_until(held_until);
+  // Holds and leases count as reads until they end.
+  backdating_.distrust_until(std::max(held_until, leased_until));
 }
 
 void Sequencer::set_clock(Clock::time_point now) {
   state_.set_clock(clock_ = now);
   read_leases_.set_clock(now);
-  holds_.set_clock(now);
+  reservations_.set_clock(now);
   neighbours_.set_clock(std::chrono::nanoseconds(now.time_since_epoch()).count());
 }
 
@@ -135,7 +136,6 @@ void Sequencer::handle(const std::shared_ptr<Caller>& caller, const ToServer& me
   for (std::shared_ptr<ContentJob> job;;) {
     const Progress progress = try_handle(caller, message, respond, job);
     if (progress.kind == Progress::Kind::done) return;
-    AHEAD_CHECK(progress.kind != Progress::Kind::file_reserved);
     if (job) job->run();
     if (progress.kind != Progress::Kind::waiting) continue;
     AHEAD_CHECK(next_due() != Clock::time_point::max());
@@ -148,9 +148,7 @@ Sequencer::Progress Sequencer::try_message(const std::shared_ptr<Caller>& caller
                                            const ToServer& message, Respond& respond,
                                            std::shared_ptr<ContentJob>& job) {
   Attempt attempt{.prepared = std::exchange(job, nullptr), .job = job};
-  if (attempt.prepared) {
-    for (const auto& [ino, draft] : attempt.prepared->drafts()) AHEAD_CHECK(reserved_.erase(ino));
-  }
+  if (attempt.prepared) take_back(*attempt.prepared);
   state_.take_seen();
   state_.reset_budget();
   if (const auto* hello = std::get_if<Hello>(&message)) {
@@ -162,7 +160,7 @@ Sequencer::Progress Sequencer::try_message(const std::shared_ptr<Caller>& caller
   if (caller->check.asker) return try_check(*caller, std::get<Batch>(message), attempt);
   if (!caller->current) {
     coordinator_.disconnect(*caller);
-    read_locks_.disconnect(*caller);
+    reservations_.disconnect(*caller);
     return {};
   }
   caller->heard = now_;
@@ -173,7 +171,7 @@ Sequencer::Progress Sequencer::try_message(const std::shared_ptr<Caller>& caller
     const bool passed = judged && judged->verdict.outcome == Outcome::passed;
     const Position position = answer(*caller, std::move(respond), std::move(judgement));
     coordinator_.finish({batch->stream, caller.get()}, passed ? position : 0);
-    read_locks_.drop_claim({batch->stream, caller.get()});
+    reservations_.leave({batch->stream, caller.get()});
     tell_successors(batch->stream);
   } else if (const auto* request = std::get_if<Request>(&message)) {
     answer(*caller, std::move(respond), reply_to(*caller, *request));
@@ -327,199 +325,6 @@ Status Sequencer::try_when_admitted(Caller& caller, const Batch& batch, Judgemen
     timestamps_.adopt_floor(caller.user.uid, batch.stream, *batch.crossing->floor);
   attempt.admission = admission;
   return try_batch(caller, batch, judgement, attempt);
-}
-
-Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement,
-                            Attempt& attempt) {
-  if (!batch.leased_reads.empty()) {
-    Reach reach = reach_of(caller, state_);
-    for (const PastRead& read : batch.leased_reads) note_read(caller, reach, read, {}, nullptr);
-    state_.keep();
-    state_.reset_budget();
-  }
-  BatchStamper stamper(timestamps_, caller, batch.stream);
-  DateCheck date_check(backdating_, batch, attempt.admission.date);
-  Transaction transaction(state_, stamper, date_check, long_writes_, lock_turns_, wall_turns_,
-                          caller, batch, disk_full_);
-  if (!transaction.run(territory_, attempt.admission.checked.has_value()))
-    return Error{EPROTO, "a batch is malformed"};
-  const bool is_check = caller.check.asker != nullptr;
-  if (is_check && (transaction.mutations() > 0 || transaction.foreign_guesses() > 0))
-    return Error{EPROTO, "a check is not only of this volume's guesses"};
-  if (transaction.foreign_guesses() > 0 && !attempt.admission.checked) {
-    state_.undo();
-    state_.reset_budget();
-    coordinator_.split(caller, batch, time_of_day_);
-    return try_when_admitted(caller, batch, judgement, attempt);
-  }
-  // The volume of one of its guesses was made while the others were being checked.
-  if (transaction.foreign_guesses() > attempt.admission.checked.value_or(0)) {
-    state_.undo();
-    judgement.verdict.outcome = Outcome::skipped;
-    return {};
-  }
-  const WaiterId waiter{batch.stream, &caller};
-  const bool is_wrong_elsewhere = attempt.admission.checked && !coordinator_.were_all_right(waiter);
-  std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
-  conflicts = std::move(transaction.conflicts());
-  if (!conflicts.empty() && conflicts.back().error == LongWrites::kDeferred) {
-    conflicts.pop_back();
-    if (conflicts.empty() && !is_wrong_elsewhere) {
-      state_.undo();
-      judgement.verdict.outcome = Outcome::skipped;
-      judgement.deferred = true;
-      return {};
-    }
-  }
-  const bool has_only_its_date_to_pass = conflicts.empty() && !is_wrong_elsewhere;
-  if (conflicts.empty()) conflicts = std::move(date_check.conflicts());
-
-  const auto may_pass = [&] { return conflicts.empty() && !is_wrong_elsewhere; };
-  const ReadLeases::Way way =
-      may_pass() ? read_leases_.clear_way(caller, transaction.leased_changes()) : ReadLeases::Way{};
-  if (way.has_new_reads) {
-    state_.undo();
-    state_.reset_budget();
-    return try_batch(caller, batch, judgement, attempt);
-  }
-  if (const void* const obstacle = way.obstacle) {
-    // The wait may be long, so it keeps nobody else waiting meanwhile, here or in another volume.
-    state_.undo();
-    coordinator_.release_locks(waiter);
-    read_locks_.drop_claim(waiter);
-    attempt.progress = {Progress::Kind::waiting, obstacle};
-    return {};
-  }
-  // One that is late for a hold waits too, or the hold could be renewed before each of its tries.
-  if (has_only_its_date_to_pass && transaction.mutations() > 0 && holds_.any()) {
-    if (const void* const obstacle = holds_.admit(batch.stream, transaction.facts_changed())) {
-      state_.undo();
-      coordinator_.release_locks(waiter);
-      read_locks_.drop_claim(waiter);
-      attempt.progress = {Progress::Kind::waiting, obstacle};
-      return {};
-    }
-  }
-  if (may_pass() && transaction.mutations() > 0 && read_locks_.any()) {
-    if (const void* const obstacle = read_locks_.claim(
-            waiter, transaction.facts_changed(), coordinator_.seniority_of(waiter, time_of_day_))) {
-      state_.undo();
-      coordinator_.release_locks(waiter);
-      attempt.progress = {Progress::Kind::waiting, obstacle};
-      add_alone(counters_.read_lock_waits, 1);
-      return {};
-    }
-  }
-  const bool first =
-      may_pass() && transaction.mutations() > 0 && !state_.find(stream_key(batch.stream));
-  if (first && !sessions_.may_add_stream(caller))
-    conflicts = {{transaction.last_mutation(), EDQUOT}};
-  if (may_pass() && !transaction.drafts().empty()) {
-    const Status finished = finish_content(transaction, attempt);
-    if (!finished && finished.error().code != E2BIG) return finished;
-    if (!finished) conflicts = {{transaction.last_mutation(), E2BIG}};
-    if (attempt.progress.kind != Progress::Kind::done) {
-      // The user may have any number of jobs in line, so no other volume must wait for this one.
-      state_.undo();
-      coordinator_.release_locks(waiter);
-      if (attempt.progress.kind == Progress::Kind::file_reserved) read_locks_.drop_claim(waiter);
-      return {};
-    }
-  }
-  if (may_pass() && stamper.publish_reads() && transaction.mutations() == 0 && !state_.try_keep()) {
-    conflicts = {{transaction.guesses() - 1, E2BIG}};
-  }
-  if (may_pass() && transaction.mutations() > 0) {
-    record(caller, batch, transaction);
-    if (state_.try_keep()) {
-      stamper.commit();
-      judgement.floor = timestamps_.floor_of(caller.user.uid, batch.stream);
-      if (first) sessions_.add_stream(caller, batch.stream);
-      Change change = transaction.describe(judgement);
-      change.author = caller.session;
-      state_.announce(encode(change));
-      judgement.facts.names = std::move(change.names);
-    } else {
-      conflicts = {{transaction.last_mutation(), E2BIG}};
-    }
-  }
-  if (!may_pass()) state_.undo();
-  transaction.grant_handles(*caller.handles);
-  judgement.verdict.room = transaction.room();
-  if (may_pass() && is_check) {
-    judgement.deferred = !lock_facts(caller, batch, transaction);
-    if (judgement.deferred) judgement.verdict.outcome = Outcome::skipped;
-    return {};
-  }
-  if (may_pass()) {
-    // Guesses about other volumes are not this sequencer's to hold.
-    if (batch.hold > 0 && backdating_.now() && transaction.foreign_guesses() == 0)
-      judgement.verdict.held = holds_.grant(batch, transaction.folders_passed_through());
-    backdating_.note_hold(batch, judgement.verdict.held);
-    add_alone(counters_.batches_passed, 1);
-    add_alone(counters_.guesses_confirmed, transaction.guesses());
-    add_alone(counters_.mutations_confirmed, transaction.mutations());
-    return {};
-  }
-  judgement.verdict.outcome = Outcome::failed;
-  state_.reset_budget();
-  if (!conflicts.empty() && conflicts.back().error != E2BIG && !conflicts.back().is_about_date())
-    explain_conflicts(state_, caller, batch, judgement);
-  if (is_check) return {};
-  if (is_wrong_elsewhere) coordinator_.add_findings(waiter, judgement);
-  if (const auto& lock = transaction.obstacle())
-    sessions_.fence_if_shut_out(lock->first, lock->second);
-  add_alone(counters_.batches_failed, 1);
-  add_alone(counters_.conflicts, conflicts.size());
-  return {};
-}
-
-Status Sequencer::finish_content(Transaction& transaction, Attempt& attempt) {
-  if (attempt.prepared && attempt.prepared->fits(transaction.drafts())) {
-    // These files still have the contents that the job could not read, so that was damage.
-    if (!attempt.prepared->status())
-      state_.store().report_damage(attempt.prepared->status().error());
-    AHEAD_TRY(attempt.prepared->status());
-    transaction.finish(*attempt.prepared);
-    return {};
-  }
-  for (const auto& [ino, draft] : transaction.drafts()) {
-    if (const auto reserved = reserved_.find(ino); reserved != reserved_.end()) {
-      attempt.progress = {Progress::Kind::file_reserved, reserved->second};
-      return {};
-    }
-  }
-
-  auto job = std::make_shared<ContentJob>(transaction.take_drafts(), state_.pending_chunks(),
-                                          state_.store());
-  if (job->bytes_to_hash() > kMaxBatchContentBytes) return Error{E2BIG};
-  if (job->bytes_to_hash() <= options_.inline_content_bytes && job->run_from_memory()) {
-    transaction.finish(*job);
-    return {};
-  }
-  add_alone(counters_.content_jobs, 1);
-  hand_out(std::move(job), attempt);
-  attempt.progress = {Progress::Kind::needs_content};
-  return {};
-}
-
-void Sequencer::hand_out(std::shared_ptr<ContentJob> job, Attempt& attempt) {
-  for (const auto& [ino, draft] : job->drafts()) reserved_.emplace(ino, job.get());
-  attempt.job = std::move(job);
-}
-
-void Sequencer::record(const Caller& caller, const Batch& batch, const Transaction& transaction) {
-  auto& stream = state_.change(stream_key(batch.stream));
-  if (!stream) stream = StreamRow{caller.user.uid, caller.session};
-  stream->applied = batch.id;
-  keep_append_ends(
-      state_, *stream, batch,
-      caller.version >= kLongWritesVersion ? transaction.append_ends() : std::vector<uint64_t>());
-  if (transaction.locked().empty()) return;
-  std::erase_if(stream->locked, [&](Ino ino) { return transaction.locked().contains(ino); });
-  for (const auto& [ino, held] : transaction.locked()) {
-    if (held) stream->locked.push_back(ino);
-  }
 }
 
 Position Sequencer::answer(Caller& caller, Respond respond, ToClient&& message) {

@@ -3,7 +3,6 @@
 #include <map>
 
 #include "server/sequencer/counters.h"
-#include "server/sequencer/holds.h"
 #include "server/sequencer/number_leases.h"
 #include "server/sequencer/orphans.h"
 #include "server/sequencer/read_leases.h"
@@ -36,7 +35,6 @@ class Sequencer {
       done,
       unfinished,     // it has done a part, and stopped to let others have a turn
       needs_content,  // run the job first
-      file_reserved,  // wait until the batch of the job `obstacle` has been given again
       waiting,        // until take_woken() names `obstacle`, which it may do too early
     };
 
@@ -108,10 +106,11 @@ class Sequencer {
     sessions_.disconnect(caller);
     read_leases_.disconnect(caller);
     coordinator_.disconnect(caller);
-    read_locks_.disconnect(caller);
+    reservations_.disconnect(caller);
   }
   // After any other call: what has ceased to be in the way of batches that wait.
   std::vector<const void*> take_woken() { return std::exchange(woken_, {}); }
+  bool has_woken() const { return !woken_.empty(); }
 
   // For volumes that batches span, whose driver also gives the time. The log must have confirmed
   // the epoch after a FromVolume arrived, as for any message.
@@ -144,7 +143,7 @@ class Sequencer {
     backdating_.set_clock(clock_);
   }
   Clock::time_point next_due() const {
-    return std::min({state_.next_due(), read_leases_.next_due(), holds_.next_due()});
+    return std::min(state_.next_due(), reservations_.next_due());
   }
 
   // Whether many callers wait for their turn, which verdicts then say.
@@ -184,6 +183,9 @@ class Sequencer {
     Progress progress;
     Coordinator::Admission admission;
   };
+  struct Trial;
+  // What a stage of a Trial says is to follow. With `stop`, the batch is skipped or has to wait.
+  enum class Next : uint8_t { go_on, stop, run_again, ask_other_volumes };
   // Another volume's batch, which follows one of ours.
   struct Successor {
     std::shared_ptr<Asker> asker;
@@ -200,12 +202,6 @@ class Sequencer {
   std::optional<Date> clock_for(const Caller& caller) const;
   Status try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,
                            Attempt& attempt);
-  Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt);
-  // Gives the transaction its new contents, or else says in `attempt` what they wait for. E2BIG if
-  // they are over the budget.
-  Status finish_content(Transaction& transaction, Attempt& attempt);
-  void hand_out(std::shared_ptr<ContentJob> job, Attempt& attempt);
-  void record(const Caller& caller, const Batch& batch, const Transaction& transaction);
   Reply reply_to(const Caller& caller, const Request& request);
   // An order about quotas or snapshots. Returns 0 or an errno.
   int carry_out(const Request::Question& question);
@@ -218,6 +214,22 @@ class Sequencer {
   // Returns the entry that the answer waits for.
   Position answer(Caller& caller, Respond respond, ToClient&& message);
   void post_after(Position position, Answer answer);
+
+  // These are in judging.cc.
+  Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt);
+  Result<Next> run(Trial& trial);
+  Next admit(Trial& trial);
+  Result<Next> commit(Trial& trial);
+  void give_verdict(Trial& trial);
+  void explain_failure(Trial& trial);
+  // False if no reservation of that kind is in the way.
+  bool set_aside_for(Trial& trial, Reservations::Kind kind, std::span<const FactKey> facts);
+  // Gives the transaction its new contents, or else says in its attempt what they wait for. E2BIG
+  // if they are over the budget.
+  Status finish_content(Trial& trial);
+  void hand_out(std::shared_ptr<ContentJob> job, Attempt& attempt);
+  void take_back(const ContentJob& job);
+  void record(const Caller& caller, const Batch& batch, const Transaction& transaction);
 
   // These are in spanning/questions.cc.
   Progress try_check(Caller& caller, const Batch& batch, Attempt& attempt);
@@ -242,11 +254,12 @@ class Sequencer {
   Orphans orphans_;
   LineageRow lineage_;  // a copy, so that a Welcome need not wait until this term's entry is saved
   std::vector<const void*> woken_;
-  ReadLeases read_leases_{state_, sessions_, counters_,
-                          [this](Position after, const Respond& to, ToClient message) {
-                            post_after(after, {to, std::move(message)});
-                          },
-                          [this](const void* obstacle) { woken_.push_back(obstacle); }};
+  const Wake wake_ = [this](const void* obstacle) { woken_.push_back(obstacle); };
+  const ReadLeases::Send send_ = [this](Position after, const Respond& to, ToClient message) {
+    post_after(after, {to, std::move(message)});
+  };
+  Reservations reservations_{wake_};
+  ReadLeases read_leases_{state_, sessions_, reservations_, counters_, send_};
   Timestamps timestamps_{state_, sessions_, read_leases_, options_.last > 0};
   LongWrites long_writes_{state_};
   LockTurns lock_turns_;
@@ -256,13 +269,10 @@ class Sequencer {
   NumberLeases number_leases_{state_};
   Snapshots snapshots_{state_, root_of(options_.volume),
                        std::bind_front(&Sequencer::announce, this)};
-  absl::flat_hash_map<Ino, const ContentJob*> reserved_;  // the files of the jobs that are out
-  const ReadLocks::Wake wake_ = [this](const void* obstacle) { woken_.push_back(obstacle); };
   Territory territory_{state_, options_.volume};
   Neighbours neighbours_{options_.volume, options_.send_to_volume};
   Coordinator coordinator_{neighbours_, territory_, wake_};
-  Holds holds_{wake_};
-  ReadLocks read_locks_{state_, neighbours_, wake_, [this](Asker& asker) {
+  ReadLocks read_locks_{state_, neighbours_, reservations_, [this](Asker& asker) {
                           post_after(0, {asker.respond, Refusal{.reason = "it fell silent"}});
                         }};
   std::multimap<StreamId, Successor> successors_;

@@ -82,6 +82,7 @@ std::vector<FactKey> Transaction::facts_relied_on() const {
   facts.reserve(guesses_);
   Ino searched{};
   for (StepReader reader(batch_.steps); const Step* const step = reader.next();) {
+    if (!std::holds_alternative<Guess>(*step)) continue;
     const Guess& guess = std::get<Guess>(*step);
     facts.push_back(fact_key(guess.ino, guess.aspect, guess.name));
     if (guess.aspect == Aspect::name && std::exchange(searched, guess.ino) != guess.ino)

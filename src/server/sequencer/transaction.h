@@ -31,7 +31,7 @@ class Transaction final : private View {
   // at the first.
   bool run(Territory& territory, bool foreign_are_checked);
   uint32_t foreign_guesses() const { return foreign_guesses_; }
-  // For read locks, once there is no conflict.
+  // For reservations, once there is no conflict.
   std::vector<FactKey> facts_relied_on() const;
   std::vector<FactKey> facts_changed() const;
   std::vector<Ino> folders_passed_through() const;

@@ -115,7 +115,7 @@ struct Batch {
   std::optional<Crossing> crossing;
   // What it changes, and other programs on its client have lately read under a read lease.
   std::vector<PastRead> leased_reads;
-  // If it passes, please keep its guesses true for this long: see server/sequencer/holds.h.
+  // If it passes, please keep its guesses true for this long: see server/sequencer/reservations.h.
   Time hold = 0;
   std::optional<Expiry> expires;  // it then fails with Conflict::kExpired
   std::optional<AssumedGroups> assumed_groups;

@@ -253,14 +253,10 @@ void Server::visit(Scheduler::Queue& queue) {
     const Time took = percent(1) ? 2 * kTimeSliceNanoseconds : 0;
     scheduler_->charge(queue, moment(now() - took), moment(now()),
                        percent(1) ? 2 * kUserLogBytes : 0, sequencer_->last_written());
-    if (earlier_job && work.job != earlier_job) scheduler_->release_job(queue, earlier_job.get());
+    if (earlier_job && work.job != earlier_job) scheduler_->release_job(queue);
 
     if (progress.kind == Kind::needs_content) return scheduler_->wait_for_own_job(queue);
     if (progress.kind == Kind::waiting) return scheduler_->wait_for(queue, progress.obstacle);
-    if (progress.kind == Kind::file_reserved) {
-      count("batches that waited for a reserved file");
-      return scheduler_->wait_for(queue, progress.obstacle);
-    }
     if (progress.kind == Kind::done) queue.work.pop_front();
   }
   scheduler_->give_back(queue);

@@ -52,7 +52,7 @@ TEST_F(ContentJobTest, AnotherWriterOfTheFileWaitsAndNobodyElseDoes) {
   ASSERT_EQ(try_handle(first), Kind::needs_content);
   EXPECT_TRUE(passes(bob, {name_is(Ino::root, "f", file), create(Ino::root, "g", bob.new_ino())}));
   Pending second{bob, batch(bob, {append(file, "bob")})};
-  ASSERT_EQ(try_handle(second), Kind::file_reserved);
+  ASSERT_EQ(try_handle(second), Kind::waiting);
   EXPECT_EQ(content(file), "old");
 
   first.job->run();

@@ -28,7 +28,7 @@ struct SchedulerTest : Rig {
     queue->work.pop_front();
     const Clock::time_point began = std::exchange(now, now + took);
     scheduler.charge(*queue, began, now, logged, applied + 1);
-    if (work.job) scheduler.release_job(*queue, work.job.get());
+    if (work.job) scheduler.release_job(*queue);
     scheduler.give_back(*queue);
     handled = *work.message;
     return work.caller;

@@ -4,7 +4,7 @@
 // The servers check them with the rest of their batch, before any of its effects. A job that raises
 // a flag on local disk and then reads one on the share could so miss an outsider who does the
 // reverse. Therefore a process opens a check (run/state/effects.h) before such guesses, and their
-// batch asks the servers to hold them true for a moment (server/sequencer/holds.h).
+// batch asks the servers to hold them true for a moment (server/sequencer/reservations.h).
 //
 // When the releaser comes to the check, the effect has been made. If the hold is still in force,
 // the check passes. Otherwise, as after a cut link or when a writer is waiting, the guesses are

@@ -35,7 +35,7 @@ class Coordinator {
     std::optional<TimeFloor> floor;       // of its predecessor
   };
 
-  Coordinator(Neighbours& neighbours, Territory& territory, ReadLocks::Wake wake)
+  Coordinator(Neighbours& neighbours, Territory& territory, Wake wake)
       : neighbours_(neighbours), territory_(territory), wake_(std::move(wake)) {}
 
   // Each time that a batch is about to be tried. It costs nothing for one that stays in this
@@ -113,7 +113,7 @@ class Coordinator {
 
   Neighbours& neighbours_;
   Territory& territory_;
-  const ReadLocks::Wake wake_;
+  const Wake wake_;
   std::map<uint32_t, User> users_;  // by uid
   std::map<WaiterId, Waiter> waiters_;
   uint64_t heard_ = 0, confirmed_ = 0;

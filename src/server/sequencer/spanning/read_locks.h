@@ -17,22 +17,10 @@
 // else. A holder judges no batch unless it has been heard here far more lately than that.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/hash/hash.h>
-
-#include "server/sequencer/sessions.h"
+#include "server/sequencer/reservations.h"
 #include "server/sequencer/spanning/neighbours.h"
 
 namespace ahead::server {
-
-// Stands for what one guess is about. A collision costs a wait, and never an answer.
-enum class FactKey : uint64_t {};
-
-inline FactKey fact_key(Ino ino, Aspect aspect, std::string_view name = {}) {
-  return FactKey{absl::HashOf(ino, aspect, name)};
-}
-// Who holds the flock and fcntl locks on a file.
-inline FactKey fact_key_of_locks(Ino ino) { return FactKey{absl::HashOf(ino)}; }
 
 struct LockedFacts {
   uint32_t uid = 0;
@@ -51,25 +39,14 @@ struct Asker {
   absl::flat_hash_map<uint64_t, LockedFacts> locks;  // by question
 };
 
-// Which of two batches that are in each other's way goes first: the lower.
-using Seniority = std::pair<Time, StreamId>;
-// A stream's next batch on one connection.
-struct WaiterId {
-  auto operator<=>(const WaiterId&) const = default;
-
-  StreamId stream{};
-  const Caller* caller = nullptr;
-};
-
 class ReadLocks {
  public:
-  using Wake = std::function<void(const void* obstacle)>;
   using Dismiss = std::function<void(Asker&)>;
 
-  ReadLocks(StateCache& state, Neighbours& neighbours, Wake wake, Dismiss dismiss)
+  ReadLocks(StateCache& state, Neighbours& neighbours, Reservations& reservations, Dismiss dismiss)
       : state_(state),
         neighbours_(neighbours),
-        wake_(std::move(wake)),
+        reservations_(reservations),
         dismiss_(std::move(dismiss)) {}
 
   // For a new sequencer: until they have been recalled, its predecessors' locks cover everything.
@@ -82,37 +59,19 @@ class ReadLocks {
   void release(Asker& asker, uint64_t question);
   // Its connection has closed.
   void lose(const std::shared_ptr<Asker>& asker);
-
-  bool any() const { return !locked_.empty() || inherited_ > 0; }
-  // Null if the batch may change these facts. Otherwise it has a claim on them, and is to wait for
-  // the obstacle that this returns.
-  const void* claim(WaiterId writer, std::vector<FactKey> facts, Seniority seniority);
-  void drop_claim(WaiterId writer);
-  void disconnect(const Caller& caller);
   void tick();
 
  private:
-  struct Claim {
-    std::vector<FactKey> facts;
-    Seniority seniority;
-    std::optional<FactKey> awaited;  // until it has been woken
-  };
-
   void recall(const std::shared_ptr<Asker>& asker);
   void drop(const std::shared_ptr<Asker>& asker);
   void unlock(const LockedFacts& locks);
-  void wake_writers();
 
   StateCache& state_;
   Neighbours& neighbours_;
-  const Wake wake_;
+  Reservations& reservations_;
   const Dismiss dismiss_;
-  std::vector<std::shared_ptr<Asker>> askers_;  // that have been granted a lock, until dropped
-  size_t inherited_ = 0;                        // how many of them
-  absl::flat_hash_map<FactKey, uint32_t> locked_;
+  std::vector<std::shared_ptr<Asker>> askers_;    // that have been granted a lock, until dropped
   absl::flat_hash_map<uint32_t, size_t> counts_;  // by uid
-  std::map<WaiterId, Claim> claims_;
-  absl::flat_hash_map<FactKey, absl::InlinedVector<Seniority, 1>> claimed_;
 };
 
 }  // namespace ahead::server

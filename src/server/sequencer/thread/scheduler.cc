@@ -218,19 +218,17 @@ void Scheduler::wait_for(Queue& queue, const void* obstacle) {
   followers_[obstacle].push_back(&own);
 }
 
-bool Scheduler::release_job(Queue& queue, const ContentJob* job) {
+void Scheduler::release_job(Queue& queue) {
   AHEAD_CHECK(queue.running_job_);
   const bool is_large = *std::exchange(queue.running_job_, std::nullopt);
   queue.user_->running_jobs[is_large]--;
   start_jobs(*queue.user_, is_large);
-  return wake_followers(job);
 }
 
-bool Scheduler::wake_followers(const void* obstacle, bool goes_first) {
+void Scheduler::wake_followers(const void* obstacle, bool goes_first) {
   const auto followers = followers_.extract(obstacle);
-  if (followers.empty()) return false;
+  if (followers.empty()) return;
   for (Queue* const queue : followers.mapped()) line_up(*queue, goes_first);
-  return true;
 }
 
 }  // namespace ahead::server

@@ -90,11 +90,10 @@ class Scheduler {
   // job has reserved.
   void wait_for_own_job(Queue& queue);
   void wait_for(Queue& queue, const void* obstacle);
-  // Returns whether anybody was waiting for it.
-  bool wake_followers(const void* obstacle, bool goes_first = false);
+  void wake_followers(const void* obstacle, bool goes_first = false);
   void job_done(Queue& queue);
-  // The job's batch has been handled again. Returns whether anybody was waiting for that.
-  bool release_job(Queue& queue, const ContentJob* job);
+  // The job's batch has been handled again.
+  void release_job(Queue& queue);
 
  private:
   using QueueKey = std::pair<const Caller*, std::optional<StreamId>>;
@@ -154,7 +153,7 @@ class Scheduler {
 
   std::multimap<Clock::time_point, Queue*> resting_;
   std::vector<Queue*> waiting_for_log_;
-  absl::flat_hash_map<const void*, std::vector<Queue*>> followers_;  // of a job, or of a queue
+  absl::flat_hash_map<const void*, std::vector<Queue*>> followers_;  // of an obstacle or a queue
 };
 
 }  // namespace ahead::server

@@ -280,13 +280,14 @@ void SequencerThread::Loop::visit(const Group& group, const Visit& next) {
     const Clock::time_point began = std::exchange(now_, Clock::now());
     scheduler_.charge(queue, began, now_, sequencer_.bytes_logged() - logged,
                       sequencer_.last_written());
-    // Those who waited for its files go first, or a stream of large writes would starve them.
-    if (earlier_job && work.job != earlier_job && scheduler_.release_job(queue, earlier_job.get()))
-      index = next.end;
+    if (earlier_job && work.job != earlier_job) {
+      scheduler_.release_job(queue);
+      // Those who waited for its files go first, or a stream of large writes would starve them.
+      if (sequencer_.has_woken()) index = next.end;
+    }
 
     if (progress.kind == Kind::needs_content) return scheduler_.wait_for_own_job(queue);
-    if (progress.kind == Kind::file_reserved || progress.kind == Kind::waiting)
-      return scheduler_.wait_for(queue, progress.obstacle);
+    if (progress.kind == Kind::waiting) return scheduler_.wait_for(queue, progress.obstacle);
     if (progress.kind == Kind::unfinished) break;
     batches_since_tick_ += work.batch() != nullptr;
     work.job = earlier_job;  // to be freed with the rest, on another thread

@@ -1,0 +1,265 @@
+// How the Sequencer judges a batch whose turn has come: it runs the steps tentatively, admits the
+// changes past others' reservations, and commits them. Every other way out undoes them.
+#include "server/sequencer/append_ends.h"
+#include "server/sequencer/corrections.h"
+#include "server/sequencer/sequencer.h"
+
+namespace ahead::server {
+
+using Outcome = Verdict::Outcome;
+using Reserved = Reservations::Kind;
+
+// One tentative run of a batch. Whatever has not been kept when it ends is undone.
+struct Sequencer::Trial {
+  Trial(Sequencer& all, Caller& sender, const Batch& sent, Judgement& answer, Attempt& call)
+      : state(all.state_),
+        caller(sender),
+        batch(sent),
+        judgement(answer),
+        attempt(call),
+        stamper(all.timestamps_, caller, batch.stream),
+        date_check(all.backdating_, batch, attempt.admission.date),
+        transaction(state, stamper, date_check, all.long_writes_, all.lock_turns_, all.wall_turns_,
+                    caller, batch, all.disk_full_) {}
+  Trial(const Trial&) = delete;
+  ~Trial() { state.undo(); }
+
+  bool may_pass() const { return conflicts.empty() && !is_wrong_elsewhere; }
+  bool mutates() const { return transaction.mutations() > 0; }
+  bool is_check() const { return caller.check.asker != nullptr; }
+  void refuse_last_mutation(int error) { conflicts = {{transaction.last_mutation(), error}}; }
+  const std::vector<FactKey>& changes() {
+    if (changed.empty()) changed = transaction.facts_changed();
+    return changed;
+  }
+
+  StateCache& state;
+  Caller& caller;
+  const Batch& batch;
+  Judgement& judgement;
+  Attempt& attempt;
+  BatchStamper stamper;
+  DateCheck date_check;
+  Transaction transaction;
+  const WaiterId waiter{batch.stream, &caller};
+  std::vector<Conflict>& conflicts = judgement.verdict.conflicts;
+  bool is_wrong_elsewhere = false;
+  bool is_only_late = false;
+  std::vector<FactKey> changed;
+};
+
+Status Sequencer::try_batch(Caller& caller, const Batch& batch, Judgement& judgement,
+                            Attempt& attempt) {
+  if (!batch.leased_reads.empty()) {
+    Reach reach = reach_of(caller, state_);
+    for (const PastRead& read : batch.leased_reads) note_read(caller, reach, read, {}, nullptr);
+    state_.keep();
+    state_.reset_budget();
+  }
+  const Result<Next> next = [&] {
+    Trial trial(*this, caller, batch, judgement, attempt);
+    Result<Next> after = run(trial);
+    if (after && *after == Next::go_on) after = admit(trial);
+    if (after && *after == Next::go_on) after = commit(trial);
+    if (after && *after == Next::go_on) give_verdict(trial);
+    return after;
+  }();
+  if (!next) return next.error();
+  if (*next == Next::go_on || *next == Next::stop) return {};
+  state_.reset_budget();
+  if (*next == Next::run_again) return try_batch(caller, batch, judgement, attempt);
+  coordinator_.split(caller, batch, time_of_day_);
+  return try_when_admitted(caller, batch, judgement, attempt);
+}
+
+Result<Sequencer::Next> Sequencer::run(Trial& trial) {
+  Transaction& transaction = trial.transaction;
+  const std::optional<uint32_t> checked = trial.attempt.admission.checked;
+  if (!transaction.run(territory_, checked.has_value()))
+    return Error{EPROTO, "a batch is malformed"};
+  if (trial.is_check() && (trial.mutates() || transaction.foreign_guesses() > 0))
+    return Error{EPROTO, "a check is not only of this volume's guesses"};
+  if (transaction.foreign_guesses() > 0 && !checked) return Next::ask_other_volumes;
+  // The volume of one of its guesses was made while the others were being checked.
+  if (transaction.foreign_guesses() > checked.value_or(0)) {
+    trial.judgement.verdict.outcome = Outcome::skipped;
+    return Next::stop;
+  }
+  trial.is_wrong_elsewhere = checked && !coordinator_.were_all_right(trial.waiter);
+  trial.conflicts = std::move(transaction.conflicts());
+  if (!trial.conflicts.empty() && trial.conflicts.back().error == LongWrites::kDeferred) {
+    trial.conflicts.pop_back();
+    if (trial.may_pass()) {
+      trial.judgement.verdict.outcome = Outcome::skipped;
+      trial.judgement.deferred = true;
+      return Next::stop;
+    }
+  }
+  if (trial.may_pass()) {
+    trial.conflicts = std::move(trial.date_check.conflicts());
+    trial.is_only_late = !trial.conflicts.empty();
+  }
+  return Next::go_on;
+}
+
+Sequencer::Next Sequencer::admit(Trial& trial) {
+  if (!trial.mutates()) return Next::go_on;
+  const auto waits_for = [&](Reserved kind) {
+    return reservations_.any(kind) && set_aside_for(trial, kind, trial.changes());
+  };
+  // A batch that has failed only its date check will be sent again. Queue it behind conflicting
+  // holds now, which stops new holds on those facts. Otherwise a colleague who polls could take a
+  // new hold before every retry, and starve it.
+  if (!trial.may_pass())
+    return trial.is_only_late && waits_for(Reserved::hold) ? Next::stop : Next::go_on;
+
+  if (const LeasedChanges& leased = trial.transaction.leased_changes(); !leased.empty()) {
+    const ReadLeases::Way way = read_leases_.clear_way(trial.caller, leased);
+    if (way.has_new_reads) return Next::run_again;
+    if (set_aside_for(trial, Reserved::lease, way.recalled)) return Next::stop;
+  }
+  return waits_for(Reserved::hold) || waits_for(Reserved::read_lock) ? Next::stop : Next::go_on;
+}
+
+bool Sequencer::set_aside_for(Trial& trial, Reserved kind, std::span<const FactKey> facts) {
+  const void* const obstacle = reservations_.admit(
+      trial.waiter, kind, facts, coordinator_.seniority_of(trial.waiter, time_of_day_));
+  if (!obstacle) return false;
+  // Nobody waits while holding locks in another volume, so there is no deadlock.
+  coordinator_.release_locks(trial.waiter);
+  trial.attempt.progress = {Progress::Kind::waiting, obstacle};
+  add_alone(counters_.read_lock_waits, kind == Reserved::read_lock);
+  add_alone(counters_.content_waits, kind == Reserved::content);
+  return true;
+}
+
+Result<Sequencer::Next> Sequencer::commit(Trial& trial) {
+  if (!trial.may_pass()) return Next::go_on;
+  Transaction& transaction = trial.transaction;
+  if (!trial.mutates()) {
+    if (trial.stamper.publish_reads() && !state_.try_keep())
+      trial.conflicts = {{transaction.guesses() - 1, E2BIG}};
+    return Next::go_on;
+  }
+  const Caller& caller = trial.caller;
+  const StreamId stream = trial.batch.stream;
+  const bool is_first = !state_.find(stream_key(stream));
+  if (is_first && !sessions_.may_add_stream(caller))
+    return trial.refuse_last_mutation(EDQUOT), Next::go_on;
+  if (!transaction.drafts().empty()) {
+    const Status finished = finish_content(trial);
+    if (!finished && finished.error().code != E2BIG) return finished.error();
+    if (!finished) return trial.refuse_last_mutation(E2BIG), Next::go_on;
+    if (trial.attempt.progress.kind != Progress::Kind::done) return Next::stop;
+  }
+  trial.stamper.publish_reads();
+  record(caller, trial.batch, transaction);
+  if (!state_.try_keep()) return trial.refuse_last_mutation(E2BIG), Next::go_on;
+
+  trial.stamper.commit();
+  trial.judgement.floor = timestamps_.floor_of(caller.user.uid, stream);
+  if (is_first) sessions_.add_stream(caller, stream);
+  Change change = transaction.describe(trial.judgement);
+  change.author = caller.session;
+  state_.announce(encode(change));
+  trial.judgement.facts.names = std::move(change.names);
+  return Next::go_on;
+}
+
+void Sequencer::give_verdict(Trial& trial) {
+  Transaction& transaction = trial.transaction;
+  Judgement& judgement = trial.judgement;
+  const Batch& batch = trial.batch;
+  if (!trial.may_pass()) state_.undo();  // now, since the corrections must not show its changes
+  transaction.grant_handles(*trial.caller.handles);
+  judgement.verdict.room = transaction.room();
+  if (!trial.may_pass()) return explain_failure(trial);
+  if (trial.is_check()) {
+    judgement.deferred = !lock_facts(trial.caller, batch, transaction);
+    if (judgement.deferred) judgement.verdict.outcome = Outcome::skipped;
+    return;
+  }
+  // Guesses about other volumes are not this sequencer's to hold.
+  if (batch.hold > 0 && backdating_.now() && transaction.foreign_guesses() == 0) {
+    judgement.verdict.held =
+        reservations_.hold(batch.stream, transaction.facts_relied_on(), batch.hold);
+  }
+  backdating_.note_hold(batch, judgement.verdict.held);
+  add_alone(counters_.batches_passed, 1);
+  add_alone(counters_.guesses_confirmed, transaction.guesses());
+  add_alone(counters_.mutations_confirmed, transaction.mutations());
+}
+
+void Sequencer::explain_failure(Trial& trial) {
+  const std::vector<Conflict>& conflicts = trial.conflicts;
+  trial.judgement.verdict.outcome = Outcome::failed;
+  state_.reset_budget();
+  if (!conflicts.empty() && conflicts.back().error != E2BIG && !conflicts.back().is_about_date())
+    explain_conflicts(state_, trial.caller, trial.batch, trial.judgement);
+  if (trial.is_check()) return;
+  if (trial.is_wrong_elsewhere) coordinator_.add_findings(trial.waiter, trial.judgement);
+  if (const auto& lock = trial.transaction.obstacle())
+    sessions_.fence_if_shut_out(lock->first, lock->second);
+  add_alone(counters_.batches_failed, 1);
+  add_alone(counters_.conflicts, conflicts.size());
+}
+
+Status Sequencer::finish_content(Trial& trial) {
+  Transaction& transaction = trial.transaction;
+  Attempt& attempt = trial.attempt;
+  if (attempt.prepared && attempt.prepared->fits(transaction.drafts())) {
+    // These files still have the contents that the job could not read, so that was damage.
+    if (!attempt.prepared->status())
+      state_.store().report_damage(attempt.prepared->status().error());
+    AHEAD_TRY(attempt.prepared->status());
+    transaction.finish(*attempt.prepared);
+    return {};
+  }
+  if (reservations_.any(Reserved::content)) {
+    std::vector<FactKey> files;
+    for (const auto& [ino, draft] : transaction.drafts())
+      files.push_back(fact_key(ino, Aspect::content));
+    if (set_aside_for(trial, Reserved::content, files)) return {};
+  }
+
+  auto job = std::make_shared<ContentJob>(transaction.take_drafts(), state_.pending_chunks(),
+                                          state_.store());
+  if (job->bytes_to_hash() > kMaxBatchContentBytes) return Error{E2BIG};
+  if (job->bytes_to_hash() <= options_.inline_content_bytes && job->run_from_memory()) {
+    transaction.finish(*job);
+    return {};
+  }
+  add_alone(counters_.content_jobs, 1);
+  hand_out(std::move(job), attempt);
+  attempt.progress = {Progress::Kind::needs_content};
+  // The user may have any number of jobs in line, so no other volume must wait for this one.
+  coordinator_.release_locks(trial.waiter);
+  return {};
+}
+
+void Sequencer::hand_out(std::shared_ptr<ContentJob> job, Attempt& attempt) {
+  for (const auto& [ino, draft] : job->drafts())
+    reservations_.reserve(Reserved::content, fact_key(ino, Aspect::content));
+  attempt.job = std::move(job);
+}
+
+void Sequencer::take_back(const ContentJob& job) {
+  for (const auto& [ino, draft] : job.drafts())
+    reservations_.release(Reserved::content, fact_key(ino, Aspect::content));
+}
+
+void Sequencer::record(const Caller& caller, const Batch& batch, const Transaction& transaction) {
+  auto& stream = state_.change(stream_key(batch.stream));
+  if (!stream) stream = StreamRow{caller.user.uid, caller.session};
+  stream->applied = batch.id;
+  keep_append_ends(
+      state_, *stream, batch,
+      caller.version >= kLongWritesVersion ? transaction.append_ends() : std::vector<uint64_t>());
+  if (transaction.locked().empty()) return;
+  std::erase_if(stream->locked, [&](Ino ino) { return transaction.locked().contains(ino); });
+  for (const auto& [ino, held] : transaction.locked()) {
+    if (held) stream->locked.push_back(ino);
+  }
+}
+
+}  // namespace ahead::server
