@@ -31,6 +31,20 @@ void in_pieces(const std::vector<Ino>& inos, auto visit) {
 
 Time steady_time() { return std::chrono::nanoseconds(Clock::now().time_since_epoch()).count(); }
 
+WarningRelay::Driver driver_for_warnings(asio::io_context& io, Router& router) {
+  return {.tell =
+              [&router](VolumeId volume, const ToServer& message) {
+                Link& link = router.link(volume);
+                if (link.version() >= kWarningsVersion) link.tell(message);
+              },
+          .after =
+              [&io](Time delay, const std::function<void()>& call) {
+                const auto timer =
+                    std::make_shared<asio::steady_timer>(io, std::chrono::nanoseconds(delay));
+                timer->async_wait([timer, call](std::error_code) { call(); });
+              }};
+}
+
 }  // namespace
 
 Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr<Tls> tls,
@@ -57,7 +71,16 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                    .deadlines_in = std::bind_front(&Engine::deadlines_in, this),
                    .packer = &packer_,
                    .wants_office_keys = !config.office_cache.empty(),
-                   .seen_earlier = cache.saved_points()}),
+                   .seen_earlier = cache.saved_points(),
+                   .on_warning =
+                       [this](VolumeId volume, Warning warning) {
+                         warnings_.receive(volume, std::move(warning));
+                       },
+                   .on_warning_end =
+                       [this](VolumeId volume, WarningEnd end) {
+                         cache_filler_.take_hint(end.facts);
+                         warnings_.receive(volume, end);
+                       }}),
       office_(io, config.office_cache),
       route_(router_, office_, cache),
       cache_filler_(cache),
@@ -70,6 +93,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
       demand_fetcher_(fetcher_, prefetcher_, user_),
       read_leases_(io, config.read_leases && config.clock_keeps_running, fetcher_,
                    std::bind_front(&Router::link, &router_)),
+      warnings_(driver_for_warnings(io, router_)),
       check_timer_(io),
       keep_open_timer_(io),
       save_timer_(io) {}
@@ -146,6 +170,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
     prefetcher_.missed({.kind = Want::Kind::listing, .ino = Ino::root}, 0);
   }
   read_leases_.welcomed(welcome);
+  warnings_.welcomed(volume);
   // Each server has a grace period of its own.
   const std::chrono::nanoseconds often_enough(welcome.orphan_grace / 4);
   if (keep_open_every_ == Clock::duration{} || often_enough < keep_open_every_)
@@ -284,6 +309,7 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
     read_leases_.judged(withheld, judgement ? &*judgement : nullptr);
     if (!judgement) return done(judgement.error());
     rooms_.note(*judgement);
+    warnings_.note_verdict(judgement->verdict);
     observe_clock(judgement->verdict.clock);
     if (usage) tell_of_names(judgement->facts);
     if (!judgement->facts.inodes.empty()) save_later();

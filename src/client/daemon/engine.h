@@ -13,6 +13,7 @@
 #include "client/daemon/job_deadlines.h"
 #include "client/daemon/leases.h"
 #include "client/daemon/quota_rooms.h"
+#include "client/daemon/warning_relay.h"
 #include "client/fetch/demand_fetcher.h"
 #include "client/fetch/office_route.h"
 
@@ -58,6 +59,7 @@ class Engine {
   Time clock_offset_for_jobs() const;
   Cache& cache() { return cache_; }
   Leases& leases() { return read_leases_; }
+  WarningRelay& warnings() { return warnings_; }
   HeldLocks& held_locks() { return held_locks_; }
   JobDeadlines& job_deadlines() { return job_deadlines_; }
   const QuotaRooms& rooms() const { return rooms_; }
@@ -117,6 +119,7 @@ class Engine {
   DemandFetcher demand_fetcher_;
   Leases read_leases_;
   QuotaRooms rooms_;
+  WarningRelay warnings_;
   std::function<void(const Names&)> hear_;
   std::function<void()> hear_of_gap_;
 

@@ -75,6 +75,11 @@ bool vet(const AskServers& ask) {
 
 bool vet(const GuardedFolder& folder) { return folder.place.size() <= kMaxName; }
 
+bool vet(const AskWarnings& wish) {
+  return std::ranges::all_of(wish.facts,
+                             [](const Subject& fact) { return fact.name.size() <= kMaxName; });
+}
+
 // The others hold only numbers.
 bool vet(const auto&) { return true; }
 

@@ -181,6 +181,7 @@ void JobServer::finish(Job& job) {
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
   engine_.job_deadlines().remove(*job.stream);
+  engine_.warnings().forget(*job.stream);
   if (job.status.misses > 0 || !history_.knows(job.hello)) {
     history_.learn(job.hello, std::move(job.usage), engine_.cache().index());
   }
@@ -471,6 +472,11 @@ void JobServer::handle(const JobPtr& job, OpenFiles files) {
   if (open_files_ - job->open_files.size() + files.inos.size() > kMaxOpenFilesOfJobs)
     return send(*job, JobRefused{"your jobs have too many files of the share open"});
   keep_open(*job, std::move(files.inos));
+}
+
+void JobServer::handle(const JobPtr& job, const AskWarnings& wish) {
+  if (wish.stream != job->stream) return send(*job, JobRefused{"not the job's stream"});
+  engine_.warnings().ask(wish, [this, job](const ToJob& message) { send(*job, message); });
 }
 
 void JobServer::keep_open(Job& job, std::vector<Ino> inos) {

@@ -145,6 +145,10 @@ class JobServer {
   void handle(const JobPtr& job, GuardedFolder folder) {
     job->temp_place.emplace(TempPlace{std::move(folder.place)}, job->status.pid);
   }
+  void handle(const JobPtr& job, const AskWarnings& wish);
+  void handle(const JobPtr& job, const Mark& mark) {
+    if (mark.stream == job->stream) engine_.warnings().mark(mark);
+  }
   void handle(const JobPtr& tool, AskStatus);
   void handle(const JobPtr& tool, Warm warm);
   void handle(const JobPtr& tool, AskServers ask);

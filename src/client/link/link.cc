@@ -189,6 +189,15 @@ void Link::receive(Line& line, const std::string& bytes) {
     if (options_.on_leases) options_.on_leases(options_.volume, *news);
     return;
   }
+  if (auto* warning = std::get_if<Warning>(&*message)) {
+    if (options_.on_warning) options_.on_warning(options_.volume, std::move(*warning));
+    return;
+  }
+  if (auto* end = std::get_if<WarningEnd>(&*message)) {
+    note_point(seen_, end->point);
+    if (options_.on_warning_end) options_.on_warning_end(options_.volume, std::move(*end));
+    return;
+  }
   last_contact_ = awaited_since_ = Clock::now();
   set_trouble("");
   const auto take = [this](auto& answer) {

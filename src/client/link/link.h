@@ -53,6 +53,9 @@ class Link {
     std::map<VolumeId, LogPoints> seen_earlier;
     // The volume has gone back in time since this link first heard from it, and the link stops.
     std::function<void(const Error&)> on_gone_back;
+    // Needed by those who send AskWarnings.
+    std::function<void(VolumeId, Warning)> on_warning;
+    std::function<void(VolumeId, WarningEnd)> on_warning_end;
   };
 
   Link(asio::io_context& io, Options options);

@@ -193,8 +193,9 @@ struct OpenFiles {
 // it, the cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that
 // a failed batch was wrong about.
 using ToDaemon = std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm,
-                              AskLock, AskServers, OpenFiles, GuardedFolder>;
-using ToJob = std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused,
-                           ClientStatus, WarmProgress, LockReport, UndoShare, Reply>;
+                              AskLock, AskServers, OpenFiles, GuardedFolder, AskWarnings, Mark>;
+using ToJob =
+    std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused, ClientStatus,
+                 WarmProgress, LockReport, UndoShare, Reply, Warning, WarningEnd>;
 
 }  // namespace ahead::inline wire

@@ -11,6 +11,7 @@
 #include "wire/protocol/requests.h"
 #include "wire/protocol/spanning.h"
 #include "wire/protocol/version.h"
+#include "wire/protocol/warnings.h"
 
 namespace ahead::inline wire {
 
@@ -233,8 +234,8 @@ struct ToVolume {
 // Hello and Refusal keep their places and first fields in every version.
 using ToServer =
     std::variant<Hello, Ping, Batch, EndStream, KeepOpen, Request, Watch, DeduplicatedBatch,
-                 Subscribe, Unsubscribe, PresentHandles, FromVolume, KeepLeases>;
-using ToClient =
-    std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes, ToVolume, LeaseNews>;
+                 Subscribe, Unsubscribe, PresentHandles, FromVolume, KeepLeases, AskWarnings, Mark>;
+using ToClient = std::variant<Refusal, Welcome, Pong, Judgement, Reply, Changes, ToVolume,
+                              LeaseNews, Warning, WarningEnd>;
 
 }  // namespace ahead::inline wire

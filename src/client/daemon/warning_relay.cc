@@ -1,0 +1,102 @@
+#include "client/daemon/warning_relay.h"
+
+#include <algorithm>
+#include <span>
+
+namespace ahead::client {
+namespace {
+
+// Only a job that sends no marks gets this far. It then hears no more, and is not waited for.
+constexpr size_t kMostWarningsOfJob = 256;
+
+}  // namespace
+
+void WarningRelay::ask(const AskWarnings& wish, Deliver deliver) {
+  Job& job = jobs_[wish.stream];
+  job.deliver = std::move(deliver);
+  std::map<VolumeId, std::vector<Subject>> wanted;
+  for (const auto& [volume, facts] : job.facts) wanted[volume];
+  for (const Subject& fact :
+       std::span(wish.facts).first(std::min(wish.facts.size(), kMaxWarnedFacts)))
+    wanted[volume_of(fact.ino)].push_back(fact);
+  for (const auto& [volume, facts] : wanted) {
+    if (facts != job.facts[volume]) driver_.tell(volume, AskWarnings{wish.stream, facts});
+  }
+  std::erase_if(wanted, [](const auto& part) { return part.second.empty(); });
+  job.facts = std::move(wanted);
+}
+
+void WarningRelay::forget(StreamId stream) {
+  if (!jobs_.contains(stream)) return;
+  ask({stream}, {});
+  jobs_.erase(stream);
+}
+
+void WarningRelay::mark(const Mark& mark) {
+  const auto job = jobs_.find(mark.stream);
+  if (job == jobs_.end()) return;
+  const auto found = job->second.warnings.find(mark.warning);
+  if (found == job->second.warnings.end()) return;
+  Relayed& warning = found->second;
+  const uint64_t after = mark.after > job->second.last_verdict ? mark.after : 0;
+  if (warning.marked_after) return;
+  warning.marked_after = after;
+  driver_.tell(warning.volume, Mark{mark.stream, warning.id, after});
+  if (warning.has_ended) job->second.warnings.erase(found);
+}
+
+// The warning's sequencer may never hear of a batch that went to another volume.
+void WarningRelay::note_verdict(const Verdict& verdict) {
+  const auto job = jobs_.find(verdict.stream);
+  if (job == jobs_.end()) return;
+  job->second.last_verdict = verdict.id;
+  for (const auto& [id, warning] : job->second.warnings) {
+    const bool was_judged_there = verdict.clock && verdict.clock->volume == warning.volume;
+    if (warning.marked_after == verdict.id && !was_judged_there)
+      driver_.tell(warning.volume, Mark{verdict.stream, warning.id});
+  }
+}
+
+void WarningRelay::receive(VolumeId volume, Warning warning) {
+  const StreamId stream = warning.stream;
+  const auto job = jobs_.find(stream);
+  if (job == jobs_.end() || job->second.warnings.size() == kMostWarningsOfJob)
+    return driver_.tell(volume, Mark{stream, warning.id});
+  const uint64_t id = ++last_id_;
+  job->second.warnings[id] = {volume, std::exchange(warning.id, id)};
+  driver_.after(kPatience, [this, stream, id] { end({stream, id}); });
+  job->second.deliver(std::move(warning));
+}
+
+void WarningRelay::receive(VolumeId volume, const WarningEnd& outcome) {
+  const auto job = jobs_.find(outcome.stream);
+  if (job == jobs_.end()) return;
+  for (const auto& [id, warning] : job->second.warnings) {
+    if (warning.volume == volume && warning.id == outcome.warning)
+      return end({outcome.stream, id, outcome.came_true, outcome.clock});
+  }
+}
+
+void WarningRelay::end(WarningEnd outcome) {
+  const auto job = jobs_.find(outcome.stream);
+  if (job == jobs_.end()) return;
+  const auto found = job->second.warnings.find(outcome.warning);
+  if (found == job->second.warnings.end() || std::exchange(found->second.has_ended, true)) return;
+  if (found->second.marked_after) job->second.warnings.erase(found);
+  job->second.deliver(std::move(outcome));
+}
+
+// A sequencer keeps nothing of an earlier connection's, and a new one numbers its warnings afresh.
+void WarningRelay::welcomed(VolumeId volume) {
+  for (auto& [stream, job] : jobs_) {
+    for (auto next = job.warnings.begin(); next != job.warnings.end();) {
+      const auto [id, warning] = *next++;
+      if (warning.volume != volume) continue;
+      end({stream, id});
+      job.warnings.erase(id);
+    }
+    if (job.facts.contains(volume)) driver_.tell(volume, AskWarnings{stream, job.facts[volume]});
+  }
+}
+
+}  // namespace ahead::client

@@ -1,0 +1,64 @@
+// Carries warnings (wire/protocol/warnings.h) between this client's jobs and the sequencers.
+//
+// A job knows nothing of volumes or connections. This asks each volume for its part of the job's
+// facts, asks again after a failover, and sees to it that every Warning gets exactly one
+// WarningEnd, since the job's processes may be paused until then.
+//
+// It has no socket or clock, and runs on the engine's thread.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "wire/protocol/local.h"
+
+namespace ahead::client {
+
+class WarningRelay {
+ public:
+  struct Driver {
+    // Drops the message unless that volume has a sequencer which understands it.
+    std::function<void(VolumeId, const ToServer&)> tell;
+    std::function<void(Time delay, std::function<void()>)> after;
+  };
+  using Deliver = std::function<void(const ToJob&)>;
+
+  // A warning whose end has not come by then, as behind a cut link, is ended here.
+  static constexpr Time kPatience = 2 * kSecond;
+
+  explicit WarningRelay(Driver driver) : driver_(std::move(driver)) {}
+
+  // From a job. `deliver` must not call the relay.
+  void ask(const AskWarnings& wish, Deliver deliver);
+  void mark(const Mark& mark);
+  void forget(StreamId stream);
+
+  // From the servers. The cache must have an end's facts already.
+  void receive(VolumeId volume, Warning warning);
+  void receive(VolumeId volume, const WarningEnd& outcome);
+  void note_verdict(const Verdict& verdict);
+  void welcomed(VolumeId volume);
+
+ private:
+  // A warning, until it has both ended and been marked.
+  struct Relayed {
+    VolumeId volume{};
+    uint64_t id = 0;  // its sequencer's
+    bool has_ended = false;
+    std::optional<uint64_t> marked_after;
+  };
+  struct Job {
+    Deliver deliver;
+    std::map<VolumeId, std::vector<Subject>> facts;
+    std::map<uint64_t, Relayed> warnings;  // by the id that the job knows
+    uint64_t last_verdict = 0;
+  };
+
+  void end(WarningEnd outcome);
+
+  const Driver driver_;
+  std::map<StreamId, Job> jobs_;
+  uint64_t last_id_ = 0;
+};
+
+}  // namespace ahead::client
