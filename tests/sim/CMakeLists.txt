@@ -29,6 +29,10 @@ ahead_simulator(dates volumes/network.cc servers/consensus.cc servers/model.cc s
 target_link_libraries(simulate-dates ahead_client ahead_server)
 target_link_options(simulate-dates PRIVATE LINKER:--as-needed)
 
+ahead_simulator(warnings dates/office.cc volumes/network.cc servers/consensus.cc servers/model.cc servers/server.cc)
+target_link_libraries(simulate-warnings ahead_client ahead_server)
+target_link_options(simulate-warnings PRIVATE LINKER:--as-needed)
+
 # All of src/run is compiled again, over the simulated kernel. job/seams.cc stands in for the
 # runtime's own libc and assertions, for the view of the cache, and for the probe of the kernel.
 set(src ${CMAKE_SOURCE_DIR}/src)

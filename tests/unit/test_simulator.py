@@ -31,6 +31,9 @@ def totals(output):
                         "copies from snapshots", "changes over a quota", "server crashes"]),
     ("dates", 200, ["late batches", "dates that were too early", "looks that had changed", "holds relied on", "holds that ran out",
                     "server crashes", "looks under a lease", "dates by another volume's clock", "faults between sequencers"]),
+    ("warnings", 200, ["foretold times that came true", "foretold times that did not", "compiles paused", "warnings unanswered",
+                       "changes that were spared a warning", "runs in which every change was announced", "server crashes",
+                       "checks for other volumes"]),
     ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused",
                   "writes merged", "signals taken", "writes to a broken pipe",
                   "writes that local disk had no room for", "writes that the servers refused",
@@ -41,7 +44,7 @@ def test_hundreds_of_seeds(name, seeds, exercised):
     assert [what for what in exercised if not counts.get(what)] == []
 
 
-@pytest.mark.parametrize("name", ["servers", "volumes", "snapshots", "dates", "job"])
+@pytest.mark.parametrize("name", ["servers", "volumes", "snapshots", "dates", "warnings", "job"])
 def test_a_seed_replays(name):
     assert simulate(name, 1, 20) == simulate(name, 1, 20, 3)
     assert simulate(name, 7) == simulate(name, 7) != simulate(name, 8)
@@ -59,6 +62,13 @@ def test_a_job_that_breaks_a_rule_of_dates_and_holds_is_caught(rule):
     done = subprocess.run([BIN.parent / "tests/simulate-dates", "1", "300"], env={**os.environ, "SIMULATE": rule},
                           capture_output=True, text=True)
     assert done.returncode == 1 and "no order explains" in done.stdout
+
+
+@pytest.mark.parametrize("bug, finding", [("trusted-times", "its folder never had"), ("unrepeated-looks", "no order explains")])
+def test_a_job_that_breaks_a_rule_of_foretold_times_is_caught(bug, finding):
+    done = subprocess.run([BIN.parent / "tests/simulate-warnings", "1", "100"], env={**os.environ, "SIMULATE": bug},
+                          capture_output=True, text=True)
+    assert done.returncode == 1 and finding in done.stdout
 
 
 def test_no_seed_lets_a_client_read_stale_under_a_lease():

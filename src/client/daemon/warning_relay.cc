@@ -24,11 +24,13 @@ void WarningRelay::ask(const AskWarnings& wish, Deliver deliver) {
   }
   std::erase_if(wanted, [](const auto& part) { return part.second.empty(); });
   job.facts = std::move(wanted);
+  // A sequencer forgets a job that asks for nothing.
+  drop_warnings(wish.stream, [&](VolumeId volume) { return !job.facts.contains(volume); });
 }
 
 void WarningRelay::forget(StreamId stream) {
   if (!jobs_.contains(stream)) return;
-  ask({stream}, {});
+  ask({stream}, [](const ToJob&) {});
   jobs_.erase(stream);
 }
 
@@ -86,15 +88,20 @@ void WarningRelay::end(WarningEnd outcome) {
   job->second.deliver(std::move(outcome));
 }
 
+void WarningRelay::drop_warnings(StreamId stream, const std::function<bool(VolumeId)>& is_lost) {
+  std::map<uint64_t, Relayed>& warnings = jobs_.at(stream).warnings;
+  for (auto next = warnings.begin(); next != warnings.end();) {
+    const auto [id, warning] = *next++;
+    if (!is_lost(warning.volume)) continue;
+    end({stream, id});
+    warnings.erase(id);
+  }
+}
+
 // A sequencer keeps nothing of an earlier connection's, and a new one numbers its warnings afresh.
 void WarningRelay::welcomed(VolumeId volume) {
   for (auto& [stream, job] : jobs_) {
-    for (auto next = job.warnings.begin(); next != job.warnings.end();) {
-      const auto [id, warning] = *next++;
-      if (warning.volume != volume) continue;
-      end({stream, id});
-      job.warnings.erase(id);
-    }
+    drop_warnings(stream, [=](VolumeId from) { return from == volume; });
     if (job.facts.contains(volume)) driver_.tell(volume, AskWarnings{stream, job.facts[volume]});
   }
 }

@@ -55,6 +55,7 @@ class WarningRelay {
   };
 
   void end(WarningEnd outcome);
+  void drop_warnings(StreamId stream, const std::function<bool(VolumeId)>& is_lost);
 
   const Driver driver_;
   std::map<StreamId, Job> jobs_;

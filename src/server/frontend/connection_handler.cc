@@ -388,8 +388,10 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
     later(self, [answer = std::move(answer), ticket, arrived,
                  given = Clock::now()](ConnectionHandler& handler) mutable {
       note_stage(Stage::answer, given);
-      // A recall comes this way too, long after the Hello.
-      if (!std::holds_alternative<LeaseNews>(answer)) note_stage(Stage::whole, arrived);
+      // Recalls and warnings come this way too, long after the Hello.
+      if (!std::holds_alternative<LeaseNews>(answer) && !std::holds_alternative<Warning>(answer) &&
+          !std::holds_alternative<WarningEnd>(answer))
+        note_stage(Stage::whole, arrived);
       handler.deliver(std::move(answer));
     });
   };

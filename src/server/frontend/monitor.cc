@@ -177,6 +177,13 @@ std::string Monitor::metrics() const {
   add("leases_recalled_total", +count.leases_recalled, "Read leases that were called back.");
   add("recalls_unanswered_total", +count.recalls_unanswered, "Those whose term had to run out.");
   add("batches_held_by_leases_total", +count.batches_held_by_leases, "Waits for recalls.");
+  add("warnings_sent_total", +count.warnings_sent, "Jobs that were warned of a change.");
+  add("warnings_unanswered_total", +count.warnings_unanswered,
+      "Those that did not answer in time.");
+  add("warnings_spared_total", +count.warnings_spared,
+      "Batches that came unannounced, since their client had waited enough.");
+  add("batches_held_by_warnings_total", +count.batches_held_by_warnings, "Waits for warned jobs.");
+  add("warning_seconds_total", count.warning_nanoseconds / 1e9, "Time that those batches waited.");
   add("fetches_total", +count.requests, "Requests to read.");
   add("fetched_bytes_total", +count.reply_bytes, "Their answers, before compression.");
   add("changes_sent_total", +count.changes_sent, "Messages of the change stream.");

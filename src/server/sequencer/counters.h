@@ -14,6 +14,8 @@ struct Counters {
   Count content_jobs{}, content_waits{};
   Count foreign_checks{}, read_lock_waits{};
   Count lease_renewals{}, leases_recalled{}, recalls_unanswered{}, batches_held_by_leases{};
+  Count warnings_sent{}, warnings_unanswered{}, warnings_spared{};
+  Count batches_held_by_warnings{}, warning_nanoseconds{};
   Count leased_folders{};  // this falls as well
   alignas(64) Count requests{}, reply_bytes{};
   Count changes_sent{}, changes_dropped{};

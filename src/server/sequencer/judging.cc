@@ -17,7 +17,8 @@ struct Sequencer::Trial {
         batch(sent),
         judgement(answer),
         attempt(call),
-        stamper(all.timestamps_, caller, batch.stream),
+        stamper(all.timestamps_, caller, batch.stream,
+                all.warnings_.foretold_time({batch.stream, &caller})),
         date_check(all.backdating_, batch, attempt.admission.date),
         transaction(state, stamper, date_check, all.long_writes_, all.lock_turns_, all.wall_turns_,
                     caller, batch, all.disk_full_) {}
@@ -118,6 +119,15 @@ Sequencer::Next Sequencer::admit(Trial& trial) {
     if (way.has_new_reads) return Next::run_again;
     if (set_aside_for(trial, Reserved::lease, way.recalled)) return Next::stop;
   }
+  if (warnings_.any()) {
+    // What a job's batch would do is speculative, and so is not for other clients to see.
+    const bool may_foretell = !trial.batch.assumed_groups && !trial.batch.date;
+    if (warnings_.warn_of(trial.waiter, trial.changes(),
+                          may_foretell ? std::optional(time_of_day_) : std::nullopt))
+      return Next::run_again;
+    const std::optional<FactKey> marks = warnings_.key_of_marks(trial.waiter);
+    if (marks && set_aside_for(trial, Reserved::warning, {&*marks, 1})) return Next::stop;
+  }
   return waits_for(Reserved::hold) || waits_for(Reserved::read_lock) ? Next::stop : Next::go_on;
 }
 
@@ -127,6 +137,7 @@ bool Sequencer::set_aside_for(Trial& trial, Reserved kind, std::span<const FactK
   if (!obstacle) return false;
   // Nobody waits while holding locks in another volume, so there is no deadlock.
   coordinator_.release_locks(trial.waiter);
+  if (kind <= Reserved::hold) warnings_.excuse(trial.waiter);
   trial.attempt.progress = {Progress::Kind::waiting, obstacle};
   add_alone(counters_.read_lock_waits, kind == Reserved::read_lock);
   add_alone(counters_.content_waits, kind == Reserved::content);
@@ -151,6 +162,8 @@ Result<Sequencer::Next> Sequencer::commit(Trial& trial) {
     if (!finished && finished.error().code != E2BIG) return finished.error();
     if (!finished) return trial.refuse_last_mutation(E2BIG), Next::go_on;
     if (trial.attempt.progress.kind != Progress::Kind::done) return Next::stop;
+    trial.conflicts = std::move(transaction.conflicts());
+    if (!trial.may_pass()) return Next::go_on;
   }
   trial.stamper.publish_reads();
   record(caller, trial.batch, transaction);
@@ -162,6 +175,8 @@ Result<Sequencer::Next> Sequencer::commit(Trial& trial) {
   Change change = transaction.describe(trial.judgement);
   change.author = caller.session;
   state_.announce(encode(change));
+  if (warnings_.key_of_marks(trial.waiter)) reservations_.end_turn(trial.changes());
+  warnings_.finish(trial.waiter, change.names);
   trial.judgement.facts.names = std::move(change.names);
   return Next::go_on;
 }

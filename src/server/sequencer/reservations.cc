@@ -66,6 +66,10 @@ Time Reservations::hold(StreamId holder, std::span<const FactKey> facts, Time wa
   return length;
 }
 
+void Reservations::end_turn(std::span<const FactKey> changes) {
+  for (const FactKey fact : changes) turns_.erase(fact);
+}
+
 const void* Reservations::admit(WaiterId writer, Kind kind, std::span<const FactKey> changes,
                                 Seniority seniority) {
   if (!any(kind)) return nullptr;

@@ -49,6 +49,7 @@ class Reservations {
   // In the order in which a batch waits for them.
   enum class Kind : uint8_t {
     lease,      // a client has yet to give a folder back: see read_leases.h
+    warning,    // a job has yet to answer the warning of this very batch: see warnings.h
     hold,       // see hold()
     read_lock,  // another volume's batch has guessed the fact: see spanning/read_locks.h
     content,    // another batch's new content for the file is being hashed: see content_job.h
@@ -77,6 +78,8 @@ class Reservations {
   // clock that it was in time, and otherwise has its guesses checked again. A hold needs no
   // release, so a client that is cut off delays a writer once, by at most kLongestHold.
   Time hold(StreamId holder, std::span<const FactKey> facts, Time wanted);
+  // For a writer that needs no turn for its next batch, since the holders will be warned of that.
+  void end_turn(std::span<const FactKey> changes);
 
   // If not, admit() would let every batch by.
   bool any(Kind kind) const {

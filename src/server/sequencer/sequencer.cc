@@ -161,6 +161,7 @@ Sequencer::Progress Sequencer::try_message(const std::shared_ptr<Caller>& caller
   if (!caller->current) {
     coordinator_.disconnect(*caller);
     reservations_.disconnect(*caller);
+    warnings_.disconnect(*caller);
     return {};
   }
   caller->heard = now_;
@@ -172,11 +173,17 @@ Sequencer::Progress Sequencer::try_message(const std::shared_ptr<Caller>& caller
     const Position position = answer(*caller, std::move(respond), std::move(judgement));
     coordinator_.finish({batch->stream, caller.get()}, passed ? position : 0);
     reservations_.leave({batch->stream, caller.get()});
+    warnings_.finish({batch->stream, caller.get()}, {});
+    warnings_.note_judged(*caller, *batch);
     tell_successors(batch->stream);
   } else if (const auto* request = std::get_if<Request>(&message)) {
     answer(*caller, std::move(respond), reply_to(*caller, *request));
   } else if (const auto* leases = std::get_if<KeepLeases>(&message)) {
     read_leases_.handle(caller, *leases, respond);
+  } else if (const auto* wish = std::get_if<AskWarnings>(&message)) {
+    warnings_.ask(caller, *wish);
+  } else if (const auto* mark = std::get_if<Mark>(&message)) {
+    warnings_.mark(*caller, *mark);
   } else if (const auto* end = std::get_if<EndStream>(&message)) {
     streams_heard_of_[caller->user.uid] -= caller->streams.erase(end->stream);
     timestamps_.forget_floor(caller->user.uid, end->stream);
@@ -344,6 +351,14 @@ void Sequencer::post_after(Position position, Answer answer) {
   if (!state_.store().sound()) return;
   if (position <= saved_) return options_.post(std::move(answer));
   held_[position].push_back(std::move(answer));
+}
+
+Position Sequencer::send_end(const Respond& to, WarningEnd end) {
+  const Position position = last_written();
+  end.clock = backdating_.now();
+  end.point = lineage_.point_at(position);
+  post_after(position, {to, std::move(end)});
+  return position;
 }
 
 void Sequencer::committed(Position position) {

@@ -10,6 +10,7 @@
 #include "server/sequencer/snapshots.h"
 #include "server/sequencer/spanning/coordinator.h"
 #include "server/sequencer/transaction.h"
+#include "server/sequencer/warnings.h"
 
 namespace ahead::server {
 
@@ -73,10 +74,11 @@ class Sequencer {
 
   Sequencer(const Options& options, const State& store, Log& log, Counters& counters);
 
-  // Takes Hello, Batch, EndStream, KeepOpen, KeepLeases, a Request for which answers(), and Ping as
-  // a sign of life. `respond` is called at most once, except that a Hello's may be given a Refusal
-  // later. A Welcome's `now` is left to it. `job` starts out null, and is kept with the message
-  // from one call to the next. If a call leaves it as it was, the job's results are still wanted.
+  // Takes Hello, Batch, EndStream, KeepOpen, KeepLeases, AskWarnings, Mark, a Request for which
+  // answers(), and Ping as a sign of life. `respond` is called at most once, except that a Hello's
+  // may be given a Refusal later. A Welcome's `now` is left to it. `job` starts out null, and is
+  // kept with the message from one call to the next. If a call leaves it as it was, the job's
+  // results are still wanted.
   Progress try_handle(const std::shared_ptr<Caller>& caller, const ToServer& message,
                       Respond& respond, std::shared_ptr<ContentJob>& job) {
     const Time shift = knows_the_time_ ? 0 : caller->share_clock_ahead;
@@ -107,6 +109,7 @@ class Sequencer {
     read_leases_.disconnect(caller);
     coordinator_.disconnect(caller);
     reservations_.disconnect(caller);
+    warnings_.disconnect(caller);
   }
   // After any other call: what has ceased to be in the way of batches that wait.
   std::vector<const void*> take_woken() { return std::exchange(woken_, {}); }
@@ -214,6 +217,7 @@ class Sequencer {
   // Returns the entry that the answer waits for.
   Position answer(Caller& caller, Respond respond, ToClient&& message);
   void post_after(Position position, Answer answer);
+  Position send_end(const Respond& to, WarningEnd end);
 
   // These are in judging.cc.
   Status try_batch(Caller& caller, const Batch& batch, Judgement& judgement, Attempt& attempt);
@@ -260,6 +264,8 @@ class Sequencer {
   };
   Reservations reservations_{wake_};
   ReadLeases read_leases_{state_, sessions_, reservations_, counters_, send_};
+  Warnings warnings_{state_, reservations_, counters_, send_,
+                     std::bind_front(&Sequencer::send_end, this)};
   Timestamps timestamps_{state_, sessions_, read_leases_, options_.last > 0};
   LongWrites long_writes_{state_};
   LockTurns lock_turns_;

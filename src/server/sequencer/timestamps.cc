@@ -125,10 +125,12 @@ void Timestamps::expire() {
   });
 }
 
-BatchStamper::BatchStamper(Timestamps& timestamps, const Caller& caller, StreamId stream)
+BatchStamper::BatchStamper(Timestamps& timestamps, const Caller& caller, StreamId stream,
+                           std::optional<Time> foretold)
     : all_(timestamps),
       uid_(caller.user.uid),
       stream_(stream),
+      foretold_(foretold),
       expects_rewinds_(caller.own_version >= 7),
       setback_(all_.setback_.amount()) {
   all_.writer_ = &caller;
@@ -255,8 +257,11 @@ Mutation BatchStamper::stamp(const Mutation& mutation, const Plan& plan) {
   const bool is_ahead = mutation.time > all_.now_ + setback_ + kFutureTolerance;
   if (floor_ && mutation.time > floor_->last_given && !is_ahead) floor_.reset();
   if (floor_ && floor_->comes_before(mutation)) stamped.time = floor_->last_given + 1;
-  if (is_ahead || is_late(stamped, plan))
-    stamped.time = std::max(all_.now_, floor_ ? floor_->last_given + 1 : 0);
+  if (is_ahead || is_late(stamped, plan)) {
+    const Time earliest = floor_ ? floor_->last_given + 1 : 0;
+    stamped.time = std::max(std::min(foretold_.value_or(all_.now_), all_.now_), earliest);
+    if (foretold_ && is_late(stamped, plan)) stamped.time = std::max(all_.now_, earliest);
+  }
   if (stamped.time == mutation.time) return stamped;
   if (!floor_) floor_ = {.first_proposed = mutation.time};
   floor_->first_proposed = std::min(floor_->first_proposed, mutation.time);

@@ -120,7 +120,9 @@ class Timestamps {
 // Follows one batch through its steps.
 class BatchStamper {
  public:
-  BatchStamper(Timestamps& timestamps, const Caller& caller, StreamId stream);
+  // A late mutation gets the `foretold` time instead of the present one, unless that is late too.
+  BatchStamper(Timestamps& timestamps, const Caller& caller, StreamId stream,
+               std::optional<Time> foretold);
   BatchStamper(const BatchStamper&) = delete;
   ~BatchStamper();
 
@@ -153,6 +155,7 @@ class BatchStamper {
   Timestamps& all_;
   const uint32_t uid_;
   const StreamId stream_;
+  const std::optional<Time> foretold_;
   const bool expects_rewinds_;  // see rewinds_times() in fs/rules.h
   Time setback_;                // how far ahead this client's times may rightly be
   std::vector<Ino> moved_;

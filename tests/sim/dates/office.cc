@@ -44,8 +44,21 @@ Time Office::Link::last_use(Ino ino) const {
 }
 
 Office::Office(uint32_t uid, Network& network, const std::array<Committed, kVolumes>& committed) {
-  for (uint32_t volume = 0; volume < kVolumes; volume++)
-    links_.emplace_back(uid, network.groups[volume].servers, committed[volume].store, latency);
+  for (uint32_t volume = 0; volume < kVolumes; volume++) {
+    PlainClient& client =
+        links_.emplace_back(uid, network.groups[volume].servers, committed[volume].store, latency)
+            .client;
+    client.overhear = [this, id = VolumeId{volume},
+                       for_leases = client.overhear](const ToClient& message) {
+      for_leases(message);
+      if (std::holds_alternative<Welcome>(message)) warnings.welcomed(id);
+      if (const auto* warning = std::get_if<Warning>(&message)) warnings.receive(id, *warning);
+      if (const auto* end = std::get_if<WarningEnd>(&message)) {
+        on_new_values(end->facts);
+        warnings.receive(id, *end);
+      }
+    };
+  }
 }
 
 client::BatchRouter::Volumes Office::sessions() {
@@ -71,9 +84,10 @@ void Office::submit(Batch batch, Session::OnJudgement done) {
     if (const auto* mutation = std::get_if<Mutation>(step)) changed = &link_to(mutation->folder);
   }
   const auto withheld = changed->holder.withhold(batch.steps);
-  router_.submit(std::move(batch), [changed, withheld, done = std::move(done)](
+  router_.submit(std::move(batch), [this, changed, withheld, done = std::move(done)](
                                        const Batch& sent, Result<Judgement> answer) {
     changed->holder.judged(withheld, answer ? &*answer : nullptr);
+    if (answer) warnings.note_verdict(answer->verdict);
     done(sent, std::move(answer));
   });
 }
@@ -85,6 +99,22 @@ std::optional<bool> Office::has_under_lease(Ino folder, const std::string& name)
   const std::map<std::string, Ino>& listing = link.listings.at(folder);
   if (listing.contains(name)) link.last_uses[listing.at(name)] = now();
   return listing.contains(name);
+}
+
+void add_faults(Network& network, std::deque<Office>& offices, Time calm) {
+  const auto add_fault = [&](Time gap, Event fault) {
+    if (percent(40)) return;
+    keep_doing(gap * one_of({1, 4}), [calm, fault = std::move(fault)] {
+      if (now() < calm) fault();
+    });
+  };
+  const auto some_server = [&]() -> Server& { return one_of(one_of(network.groups).servers); };
+  add_fault(kSecond / 3, [&] { one_of(offices).hang_up(); });
+  add_fault(kSecond, [&] { network.suffer(); });
+  add_fault(3 * kSecond, [&] { one_of(network.groups).consensus.elect(); });
+  add_fault(3 * kSecond, [=] { some_server().crash(); });
+  add_fault(kSecond / 2, [=] { some_server().pause(up_to(500 * kMillisecond)); });
+  add_fault(2 * kSecond, [&] { one_of(offices).cut_off(); });
 }
 
 }  // namespace ahead::sim

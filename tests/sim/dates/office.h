@@ -1,6 +1,8 @@
-// One client of all the volumes: a real BatchRouter over a real Session and LeaseHolder for each.
+// One client of all the volumes: a real BatchRouter over a real Session and LeaseHolder for each,
+// and a real WarningRelay.
 #pragma once
 
+#include "client/daemon/warning_relay.h"
 #include "client/link/batch_router.h"
 #include "client/link/lease_holder.h"
 #include "sim/servers/plain_client.h"
@@ -22,6 +24,7 @@ class Office {
   void submit(Batch batch, client::Session::OnJudgement done);
   void end_stream(StreamId stream) { router_.end_stream(stream); }
   void hang_up() { one_of(links_).client.hang_up(); }
+  void cut_off() { one_of(links_).client.cut_off(); }
 
   void lease(Ino folder) { link_to(folder).holder.take({folder}); }
   // Whether the folder has that name, if a lease tells.
@@ -29,6 +32,11 @@ class Office {
   void give_back(Ino folder) { link_to(folder).holder.give_back(folder); }
 
   const Time latency = one_of({kMillisecond, 5 * kMillisecond, 30 * kMillisecond});
+  client::WarningRelay warnings{
+      {.tell = [this](VolumeId volume,
+                      const ToServer& message) { link_to(root_of(volume)).client.send(message); },
+       .after = sim::after}};
+  std::function<void(const Facts&)> on_new_values;  // at the end of a warning
 
  private:
   struct Link final : client::LeaseHolder::Driver {
@@ -59,5 +67,8 @@ class Office {
   std::deque<Link> links_;
   client::BatchRouter router_{sessions()};
 };
+
+// A random mixture, of clients, networks and servers, which lasts until `calm`.
+void add_faults(Network& network, std::deque<Office>& offices, Time calm);
 
 }  // namespace ahead::sim

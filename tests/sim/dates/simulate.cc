@@ -84,23 +84,8 @@ void simulate() {
   keep_doing(200 * kMillisecond, [&] {
     if (now() < calm) stage.prepare_trial();
   });
-  const auto add_fault = [&](Time gap, Event fault) {
-    if (percent(40)) return;
-    keep_doing(gap * one_of({1, 4}), [calm, fault = std::move(fault)] {
-      if (now() < calm) fault();
-    });
-  };
-  const auto some_server = [&]() -> Server& { return one_of(one_of(network.groups).servers); };
-  add_fault(kSecond / 3, [&] { one_of(stage.offices).hang_up(); });
-  add_fault(kSecond, [&] { network.suffer(); });
-  add_fault(3 * kSecond, [&] { one_of(network.groups).consensus.elect(); });
-  add_fault(3 * kSecond, [&] { some_server().crash(); });
-  add_fault(kSecond / 2, [&] { some_server().pause(up_to(500 * kMillisecond)); });
-  keep_doing(100 * kMillisecond, [&] {
-    for (Network::Group& group : network.groups) {
-      if (!group.consensus.has_leader()) group.consensus.elect();
-    }
-  });
+  add_faults(network, stage.offices, calm);
+  network.keep_electing();
   run_until(calm, [] { return false; });
   expect(run_until(calm + 120 * kSecond, [&] { return stage.is_over(); }),
          "an actor never finished");

@@ -35,6 +35,10 @@ class PlainClient {
     welcomed_ = false;
     session.disconnected();
   }
+  // Neither end notices, until the client gives up on the silence.
+  void cut_off() {
+    if (connected_) wires_.back().up.cut(), wires_.back().down.cut();
+  }
   bool finished() const { return welcomed_ && !session.waiting(); }
 
   void send(const ToServer& message) {

@@ -108,6 +108,14 @@ void Network::connect(Server& from, VolumeId volume, Link& link) {
   from.hear(volume, std::nullopt);
 }
 
+void Network::keep_electing() {
+  keep_doing(100 * kMillisecond, [this] {
+    for (Group& group : groups) {
+      if (!group.consensus.has_leader()) group.consensus.elect();
+    }
+  });
+}
+
 void Network::suffer() {
   if (wires_.empty()) return;
   count("faults between sequencers");

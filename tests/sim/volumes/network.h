@@ -32,6 +32,8 @@ class Network {
   Server& find_sequencer(VolumeId volume);
   // Something goes wrong between two sequencers.
   void suffer();
+  // From now on, a group without a leader soon gets one.
+  void keep_electing();
 
   std::deque<Group> groups;
 

@@ -26,11 +26,7 @@ void simulate() {
   add_fault(800 * kMillisecond, [&] { one_of(network.groups).consensus.elect(); });
   add_fault(600 * kMillisecond, [&] { some_server().crash(); });
   add_fault(600 * kMillisecond, [&] { some_server().pause(up_to(3 * kSecond / 2)); });
-  keep_doing(100 * kMillisecond, [&] {
-    for (Network::Group& group : network.groups) {
-      if (!group.consensus.has_leader()) group.consensus.elect();
-    }
-  });
+  network.keep_electing();
   run_until(calm, [] { return false; });
 
   if (percent(25)) {

@@ -89,6 +89,7 @@ Sequencer::Progress Sequencer::try_check(Caller& caller, const Batch& batch, Att
     caller.waits_for = fate->first;
   }
   answer(caller, asker->respond, check_guesses(caller, batch, attempt));
+  warnings_.note_judged(caller, batch);
   return {};
 }
 
