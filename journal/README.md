@@ -140,3 +140,4 @@ three entries below are the place to start.
 | [own-local-changes](own-local-changes.md) | Why were builds rolled back with no colleague about? |
 | [what-a-running-process-shows](what-a-running-process-shows.md) | What can outsiders tell of a wrong guess, whatever the client does? |
 | [kernel-stamps-local-files](kernel-stamps-local-files.md) | What time does a held write to local disk get, and who waits for it? |
+| [handlers-return-through-the-runtime](handlers-return-through-the-runtime.md) | Why is `rt_sigreturn` trapped? |

@@ -126,7 +126,6 @@ def test_a_handler_for_the_last_signal_is_not_entered_again_while_it_runs(lab, h
     assert run(lab, how, thread_deviations(lab, "nesting")) == "1\n"
 
 
-@pytest.mark.known_bug("signals8", controls=["62"])
 @pytest.mark.parametrize("number", [62, 64])
 def test_a_backtrace_leads_out_of_a_handler(lab, number):
     (lab.scratch / "trace.c").write_text(f"""void trace(int unused) {{ void* frames[32]; printf("%d", backtrace(frames, 32) > 4); }}
@@ -164,7 +163,6 @@ def test_a_blocked_fault_of_another_kind_leaves_a_core_file(lab, how):
     assert "core" in run(lab, how, f"cd {lab.scratch}; cc -w trap.c; ulimit -c unlimited; ./a.out || ls")
 
 
-@pytest.mark.known_bug("chan3", controls=["mount"])
 @pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
 @in_a_job_and_on_the_mount
 def test_a_fault_in_the_handler_of_a_fault_leaves_a_core_file(lab, how):
@@ -217,3 +215,45 @@ def test_no_signal_is_lost_though_a_crowd_of_threads_has_them_in_hand_at_a_rollb
         time.sleep(0.1)
     os.kill(pid, 61)
     assert job.finish(timeout=30).output == "2000\n"
+
+
+HANDLERS_MASKS = """#include <signal.h>
+#include <stdio.h>
+#include <ucontext.h>
+int blocks(int number) { sigset_t now; sigprocmask(0, 0, &now); return sigismember(&now, number); }
+void last(int unused) { printf("last "); }
+void first(int unused, siginfo_t* info, void* context) {
+  sigset_t* after = &((ucontext_t*)context)->uc_sigmask;
+  raise(64), printf("%d%d%d ", blocks(64), blocks(SIGSEGV), sigismember(after, 63));
+  sigdelset(after, 63), sigaddset(after, SIGBUS), sigaddset(after, SIGSYS);
+}
+int main() {
+  struct sigaction action = {.sa_sigaction = first, .sa_flags = SA_SIGINFO};
+  sigfillset(&action.sa_mask), sigaction(SIGUSR1, &action, 0), signal(64, last), sighold(63), raise(SIGUSR1);
+  printf("%d%d%d%d", blocks(63), blocks(64), blocks(SIGSEGV), blocks(SIGBUS));
+}"""
+
+
+@pytest.mark.parametrize("core_blocks", [0, 1000])
+def test_a_handlers_mask_and_the_one_that_it_returns_to_are_as_on_linux(lab, core_blocks):
+    (lab.scratch / "masks.c").write_text(HANDLERS_MASKS)
+    local("cc -w masks.c", lab.scratch)
+    script = f"ulimit -c {core_blocks}; {lab.scratch}/a.out"
+    assert run(lab, "job", script) == local(script, lab.scratch).output == "111 last 0001"
+
+
+@pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
+@pytest.mark.parametrize("steps", [
+    "allow(), sighold(SIGILL), signal(SIGUSR1, allow), raise(SIGUSR1)",
+    "sighold(SIGILL), allow()",
+    'if (count == 1) allow(), sighold(SIGILL), execl("a.out", "a.out", "again", NULL)',
+    "sighold(SIGILL); pthread_t other; pthread_create(&other, 0, allow, 0), pthread_join(other, 0)",
+], ids=["handler", "limit", "execve", "thread"])
+def test_a_fault_that_was_blocked_earlier_leaves_a_core_file(lab, steps):
+    (lab.scratch / "trap.c").write_text(f"""#include <signal.h>
+#include <sys/resource.h>
+#include <unistd.h>
+void allow() {{ setrlimit(RLIMIT_CORE, &(struct rlimit){{-1, -1}}); }}
+int main(int count) {{ {steps}; __builtin_trap(); }}""")
+    local("cc -w -pthread trap.c", lab.scratch)
+    assert "core" in run(lab, "job", f"cd {lab.scratch}; ulimit -Sc 0; ./a.out || ls")

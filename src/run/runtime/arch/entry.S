@@ -59,17 +59,6 @@ FUNCTION(return_from_signal):
   mov $__NR_rt_sigreturn, %eax
   syscall
 
-// What a handler returns to if SS_AUTODISARM has taken the alternate stack away while it runs.
-FUNCTION(rearm_and_return):
-  movb $0, %gs:THREAD_DISARMED
-  jmp return_from_signal
-
-// What a handler of one of the shared signals returns to: see kernel/shared_signals.h.
-FUNCTION(return_from_shared_handler):
-  mov %rsp, %rdi
-  and $-16, %rsp
-  call end_shared_handler
-
 // A signal that the program catches, with every signal blocked. Its handler never runs inside the
 // runtime: handle_signal() changes the frame so that returning through it starts the handler.
 FUNCTION(signal_entry):

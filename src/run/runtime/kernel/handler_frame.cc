@@ -6,19 +6,12 @@
 
 namespace ahead::run {
 
-extern "C" {
-bool try_copy(uintptr_t to, const void* from, size_t size);
-void rearm_and_return();
-void return_from_shared_handler();
-}
+extern "C" bool try_copy(uintptr_t to, const void* from, size_t size);
 
 namespace {
 
 constexpr int kAutoDisarm = INT32_MIN;  // SS_AUTODISARM, which libc's headers lack
 constexpr size_t kSmallestStack = 2048, kRedZone = 128;
-// As a handler returns, the kernel installs the alternate stack that its frame names, unless that
-// has a flag which it does not know. This one keeps the runtime's stack in place.
-constexpr int kNotForKernel = 1 << 30;
 
 // What a handler finds at its stack pointer.
 struct HandlerFrame {
@@ -27,14 +20,12 @@ struct HandlerFrame {
   siginfo_t info;
 };
 
-stack_t armed_stack() { return thread().disarmed ? stack_t{} : thread().alternate_stack; }
-
 bool holds(const stack_t& stack, uintptr_t pointer) {
   return pointer - 1 - as_word(stack.ss_sp) < stack.ss_size;
 }
 
 bool is_on_alternate_stack() {
-  const stack_t stack = armed_stack();
+  const stack_t stack = thread().alternate_stack;
   return !(stack.ss_flags & kAutoDisarm) && holds(stack, (*thread().frame)[REG_RSP]);
 }
 
@@ -57,57 +48,38 @@ long set_alternate_stack(const stack_t& stack) {
   if (mode != SS_DISABLE && stack.ss_size < kSmallestStack) return -ENOMEM;
   thread().alternate_stack = mode == SS_DISABLE ? stack_t{} : stack;
   thread().alternate_stack.ss_flags = stack.ss_flags & kAutoDisarm;
-  thread().disarmed = false;
   return 0;
 }
 
 stack_t describe_alternate_stack() {
-  stack_t stack = armed_stack();
+  stack_t stack = thread().alternate_stack;
   stack.ss_flags |= is_on_alternate_stack() ? SS_ONSTACK : stack.ss_size ? 0 : SS_DISABLE;
   return stack;
 }
 
-bool may_be_in_handler() {
-  constexpr uintptr_t kDeepestHandler = 8 * kMiB;
-  uintptr_t& place = thread().outermost_handler;
-  const auto* frame = reinterpret_cast<const HandlerFrame*>(place);
-  if (place && (place - (*thread().frame)[REG_RSP] > kDeepestHandler || !readable(frame) ||
-                !(frame->frame.alternate_stack.ss_flags & kNotForKernel)))
-    place = 0;
-  return place != 0;
-}
-
-bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t mask) {
+bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t mask,
+                   uint64_t mask_after) {
   Frame& frame = *thread().frame;
-  const stack_t alternate = armed_stack();
+  const stack_t alternate = thread().alternate_stack;
   const bool is_nested = is_on_alternate_stack();
   const bool switches = action.flags & SA_ONSTACK && alternate.ss_size > 0 && !is_nested;
-  const bool disarms = alternate.ss_flags & kAutoDisarm;
   const uintptr_t top =
       switches ? as_word(alternate.ss_sp) + alternate.ss_size : frame[REG_RSP] - kRedZone;
   const uintptr_t registers = (top - frame.register_bytes()) & ~uintptr_t{63};
   const uintptr_t place = ((registers - sizeof(HandlerFrame)) & ~uintptr_t{15}) - sizeof(void*);
   if ((switches || is_nested) && !holds(alternate, place)) return false;
 
-  HandlerFrame copy{disarms ? reinterpret_cast<void*>(rearm_and_return) : action.restorer, frame,
-                    info};
-  uint64_t& shared_blocked = thread().shared_signals.blocked;
-  const bool is_shared = bit_of(info.si_signo) & kSharedSignals;
-  if (is_shared) {
-    copy.return_address = reinterpret_cast<void*>(return_from_shared_handler);
-    copy.frame.link = reinterpret_cast<void*>(shared_blocked);
-  }
+  HandlerFrame copy{action.restorer, frame, info};
+  copy.frame.mask = mask_after;
   copy.frame.machine.fpregs = reinterpret_cast<fpregset_t>(registers);
   copy.frame.alternate_stack = describe_alternate_stack();
-  copy.frame.alternate_stack.ss_flags |= kNotForKernel;
   // The stack may lie in shared memory that the runtime itself has protected.
   if (!try_to_write(place, copy, frame) &&
       (open_shared_memory(), !try_to_write(place, copy, frame)))
     return false;
 
   constexpr greg_t kTrapFlag = 0x100, kDirectionFlag = 0x400, kResumeFlag = 0x10000;
-  thread().disarmed |= disarms;
-  if (!may_be_in_handler()) thread().outermost_handler = place;
+  if (alternate.ss_flags & kAutoDisarm) thread().alternate_stack = {};
   frame[REG_RIP] = as_word(action.handler);
   frame[REG_RSP] = static_cast<greg_t>(place);
   frame[REG_RDI] = info.si_signo;
@@ -116,9 +88,19 @@ bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t m
   frame[REG_RAX] = 0;
   frame[REG_EFL] &= ~(kTrapFlag | kDirectionFlag | kResumeFlag);
   frame.machine.fpregs = nullptr;  // the kernel then resets those registers, as for any handler
-  frame.mask = real_mask(mask);
-  if (is_shared) shared_blocked |= mask & kSharedSignals;
+  set_program_mask(mask);
   return true;
+}
+
+void return_from_handler() {
+  Frame& frame = *thread().frame;
+  const auto* saved = reinterpret_cast<const Frame*>(frame[REG_RSP]);
+  if (!readable(saved) && (open_shared_memory(), !readable(saved))) return fail_to_deliver(0);
+  // The kernel reads the vector registers from where the program has them.
+  frame.flags = saved->flags;
+  frame.machine = saved->machine;
+  set_alternate_stack(saved->alternate_stack);
+  set_program_mask(saved->mask);
 }
 
 }  // namespace ahead::run

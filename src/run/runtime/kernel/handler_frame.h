@@ -17,10 +17,12 @@ long set_alternate_stack(const stack_t& stack);
 stack_t describe_alternate_stack();
 
 // Copies the thread's frame to the program's stack, and changes it so that leaving the runtime
-// starts the handler, with `mask` blocked. False, and nothing has changed, if there is no room.
-bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t mask);
-
-// False only if no handler of this thread can still return, and so change its mask unseen.
-bool may_be_in_handler();
+// starts the handler, with `mask` blocked until it returns and `mask_after` from then on. False,
+// and nothing has changed, if there is no room.
+bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t mask,
+                   uint64_t mask_after);
+// As rt_sigreturn. That is trapped since it restores the mask and the alternate stack, and the
+// kernel's are not the program's.
+void return_from_handler();
 
 }  // namespace ahead::run

@@ -141,8 +141,8 @@ long make_steady(std::span<const char>& bytes) {
 }
 
 void note_signal_mask(Thread& thread, uint64_t mask) {
-  thread.blocks_faults = thread.may_block_faults_unseen || mask & kMemoryFaults;
-  thread.blocks_segv = thread.may_block_faults_unseen || mask & bit_of(SIGSEGV);
+  thread.blocks_faults = mask & kMemoryFaults;
+  thread.blocks_segv = mask & bit_of(SIGSEGV);
 }
 
 // Any other signal blocks faults from then on, so it ends the touch too.

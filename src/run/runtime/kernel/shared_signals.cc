@@ -81,16 +81,6 @@ extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, Frame*
   return false;
 }
 
-// It runs on the program's stack, in the place of the restorer.
-extern "C" [[gnu::used, noreturn]] void end_shared_handler(Frame* frame) {
-  set_signal_mask(kAllSignals);
-  thread().shared_signals.blocked = reinterpret_cast<uint64_t>(frame->link);
-  if (frame->alternate_stack.ss_flags < 0) thread().disarmed = false;  // SS_AUTODISARM
-  const siginfo_t reminder{.si_signo = kFreezeSignal, .si_code = kRuntimeCode};
-  queue_signal(reminder, true);  // for those that have been held meanwhile
-  return_through(frame);
-}
-
 void queue_put_off_signals() {
   PutOffSignals& put_off = thread().put_off;
   if (put_off.count == 0) return;

@@ -3,8 +3,7 @@
 // it.
 //
 // They are never blocked in the kernel while the program runs. A thread only notes that it blocks
-// one, and the Program then holds those that come. While a handler of one runs, the mask to go back
-// to is kept in its frame.
+// one, and the Program then holds those that come.
 #pragma once
 
 #include <optional>

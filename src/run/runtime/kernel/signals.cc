@@ -96,18 +96,6 @@ void die_of(int signal) {
   raise_with_default_action(signal);
 }
 
-// A signal whose frame does not fit on the program's stack turns into SIGSEGV, as the kernel has
-// it.
-void fail_to_deliver(int signal, Frame& frame) {
-  constexpr uint64_t kSegv = bit_of(SIGSEGV);
-  if (signal == SIGSEGV || (frame.mask | program().ignored) & kSegv) {
-    const SignalAction none{};
-    set_action(SIGSEGV, &none, nullptr);
-    frame.mask &= ~kSegv;
-  }
-  queue_signal({.si_signo = SIGSEGV, .si_code = SI_KERNEL}, true);
-}
-
 // No handler runs after all, so a call that the signal has cut short goes on.
 void take_back_interruption(Frame& frame) {
   if (const auto mask = std::exchange(thread().mask_after_handler, std::nullopt))
@@ -169,6 +157,28 @@ void note_ending(int signal) {
 }
 
 }  // namespace
+
+void set_program_mask(uint64_t wanted) {
+  Thread& me = thread();
+  // Or a fault would end the process before the runtime could allow its core file.
+  const uint64_t needed = (process().limits.core.rlim_cur > 0 ? kFaults : 0) |
+                          (program().shares_memory ? bit_of(SIGSEGV) : 0);
+  me.hidden_faults = wanted & needed;
+  program_mask() = real_mask(wanted) & ~me.hidden_faults;
+  note_signal_mask(me, program_mask());
+  me.shared_signals.blocked = wanted & kSharedSignals;
+  release_held_signals(~wanted);
+}
+
+void fail_to_deliver(int signal) {
+  constexpr uint64_t kSegv = bit_of(SIGSEGV);
+  if (signal == SIGSEGV || (apparent_mask() | program().ignored) & kSegv) {
+    const SignalAction none{};
+    set_action(SIGSEGV, &none, nullptr);
+    set_program_mask(apparent_mask() & ~kSegv);
+  }
+  queue_signal({.si_signo = SIGSEGV, .si_code = SI_KERNEL}, true);
+}
 
 uint64_t endings_that_need_no_care() {
   const Program& mine = program();
@@ -304,16 +314,13 @@ extern "C" [[gnu::used]] void handle_signal(int signal, siginfo_t* info, Frame* 
     reset.handler = nullptr;
     set_action(signal, &reset, nullptr);
   }
-  // The handler's return restores a mask without our knowing, so it must be the true one.
-  const uint64_t hidden = std::exchange(me.hidden_faults, 0);
-  const uint64_t handler_mask =
-      frame->mask | hidden_now | action.mask | (action.flags & SA_NODEFER ? 0 : bit_of(signal));
-  frame->mask = me.mask_after_handler.value_or(frame->mask) | hidden;
-  me.mask_after_handler.reset();
-  me.may_block_faults_unseen |= (frame->mask & kMemoryFaults) != 0;
-  note_signal_mask(me, handler_mask);
+  const uint64_t shared_now =
+      me.mask_after_handler ? me.shared_signals.blocked_in_sleep : me.shared_signals.blocked;
+  const uint64_t handler_mask = frame->mask | hidden_now | shared_now | action.mask |
+                                (action.flags & SA_NODEFER ? 0 : bit_of(signal));
+  frame->mask = std::exchange(me.mask_after_handler, std::nullopt).value_or(frame->mask);
   settle_shared_memory();
-  if (!start_handler(action, *info, handler_mask)) fail_to_deliver(signal, *frame);
+  if (!start_handler(action, *info, handler_mask, apparent_mask())) fail_to_deliver(signal);
   leave_runtime();
 }
 

@@ -17,6 +17,8 @@ inline uint64_t& program_mask() { return block_signals(), thread().frame->mask; 
 inline uint64_t apparent_mask() {
   return program_mask() | thread().shared_signals.blocked | thread().hidden_faults;
 }
+// As sigprocmask, once the program is to go on.
+void set_program_mask(uint64_t wanted);
 inline void set_signal_mask(uint64_t mask) { sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, 8); }
 
 // At the start of the job, and of each program.
@@ -52,6 +54,8 @@ bool would_end_process(int signal);
 // See kernel/job_control.h. They do not count among Program::caught, so no stall blocks them.
 void catch_terminal_stops();
 
+// A signal whose frame cannot be written or read back turns into SIGSEGV, as the kernel has it.
+void fail_to_deliver(int signal);
 // The deferred signal's handler runs as if under `mask`, and the program's own comes back after it.
 void deliver_under_mask(uint64_t mask);
 // The program learns of a signal, by a handler or by waiting for it. False if it has already.

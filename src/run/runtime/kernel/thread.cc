@@ -121,7 +121,8 @@ extern "C" [[gnu::used]] void handle_reminder(Frame* frame) {
     heed_reminder();
   keep_to_the_cap();
   attend();
-  release_held_signals(~thread().shared_signals.blocked);
+  // A call such as sigsuspend may still have its own mask in the place of the program's.
+  if (!thread().mask_after_handler) set_program_mask(apparent_mask());
   settle_shared_memory();
   leave_runtime();
 }
@@ -227,7 +228,6 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.inside = child.interrupted = child.masked = child.in_lock_free_stat = false;
   // As in the kernel, a vfork child inherits the alternate stack and a thread does not.
   child.alternate_stack = flags & CLONE_VFORK ? thread().alternate_stack : stack_t{};
-  child.disarmed = flags & CLONE_VFORK && thread().disarmed;
   frame.alternate_stack = signal_stack_of(child);
   child.mask_after_handler.reset();
   // In the child of a fork, its Thread may be that of one which was in the middle of a call.
@@ -238,7 +238,7 @@ long start_thread(Thread& child, Frame& frame, long flags, void* parent_tid, voi
   child.has_blocked = false;
   child.restarted_call.reset();
   child.left_to_trap.reset();
-  child.may_block_faults_unseen = child.pins_memory = false;
+  child.pins_memory = false;
   child.hidden_faults = thread().hidden_faults;
   note_signal_mask(child, frame.mask);
   child.clear_tid = flags & CLONE_CHILD_CLEARTID ? static_cast<int*>(child_tid) : nullptr;

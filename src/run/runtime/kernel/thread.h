@@ -86,9 +86,8 @@ struct Thread {
   enum class Summons : uint16_t { none, before_call, in_call } summons;  // see end_sleep()
   Program* program;
   void (*fast_entry)();
-  bool masked;    // the fast path blocks signals only if it comes to need that
-  bool disarmed;  // its alternate stack, by SS_AUTODISARM, until the handler returns
-  Frame* frame;   // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
+  bool masked;   // the fast path blocks signals only if it comes to need that
+  Frame* frame;  // the program's; on the fast path, `fast_frame`, which has only a mask and %rsp
   // Where a rollback finds a signal that has been handed over and not logged yet: to the handler,
   // and to sigtimedwait.
   siginfo_t* volatile in_hand;
@@ -107,7 +106,6 @@ struct Thread {
   bool may_have_deferred;   // a signal, perhaps before `interrupted` was cleared for this call
   bool got_control_c;       // it is a SIGINT from the terminal
   stack_t alternate_stack;  // the program's, which the kernel never sees: kernel/handler_frame.h
-  uintptr_t outermost_handler;  // its frame: see may_be_in_handler()
   bool blocks_faults;
   struct {
     std::span<const char> bytes;
@@ -116,13 +114,12 @@ struct Thread {
   // These three are explained in mm/access.h.
   bool pins_memory;
   bool blocks_segv;
-  uint64_t hidden_faults;        // that it only seems to block
-  greg_t faulted_at;             // the instruction for which it was last given a region
-  bool may_block_faults_unseen;  // by returning from a handler
-  bool waits_at_end;             // this call has a Checkpoint::Kind::call
-  bool awaits_verdict;           // and has come to that wait
-  bool awaits_events;            // in epoll_wait
-  bool has_waited_to_look;       // this call has, and has started over: see vfs/looks.cc
+  uint64_t hidden_faults;   // that it only seems to block
+  greg_t faulted_at;        // the instruction for which it was last given a region
+  bool waits_at_end;        // this call has a Checkpoint::Kind::call
+  bool awaits_verdict;      // and has come to that wait
+  bool awaits_events;       // in epoll_wait
+  bool has_waited_to_look;  // this call has, and has started over: see vfs/looks.cc
   bool outlasted_undated, outlasted_output;  // likewise: see restart_if_overtaken()
   bool has_waited_for_times;                 // likewise: see await_real_times()
   bool is_worth_a_new_walk;                  // this try, if it gets ESTALE: see must_walk_again()
@@ -202,7 +199,6 @@ static_assert(offsetof(Thread, self) == THREAD_SELF && offsetof(Thread, stack_to
 static_assert(offsetof(Thread, inside) == THREAD_INSIDE);
 static_assert(offsetof(Thread, interrupted) == THREAD_INTERRUPTED);
 static_assert(offsetof(Thread, fast_entry) == THREAD_FAST_ENTRY);
-static_assert(offsetof(Thread, disarmed) == THREAD_DISARMED);
 static_assert(offsetof(Thread, masked) == THREAD_MASKED && offsetof(Thread, frame) == THREAD_FRAME);
 static_assert(offsetof(Thread, fast_frame.machine.gregs[REG_RSP]) == THREAD_FAST_STACK_POINTER);
 static_assert(offsetof(Thread, in_hand) == THREAD_IN_HAND);

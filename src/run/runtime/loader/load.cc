@@ -143,8 +143,8 @@ void load_and_enter(const Launch& launch, const InitialStack& stack) {
   }
   const Loaded& first = dynamic ? linker : main;
   program().stack_top = as_word(stack.auxiliary);
-  note_signal_mask(thread(), launch.signal_mask);
-  const uint64_t mask = real_mask(launch.signal_mask);
+  set_program_mask(launch.signal_mask);
+  const uint64_t mask = program_mask();
   unlock_program();
   enter_program(first.bias + first.image.entry, top, &mask);
 }

@@ -21,7 +21,7 @@
 //  - The kernel stores later: a thread's id as it ends, or a robust mutex as its holder dies.
 //  - A mapping lies outside the arena, or holds a stack from which a call is made.
 //  - SIGSEGV is blocked or ignored, which would make the fault fatal. But libc blocks all signals
-//    around every new thread and child. So a thread only *seems* to block it, until a handler runs.
+//    around every new thread and child. So a thread only *seems* to block it.
 #pragma once
 
 #include "run/runtime/kernel/upcalls.h"
@@ -62,8 +62,6 @@ inline Mapping* guarded_at(const void* address) {
 // Runs a call of a program that has guarded mappings.
 long call_with_shared_memory(const SyscallArgs& call, long (*run)(const SyscallArgs&));
 long call_pinned(const SyscallArgs& call, long (*run)(const SyscallArgs&));
-// As sigprocmask, once the program is to go on.
-void set_program_mask(uint64_t wanted);
 
 // Gets `read` or the right to store at this address, in a guarded mapping. Any wait is a kRestart.
 long gain_access(char* address, bool to_store);

@@ -4,7 +4,6 @@
 
 #include <climits>
 
-#include "run/runtime/kernel/handler_frame.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
@@ -124,8 +123,8 @@ long call_with_shared_memory(const SyscallArgs& call, long (*run)(const SyscallA
   bool is_touched;
   {
     const ParentsTable table;
-    // It may have returned from a handler since, or have blocked SIGSEGV before it shared memory.
-    if (me.masked && !me.may_block_faults_unseen) set_program_mask(apparent_mask());
+    // It may have blocked SIGSEGV before it shared memory.
+    if (me.masked) set_program_mask(apparent_mask());
     keep_stack_open((*me.frame)[REG_RSP]);
     if (call.number == SYS_clone && !(call.arguments[0] & CLONE_VFORK))
       keep_stack_open(call.arguments[1]);
@@ -145,18 +144,6 @@ long call_pinned(const SyscallArgs& call, long (*run)(const SyscallArgs&)) {
   const Pin pin;
   open_shared_memory();
   return run(call);
-}
-
-void set_program_mask(uint64_t wanted) {
-  Thread& me = thread();
-  // Or a fault would end the process before the runtime could allow its core file.
-  const uint64_t needed = (process().limits.core.rlim_cur > 0 ? kFaults : 0) |
-                          (program().shares_memory ? bit_of(SIGSEGV) : 0);
-  me.hidden_faults = may_be_in_handler() || me.may_block_faults_unseen ? 0 : wanted & needed;
-  program_mask() = real_mask(wanted) & ~me.hidden_faults;
-  note_signal_mask(me, program_mask());
-  me.shared_signals.blocked = wanted & kSharedSignals;
-  release_held_signals(~wanted);
 }
 
 }  // namespace ahead::run

@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 
 #include "run/runtime/arch/sites.h"
+#include "run/runtime/kernel/handler_frame.h"
 #include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
@@ -235,6 +236,11 @@ extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
   enter_runtime(*frame);
   Frame& given = *frame;
   const long number = given[REG_RAX];
+  if (number == SYS_rt_sigreturn) {
+    return_from_handler();
+    leave_runtime();
+    return frame;
+  }
   const auto ended = std::exchange(thread().left_to_trap, std::nullopt);
   if (ended) given.mask = ended->mask;
   const long result = ended ? ended->result
@@ -278,9 +284,9 @@ long install_filter() {
   filter.give(SECCOMP_RET_ERRNO | ENOSYS);
   // The number comes first, so that the kernel can remember what is always allowed.
   filter.load(offsetof(seccomp_data, nr));
-  constexpr uint32_t kCommonest[] = {SYS_rt_sigprocmask, SYS_newfstatat,  SYS_close,
-                                     SYS_pread64,        SYS_fcntl,       SYS_openat,
-                                     SYS_mmap,           SYS_rt_sigaction};
+  constexpr uint32_t kCommonest[] = {SYS_rt_sigprocmask, SYS_newfstatat,   SYS_close,
+                                     SYS_pread64,        SYS_fcntl,        SYS_openat,
+                                     SYS_mmap,           SYS_rt_sigaction, SYS_rt_sigreturn};
   const auto untrapped_count = std::ranges::count(all_rules(), untrapped, &Rule::treatment);
   auto storing = std::ranges::count(all_rules(), true, &Rule::stores);
   constexpr size_t kOperationsLength = 3 + std::size(kTrappedFutexOperations);

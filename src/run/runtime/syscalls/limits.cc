@@ -2,6 +2,7 @@
 
 #include "run/runtime/kernel/kept_limits.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/processes.h"
@@ -27,6 +28,16 @@ void keep_core_limit(pid_t pid, rlimit limit) {
   for (Checkpoint* one = named->checkpoint; one; one = one->earlier) one->limits.core = limit;
 }
 
+// See set_program_mask(), which each other thread calls when it is reminded.
+void unblock_faults() {
+  set_program_mask(apparent_mask());
+  const siginfo_t reminder{.si_signo = kFreezeSignal, .si_code = kRuntimeCode};
+  for (const Thread& other : program().threads) {
+    if (&other != &thread())
+      sys(SYS_rt_tgsigqueueinfo, program().real_pid, other.real_tid, kFreezeSignal, &reminder);
+  }
+}
+
 }  // namespace
 
 long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before) {
@@ -45,6 +56,7 @@ long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before
   const std::optional<KeptLimits> kept = find_kept();
   if (resource == RLIMIT_FSIZE) learn_size_limit();
   if (resource == RLIMIT_CORE && wanted) keep_core_limit(own ? process().pid : pid, asked);
+  if (own && resource == RLIMIT_CORE && asked.rlim_cur > 0) unblock_faults();
   return give_if_wanted(before, kept ? limit_for_program(resource, old, *kept) : old);
 }
 

@@ -174,7 +174,7 @@ constexpr Rule kRules[] = {
 
     // Signals and time.
     OWN(harmless, rt_sigaction), OWN(harmless, rt_sigprocmask), OWN(harmless, rt_sigpending),
-    OWN(harmless, sigaltstack), UNTRAPPED(rt_sigreturn), UNTRAPPED(restart_syscall),
+    OWN(harmless, sigaltstack), HARMLESS(rt_sigreturn, "") /* see handle_trap() */, UNTRAPPED(restart_syscall),
     OWN(undoable, rt_sigsuspend), OWN(undoable, pause), OWN(undoable, rt_sigtimedwait),
     OWN(harmless, signalfd4),
     OWN(undoable, kill), OWN(waits, tgkill), OWN(waits, tkill), WAITS(rt_sigqueueinfo, "i"),
