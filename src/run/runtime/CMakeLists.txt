@@ -16,6 +16,8 @@ target_link_options(ahead-runtime PRIVATE
     -Werror=frame-larger-than=61440 # less than STACK_GUARD_BYTES
     -O2 -flto=auto -fPIE -fno-sanitize=all -nostdlib -static -fuse-ld=bfd
     LINKER:-Ttext-segment=0x550400000000,--no-relax,--gc-sections
+    LINKER:-z,max-page-size=0x200000 # the code has a huge page to itself: see loader/start.cc
+    LINKER:-T,${CMAKE_CURRENT_SOURCE_DIR}/layout.ld
     LINKER:-z,noseparate-code,-z,norelro,-z,noexecstack)
 target_link_libraries(ahead-runtime gcc)
 

@@ -11,8 +11,6 @@ namespace ahead::run {
 namespace {
 
 constexpr size_t kSmallest = 64, kSlab = 64 * kKiB;
-// Its beginning shares a page table with the rest.
-constexpr size_t kBulkStart = kGiB - 128 * kMiB;
 
 int size_class(size_t bytes) { return std::bit_width(std::max(bytes, kSmallest) - 1); }
 
@@ -22,7 +20,9 @@ size_t Heap::start() const {
   return this == &job().bulk ? kBulkStart : (sizeof(Job) + kSlab - 1) / kSlab * kSlab;
 }
 
-size_t Heap::capacity() const { return (this == &job().bulk ? kHeapsEnd : kBulkStart) - start(); }
+size_t Heap::capacity() const {
+  return (this == &job().bulk ? kHeapsEnd : kRuntimeCodeOffset) - start();
+}
 
 char* Heap::take_fresh(size_t bytes) {
   if (bytes >= kPage) {

@@ -33,6 +33,9 @@ namespace ahead::run {
 // Where no program, loader or sanitizer puts anything.
 inline constexpr uintptr_t kJobAddress = 0x5500'0000'0000;
 inline constexpr size_t kJobBytes = 2 * kGiB;
+// Its beginning shares a page table with the rest.
+inline constexpr size_t kBulkStart = kGiB - 128 * kMiB;
+inline constexpr size_t kRuntimeCodeOffset = kBulkStart - kHugePage;
 inline constexpr size_t kHeapsEnd = kJobBytes - StoreLog::kFarBytes;
 inline constexpr uintptr_t kIndexAddress = kJobAddress + kJobBytes;
 
@@ -195,7 +198,8 @@ struct Job {
   // A page fault under the lock holds everybody up. So what all processes use is kept close
   // together, where each can map it beforehand, apart from the journal and the bytes in pipes.
   Heap heap, bulk;
-  std::atomic<size_t> huge_bytes;  // at the start of the job's memory
+  std::atomic<size_t> huge_bytes;      // at the start of the job's memory
+  std::atomic<bool> has_runtime_code;  // at kRuntimeCodeOffset
   Process* first_process;
   std::array<uintptr_t, 3> signal_entries;  // where a thread of the runtime is as it gets a signal
   uintptr_t relay_entry;                    // see state/relay.h

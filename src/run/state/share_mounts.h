@@ -62,6 +62,8 @@ class ShareMounts {
   // What lies on top of mount 0, and so is where absolute paths now lead.
   enum class Cover : uint8_t { none, whole_share, other };
   std::atomic<Cover> cover;
+  // No mount that an absolute path can reach, of any file system, has the option nosymfollow.
+  std::atomic<bool> all_follow_links;
 
  private:
   bool keep(std::string_view& point) {

@@ -6,13 +6,15 @@
 #define RED_ZONE 128
 #define FUNCTION(name) .globl name; .hidden name; .type name, @function; name
 
-  .text
+  .section .text.startup, "ax"  // beside start_runtime
 
 // The kernel starts us in place of the program, on the stack that the program will get.
 FUNCTION(_start):
   mov %rsp, %rdi
   lea first_memory + STACK_GUARD_BYTES + STACK_BYTES(%rip), %rsp
   call start_runtime
+
+  .text
 
 // relay_entry(RelayStart, supervisor): see run/state/relay.h. It relies on no register but those
 // two, since the supervisor may have stopped the thread anywhere.

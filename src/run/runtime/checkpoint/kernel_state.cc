@@ -11,10 +11,11 @@ using Kind = Descriptor::Kind;
 // Some calls that make descriptors are not trapped, so the table cannot tell.
 bool has_unknown_descriptors() {
   pollfd asked[128];
+  const int known = program().descriptor_end;
   for (int fd = 0; fd < kFirstHiddenFd;) {
     size_t count = 0;
     for (; fd < kFirstHiddenFd && count < std::size(asked); fd++) {
-      if (descriptor(fd).kind == Kind::outside) asked[count++] = {.fd = fd};
+      if (fd >= known || descriptor(fd).kind == Kind::outside) asked[count++] = {.fd = fd};
     }
     if (sys(SYS_poll, asked, count, 0) != static_cast<long>(count)) return true;
     if (!std::all_of(asked, asked + count, [](pollfd one) { return one.revents == POLLNVAL; }))

@@ -50,11 +50,16 @@ long clone_thread(long flags, void* stack, void* parent_tid, void* child_tid, lo
 
 namespace {
 
+// Without it an overflow would run on into the program's memory. It fails only for a process that
+// has as many mappings as the kernel allows, and such a one is better off unguarded than dead.
+template <class Layout>
+Layout& guard(Layout& memory) {
+  sys(SYS_mprotect, memory.guard, sizeof memory.guard, PROT_NONE);
+  return memory;
+}
+
 template <class Layout>
 Thread& lay_out(Layout& memory) {
-  // Without it an overflow would run on into the program's memory. It fails only for a process that
-  // has as many mappings as the kernel allows, and such a one is better off unguarded than dead.
-  sys(SYS_mprotect, memory.guard, sizeof memory.guard, PROT_NONE);
   auto& made = *reinterpret_cast<Thread*>(memory.thread);
   made.self = &made;
   made.stack_top = std::end(memory.stack);
@@ -66,13 +71,17 @@ Thread& lay_out(Layout& memory) {
 }
 
 template <class Layout>
-Thread* map_thread() {
+Layout* map_thread() {
   // Among the program's own mappings it could take the room that a MAP_GROWSDOWN stack needs.
   const uintptr_t place =
       kThreadMemoryAddress + thread_memory_taken.fetch_add(std::bit_ceil(sizeof(Layout)));
   const long memory = sys(SYS_mmap, place, sizeof(Layout), PROT_READ | PROT_WRITE,
                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  return memory < 0 ? nullptr : &lay_out(*reinterpret_cast<Layout*>(memory));
+  return memory < 0 ? nullptr : &guard(*reinterpret_cast<Layout*>(memory));
+}
+
+MemoryWithProgram* memory_of(const Thread* one) {
+  return reinterpret_cast<MemoryWithProgram*>(as_word(one) - offsetof(MemoryWithProgram, thread));
 }
 
 // The kernel wakes whoever joins a thread only at the very end of it.
@@ -172,7 +181,7 @@ extern "C" [[gnu::used, noreturn]] void begin_thread(Thread* me) {
 }
 
 void begin_first_thread() {
-  Thread& me = lay_out(*reinterpret_cast<MemoryWithProgram*>(first_memory));
+  Thread& me = lay_out(guard(*reinterpret_cast<MemoryWithProgram*>(first_memory)));
   me.inside = me.masked = true;
   me.program->threads.push(me);
   sys(SYS_arch_prctl, ARCH_SET_GS, &me);
@@ -186,12 +195,26 @@ Thread* make_thread() {
     mine.ended_threads.remove(ended);
     return &ended;
   }
-  Thread* made = map_thread<Memory>();
-  if (made) made->number = ++mine.threads_made;
-  return made;
+  Memory* memory = map_thread<Memory>();
+  if (!memory) return nullptr;
+  Thread& made = lay_out(*memory);
+  made.number = ++mine.threads_made;
+  return &made;
 }
 
-Thread* make_thread_with_program() { return map_thread<MemoryWithProgram>(); }
+// What the last child left there is of no use. So a fork neither copies it, nor makes the next
+// child fault on each of its pages.
+Thread* thread_for_vfork() {
+  Thread*& spawn = thread().spawn;
+  MemoryWithProgram* memory = spawn ? memory_of(spawn) : map_thread<MemoryWithProgram>();
+  if (!memory) return nullptr;
+  if (!spawn) sys(SYS_madvise, memory, sizeof *memory, MADV_WIPEONFORK);
+  return spawn = &lay_out(*memory);
+}
+
+void keep_vfork_thread_on_fork() {
+  sys(SYS_madvise, memory_of(&thread()), sizeof(MemoryWithProgram), MADV_KEEPONFORK);
+}
 
 std::optional<long> Frame::interrupted_call() const {
   const greg_t* registers = machine.gregs;

@@ -239,7 +239,10 @@ std::span<T> scratch(size_t count) {
 void begin_first_thread();
 // A thread that is not running yet, with its own stack. Null if there is no memory.
 Thread* make_thread();
-Thread* make_thread_with_program();
+// The same, with a Program of its own. The caller lends it to each of its vfork children in turn.
+Thread* thread_for_vfork();
+// By such a child, before it forks.
+void keep_vfork_thread_on_fork();
 // Copies a frame to the top of a thread's stack, below `used` bytes.
 Frame& copy_frame(const Frame& frame, char* below);
 

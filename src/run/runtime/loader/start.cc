@@ -12,13 +12,25 @@
 #include "run/runtime/loader/restart.h"
 #include "run/runtime/syscalls/table.h"
 
+extern "C" const char __executable_start[];
+
 namespace ahead::run {
 namespace {
 
-bool attach_to_job(Program& mine) {
+// Once the job has a copy of the runtime's code in a huge page, that takes the place of the same
+// bytes that are running, and costs one fault rather than 15. So this calls nothing far away.
+[[gnu::always_inline]] inline bool attach_to_job() {
   const long shared = sys(SYS_mmap, kJobAddress, kJobBytes, PROT_READ | PROT_WRITE,
                           MAP_SHARED | MAP_FIXED_NOREPLACE, kJobFd, 0);
   if (shared < 0 || job().settings.job_size != sizeof(Job)) return false;
+  if (job().has_runtime_code) {
+    sys(SYS_mmap, __executable_start, kHugePage, PROT_READ | PROT_EXEC, MAP_SHARED | MAP_FIXED,
+        kJobFd, kRuntimeCodeOffset);
+  }
+  return true;
+}
+
+bool attach_to_cache(Program& mine) {
   const long index = sys(SYS_mmap, kIndexAddress, job().settings.index_bytes, PROT_READ,
                          MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
   mine.supervisor = job().settings.supervisor;
@@ -45,11 +57,12 @@ bool attach_to_job(Program& mine) {
 
 }  // namespace
 
-extern "C" [[gnu::used, noreturn]] void start_runtime(long* top) {
+extern "C" [[gnu::used, gnu::section(".text.startup"), noreturn]] void start_runtime(long* top) {
+  const bool has_job = attach_to_job();
   const InitialStack stack(top);
   begin_first_thread();
   Program& mine = program();
-  if (!attach_to_job(mine)) run_alone(stack);
+  if (!has_job || !attach_to_cache(mine)) run_alone(stack);
   mine.real_pid = thread().real_tid = static_cast<pid_t>(sys(SYS_getpid));
   Launch launch;
   const bool continues = receive_handoff(launch);

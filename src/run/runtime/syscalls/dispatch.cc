@@ -284,9 +284,10 @@ long install_filter() {
   filter.give(SECCOMP_RET_ERRNO | ENOSYS);
   // The number comes first, so that the kernel can remember what is always allowed.
   filter.load(offsetof(seccomp_data, nr));
-  constexpr uint32_t kCommonest[] = {SYS_rt_sigprocmask, SYS_newfstatat,   SYS_close,
-                                     SYS_pread64,        SYS_fcntl,        SYS_openat,
-                                     SYS_mmap,           SYS_rt_sigaction, SYS_rt_sigreturn};
+  constexpr uint32_t kCommonest[] = {
+      SYS_rt_sigprocmask, SYS_newfstatat, SYS_close,        SYS_pread64,      SYS_fcntl,
+      SYS_openat,         SYS_mmap,       SYS_rt_sigaction, SYS_rt_sigreturn, SYS_epoll_wait,
+      SYS_clock_gettime,  SYS_fstat,      SYS_prlimit64,    SYS_getrlimit,    SYS_readlinkat};
   const auto untrapped_count = std::ranges::count(all_rules(), untrapped, &Rule::treatment);
   auto storing = std::ranges::count(all_rules(), true, &Rule::stores);
   constexpr size_t kOperationsLength = 3 + std::size(kTrappedFutexOperations);

@@ -127,6 +127,7 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
   AHEAD_PASS(add_child(false, child, [&]() REQUIRES_JOB_LOCK {
     checkpoint = reserve_child_checkpoint(*child, bytes);
   }));
+  if (program().borrows_memory) keep_vfork_thread_on_fork();
   const long pid =
       sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
   const bool starts_again = pid > 0 && checkpoint && fork_child_checkpoint(*checkpoint);
@@ -155,8 +156,8 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
 
 // A vfork child shares our memory but not our descriptors, so it gets a runtime of its own.
 Thread* lend_thread() {
-  Thread*& spawn = thread().spawn;
-  if (!spawn && !(spawn = make_thread_with_program())) return nullptr;
+  Thread* const spawn = thread_for_vfork();
+  if (!spawn) return nullptr;
   const Program& mine = program();
   Program& copy = *spawn->program;
   const auto listing = copy.listing;
@@ -184,7 +185,7 @@ long spawn_child(void* stack) {
   // We could not give them up while we sleep.
   AHEAD_PASS(await_verdict());
   close_all_regions();
-  if (!lend_thread()) return -ENOMEM;
+  if (!thread_for_vfork()) return -ENOMEM;
   stop_lock_free_stats();
   AHEAD_PASS(add_child(true, child, [] {}));
   Thread& borrower = *lend_thread();

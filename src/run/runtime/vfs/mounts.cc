@@ -126,6 +126,12 @@ bool adopt(const MountTable& table, const Top& top) REQUIRES_JOB_LOCK {
   bool is_mounted[kMaxShareMounts] = {}, has_room = true;
   ShareMounts::Cover cover = none;
   Path point;
+  bool has_root = false, all_follow_links = true;  // in a chroot, the table may lack the root
+  table.for_each([&](const Line& any) {
+    has_root |= any.escaped_point == "/";
+    all_follow_links &= !(any.options & ShareMount::kNoSymFollow);
+  });
+  mounts.all_follow_links = has_root && all_follow_links;
   table.for_each([&](const Line& share) {
     if (share.device != job().settings.device) return;
     if (share.id == mounts[{}].kernel_id && top.kernel_id.value_or(share.id) != share.id)

@@ -61,10 +61,22 @@ long reach_on_mount(const Target& target, Path& path) {
   return ask_without_following(static_cast<int>(folder.get()), path.bytes + name_at);
 }
 
-}  // namespace
+// Nearly all are, such as the 35 that one run of gcc follows, and this takes one call at most.
+[[gnu::noinline]] bool is_ordinary_link(std::string_view path, bool is_last) {
+  if (!job().mounts.all_follow_links || !path.starts_with('/') || path.starts_with("/proc/"))
+    return false;
+  if (!is_last) return true;
+  char folder[256];
+  const size_t length = path.rfind('/') + 1;
+  if (length >= sizeof folder) return false;
+  folder[path.copy(folder, length)] = '\0';
+  struct stat status;
+  return sys(SYS_newfstatat, AT_FDCWD, folder, &status, 0) == 0 &&
+         !is_public(status.st_mode, S_IWOTH);
+}
 
-[[gnu::noinline]] long check_local_link(int base, const char* path, bool is_held, FileId id,
-                                        bool is_last) {
+[[gnu::noinline]] long ask_about_local_link(int base, const char* path, bool is_held, FileId id,
+                                            bool is_last) {
   const std::string_view whole = path, above = whole.substr(0, whole.rfind('/') + 1);
   Path folder_path;
   folder_path.assign(above.empty() ? "." : above);
@@ -85,6 +97,13 @@ long reach_on_mount(const Target& target, Path& path) {
     }
   }
   return system.f_flags & kNoSymlinkFollowing ? -ELOOP : 0;
+}
+
+}  // namespace
+
+long check_local_link(int base, const char* path, bool is_held, FileId id, bool is_last) {
+  return is_ordinary_link(path, is_last) ? 0
+                                         : ask_about_local_link(base, path, is_held, id, is_last);
 }
 
 long check_share_link(const Target& link, bool is_last) {

@@ -18,12 +18,25 @@ bool collapse(uintptr_t address) {
   return ::madvise(page, kHugePage, kCollapse) == 0 || errno != EAGAIN;
 }
 
+// See attach_to_job() in runtime/loader/start.cc. The file begins with the code.
+void copy_runtime_code() {
+  auto* const copy = reinterpret_cast<char*>(kJobAddress + kRuntimeCodeOffset);
+  touch(copy);
+  if (::madvise(copy, kHugePage, kCollapse) < 0) return;
+  const Result<Fd> file = open_file("/proc/self/fd/" + std::to_string(kRuntimeFd), O_RDONLY);
+  struct stat status;
+  if (!file || ::fstat(file->get(), &status) < 0) return;
+  job().has_runtime_code =
+      ::read(file->get(), copy, kHugePage) == std::min<ssize_t>(status.st_size, kHugePage);
+}
+
 }  // namespace
 
 void HugePages::keep_up(uint64_t processes_started) {
   if (processes_started < processes_seen_ + kProcessesBetweenLooks || busy_.exchange(true)) return;
   processes_seen_ = processes_started;
   worker_.post([this] {
+    if (job().settings.patches_code && !job().has_runtime_code) copy_runtime_code();
     // Ahead of the heap, while nobody uses the pages.
     for (const Heap* heap : {&job().heap, &job().bulk}) {
       const size_t used = heap->end() - heap->start();
