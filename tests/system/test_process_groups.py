@@ -6,6 +6,7 @@ import subprocess
 import pytest
 from harness import BIN, local
 from harness.stale import Stale
+from outsider_rig import python
 from process_rig import CASES, FAULTLESS, TRUTH, check_a_wrong_guess, check_against_local_disk, compiled, wrong_twice
 
 OWN_PIDS = "unshare --user --map-root-user --pid --fork --mount-proc"
@@ -88,3 +89,18 @@ def test_signals_to_a_group_are_not_doubled_by_a_rollback(lab):
     for _ in range(200):
         os.killpg(int((lab.scratch / "pid").read_text()), signal.SIGRTMIN)
     assert stale.heal().output == "200\n"
+
+
+@pytest.mark.parametrize("chaos", ["0", "25"])
+def test_a_parent_need_not_wait_to_put_a_child_in_the_group_that_it_is_in(lab, chaos):
+    client = lab.client("client", "20ms")
+    client.plain("echo word >header")
+    job = client.run(python("""import os
+for n in range(10):
+    reader, writer = os.pipe()
+    if (child := os.fork()) == 0:
+        open("header").read(), os.setpgid(0, 0), os.write(writer, b"x"), os.read(os.pipe()[0], 1)
+    os.read(reader, 1), open(f"log{n}", "w").close(), os.setpgid(child, child), os.killpg(child, 15)
+    print(os.wait()[1])"""), "--chaos", chaos)
+    assert job.output == "15\n" * 10
+    assert chaos != "0" or "changing the process group" not in job.stats["waits"]

@@ -14,7 +14,7 @@ long change_group(pid_t group) {
     Process& me = process();
     const pid_t before = me.group;
     AHEAD_PASS(job().processes.move_to_group(me, group));
-    me.assigned_group = 0;
+    if (std::exchange(me.assigned_group, 0)) job().journal.progress.notify();
     if (me.group == before) return 0;
     // A checkpoint stays behind in the old group, and so undoes this. Others must know of that.
     Remark& step = job().journal.append<Remark>(&actor());
@@ -37,6 +37,17 @@ bool dies_if_undone(pid_t pid) {
   return true;
 }
 
+// A shell with job control and its child both make the call, and the second changes nothing.
+// kUseMount if this one would.
+long answer_if_in_group(pid_t pid, pid_t group) REQUIRES_JOB_LOCK {
+  Process* child = job().processes.find(pid);
+  if (!child || child->parent != &process() || child->state == Process::State::reaped ||
+      child->group != group || child->session != process().session)
+    return kUseMount;
+  if (!child->regrouping.observe(actor())) return need_checkpoint();
+  return child->session && child->real_pid && !child->is_copy_of_parent ? -EACCES : 0;
+}
+
 }  // namespace
 
 pid_t real_group(pid_t group) {
@@ -56,7 +67,12 @@ long sys_setpgid(pid_t pid, pid_t group) {
     return await_verdict() ?: change_group(process().pid);
   if (own) return wait_unless_newborn("changing the process group") ?: change_group(group);
   AHEAD_PASS(await_verdict());
-  if (!dies_if_undone(pid)) AHEAD_PASS(wait_until_committed("changing the process group"));
+  if (!dies_if_undone(pid)) {
+    const long answer =
+        with_job_lock([&]() REQUIRES_JOB_LOCK { return answer_if_in_group(pid, group ?: pid); });
+    if (answer != kUseMount) return answer;
+    AHEAD_PASS(wait_until_committed("changing the process group"));
+  }
   AHEAD_PASS(ask_supervisor({.kind = Note::Kind::set_group, .child = pid, .group = group ?: pid},
                             "changing the process group"));
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
