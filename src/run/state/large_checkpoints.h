@@ -33,12 +33,14 @@ struct ForkHistory {
     const Time fork = fork_time ?: static_cast<Time>(bytes * kForkPerGiB / kGiB);
     // Each page that the process stores to faults once after a fork.
     const Time refaults = fork_time ? std::min(faults_now - faults, bytes / kPage) * kFault : fork;
-    return static_cast<Time>(1 + (guesses_now - guesses) / 3) * round_trip >= fork + refaults;
+    return static_cast<Time>(1 + std::max(waits, (guesses_now - guesses) / 3)) * round_trip >=
+           fork + refaults;
   }
 
-  Time fork_time = 0;  // 0 if there has been none
+  Time fork_time = 0;  // of the processor, or 0 if there has been none
   uint64_t faults = 0;
   uint64_t guesses = 0;  // then, or at the end of the last lull in guessing
+  uint64_t waits = 0;    // since then. Hearing from a child takes one, though it is no guess.
   Time last_asked = 0;
 };
 

@@ -108,7 +108,7 @@ bool is_worth_cloning(const Footprint& memory) {
   const uint64_t guesses = count_guesses();
   if (now - std::exchange(history.last_asked, now) > kLull + job().round_trip ||
       guesses < history.guesses)
-    history.guesses = guesses;
+    history.guesses = guesses, history.waits = 0;
   return page_tables_of(memory) <= cap / 4 &&
          history.fork_pays(memory.bytes, memory.faults, guesses, job().round_trip);
 }
@@ -125,6 +125,7 @@ Checkpoint* reserve_metered_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
   job().has_metered_checkpoints = job().wakeups.supervisor = true;
   program().fork_history.faults = memory.faults;
   program().fork_history.guesses = count_guesses();
+  program().fork_history.waits = 0;
   return added;
 }
 
@@ -145,11 +146,11 @@ Checkpoint* reserve_clone(const Footprint& memory) REQUIRES_JOB_LOCK {
 }
 
 bool complete(Checkpoint& checkpoint) {
-  const Time start = checkpoint.metered_bytes ? read_clock() : 0;
+  const Time start = checkpoint.metered_bytes ? read_clock(CLOCK_THREAD_CPUTIME_ID) : 0;
   const pid_t before = program().real_pid;
   if (clone_into(checkpoint)) {
     if (start && program().real_pid == before)
-      program().fork_history.fork_time = read_clock() - start;
+      program().fork_history.fork_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - start;
     return true;
   }
   const JobLock lock;
@@ -219,6 +220,7 @@ long take_checkpoint() {
       if (complete(*checkpoint)) return program().real_pid == before ? 0 : kRestart;
     }
   }
+  program().fork_history.waits++;
   const JobLock lock;
   actor().add_checkpoint(Checkpoint::Kind::call, 0);
   begin_guessing_unprotected();
