@@ -141,3 +141,4 @@ three entries below are the place to start.
 | [what-a-running-process-shows](what-a-running-process-shows.md) | What can outsiders tell of a wrong guess, whatever the client does? |
 | [kernel-stamps-local-files](kernel-stamps-local-files.md) | What time does a held write to local disk get, and who waits for it? |
 | [handlers-return-through-the-runtime](handlers-return-through-the-runtime.md) | Why is `rt_sigreturn` trapped? |
+| [cliffs-of-processes](cliffs-of-processes.md) | Why were LMDB, shells with job control and large parents slow? |

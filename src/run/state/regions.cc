@@ -147,7 +147,7 @@ RegionStep& Region::add_step(Process& actor, RegionStep::What what) {
 
 size_t Region::next_dirty_page(size_t start) const {
   using Word [[gnu::may_alias]] = uint64_t;
-  for (; has_content && start < backed; start += kPage) {
+  for (; has_content && was_writable && start < backed; start += kPage) {
     const auto* stored = reinterpret_cast<const Word*>(pages + start);
     const auto* saved = reinterpret_cast<const Word*>(shadow() + start);
     Word difference = 0;
@@ -172,11 +172,12 @@ void Region::write_page(Process& owner, size_t start) {
 }
 
 void Region::show_write(const Mutation& write, const Inode& before) {
-  if (!has_content || version != before.content_version || write.is_append())
+  if (!has_content || version != before.content_version || write.is_append() ||
+      backed != backed_by(before.size))
     return version.reset();
   const Inode& now = job().overlay.find(file.ino)->now;
   const auto place_of = [&](uint64_t at) {
-    return std::clamp<uint64_t>(at, offset, offset + length) - offset;
+    return std::clamp<uint64_t>(at, offset, offset + reach) - offset;
   };
   const size_t start = place_of(write.offset), end = place_of(write.offset + write.data.size());
   const size_t old_end = place_of(before.size), new_backed = backed_by(now.size);
@@ -225,6 +226,7 @@ Region* Regions::add_lease(Process& holder, const Inode& file, uint64_t offset, 
   }
   Region& lease = add(holder, offset, length);
   lease.file = file;
+  lease.reach = length;
   lease.pages = static_cast<char*>(job().bulk.allocate(2 * length));
   AHEAD_CHECK(as_word(lease.pages) % kPage == 0);
   by_file_.add(key_for(file.ino), lease);

@@ -132,11 +132,15 @@ struct Region {
   // How much of it a file of this size has pages for. The kernel gives SIGBUS beyond those.
   size_t backed_by(uint64_t file_size) const {
     const uint64_t end = (file_size + kPage - 1) / kPage * kPage;
-    return std::min<uint64_t>(length, end - std::min(end, offset));
+    return std::min<uint64_t>(reach, end - std::min(end, offset));
   }
   // Copies a write that has just been made to `before` into the pages, or marks them out of date.
   void show_write(const Mutation& write, const Inode& before) REQUIRES_JOB_LOCK;
 
+  // LMDB and its like map many gigabytes, and use them from the start on. Such a mapping has a
+  // lease of its first part, which is filled and compared only as far as somebody has reached.
+  bool is_first_part = false;
+  size_t reach = 0;
   size_t backed = 0;  // the pages beyond hold nothing, and are never opened
   Inode file;         // as it was at the start, in case the cache should lose it
   char* pages = nullptr;
@@ -146,8 +150,9 @@ struct Region {
   Time time_comparing = 0;  // the pages with their shadow
   // False until the pages have been filled, and once they may have stores that were rolled back.
   std::atomic<bool> has_content = false;
-  std::atomic<bool> is_breaking = false;  // nobody gets a grant any more
-  std::atomic<bool> was_written = false;  // since the supervisor last looked
+  std::atomic<bool> is_breaking = false;   // nobody gets a grant any more
+  std::atomic<bool> was_writable = false;  // in any mapping, ever
+  std::atomic<bool> was_written = false;   // since the supervisor last looked
   bool is_revoked = false;  // all its stores are saved, and outsiders may have the file
 };
 

@@ -198,8 +198,10 @@ void commit_owned_memory() {
 }
 
 // One step of opening everything. Leases come first, since they take guesses.
-long open_next_mapping() {
+long open_next_mapping(bool can_fault) {
   for (Mapping& mapping : all_mappings()) {
+    if (!can_fault && mapping.is_partly_leased())
+      return map_lease_for_real(*mapping.region) ?: kRestart;
     if (mapping.state == Mapping::State::leased && mapping.access != Access::own)
       return gain_lease(*mapping.region, Access::own) ?: kRestart;
   }
@@ -212,6 +214,15 @@ long open_next_mapping() {
     program().mappings->summarise();
   }
   return 0;
+}
+
+// The holder of a robust mutex can fault, and has touched the only page that the kernel will.
+void open_mappings(bool can_fault) {
+  const ParentsTable table;
+  if (!mapping_summary().is_guarded) return;
+  const Pin pin;
+  stop_lock_free_stats();
+  retry_on_restart([&] { return open_next_mapping(can_fault); });
 }
 
 }  // namespace
@@ -228,6 +239,7 @@ void protect(Mapping& mapping, Access access) {
                          : stores               ? mapping.protection
                                                 : read_only;
   const bool is_leased = mapping.state == Mapping::State::leased;
+  if (is_leased && protection & PROT_WRITE) mapping.region->was_writable = true;
   const size_t open = mapping.open_bytes =
       is_leased && access != Access::none ? backed_bytes(mapping) : mapping.length;
   if (sys(SYS_mprotect, mapping.start, open, protection) < 0 ||
@@ -274,6 +286,7 @@ long gain_access(char* address, bool to_store) {
     AHEAD_PASS(gain_lease(lease, wanted));
     // Only the kernel can give the SIGBUS for a page beyond the end of the file.
     const bool is_beyond = mapping->region && address >= mapping->start + mapping->open_bytes;
+    if (is_beyond && extend_reach(*mapping, address)) return gain_access(address, to_store);
     return is_beyond ? map_lease_for_real(lease) : 0;
   }
   if (mapping->access == Access::write || (!to_store && mapping->access != Access::none)) return 0;
@@ -305,13 +318,7 @@ bool handle_memory_fault(int signal, const siginfo_t& info) {
   return true;
 }
 
-void open_shared_memory() {
-  const ParentsTable table;
-  if (!mapping_summary().is_guarded) return;
-  const Pin pin;
-  stop_lock_free_stats();
-  retry_on_restart(open_next_mapping);
-}
+void open_shared_memory() { open_mappings(false); }
 
 // The program's next store could tell others of its last call, before that call's output has left.
 // And its next load could be of a counter whose lock it has only guessed to be free.
@@ -322,7 +329,7 @@ void settle_shared_memory() {
     retry_on_restart([] { return wait_until_committed("shared memory"); });
   if (!program().mappings || !program().shares_memory) return;
   if (mapping_summary().has_closed && (cannot_fault() || holds_robust_mutex(thread())))
-    open_shared_memory();
+    open_mappings(!cannot_fault());
   if (is_committed()) return;
   const auto shows_stores = [](const Mapping& one) { return one.access == Access::write; };
   const auto shows_outsiders = [](const Mapping& one) { return one.shows_outsiders(); };

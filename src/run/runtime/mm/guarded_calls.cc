@@ -25,6 +25,7 @@ long copy_guarded(char* shared, char* buffer, size_t size, bool to_store) {
       const std::span<Mapping> found = mappings_in(at, 1);
       if (found.empty()) return -EFAULT;
       step = std::min(size - done, kStep - (at - found[0].start) % kStep);
+      if (found[0].is_partly_leased()) AHEAD_PASS(gain_access(at + step - 1, to_store));
       if ((to_store ? writable_bytes(at, step) : readable_bytes(at, step)) < step) return -EFAULT;
       const JobLock lock;
       if (found[0].region && !found[0].region->grant_of(actor())) return kRestart;
@@ -97,7 +98,9 @@ bool touches_guarded(const SyscallArgs& call) {
     return std::ranges::count(numbers, call.number) > 0;
   };
   const auto is_guarded = [](long word) { return guarded_at(reinterpret_cast<void*>(word)); };
-  if (is_one_of(kOnMappings)) return false;
+  const bool is_hint =
+      call.number == SYS_madvise && static_cast<unsigned>(call.arguments[2]) <= MADV_WILLNEED;
+  if (is_one_of(kOnMappings) || is_hint) return false;
   if (std::any_of(call.arguments, call.arguments + argument_count(call.number), is_guarded) ||
       is_one_of(kWithMessages))
     return true;

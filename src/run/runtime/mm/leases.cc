@@ -15,13 +15,23 @@ namespace {
 constexpr long kNotWorthKeeping = -1100;
 // A broken lease is slow for good, so it is given more rope than memory is.
 constexpr uint32_t kMostIdleTransfersOfLease = 8 * kMostIdleTransfers;
+constexpr size_t kFirstReach = 256 * kKiB;
+
+// How much of it may have a lease. Two first parts leave the job room for their lock files.
+size_t leasable_bytes(const Mapping& wanted) {
+  constexpr size_t kFirstPart = kMaxLeasedBytes / 4 * 3;
+  // One that is written and merely large is likely to be used whole, as a linker's output is.
+  const bool may_be_sparse = !(wanted.protection & PROT_WRITE) || wanted.length >= 256 * kMiB;
+  size_t bytes = wanted.length;
+  if (bytes > kMaxLeasedBytes) bytes = may_be_sparse && !wanted.must_stay_open ? kFirstPart : 0;
+  return bytes <= job().settings.max_undo / 8 ? bytes : 0;
+}
 
 bool may_lease(const Mapping& wanted, const Inode& file) {
   // Breaking the lease takes a descriptor.
   rlimit files;
   return !mapping_summary().has_real_share_files && !program().unclonable &&
          !program().borrows_memory &&
-         wanted.length <= std::min(kMaxLeasedBytes, job().settings.max_undo / 8) &&
          job().settings.user.may(wanted.may_write ? R_OK | W_OK : R_OK, file) &&
          sys(SYS_getrlimit, RLIMIT_NOFILE, &files) == 0 && files.rlim_cur >= kHiddenFdEnd;
 }
@@ -35,7 +45,7 @@ bool has_waiters(const Region& lease) REQUIRES_JOB_LOCK {
 
 // Leases may overlap, as when one process has mapped a file again after making it longer. But they
 // cannot be open at once, which one process may need them to be, and they have separate futexes.
-Region* find_or_add(const Mapping& mapping, const Inode& file) REQUIRES_JOB_LOCK {
+Region* find_or_add(const Mapping& mapping, const Inode& file, size_t reach) REQUIRES_JOB_LOCK {
   Region* found = nullptr;
   bool is_barred = job().overlay.is_mapped(mapping.ino);
   job().regions.for_each_lease(mapping.ino, [&](Region& one) {
@@ -51,7 +61,11 @@ Region* find_or_add(const Mapping& mapping, const Inode& file) REQUIRES_JOB_LOCK
         &one != found && overlaps && (one.description->is_held_by(process()) || has_waiters(one));
   });
   if (is_barred) return nullptr;
-  if (!found) return job().regions.add_lease(process(), file, mapping.offset, mapping.length);
+  if (!found) {
+    Region* const added = job().regions.add_lease(process(), file, mapping.offset, mapping.length);
+    if (added) added->reach = reach, added->is_first_part = reach < mapping.length;
+    return added;
+  }
   if (!found->description->is_held_by(process())) found->description->join(process());
   return found;
 }
@@ -121,7 +135,8 @@ long grant_lease(Region& lease, Access access, Inode& file, bool& is_stale) REQU
     return kNotWorthKeeping;
   if (recall(lease, Access::own)) return need_recall();
   AHEAD_PASS(read_unguessed_locked(ino, file));
-  is_stale = !lease.has_content || lease.version != file.content_version;
+  is_stale = !lease.has_content || lease.version != file.content_version ||
+             lease.backed != lease.backed_by(file.size);
   if (is_stale) access = Access::own;
   if (access == Access::own) {
     const bool has_copies = job().regions.break_copies(ino, actor());
@@ -169,14 +184,21 @@ long replace_by_file(Region& lease) {
 }  // namespace
 
 long map_leased(Mapping& mapping, const Inode& file) {
-  if (!may_lease(mapping, file)) return kUseMount;
+  Mapping part = mapping;
+  part.length = leasable_bytes(mapping);
+  if (part.length == 0 || !may_lease(mapping, file)) return kUseMount;
+  const size_t rest = mapping.length - part.length;
   Region* const lease = [&] {
     const JobLock lock;
-    return find_or_add(mapping, file);
+    return find_or_add(part, file, rest > 0 ? kFirstReach : part.length);
   }();
   if (!lease) return kUseMount;
+  if (rest > 0) {
+    AHEAD_PASS(sys(SYS_mmap, part.end(), rest, PROT_NONE,
+                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0));
+  }
   const char* const pages = lease->pages + (mapping.offset - lease->offset);
-  AHEAD_PASS(sys(SYS_mmap, mapping.start, mapping.length, PROT_NONE, MAP_SHARED | MAP_FIXED, kJobFd,
+  AHEAD_PASS(sys(SYS_mmap, mapping.start, part.length, PROT_NONE, MAP_SHARED | MAP_FIXED, kJobFd,
                  as_word(pages) - kJobAddress));
   mapping.state = Mapping::State::leased;
   mapping.region = lease;
@@ -221,6 +243,15 @@ long gain_lease(Region& lease, Access access) {
   if (access == Access::read) give_up(lease, access);
   set_access(lease, access);
   return 0;
+}
+
+bool extend_reach(const Mapping& leased, const char* address) {
+  Region& lease = *leased.region;
+  const uint64_t at = leased.offset - lease.offset + (address - leased.start);
+  const JobLock lock;
+  if (at >= lease.length || at < lease.reach) return false;
+  lease.reach = std::min(lease.length, std::bit_ceil(at + 1));
+  return true;
 }
 
 void write_stores() {

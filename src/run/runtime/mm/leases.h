@@ -25,6 +25,8 @@ inline size_t backed_bytes(const Mapping& leased) {
   const uint64_t end = leased.region->offset + leased.region->backed;
   return std::min<uint64_t>(leased.length, end - std::min(end, leased.offset));
 }
+// See Region::reach. False if that is not what keeps this address closed, or cannot go so far.
+bool extend_reach(const Mapping& leased, const char* address);
 bool is_being_filled(const Region& lease);
 // As a process is about to take a region. Returns Region::idle_transfers.
 uint32_t note_transfer(Region& region);

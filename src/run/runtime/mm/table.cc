@@ -97,6 +97,7 @@ void MappingTable::summarise() {
     summary.is_guarded = true;
     summary.shows_stores |= one.shows_stores() && one.access == Access::write;
     summary.must_stay_open |= one.must_stay_open;
+    summary.has_closed |= one.is_partly_leased();
     summary.has_closed |=
         one.state == leased ? one.access != Access::own : one.access != Access::write;
   }

@@ -42,6 +42,10 @@ struct Mapping {
   }
   // Whether the runtime decides how far it may be touched: see access.h.
   bool is_guarded() const { return region || (shows_stores() && !is_of_share()); }
+  // Some of its file may stay closed until a fault, whatever its access: see Region::reach.
+  bool is_partly_leased() const {
+    return state == State::leased && (region->is_first_part || !region->covers(offset, length));
+  }
   // It was asked for as MAP_SHARED, and is not the kernel's yet.
   bool only_seems_shared() const { return is_shared && state != State::real; }
 

@@ -1,0 +1,43 @@
+# Cliffs of processes
+
+Each kind was first reproduced by a small program. Times are seconds over 60 ms, one run each, on four cores of a busy machine. The waits are from `--stats`, and are steadier.
+
+## A database that maps gigabytes
+
+LMDB maps as much as it may ever need. A mapping of over 32 MiB had no lease, so the job used the file through the mount, and each call on it took round trips.
+
+| 30 transactions in a map of 100 GB | Local | Before | Now |
+|---|---|---|---|
+| A read-only map, and `pwrite` | 0.14 to 0.26 | over 25 | 0.36 |
+| `MDB_WRITEMAP`, in a sparse file | 0.08 to 0.23 | 5.4 | 0.35 |
+
+Such a mapping now has a lease of its first 24 MiB. The rest has no access, and touching it breaks the lease, as touching beyond a file's end always did. Stores are found by comparing pages with a shadow
+before each call, so the lease is filled and compared only as far as faults have reached, in powers of two. One that has never been writable is not compared at all.
+
+When the kernel itself may touch the pages, no fault can extend the lease, so it is broken. Two things looked like that and are not: holding a robust mutex, which LMDB does in every transaction, and `madvise` with a mere hint, which bbolt calls.
+
+**The price.** If the servers refuse stores to a lease, the job ends (B6), where the mount gives an error at `fsync`. That now holds for writable mappings of 256 MiB and more too. Smaller ones, such as a linker's output, are used whole and stay on the mount.
+
+**Not cured:** a database that has grown past 24 MiB, and a map of 128 GiB or more, which does not fit where the filter watches pointers. Both need pages that are kept one by one, with stores found by faults.
+
+## A process group for each command
+
+Of nine ways to run short commands in groups of their own, with and without ignored signals, two kinds waited for the group. Ignoring signals cost nothing in any.
+
+**The parent repeats its child's `setpgid`,** as shells with job control do. After a `vfork` the parent has guessed since the birth, so it waited. But a call that finds the child in that group already changes nothing, and is now only a look.
+The flow `expect` waited 2.2 s there, and now none: 1.5 times local became 1.06.
+
+**`setsid` after a guess,** as in `setsid(1)`, or Python's `preexec_fn=os.setsid` with `cwd`, still takes a round trip each (40 commands: 3.1 s for 0.16). A checkpoint stays in the old session, so the step could be undone inside the job.
+But the first real process stays as the [relay](process-identity.md), and a session's leader cannot leave its group. If the true run made no session, an outsider's `kill -- -PID` would then reach a process that leads no group. That is not exact, so it was not built.
+
+## A large process that starts many commands
+
+Such a process [forks a checkpoint only if that beats waiting](large-processes.md), going by how long its last fork took and how many guesses it has made since. Two faults made it wait for ever. The fork was timed by the clock, so one that was preempted
+looked dearer than a round trip. And hearing from a child is no guess, so nothing counted towards another try. The fork is now timed by the processor, and every wait counts.
+
+| 60 commands from 600 MB | Local | Before | Waited | Now | Waited |
+|---|---|---|---|---|---|
+| By `fork` | 3.8 to 4.0 | 11.5 | 3.9 | 5.3 | 0 |
+| By `vfork` | 0.9 to 1.8 | 5.0 | 3.2 | 3.1 | 0 |
+
+What is left is one fork for each command, which promise 4 asks for.

@@ -1,0 +1,36 @@
+"""A mapping of gigabytes has a lease of its first part (Region::reach in run/state/regions.h)."""
+import pytest
+from harness import PYTHON, local
+from harness.stale import NEW, OLD, Stale, proc_file, processes
+from outsider_rig import python
+from process_rig import PROGRAMS
+
+
+@pytest.mark.parametrize("chaos", ["0", "25"])
+@pytest.mark.parametrize("mebibytes", [8, 64], ids=["within the lease", "beyond it"])
+@pytest.mark.parametrize("how", ["read", "write"])
+def test_it_agrees_with_calls_and_with_other_processes(lab, how, mebibytes, chaos):
+    script, saved = f"{PYTHON} {PROGRAMS}/huge_map.py {how} {chaos} {mebibytes}", f"head -c {mebibytes}M db | cksum"
+    expected = local(f"{script}; {saved}", lab.scratch).output
+    assert lab.client("client", "4ms").run(script, "--chaos", chaos).output + lab.client("centre").plain(saved).output == expected
+
+
+@pytest.mark.parametrize("access, change", [("READ", "os.pwrite(fd, value, at)"), ("WRITE", "pages[at:at + len(value)] = value")],
+                         ids=["read", "write"])
+def test_it_runs_ahead_and_goes_back(lab, access, change):
+    stale = Stale(lab, python(f"""import ctypes, mmap, os
+print("ready"), input()
+value, fd = open("header", "rb").read().strip() + b"!", os.open("db", os.O_RDWR | os.O_CREAT)
+os.ftruncate(fd, 1 << 30)
+pages, places = mmap.mmap(fd, 0, access=mmap.ACCESS_{access}), (0, 1 << 20, 5 << 20)
+pages.madvise(mmap.MADV_RANDOM)
+for at in places:
+    assert pages[at] == 0
+    {change}
+    os.fsync(fd)
+print(*(pages[at:at + len(value)].decode() for at in places))
+ctypes.CDLL(None).prctl(15, b"finished"), input()"""))
+    assert any("finished" in proc_file(pid, "comm") for pid in processes(stale.job))
+    stale.job.tell()
+    assert stale.heal().output == f"{NEW}! {NEW}! {NEW}!\n"
+    assert stale.centre.plain("head -c 6M db | tr -d '\\0'").output == f"{NEW}!" * 3 and not lab.on_server_disk(f"{OLD}!")
