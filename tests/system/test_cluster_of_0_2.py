@@ -9,16 +9,16 @@ from test_install import LOOPBACK_UP
 from test_upgrade import DESCRIBE, RELEASES
 
 
-def unpack(lab):
+def unpack(lab, archive="0.2-cluster"):
     """Returns what DESCRIBE should print in the volume /chip."""
-    local(f"tar -xf {RELEASES}/0.2-cluster.tar.xz --no-same-owner; mkdir model; cd model; sh {RELEASES}/fill.sh", lab.scratch)
+    local(f"tar -xf {RELEASES}/{archive}.tar.xz --no-same-owner; mkdir model; cd model; sh {RELEASES}/fill.sh", lab.scratch)
     return local(DESCRIBE, lab.scratch / "model").output
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts other users' files in a namespace")
-def test_its_three_servers_start_with_everything_in_them(lab):
-    """The servers' addresses are in etcd's files and in their certificates, so they get a network of their own."""
-    filled = unpack(lab)
+def revive(lab, **mounts):
+    """Starts the servers that were unpacked, and mounts the share for each user. Returns a function that runs a script there.
+
+    The servers' addresses are in etcd's files and in their certificates, so they get a network of their own."""
     world = lab.adopt(Job(f"python3 -c {shlex.quote(LOOPBACK_UP)}; echo; exec sleep 600", "/", ["unshare", "--net", "--mount"]))
     world.read_line()
 
@@ -32,10 +32,14 @@ def test_its_three_servers_start_with_everything_in_them(lab):
     for number in 1, 2, 3:  # their disks are copies
         start(f"touch site/server-{number}/data/vouch; exec ahead server --config site/server-{number}/server.toml")
     eventually(lambda: re.search("at version (9|[0-9]{2}).*1 more may fail", run("ahead cluster status site", None), re.S))
-    start("""mkdir share; sed -i "s|~/share|$PWD/share|; s|~/.cache/ahead|$PWD/cache|" ann/client.toml
-             exec ahead client --config ann/client.toml""")
-    eventually(lambda: "is a mountpoint" in run("mountpoint share", None))
+    for user, folder in mounts.items():
+        start(f"""mkdir {folder}; sed -i "s|~/share|$PWD/{folder}|; s|~/.cache/ahead|$PWD/cache-{user}|" {user}/client.toml
+                  exec ahead client --config {user}/client.toml""")
+        eventually(lambda: "is a mountpoint" in run(f"mountpoint {folder}", None))
+    return run
 
+
+def check_has_everything(run, filled):
     for top in "chip", "chip/.snapshot/monday":
         assert run(f"cd share/{top}; {DESCRIBE}") == filled
     assert run("cd share; cat {chip,board}/{,.snapshot/monday/}note board/late") == "after\nbefore\n" * 2 + "late\n"
@@ -48,6 +52,12 @@ def test_its_three_servers_start_with_everything_in_them(lab):
     assert run("cd share/chip; cat note moved/private") == "after\nmore\nplan\n"
     run("ahead volume create site tools; ahead backup tape usb/tuesday --since usb/monday")
     run("ahead verify-backup usb/tuesday; ahead fsck site")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts other users' files in a namespace")
+def test_its_three_servers_start_with_everything_in_them(lab):
+    filled = unpack(lab)
+    check_has_everything(revive(lab, ann="share"), filled)
 
 
 def test_its_chain_of_backups_is_restored_with_the_volumes_numbers(lab):

@@ -1,5 +1,5 @@
-# Made 0.2-cluster.tar.xz: see README.md. Run it as root in an empty folder, with that release's programs on the PATH:
-#   unshare --net --mount --pid --fork --mount-proc bash make-cluster.sh
+# Made the archives of clusters: see README.md. Run it as root in an empty folder, with that release's programs on the PATH:
+#   unshare --net --mount --pid --fork --mount-proc bash make-cluster.sh ARCHIVE [lists]
 set -e
 fill=$(dirname "$(realpath "$0")")/fill.sh
 /usr/bin/python3 -c "import fcntl, socket, struct; fcntl.ioctl(socket.socket(), 0x8914, struct.pack('16sH22x', b'lo', 0x49))"
@@ -20,6 +20,10 @@ mkdir share
 cp -a ann writer
 mount_as writer
 (cd share/chip && sh "$fill" && echo before | tee note >../board/note)
+if [ "$2" = lists ]; then
+  ahead user add site bob --ids 1003:1003 --days 3650
+  (cd share/chip && sh "$(dirname "$fill")/lists.sh")
+fi
 for path in / chip board; do ahead snapshot create site $path monday; done
 mkdir shelf usb
 ahead backup tape shelf/sunday
@@ -30,8 +34,9 @@ ahead backup site usb/monday --since shelf/sunday
 kill $servers && wait $servers && servers= && start
 await "ahead cluster status site | grep '1 more may fail'"
 echo late >share/board/late
+[ "$2" != lists ] || setfacl -m u:1003:- share/board/late
 seq 20000 | dd of=share/chip/late conv=fsync bs=1M status=none
 kill -9 $(for pid in $servers; do cat /proc/$pid/task/*/children; done) $servers
 # etcd sets 64 MB aside for each of these.
 find site -name 0.tmp -delete -o -name '*.wal' -exec fallocate --dig-holes {} ';'
-tar -cS --sort=name site ann eve tape shelf usb | xz -9e >0.2-cluster.tar.xz
+tar -cS --sort=name site ann ${2:+bob} eve tape shelf usb | xz -9e >"$1"
