@@ -4,10 +4,12 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/listener.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/debug.h>
 
 #include "base/durable.h"
 #include "base/log.h"
 #include "fs/content/chunk.h"
+#include "server/store/checked_tables.h"
 #include "server/store/history.h"
 #include "server/store/patient_files.h"
 
@@ -17,8 +19,8 @@ namespace {
 rocksdb::ColumnFamilyOptions row_options(std::shared_ptr<rocksdb::Cache> cache) {
   // Indexes and filters are paged through the cache, so memory does not grow with the data.
   rocksdb::BlockBasedTableOptions table;
-  // Servers copy each other's files, and RocksDB 9 would write a format that 7.8 cannot read.
-  table.format_version = 5;
+  table.format_version = kTableFormat;
+  table.checksum = rocksdb::kXXH3;
   table.block_cache = std::move(cache);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
@@ -128,7 +130,8 @@ class DatabaseState final : public State {
       const auto key = holds_content(table_of(prefix)) ? first_key(next, bound) : std::nullopt;
       if (!key) return void(database_.check(at->status()));
       const Result<std::string> value = database_.read_content(*key, options_);
-      if (!visit(*key, value ? std::string_view(*value) : "")) return;
+      const bool is_absent = !value && value.error().code == ENOENT;
+      if (!is_absent && !visit(*key, value ? std::string_view(*value) : "")) return;
       next = *key + '\0';
     }
   }
@@ -139,11 +142,10 @@ class DatabaseState final : public State {
  private:
   // `bound` must outlive the iterator.
   std::unique_ptr<rocksdb::Iterator> seek(std::string_view from, const rocksdb::Slice& bound,
-                                          bool fills_cache, bool verifies = true) const {
+                                          bool fills_cache) const {
     rocksdb::ReadOptions options = options_;
     options.iterate_upper_bound = &bound;
     options.fill_cache = fills_cache;
-    options.verify_checksums = verifies;
     // We delete no ranges. While it looks for them, RocksDB before 8.5.2 takes a failure to read
     // the first block of a file for the end of that level, and reports success.
     options.ignore_range_deletions = true;
@@ -153,12 +155,15 @@ class DatabaseState final : public State {
     return at;
   }
 
-  // A damaged blob ends a scan without telling its key. A look without checksums finds that, and
-  // one with them, which stops short of the blob, shows that no other key comes before it.
+  // A damaged blob ends a scan without telling its key. A listing that reads no blobs finds that,
+  // or else an erased or newer key before it. The listing hides its own errors, so a scan which
+  // stops short of the key shows that no other comes first.
   std::optional<std::string> first_key(std::string_view from, const rocksdb::Slice& bound) const {
-    const auto unverified = seek(from, bound, false, false);
-    if (!unverified->Valid()) return std::nullopt;
-    std::string key = unverified->key().ToString();
+    std::vector<rocksdb::KeyVersion> listed;
+    const rocksdb::Status status =
+        rocksdb::GetAllKeyVersions(&database_.db(), database_.chunks(), from, bound, 1, &listed);
+    if (!status.ok() || listed.empty()) return std::nullopt;
+    std::string key = std::move(listed.front().user_key);
     const rocksdb::Slice found(key);
     const auto verified = seek(from, found, false);
     if (key < from || verified->Valid() || !verified->status().ok()) return std::nullopt;

@@ -3,6 +3,7 @@
 #include <rocksdb/file_system.h>
 
 #include "base/fd.h"
+#include "server/store/checked_tables.h"
 
 namespace ahead::server {
 namespace {
@@ -58,7 +59,7 @@ class PatientFiles final : public rocksdb::FileSystemWrapper {
 rocksdb::Env* patient_env() {
   // Never destroyed, since a store's threads may outlive main().
   static rocksdb::Env* const env =
-      rocksdb::NewCompositeEnv(std::make_shared<PatientFiles>()).release();
+      rocksdb::NewCompositeEnv(with_checked_tables(std::make_shared<PatientFiles>())).release();
   return env;
 }
 

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <filesystem>
+#include <fstream>
 #include <map>
 #include <random>
 
@@ -17,6 +18,8 @@ namespace {
 enum class Fault : uint8_t { error, flip };
 Fault fault;
 thread_local int reads_before_fault = -1;
+// Is given what every read returns, on any thread: RocksDB opens tables on threads of its own.
+std::function<void(std::span<char>)> spoil;
 
 }  // namespace
 
@@ -27,6 +30,7 @@ extern "C" ssize_t pread(int fd, void* to, size_t size, off_t at) {
   const ssize_t got = ::syscall(SYS_pread64, fd, to, size, at);
   // In a block of a table, this is within the first key.
   if (strikes && got > 0) static_cast<char*>(to)[std::min<ssize_t>(got - 1, 4)] ^= 0x40;
+  if (spoil && got > 0) spoil({static_cast<char*>(to), static_cast<size_t>(got)});
   return got;
 }
 extern "C" ssize_t pread64(int fd, void* to, size_t size, off_t at) {
@@ -163,6 +167,67 @@ TEST_P(FailingReads, ASweepsMarksHoldEverythingThatWasAdded) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Store, FailingReads, testing::Values(Fault::error, Fault::flip));
+
+// Debian's RocksDB aborts on a block that makes no sense, so it must never parse an unchecked one.
+struct UncheckedBytes : testing::Test {
+  UncheckedBytes() {
+    const auto store = std::move(*Store::open(folder));
+    EntryWriter entry;
+    for (const std::string& bytes : chunks) entry.add({chunk_key(hash_chunk(bytes)), bytes});
+    EXPECT_TRUE(store->apply(1, std::array{entry.finish()}));
+  }
+  ~UncheckedBytes() override {
+    spoil = {};
+    std::ignore = remove_tree(folder);
+  }
+
+  // Runs `use` once for each of `bits` in each of the last `bytes` of each read that it makes.
+  static void with_each_flip(size_t bytes, uint8_t bits, const std::function<void()>& use) {
+    for (size_t flip = 0, has_struck = 1; has_struck && !HasFailure(); flip++) {
+      if (!(bits >> flip % 8 & 1)) continue;
+      std::atomic<size_t> passed = 0;
+      spoil = [&](std::span<char> got) {
+        for (char& byte : got.last(std::min(bytes, got.size()))) {
+          if (passed++ == flip / 8) byte = static_cast<char>(byte ^ 1 << flip % 8);
+        }
+      };
+      use();
+      has_struck = passed > flip / 8;
+    }
+  }
+
+  void expect_whole_scan_or_damage(const Result<std::unique_ptr<Store>>& store) const {
+    if (!store) return;
+    std::vector<std::string> keys, expected;
+    (*store)->latest().scan(prefix_of(Table::chunks), {}, [&](auto key, auto bytes) {
+      EXPECT_TRUE(bytes.empty() || hash_chunk(bytes) == hash_of(key));
+      return keys.emplace_back(key), true;
+    });
+    if (!(*store)->latest().sound()) return;
+    expected.reserve(chunks.size());
+    for (const std::string& bytes : chunks) expected.push_back(chunk_key(hash_chunk(bytes)));
+    EXPECT_THAT(keys, testing::UnorderedElementsAreArray(expected));
+  }
+
+  const std::string folder = mkdtemp((testing::TempDir() + "reads-XXXXXX").data());
+  const std::vector<std::string> chunks = {std::string(300, 'a'), std::string(300, 'b'), "small"};
+};
+
+TEST_F(UncheckedBytes, NoneAreParsedWhenATableIsOpened) {
+  with_each_flip(200, 0x80, [&] { expect_whole_scan_or_damage(Store::open_to_read(folder)); });
+}
+
+TEST_F(UncheckedBytes, NoneAreParsedInLookingForADamagedBlob) {
+  for (const auto& file : stdfs::directory_iterator(folder)) {
+    if (file.path().extension() == ".blob") std::fstream(file.path()).seekp(200).put('?');
+  }
+  with_each_flip(9, 0x81, [&] {
+    auto later = std::exchange(spoil, {});
+    const auto store = Store::open(folder, 0);
+    spoil = std::move(later);
+    expect_whole_scan_or_damage(store);
+  });
+}
 
 }  // namespace
 }  // namespace ahead::server
