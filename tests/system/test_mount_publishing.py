@@ -158,7 +158,7 @@ def test_a_mount_can_be_unmounted_once_its_mapped_files_are_closed(lab):
     eventually(lambda: subprocess.run(["fusermount3", "-u", office.mount]).returncode == 0)
 
 
-@pytest.mark.parametrize("renamer", ["the mapper", pytest.param("another", marks=pytest.mark.known_bug("pages1", race=True))])
+@pytest.mark.parametrize("renamer", ["the mapper", "another"])
 @pytest.mark.parametrize("others_are_written", [True, False])
 def test_no_rename_overtakes_the_stores_when_the_daemon_is_out_of_descriptors(lab, renamer, others_are_written):
     office, centre = lab.client("office"), lab.client("centre")
@@ -172,4 +172,4 @@ def test_no_rename_overtakes_the_stores_when_the_daemon_is_out_of_descriptors(la
     assert mapper.read_line()
     if renamer == "another":
         office.plain("mv 109 out", status=None)
-    assert centre.plain("cat out", status=None).output != "."
+    assert centre.plain("cat out").output == "A"

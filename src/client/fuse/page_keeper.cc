@@ -60,7 +60,7 @@ std::shared_ptr<PageKeeper::Grip> PageKeeper::grip(Ino file) {
   std::unique_lock lock(mutex_);
   std::shared_ptr<Grip> grip = grips_[file].lock();
   if (grip) return grip;
-  grips_[file] = grip = {new Grip{self_access_.open_later(file, kOpenFlag)}, let_go};
+  grips_[file] = grip = {new Grip{self_access_.open_later(file, kOpenFlag, true)}, let_go};
   lock.unlock();
   // Otherwise the program could take a write lease first, and our open would break that.
   std::ignore = grip->is_ready();
@@ -111,7 +111,16 @@ Status PageKeeper::write_back(Ino file) {
   const std::shared_ptr<Grip> grip = find(file);
   if (!grip) return {};
   if (!grip->is_ready()) return Error{ESTALE};
-  const Result<int> descriptor = grip->descriptor.get();
+  if (const Result<int> kept = grip->descriptor.get(); kept || kept.error().code != EMFILE)
+    return write_back(file, kept);
+  // More files are open than the daemon may have descriptors, so this one has one only meanwhile.
+  const Grip brief{self_access_.open_later(file, kOpenFlag, false)};
+  Status written = brief.is_ready() ? write_back(file, brief.descriptor.get()) : Error{ESTALE};
+  self_access_.close_later(brief.descriptor);
+  return written;
+}
+
+Status PageKeeper::write_back(Ino file, const Result<int>& descriptor) {
   AHEAD_TRY(descriptor);
   constexpr unsigned kAll =
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;

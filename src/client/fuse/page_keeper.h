@@ -64,6 +64,7 @@ class PageKeeper {
 
  private:
   std::shared_ptr<Grip> find(Ino file);
+  Status write_back(Ino file, const Result<int>& descriptor);
   Status await_page_writes(Ino file);
   Client::SaveStores saver_of(Ino file);
 

@@ -22,6 +22,12 @@ namespace {
 
 Error not_mounted() { return {EIO, "the share is not mounted"}; }
 
+// The kernel gives the lowest free number, so those above it stay free.
+bool is_table_nearly_full() {
+  const Fd next(open("/", O_PATH | O_CLOEXEC));
+  return !next || next.get() >= getdtablesize() / 4 * 3;
+}
+
 }  // namespace
 
 const std::string& private_folder() {
@@ -124,9 +130,10 @@ bool SelfAccess::ask_between_writes(Ino file) {
       visit([&] { return removexattr(path.c_str(), "user.none") == 0 || errno == ENODATA; }));
 }
 
-std::shared_future<Result<int>> SelfAccess::open_later(Ino file, int flags) {
+std::shared_future<Result<int>> SelfAccess::open_later(Ino file, int flags, bool is_kept) {
   const auto opened = std::make_shared<std::promise<Result<int>>>();
-  const auto open_it = [opened, flags, path = path_of(file, kAtOnce)] {
+  const auto open_it = [opened, flags, is_kept, path = path_of(file, kAtOnce)] {
+    if (is_kept && is_table_nearly_full()) return opened->set_value(Error{EMFILE});
     const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC | flags);
     opened->set_value(descriptor < 0 ? Result<int>(Error{errno}) : descriptor);
   };

@@ -63,8 +63,9 @@ class SelfAccess {
   Result<uint64_t> look_up_at_once(Ino file);
   // Those two look the file up by this and its number.
   static constexpr std::string_view kAtOnce = "at-once-";
-  // Opens it likewise, for reading. The descriptor can be used only in the calls below.
-  std::shared_future<Result<int>> open_later(Ino file, int flags);
+  // Opens it likewise, for reading. The descriptor can be used only in the calls below. One that
+  // `is_kept` gives EMFILE before the table is full, so that there is always room for brief ones.
+  std::shared_future<Result<int>> open_later(Ino file, int flags, bool is_kept);
   void close_later(std::shared_future<Result<int>> descriptor);
 
   // `call` gives false and sets errno if it fails. It may use no descriptor of the daemon's.
