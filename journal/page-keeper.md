@@ -94,3 +94,12 @@ Tests: `test_mount_publishing.py`, `test_jobs_and_mappers.py`, `test_shared_host
 
 Nothing was found by 15 s of random mapped and plain writes against a model (on the mount, in jobs, and as on an old kernel), SQLite in WAL mode on one and two machines, git, two linkers, or a daemon that was stopped or killed
 with mappings open. Stopping a large job's process group held up no reader, since its supervisor is outside that group and goes on saving.
+
+## The remainders
+
+Closes pages1 and tclient6.
+
+- **pages1.** Kept descriptors now take at most three quarters of the daemon's limit. A file beyond that is opened for each write-back and closed again. That also leaves room for the opens that drop pages, which used to fail with the table full.
+- **tclient6 on a shared host.** Direct files could not be mapped there, because the flag is the whole mount's, and a descriptor of another user's node could then store to their pages. Only one that reads and writes can, and only
+  a reopening through `/proc/self/fd` leads there. That open is now refused, where it used to succeed and then refuse `mmap`. We found no way to refuse just the mapping: the kernel asks nothing at `mmap`, and a backing file is not allowed on a cached inode.
+  The first try failed `test_a_program_is_no_way_into_anothers_pages`, since only root's client knew that the flag was on.

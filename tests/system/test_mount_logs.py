@@ -27,8 +27,7 @@ def test_a_follower_reads_what_the_log_holds_while_two_clients_append(lab, mode)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
-@pytest.mark.known_bug("tclient6", race=True, controls=["ab"])
-@pytest.mark.parametrize("mode", ["ab", "a+b"])
+@pytest.mark.parametrize("mode", ["ab", pytest.param("a+b", marks=needs_direct_mappings), pytest.param("r+b", marks=needs_direct_mappings)])
 def test_a_follower_on_a_shared_host_reads_what_the_log_holds_while_two_clients_append(lab, mode):
     there = lab.client("there", "2ms", user="0:0")
     there.plain(": >log; chmod 777 . log")

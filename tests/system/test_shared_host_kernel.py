@@ -70,8 +70,7 @@ def test_a_program_is_no_way_into_anothers_pages(host):
     alice, eve = session(host, ALICE), session(host, EVE)
     alice("(early := os.open('project/run', 0))")
     eve("(view := mmap.mmap(early := os.open('project/run', 0), 0, prot=mmap.PROT_READ))[:]")
-    eve("(again := os.open(f'/proc/self/fd/{early}', os.O_RDWR))")
-    eve("mmap.mmap(again, 0).write(b'forged')")
+    eve("mmap.mmap(os.open(f'/proc/self/fd/{early}', os.O_RDWR), 0).write(b'forged')")
     assert "forged" not in alice("os.pread(early, 99, 0)")
     Login(host, ALICE).plain("chmod 700 project; printf secret | dd of=project/run conv=notrunc status=none; cat project/run")
     alice("os.pread(early, 99, 0)")
@@ -288,3 +287,14 @@ def test_a_user_who_waits_for_a_number_in_a_volume_that_is_down_stalls_nobodys_a
     Login(host, ALICE).start("echo second >>log; flock log true; echo third >new").finish(timeout=30)
     assert eve.process.poll() is None
     lab.server(2, "resume")
+
+
+def test_a_descriptor_from_another_user_can_be_opened_again_but_is_no_way_into_their_pages(host):
+    Login(host, ALICE).plain("umask 0; printf public >notes")
+    user = host.start_plain(f"{PYTHON} -uc '{ANSWER}'", stdin=subprocess.PIPE)
+    again = "os.open(f'/proc/self/fd/{notes}', %s)"
+    steps = [f"libc.setfsuid({ALICE}) * 0, (view := mmap.mmap(notes := os.open('notes', 0), 0, prot=1))[:]",
+             f"libc.setfsuid({EVE}) * 0, os.read({again % 'os.O_RDONLY'}, 9), os.write({again % 'os.O_WRONLY'}, b'p')",
+             f"mmap.mmap({again % 'os.O_RDWR'}, 0).write(b'forged')", "view[:]"]
+    answers = [(user.tell(step + "\n"), user.read_line().strip())[1] for step in steps]
+    assert answers[:2] == ["(0, b'public')", "(0, b'public', 1)"] and answers[2] in ("EACCES", "ENODEV") and answers[3] == "b'public'"

@@ -44,6 +44,17 @@ bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
   return true;
 }
 
+// The kernel gives a reply to its caller, and keeps it too unless the inode has been invalidated
+// since the request. It must not keep a narrow number, since the daemon finds a lock's holders and
+// a file's mappers by the true one. False if it will so keep nothing, not even the size.
+bool fit_to_caller(Request& request, struct stat& status) {
+  if (status.st_ino <= INT32_MAX || !request.is_from_32_bit_program()) return true;
+  if (fuse_lowlevel_notify_inval_inode(request.mount.session, request.node, -1, 0) != 0)
+    return true;
+  status.st_ino = request.mount.narrow_numbers.of(Ino{status.st_ino});
+  return false;
+}
+
 Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
   // The sequencer may yet give an unsaved write a later time, so `stat` waits for it, as on NFS.
   // The kernel names a file when it asks only on behalf of a read or a seek.
@@ -57,7 +68,8 @@ Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
       drop_old_pages(request.mount, *open, inode->content_version);
     const uint64_t rises = open ? open->kernel_size.rises() : 0;
     AHEAD_TRY(assign(status, status_of(request, *inode)));
-    if (open && !tell_of_growth(request.mount, *open, status.st_size))
+    const bool is_kept = file || fit_to_caller(request, status);
+    if (open && !tell_of_growth(request.mount, *open, status.st_size) && is_kept)
       open->kernel_size.note_known(status.st_size, rises);
   }
   request.reply(fuse_reply_attr, &status, 0.0);
@@ -84,8 +96,10 @@ Status get_attributes_or_openers(Request& request, fuse_ino_t node, fuse_file_in
   const Result<Inode> shown = open->attributes();
   AHEAD_TRY(shown);
   opener.handles.note_size_given(open->ino(), shown->size);
-  if (!tell_of_growth(opener, *open, shown->size)) open->kernel_size.note_known(shown->size, rises);
-  const struct stat status = to_stat(*shown, 0);
+  struct stat status = to_stat(*shown, 0);
+  const bool is_kept = file || fit_to_caller(request, status);
+  if (!tell_of_growth(opener, *open, shown->size) && is_kept)
+    open->kernel_size.note_known(shown->size, rises);
   request.reply(fuse_reply_attr, &status, 0.0);
   return {};
 }
@@ -151,6 +165,7 @@ Status report_space(Request& request, fuse_ino_t node) {
   AHEAD_TRY(space);
   struct statvfs report = {.f_namemax = kMaxName};
   describe_space(*space, report);
+  if (report.f_blocks > UINT32_MAX && request.is_from_32_bit_program()) fit_to_32_bits(report);
   request.reply(fuse_reply_statfs, &report);
   return {};
 }
@@ -210,7 +225,7 @@ void drop_old_pages(MountState& mount, OpenInode& open, Version content) {
 Status take_stores(Request& request, Ino file) {
   const Status taken = request.mount.page_keeper.write_back(file);
   if (taken || taken.error().code == ESTALE) return taken;
-  if (taken.error().code == EMFILE && !shows_mappings(request.thread)) return Error{ENFILE};
+  if (taken.error().code == EMFILE) return Error{ENFILE};
   // The daemon cannot reach its own mount, as when that has been moved. Few files are mapped.
   return maps_shared(request.thread, uint64_t(file)) ? Error{EIO} : Status();
 }

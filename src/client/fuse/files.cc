@@ -95,7 +95,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   // The page cache would keep an append where the kernel takes the end to be, though a colleague's
   // may be there, and fcntl can set O_APPEND at any time. Where a file that passes by the page
   // cache cannot be mapped, only those do that are sure to append and cannot be mapped anyway.
-  file.direct_io = handle->direct = handle->writes && (request.mount.can_map_direct_files ||
+  file.direct_io = handle->direct = handle->writes && (MountState::can_map_direct_files ||
                                                        (!handle->reads && (file.flags & O_APPEND)));
   // Another user's node is reached through a descriptor of theirs, as by opening /dev/stdin under
   // sudo. Its pages are not ours to fill or to write, and nor are a program's to write.
@@ -144,6 +144,13 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
     AHEAD_TRY(presume_access(request, program.ino, access_for(file->flags)));
     if (request.mount.host->programs().retire(program) && !request.walk().may_be_last())
       return request.walk().start_again();
+  }
+  // The kernel would let such a descriptor store to pages that other users read, for ever.
+  if (const Node through = node_at(node); request.mount.host && MountState::can_map_direct_files &&
+                                          (file->flags & O_ACCMODE) == O_RDWR &&
+                                          through.user != request.mount.number) {
+    if (!request.walk().may_be_last()) return request.walk().start_again();
+    return Error{through.program ? ETXTBSY : EACCES};
   }
   if (!request.is_self_access() && save_other_users_stores(request.mount, ino_of(node)))
     AHEAD_TRY(catch_up_with_other_users(request.mount, ino_of(node)));
@@ -387,7 +394,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   if (found.is_unsure && !(*handle)->direct && !found.last_page_is_free)
     found = guard->look_again(first.session, node).value_or(found);
   // Even a page that has this write would lack the next, which old kernels do not drop it for.
-  found.may_be_stale |= found.was_read && (*handle)->direct && !mount.can_map_direct_files;
+  found.may_be_stale |= found.was_read && (*handle)->direct && !MountState::can_map_direct_files;
   const bool can_drop = (*handle)->direct || found.last_page_is_free;
   // This fails only once the mount has gone.
   const auto drop = [&] {

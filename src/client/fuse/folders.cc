@@ -11,11 +11,11 @@ constexpr off_t kFirstName = 2;
 
 class EntryBuffer {
  public:
-  explicit EntryBuffer(size_t size) : bytes_(size, '\0') {}
+  EntryBuffer(Request& request, size_t size) : request_(request), bytes_(size, '\0') {}
 
   // False if it does not fit.
   bool add(std::string_view name, Ino ino, uint8_t type, off_t next) {
-    const struct stat status = {.st_ino = static_cast<ino_t>(ino), .st_mode = mode_t(DTTOIF(type))};
+    const struct stat status = {.st_ino = number_to_show(ino), .st_mode = mode_t(DTTOIF(type))};
     const size_t room = bytes_.size() - used_;
     const size_t needed = fuse_add_direntry(nullptr, bytes_.data() + used_, room,
                                             std::string(name).c_str(), &status, next);
@@ -25,6 +25,14 @@ class EntryBuffer {
   std::string_view bytes() const { return {bytes_.data(), used_}; }
 
  private:
+  ino_t number_to_show(Ino ino) {
+    const auto number = static_cast<ino_t>(ino);
+    if (number > INT32_MAX && !is_narrow_) is_narrow_ = request_.is_from_32_bit_program();
+    return is_narrow_.value_or(false) ? request_.mount.narrow_numbers.of(ino) : number;
+  }
+
+  Request& request_;
+  std::optional<bool> is_narrow_;
   std::string bytes_;
   size_t used_ = 0;
 };
@@ -94,7 +102,7 @@ Status read_folder(Request& request, fuse_ino_t node, size_t size, off_t place,
   const std::lock_guard lock(handle.mutex);
   if (place == 0 || !handle.snapshot) AHEAD_TRY(take_snapshot(request, handle));
 
-  EntryBuffer entries(size);
+  EntryBuffer entries(request, size);
   if (place == 0 && entries.add(".", ino_of(node), DT_DIR, 1)) place++;
   if (place == 1 && entries.add("..", handle.snapshot->parent, DT_DIR, kFirstName)) place++;
   const std::vector<Snapshot::Entry>& all = handle.snapshot->entries;

@@ -62,7 +62,7 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
   if (!mount.negotiated.test_and_set() && count > 1) {
     fuse_init_out& reply = *static_cast<fuse_init_out*>(pieces[1].iov_base);
     reply.flags |= FUSE_PARALLEL_DIROPS | FUSE_HANDLE_KILLPRIV_V2;
-    if (mount.can_map_direct_files) {
+    if (MountState::can_map_direct_files) {
       reply.flags |= FUSE_INIT_EXT;
       reply.flags2 |= kDirectIoAllowMmap;
     }
@@ -75,8 +75,8 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
 }
 
 void note_offer(MountState& mount, const fuse_init_in& offer) {
-  mount.can_map_direct_files =
-      (offer.flags & FUSE_INIT_EXT) && (offer.flags2 & kDirectIoAllowMmap) && !mount.host;
+  MountState::can_map_direct_files =
+      (offer.flags & FUSE_INIT_EXT) && (offer.flags2 & kDirectIoAllowMmap);
 }
 
 // Nor does it know TMPFILE, which looks just like a CREATE of the name "/".

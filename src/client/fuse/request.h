@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "client/fuse/handles.h"
+#include "client/fuse/narrow_numbers.h"
 #include "client/fuse/reader_throttle.h"
 #include "client/fuse/walk.h"
 
@@ -65,11 +66,11 @@ struct MountState {
   std::atomic<size_t> copied_page_bytes = 0;  // see UserPages
   Handles handles;
   Interrupts interrupts;
+  NarrowNumbers narrow_numbers;
   ReaderThrottle reader_throttle;
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
-  // From Linux 6.6 on, but not on a shared host, where a user could then map another's pages.
-  std::atomic<bool> can_map_direct_files = false;
+  static inline std::atomic<bool> can_map_direct_files = false;  // from Linux 6.6 on
   SharedHost* host = nullptr;
   uint32_t number = 0;  // its place among the host's users
 };
@@ -92,6 +93,7 @@ class Request {
 
   Walk& walk();
   bool is_self_access() const { return mount.self_access.is(thread); }
+  bool is_from_32_bit_program() { return !walk().call() && is_32_bit_program(thread); }
   bool interrupted() const { return interrupted_; }
 
   // EINTR if the request has been answered already. Its handler must then have no more effects.
