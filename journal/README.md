@@ -142,3 +142,4 @@ three entries below are the place to start.
 | [kernel-stamps-local-files](kernel-stamps-local-files.md) | What time does a held write to local disk get, and who waits for it? |
 | [handlers-return-through-the-runtime](handlers-return-through-the-runtime.md) | Why is `rt_sigreturn` trapped? |
 | [cliffs-of-processes](cliffs-of-processes.md) | Why were LMDB, shells with job control and large parents slow? |
+| [sparse-files](sparse-files.md) | Who counts a sparse file's holes, and what inode numbers does a 32-bit tool see? |

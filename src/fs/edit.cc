@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "fs/holes.h"
 #include "fs/rules.h"
 
 namespace ahead::inline fs {
@@ -40,6 +41,7 @@ void set_list(Inode& inode, ListKind kind, std::string_view list) {
 }
 
 void resize_for(Inode& inode, const Mutation& mutation) {
+  if (mutation.changes_bytes()) inode.hole_blocks = least_holes_after(mutation, inode);
   if (mutation.verb == Verb::resize) inode.size = mutation.offset;
   if (mutation.verb != Verb::write) return;
   const uint64_t start = mutation.has(Mutation::kAppend) ? inode.size : mutation.offset;

@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "fs/blocks.h"
+#include "fs/holes.h"
 
 namespace ahead::inline fs {
 namespace {
@@ -58,7 +58,8 @@ struct stat to_stat(const Inode& inode, dev_t device) {
   status.st_gid = inode.gid;
   status.st_size = inode.is_folder() ? 4096 : static_cast<off_t>(inode.size);
   status.st_blksize = kBlockBytes;
-  status.st_blocks = (status.st_size + 511) / 512;
+  const off_t room = inode.is_file() ? static_cast<off_t>(allocated_bytes(inode)) : status.st_size;
+  status.st_blocks = (room + 511) / 512;
   status.st_atim = to_timespec(inode.atime);
   status.st_mtim = to_timespec(inode.mtime);
   status.st_ctim = to_timespec(inode.ctime);

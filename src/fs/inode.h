@@ -66,6 +66,8 @@ struct Inode {
   Version access_version = 0;   // counts changes of mode, owner, lists and xattrs, and removal
   Version content_version = 0;  // counts changes of the bytes, or of a folder's names
   Hash content;                 // root of the tree in fs/blocks.h; a symlink's is its target
+  // How many of its blocks take no room, or 0 if they have not been counted: see fs/holes.h.
+  uint64_t hole_blocks = 0;
   bool has_xattrs = false;
   // 0 without an access list. Otherwise the server's answer for the user who was told of the inode:
   // bit N is set if the list grants the rights N together. So bit 0 is set in every answer.
@@ -87,7 +89,7 @@ struct Inode {
   uint32_t mode_without_list() const { return mode & ~uint32_t{lists.overstated}; }
   bool operator==(const Inode&) const = default;
 
-  AHEAD_ADDED_FIELDS(granted, lists)
+  AHEAD_ADDED_FIELDS(granted, lists, hole_blocks)
 };
 
 // A user, as the server authenticated them.

@@ -514,7 +514,7 @@ TEST(OneAgainstAll, FloorsOfStreamsThatNeverEndTakeNoGreatMemory) {
   expect_small_growth(before, server_bytes(lab, "VmRSS:"));
 }
 
-// Files that are all holes cost their owner nothing, and a volume can count only 2^62 bytes.
+// What `fallocate` makes is counted but takes no disk, and a volume can count only 2^62 bytes.
 TEST(OneAgainstAll, SparseFilesLeaveOthersRoomWhereThereIsNoQuota) {
   Lab lab;
   const auto ann = lab.session("ann", "1001:1001"), eve = lab.session("eve", "1003:1003");
@@ -529,7 +529,7 @@ TEST(OneAgainstAll, SparseFilesLeaveOthersRoomWhereThereIsNoQuota) {
                                   .folder = kRoot,
                                   .name = names.emplace_back(concat(uint64_t(file))),
                                   .mode = S_IFREG | 0600});
-      steps.emplace_back(Mutation{.verb = Verb::resize, .ino = file, .offset = size});
+      steps.emplace_back(Mutation{.verb = Verb::write, .ino = file, .offset = size});
     }
     const int outcome = eve->run(steps);
     ASSERT_THAT(outcome, testing::AnyOf(0, EDQUOT));

@@ -59,5 +59,5 @@ def test_a_process_hears_that_a_colleague_has_just_used_up_the_quota(lab, megaby
     ahead(f"quota set {lab.folder} / 8GiB")
     job = start(lab, office.start, f"heap, file = b'1' * ({megabytes} << 20), os.open('file', os.O_WRONLY | os.O_CREAT)\n"
                                    "os.write(file, b'first'), os.fsync(file), os.statvfs('.')", "os.write(file, b'x' * 5000)")
-    change_unheard(office, centre, f"truncate -s {(8 << 30) - 512} ballast", job)
+    change_unheard(office, centre, f"fallocate -l {(8 << 30) - 512} ballast", job)
     assert job.finish(timeout=60).output == "refused\n"

@@ -55,7 +55,7 @@ def test_one_path_is_restored_into_a_share_in_use(lab):
         assert complaint in ahead(f"restore {lab.folder} {file} {words}", status=1).errors
 
     # The first try stops part of the way, and shows nothing.
-    ahead(f"quota set {lab.folder} / {3 * 2**40 + 1_200_000}")
+    ahead(f"quota set {lab.folder} / {65536 + 1_200_000}")
     assert "quota exceeded" in ahead(f"restore {lab.folder} {file} --path chip/rtl", status=1).errors
     assert not (client.mount / "chip/rtl").exists()
     ahead(f"quota set {lab.folder} / none")

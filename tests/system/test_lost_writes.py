@@ -31,10 +31,10 @@ def test_a_write_that_a_job_makes_through_the_mount_is_saved_or_fails(lab, how):
     client, centre = lab.client("client", rtt="20ms"), lab.client("centre")
     ahead(f"quota set {lab.folder} / 50MiB")
     for start in client.start_plain, client.start:
-        centre.plain("rm -f db ballast; truncate -s 40M db")
+        centre.plain("rm -f db ballast; fallocate -l 40M db")
         job = start(f"exec {PYTHON} {script_file(lab, THROUGH_THE_MOUNT)} {how}", stdin=subprocess.PIPE)
         assert job.read_line() == "ready\n", job.errors
-        centre.plain("truncate -s 10M ballast")
+        centre.plain("fallocate -l 10M ballast")
         job.tell("\nrecord")
         job.finish(status=None)
         is_saved = centre.plain("tail -c 6 db").output == "record"
@@ -44,7 +44,7 @@ def test_a_write_that_a_job_makes_through_the_mount_is_saved_or_fails(lab, how):
 def test_a_write_through_the_mount_to_a_volume_that_is_full_already_fails(lab):
     """The client has changed nothing in that volume since it started, and so has not heard of its quota."""
     centre = lab.client("centre")
-    centre.plain("touch log; truncate -s 1M ballast")
+    centre.plain("touch log; fallocate -l 1M ballast")
     ahead(f"quota set {lab.folder} / 1MiB")
     copier = f"""{PYTHON} -c 'import os; fd = os.open("log", os.O_WRONLY); os.splice(0, fd, 5000); os.fsync(fd); os.close(fd)'"""
     for name, launcher in ("waiting", ""), ("ahead", RUN):
@@ -71,7 +71,7 @@ for name in sorted(os.listdir("dir")):
 """)
     job = client.start_plain(f"exec {RUN} {PYTHON} {program} 3>&1 >backups/all", stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n", job.errors
-    centre.plain(f"truncate -s {(8 << 30) - 512} backups/ballast")
+    centre.plain(f"fallocate -l {(8 << 30) - 512} backups/ballast")
     job.tell()
     job.finish(status=None)
     kept = centre.plain("cat backups/all dir/* || true").output
@@ -153,7 +153,7 @@ os.unlink("original")
         centre.plain("rm -f home/*; printf '%5000s' precious >original")
         job = start(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
         assert job.read_line() == "ready\n", job.errors
-        centre.plain(f"truncate -s {(10 << 20) - 1024} home/ballast")
+        centre.plain(f"fallocate -l {(10 << 20) - 1024} home/ballast")
         job.tell()
         job.finish(status=None)
         assert "precious" in centre.plain("cat original home/copy || true").output, f"{start.__name__}: status {job.status}"
@@ -168,7 +168,7 @@ def test_an_error_that_the_file_system_of_standard_output_reports_at_close_fails
     script = f"printf -; echo ready >&3; read; touch flag; printf %s \"$(<original)\"{then}"
     job = client.start_plain(f"exec {RUN} bash -ec '{script}' 3>&1 >{other.mount}/home/copy", stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n", job.errors
-    centre.plain(f"truncate -s {(8 << 30) - 1024} home/ballast")
+    centre.plain(f"fallocate -l {(8 << 30) - 1024} home/ballast")
     job.tell()
     assert job.finish(status=None).status != 0 and "precious" in centre.plain("cat original").output
 
@@ -210,7 +210,7 @@ def test_stores_to_a_file_that_is_mapped_through_the_mount_are_saved_or_fail(lab
     """The servers refuse them, because a colleague has taken away the right to write."""
     client, centre = lab.client("client", rtt="20ms", user="4321:4321"), lab.client("centre")
     for options in ["--wait"], []:
-        centre.plain("rm -f db; truncate -s 40M db; chmod 666 db")
+        centre.plain("rm -f db; fallocate -l 40M db; chmod 666 db")
         job = client.start(f'exec {PYTHON} -c "$PROGRAM" "$ENDING"', *options, stdin=subprocess.PIPE, env={"PROGRAM": STORES, "ENDING": ENDINGS[ending]})
         assert job.read_line() == "ready\n", job.errors
         centre.plain("chmod 644 db")

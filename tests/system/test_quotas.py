@@ -66,7 +66,7 @@ def test_a_shell_sees_the_failure_and_keeps_the_original(lab):
         assert run("sh -c 'head -c 600K design >brief; echo $?; rm brief'").output == "1\n"
     ahead(f"quota set {lab.folder} . 1MiB")
     for run in client.plain, client.run:
-        for grows in "touch new", "mkdir new", "ln design new", "truncate -s 2M design", "setfattr -n user.k -v v design":
+        for grows in "touch new", "mkdir new", "ln design new", "fallocate -l 2M design", "setfattr -n user.k -v v design":
             assert "quota exceeded" in run(grows, status=1).errors
         run("mv design moved; chmod 600 moved; echo again | dd of=moved conv=notrunc status=none; mv moved design")
     ahead(f"quota set {lab.folder} . none")

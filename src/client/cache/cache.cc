@@ -15,7 +15,7 @@
 namespace ahead::client {
 namespace {
 
-constexpr uint32_t kSnapshotFormat = 5;
+constexpr uint32_t kSnapshotFormat = 6;
 constexpr size_t kMostHeadBytes = 1 * kMiB;
 
 // The file holds a checksum of this, this, and the index's bytes.

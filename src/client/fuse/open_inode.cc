@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "client/fuse/request.h"
+#include "fs/holes.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -323,10 +324,17 @@ bool OpenInode::may_exceed_quota(const Write& write) {
   const std::optional<uint64_t> room = share_.client().room_in(ino_);
   if (!room) return false;
   const Result<Inode> saved = share_.inode(ino_);
-  if (!saved || (!write.append && end_of(write) <= saved->size)) return false;
+  if (!saved) return false;
   const uint64_t end = write.append ? saved->size + write.data.size() : end_of(write);
+  if (end <= saved->size && saved->hole_blocks == 0) return false;
+  uint64_t needed = std::max(end, saved->size) - saved->size;
   // The whole of a removed file is held against what is left.
-  const uint64_t needed = saved->links == 0 ? end : end - saved->size;
+  if (saved->links == 0) needed += allocated_bytes(*saved);
+  if (const Lock lock(mutex_); saved->hole_blocks > 0) {  // a write may fill a block at either end
+    size_t writes = 1 + unsent_.writes.size();
+    for (const Parcel& parcel : sent_) writes += parcel.writes.size();
+    needed += write.data.size() + writes * 2 * kBlockBytes;
+  }
   return needed + budget_.spent() + kQuotaUnitBytes > *room;
 }
 

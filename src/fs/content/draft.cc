@@ -1,8 +1,10 @@
 #include "fs/content/draft.h"
 
 #include <algorithm>
+#include <unordered_map>
 
-#include "fs/blocks.h"
+#include "fs/content/block_difference.h"
+#include "fs/holes.h"
 
 namespace ahead::inline fs {
 
@@ -193,6 +195,32 @@ Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink,
                            BlockHashes* known) const {
   return Builder(*this, source, sink, known)
       .build(height_for(size_), 0, {old_root_, height_for(old_size_)});
+}
+
+Result<Hash> Draft::finish(const ChunkSource& source, const ChunkSink& sink,
+                           HoleCount& count) const {
+  if (!old_holes_) return finish(source, sink);
+  std::unordered_map<Hash, std::string> new_indexes;
+  Result<Hash> root = finish(source, [&](const Hash& hash, Chunk chunk, const Hash& origin) {
+    if (chunk.kind == ChunkKind::index) new_indexes[hash] = chunk.bytes;
+    sink(hash, std::move(chunk), origin);
+  });
+  AHEAD_TRY(root);
+  const ChunkSource indexes = [&](const Hash& hash) {
+    const auto made = new_indexes.find(hash);
+    return made == new_indexes.end() ? source(hash) : Result(made->second);
+  };
+  const Tree old{old_root_, height_for(old_size_)};
+  uint64_t full = *old_holes_ == 0 ? 0 : blocks_in(old_size_) - *old_holes_;
+  if (*old_holes_ == 0)
+    AHEAD_TRY(visit_changed_holes({}, old, source, [&](uint64_t, bool) { full++; }));
+  AHEAD_TRY(visit_changed_holes(old, {*root, height_for(size_)}, indexes,
+                                [&](uint64_t block, bool is_filled) {
+                                  is_filled ? full++ : full--;
+                                  if (is_filled) count.filled.push_back(block);
+                                }));
+  count.holes = blocks_in(size_) - std::min(full, blocks_in(size_));
+  return root;
 }
 
 }  // namespace ahead::inline fs

@@ -220,6 +220,10 @@ void Overlay::confirm(const Inode& saved) {
   node->root = node->saved.content = saved.content;
   node->root_size = saved.size;
   node->root_is_newer = saved.content_version != node->saved.content_version;
+  for (Inode* predicted : {&node->saved, &node->now}) {
+    if (predicted->content_version == saved.content_version && predicted->size == saved.size)
+      predicted->hole_blocks = saved.hole_blocks;
+  }
 }
 
 void Overlay::drop(Node& folder, Name& name) {

@@ -70,8 +70,10 @@ Status ContentJob::build(bool may_read_store) {
   };
 
   for (const auto& [ino, draft] : drafts_) {
-    const Result<Hash> root = draft.finish(source, sink);
+    HoleCount count;
+    const Result<Hash> root = draft.finish(source, sink, count);
     AHEAD_TRY(root);
+    if (draft.counts_holes()) holes_[ino] = std::move(count);
     roots_.emplace_back(ino, *root);
     path.clear();
   }

@@ -40,6 +40,8 @@ class ContentJob {
   // The results. It fails only if the store is damaged.
   const Status& status() const { return status_; }
   const std::vector<std::pair<Ino, Hash>>& roots() const { return roots_; }
+  // Of the drafts that count them.
+  const std::map<Ino, HoleCount>& holes() const { return holes_; }
   std::vector<NewChunk> take_chunks() { return std::move(chunks_); }
 
  private:
@@ -52,6 +54,7 @@ class ContentJob {
 
   Status status_ = Error{EINVAL, "a content job has not been run"};
   std::vector<std::pair<Ino, Hash>> roots_;
+  std::map<Ino, HoleCount> holes_;
   std::vector<NewChunk> chunks_;
 };
 

@@ -1,11 +1,15 @@
 #include "server/sequencer/quotas.h"
 
+#include <absl/container/flat_hash_set.h>
+
+#include "fs/holes.h"
 #include "server/store/usage.h"
 
 namespace ahead::server {
 namespace {
 
-// Half of what a row can hold, so that files of 256 TiB, which are all holes, cannot overflow it.
+// Half of what a row can hold, so that files of 256 TiB, which `fallocate` makes at once, cannot
+// overflow it.
 constexpr int64_t kMostUsageBytes = INT64_MAX / 2;
 
 UsageRow& change_usage(StateCache& state, QuotaId id) {
@@ -60,10 +64,10 @@ void UsageMeter::note(const Inode& before, const Inode& after) {
   if (!after.is_folder()) last_uid_ = after.uid;
   int64_t old_bytes = charge_for(before), new_bytes = charge_for(after);
   const bool changes_hands = before.uid != after.uid && old_bytes > 0;
-  const bool grows_unnamed = after.links == 0 && after.size > before.size;
+  const bool grows_unnamed = after.links == 0 && allocated_bytes(after) > allocated_bytes(before);
   if ((old_bytes == new_bytes && !changes_hands && !grows_unnamed) || !is_counting()) return;
   // A removed file is not counted, but a runaway program's temporary file must still be stopped.
-  if (grows_unnamed) return require_room(after.uid, static_cast<int64_t>(after.size));
+  if (grows_unnamed) return require_room(after.uid, static_cast<int64_t>(allocated_bytes(after)));
 
   const bool was_counted = old_bytes > 0, is_counted = new_bytes > 0;
   if (before.has_xattrs && (changes_hands || was_counted != is_counted)) {
@@ -78,6 +82,44 @@ void UsageMeter::note(const Inode& before, const Inode& after) {
   }
   require_room(after.uid, new_bytes - old_bytes);
   add(after.uid, new_bytes - old_bytes, int{is_counted} - int{was_counted});
+}
+
+void UsageMeter::note_write(uint32_t step, const Mutation& write, const Inode& before,
+                            const Inode& after) {
+  const uint64_t start = write.is_append() ? before.size : write.offset;
+  writes_.push_back({.step = step,
+                     .file = write.ino,
+                     .first_block = start / kBlockBytes,
+                     .end_block = write.data.empty() ? 0 : blocks_in(start + write.data.size()),
+                     .blocks_before = blocks_in(before.size),
+                     .cost = allocated_bytes(after) - allocated_bytes(before)});
+}
+
+std::optional<uint32_t> UsageMeter::settle_holes(const std::map<Ino, HoleCount>& counts) {
+  for (const bool only_frees : {true, false}) {
+    for (const auto& [ino, count] : counts) {
+      Inode& file = state_.change(inode_key(ino))->inode;
+      const Inode before = file;
+      if (only_frees && count.holes < file.hole_blocks) continue;
+      file.hole_blocks = count.holes;
+      note(before, file);
+    }
+  }
+  if (!is_exceeded() || writes_.empty()) return std::nullopt;
+
+  absl::flat_hash_set<std::pair<Ino, uint64_t>> paid_for;
+  for (NotedWrite& write : writes_) {
+    const auto count = counts.find(write.file);
+    if (count == counts.end()) continue;
+    for (uint64_t block = write.first_block; block < write.end_block; block++) {
+      if (paid_for.emplace(write.file, block).second && block < write.blocks_before &&
+          std::ranges::binary_search(count->second.filled, block))
+        write.cost += kBlockBytes;
+    }
+  }
+  for (uint64_t spared = 0; writes_.size() > 1 && (spared += writes_.back().cost) < excess_;)
+    writes_.pop_back();
+  return writes_.back().step;
 }
 
 void UsageMeter::note_xattrs(const Inode& inode, size_t new_bytes) {
@@ -95,15 +137,15 @@ int64_t UsageMeter::xattr_bytes(const Inode& inode) {
 void UsageMeter::require_room(uint32_t uid, int64_t bytes) {
   if (bytes <= 0) return;
   const std::optional<uint64_t> left = room_of(uid);
-  is_exceeded_ |= left && static_cast<uint64_t>(bytes) > *left;
-  // Holes cost nothing, so with no quota one user could take all that the volume's row can count.
+  if (left && static_cast<uint64_t>(bytes) > *left) excess_ += bytes - *left;
+  // Zeros take no disk, so with no quota one user could take all that the volume's row can count.
   // The share of what is left that each may have is still far more than any disk holds.
   constexpr int64_t kShares = 16;
   const int64_t volume = (*volume_)->bytes,
                 countable = kMostUsageBytes - std::max<int64_t>(volume, 0);
   if (volume + bytes <= countable / kShares) return;
   const UsageRow* const own = state_.find(usage_key(QuotaId{uid}));
-  is_exceeded_ |= (own ? own->bytes : 0) > countable / kShares - bytes;
+  if ((own ? own->bytes : 0) > countable / kShares - bytes) excess_ += bytes;
 }
 
 std::optional<uint64_t> UsageMeter::room() {

@@ -6,6 +6,7 @@
 // that is counted once, on a reader's thread, and the result is added in the same way.
 #pragma once
 
+#include "fs/content/draft.h"
 #include "server/sequencer/state/state_cache.h"
 
 namespace ahead::server {
@@ -26,13 +27,27 @@ class UsageMeter {
   // Call it before the row of extended attributes is replaced.
   void note_xattrs(const Inode& inode, size_t new_bytes);
   // Whether some mutation took more room than there was. The batch must then fail.
-  bool is_exceeded() const { return is_exceeded_; }
+  bool is_exceeded() const { return excess_ > 0; }
+
+  // Whether a write has filled a hole is known only once the batch's content has been worked out.
+  // So each write is noted, after note(), and the second of these then takes the true counts. If
+  // that is more than there is room for, it returns the step of the first write that does not fit.
+  void note_write(uint32_t step, const Mutation& write, const Inode& before, const Inode& after);
+  std::optional<uint32_t> settle_holes(const std::map<Ino, HoleCount>& counts);
 
   // Once the batch has been kept or undone: what the owner of the last file that it changed may
   // still add, if there is any limit.
   std::optional<uint64_t> room();
 
  private:
+  struct NotedWrite {
+    uint32_t step = 0;
+    Ino file{};
+    uint64_t first_block = 0, end_block = 0;
+    uint64_t blocks_before = 0;  // of the file
+    uint64_t cost = 0;
+  };
+
   bool is_counting();
   std::optional<uint64_t> room_of(uint32_t uid);
   int64_t xattr_bytes(const Inode& inode);
@@ -47,7 +62,8 @@ class UsageMeter {
   UsageRow* changed_owner_ = nullptr;
   uint32_t changed_uid_ = 0;
   uint32_t last_uid_ = user_.uid;
-  bool is_exceeded_ = false;
+  uint64_t excess_ = 0;  // bytes
+  std::vector<NotedWrite> writes_;
 };
 
 }  // namespace ahead::server

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "fs/blocks.h"
+#include "fs/holes.h"
 #include "server/sequencer/locks.h"
 #include "server/sequencer/number_leases.h"
 #include "wire/protocol/steps.h"
@@ -298,6 +299,7 @@ void Transaction::copy(const InodeRow& original, Ino ino) {
   if (from.is_file()) {
     inode.size = from.size;
     inode.content = from.content;
+    inode.hole_blocks = from.hole_blocks;
     meter_.note(empty, inode);
     state_.share_content();
   }
@@ -395,7 +397,9 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
   if (touch.inherited.has_defaults)
     inherit(row, inherited_by(inode, *state_.find(mutation.folder)));
   if (touch.role == Touch::Role::subject) edit_lists(row, mutation);
+  if (mutation.changes_bytes()) expect_holes(mutation, before, inode);
   meter_.note(before, inode);
+  if (mutation.verb == Verb::write) meter_.note_write(last_mutation_, mutation, before, inode);
   if (mutation.is_append()) append_ends_.push_back(inode.size);
   row.changed_by = user_.uid;
   if (inode.is_folder() && inode.links > 0 && (renamed || touch.changes_access)) {
@@ -410,6 +414,19 @@ void Transaction::touch(const Touch& touch, const Mutation& mutation) {
   if (renamed && !user_.owns(inode)) reach_.note_named(inode.ino);
   if (created) row.homes = {{mutation.folder}};
   if (created || touch.links < 0) begin_grace(state_, row);
+}
+
+// Until finish() knows better, a write is taken to fill no hole, since overwriting needs no room.
+void Transaction::expect_holes(const Mutation& change, const Inode& before, Inode& file) {
+  if (change.verb == Verb::write)
+    file.hole_blocks = before.hole_blocks + holes_added_by(change, before.size);
+  const bool punches = change.verb == Verb::zero && change.length >= kBlockBytes;
+  if (before.hole_blocks == 0 && file.hole_blocks == 0 && !punches) return;
+  if (state_.find(share_key())->cluster_version() < kHolesVersion) {
+    file.hole_blocks = 0;
+  } else if (Draft& draft = drafts_.at(file.ino); !draft.counts_holes()) {
+    draft.count_holes(before.hole_blocks);
+  }
 }
 
 void Transaction::add_home(Ino ino, Ino folder) {
@@ -438,6 +455,8 @@ void Transaction::set_name(Ino folder, std::string_view name, Ino ino) {
 void Transaction::finish(ContentJob& job) {
   AHEAD_CHECK(job.status());
   for (const auto& [ino, root] : job.roots()) state_.change(inode_key(ino))->inode.content = root;
+  if (const std::optional<uint32_t> step = meter_.settle_holes(job.holes()))
+    conflicts_ = {{*step, EDQUOT}};
   state_.set_chunks(job.take_chunks());
 }
 

@@ -38,7 +38,7 @@ class Transaction final : private View {
   // Once there is no conflict: the changes to the files' contents, for a ContentJob.
   const Drafts& drafts() const { return drafts_; }
   Drafts take_drafts() { return std::move(drafts_); }
-  // Takes the results of a job that has run.
+  // Takes the results of a job that has run. That adds a conflict if it has filled too many holes.
   void finish(ContentJob& job);
 
   std::vector<Conflict>& conflicts() { return conflicts_; }
@@ -87,6 +87,7 @@ class Transaction final : private View {
   int lock(const Mutation& mutation);
   int take_over_locks(const Mutation& mutation, std::vector<Lock>& locks);
   void touch(const Touch& touch, const Mutation& mutation);
+  void expect_holes(const Mutation& change, const Inode& before, Inode& file);
   void add_home(Ino ino, Ino folder);
   void set_name(Ino folder, std::string_view name, Ino ino);
 

@@ -1,5 +1,7 @@
 #include "server/store/usage.h"
 
+#include "fs/holes.h"
+
 namespace ahead::server {
 namespace {
 
@@ -20,7 +22,7 @@ void for_each_usage_row(const State& state, const auto& visit) {
 int64_t charge_for(const Inode& inode) {
   if (inode.links == 0 || in_snapshot(inode.ino) || is_volume_root(inode.ino)) return 0;
   if (inode.is_folder()) return kQuotaUnitBytes;
-  const uint64_t units = (inode.size + kQuotaUnitBytes - 1) / kQuotaUnitBytes;
+  const uint64_t units = (allocated_bytes(inode) + kQuotaUnitBytes - 1) / kQuotaUnitBytes;
   return static_cast<int64_t>((std::max<uint64_t>(units, 1) + inode.links - 1) * kQuotaUnitBytes);
 }
 

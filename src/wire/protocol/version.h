@@ -29,4 +29,7 @@ inline constexpr FormatVersion kAccessListsVersion = 9;
 // From this one on, the servers answer a FenceStream.
 inline constexpr FormatVersion kFenceStreamVersion = 9;
 
+// From this one on, the servers count the holes of sparse files.
+inline constexpr FormatVersion kHolesVersion = 10;
+
 }  // namespace ahead::inline wire

@@ -1,5 +1,6 @@
 #include <asm/ioctls.h>
 #include <linux/close_range.h>
+#include <linux/fiemap.h>
 #include <linux/fs.h>
 
 #include "run/runtime/checkpoint/checkpoint.h"
@@ -257,11 +258,14 @@ long FileOps::control(int fd, unsigned request, long argument) const {
 }
 
 long SeekableOps::control(int fd, unsigned request, long argument) const {
-  if (request != FIONREAD) return -ENOTTY;
+  if (request == FS_IOC_FIEMAP) return -EOPNOTSUPP;  // on which `cp` and `filefrag` fall back
+  if (request != FIONREAD && request != FIGETBSZ && request != FIOQSIZE) return -ENOTTY;
+  if (request == FIGETBSZ) return give(reinterpret_cast<int*>(argument), static_cast<int>(kPage));
   uint64_t offset;
   struct stat status;
   AHEAD_PASS(current_offset(fd, offset));
   AHEAD_PASS(sys_fstat(fd, &status));
+  if (request == FIOQSIZE) return give(reinterpret_cast<off_t*>(argument), status.st_blocks * 512);
   return give(reinterpret_cast<int*>(argument), static_cast<int>(status.st_size - offset));
 }
 
