@@ -85,13 +85,6 @@ struct LookBlock {
   std::atomic<uint32_t> used = 0;
 };
 
-// An installed file that some process has mapped shared and read-only, as a JVM does its modules.
-// That process may load from it at any moment, so each of its calls ends with this look.
-struct MappedFile {
-  Look look;
-  char path[200];
-};
-
 // A process that is committed has the kernel change local names at once. That would spoil a
 // sibling's look which has yet to be repeated, as when parallel compilers share the folder of their
 // cache. So each side leaves a mark and then reads the other's, and one of them waits. Keys share
@@ -132,8 +125,6 @@ class Looks {
   void date_open_batch() REQUIRES_JOB_LOCK;
 
   SiblingsMarks marks;
-  MappedFile mapped_files[32];  // added under the job's lock, and never changed
-  uint32_t mapped_file_count;
   RemoteClock sequencer_clock;  // guarded by the job's lock, as are the next two
   bool dates_batches;
   Date open_date;

@@ -109,11 +109,10 @@ struct SpawnInheritedState : ExecPersistentState {
   MappingTable* parents_mappings;  // in a vfork child
   uint32_t mapped_pieces;          // no less than the sum of their Mapping::pieces
   bool shares_memory;   // it has a mapping that is guarded (mm/access.h), or real and of the share
+  bool logs_loads;      // see vfs/mapped_looks.h
   bool sees_outsiders;  // through a shared mapping that is not guarded
-  bool maps_temporaries;     // and so will, once $TMPDIR is opened
-  uint32_t logged_mappings;  // see Mapping::logged_as
-  Position loads_logged_at;  // the anchor of their last looks
-  bool has_held_output;      // to a stream that the job inherited
+  bool maps_temporaries;  // and so will, once $TMPDIR is opened
+  bool has_held_output;   // to a stream that the job inherited
   size_t timer_count;
   size_t interest_count;
   uint32_t epoll_sets;

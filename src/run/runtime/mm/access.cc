@@ -323,8 +323,12 @@ void open_shared_memory() { open_mappings(false); }
 // The program's next store could tell others of its last call, before that call's output has left.
 // And its next load could be of a counter whose lock it has only guessed to be free.
 void settle_shared_memory() {
+  const auto log_loads = [](MappingTable* table) {
+    return !table || !table->summary.has_logged_files || table->looks.log_loads();
+  };
   const bool has_unordered_loads = program().has_system_v_memory || may_load_from_outsiders() ||
-                                   (program().logged_mappings && !log_loads());
+                                   !log_loads(program().mappings) ||
+                                   !log_loads(program().parents_mappings);
   if (has_unordered_loads && !is_committed())
     retry_on_restart([] { return wait_until_committed("shared memory"); });
   if (!program().mappings || !program().shares_memory) return;

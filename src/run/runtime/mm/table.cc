@@ -81,9 +81,9 @@ void MappingTable::erase(std::span<Mapping> entries) {
 
 void MappingTable::summarise() {
   using enum Mapping::State;
+  if (summary.has_logged_files) looks.forget_uses();
   summary = {};
   program().sees_outsiders = program().maps_temporaries = false;
-  program().logged_mappings = 0, program().loads_logged_at = 0;
   for (const Mapping& one : all()) {
     summary.has_leases |= one.state == leased;
     summary.has_shared_copies |= one.state == copy && one.is_shared;
@@ -92,7 +92,8 @@ void MappingTable::summarise() {
     program().sees_outsiders |= !one.is_guarded() && one.shows_outsiders();
     program().maps_temporaries |=
         !one.is_guarded() && one.state == Mapping::State::real && one.is_temporary;
-    program().logged_mappings |= one.logged_as;
+    summary.has_logged_files |= one.logged_as != 0;
+    if (one.logged_as) looks.note_use(one.logged_as);
     if (!one.is_guarded()) continue;
     summary.is_guarded = true;
     summary.shows_stores |= one.shows_stores() && one.access == Access::write;
@@ -101,6 +102,7 @@ void MappingTable::summarise() {
     summary.has_closed |=
         one.state == leased ? one.access != Access::own : one.access != Access::write;
   }
+  program().logs_loads = summary.has_logged_files;
   program().shares_memory = summary.is_guarded || summary.has_real_share_files;
   actor().has_shared_copies = summary.has_shared_copies;
   if (summary.has_shared_copies) job().has_shared_copies = true;

@@ -11,6 +11,7 @@
 #include <sys/mman.h>
 
 #include "run/runtime/kernel/waiting.h"
+#include "run/runtime/vfs/mapped_looks.h"
 
 namespace ahead::run {
 
@@ -59,7 +60,8 @@ struct Mapping {
   bool made_its_file = false;       // its descriptor came from the open() that created the file
   bool may_change_outside = false;  // its file, which is not of the share
   bool is_temporary = false;        // its file is in $TMPDIR, and so may once that is opened
-  uint32_t logged_as = 0;           // otherwise perhaps a bit, for one of Looks::mapped_files
+  bool is_installed = false;        // it only loads, from a file in Zone::system
+  MappedLooks::Place logged_as = 0;
   bool dont_fork = false, wipe_on_fork = false;
   int protection = 0;             // as the program has set it
   Access access = Access::write;  // as far as the runtime allows it just now
@@ -87,6 +89,7 @@ class MappingTable {
     bool has_shared_copies = false;
     bool has_real_share_files = false;
     bool has_real_local_files = false;
+    bool has_logged_files = false;
     bool is_guarded = false;
     bool shows_stores = false;  // and is not protected
     bool has_closed = false;    // that cannot be touched as the program believes
@@ -124,6 +127,9 @@ class MappingTable {
   size_t count_ = 0;
   uintptr_t next_place_ = kArena;
   Mapping entries_[kMaxMappings];
+
+ public:
+  MappedLooks looks;  // last, so that the members above share a page
 };
 
 // Empty if the process has no table. A vfork child uses its parent's only in access.cc.

@@ -232,6 +232,10 @@ long map_and_track(const SyscallArgs& call, Mapping mapping, int fd) {
   if (mapping.is_of_share() && descriptor(fd).ino == mapping.ino) mapping.fd = fd;
   if (mapping.state == State::copy && mapping.is_of_local_file() && owns_locks(descriptor(fd)))
     mapping.fd = fd;
+  if (mapping.is_installed) {
+    mapping.logged_as = program().mappings->looks.reserve(fd, mapping.id);
+    mapping.may_change_outside = !mapping.logged_as;
+  }
   if (is_tracked) program().mappings->insert(mapping);
   if (flags & MAP_FIXED) release_unmapped_files();
   // All of a region's mappings have the same access.
@@ -400,13 +404,10 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   }
   if (file.is_ours()) mapping.may_write = file.may_write();
   const bool only_loads = file.kind == Kind::local && !mapping.may_write;
-  const bool shares_installed_file = only_loads && is_shared && file.zone == Zone::system;
-  if (shares_installed_file && is_better_read_than_mapped(fd)) return -ENODEV;
-  const std::optional<uint32_t> logged =
-      shares_installed_file ? plan_to_log_loads(fd) : std::nullopt;
-  mapping.logged_as = logged.value_or(0);
+  mapping.is_installed = only_loads && is_shared && file.zone == Zone::system;
+  if (mapping.is_installed && is_better_read_than_mapped(fd)) return -ENODEV;
   mapping.may_change_outside =
-      !mapping.is_of_share() && !logged && !(only_loads && is_private(file));
+      !mapping.is_of_share() && !mapping.is_installed && !(only_loads && is_private(file));
   mapping.is_temporary = file.kind == Kind::local && file.zone == Zone::temporary;
   const bool has_held_writes =
       file.kind == Kind::local && !file.is_folder && job().sinks.might_have(file.id);

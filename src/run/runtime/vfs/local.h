@@ -130,11 +130,12 @@ long note_listing(int fd);
 // glibc maps its gconv-modules.cache in every program that has a locale, and reads those 27 KB if
 // that fails. A read is one look, but a mapping would be another after each change and each output.
 bool is_better_read_than_mapped(int fd);
-// For a read-only shared mapping of an installed file. Gives its Mapping::logged_as, or nothing if
-// its process must wait instead.
-std::optional<uint32_t> plan_to_log_loads(int fd);
-// As a program that has such mappings is about to run again. False if it must wait instead.
-bool log_loads();
+// The steps of a look. The first tells whether the process has anything unconfirmed in its past.
+bool begin_look();
+bool has_open_check(Position undated);
+long add_to_log(const Look& look, std::string_view path);
+// A file's ctime has the clock's coarse steps, so a change that comes within one leaves no trace.
+bool has_just_changed(const struct stat& status);
 // A change of one name that is left to the kernel, while it is under way: see SiblingsMarks.
 class DirectNameChange {
  public:

@@ -14,17 +14,6 @@ bool may_be_changed_by_others(Zone zone, bool is_private) {
   return !is_kernels(zone) && !is_private;
 }
 
-// Whether the process has anything unconfirmed in its past.
-bool begin_look() {
-  if (is_committed()) return false;
-  job().looks.note_look(job().journal.published());
-  return true;
-}
-
-bool has_open_check(Position undated) {
-  return actor().last_check >= undated && actor().last_check > job().journal.last_boundary();
-}
-
 long open_check(bool is_by_descriptor) {
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Process& me = actor();
@@ -53,21 +42,6 @@ long order_looks_after(Position output) {
     me.ordered_looks = {job().journal.append<Remark>(&me).at, output};
     me.depend_through(me.ordered_looks.at);
     job().journal.has_looks_after_output = true;
-    return 0;
-  });
-}
-
-long add_to_log(const Look& look, std::string_view path) {
-  Process& me = actor();
-  if (me.looks && me.looks->try_to_add(look, path)) return 0;
-  // The look belongs to its anchor's batch, so it must not close that.
-  return retry_until_ready([&]() -> long {
-    const JobLock lock;
-    if (look.anchor.at <= job().journal.confirmed) return 0;
-    if (job().looks.bytes() > std::min(kMaxLookBytes, job().settings.max_undo / 4))
-      return need_progress("the cap on unconfirmed state");
-    job().looks.make_room(me, path.size());
-    me.looks->try_to_add(look, path);
     return 0;
   });
 }
@@ -164,13 +138,6 @@ long log_by_path(const Look& look, Target& target) {
   AHEAD_PASS(log(look, path.text(), target));
   descriptor(target.fd).logged_at = target.logged_at;
   return 0;
-}
-
-// A file's ctime has the clock's coarse steps, so a change that comes within one leaves no trace.
-bool has_just_changed(const struct stat& status) {
-  const Time step = status.st_ctim.tv_nsec == 0 ? 2 * kSecond : 10 * kMillisecond;
-  const Time safe_from = to_time(status.st_ctim) + step;
-  return job().looks.recent_time < safe_from && read_clock(CLOCK_REALTIME) < safe_from;
 }
 
 bool is_own_output(FileId id) {
@@ -287,6 +254,37 @@ long log_content(Target& target) {
 
 }  // namespace
 
+bool begin_look() {
+  if (is_committed()) return false;
+  job().looks.note_look(job().journal.published());
+  return true;
+}
+
+bool has_open_check(Position undated) {
+  return actor().last_check >= undated && actor().last_check > job().journal.last_boundary();
+}
+
+long add_to_log(const Look& look, std::string_view path) {
+  Process& me = actor();
+  if (me.looks && me.looks->try_to_add(look, path)) return 0;
+  // The look belongs to its anchor's batch, so it must not close that.
+  return retry_until_ready([&]() -> long {
+    const JobLock lock;
+    if (look.anchor.at <= job().journal.confirmed) return 0;
+    if (job().looks.bytes() > std::min(kMaxLookBytes, job().settings.max_undo / 4))
+      return need_progress("the cap on unconfirmed state");
+    job().looks.make_room(me, path.size());
+    me.looks->try_to_add(look, path);
+    return 0;
+  });
+}
+
+bool has_just_changed(const struct stat& status) {
+  const Time step = status.st_ctim.tv_nsec == 0 ? 2 * kSecond : 10 * kMillisecond;
+  const Time safe_from = to_time(status.st_ctim) + step;
+  return job().looks.recent_time < safe_from && read_clock(CLOCK_REALTIME) < safe_from;
+}
+
 long note_look_at_name(Target& target, long error) {
   const bool is_own = target.present ? is_private(target) : is_private(target.zone);
   if (!may_be_changed_by_others(target.zone, is_own)) return 0;
@@ -338,42 +336,6 @@ long note_look_through(int fd) {
 bool is_better_read_than_mapped(int fd) {
   Path path;
   return path_of_open_file(fd, path) >= 0 && path.text().ends_with("/gconv/gconv-modules.cache");
-}
-
-std::optional<uint32_t> plan_to_log_loads(int fd) {
-  Path path;
-  struct stat status;
-  if (path_of_open_file(fd, path) < 0 || path.length >= sizeof(MappedFile::path) ||
-      sys(SYS_fstat, fd, &status) < 0 || !S_ISREG(status.st_mode) || has_just_changed(status))
-    return std::nullopt;
-  const Look look = Look::of(status, Look::kContent | Look::kChanged);
-  const JobLock lock;
-  Looks& looks = job().looks;
-  for (uint32_t i = 0; i < std::size(looks.mapped_files); i++) {
-    MappedFile& file = looks.mapped_files[i];
-    if (i == looks.mapped_file_count) {
-      file.look = look, path.text().copy(file.path, path.length);
-      looks.mapped_file_count++;
-    }
-    if (file.look.is_borne_out_by(look)) return 1u << i;
-  }
-  return std::nullopt;
-}
-
-// The call is over, so it is too late for a checkpoint, and hence for a check.
-bool log_loads() {
-  if (!begin_look()) return true;
-  const Process& me = actor();
-  if (me.last_undated(false) || me.last_untold()) return false;
-  const Anchor anchor = me.anchor;
-  if (anchor.at <= job().journal.confirmed || anchor.at == program().loads_logged_at) return true;
-  for (uint32_t left = program().logged_mappings; left; left &= left - 1) {
-    const MappedFile& file = job().looks.mapped_files[std::countr_zero(left)];
-    Look look = file.look;
-    look.anchor = anchor;
-    if (add_to_log(look, file.path) < 0) return false;
-  }
-  return program().loads_logged_at = anchor.at, true;
 }
 
 long note_listing(int fd) {

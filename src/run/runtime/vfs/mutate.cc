@@ -305,7 +305,8 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
   };
   long result = with_job_lock(attempt);
   if (result == kIsForkCheap) {
-    would_fork = checkpoint_is_cheap();
+    // A write without a checkpoint has no date, so a process that may load would wait at its close.
+    would_fork = program().logs_loads ? checkpoint_beats_waiting() : checkpoint_is_cheap();
     result = with_job_lock(attempt);
   }
   AHEAD_PASS(result);
