@@ -388,10 +388,8 @@ void ConnectionHandler::to_sequencer(ToServer message, Ticket ticket) {
     later(self, [answer = std::move(answer), ticket, arrived,
                  given = Clock::now()](ConnectionHandler& handler) mutable {
       note_stage(Stage::answer, given);
-      // Recalls and warnings come this way too, long after the Hello.
-      if (!std::holds_alternative<LeaseNews>(answer) && !std::holds_alternative<Warning>(answer) &&
-          !std::holds_alternative<WarningEnd>(answer))
-        note_stage(Stage::whole, arrived);
+      // A Hello has no ticket. Recalls and warnings come its way too, long after it.
+      if (ticket) note_stage(Stage::whole, arrived);
       handler.deliver(std::move(answer));
     });
   };
@@ -455,13 +453,17 @@ void ConnectionHandler::deliver(ToClient message) {
     welcomed_ = true;
     begin_stream(session_);
   }
+  const auto complete = [this](Facts& facts) {
+    // These are optional, and can make a verdict ten thousand times larger than its batch.
+    if (memory_->unsent() < 2 * kSendBacklogBytes && !is_over_answer_budget())
+      add_small_contents(services_.store.latest(), facts);
+    caller_->handles->sign(facts.inodes);
+  };
+  if (auto* end = std::get_if<WarningEnd>(&message)) complete(end->facts);
   if (auto* judgement = std::get_if<Judgement>(&message)) {
     audit_answer(*connection_, *judgement);
     admission_.leave(judgement->verdict.stream, judgement->verdict.id);
-    // These are optional, and can make a verdict ten thousand times larger than its batch.
-    if (memory_->unsent() < 2 * kSendBacklogBytes && !is_over_answer_budget())
-      add_small_contents(services_.store.latest(), judgement->facts);
-    caller_->handles->sign(judgement->facts.inodes);
+    complete(judgement->facts);
     caller_->handles->sign(judgement->verdict.inodes);
     if (subscribed_) watch(folders_told(*judgement));
   }

@@ -177,6 +177,8 @@ std::string Monitor::metrics() const {
   add("leases_recalled_total", +count.leases_recalled, "Read leases that were called back.");
   add("recalls_unanswered_total", +count.recalls_unanswered, "Those whose term had to run out.");
   add("batches_held_by_leases_total", +count.batches_held_by_leases, "Waits for recalls.");
+  add("jobs_asking_for_warnings", +count.jobs_asking_for_warnings,
+      "Jobs that a change may wait for.");
   add("warnings_sent_total", +count.warnings_sent, "Jobs that were warned of a change.");
   add("warnings_unanswered_total", +count.warnings_unanswered,
       "Those that did not answer in time.");

@@ -16,7 +16,7 @@ struct Counters {
   Count lease_renewals{}, leases_recalled{}, recalls_unanswered{}, batches_held_by_leases{};
   Count warnings_sent{}, warnings_unanswered{}, warnings_spared{};
   Count batches_held_by_warnings{}, warning_nanoseconds{};
-  Count leased_folders{};  // this falls as well
+  Count leased_folders{}, jobs_asking_for_warnings{};  // these fall as well
   alignas(64) Count requests{}, reply_bytes{};
   Count changes_sent{}, changes_dropped{};
   Count sequencer_busy_nanoseconds{}, apply_nanoseconds{};

@@ -47,6 +47,7 @@ void Warnings::ask(const std::shared_ptr<Caller>& caller, const AskWarnings& wis
         listener.facts.emplace(key, fact).second)
       by_fact_[key].push_back(&listener);
   }
+  counters_.jobs_asking_for_warnings = listeners_.size();
   if (listener.facts.empty()) remove(listener);
 }
 
@@ -62,6 +63,7 @@ void Warnings::remove(Listener& listener) {
   forget_facts(listener);
   settle(listener, true);
   listeners_.erase(JobId(listener.id));
+  counters_.jobs_asking_for_warnings = listeners_.size();
 }
 
 void Warnings::disconnect(const Caller& caller) {

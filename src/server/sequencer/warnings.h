@@ -35,6 +35,7 @@ class Warnings {
         counters_(counters),
         send_(std::move(send)),
         send_end_(std::move(send_end)) {}
+  ~Warnings() { counters_.jobs_asking_for_warnings = 0; }
 
   void ask(const std::shared_ptr<Caller>& caller, const AskWarnings& wish);
   void mark(const Caller& caller, const Mark& mark);
