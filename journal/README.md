@@ -134,6 +134,7 @@ three entries below are the place to start.
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |
 | [older-kernels](older-kernels.md) | What happens on the kernels that our users have? |
 | [client-for-rhel](client-for-rhel.md) | How does a client that is built on Debian 12 run on RHEL 8, and when do its jobs wait? |
+| [outlasting-outages](outlasting-outages.md) | How does a job wait for ever, and move to a new daemon? |
 | [exit-keeper](exit-keeper.md) | Who holds up the end of a killed job or daemon until its changes have expired? |
 | [tmpdir-after-sudo](tmpdir-after-sudo.md) | How does a shell's `$TMPDIR` stay guarded after `sudo` or `gdb`? |
 | [guarded-tmpdir](guarded-tmpdir.md) | How can changes to the share overtake a compiler's temporary files, and no outsider tell? |

@@ -121,6 +121,9 @@ BUGS = {
     "killed-job-ends-at-once": Bug([
         ("client/daemon/job_deadlines.cc", "sender->quiet_at = last;", "sender->quiet_at = std::min(last, Clock::now());")],
         ("p130",), "history --trials ended --faults"),
+    "saved-batch-sent-to-the-next-daemon": Bug([
+        ("run/supervisor/rejoin.cc", "std::max(last_saved, reply->applied)", "std::min(last_saved, reply->applied)")],
+        ("p186",), "history --trials restarted --faults"),
 }
 
 

@@ -66,6 +66,10 @@ class Client:
         """kill, stop, pause, resume or start."""
         self.lab.command("daemon", self.name, action)
 
+    def remove_socket(self):
+        """Its jobs then stop waiting for another daemon."""
+        (self.folder / "state/socket").unlink()
+
     @property
     def pid(self):
         return self.lab.pid(self.name)

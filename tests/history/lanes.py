@@ -3,14 +3,14 @@ import contextlib
 import itertools
 import shutil
 
-from .outages import Ended, Overtaken, Spool
+from .outages import Ended, Overtaken, Restarted, Spool
 from .rig import Failed
 from .trials import (Archive, Bystander, Crowd, Handover, Killed, Leased, Lists, Litmus, Mapped, Order, Quota, Revoke, Sigkill,
                      Sqlite, Synchronous, Temporary, Wal, Walls)
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
                                                    Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased,
-                                                   Overtaken, Ended, Spool)}
+                                                   Overtaken, Ended, Spool, Restarted)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
 
 

@@ -102,8 +102,6 @@ class Spool(Outage):
         self.rig.command("daemon", self.SEAT.client, self.dice.choice(["kill", "kill", "kill", "stop"]))
         victim.finish()
         self.note("end_daemon_with_unsaved_writes", fatal=True)
-        # Until it expires, what a dead daemon had sent can land on a later save: a known issue.
-        time.sleep(3 * self.overwrites)
 
     def mend(self, colleague):
         colleague.finish()
@@ -119,3 +117,21 @@ class Spool(Outage):
         self.facts.update(set_aside=[short(appended[start:start + WIDTH - 1]) for start in range(0, len(appended), WIDTH)],
                           has_colleague=bool(self.last_steps))
         shutil.rmtree(state / "set-aside", ignore_errors=True)
+
+
+class Restarted(Outage):
+    """A job appends to a log while its daemon is replaced. Whatever had become of its last batches, each append is made once."""
+    SEAT, CUTS = CRASHING, ("--cut", "--cut-down", "--cut-down", "--heal")
+
+    def plan(self):
+        log = self.thing("log", self.dice.choice(SHARE))
+        self.add(self.SEAT, "ahead", self.actor([("put", log)] * 100 + [("get", log)], pace=0.02))
+        self.last_steps = [("get", log)]
+
+    def harm(self, victim):
+        self.rig.command("daemon", self.SEAT.client, self.dice.choice(["kill", "stop"]))
+
+    def mend(self, colleague):
+        self.heal()
+        self.start_daemon()
+        self.note("replace_daemon_under_job")

@@ -15,7 +15,7 @@ from .worker import is_sound
 
 LANES = (["order"], ["order"], ["crowd"], ["crowd"], ["sigkill", "order"], ["litmus"], ["litmus"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
          ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["handover"], ["quota", "order", "revoke", "order"],
-         ["temporary"], ["overtaken", "ended"], ["spool"])
+         ["temporary"], ["overtaken", "ended"], ["spool", "restarted"])
 HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased"])
 
 
@@ -24,7 +24,8 @@ def lanes_for(trials, harsh):
     lanes = LANES + HARSH_LANES * harsh
     if trials is None:
         return lanes
-    spare = [kind for kind in trials if kind not in ("walls", "lists", "archive", "quota", "revoke", "overtaken", "ended", "spool")]
+    spare = [kind for kind in trials
+             if kind not in ("walls", "lists", "archive", "quota", "revoke", "overtaken", "ended", "spool", "restarted")]
     return [kinds for lane in lanes if (kinds := [kind for kind in lane if kind in trials] or spare)]
 
 

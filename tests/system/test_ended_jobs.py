@@ -118,7 +118,7 @@ def test_a_job_whose_daemon_is_killed_has_no_effect_once_it_has_ended(lab):
     sent = office.wire_bytes()[0]
     job.tell()
     eventually(lambda: not has_no_batches(office) and office.wire_bytes()[0] > sent)
-    office.daemon("kill"), job.finish(None)
+    os.kill(office.pid, signal.SIGKILL), job.process.kill(), job.finish(None)
     at_its_end = centre.plain("cat result").output
     time.sleep(4)
     assert centre.plain("cat result").output == at_its_end

@@ -167,7 +167,7 @@ def kill_after(lab, client, parent, victims, arrives):
         assert os.listdir(lab.client("other").mount) == [FLAG]
     await_rest(job)
     if "daemon" in victims:
-        client.daemon("kill")
+        client.daemon("kill"), client.remove_socket()
     if "front" in victims:
         os.kill(job.process.pid, signal.SIGKILL)
     if "supervisor" in victims:

@@ -44,7 +44,7 @@ def test_the_terminal_is_restored_when_a_job_is_killed(lab, victim):
     [front] = children_of(terminal.pid)
     victims = {"ahead run": front, "supervisor": children_of(front)[0], "command": os.tcgetpgrp(terminal.master)}
     if victim == "daemon":
-        office.daemon("stop")
+        office.daemon("stop"), office.remove_socket()
     else:
         os.kill(victims[victim], signal.SIGKILL)
     terminal.expect("ended")

@@ -50,7 +50,7 @@ def delayed_job(lab, wrapper, flags):
 def test_a_job_that_is_ended_as_it_starts_leaves_no_process(lab, victim, flags):
     with delayed_job(lab, [], flags) as (client, job, go):
         parent = int(proc_file(job.pid, f"task/{job.pid}/children")) if victim == "daemon" else job.pid
-        client.daemon("kill") if victim == "daemon" else job.kill()
+        (client.daemon("kill"), client.remove_socket()) if victim == "daemon" else job.kill()
         eventually(lambda: has_ended(parent))
         go.touch()
         assert job.communicate(timeout=20)[0] == b""

@@ -93,9 +93,9 @@ def test_the_ports_that_the_guide_lists_are_enough(lab):
 @pytest.mark.lab(servers=2, groups=2, seconds=115)
 @pytest.mark.parametrize("end", ["patience", "SIGTERM"])
 def test_a_job_can_end_while_two_groups_cannot_reach_each_other(lab, end):
-    """The client reaches both, so neither of its links has any trouble. Still `patience` runs out, and SIGTERM ends the job."""
+    """The client reaches both, so neither of its links has any trouble. Still `--patience` runs out, and SIGTERM ends the job."""
     put_a_firewall_between_the_servers(lab, True)
-    job = lab.client("ann", settings=HASTY if end == "patience" else ()).start(ACROSS_VOLUMES)
+    job = lab.client("ann").start(ACROSS_VOLUMES, *["--patience", "5s"] * (end == "patience"))
     if end == "SIGTERM":
         time.sleep(5)
         job.process.terminate()

@@ -133,7 +133,7 @@ def test_a_job_ends_with_its_supervisor_or_daemon_and_drops_held_output(lab, vic
     stale = Stale(lab, f"{PAUSE}; cat header | tee {lab.scratch}/copy log; sleep 1000 & sleep 1000")
     job = stale.job
     if victim == "daemon":
-        stale.office.daemon("kill")
+        stale.office.daemon("kill"), stale.office.remove_socket()
     else:
         os.kill(supervisor_of(job) if victim == "supervisor" else job.process.pid, signal.SIGKILL)
     assert job.finish(None, timeout=60).status != 0 and job.output == ""
@@ -144,7 +144,7 @@ def test_a_job_ends_with_its_supervisor_or_daemon_and_drops_held_output(lab, vic
 
 @pytest.mark.lab(leases=False)  # under a lease the last job needs no server
 def test_bad_input_gets_a_message_and_a_status(lab):
-    client = lab.client("client", settings=['patience = "1s"'])
+    client = lab.client("client")
 
     def fails(words, status, message, cwd=client.mount):
         job = local(f"{BIN}/ahead run {words}", cwd, status=None)
@@ -154,10 +154,11 @@ def test_bad_input_gets_a_message_and_a_status(lab):
     client.plain("touch data")
     fails("--no-such-option -- true", None, "--no-such-option")
     fails("--max-undo plenty -- true", None, "plenty")
+    fails("--patience 0s -- true", None, "--patience")
     fails("-- no-such-program", 127, "no-such-program: command not found")
     fails("-- ./data", 126, "permission denied")
     fails("-- true", None, "mount", cwd=lab.scratch)
-    job = client.start(f"{PAUSE}; cat data; echo unconfirmed", stdin=subprocess.PIPE)
+    job = client.start(f"{PAUSE}; cat data; echo unconfirmed", "--patience", "1s", stdin=subprocess.PIPE)
     job.read_line()
     lab.server("all", "kill")
     job.tell()

@@ -69,6 +69,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                    .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
                    .doubts_about = std::bind_front(&GroupHistory::doubts_about, &groups_),
                    .deadlines_in = std::bind_front(&Engine::deadlines_in, this),
+                   .is_patient = std::bind_front(&JobDeadlines::is_patient, &job_deadlines_),
                    .packer = &packer_,
                    .wants_office_keys = !config.office_cache.empty(),
                    .seen_earlier = cache.saved_points(),
@@ -154,6 +155,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
   if (welcome.has_gone_back && unchecked_.contains(volume))
     log_warning("volume ", uint32_t(volume),
                 " has lost changes that the cache had seen: forgetting it");
+  has_gone_back_ |= welcome.has_gone_back;
   finish_checking(volume, !welcome.has_gone_back);
   // Each server asks the directory in its own time, so this one may only now know of a new group.
   cache_.index().forget_hidden_content();
@@ -455,6 +457,7 @@ void Engine::save(bool final) {
 
 void Engine::stop() {
   if (std::exchange(stopped_, true)) return;
+  cache_.index().lease_table().has_stopped = true;
   read_leases_.stop();
   router_.stop({EIO, "the client is stopping"});
   if (!owner_.empty()) save(true);

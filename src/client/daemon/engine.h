@@ -44,6 +44,7 @@ class Engine {
   // Fails all work, and saves the cache.
   void stop();
   bool stopped() const { return stopped_; }
+  bool has_gone_back() const { return has_gone_back_; }  // see JobWelcome
 
   ClientStatus status() const;  // without its jobs
   Error explain(int error) const;
@@ -140,6 +141,7 @@ class Engine {
   std::optional<Clock::time_point> unsaved_since_;
   Clock::time_point last_change_;
   bool stopped_ = false;
+  bool has_gone_back_ = false;
 };
 
 }  // namespace ahead::client

@@ -11,7 +11,7 @@
 #include <map>
 #include <vector>
 
-#include "wire/protocol/batch.h"
+#include "wire/protocol/local.h"
 
 namespace ahead::client {
 
@@ -29,6 +29,7 @@ class GroupHistory {
 
   // For Batch::doubted_groups.
   std::vector<uint32_t> doubts_about(const AssumedGroups& assumed) const {
+    if (assumed.generation == kUnknownGroups) return {Batch::kEveryGroup};
     std::vector<uint32_t> doubted;
     for (const auto& [group, generation] : changed_in_) {
       if (generation <= assumed.generation) continue;

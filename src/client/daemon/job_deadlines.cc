@@ -25,8 +25,9 @@ void JobDeadlines::Job::publish() const {
   sender->quiet_at = last;
 }
 
-uint64_t JobDeadlines::add(StreamId job) {
-  return (jobs_[job].sender = ExitTable::add_sender())->ticket;
+uint64_t JobDeadlines::add(StreamId job, bool is_patient) {
+  return (jobs_[job] = {.sender = ExitTable::add_sender(), .is_patient = is_patient})
+      .sender->ticket;
 }
 
 void JobDeadlines::remove(StreamId job) {
@@ -73,7 +74,8 @@ bool JobDeadlines::note_verdict(const Verdict& verdict) {
   Job& job = found->second;
   if (const auto judged = job.unjudged.extract(verdict.id)) {
     const Sending& sending = judged.mapped();
-    job.last_wait = Clock::now() - sending.sent;
+    // A night without a link must not give the next batch a life of hours.
+    job.last_wait = std::min(Clock::now() - sending.sent, 4 * (sending.expired_by - sending.sent));
     const Clock::duration queueing =
         std::max(job.last_wait - sending.round_trip, job.last_wait / 8);
     if (sending.queued_bytes >= kLeastWindow)

@@ -46,10 +46,11 @@ class MountDeadlines {
 class JobDeadlines {
  public:
   // Returns JobWelcome::exit_ticket.
-  uint64_t add(StreamId job);
+  uint64_t add(StreamId job, bool is_patient);
   // Whatever is sent for it from then on has expired already.
   void remove(StreamId job);
   bool is_alive(StreamId job) const;
+  bool is_patient(StreamId job) const { return is_alive(job) && jobs_.at(job).is_patient; }
   // Its command has ended in good order, so its background processes may outlive `ahead run`.
   void detach(StreamId job);
 
@@ -73,6 +74,7 @@ class JobDeadlines {
     std::map<uint64_t, Sending> unjudged;  // by batch
     Clock::duration last_wait{};           // for a verdict, which tells of an overloaded server
     std::shared_ptr<ExitTable::Sender> sender;
+    bool is_patient = false;  // see JobHello
 
     void publish() const;
   };

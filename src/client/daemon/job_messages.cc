@@ -70,7 +70,8 @@ bool vet(const AskServers& ask) {
   }
   const auto* tree = std::get_if<FetchTree>(&ask.question);
   return tree ? !tree->folders.empty() && tree->folders.size() <= kTransferFoldersAtOnce
-              : std::holds_alternative<ListQuotas>(ask.question);
+              : std::holds_alternative<ListQuotas>(ask.question) ||
+                    std::holds_alternative<FenceStream>(ask.question);
 }
 
 bool vet(const GuardedFolder& folder) { return folder.place.size() <= kMaxName; }
@@ -79,6 +80,8 @@ bool vet(const AskWarnings& wish) {
   return std::ranges::all_of(wish.facts,
                              [](const Subject& fact) { return fact.name.size() <= kMaxName; });
 }
+
+bool vet(const OutdatedInodes& some) { return some.inos.size() <= kInodesKeptOpenAtOnce; }
 
 // The others hold only numbers.
 bool vet(const auto&) { return true; }

@@ -156,11 +156,13 @@ void JobServer::resume_paused() {
 }
 
 void JobServer::send(Job& job, const ToJob& message) {
-  if (!job.socket) return;
+  // What fails as we stop is for the next daemon to answer.
+  if (!job.socket || (job.greeted && engine_.stopped())) return;
   job.socket->send(encode(message));
   count_unread(job);
   if (unread_bytes_ <= 2 * kJobMessageBytes) return;
   const JobPtr& worst = std::ranges::max(jobs_, {}, &Job::unread_bytes);
+  if (worst->last_batch != 0) cut_off_.insert(*worst->stream);
   worst->socket->close();
   count_unread(*worst);
 }
@@ -200,7 +202,8 @@ void JobServer::share_undo() {
 }
 
 void JobServer::handle(const JobPtr& job, JobHello hello) {
-  const bool may_map = hello.version == kLocalProtocolVersion;
+  const bool may_map =
+      hello.former_stream ? has_our_layout(hello.version) : hello.version == kLocalProtocolVersion;
   const bool is_served = may_map || hello.version == kFormerLocalProtocolVersion;
   if (!is_served || std::exchange(job->greeted, true)) {
     return send(*job, JobRefused{"the client is of another version: restart it"});
@@ -232,7 +235,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                                      Result<InoRange> numbers) {
     if (!numbers) return send(*job, JobRefused{numbers.error().message});
     if (!job->socket) return;
-    const uint64_t ticket = engine_.job_deadlines().add(StreamId{numbers->first});
+    const uint64_t ticket =
+        engine_.job_deadlines().add(StreamId{numbers->first}, job->hello.is_patient);
     job->stream = StreamId{numbers->first};
     send(*job, JobWelcome{.stream = *job->stream,
                           .user = engine_.user(),
@@ -249,7 +253,9 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .groups_generation = engine_.groups_generation(),
                           .cannot_fence = link.version() < kFenceStreamVersion,
                           .cannot_move_locks = !can_move_locks(engine_.router(), link),
-                          .exit_ticket = ExitTable::exit_file() ? ticket : 0});
+                          .exit_ticket = ExitTable::exit_file() ? ticket : 0,
+                          .cluster = link.cluster(),
+                          .has_gone_back = engine_.has_gone_back()});
     share_undo();
     send(*job, InoRange{numbers->first + 1, numbers->count - 1});
     if (!engine_.router().trouble().empty()) handle(job, AskLink{});
@@ -268,6 +274,7 @@ void JobServer::refresh_space() {
 }
 
 void JobServer::handle(const JobPtr& job, Batch batch) {
+  if (batch.stream == job->hello.former_stream) return repeat_verdict(job, std::move(batch));
   if (batch.stream != job->stream) return send(*job, JobRefused{"not the job's stream"});
   if (batch.id <= job->last_batch) return send(*job, JobRefused{"a batch is out of order"});
   job->last_batch = batch.id;
@@ -351,7 +358,7 @@ void JobServer::send_unsent(const JobPtr& job) {
 
 // The servers must remember the stream until its job's $TMPDIR has been brought up to date.
 void JobServer::end_stream(StreamId stream, const std::optional<SeenPlace>& temp_place) {
-  if (!temp_place) return engine_.router().end_stream(stream);
+  if (!temp_place) return forget_stream(stream);
   temp_recovery_.recover(*temp_place, [this, stream, temp_place](const Status& outcome) {
     const auto timer = std::make_shared<asio::steady_timer>(retry_.get_executor());
     if (!outcome)
@@ -426,9 +433,10 @@ void JobServer::handle(const JobPtr& job, Want want) {
   auto ask = [this, job, want = std::move(want), charged = charge(job, kQuestionBytes)] {
     engine_.want(
         want,
-        [this, job, id = want.id, charged](int error) {
+        [this, job, want, charged](int error) {
+          if (asks_again(job, error, want)) return;
           if (error == EIO) return send(*job, JobRefused{engine_.explain(error).message});
-          send(*job, Supplied{id, error});
+          send(*job, Supplied{want.id, error});
         },
         job->stream.value_or(StreamId{}));
   };
@@ -438,17 +446,18 @@ void JobServer::handle(const JobPtr& job, Want want) {
 void JobServer::handle(const JobPtr& job, MoreInos) {
   engine_.take_numbers(
       kJobInos, [this, job, charged = charge(job, kQuestionBytes)](Result<InoRange> numbers) {
+        if (!numbers && asks_again(job, numbers.error().code, MoreInos{})) return;
         send(*job, numbers ? ToJob(*numbers) : JobRefused{numbers.error().message});
       });
 }
 
 void JobServer::handle(const JobPtr& job, AskLock ask) {
   ask.test.wanted.stream = job->stream.value_or(StreamId{});
-  engine_.fetcher().fetch(
-      {ask.test},
-      [this, job, id = ask.id, charged = charge(job, kQuestionBytes)](Fetcher::Outcome& outcome) {
-        send(*job, LockReport{id, outcome.error, outcome.last.conflict});
-      });
+  engine_.fetcher().fetch({ask.test}, [this, job, ask, charged = charge(job, kQuestionBytes)](
+                                          Fetcher::Outcome& outcome) {
+    if (asks_again(job, outcome.error, ask)) return;
+    send(*job, LockReport{ask.id, outcome.error, outcome.last.conflict});
+  });
 }
 
 void JobServer::handle(const JobPtr& job, AskLink ask) {
@@ -463,9 +472,8 @@ void JobServer::handle(const JobPtr& job, AskLink ask) {
                         .user = engine_.user(),
                         .groups_generation = engine_.groups_generation(),
                         .is_final = ask.is_final,
-                        .loss = ask.is_final ? job->loss : 0,
-                        .losers = {job->losers.begin(),
-                                   ask.is_final ? job->losers.end() : job->losers.begin()}});
+                        .loss = job->loss,
+                        .losers = {job->losers.begin(), job->losers.end()}});
 }
 
 void JobServer::handle(const JobPtr& job, OpenFiles files) {
@@ -510,6 +518,9 @@ void JobServer::handle(const JobPtr& tool, Warm warm) {
 }
 
 void JobServer::handle(const JobPtr& tool, AskServers ask) {
+  if (const auto* fence = std::get_if<FenceStream>(&ask.question);
+      fence && (fence->stream != tool->hello.former_stream || may_send_more(fence->stream)))
+    return send(*tool, JobRefused{"not the job's former stream"});
   if (!std::holds_alternative<ReportReads>(ask.question) && engine_.link().version() < 7) {
     return send(*tool,
                 JobRefused{"the servers were of an older release when this client connected"});

@@ -132,6 +132,9 @@ class JobServer {
   void end_stream(StreamId stream, const std::optional<SeenPlace>& temp_place);
   void submit(const JobPtr& job, UnsentBatch unsent);
   void keep_open(Job& job, std::vector<Ino> inos);
+  void repeat_verdict(const JobPtr& job, Batch batch);
+  bool asks_again(const JobPtr& job, int error, ToDaemon question);
+  void forget_stream(StreamId stream);
   void share_undo();
   void refresh_space();
   void handle(const JobPtr& job, JobHello hello);
@@ -149,6 +152,7 @@ class JobServer {
   void handle(const JobPtr& job, const Mark& mark) {
     if (mark.stream == job->stream) engine_.warnings().mark(mark);
   }
+  void handle(const JobPtr& job, OutdatedInodes outdated);
   void handle(const JobPtr& tool, AskStatus);
   void handle(const JobPtr& tool, Warm warm);
   void handle(const JobPtr& tool, AskServers ask);
@@ -168,6 +172,7 @@ class JobServer {
   MappedFiles mapped_files_;
   uint64_t last_serial_ = 0;
   std::set<JobPtr> barred_jobs_;  // with unsent batches, or ended with their streams still open
+  std::set<StreamId> cut_off_;
   // Outlived by charges that the engine's callbacks hold.
   const std::shared_ptr<JobServer*> self_ = std::make_shared<JobServer*>(this);
   size_t charged_bytes_ = 0, unread_bytes_ = 0;

@@ -40,6 +40,8 @@ class Link {
     HandlesFor handles_for;
     Session::DoubtsAbout doubts_about;
     std::function<Session::Deadlines(VolumeId)> deadlines_in;
+    // Whether a stream waits beyond `patience`, for as long as it takes.
+    std::function<bool(StreamId)> is_patient = [](StreamId) { return false; };
     // The root volume's, which keeps the share's time. Null if that is not among the links.
     const Timing* share_timing = nullptr;
     Packer* packer = nullptr;  // without one, the link's thread makes large messages too
@@ -79,6 +81,9 @@ class Link {
   const std::string& trouble() const { return trouble_; }  // empty while the servers answer
   const Error& failure() const { return failure_; }        // why work last failed
   bool is_connected() const { return current_; }
+  // Work has failed only for lack of patience, and may succeed if it is asked for again.
+  bool is_out_of_reach() const { return failure_.code && !stopped_ && !current_ && !is_shut_out(); }
+  ClusterId cluster() const { return cluster_; }
   // By what the servers have said. Empty while none has answered.
   std::optional<bool> is_volume_known() const;
   std::string sequencer() const;
@@ -177,6 +182,7 @@ class Link {
   std::string trouble_;
   bool trouble_held_up_work_ = false;  // when on_trouble was last called
   Error failure_;
+  Clock::time_point gave_up_at_;
   bool stopped_ = false;
   uint64_t closed_sent_ = 0, closed_received_ = 0;
 };

@@ -146,9 +146,10 @@ void Link::set_trouble(std::string trouble) {
 }
 
 void Link::give_up(Error why) {
-  if (session_.waiting()) log_error(why.message);
+  const bool is_news = std::exchange(gave_up_at_, Clock::now()) < last_contact_ || stopped_;
+  if (session_.waiting() && is_news) log_error(why.message);
   failure_ = std::move(why);
-  session_.give_up(failure_);
+  session_.give_up(failure_, is_out_of_reach() ? options_.is_patient : nullptr);
   awaited_since_ = Clock::now();
   if (session_.waiting()) tick_in(0s);
 }

@@ -160,7 +160,9 @@ BatchRouter::Volumes Router::links_for_batches() {
           [this](VolumeId volume, std::function<void(Status)> done) {
             link(volume).ask(FetchSpace{}, Lane::urgent,
                              [this, volume, done = std::move(done)](const Reply& reply) {
-                               done(reply.error == EIO
+                               // Out of reach, note_unreachable() says when a stream has had
+                               // enough.
+                               done(reply.error == EIO && !link(volume).is_out_of_reach()
                                         ? Status(Error{EIO, link(volume).failure().message})
                                         : Status());
                              });
@@ -185,6 +187,8 @@ Status Router::note_unreachable(StreamId stream, std::optional<VolumeId> volume)
         concat("the servers of another volume cannot reach those of volume ", uint32_t(*volume));
     announce();
   }
+  if (options_.is_patient(stream)) return {};
+  if (link(*volume).is_out_of_reach()) return link(*volume).failure();
   return Clock::now() - impasse.since < options_.patience ? Status() : Error{EIO, impasse.trouble};
 }
 

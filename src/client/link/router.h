@@ -43,6 +43,7 @@ class Router {
   // Those whose servers do not answer, provided that another's do.
   std::vector<VolumeId> volumes_down_alone() const;
   Error failure() const;  // why work last failed; its code is 0 if none has
+  bool is_out_of_reach() const { return sum(&Link::is_out_of_reach) > 0; }  // any volume
   uint64_t bytes_sent() const { return sum(&Link::bytes_sent); }
   uint64_t bytes_received() const { return sum(&Link::bytes_received); }
   size_t open_batches() const;

@@ -234,9 +234,9 @@ void Session::disconnected() {
   }
 }
 
-void Session::give_up(const Error& why) {
+void Session::give_up(const Error& why, const std::function<bool(StreamId)>& spares) {
   for (auto& [id, stream] : streams_) {
-    if (!stream.open.empty()) stream.broken = why;
+    if (!stream.open.empty() && !(spares && spares(id))) stream.broken = why;
   }
   for (const StreamId id : stream_ids()) advance(id);
   for (auto& [id, open] : std::exchange(requests_, {})) open.on_reply({.id = id, .error = EIO});

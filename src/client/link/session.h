@@ -69,7 +69,7 @@ class Session {
   void receive(Reply reply);
 
   // Fails all that is unanswered; requests with EIO. Only while disconnected.
-  void give_up(const Error& why);
+  void give_up(const Error& why, const std::function<bool(StreamId)>& spares = {});
 
   size_t open_batches() const { return open_batches_; }
   size_t open_requests() const { return requests_.size(); }

@@ -89,11 +89,11 @@ struct Path {
   }
 };
 
-// Fixed before the first process starts.
+// Fixed before the first process starts, but for what a new daemon brings.
 struct Settings {
   // What stat shows of a file of the share.
   struct stat status_of(const Inode& inode) const {
-    struct stat status = to_stat(inode, device);
+    struct stat status = to_stat(inode, shown_device);
     status.st_uid = users.to_inside(inode.uid);
     status.st_gid = groups.to_inside(inode.gid);
     return status;
@@ -115,6 +115,7 @@ struct Settings {
   uint64_t cookie_seed;      // see runtime/vfs/listing.h
   uint64_t signal_mask;      // for the first program
   dev_t device;              // of the mount
+  dev_t shown_device;        // of the first mount: `du -x` must not meet another after a restart
   // $TMPDIR lies below the first, and while it is guarded really below the second: see
   // wire/local/temp_folder.h. These are empty if it never was.
   Path shown_folder, hidden_folder;
@@ -186,6 +187,11 @@ struct Job {
   }
 
   Settings settings;
+  // See run/supervisor/daemon_line.h.
+  struct {
+    std::atomic<uint32_t> restarts;
+    std::atomic<bool> is_away;
+  } daemon;
   Failure failure;
   std::atomic<uint64_t> locks_taken;        // on any file: see notice_locks()
   std::atomic<uint64_t> real_pipes;         // how many have turned real

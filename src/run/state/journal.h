@@ -122,6 +122,7 @@ class Journal {
   Position last_on_mount = 0;  // held write to an inherited file of the share
   Position last_guess = 0;     // when a process last began to guess
   Position last_change = 0;    // of the share
+  Position last_lock = 0;      // or unlock, of the share
   VolumeId last_changed_volume{};
   Position last_local = 0;  // of a local file
   Position last_close = 0;  // that can be seen: see record_visible_close()

@@ -53,12 +53,12 @@ long send_descriptor(int socket, const void* bytes, size_t size, int fd, int fla
   return std::min(0L, sys(SYS_sendmsg, socket, &message, flags | MSG_NOSIGNAL));
 }
 
-long receive_descriptor(int socket, void* bytes, size_t size) {
+long receive_descriptor(int socket, void* bytes, size_t size, int flags) {
   iovec part{bytes, size};
   Rights rights{.fd = -ENOMSG};
   msghdr message{
       .msg_iov = &part, .msg_iovlen = 1, .msg_control = &rights, .msg_controllen = sizeof rights};
-  const long got = sys(SYS_recvmsg, socket, &message, 0);
+  const long got = sys(SYS_recvmsg, socket, &message, flags);
   if (got != static_cast<long>(size)) return got < 0 ? got : -ECONNRESET;
   return message.msg_flags & MSG_CTRUNC ? -EMFILE : rights.fd;
 }

@@ -129,7 +129,7 @@ long send_note_with(const Note& note, int fd);
 // second blocks, and returns the descriptor, -ENOMSG if the message came without one, or another
 // error.
 long send_descriptor(int socket, const void* bytes, size_t size, int fd, int flags);
-long receive_descriptor(int socket, void* bytes, size_t size);
+long receive_descriptor(int socket, void* bytes, size_t size, int flags = 0);
 
 // With this argument, the runtime's program is the launcher of a plain program.
 inline constexpr char kLauncherOption[] = "--launch-plain-program";

@@ -266,6 +266,12 @@ bool Overlay::announce_write(Ino ino) {
   return withdraw_unused_announcement(ino), false;
 }
 
+void Overlay::announce_writes_again() {
+  for (const Node& node : all_) {
+    if (node.is_announced) set_written_lock(node.now.ino, F_RDLCK);
+  }
+}
+
 void Overlay::withdraw_unused_announcement(Ino ino) {
   if (const Node* node = find(ino); !node || !node->is_announced) set_written_lock(ino, F_UNLCK);
 }

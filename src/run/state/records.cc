@@ -127,6 +127,7 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
 
   actor.note_effect(change);
   actor.horizon = actor.last_irreversible = journal.last_change = change.at;
+  if (mutation.verb == Verb::lock) journal.last_lock = change.at;
   actor.antecedents.change = change.at;
   change.is_undated = !actor.may_guess();
   if (!change.is_undated) {

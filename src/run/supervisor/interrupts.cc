@@ -12,6 +12,8 @@ namespace {
 constexpr Time kGathering = 20 * kMillisecond;
 // On a working link a killed process's guesses are answered sooner, and its last output is kept.
 constexpr Time kOverdue = 400 * kMillisecond;
+// A call that starts over, as for a signal, uses up one more.
+constexpr int kFactsToAskFor = 4;
 
 // The checkpoint from before its first open guess, or null if it has none of its own.
 Checkpoint* first_in_doubt(const Process& process) REQUIRES_JOB_LOCK {
@@ -75,6 +77,22 @@ void Interrupts::cancel_killed(Time now) {
     const Checkpoint* target = first_in_doubt(process);
     if (target) add_to(blame, *target, std::countr_zero(due) + 1);
     process.was_cancelled_after_end = target != nullptr;
+  }
+  pipeline_.cancel(std::move(blame));
+}
+
+void Interrupts::make_guessers_wait() {
+  if (!pipeline_.may_cancel()) return;
+  const JobLock lock;
+  Blame blame;
+  for (const Checkpoint& checkpoint : job().checkpoints) {
+    Process& process = *checkpoint.process;
+    // One that guesses all the same, as a write to an open file may, is left alone.
+    const Checkpoint* target = process.back_off_for == 0 ? first_in_doubt(process) : nullptr;
+    if (!target) continue;
+    process.back_off_for = kFactsToAskFor;
+    blame.wrong.push_back({.at = target->at, .process = &process});
+    blame.add_cause({process.name, "had to wait for the servers"});
   }
   pipeline_.cancel(std::move(blame));
 }

@@ -33,6 +33,9 @@ class Interrupts {
   Time deadline() const { return keys_.empty() ? 0 : next_try_; }
   // For the supervisor's housekeeping, which finds the processes that a signal has ended.
   void cancel_killed(Time now);
+  // In an outage, a background command that has ended on a guess would hold the prompt of the shell
+  // that has heard of its end. So all go back to their first open guesses, and wait there.
+  void make_guessers_wait();
 
  private:
   Pipeline& pipeline_;

@@ -140,6 +140,11 @@ void Questions::hear() {
   }
 }
 
+void Questions::ask_new_daemon() {
+  for (const auto& [id, note] : open_)
+    note.kind == Note::Kind::miss ? send_(to_want(note)) : send_(to_ask_lock(note));
+}
+
 void Questions::pass_back(const Supplied& supplied) {
   if (const auto asked = open_.extract(supplied.id)) answer(asked.mapped(), supplied.error);
 }

@@ -25,6 +25,7 @@ class Questions {
 
   // Takes every note that has come.
   void hear();
+  void ask_new_daemon();
   void pass_back(const Supplied& supplied);
   void pass_back(const LockReport& report, StreamId job_stream);
 

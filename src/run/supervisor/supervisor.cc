@@ -43,7 +43,7 @@ bool is_in_call_on_mount() {
 Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched,
                        TempGuard& temp, Fd front, Time start)
     : options_(options),
-      client_(std::move(client)),
+      daemon_(std::move(client), temp.redo_log(), launched.notes.get(), launched.sinks.get()),
       temp_(temp),
       questions_(
           std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); },
@@ -58,12 +58,12 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                      [this](int status) { status_ = status, ::eventfd_write(wake_.get(), 1); },
                  .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); },
                  .progressed = [this] { ::eventfd_write(wake_.get(), 1); }}),
-      pipeline_({client_.welcome.stream, options.chaos, launched.cache, checkpoints_, releaser_,
-                 outside_.names(), account_, Redo(temp.redo_log()),
+      pipeline_({daemon_.client().welcome.stream, options.chaos, launched.cache, checkpoints_,
+                 releaser_, outside_.names(), account_, Redo(temp.redo_log()),
                  [this](Batch batch) { send(std::move(batch)); }, [this] { receive_sinks(); },
-                 client_.welcome.round_trip},
+                 daemon_.client().welcome.round_trip},
                 *launched.first_boundary),
-      round_trip_(client_.welcome.round_trip),
+      round_trip_(daemon_.client().welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
   job().round_trip = round_trip_;
   if (options.explain) outside_.count_changed_folders();
@@ -79,7 +79,7 @@ void Supervisor::run() {
     const Time longest =
         declared_.is_changing() || temp_.is_changing() ? kLookAgainSoon : kHousekeeping;
     const timespec timeout = to_span(std::clamp<Time>(soonest - read_clock(), 0, longest));
-    pollfd sources[] = {{client_.socket.fd(), POLLIN},
+    pollfd sources[] = {{daemon_.fd(), POLLIN},
                         {front_.get(), POLLIN},
                         {wake_.get(), POLLIN},
                         {questions_.fd(), POLLIN},
@@ -117,6 +117,7 @@ void Supervisor::run() {
     if (status_ != kRunning && temp_.hand_back(ended_, now) &&
         !std::exchange(asked_for_totals_, true))
       send(AskLink{.is_final = true});
+    if (daemon_.is_down()) look_for_daemon();
     if (ended_ && !front_) temp_.end(), end_supervisor(0);
   }
 }
@@ -185,12 +186,16 @@ void Supervisor::keep_house(Time now) {
   temp_.keep_fresh();
   interrupts_.cancel_killed(now);
   pipeline_.advance();
-  if (trouble_since_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0)) {
-    if (now - trouble_since_ > kTroubleWorthTelling && !std::exchange(told_of_trouble_, true))
-      tell_user("waiting: " + trouble_);
+  const bool is_waiting =
+      trouble_since_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0 ||
+                         is_in_call_on_mount() || hand_overs_.is_busy());
+  waiting_since_ = is_waiting ? waiting_since_ ?: now : 0;
+  if (is_waiting) {
+    if (now - trouble_since_ > kTroubleWorthTelling) notice_.show("waiting: " + trouble_);
+    if (options_.patience_nanoseconds && now - waiting_since_ >= options_.patience_nanoseconds)
+      abandon_job("--patience has run out: " + trouble_);
     give_up_if_told_to(now);
-  } else if (trouble_since_ && (is_in_call_on_mount() || hand_overs_.is_busy())) {
-    give_up_if_told_to(now);
+    if (options_.is_shell && waiting_since_ != now) interrupts_.make_guessers_wait();
   }
   if (status_ == kRunning) send(AskLink{});
   if (std::optional<OpenFiles> files = open_files_.take()) send(std::move(*files));
@@ -221,39 +226,79 @@ JobReport Supervisor::report() const {
   return report;
 }
 
-void Supervisor::send(ToDaemon message) {
-  // If the daemon has gone, reading from it says so.
-  sender_.post(
-      [this, message = std::move(message)] { std::ignore = client_.socket.send(message); });
+void Supervisor::hear_daemon() {
+  const std::optional<ToJob> message = daemon_.receive();
+  message ? hear(*message) : note_lost_daemon();
 }
 
-void Supervisor::hear_daemon() {
-  const auto message = client_.socket.receive();
-  if (!message) abandon_job(message.error().message);
-  if (const auto* verdict = std::get_if<Verdict>(&*message)) {
+void Supervisor::note_trouble(const std::string& trouble) {
+  if (trouble.empty()) notice_.end();
+  trouble_since_ = trouble.empty() ? 0 : trouble_since_ ?: read_clock();
+  trouble_ = trouble;
+  pipeline_.hold_back(!trouble_.empty());
+}
+
+void Supervisor::note_lost_daemon() {
+  note_trouble("the client daemon has stopped");
+  // Their files have died with the mount, and they may never look at what `close` says.
+  const JobLock lock;
+  job().processes.for_each([&](const Process& process) {
+    if (process.is_outside && process.state == Process::State::running)
+      plain_programs_loss_ = ENOTCONN;
+  });
+}
+
+void Supervisor::look_for_daemon() {
+  if (asked_for_totals_ && front_) finish_command({});
+  if (daemon_.has_found_successor()) {
+    const JobClient& client = daemon_.client();
+    const NewExitFile news{client.welcome.exit_ticket};
+    if (front_ &&
+        send_descriptor(front_.get(), &news, sizeof news, client.socket.exit_file().get(), 0) < 0)
+      abandon_job("cannot tell `ahead run` of the new client daemon");
+    awaits_front_ = true;
+  }
+  if (awaits_front_ && !front_) resume();
+}
+
+void Supervisor::resume() {
+  awaits_front_ = false;
+  asked_for_inos_ = true;  // some follow the welcome
+  const std::vector<ToJob> news = daemon_.resume();
+  if (temp_.redo_log() && temp_.place()) send(GuardedFolder{temp_.place()->path});
+  open_files_ = {};
+  questions_.ask_new_daemon();
+  note_trouble("");
+  pipeline_.note_groups(daemon_.client().welcome.groups_generation);
+  for (const ToJob& message : news) hear(message);
+  next_housekeeping_ = 0;
+}
+
+void Supervisor::hear(const ToJob& message) {
+  if (const auto* verdict = std::get_if<Verdict>(&message)) {
     if (verdict->outcome != Verdict::Outcome::passed) cuts_.note_failure(read_clock());
+    waiting_since_ = 0;  // the trouble may be with a volume that only another job uses
     pipeline_.judge(*verdict, round_trip_);
-  } else if (const auto* supplied = std::get_if<Supplied>(&*message)) {
+  } else if (const auto* supplied = std::get_if<Supplied>(&message)) {
     questions_.pass_back(*supplied);
-  } else if (const auto* report = std::get_if<LockReport>(&*message)) {
-    questions_.pass_back(*report, client_.welcome.stream);
-  } else if (const auto* share = std::get_if<UndoShare>(&*message)) {
+  } else if (const auto* report = std::get_if<LockReport>(&message)) {
+    questions_.pass_back(*report, daemon_.client().welcome.stream);
+  } else if (const auto* share = std::get_if<UndoShare>(&message)) {
     const JobLock lock;
     job().settings.max_undo = std::clamp(share->bytes, kLeastMaxUndo, options_.max_undo);
     job().journal.progress.notify();
-  } else if (const auto* range = std::get_if<InoRange>(&*message)) {
+  } else if (const auto* range = std::get_if<InoRange>(&message)) {
     const JobLock lock;
     job().inos.spare = {range->first, range->first + range->count};
     job().journal.progress.notify();
     asked_for_inos_ = false;
-  } else if (const auto* link = std::get_if<LinkReport>(&*message)) {
+  } else if (const auto* link = std::get_if<LinkReport>(&message)) {
     job().round_trip = round_trip_ = link->round_trip;
     if (link->user != job().settings.user) job().settings.user.regroup(link->user);
     pipeline_.note_groups(link->groups_generation);
-    told_of_trouble_ &= link->trouble == trouble_;
-    trouble_since_ = link->trouble.empty() ? 0 : trouble_since_ ?: read_clock();
-    trouble_ = link->trouble;
-    pipeline_.hold_back(!trouble_.empty());
+    note_trouble(link->trouble);
+    const auto is_plain = [this](uint32_t pid) { return questions_.has_launched(pid_t(pid)); };
+    if (std::ranges::any_of(link->losers, is_plain)) plain_programs_loss_ = link->loss;
     if (link->space) {
       const JobLock lock;
       note_space(*link->space);
@@ -310,6 +355,7 @@ void Supervisor::hear_front() {
     restore_terminal(::getpid());
     end_supervisor(125);
   }
+  if (signal.number == 0) return resume();
   if (bit_of(signal.number) & kInterrupts) told_to_end_ = {signal.number, read_clock()};
   const JobLock lock;
   if (job().first_process && signal.is_for_command) job().first_process->send(signal.number);
@@ -350,10 +396,7 @@ void Supervisor::finish_command(const LinkReport& link) {
     if (reason.total) account_.waits[reason.name] = reason.total;
   }
   int status = status_;
-  const auto is_plain = [this](uint32_t pid) {
-    return questions_.has_launched(static_cast<pid_t>(pid));
-  };
-  int loss = std::ranges::any_of(link.losers, is_plain) ? link.loss : 0;
+  int loss = plain_programs_loss_;
   if (const JobLock lock; job().lost_stores.count > 0) loss = job().lost_stores.latest[0].error;
   if (status == 0 && loss != 0) {
     tell_user(lost_writes(loss).message);

@@ -7,6 +7,7 @@
 
 #include "run/policy/cuts.h"
 #include "run/supervisor/batches/pipeline.h"
+#include "run/supervisor/daemon_line.h"
 #include "run/supervisor/hand_overs.h"
 #include "run/supervisor/interrupts.h"
 #include "run/supervisor/open_files.h"
@@ -16,6 +17,7 @@
 #include "run/supervisor/start/client.h"
 #include "run/supervisor/start/huge_pages.h"
 #include "run/supervisor/start/launch.h"
+#include "run/supervisor/start/notice.h"
 
 namespace ahead::run {
 
@@ -23,6 +25,12 @@ namespace ahead::run {
 struct FrontSignal {
   int number;
   bool is_for_command;  // false if it came from the terminal, which has told the command itself
+};
+
+// From the supervisor, in place of a status, and with a new daemon's exit file. `ahead run` holds
+// that, and answers with a FrontSignal of 0.
+struct NewExitFile {
+  uint64_t ticket;
 };
 
 class Supervisor {
@@ -41,16 +49,21 @@ class Supervisor {
   void keep_house(Time now);
 
   void hear_daemon();
+  void hear(const ToJob& message);
+  void note_trouble(const std::string& trouble);
+  void note_lost_daemon();
+  void look_for_daemon();
+  void resume();
   void hear_front();
   void give_up_if_told_to(Time now);
   void receive_sinks();
-  void send(ToDaemon message);
+  void send(ToDaemon message) { daemon_.send(std::move(message)); }
 
   JobReport report() const REQUIRES_JOB_LOCK;
   void finish_command(const LinkReport& link);
 
   const JobOptions options_;
-  JobClient client_;
+  DaemonLine daemon_;
   TempGuard& temp_;
   Questions questions_;
   Fd sinks_;
@@ -59,7 +72,6 @@ class Supervisor {
   Account account_;
   OpenFileSurvey open_files_;
   Checkpoints checkpoints_;
-  Worker sender_;
   Worker killer_;
   HugePages huge_pages_{Fd(kIndexFd)};
   DeclaredFolders declared_{options_.private_folders};
@@ -76,7 +88,10 @@ class Supervisor {
   bool asked_for_inos_ = true;
   std::string trouble_;
   Time trouble_since_ = 0;  // 0 while the servers answer
-  bool told_of_trouble_ = false;
+  Time waiting_since_ = 0;  // in that trouble
+  Notice notice_;
+  int plain_programs_loss_ = 0;  // see LinkReport::loss
+  bool awaits_front_ = false;    // see NewExitFile
   struct {
     int signal = 0;
     Time at = 0;

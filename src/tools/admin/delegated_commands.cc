@@ -10,6 +10,7 @@ std::vector<Command> delegated_commands() {
       {"--wait", "Turn speculation off: every call waits for the server"},
       {"--relay-output", "Let output lag behind the share, so that printing costs no round trips"},
       {"--max-undo SIZE", "Cap the job's unconfirmed state", format_size(kDefaultMaxUndo)},
+      {"--patience TIME", "End the job once it has waited so long for the servers or the daemon"},
       {"--private FOLDER", "Declare that only jobs use this local folder, such as a tool's cache"},
       {"--stats FILE", "Write the job's figures as JSON when it ends"},
       {"--explain", "End by saying where the time went, and what caused each rollback"},

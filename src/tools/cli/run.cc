@@ -18,6 +18,10 @@ Status set_option(std::string_view name, std::string_view value, JobOptions& opt
         std::filesystem::absolute(value, ignored);
   } else if (name == "--private") {
     options.private_folders.emplace_back(value);
+  } else if (name == "--patience") {
+    const auto time = parse_duration(value);
+    if (!time || time->count() <= 0) return Error{EINVAL, "--patience takes a time, such as 90s"};
+    options.patience_nanoseconds = time->count();
   } else if (name == "--max-undo") {
     const auto size = parse_size(value);
     if (!size) return Error{EINVAL, "--max-undo: " + size.error().message};
@@ -51,7 +55,7 @@ Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
       continue;
     }
     if (name != "--stats" && name != "--trace" && name != "--max-undo" && name != "--chaos" &&
-        name != "--private") {
+        name != "--private" && name != "--patience") {
       return Error{EINVAL, "unknown option " + std::string(word)};
     }
     const bool joined = name != word;

@@ -10,7 +10,7 @@
 #include "base/program.h"
 #include "wire/local/mount_table.h"
 #include "wire/local/temp_folder.h"
-#include "wire/protocol/by_inode.h"
+#include "wire/protocol/local.h"
 #include "wire/trust/register.h"
 
 namespace ahead::tools::lab {
@@ -110,6 +110,7 @@ Status kill_clients(const Lab& lab) {
   Status outcome;
   for (const std::string& name : lab.clients()) {
     lab.client(name).kill();
+    ::unlink(lab.path(name + "/state/" + kSocketName).c_str());  // or its jobs would wait for it
     std::ignore = detach_mount(lab.path(name + "/state/" + kGateName));  // it may be gone already
     if (Status unmounted = unmount(lab.path(name + "/mnt")); !unmounted) outcome = unmounted;
   }

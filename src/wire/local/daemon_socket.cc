@@ -60,6 +60,8 @@ Status DaemonSocket::send(const ToDaemon& message, const std::function<Status()>
   return {};
 }
 
+bool DaemonSocket::has_gone(const Error& error) { return error.message == daemon_gone().message; }
+
 Result<uint32_t> DaemonSocket::receive_length() {
   uint32_t length = 0;
   while (length == 0) {

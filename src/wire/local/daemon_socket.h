@@ -18,6 +18,8 @@ class DaemonSocket {
   Status send(const ToDaemon& message, const std::function<Status()>& receive_one = {});
   // A JobRefused comes as an error.
   Result<ToJob> receive();
+  // Whether the error is the end of the connection, rather than a refusal.
+  static bool has_gone(const Error& error);
   // The file to map for a CacheView, as a new description. Needs a JobWelcome to have come.
   Result<Fd> open_index() const;
   // The same for the LeaseUses, if JobWelcome::lease_reader is set.

@@ -80,6 +80,7 @@ struct LeaseTable {
   // Add it to the kernel's time of day for the share's. It is here so that jobs and the mount
   // follow a step of the share's clock at the same moment.
   std::atomic<Time> clock_offset;
+  std::atomic<bool> has_stopped;  // set before the daemon unmounts
   // The files to which the mount has taken writes that the cache does not show yet.
   FileFilter<256> unsaved;
   alignas(64) Entry entries[kLeaseSlots];

@@ -83,6 +83,11 @@ void RedoLog::trim(uint64_t released) {
   }
 }
 
+void RedoLog::change_stream(StreamId stream, uint64_t last_saved) {
+  header_->applied = last_saved;
+  std::atomic_ref(header_->stream).store(stream);
+}
+
 void RedoLog::note_made(uint64_t at) { header_->made = at; }
 
 }  // namespace ahead::inline wire

@@ -58,6 +58,7 @@ struct RedoHeader {
   StreamId stream{};
   std::atomic<uint64_t> made;        // every change up to this place has been
   std::atomic<uint64_t> start, end;  // of the frames, each of which follows its length
+  std::atomic<uint64_t> applied;     // the last batch to be saved on the job's earlier streams
 };
 
 // Writes a frame at that offset, and returns where it ends. It counts once the header says so.
@@ -79,6 +80,8 @@ class RedoLog {
   void trim(uint64_t released);
   // Every change up to here has been made. Any thread may call it.
   void note_made(uint64_t at);
+  // The old one has been fenced.
+  void change_stream(StreamId stream, uint64_t last_saved);
 
  private:
   struct Unmap {

@@ -165,7 +165,7 @@ class Recovery {
 
   Status run(const TempPlace& place, const FenceStreamIn& fence) {
     AHEAD_TRY(read_frames());
-    uint64_t applied = 0;
+    uint64_t applied = header_.applied;
     for (const VolumeId volume : volumes_in_doubt()) {
       const auto last = fence(header_.stream, volume);
       AHEAD_TRY(last);

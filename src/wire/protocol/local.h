@@ -24,14 +24,25 @@ inline constexpr uint32_t kLocalProtocolVersion = 101 * kNewestVersion + 5;
 // Release 0.2's. Its messages are still answered, as they differ only by added fields. But it is
 // given none of the daemon's memory, so its `ahead run` starts no job.
 inline constexpr uint32_t kFormerLocalProtocolVersion = 101 * 7 + 3;
+// A running job outlasts an upgrade that leaves the daemon's memory laid out as it was.
+constexpr bool has_our_layout(uint32_t version) {
+  return version <= kLocalProtocolVersion && version % 101 == kLocalProtocolVersion % 101;
+}
+// As AssumedGroups::generation: one that an earlier daemon counted.
+inline constexpr uint64_t kUnknownGroups = UINT64_MAX;
 
 // The first message. Answered at once, from what the daemon knows.
 struct JobHello {
   uint32_t version = kLocalProtocolVersion;
   std::string folder;   // where the job starts, relative to the mount
   std::string command;  // for `ahead status`, and as a key for what to prefetch
+  // The job had this from an earlier daemon: see run/supervisor/rejoin.h. A Batch of that stream is
+  // one that has been saved, and is sent only for its verdict.
+  std::optional<StreamId> former_stream;
+  bool is_patient = false;  // it waits for the servers beyond the client's `patience`
 
   AHEAD_FIELDS(version, folder, command)
+  AHEAD_ADDED_FIELDS(former_stream, is_patient)
 };
 
 // Inode numbers for the job alone. One follows the welcome, and one answers each MoreInos.
@@ -67,10 +78,13 @@ struct JobWelcome {
   bool cannot_move_locks = false;  // some are too old for Mutation::kTakeOver
   // If not 0, a last descriptor has come, of the exit file: see wire/local/exit_hold.h.
   uint64_t exit_ticket = 0;
+  ClusterId cluster{};
+  bool has_gone_back = false;  // some volume has lost changes that an earlier daemon had seen
 
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
                plain_programs, user_namespace, clock, lease_reader, boot_time)
-  AHEAD_ADDED_FIELDS(groups_generation, cannot_fence, cannot_move_locks, exit_ticket)
+  AHEAD_ADDED_FIELDS(groups_generation, cannot_fence, cannot_move_locks, exit_ticket, cluster,
+                     has_gone_back)
 };
 
 // The job has a guarded $TMPDIR at this place: see wire/local/temp_folder.h. If it leaves it so,
@@ -154,8 +168,7 @@ struct LinkReport {
   Time clock_offset = 0;           // as in JobWelcome
   Identity user;                   // likewise
   uint64_t groups_generation = 0;  // likewise
-  // The rest is only in the answer to a final AskLink.
-  bool is_final = false;
+  bool is_final = false;           // as its AskLink was
   // Writes on the plain mount that were lost, which only a `close` has heard of: an errno, and the
   // processes that closed, with their ancestors below the job. Each is as it numbers itself.
   int32_t loss = 0;
@@ -189,11 +202,19 @@ struct OpenFiles {
   AHEAD_FIELDS(inos)
 };
 
+// The job may have seen later versions of these than the cache has. Unanswered.
+struct OutdatedInodes {
+  std::vector<Ino> inos;
+
+  AHEAD_FIELDS(inos)
+};
+
 // Every Batch gets one Verdict, in order, across reconnects and failovers. By the time the job has
 // it, the cache shows a passed batch's names, inodes and bytes, and no longer shows the facts that
 // a failed batch was wrong about.
-using ToDaemon = std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm,
-                              AskLock, AskServers, OpenFiles, GuardedFolder, AskWarnings, Mark>;
+using ToDaemon =
+    std::variant<JobHello, Batch, Want, MoreInos, AskLink, JobReport, AskStatus, Warm, AskLock,
+                 AskServers, OpenFiles, GuardedFolder, AskWarnings, Mark, OutdatedInodes>;
 using ToJob =
     std::variant<JobWelcome, Verdict, Supplied, InoRange, LinkReport, JobRefused, ClientStatus,
                  WarmProgress, LockReport, UndoShare, Reply, Warning, WarningEnd>;

@@ -11,7 +11,6 @@ import time
 HELLO, BATCH, WANT, MORE_INOS, ASK_LINK, REPORT, ASK_STATUS, WARM, ASK_LOCK, ASK_SERVERS, OPEN_FILES = range(11)
 CREATE, LINK, REMOVE, RENAME, SET_ATTRIBUTES, RESIZE, WRITE, ZERO, SET_XATTRS, LOCK = range(10)
 FIRST_VERB, FETCH_TREE, LIST_QUOTAS, WORD = 8, 3, 16, 2**64
-LEASE_READER = -2  # its place in a welcome that has no added fields
 address, version = f"/proc/self/fd/{os.open(sys.argv[1], os.O_PATH)}/socket", int(sys.argv[2])
 
 
@@ -41,6 +40,12 @@ def welcome(daemon, command=b"x"):
     kind, *body = daemon.recv(length, socket.MSG_WAITALL)
     assert kind == 0, "not welcomed"
     return [sum((byte & 127) << 7 * at for at, byte in enumerate(one)) for one in re.findall(rb"[\x80-\xff]*[\0-\x7f]", bytes(body))]
+
+
+def lease_reader(daemon):
+    """It comes just before the daemon's reading of the clock."""
+    before, numbers, after = time.clock_gettime_ns(time.CLOCK_BOOTTIME), welcome(daemon), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+    return next(reader for reader, clock in zip(numbers, numbers[1:]) if before <= clock <= after)
 
 
 def greet(daemon, command=b"x"):
@@ -155,9 +160,9 @@ def outlive_readers():
     """Prints the lease readers of a job that stays, of the next, and of the first that is given a low number again."""
     def next_reader():
         with connect() as daemon:
-            return welcome(daemon)[LEASE_READER]
+            return lease_reader(daemon)
     with connect() as staying:
-        first, second = welcome(staying)[LEASE_READER], next_reader()
+        first, second = lease_reader(staying), next_reader()
         print(first, second, next(reader for reader in iter(next_reader, None) if first <= reader <= second))
 
 

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "run/runtime/kernel/descriptor.h"
+#include "run/runtime/kernel/followed_cache.h"
 #include "run/runtime/kernel/thread.h"
 #include "run/state/large_checkpoints.h"
-#include "wire/local/cache_view.h"
 
 namespace ahead::run {
 
@@ -89,7 +89,8 @@ struct SpawnInheritedState : ExecPersistentState {
   Process* actor;
   pid_t real_pid;
   pid_t supervisor;  // spares a clone that parks from mapping the job's memory
-  CacheView cache;
+  FollowedCache cache;
+  uint32_t restarts_followed;
   bool has_lease_uses;  // it has mapped them
   uint64_t real_pipes_noticed;
   uint64_t locks_noticed;

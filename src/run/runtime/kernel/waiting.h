@@ -20,6 +20,7 @@ class HOLDS_JOB_LOCK JobLock {
     job().journal.touch_tail();
     if (!job().lock.spin_to_acquire(program().real_pid)) sleep_for_lock();
     set_holding(true);
+    follow_daemon();
   }
   JobLock(const JobLock&) = delete;
   ~JobLock() RELEASES_JOB_LOCK {

@@ -34,7 +34,7 @@ bool attach_to_cache(Program& mine) {
   const long index = sys(SYS_mmap, kIndexAddress, job().settings.index_bytes, PROT_READ,
                          MAP_SHARED | MAP_FIXED_NOREPLACE, kIndexFd, 0);
   mine.supervisor = job().settings.supervisor;
-  mine.cache = CacheView(reinterpret_cast<void*>(index));
+  mine.cache = FollowedCache(reinterpret_cast<void*>(index));
   return index >= 0;
 }
 

@@ -188,6 +188,7 @@ static bool may_change_open_files(const SyscallArgs& call) {
 
 static long run_call(const SyscallArgs& call) {
   attend();
+  follow_daemon();
   settle_ignored_signals();
   notice_real_pipes();
   notice_locks();

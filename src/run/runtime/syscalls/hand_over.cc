@@ -49,6 +49,7 @@ bool has_kernel_locks_on(FileId file) {
 
 // Opened by number, it would have the folder of all numbers for its "..".
 long open_folder_by_path(const Descriptor& folder, const Path& path) {
+  AHEAD_PASS(await_daemon());
   const MayWaitOnMount waiting;
   const long real = open_own(path.c_str(), folder.flags() | O_DIRECTORY);
   struct stat status;

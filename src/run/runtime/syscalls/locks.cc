@@ -33,7 +33,7 @@ long lend_folder(int fd) {
   path.assign("");
   const long named = append_path_of({.ino = folder.ino, .mount = folder.mount}, path);
   if (named < 0) return named == kRestart ? named : 0;
-  AHEAD_PASS(wait_until_files_committed(kFolderLock));
+  AHEAD_PASS(wait_until_files_committed(kFolderLock) ?: await_daemon());
   const OwnedFd real([&] {
     const MayWaitOnMount waiting;
     return folder.has_kernels_offset ? open_own([&] { return sys(SYS_fcntl, fd, F_DUPFD, 0); })

@@ -21,7 +21,7 @@ namespace ahead::run {
 namespace {
 
 // Leaves it in target.status. `wanted` is as for statx.
-long get_status(Target& target, unsigned wanted = STATX_BASIC_STATS) {
+long find_status(Target& target, unsigned wanted) {
   if (!target.in_share && is_inherited_from_share(descriptor(target.fd)))
     return stat_inherited_from_share(target.fd, target.status);
   if (!target.in_share) {
@@ -45,6 +45,13 @@ long get_status(Target& target, unsigned wanted = STATX_BASIC_STATS) {
   if (target.fd < 0) return 0;
   AHEAD_PASS(await_verdict());
   descriptor(target.fd).validated = {target.inode.content_version};
+  return 0;
+}
+
+long get_status(Target& target, unsigned wanted = STATX_BASIC_STATS) {
+  AHEAD_PASS(find_status(target, wanted));
+  if (target.status.st_dev == job().settings.device)
+    target.status.st_dev = job().settings.shown_device;
   return 0;
 }
 
@@ -239,7 +246,7 @@ long sys_statx(int base, const char* path, int flags, unsigned mask, struct stat
   }
   AHEAD_PASS(get_status(target, mask));
   struct statx answer = to_statx(target.status);
-  if (!target.in_share && target.status.st_dev != job().settings.device)
+  if (!target.in_share && target.status.st_dev != job().settings.shown_device)
     AHEAD_PASS(add_kernels_extras(target, mask, answer));
   return give(status, answer);
 }

@@ -27,6 +27,8 @@ long with_segment(uint32_t segment, auto use) {
   path.assign(job().settings.segments.text());
   path.append(Decimal(segment));
   const OwnedFd opened(open_own(path.c_str(), O_RDONLY));
+  // Another daemon's segment of that number holds other chunks.
+  if (program().restarts_followed != job().daemon.restarts) return -ENOENT;
   AHEAD_PASS(opened.get());
   const int place = kFirstSegmentFd + slot;
   if (!is_borrowed(place) && sys(SYS_dup3, opened.get(), place, 0) >= 0) kept = segment;

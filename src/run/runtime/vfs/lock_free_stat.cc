@@ -59,6 +59,7 @@ bool look_up(int base, std::string_view path, bool follows, Inode& inode) {
   const Program& mine = program();
   if (mine.forbids_lock_free_stats || mine.pinned.ino != Ino::none || actor().back_off_for > 0)
     return false;
+  if (mine.restarts_followed != job().daemon.restarts) return false;
   if (mine.shares_memory || may_load_from_outsiders()) return false;  // see mappings_after_call()
   if (have_mounts_changed() || !job().mounts.inner().empty()) return false;
   const Position after = job().journal.published();

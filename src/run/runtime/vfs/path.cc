@@ -35,6 +35,10 @@ std::string_view plain_last_name(std::string_view path) {
 }
 
 void set_path_by_inode(Path& path, Ino ino) {
+  if (is_daemon_away() && !thread().holds_job_lock) {
+    thread().stall.may_yield = false;
+    while (await_daemon() < 0) continue;
+  }
   require_uncovered_share();
   path.assign(job().settings.mount.text());
   if (ino == Ino::root) return;

@@ -181,6 +181,11 @@ class Walk::Cursor {
     return here.id.device == job().settings.device ? kInShare : 0;
   }
 
+  bool leads_to_mount_point(std::string_view name) const {
+    const std::string_view point = job().settings.mount.text();
+    return name == last_name_of(point) && place.text() == point.substr(0, point.rfind('/'));
+  }
+
   long go_down(std::string_view name, bool is_last) {
     if (knows_place_ && place.length == 0 && name == "proc" && rest.size() > 1 && !is_last)
       return kInProc;
@@ -197,6 +202,8 @@ class Walk::Cursor {
     if (held.is_held) found = {FileId::of(status), status.st_mode};
     const long error = held.is_held ? 0 : glimpse(base_, route.c_str(), found);
     const bool in_share = error == 0 && found.id.device == job().settings.device;
+    if (!in_share && is_daemon_away() && leads_to_mount_point(name))
+      return await_daemon() ?: kRestart;
     if (is_last && !in_share) return route.cut_to(route_before), 0;
     AHEAD_PASS(error);
     if (S_ISLNK(found.mode) && !in_share) return follow_link(held.is_held, found.id, route_before);

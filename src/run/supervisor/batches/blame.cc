@@ -70,6 +70,10 @@ void blame_refusal(const JournalStep& step, std::span<const JournalStep> earlier
   blame.wrong.push_back(step);
   blame.causes.push_back(
       {file, mutation.verb == Verb::lock ? "was locked" : "was refused: " + reason});
+  // A volume may not know a number that an earlier daemon gave out. The next try has a new one.
+  if (mutation.verb == Verb::create && number_within_volume(mutation.ino) < job().settings.stream &&
+      error == EINVAL)
+    return;
   if (mutation.verb == Verb::lock) blame.stale_facts.push_back(key_of_locks(mutation.ino));
   if ((mutation.verb == Verb::write && error != kWallIsChanging) || error == EDQUOT ||
       error == ENOSPC)

@@ -42,17 +42,25 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   for (const std::string& word : options.command)
     hello.command += (hello.command.empty() ? "" : " ") + word;
   hello.command.resize(std::min(hello.command.size(), kMaxPath));
+  hello.is_patient = true;
   AHEAD_TRY(socket->send(hello));
   auto answer = socket->receive();
   AHEAD_TRY(answer);
   auto* welcome = std::get_if<JobWelcome>(&*answer);
   if (!welcome) return Error{EPROTO, "the client daemon did not welcome the job"};
-  return JobClient{std::move(mount), std::move(*mounts), std::move(*socket), std::move(*welcome)};
+  return JobClient{std::move(mount), std::move(*mounts), std::move(*socket), std::move(*welcome),
+                   std::move(hello)};
 }
 
 Result<Fd> JobClient::hold_exit(uint64_t flags) const {
   if (welcome.exit_ticket == 0) return Fd();
   return wire::hold_exit(socket.exit_file(), welcome.exit_ticket | flags);
+}
+
+Status JobClient::attach_supervisor() {
+  if (welcome.exit_ticket == 0) return {};
+  AHEAD_TRY(assign(mount_root, open_file(mount.point, O_PATH)));
+  return assign(exit_hold, hold_exit());
 }
 
 Error lost_writes(int error) {

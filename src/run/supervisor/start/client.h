@@ -17,11 +17,16 @@ struct JobClient {
   std::string why_paths_need_kernel() const;
   // See wire/local/exit_hold.h.
   Result<Fd> hold_exit(uint64_t flags = 0) const;
+  // Sets `exit_hold` and `mount_root`.
+  Status attach_supervisor();
 
   MountEntry mount;                 // of the whole share
   std::vector<MountEntry> aliases;  // the other places where it, or a part of it, is mounted
   DaemonSocket socket;
   JobWelcome welcome;
+  JobHello hello;
+  // The supervisor's. Without the second, another file system could get a dead mount's device.
+  Fd exit_hold, mount_root;
 };
 
 // For LinkReport::loss.

@@ -139,7 +139,7 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
 }
 
 // Empty if the supervisor ended without a status.
-std::optional<int> await_status(const Fd& supervisor, const Signals& signals) {
+std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Fd& exit_hold) {
   // For a user who will not wait even for the command to clean up, or for its output to be read.
   constexpr int kInterruptsToGiveUp = 3;
   Time last_interrupt = 0;
@@ -147,9 +147,19 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals) {
     pollfd sources[] = {{supervisor.get(), POLLIN}, {signals.fd(), POLLIN}};
     ::poll(sources, std::size(sources), -1);
     if (sources[0].revents) {
-      int status;
-      if (::read(supervisor.get(), &status, sizeof status) != sizeof status) return std::nullopt;
-      return status;
+      union {
+        int status;
+        NewExitFile news;
+      } said;
+      int passed;
+      const long got = receive_with_descriptor(
+          supervisor.get(), {reinterpret_cast<char*>(&said), sizeof said}, passed, 0);
+      if (got == sizeof said.status) return said.status;
+      if (got != sizeof said.news) return std::nullopt;
+      // If that fails, the new daemon has gone too.
+      std::ignore = assign(exit_hold, hold_exit(Fd(passed), said.news.ticket | kUnlessDetached));
+      const FrontSignal answer{};
+      ::send(supervisor.get(), &answer, sizeof answer, MSG_NOSIGNAL);
     }
     if (!sources[1].revents) continue;
     const signalfd_siginfo info = signals.next();
@@ -192,13 +202,13 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
     supervise(options, std::move(client), temp, signals.original_mask(), std::move(theirs), start);
   }
   theirs = Fd();
-  const Result<Fd> hold = client.hold_exit(kUnlessDetached);
+  Result<Fd> hold = client.hold_exit(kUnlessDetached);
   if (!hold && temp) clean_up(*temp);
   AHEAD_TRY(hold);
   client.socket.close_passed();
   ::send(ours.get(), "", 1, MSG_NOSIGNAL);
 
-  const std::optional<int> status = await_status(ours, signals);
+  const std::optional<int> status = await_status(ours, signals, *hold);
   if (!status || WIFSIGNALED(*status)) restore_terminal(supervisor);
   if (status) return *status;
   int ending = 0;

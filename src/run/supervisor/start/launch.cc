@@ -134,7 +134,7 @@ void fill_settings(const JobOptions& options, const JobClient& client, const Tem
   // since every call then traps: traps took 4 of the 20 CPU-seconds that the first version added to
   // a build, and 0.7 with patched code. See journal/interception.md.
   settings.patches_code = !std::getenv("AHEAD_NO_FAST_PATH");
-  settings.device = client.mount.device;
+  settings.shown_device = settings.device = client.mount.device;
   std::ignore = ::getentropy(&settings.cookie_seed, sizeof settings.cookie_seed);
   std::memcpy(&settings.signal_mask, &mask, sizeof settings.signal_mask);
   temp.fill_settings(!client.welcome.cannot_fence);
@@ -260,12 +260,12 @@ Result<Launched> launch(const JobOptions& options, JobClient& client, const Temp
   job().processes.name(first);
 
   std::set<int> kept(keep.begin(), keep.end());
-  kept.insert({STDERR_FILENO, kNotesFd, kIndexFd, kRuntimeFd, notes->get(), sinks->get()});
+  kept.insert(
+      {STDERR_FILENO, kNotesFd, kSinksFd, kIndexFd, kRuntimeFd, notes->get(), sinks->get()});
   kept.insert(mounts->release());
   // Until we have ended, nobody can reap the processes that outlive `ahead run` either.
-  Result<Fd> exit_hold = client.hold_exit();
-  AHEAD_TRY(exit_hold);
-  if (*exit_hold) kept.insert(exit_hold->release());
+  AHEAD_TRY(client.attach_supervisor());
+  if (client.exit_hold) kept.insert({client.exit_hold.get(), client.mount_root.get()});
   client.socket.close_passed();
   for (const int fd : own_terminal().descriptors()) kept.insert(fd);
   own_terminal().send_notices_to_copier();

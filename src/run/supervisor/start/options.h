@@ -27,6 +27,10 @@ struct JobOptions {
   // command's output. Turn it on when a job is slow: it traced 58 s of one build's 66 to their
   // cause. Its own cost was not measured. See journal/local-locks.md.
   bool explain = false;
+  // The job is ended once it has waited so long for the servers or the daemon. It is off, at 0,
+  // since an outage would then take a shell and an editor's text with it. It gains no speed. Set it
+  // for a script that has something better to do than wait. See journal/outlasting-outages.md.
+  int64_t patience_nanoseconds = 0;
   uint64_t max_undo = kDefaultMaxUndo;
   // The chance that a process's guesses in one batch include a wrong one. It gains rollbacks on
   // demand, and is off since they only slow a job, by how much was not measured. Turn it on in

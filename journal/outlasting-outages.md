@@ -1,0 +1,45 @@
+# An outage costs time, and not the shell
+
+## The problem
+
+In a trial of a working day, a cut of 330 s killed four shells of five, with an editor's unsaved text. A restart of the daemon killed even an idle one. A notice was drawn over vim.
+
+## The link
+
+`patience` failed all of a link's work. It now spares the streams of living jobs. A fetch may serve the mount too, so it still fails, and the daemon asks again for the job.
+Raising the default would have taken the mount's `EIO` away too, which is promised. A script that wants a limit gives `--patience`.
+
+Reading for this found that a batch's life was twice the wait for the last verdict. After a night's cut, a kill could have taken sixteen hours. A wait now counts for at most four lives.
+
+## The daemon
+
+[`DaemonLine`](../src/run/supervisor/daemon_line.h) keeps unanswered batches, so the pipeline sees only a slow link. Four things tie a job to its daemon.
+
+| Tie | Options | Chosen, and why |
+|---|---|---|
+| Its stream | Move it to the new session; or fence it and take a new one | The fence. It needs no change to the servers. Moving it would also keep the job's locks, but a volume refuses another session's numbers on purpose |
+| The cache's index | The new daemon adopts the old memory; or each process maps the new | The second. On a shared host, root's daemon must not take memory from a user. The descriptors lie in sockets that all processes have, and are read with `MSG_PEEK`, so a checkpoint can follow hours later |
+| What the cache held | Empty it; refresh open files; or compare the two indexes | Comparing. A killed daemon's successor starts from an older copy, and a read of an open file is no guess. The list of open files misses those of checkpoints, and emptying makes a clean restart cold |
+| The mount's device | Show the new one; or go on showing the first | The first, or `du -x` and `rsync -x` would skip everything |
+
+Holding `/dev/fuse` for the next daemon was not built. It would need every handle and lock restored, and calls on a dead mount are promised to fail.
+
+**Our wrong guess** was that a dead mount's device number stays unused. After a second restart the daemon's read-only gate got it, and a write in the job gave `EROFS`. The supervisor now keeps the old mount's root open.
+
+A stopped daemon leaves a bare folder, where a path through a link would find nothing. So it sets a flag in the index before it unmounts, and such a path waits.
+
+Without a restart, this costs a process one load of a shared word for each look in the cache, and the supervisor a copy of each batch until its verdict. Neither was timed.
+
+## The prompt
+
+With the link cut, a background `cat` of a cached file froze the shell: none of six commands answered. We suspected held output, but it happened with `>/dev/null` too. bash reaps the child, and so comes to depend on its guess.
+`ahead shell` now rolls such processes back, by the means that Ctrl-C uses, and has them ask the servers. `ahead run` still runs ahead up to its cap, since no prompt is at stake.
+
+## What remains
+
+- A job that has lost a lock ends as a whole. Ending only the holder needs a way to drop its writes, and those that took no checkpoint cannot be undone.
+- A change that was sent before the silence was noticed, or a write to an open file, cannot be taken back. If its process then ends, its shell's prompt waits for the link.
+- An upgrade that changes the layout of the index ends running jobs. Later versions with the same layout are let in, which no test can show yet.
+- No simulator has a daemon that restarts. The recorder's trial `restarted` has, with the planted bug `saved-batch-sent-to-the-next-daemon`.
+
+**Tests.** `tests/system/test_daemon_restarts.py` and `test_outages_in_a_shell.py`. Five tests that ended a job by ending its daemon now also remove its socket, and two that ended it by `patience` give `--patience`.

@@ -1,0 +1,152 @@
+#include "run/supervisor/daemon_line.h"
+
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include "fs/advisory_locks.h"
+
+namespace ahead::run {
+namespace {
+
+// It errs towards true. Whatever has been done under a lock comes before its release.
+bool counts_on_locks() REQUIRES_JOB_LOCK {
+  bool has_owner = false;
+  job().processes.for_each([&](const Process& process) {
+    for (const Hold& hold : process.holds) {
+      for (const auto& lock : hold.description->locks) has_owner |= lock.taken;
+    }
+  });
+  return (has_owner && job().locks.may_hold_any()) ||
+         job().journal.last_lock > job().journal.confirmed;
+}
+
+// A process takes its copy with MSG_PEEK, so one message serves them all.
+void offer_to_processes(int our_end, int their_end, const Fd& file) {
+  char byte = 0;
+  if (send_with_descriptor(our_end, {&byte, 1}, file.get(), 0) != 1)
+    abandon_job("cannot pass the new client daemon's cache to the job");
+  if (job().daemon.restarts > 0) ::recv(their_end, &byte, 1, MSG_DONTWAIT);
+}
+
+}  // namespace
+
+void DaemonLine::send(ToDaemon message) {
+  const auto shared = std::make_shared<ToDaemon>(std::move(message));
+  if (auto* batch = std::get_if<Batch>(shared.get())) {
+    batch->stream = client_.welcome.stream;
+    if (batch->after <= last_passed_before_) batch->after = 0;
+    if (batch->assumed_groups && job().journal.confirmed < groups_doubted_through_)
+      batch->assumed_groups->generation = kUnknownGroups;
+    unanswered_.push_back({shared});
+  }
+  if (auto* mark = std::get_if<Mark>(shared.get())) mark->stream = client_.welcome.stream;
+  // If the daemon has gone, reading from it says so.
+  if (!is_down_) sender_.post([this, shared] { std::ignore = client_.socket.send(*shared); });
+}
+
+void DaemonLine::note_verdict(const Verdict& verdict) {
+  std::erase_if(unanswered_, [&](const Unanswered& one) { return one.batch().id == verdict.id; });
+  if (verdict.outcome == Verdict::Outcome::passed) {
+    last_passed_ = std::max(last_passed_, verdict.id);
+    if (!verdict.inodes.empty()) last_saved_ = verdict.id;
+    return;
+  }
+  uint64_t failed = verdict.id;
+  for (Unanswered& later : unanswered_) {
+    if (later.batch().after == failed) later.is_doomed = true, failed = later.batch().id;
+  }
+}
+
+std::optional<ToJob> DaemonLine::receive() {
+  Result<ToJob> message = client_.socket.receive();
+  if (message) {
+    if (const auto* verdict = std::get_if<Verdict>(&*message)) note_verdict(*verdict);
+    return std::move(*message);
+  }
+  if (!DaemonSocket::has_gone(message.error())) abandon_job(message.error().message);
+  if (const JobLock lock; counts_on_locks())
+    abandon_job("the client daemon has stopped, and the job's locks have gone with it");
+  job().daemon.is_away = is_down_ = true;
+  Parting parting{client_.mount, client_.hello, client_.welcome};
+  // Their verdicts would tell the job nothing.
+  std::erase_if(unanswered_, [](const Unanswered& one) { return one.is_doomed; });
+  for (const Unanswered& one : unanswered_)
+    parting.unanswered.emplace_back(one.message, &one.batch());
+  const auto search = std::make_shared<std::packaged_task<Result<Rejoined>()>>(
+      [parting = std::move(parting)] { return rejoin(parting); });
+  search_ = search->get_future();
+  sender_.post([search] { (*search)(); });
+  return std::nullopt;
+}
+
+bool DaemonLine::has_found_successor() {
+  if (!search_.valid() || search_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    return false;
+  Result<Rejoined> joined = search_.get();
+  if (!joined) abandon_job(joined.error().message);
+  former_mounts_[job().daemon.restarts > 0] = std::move(client_.mount_root);
+  client_ = std::move(joined->client);
+  passed_ = std::move(joined->passed);
+  news_ = std::move(joined->news);
+  return true;
+}
+
+void DaemonLine::move_job_over() {
+  const JobWelcome& welcome = client_.welcome;
+  Settings& settings = job().settings;
+  const Result<Fd> index = client_.socket.open_index();
+  const Result<Fd> uses =
+      welcome.lease_reader ? client_.socket.open_lease_uses() : client_.socket.open_index();
+  if (!index || !uses || ::dup2(index->get(), kIndexFd) < 0 ||
+      ::mmap(reinterpret_cast<void*>(kIndexAddress), settings.index_bytes, PROT_READ,
+             MAP_SHARED | MAP_FIXED, kIndexFd, 0) == MAP_FAILED)
+    abandon_job(system_error("cannot map the new client daemon's cache").message);
+  client_.socket.close_passed();
+  offer_to_processes(notes_, kNotesFd, *index);
+  offer_to_processes(sinks_, kSinksFd, *uses);
+
+  job().daemon.restarts++;
+  // Processes read it without the lock, so it must never be empty.
+  const std::string segments = welcome.segments_folder + "/";
+  settings.segments.cut_to(segments.copy(settings.segments.bytes, kMaxPath - 1));
+  settings.stream = static_cast<uint64_t>(welcome.stream);
+  if (settings.lease_reader != LeaseReader{})
+    settings.lease_reader = LeaseReader{welcome.lease_reader};
+  settings.device = client_.mount.device;
+  job().mounts.changes++;
+  job().local.folders_changed++;
+  job().inos = {};
+
+  job().overlay.announce_writes_again();
+  for (const Region& region : job().regions.all()) {
+    struct flock lock = lock_for(AdvisoryLock::leased, region.file.ino, F_RDLCK);
+    if (region.file.ino != Ino::none && !region.is_revoked) ::fcntl(kIndexFd, F_OFD_SETLK, &lock);
+  }
+
+  // The new daemon counts the changes of the user's groups afresh.
+  if (settings.groups_generation != 0 || welcome.groups_generation != 0 ||
+      settings.user != welcome.user) {
+    settings.user.regroup(welcome.user);
+    groups_doubted_through_ = job().journal.close_batch().at;
+    job().journal.ask_to_close_batch(Journal::Urgency::due);
+  }
+  job().daemon.is_away = false;
+  job().journal.progress.notify();
+}
+
+std::vector<ToJob> DaemonLine::resume() {
+  {
+    const JobLock lock;
+    move_job_over();
+  }
+  for (const Verdict& verdict : passed_) note_verdict(verdict);
+  last_passed_before_ = last_passed_;
+  if (redo_log_) redo_log_->change_stream(client_.welcome.stream, last_saved_);
+  is_down_ = false;
+  for (Unanswered& one : std::exchange(unanswered_, {})) send(std::move(*one.message));
+  std::vector<ToJob> news = std::exchange(news_, {});
+  for (Verdict& verdict : std::exchange(passed_, {})) news.emplace_back(std::move(verdict));
+  return news;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,65 @@
+// The supervisor's line to the client daemon, which outlasts a restart of that daemon.
+//
+// To the rest of the job, a daemon that is away is a link that is down: each batch still gets one
+// verdict in the end. So unanswered batches are kept here. rejoin.h finds out which were saved, and
+// the others go to the new daemon. The job's processes then move over to its cache:
+// runtime/kernel/followed_cache.h.
+#pragma once
+
+#include <deque>
+#include <future>
+
+#include "run/supervisor/output/worker.h"
+#include "run/supervisor/rejoin.h"
+#include "run/supervisor/start/region.h"
+#include "wire/local/redo_log.h"
+
+namespace ahead::run {
+
+// For the main thread.
+class DaemonLine {
+ public:
+  // `redo_log` may be null. The last two are our ends of the sockets that all processes have.
+  DaemonLine(JobClient client, RedoLog* redo_log, int notes, int sinks)
+      : client_(std::move(client)), redo_log_(redo_log), notes_(notes), sinks_(sinks) {}
+
+  const JobClient& client() const { return client_; }
+  bool is_down() const { return is_down_; }
+  int fd() const { return is_down_ ? -1 : client_.socket.fd(); }
+
+  // It never blocks. While the line is down, all but batches is dropped.
+  void send(ToDaemon message);
+  // Nothing if the daemon has gone. The search for its successor has then begun.
+  std::optional<ToJob> receive();
+  // True once, when that has ended. client() is then the successor's.
+  bool has_found_successor();
+  // After that. Returns what is to be heard before the next receive().
+  std::vector<ToJob> resume();
+
+ private:
+  struct Unanswered {
+    const Batch& batch() const { return std::get<Batch>(*message); }
+
+    std::shared_ptr<ToDaemon> message;
+    bool is_doomed = false;  // it follows from one that has failed
+  };
+
+  void note_verdict(const Verdict& verdict);
+  void move_job_over() REQUIRES_JOB_LOCK;
+
+  JobClient client_;
+  RedoLog* const redo_log_;
+  const int notes_, sinks_;
+  Fd former_mounts_[2];  // the first, whose device the job goes on showing, and the last
+  Worker sender_;
+  std::deque<Unanswered> unanswered_;
+  bool is_down_ = false;
+  std::future<Result<Rejoined>> search_;
+  std::vector<Verdict> passed_;
+  std::vector<ToJob> news_;
+  uint64_t last_passed_ = 0, last_saved_ = 0;  // the second changed something
+  uint64_t last_passed_before_ = 0;            // on an earlier stream
+  Position groups_doubted_through_ = 0;
+};
+
+}  // namespace ahead::run

@@ -1,0 +1,161 @@
+#include "run/supervisor/rejoin.h"
+
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <set>
+
+#include "run/state/job.h"
+#include "wire/protocol/steps.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr int kMillisecondsBetweenTries = 100;
+constexpr size_t kInosPerMessage = 1000;
+
+// The daemon listens before it mounts. It answers for this name by itself.
+std::optional<MountEntry> live_mount(const MountEntry& former) {
+  const auto mounts = list_mounts();
+  struct stat status;
+  if (!mounts || ::stat((former.point + "/" + kByInodeFolder).c_str(), &status) < 0)
+    return std::nullopt;
+  for (const MountEntry& one : *mounts) {
+    if (one.point == former.point && one.device == status.st_dev &&
+        one.client_folder == former.client_folder)
+      return one;
+  }
+  return std::nullopt;
+}
+
+std::optional<VolumeId> volume_changed_by(const Batch& batch) {
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    if (const auto* mutation = std::get_if<Mutation>(step)) return volume_of(*mutation);
+  }
+  return std::nullopt;
+}
+
+template <class Answer>
+Result<Answer> ask(Rejoined& joined, const ToDaemon& question) {
+  AHEAD_TRY(joined.client.socket.send(question));
+  for (;;) {
+    Result<ToJob> message = joined.client.socket.receive();
+    AHEAD_TRY(message);
+    if (auto* answer = std::get_if<Answer>(&*message)) return std::move(*answer);
+    joined.news.push_back(std::move(*message));
+  }
+}
+
+Status settle_batches(const Parting& parting, Rejoined& joined) {
+  std::set<VolumeId> fenced;
+  uint64_t last_saved = 0;
+  for (const auto& batch : parting.unanswered) {
+    const std::optional<VolumeId> volume = volume_changed_by(*batch);
+    if (!volume || !fenced.insert(*volume).second) continue;
+    if (joined.client.welcome.cannot_fence)
+      return Error{
+          EIO, "the client daemon has stopped, and the servers are too old to say what was saved"};
+    const auto reply =
+        ask<Reply>(joined, AskServers{FenceStream{root_of(*volume), parting.welcome.stream}});
+    AHEAD_TRY(reply);
+    if (reply->error) return Error{EAGAIN};
+    last_saved = std::max(last_saved, reply->applied);
+  }
+  // One that changes nothing has passed if one that follows from it has.
+  uint64_t followed = 0;
+  for (size_t i = parting.unanswered.size(); i-- > 0;) {
+    const Batch& batch = *parting.unanswered[i];
+    const bool is_saved = batch.id <= last_saved && volume_changed_by(batch);
+    if (!is_saved && batch.id != followed) continue;
+    followed = batch.after;
+    Result<Verdict> verdict = Verdict{batch.stream, batch.id, Verdict::Outcome::passed};
+    if (is_saved) verdict = ask<Verdict>(joined, batch);
+    AHEAD_TRY(verdict);
+    if (verdict->outcome != Verdict::Outcome::passed)
+      return Error{EIO, "the servers have forgotten a batch that they had saved"};
+    joined.passed.insert(joined.passed.begin(), std::move(*verdict));
+  }
+  return {};
+}
+
+std::vector<Ino> inodes_in(const char* index) {
+  using namespace layout;
+  const Header& header = at<Header>(index, 0);
+  for (;;) {
+    const uint64_t generation = header.generation;
+    std::vector<Ino> inos;
+    for_each(index, header.roots[generation % 2].groups, [&](Ref group) {
+      for (const Ref node : at<Group>(index, group).nodes) {
+        if (node) inos.push_back(at<Node>(index, node).inode.ino);
+      }
+    });
+    if (header.generation == generation) return inos;
+  }
+}
+
+// A killed daemon's successor starts from an older copy of the cache. But a read of an open file is
+// no guess, and must not show the file as it was before the job's own saved write.
+Status correct_cache(Rejoined& joined) {
+  const Result<Fd> file = joined.client.socket.open_index();
+  AHEAD_TRY(file);
+  void* const index = ::mmap(nullptr, kIndexBytes, PROT_READ, MAP_SHARED, file->get(), 0);
+  if (index == MAP_FAILED) return system_error("cannot map the client's cache");
+  const CacheView before(reinterpret_cast<const void*>(kIndexAddress)), now(index);
+  std::vector<Ino> inos = inodes_in(static_cast<const char*>(index));
+  std::erase_if(inos, [&](Ino ino) {
+    Inode seen, cached;
+    return !now.find_inode(ino, cached) ||
+           (before.find_inode(ino, seen) && seen.version <= cached.version);
+  });
+  ::munmap(index, kIndexBytes);
+  for (std::span rest(inos); !rest.empty();) {
+    const auto some = rest.first(std::min(rest.size(), kInosPerMessage));
+    AHEAD_TRY(joined.client.socket.send(OutdatedInodes{{some.begin(), some.end()}}));
+    rest = rest.subspan(some.size());
+  }
+  AHEAD_TRY(ask<ClientStatus>(joined, AskStatus{}));  // by then it has dealt with those
+  return {};
+}
+
+Result<Rejoined> try_to_rejoin(const Parting& parting) {
+  const std::string& folder = parting.mount.client_folder;
+  const std::optional<MountEntry> mount = live_mount(parting.mount);
+  if (!mount) return Error{EAGAIN};
+  auto socket = DaemonSocket::connect(folder);
+  if (!socket) return Error{EAGAIN};
+  JobHello hello = parting.hello;
+  hello.former_stream = parting.welcome.stream;
+  Rejoined joined{.client = {.mount = *mount, .socket = std::move(*socket), .hello = hello}};
+  AHEAD_TRY(assign(joined.client.welcome, ask<JobWelcome>(joined, hello)));
+  const JobWelcome &before = parting.welcome, &now = joined.client.welcome;
+  if (now.segments_folder == before.segments_folder)
+    return Error{EIO, "the client daemon has cut the job off"};
+  if (now.cluster != before.cluster || now.user.uid != before.user.uid || now.has_gone_back)
+    return Error{EIO, "the client daemon has come back with another share, user or history"};
+  AHEAD_TRY(settle_batches(parting, joined));
+  AHEAD_TRY(correct_cache(joined));
+  // The daemon may have been replaced once more.
+  if (!joined.client.attach_supervisor()) return Error{EAGAIN};
+  const std::optional<MountEntry> still = live_mount(parting.mount);
+  if (!still || still->device != mount->device) return Error{EAGAIN};
+  return joined;
+}
+
+}  // namespace
+
+Result<Rejoined> rejoin(const Parting& parting) {
+  const std::string socket = parting.mount.client_folder + "/" + kSocketName;
+  // A daemon leaves its socket's name behind, and the next removes it only for a moment.
+  constexpr int kTriesWithoutSocket = 20;
+  for (int missed = 0; missed < kTriesWithoutSocket;
+       ::poll(nullptr, 0, kMillisecondsBetweenTries)) {
+    Result<Rejoined> joined = try_to_rejoin(parting);
+    if (joined || (joined.error().code != EAGAIN && !DaemonSocket::has_gone(joined.error())))
+      return joined;
+    missed = ::access(socket.c_str(), F_OK) < 0 && errno == ENOENT ? missed + 1 : 0;
+  }
+  return Error{EIO, "the client daemon has stopped, and its socket has been removed"};
+}
+
+}  // namespace ahead::run

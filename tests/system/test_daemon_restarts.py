@@ -1,0 +1,154 @@
+"""A job outlasts its daemon: it waits for the next one, and every change is saved exactly once."""
+import os
+import signal
+import subprocess
+
+import pytest
+from file_rig import script_file
+from harness import BIN, PYTHON, ahead, eventually
+from test_ended_jobs import has_no_batches
+
+ENDINGS = pytest.mark.parametrize("ending", ["stop", "kill"])
+
+
+def start(client, script, *flags, **options):
+    job = client.start(script, *flags, stdin=subprocess.PIPE, **options)
+    assert job.read_line() == "ready\n"
+    eventually(lambda: has_no_batches(client))
+    return job
+
+
+def restart(client, ending="kill"):
+    client.daemon(ending), client.daemon("start")
+
+
+@ENDINGS
+def test_a_job_carries_on_with_the_next_daemon(lab, ending):
+    office, centre = lab.client("office", rtt="20ms"), lab.client("centre")
+    (lab.scratch / "link").symlink_to(office.mount / "folder")
+    job = start(office, f"""mkdir folder; cd folder; echo 1 >file; exec 3>>file; echo kept >$TMPDIR/note
+        device=$(stat -c %d .); echo ready
+        while read word; do
+            echo $word >&3; touch $word; [[ $(stat -Lc %d {lab.scratch}/link) == $device ]]
+            echo $(cat {lab.scratch}/link/file $TMPDIR/note; {BIN}/ahead run --wait -- cat ../theirs 3>&-)
+        done""")
+    for word, expected in ("2", "1 2 kept 2\n"), ("3", "1 2 3 kept 3\n"):
+        restart(office, ending), centre.plain(f"echo {word} >theirs"), job.tell(word + "\n")
+        assert job.read_line() == expected, job.errors
+    job.finish()
+    assert centre.plain("ls folder").output.split() == ["2", "3", "file"]
+
+
+@ENDINGS
+@pytest.mark.parametrize("call", ["cat file", "cat $LINK", "mkfifo fifo; chgrp $(id -g) fifo; stat -f . >/dev/null; cat file",
+                                  f"{BIN}/ahead run --wait -- cat file"], ids=["guess", "link", "mount", "plain"])
+def test_what_needs_the_share_waits_while_there_is_no_daemon_and_the_rest_does_not(lab, ending, call):
+    office = lab.client("office", settings=["read_leases = false"])
+    (lab.scratch / "link").symlink_to(office.mount / "file")
+    job = start(office, f"LINK={lab.scratch}/link; echo there >file; echo ready; read; /bin/echo local; {call}")
+    office.daemon(ending), job.tell()
+    assert job.read_line() == "local\n"
+    eventually(lambda: "waiting: the client daemon has stopped" in job.errors)
+    office.daemon("start")
+    assert job.finish().output == "there\n" and job.errors.count("waiting") == 1
+
+
+@pytest.mark.lab(servers=1, groups=1)
+@pytest.mark.parametrize("folder", [".", "tools"])
+@pytest.mark.parametrize("cut", ["--cut", "--cut-down"], ids=["unsaved", "saved but unanswered"])
+def test_changes_that_were_on_their_way_are_saved_once(lab, cut, folder):
+    lab.volume("create", "tools")
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain(f"echo 1 >{folder}/log")
+    job = start(office, "{ ls -l; cat log; } >/dev/null; echo ready; read; echo 2 >>log; set -C; : >new; cat log", cwd=folder)
+    office.link(cut), job.tell()
+    eventually(lambda: not has_no_batches(office))
+    eventually(lambda: cut == "--cut" or centre.plain(f"cat {folder}/log").output == "1\n2\n")
+    office.daemon("kill"), office.link("--heal"), office.daemon("start")
+    assert job.finish().output == centre.plain(f"cat {folder}/log {folder}/new").output == "1\n2\n"
+
+
+def test_an_open_file_does_not_go_back_with_the_cache(lab):
+    office = lab.client("office")
+    office.plain("echo old >file"), restart(office, "stop")  # which saves the cache
+    program = script_file(lab, """import os
+file = os.open("file", os.O_RDWR)
+os.pwrite(file, b"new", 0), os.fsync(file), os.pread(file, 9, 0), print("ready", flush=True), input()
+os.write(1, os.pread(file, 9, 0))""")
+    job = start(office, f"exec {PYTHON} {program}")
+    restart(office)
+    eventually(lambda: str(program) in ahead(f"status {office.mount}").output)
+    job.tell()
+    assert job.finish().output == "new\n"
+
+
+@pytest.mark.parametrize("chaos", ["0", "10"])
+def test_a_busy_job_loses_and_repeats_nothing(lab, chaos):
+    office, centre, stop = lab.client("office", rtt="10ms"), lab.client("centre"), lab.scratch / "stop"
+    job = office.start(f"""work() {{
+            for ((i = 1; ; i++)); do
+                echo $i >>log$1; seq $i 9000 >$TMPDIR/$1; mv $TMPDIR/$1 new$1; mv new$1 last$1
+                seq $i 9000 | cmp - last$1 || echo wrong
+                [[ ! -e {stop} ]] || break
+            done; echo $1 $i
+        }}; touch log1; work 1 & work 2 & work 3; wait""", "--chaos", chaos)
+    for ending in "kill", "stop", "kill", None:
+        size = (centre.mount / "log1").stat().st_size if (centre.mount / "log1").exists() else 0
+        eventually(lambda: (centre.mount / "log1").exists() and (centre.mount / "log1").stat().st_size > size + 10)
+        restart(office, ending) if ending else stop.touch()
+    counts = dict(line.split() for line in job.finish().output.splitlines())
+    assert len(counts) == 3
+    for name, count in counts.items():
+        centre.plain(f"seq {count} | cmp - log{name} && seq {count} 9000 | cmp - last{name}")
+
+
+def test_a_job_that_holds_a_lock_ends_with_its_daemon(lab):
+    office = lab.client("office")
+    holder = start(office, "exec 3>>data; flock 3; echo ready; read; echo late >&3")
+    former = start(office, "flock other true; echo ready; read; echo late >other")
+    restart(office)
+    assert "locks" in holder.finish(125).errors
+    former.tell(), former.finish()
+    assert office.plain("cat data other").output == "late\n"
+
+
+def test_a_job_that_is_killed_after_a_restart_still_outlasts_its_changes(lab):
+    office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
+    job = start(office, "echo ready; read; echo start >result; echo again; read; echo old >>result")
+    restart(office), job.tell(), job.read_line()
+    eventually(lambda: has_no_batches(office))
+    office.link("--cut"), job.tell()
+    eventually(lambda: not has_no_batches(office))
+    job.process.kill(), job.process.wait()
+    centre.plain("echo new >result"), office.link("--heal")
+    eventually(lambda: has_no_batches(office))
+    assert centre.plain("cat result").output == "new\n"
+
+
+@pytest.mark.parametrize("end", ["SIGTERM", "--patience", "no socket"])
+def test_a_job_that_waits_for_its_daemon_can_be_ended(lab, end):
+    office = lab.client("office")
+    job = start(office, "echo ready; read; echo new >file; echo saved", *(["--patience", "1s"] if end == "--patience" else []))
+    office.daemon("stop"), job.tell()
+    if end == "SIGTERM":
+        eventually(lambda: "waiting" in job.errors), job.process.terminate()
+    if end == "no socket":
+        office.remove_socket()
+    assert job.finish(-signal.SIGTERM if end == "SIGTERM" else 125).output == ""
+
+
+@pytest.mark.lab(servers=1, groups=1)
+@pytest.mark.parametrize("folder", [".", "tools"])
+def test_a_job_waits_beyond_the_clients_patience(lab, folder):
+    lab.volume("create", "tools")
+    office, centre = lab.client("office", settings=["patience = '1s'"]), lab.client("centre")
+    centre.plain(f"head -c 3M /dev/urandom >{folder}/large; touch {folder}/log")
+    writer = start(office, "exec 3>>log; echo ready; read; echo once >&3; cat log", cwd=folder)
+    reader = start(office, "exec 3<large; echo ready; read; /usr/bin/cksum <&3", cwd=folder)
+    office.link("--cut"), writer.tell(), reader.tell()
+    eventually(lambda: "waiting" in writer.errors and "waiting" in reader.errors)
+    with pytest.raises(OSError, match="Input/output"):
+        os.mkdir(office.mount / folder / "refused")
+    office.link("--heal")
+    assert writer.finish().output == "once\n" and writer.errors.count("waiting") == 1
+    assert reader.finish().output == centre.plain(f"cksum <{folder}/large").output
