@@ -60,3 +60,12 @@ def test_no_writer_of_the_job_overtakes_a_held_line(lab, writer):
 def test_a_writer_learns_that_its_reader_has_gone(lab):
     script = f"set +e; {BIN}/ahead run {RELAY} sh -c 'while :; do echo line; : >>file; done' | head -1; echo ${{PIPESTATUS[0]}}"
     assert lab.client("client", "20ms").plain(script, timeout=60).output == "line\n141\n"
+
+
+@pytest.mark.parametrize("step, errors, remedy", [("echo $i", "", RELAY), ("rm ~/$i", "", "--private"), ("echo $i", "2>&1 | cat", None), (":", "", None)])
+def test_a_terminal_is_told_in_one_line_when_turns_have_taken_most_of_the_time(lab, step, errors, remedy):
+    script = f"touch ~/{{1..16}}; {BIN}/ahead run bash -c 'for i in {{1..16}}; do {step}; : >$i; done' {errors}; echo end"
+    terminal = Terminal(["/bin/bash", "-c", script], lab.client("client", "300ms").mount, {"HOME": str(lab.scratch)})
+    terminal.expect("end\r")
+    hints = [line for line in terminal.transcript.splitlines() if line.startswith("ahead: ")]
+    assert [remedy in hint for hint in hints] == [True] if remedy else not hints

@@ -23,6 +23,8 @@ struct CopiedOutput {
   bool is_bypassed;
   uint64_t relayed_bits;  // of those that are pipes or sockets: see TroubledStreams::bit_of()
 
+  uint64_t batches_in_step;  // with standard output that went through no copier
+
   FileId terminal;
   uint64_t terminal_device;
   uint64_t mark_secret;  // see terminal_mark.h

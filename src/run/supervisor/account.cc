@@ -125,6 +125,19 @@ std::string advice(const Account& account) {
                 "ahead:   private_folders = [", list, "]\n");
 }
 
+// One line for a user who has not asked, once turns have cost over a second and most of the time.
+std::string hint(const Account& account) {
+  const Time total = account.end - account.start;
+  const Time lost = std::min(static_cast<Time>(account.barriers) * account.round_trip, total);
+  if (lost <= kSecond || lost <= total / 2) return {};
+  const std::string cost =
+      concat("ahead: ", spelled(lost), " of ", spelled(total), " went on keeping ");
+  return cost + (account.batches_with_output > account.barriers / 2
+                     ? "output in step with the share; use `ahead shell`, or --relay-output\n"
+                     : "local disk or sockets in step with the share; --explain names any folders "
+                       "for --private\n");
+}
+
 std::string explanation(const Account& account) {
   std::string text =
       concat("ahead: ", spelled(account.end - account.start), " in all, of which the last ",
@@ -167,6 +180,7 @@ void Account::add(const Flight& flight) {
 
 Status Account::publish(const JobOptions& options) const {
   if (options.explain) AHEAD_TRY(write_all(STDERR_FILENO, explanation(*this)));
+  if (has_terminal) std::ignore = write_all(STDERR_FILENO, hint(*this));
   if (!options.trace_file.empty()) AHEAD_TRY(save(options.trace_file, trace(*this)));
   if (!options.stats_file.empty()) AHEAD_TRY(save(options.stats_file, stats(*this)));
   return {};

@@ -47,9 +47,11 @@ struct Account {
   uint64_t processes_rolled_back = 0;
   uint64_t rollback_count = 0;
   uint64_t batches = 0;
-  uint64_t barriers = 0;      // that began a turn: see Journal
-  uint64_t rechecks = 0;      // of guesses whose hold had run out
-  uint64_t late_batches = 0;  // sent again with a later date
+  uint64_t barriers = 0;             // that began a turn: see Journal
+  uint64_t batches_with_output = 0;  // that was kept in step with the share
+  bool has_terminal = false;         // on standard error
+  uint64_t rechecks = 0;             // of guesses whose hold had run out
+  uint64_t late_batches = 0;         // sent again with a later date
   uint64_t peak_undo_bytes = 0;
   uint64_t bytes_sent = 0, bytes_received = 0;
   std::map<std::string, Time> waits;  // summed over processes

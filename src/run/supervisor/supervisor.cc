@@ -10,6 +10,7 @@
 #include "run/supervisor/start/dead_holder.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
+#include "run/supervisor/terminal/own_terminal.h"
 #include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
@@ -389,6 +390,8 @@ void Supervisor::finish_command(const LinkReport& link) {
   account_.round_trip = link.round_trip;
   account_.changed_folders = outside_.changed_folders();
   account_.barriers = job().journal.turns();
+  account_.batches_with_output = job().copied.batches_in_step;
+  account_.has_terminal = ::isatty(own_terminal().modes_fd());
   account_.checkpoints = job().statistics.checkpoints;
   account_.checkpoint_forks = account_.checkpoints - job().statistics.forks_spared;
   account_.peak_undo_bytes = job().statistics.peak_undo_bytes;

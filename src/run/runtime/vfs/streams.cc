@@ -117,7 +117,8 @@ long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
 // A busy job's batches stay open for up to 150 ms, in which a talkative make would use up the pipe.
 void note_in_flight(const Stream& stream, Sink& sink, uint64_t bytes) REQUIRES_JOB_LOCK {
   Journal& journal = job().journal;
-  if (journal.last_in_flight < journal.last_boundary()) sink.open_bytes = 0;
+  if (journal.last_in_flight < journal.last_boundary())
+    sink.open_bytes = 0, job().copied.batches_in_step++;
   journal.last_in_flight = journal.tail();
   sink.open_bytes += bytes;
   const bool has_buffer = S_ISFIFO(stream.type) || S_ISSOCK(stream.type);
