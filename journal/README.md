@@ -37,6 +37,7 @@ three entries below are the place to start.
 | [outside-effects](outside-effects.md) | How does a held write that fails give its error to the right call? It replaces the rules about copies. |
 | [proc-of-other-processes](proc-of-other-processes.md) | What does one process of a job see of another in `/proc`, and how is that undone? |
 | [own-terminal](own-terminal.md) | How does `ahead shell` print without turns, and still show only what `script` could? |
+| [tcp](tcp.md) | How does a job read a socket under a guess, and talk to itself over TCP, with nothing to put back? |
 | [channels-with-addresses](channels-with-addresses.md) | Why are connections and most FIFOs the kernel's from the start? |
 | [what-a-new-process-lacks](what-a-new-process-lacks.md) | What happens to ignored signals, priorities and mutexes when a rollback replaces the process? |
 | [private-channels](private-channels.md) | How are signals, FIFOs, sockets and terminals between a job's processes undone, and what if an outsider turns up? |

@@ -76,6 +76,7 @@ void Description::release(Process& actor, Process& holder) {
   remove_holder(holder);
   if (holders > 0) return;
   job().journal.charge(record, bytes_kept_for(*this));
+  if (pipe && pipe->is_connection()) pipe->leave_to_kernel();
   // The kernel keeps it open for as long as any checkpoint of any earlier holder has it.
   if (has_kernel_lock || has_outside_peer) record_visible_close(actor);
   const bool owns_local_locks = locked != Ino::none && LocalInos::is_local(locked);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "run/state/tcp.h"
 #include "run/state/writer_stamp.h"
 
 namespace ahead::run {
@@ -105,6 +106,7 @@ struct Description {
   bool has_kernel_lock = false;
   // Of a socket, pipe or FIFO that the kernel keeps: its peer can tell when the last holder closes.
   bool has_outside_peer = false;
+  TcpSocket tcp;
   // Of a file that a process outside the job shares: see run/runtime/syscalls/hand_over.h.
   Position frozen_after = 0;  // its last use; not 0 while the supervisor has it to hand over
   std::atomic<bool> is_kernel_file = false;  // `kernel_fd` has the offset

@@ -57,6 +57,29 @@ void Pipe::join(Description& one, Description& other, const Socket& socket) {
   there.capacity = back.capacity = kind == Kind::stream ? kSocketPairBytes : kPipeBytes;
 }
 
+Pipe& Pipe::offer(Description& end, const Socket& socket) {
+  Pipe& pipe = make(Kind::stream);
+  pipe.nature = Nature::offered;
+  pipe.reader_ = &end;
+  pipe.socket = &(job().heap.make<Socket>() = socket);
+  return pipe;
+}
+
+void Pipe::take_up(Pipe& offered) {
+  partner = &offered, offered.partner = this;
+  for (Pipe* each : {this, partner}) {
+    AHEAD_CHECK(each->nature == Nature::offered);
+    each->nature = Nature::ours;
+    each->writer_ = each->partner->reader_;
+    each->announce();
+  }
+}
+
+void Pipe::leave_to_kernel() {
+  if (nature == Nature::offered) finish_turning_real();
+  if (nature == Nature::ours) begin_turning_real();
+}
+
 void Pipe::make_terminal(Description& master, const Terminal& terminal) {
   Pipe &input = make(Kind::terminal), &output = make(Kind::terminal);
   input.partner = master.pipe = &output;
@@ -130,7 +153,7 @@ uint64_t Pipe::room() const {
 }
 
 bool Pipe::is_short_of_memory() const {
-  return kind == Kind::stream && room() < room_with(capacity);
+  return is_connection() || (kind == Kind::stream && room() < room_with(capacity));
 }
 
 const WriterStamp* Pipe::next_write() const {

@@ -14,7 +14,8 @@
 //              each holder fetches its end at its next call: see supervisor/output/channels.h.
 //
 // A channel that has an address is the kernel's from the start, since its queue and its names could
-// not be made again later. Only a FIFO in $TMPDIR is not.
+// not be made again later. Only a FIFO in $TMPDIR is not, and the bytes of a TCP connection within
+// the job.
 #pragma once
 
 #include <span>
@@ -57,7 +58,7 @@ class Pipe {
     fifo,
     process,  // a pidfd. Nothing is ever written to it.
   };
-  enum class Nature : uint8_t { ours, turning_real, real };
+  enum class Nature : uint8_t { ours, turning_real, real, offered };
   // In the `state.offset` of an end.
   static constexpr uint64_t kShutRead = 1, kShutWrite = 2;
   static constexpr uint64_t kAwaitsPartner = 4;  // nobody has opened the FIFO's other side yet
@@ -79,6 +80,12 @@ class Pipe {
   static Pipe& make(Kind kind) REQUIRES_JOB_LOCK;
   // The two ends of a socket pair. Each end's `pipe` is the one that it reads.
   static void join(Description& one, Description& other, const Socket& socket) REQUIRES_JOB_LOCK;
+  // The half of a TCP connection that this end reads, and what joins it to the other half.
+  static Pipe& offer(Description& end, const Socket& socket) REQUIRES_JOB_LOCK;
+  void take_up(Pipe& offered) REQUIRES_JOB_LOCK;
+  bool is_connection() const { return socket && socket->listener != 0; }
+  // For a connection: it turns real, at once if it has only been offered.
+  void leave_to_kernel() REQUIRES_JOB_LOCK;
   static void make_terminal(Description& master, const Terminal& terminal) REQUIRES_JOB_LOCK;
   // To a FIFO, or a terminal's input.
   void add_end(Description& end);

@@ -99,6 +99,7 @@ struct Output : Writing {
     patch,
     append_from_now,
     follow_append,  // moves the offset to where `appended` ended: see append_to_log()
+    take_input,     // `patch.length` bytes: see runtime/syscalls/early_input.h
     // These are LocalChanges.
     change_local,  // makes its mutation
     open_local,    // only opens the file; a creation or truncation may open it too

@@ -95,12 +95,14 @@ bool Sinks::add_writer(Sink& file, int fd) {
 }
 
 void Sinks::apply(Output& output) {
+  if (output.action == Output::Action::take_input) output.sink->read_ahead += output.patch.length;
   if (!output.has_patch()) return;
   output.begin();
   output.sink->held_bytes += output.patch.length;
 }
 
 void Sinks::take_back(Output& output) {
+  if (output.action == Output::Action::take_input) output.sink->read_ahead -= output.patch.length;
   if (output.has_patch()) output.sink->held_bytes -= output.patch.length;
 }
 

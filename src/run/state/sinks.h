@@ -35,6 +35,7 @@ struct Sink {
   bool is_standard = false;  // the job's standard output or error
   uint64_t bit = 0;          // unless it is a file: see TroubledStreams::bit_of()
   uint64_t description = 0;  // that `fd` is of: see Descriptor::description
+  uint64_t read_ahead = 0;   // of a socket: what the job has read, and the kernel still has
   uint64_t held_bytes = 0;
   uint64_t open_bytes = 0;      // of those, about how many are in flight in the open batch
   uint64_t saved_size = 0;      // the kernel's offset

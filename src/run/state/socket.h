@@ -1,11 +1,22 @@
-// What one end of a socket pair of the job's own has, beside the Pipe that it reads.
+// What one end of a socket pair or a connection of the job's own has, beside the Pipe that it
+// reads.
 #pragma once
 
 #include <sys/socket.h>
 
+#include <array>
+
 #include "run/state/sys.h"
 
 namespace ahead::run {
+
+// An address of TCP. One of IPv4 has the form that IPv6 gives it.
+struct Endpoint {
+  bool operator==(const Endpoint&) const = default;
+
+  std::array<uint32_t, 4> host{};
+  uint16_t port = 0;
+};
 
 struct Socket {
   // The options of SOL_SOCKET that programs set as a matter of course, and that change nothing of
@@ -35,6 +46,11 @@ struct Socket {
   int type = 0;
   pid_t creator = 0;                           // for SO_PEERCRED
   uint64_t options[std::size(kOptions)] = {};  // changed by Description::edit()
+
+  // Of a TCP connection: see runtime/syscalls/own_connections.h.
+  uint64_t listener = 0;  // its Description::opened_at
+  Endpoint near, far;
+  Time offered_until = 0;
 };
 
 }  // namespace ahead::run

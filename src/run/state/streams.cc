@@ -8,7 +8,6 @@
 #include "run/state/job.h"
 
 namespace ahead::run {
-namespace {
 
 int socket_option(int fd, int name) {
   int value = 0;
@@ -16,8 +15,6 @@ int socket_option(int fd, int name) {
   sys(SYS_getsockopt, fd, SOL_SOCKET, name, &value, &size);
   return value;
 }
-
-}  // namespace
 
 TroubledStream* TroubledStreams::find(FileId id) {
   for (TroubledStream& stream : std::span(all_, std::min(added_, kMaxTroubledStreams))) {

@@ -51,6 +51,8 @@ struct StreamBuffer {
   uint64_t unread = 0;
 };
 
+// Of SOL_SOCKET. 0 if there is none.
+int socket_option(int fd, int name);
 // Whether it is a socket that keeps the boundaries of its writes.
 bool takes_messages(int fd, mode_t type);
 

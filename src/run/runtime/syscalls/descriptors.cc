@@ -6,6 +6,7 @@
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/mappings.h"
+#include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/groups.h"
@@ -248,7 +249,8 @@ long FileOps::control(int fd, unsigned request, long argument) const {
     AHEAD_PASS(pass(call, "", "ioctl"));
     return end_kept_session(), 0;
   }
-  if (request == FIONREAD) AHEAD_PASS(await_held_streams() ?: await_unseen_steps());
+  if (request == FIONREAD)
+    AHEAD_PASS(await_held_streams() ?: await_unseen_steps() ?: await_true_input(fd));
   if (only_asks(request)) return call_now(call);
   // A terminal's new modes must not apply to earlier output.
   AHEAD_PASS(wait_until_committed("ioctl"));

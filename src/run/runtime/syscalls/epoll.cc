@@ -2,6 +2,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/shared_signals.h"
+#include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/poll.h"
@@ -190,6 +191,9 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
   if (is_pipe && set && (interests().size() < kMaxInterests || find_interest(set, fd)))
     return change_interest(set, operation, fd, event);
   if (is_pipe) AHEAD_PASS(make_pipe_real(fd));
+  // The kernel's set would hear nothing of bytes that pass through the job's memory.
+  if (const Description* member = descriptor(fd).shared; member && !member->tcp.listens_at)
+    limit_socket(fd, TcpSocket::Freedom::read_ahead);
   if (operation != EPOLL_CTL_DEL && is_fed_by_outsiders(fd))
     program().has_outsiders_in_epoll = true;
   return pass(

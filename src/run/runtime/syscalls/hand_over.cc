@@ -2,6 +2,7 @@
 
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/leases.h"
+#include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/local_locks.h"
 #include "run/runtime/syscalls/offsets.h"
@@ -155,6 +156,7 @@ long hand_over_descriptor(int fd, Recipient recipient) {
   if (descriptor(fd).zone == Zone::temporary) AHEAD_PASS(open_temp_folder());
   notice_handed_over_files();
   AHEAD_PASS(hand_over_epoll(fd));
+  limit_socket(fd, TcpSocket::Freedom::none);
   AHEAD_PASS(stop_relaying_if_handed_over(fd));
   if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);
   // A process of this job that receives the file cannot tell that it is on the share. With O_SYNC

@@ -1,5 +1,7 @@
 #include "run/runtime/syscalls/own_sockets.h"
 
+#include <netinet/tcp.h>
+
 #include <climits>
 
 #include "run/runtime/kernel/pointers.h"
@@ -140,7 +142,8 @@ long open_own_pair(OwnedFd& one, OwnedFd& other, int type) {
 }
 
 long shut_down_own(int fd, int how) {
-  if (!own_socket(fd) || own_socket(fd)->type == SOCK_DGRAM) return kUseMount;
+  if (!own_socket(fd) || own_socket(fd)->type == SOCK_DGRAM || own_pipe(fd)->is_connection())
+    return kUseMount;
   if (how != SHUT_RD && how != SHUT_WR && how != SHUT_RDWR) return -EINVAL;
   return with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     AHEAD_PASS(observe_state(end));
@@ -158,7 +161,8 @@ long set_own_option(const SyscallArgs& call) {
       std::array{static_cast<int>(call.arguments[0]), static_cast<int>(call.arguments[1]),
                  static_cast<int>(call.arguments[2])};
   Socket* socket = own_socket(fd);
-  uint64_t* option = socket ? socket->find_option(level, name) : nullptr;
+  uint64_t* option =
+      socket && !own_pipe(fd)->is_connection() ? socket->find_option(level, name) : nullptr;
   if (!option) return kUseMount;
   uint64_t word;
   AHEAD_PASS(try_option(*socket, call, word));
@@ -175,10 +179,13 @@ long get_own_option(const SyscallArgs& call) {
   // The kernel knows the creator by a real pid, which a rollback may have taken away.
   const Description* held = descriptor(fd).shared;
   const Socket* pair = held && held->pipe ? held->pipe->socket : nullptr;
-  if (pair && level == SOL_SOCKET && name == SO_PEERCRED)
+  if (pair && !held->pipe->is_connection() && level == SOL_SOCKET && name == SO_PEERCRED)
     return give_option(call, ucred{pair->creator, static_cast<uid_t>(sys(SYS_geteuid)),
                                    static_cast<gid_t>(sys(SYS_getegid))});
   if (!own_socket(fd)) return own_pipe(fd) ? -ENOTSOCK : kUseMount;
+  // The kernel knows all about a connection but how many bytes it has carried.
+  if (own_pipe(fd)->is_connection())
+    return level == SOL_TCP && name == TCP_INFO ? make_pipe_real(fd) ?: kRestart : kUseMount;
   uint64_t word = 0;
   AHEAD_PASS(with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     if (const uint64_t* option = pipe.socket->find_option(level, name))

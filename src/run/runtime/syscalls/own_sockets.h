@@ -1,5 +1,6 @@
 // Socket pairs between the job's own processes. Each is two Pipes, until it is passed out or is
-// used in a rare way, and then turns real (run/state/pipe.h). Any other socket is the kernel's.
+// used in a rare way, and then turns real (run/state/pipe.h). So is a TCP connection within the
+// job (own_connections.h). Any other socket is the kernel's.
 //
 // The functions here give kUseMount if the call is for the kernel after all.
 #pragma once

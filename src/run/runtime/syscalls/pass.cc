@@ -11,6 +11,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/leases.h"
+#include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -342,8 +343,12 @@ long await_real_pipe(int fd, short events) {
 
 long take_input(const SyscallArgs& call, const char* reason, bool nonblocking) {
   AHEAD_PASS(redeliver_all_signals());
-  if (!is_committed() || program().is_threaded()) AHEAD_PASS(await_input(call, nonblocking));
-  const long result = pass(call, "", reason);
+  long result = read_early(call);
+  if (result == kMustWait) {
+    AHEAD_PASS(await_true_input(static_cast<int>(call.arguments[0])));
+    if (!is_committed() || program().is_threaded()) AHEAD_PASS(await_input(call, nonblocking));
+    result = pass(call, "", reason);
+  }
   if (result >= 0 && process().has_relay) await_relayed_signals();
   return result;
 }

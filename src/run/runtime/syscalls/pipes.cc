@@ -14,6 +14,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/syscalls/transfers.h"
 #include "run/runtime/vfs/held.h"
@@ -173,6 +174,7 @@ void outlast_checkpoints(const Pipe& pipe) REQUIRES_JOB_LOCK {
 
 long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   constexpr char kReason[] = "a pipe that the kernel must know";
+  if (pipe.nature == Pipe::Nature::offered) pipe.leave_to_kernel();
   if (pipe.nature == Pipe::Nature::real) return 0;
   if (pipe.nature == Pipe::Nature::ours) {
     for (Pipe* each : {&pipe, &pipe.outgoing()}) {
@@ -184,7 +186,8 @@ long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
     pipe.begin_turning_real();
   }
   if (!pipe.is_replaced()) note_real_ends(pipe);
-  if (pipe.is_made_real_by_supervisor()) return need_progress(kReason);
+  if (pipe.is_made_real_by_supervisor())
+    return need_progress(pipe.is_connection() ? "a connection that the kernel must know" : kReason);
   if (!pipe.may_turn_real()) return need_progress(kReason);
   AHEAD_PASS(move_into_kernel(fd, pipe));
   return pipe.finish_turning_real(), 0;
@@ -244,7 +247,7 @@ long connection_events(Pipe& pipe) REQUIRES_JOB_LOCK {
   long events = pipe.unread() > 0 ? kReadable : 0;
   if (outgoing.room() >= kAtomicWrite || !outgoing.has_readers() || pipe.kind == Kind::messages ||
       outgoing.is_short_of_memory())
-    events |= kWritable | POLLWRBAND;
+    events |= kWritable | (pipe.is_connection() ? 0 : POLLWRBAND);
   if (pipe.has_ended()) events |= kReadable | POLLRDHUP;
   if (pipe.has_ended() && outgoing.is_broken()) events |= POLLHUP;
   return pipe.is_reset() ? events | POLLHUP | POLLERR : events;
@@ -344,6 +347,8 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
   const auto attempt = [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     const bool nonblocking = is_nonblocking(end, flags);
     if (pipe.unread() == 0 && outsider_has_written(fd)) return kTurningReal;
+    // Its peer's close would turn it real in the middle of the splice.
+    if (flags & kClaim && pipe.is_connection()) return kTurningReal;
     // The kernel is left to report a reset. One that takes messages does so before their bytes.
     if (pipe.is_reset() && (pipe.unread() == 0 || kind == Kind::messages))
       return pipe.observe_writers(actor()) ? kTurningReal : need_checkpoint();
@@ -470,6 +475,14 @@ long pipe_events(int fd, short wanted) {
 
 long make_pipe_real(int fd) {
   return turn_real(fd, [&] { return own_pipe(fd); });
+}
+
+long settle_pipe(int fd) {
+  if (own_pipe(fd)->is_connection()) {
+    AHEAD_PASS(settle_offer(fd));
+    if (!own_pipe(fd) || own_pipe(fd)->nature == Pipe::Nature::ours) return 0;
+  }
+  return make_pipe_real(fd);
 }
 
 long make_reopened_pipe_real(int fd, uint64_t inode) {

@@ -23,22 +23,27 @@ inline constexpr long kTurningReal = -1010;
 
 // Hands the pipe to the kernel, for a call that only the kernel can make on it.
 long make_pipe_real(int fd);
-// The same for one that `fd` has been opened on through /proc, if it is the job's.
+// For one that is not the job's just now: waits until it is the kernel's, or an offer is taken up.
+long settle_pipe(int fd);
+// As make_pipe_real(), for one that `fd` has been opened on through /proc, if it is the job's.
 long make_reopened_pipe_real(int fd, uint64_t inode);
 
 // Runs `attempt(pipe, end)` under the job's lock. If the pipe is to be the kernel's, it sees to
 // that, and the call starts over.
 long with_pipe(int fd, auto attempt) {
+  bool is_unsettled = false;
   const long result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Pipe* pipe = own_pipe(fd);
     if (!pipe) return kRestart;  // another thread has closed it
-    if (pipe->nature != Pipe::Nature::ours) return kTurningReal;
+    is_unsettled = pipe->nature != Pipe::Nature::ours;
+    if (is_unsettled) return kTurningReal;
     Description& end = *descriptor(fd).shared;
     const long answer = attempt(*pipe, end);
     // It tells of O_NONBLOCK, which another process may have set under a wrong guess.
     return answer == -EAGAIN && !end.flagged.observe(actor()) ? need_checkpoint() : answer;
   });
-  return result == kTurningReal ? make_pipe_real(fd) ?: kRestart : result;
+  if (result != kTurningReal) return result;
+  return (is_unsettled ? settle_pipe(fd) : make_pipe_real(fd)) ?: kRestart;
 }
 
 }  // namespace ahead::run

@@ -4,6 +4,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -126,8 +127,8 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   for (size_t i = 0; i < fds.size(); i++) {
     const Kind kind = descriptor(fds[i].fd).kind;
     if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
-      AHEAD_PASS(make_pipe_real(fds[i].fd));
-      return 0;
+      AHEAD_PASS(settle_pipe(fds[i].fd));
+      return has_passed(timeout) ? kRestart : 0;  // or the call would say that nothing is ready
     }
     const bool is_ready = kind == Kind::share || descriptor(fds[i].fd).is_stand_in;
     const bool ours = kind == Kind::pipe || is_ready;
@@ -139,7 +140,9 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     if (kind == Kind::inherited && fds[i].events & (POLLOUT | POLLWRNORM))
       AHEAD_PASS(await_true_room(fds[i].fd, descriptor(fds[i].fd)));
     const bool wants_input = fds[i].events & (POLLIN | POLLRDNORM | POLLPRI | POLLRDHUP);
-    if (wants_input && has_unseen_steps() && is_fed_by_outsiders(fds[i].fd))
+    const long has_input = fds[i].events & (POLLIN | POLLRDNORM) ? await_early_input(fds[i].fd) : 0;
+    AHEAD_PASS(has_input);
+    if (wants_input && !has_input && has_unseen_steps() && is_fed_by_outsiders(fds[i].fd))
       AHEAD_PASS(await_unseen_steps());
   }
   if (any_theirs) AHEAD_PASS(await_held_streams());

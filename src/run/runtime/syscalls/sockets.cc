@@ -6,10 +6,12 @@
 #include <array>
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/leases.h"
+#include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
+#include "run/runtime/syscalls/own_connections.h"
 #include "run/runtime/syscalls/own_sockets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pidfds.h"
@@ -137,7 +139,9 @@ long sys_socket(int domain, int type, int protocol) {
   OwnedFd made(sys(SYS_socket, domain, type, protocol));
   AHEAD_PASS(made.get());
   AHEAD_PASS(with_job_lock([] { return 0L; }));  // which waits at the cap
-  return count_holders(made.keep(), type & SOCK_CLOEXEC, false);
+  const long fd = count_holders(made.keep(), type & SOCK_CLOEXEC, false);
+  if (domain == AF_INET || domain == AF_INET6) note_new_socket(static_cast<int>(fd));
+  return fd;
 }
 
 long sys_socketpair(int domain, int type, int protocol, int* ends) {
@@ -152,6 +156,12 @@ long sys_socketpair(int domain, int type, int protocol, int* ends) {
 }
 
 long sys_setsockopt(const SyscallArgs& call) {
+  const int fd = static_cast<int>(call.arguments[0]);
+  const TcpSocket::Freedom freedom =
+      freedom_with_option(static_cast<int>(call.arguments[1]), static_cast<int>(call.arguments[2]));
+  limit_socket(fd, freedom);
+  if (own_pipe(fd) && own_pipe(fd)->is_connection() && freedom == TcpSocket::Freedom::imitation)
+    return pass(call, "", "a socket");
   const long own = set_own_option(call);
   return own == kUseMount ? leave_to_kernel(call) : own;
 }
@@ -188,14 +198,15 @@ long sys_connect(int fd, const sockaddr* address, socklen_t length) {
   AHEAD_PASS(require_socket(fd));
   AHEAD_PASS(prepare_address(as_word(address), length));
   note_peer(fd);
-  return pass(syscall_args(SYS_connect, fd, address, length), "", "a socket");
+  return connect_and_offer(fd, address, length);
 }
 
 long sys_listen(int fd, int backlog) {
   show_cwd_if_server();
   AHEAD_PASS(require_socket(fd));
   note_peer(fd);
-  return pass(syscall_args(SYS_listen, fd, backlog), "", "a socket");
+  AHEAD_PASS(pass(syscall_args(SYS_listen, fd, backlog), "", "a socket"));
+  return note_listener(fd), 0;
 }
 
 long sys_sendto(const SyscallArgs& call) {
@@ -263,8 +274,10 @@ long sys_receive(const SyscallArgs& call) {
   const long flags = accepts ? 0 : call.arguments[call.number == SYS_recvmsg ? 2 : 3];
   if (flags & (MSG_OOB | MSG_ERRQUEUE)) return pass(call, "", "a socket");
   const long result = take_input(call, "a socket", flags & MSG_DONTWAIT);
-  if (accepts)
-    return count_holders(result, call.number == SYS_accept4 && a[3] & SOCK_CLOEXEC, true);
+  if (accepts && result >= 0) {
+    AHEAD_PASS(count_holders(result, call.number == SYS_accept4 && a[3] & SOCK_CLOEXEC, true));
+    take_up_offer(fd, static_cast<int>(result));
+  }
   if (result >= 0 && call.number == SYS_recvmsg)
     count_received(*reinterpret_cast<msghdr*>(a[1]), flags & MSG_CMSG_CLOEXEC);
   return result;

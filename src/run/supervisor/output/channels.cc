@@ -432,6 +432,11 @@ void Channels::tend(Position through) {
       if (pipe.kind == Pipe::Kind::pipe && pipe.path_fd >= 0 && pipe.unread() > 0)
         move_bytes_into_kernel(pipe);
       if (turns && pipe.socket) refill_pair(pipe);
+      // An offer that nobody has taken up.
+      if (pipe.is_connection() && pipe.nature == Pipe::Nature::real && pipe.path_fd >= 0) {
+        ::close(std::exchange(pipe.path_fd, -1));
+        job().supervisor_files.remove(std::exchange(pipe.supervisor_files, 0));
+      }
       if (turns && pipe.terminal) keep_slave(refill_terminal(pipe));
       if (turns) pipe.finish_turning_real();
     }

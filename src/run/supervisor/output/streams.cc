@@ -44,6 +44,18 @@ void note_broken(FileId stream) {
   if (TroubledStream* trouble = job().streams.find_or_add(stream)) trouble->is_broken = true;
 }
 
+// Under the job's lock, so that a process which peeks can tell whether the bytes have moved.
+void take_input(Output& taking) {
+  const JobLock lock;
+  job().sinks.take_back(taking);
+  for (uint64_t left = std::exchange(taking.patch.length, 0); left > 0;) {
+    const long taken = sys(SYS_recvfrom, taking.sink->fd, 0, left, MSG_TRUNC | MSG_DONTWAIT, 0, 0);
+    if (taken <= 0)
+      abandon_job("somebody else has taken input that the job had read from a socket");
+    left -= taken;
+  }
+}
+
 }  // namespace
 
 int Streams::test(std::span<Output* const> group) {
@@ -97,6 +109,7 @@ int Streams::await_room(const Sink& sink, uint64_t bytes) {
 
 int Streams::make(Output& output) {
   Sink& sink = *output.sink;
+  if (output.action == Output::Action::take_input) return take_input(output), 0;
   if (output.action == Output::Action::patch && job().copied.is_own_terminal(sink.id))
     return copier_.add(output), 0;
   // One long write() to a file is held as several records, and nobody's bytes may come between.

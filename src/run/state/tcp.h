@@ -1,0 +1,27 @@
+// What the job knows of a TCP socket, beside what the kernel keeps.
+#pragma once
+
+#include <cstdint>
+
+namespace ahead::run {
+
+struct TcpSocket {
+  // What may be done without the kernel. It only falls, and no rollback raises it again.
+  enum class Freedom : uint8_t {
+    none,  // it is no TCP socket, an outsider may have it too, or its reads give more than bytes
+    read_ahead,  // see runtime/syscalls/early_input.h
+    imitation,   // that, and runtime/syscalls/own_connections.h
+  };
+
+  uint64_t last_read_ahead = 0;  // in the journal
+  Freedom freedom{};
+  bool has_large_buffer = false;
+
+  // Of a listener.
+  bool is_slow_to_accept = false;  // an offer has run out since its last accept
+  uint16_t listens_at = 0;         // the port, as the network has it
+  uint16_t offers_due = 0;         // how many of the job's connects to it are under way
+  uint32_t write_offs = 0;         // how often an accept has given up waiting for those
+};
+
+}  // namespace ahead::run

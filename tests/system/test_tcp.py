@@ -1,0 +1,140 @@
+"""A job reads its TCP sockets ahead, and its processes talk over TCP without waiting."""
+import contextlib
+import hashlib
+import random
+import shlex
+import socket
+import struct
+import threading
+import time
+
+import pytest
+from harness import PYTHON, local
+from harness.stale import NEW, OLD, Stale
+
+BYTES = random.Random(1).randbytes(3_000_000)
+calm_or_chaos = pytest.mark.parametrize("flags", [(), ("--chaos", "30")], ids=["calm", "chaos"])
+
+
+def python(program):
+    imports = "import fcntl, hashlib, os, random, select, socket, struct, subprocess, termios, threading\n"
+    return f"exec {PYTHON} -uc {shlex.quote(imports + program)}"
+
+
+@contextlib.contextmanager
+def outsider(serve):
+    """Gives the text of a connect to a thread that calls serve() with its end."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        def run():
+            with listener.accept()[0] as end:
+                serve(end)
+
+        (thread := threading.Thread(target=run, daemon=True)).start()
+        yield f"peer = socket.create_connection({listener.getsockname()})"
+        thread.join(60)
+
+
+def send_unevenly(end):
+    dice, rest = random.Random(2), memoryview(BYTES)
+    while rest:
+        rest = rest[end.send(rest[:dice.choice([1, 1500, 200_000])]):]
+        time.sleep(dice.choice([0, 0, 0.01]))
+
+
+@calm_or_chaos
+@pytest.mark.parametrize("threads", [0, 1])
+def test_every_way_to_read_takes_each_byte_once(lab, flags, threads):
+    with outsider(send_unevenly) as connect:
+        job = lab.client("client", "5ms").run(python(f"""{connect}
+for _ in range({threads}): threading.Thread(target=threading.Event().wait, daemon=True).start()
+fd, pipe, file, events = peer.fileno(), os.pipe(), open("copy", "wb", 0), select.epoll()
+events.register(fd, select.EPOLLIN), random.seed(3)
+def in_parts(size): parts = [bytearray(1), bytearray(size)]; count = os.readv(fd, parts); return b"".join(parts)[:count]
+def counted(size): return peer.recv(struct.unpack("i", fcntl.ioctl(fd, termios.FIONREAD, bytes(4)))[0] or 1, socket.MSG_WAITALL)
+def peeked(size): seen = peer.recv(size, socket.MSG_PEEK); assert seen == os.read(fd, len(seen)); return seen
+ways = [peer.recv, in_parts, lambda size: os.read(fd, size), lambda size: peer.recvmsg(size, 64)[0], lambda size: peer.recvfrom(size)[0],
+        lambda size: select.select([fd], [], []) and peer.recv(size, socket.MSG_DONTWAIT)] * 8
+ways += [counted, peeked, lambda size: events.poll() and peer.recv(size, socket.MSG_DONTWAIT),
+         lambda size: os.read(pipe[0], os.splice(fd, pipe[1], size)), lambda size: subprocess.check_output(["head", "-c1"], stdin=fd)]
+while file.write(random.choice(ways)(random.choice([1, 5, 4096, 30_000]))): os.path.exists(str(file.tell()))
+print(hashlib.md5(open("copy", "rb").read()).hexdigest())"""), *flags)
+    assert job.output.strip() == hashlib.md5(BYTES).hexdigest()
+
+
+@pytest.mark.parametrize("otherwise", ["print(peer.makefile().read(), end='')", "os.dup2(peer.fileno(), 0), os.execlp('setpriv', 'setpriv', 'cat')"],
+                         ids=["reads again", "hands it over"])
+def test_what_a_wrong_guess_has_read_is_still_there(lab, otherwise):
+    with outsider(lambda end: end.sendall(b"one\ntwo\n")) as connect:
+        stale = Stale(lab, python(f"""{connect}; select.select([peer], [], []), print("ready"), input()
+if "{OLD}" in open("header").read():
+    peer.recv(4)
+    while True: pass  # which shows that the read has not waited
+{otherwise}"""), spinning=1)
+        assert stale.heal().output == "one\ntwo\n"
+
+
+def test_a_peer_is_not_reset_by_a_close_that_follows_early_reads(lab):
+    heard = []
+    with outsider(lambda end: (end.sendall(b"word"), heard.append(end.recv(1)))) as connect:
+        lab.client("client", "50ms").run(python(f"{connect}; select.select([peer], [], []), os.mkdir('first'), peer.recv(4), peer.close()"))
+    assert heard == [b""]
+
+
+def test_a_reset_is_reported_after_the_bytes_before_it(lab):
+    def reset(end):
+        end.recv(1), end.sendall(b"word"), end.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+    with outsider(reset) as connect:
+        job = lab.client("client", "50ms").run(python(f"""{connect}; peer.send(b"?")
+(ended := select.poll()).register(peer, 0), ended.poll(), os.mkdir("first"), print(peer.recv(2), peer.recv(9)), peer.recv(1)"""), status=1)
+    assert job.output == "b'wo' b'rd'\n" and "ConnectionResetError" in job.errors
+
+
+CONNECTED = """listener = socket.create_server(("127.0.0.1", 0)); near = socket.create_connection(listener.getsockname()); far = listener.accept()[0]"""
+
+
+def test_two_processes_talk_and_write_with_the_link_cut_and_are_undone_together(lab):
+    stale = Stale(lab, python(f"""{CONNECTED}; near.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1), print("ready"), input()
+if os.fork() == 0:
+    for step in range(50): os.mkdir(f"{{step}}-" + (word := far.recv(99)).decode().strip()), far.send(word)
+    os._exit(0)
+word = open("header", "rb").read()
+for step in range(50): near.send(word), (word := near.recv(99))
+while "{OLD}" in word.decode(): pass
+os.wait(), print(sum(name.endswith("{NEW}") for name in os.listdir()), len(os.listdir()))"""), spinning=1)
+    assert stale.heal().output == "50 53\n"
+
+
+@calm_or_chaos
+@pytest.mark.parametrize("server", ["process", "thread"])
+def test_many_clients_each_get_their_own_answers(lab, flags, server):
+    job = lab.client("client", "5ms").run(python(f"""listener = socket.create_server(("127.0.0.1", 0))
+def start(work, *given):
+    if "{server}" == "thread": return threading.Thread(target=work, args=given).start()
+    if os.fork() == 0: work(*given), os._exit(0)
+def serve(end):
+    while text := end.recv(99_999): os.utime("."), end.sendall(text)
+def ask(number):
+    end = socket.create_connection(listener.getsockname(), timeout=[None, 100][number % 2])
+    for size in [1, 70, 5000, 3, 30_000 * number, 9]:
+        end.sendall(text := random.randbytes(size)), os.utime(".")
+        assert end.makefile("rb").read(size) == text
+    end.shutdown(socket.SHUT_WR), os.write(1, b"%r " % end.recv(1))
+for number in range(6): start(ask, number)
+for number in range(6): start(serve, listener.accept()[0])
+for number in range(12 * ("{server}" == "process")): os.wait()"""), *flags, timeout=100)
+    assert job.output == "b'' " * 6
+
+
+@pytest.mark.parametrize("ending", ["near.close()", "near.shutdown(socket.SHUT_WR)", "far.send(b'unread'), near.close()", "near.sendall(bytes(300_000))",
+                                    "subprocess.run(['setpriv', 'echo', 'plain'], stdout=near)"])
+def test_a_connection_within_the_job_ends_and_fills_as_the_kernels_does(lab, ending):
+    script = python(f"""{CONNECTED}
+def attempt(call, *given):
+    try: return call(*given)
+    except OSError as error: return error.errno
+def look(): (state := select.poll()).register(far, 0x23ff); print(state.poll()[0][1], attempt(far.recv, 3, socket.MSG_DONTWAIT))
+print(far.getpeername() == near.getsockname()), os.utime("."), look(), near.send(b"one two"), look()
+{ending}
+for _ in range(4): look()""")
+    assert lab.client("client", "5ms").run(script, timeout=60).output == local(script, lab.scratch).output
