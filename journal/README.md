@@ -146,3 +146,4 @@ three entries below are the place to start.
 | [cliffs-of-processes](cliffs-of-processes.md) | Why were LMDB, shells with job control and large parents slow? |
 | [sparse-files](sparse-files.md) | Who counts a sparse file's holes, and what inode numbers does a 32-bit tool see? |
 | [mapped-installed-files](mapped-installed-files.md) | Why did rustc wait after every guess? |
+| [looks-at-cgroups](looks-at-cgroups.md) | How does a look at `/proc/self/cgroup` run ahead, and why does `/proc/meminfo` not? |

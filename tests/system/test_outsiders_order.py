@@ -222,8 +222,9 @@ def job_with_mounts_of_its_own(lab, client, prepare, script):
     if subprocess.run(["unshare", "-m", "true"], stderr=subprocess.DEVNULL).returncode != 0:
         pytest.skip("a mount namespace needs root")
     client.run("ls -l")
-    launcher = ["unshare", "-m", "sh", "-ec", f'{prepare}; exec "$@"', "sh", BIN / "ahead", "run", "--"]
-    job = lab.adopt(Job(script, client.mount, launcher, stdin=subprocess.PIPE))
+    stats = lab.scratch / "stats.json"
+    launcher = ["unshare", "-m", "sh", "-ec", f'{prepare}; exec "$@"', "sh", BIN / "ahead", "run", "--stats", stats, "--"]
+    job = lab.adopt(Job(script, client.mount, launcher, stats, stdin=subprocess.PIPE))
     assert job.read_line() == "ready\n", job.errors
     client.link("--cut"), job.tell(), time.sleep(0.5), await_rest(job)
     return job

@@ -331,6 +331,7 @@ struct Process {
   Position horizon_at_birth = 0;
   bool start_was_seen = false;  // what came before its checkpoint, by any but its parent
   bool has_own_dependencies = false;
+  Position looked_in_own_proc = 0;   // the supervisor may look there again until this is confirmed
   Checkpoint* checkpoint = nullptr;  // the newest
   uint32_t checkpoints_taken = 0;
   uint32_t rollback_count = 0;  // rollbacks, less the checkpoints that it has got past since

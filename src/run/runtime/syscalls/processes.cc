@@ -332,6 +332,9 @@ void end_process(int status) {
 
 long sys_exit_group(int status) {
   AHEAD_PASS(await_saving_before_exit());
+  // It may leave no relay, and so no folder in /proc.
+  if (program().shares_memory && process().looked_in_own_proc > job().journal.confirmed)
+    AHEAD_PASS(wait_until_committed("a look at its cgroup or mounts"));
   AHEAD_PASS(redeliver_all_signals());
   end_process(W_EXITCODE(status & 0xff, 0));
   return 0;

@@ -2,6 +2,7 @@
 #include <bit>
 
 #include "run/runtime/vfs/local.h"
+#include "run/runtime/vfs/proc_view.h"
 
 namespace ahead::run {
 namespace {
@@ -214,10 +215,28 @@ bool needs_entry(const Descriptor& file) {
   return log_by_descriptor(Look::of(target.status, parts_of_content(target)), target);
 }
 
+// The supervisor may read /proc/PID/cgroup again after that process has ended. One that has a guess
+// of its own stays as a relay until that is confirmed.
+long keep_folder_in_proc(pid_t real_pid) {
+  const long kept = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    Process& me = actor();
+    if (real_pid != me.real_pid || &me != &process() || !me.could_be_relay()) return kMustWait;
+    if (!me.may_guess()) return need_checkpoint();
+    me.looked_in_own_proc = job().journal.append<Remark>(&me).at;
+    me.depend_through(me.looked_in_own_proc);
+    return 0;
+  });
+  return kept == kMustWait ? wait_instead() : kept;
+}
+
 [[gnu::noinline]] long log_setting(int fd) {
   Target target;
   AHEAD_PASS(find_descriptor(fd, target));
   Path link;
+  AHEAD_PASS(path_of_open_file(fd, link) == kRestart ? kRestart : 0);
+  if (std::string_view rest = link.text(); next_name(rest) == "proc") {
+    if (const pid_t owner = to_pid(next_name(rest))) AHEAD_PASS(keep_folder_in_proc(owner));
+  }
   set_path_by_descriptor(link, fd);
   return log_by_descriptor(Look::of_text(link.c_str()), target);
 }

@@ -28,6 +28,23 @@ bool is_below_any(std::string_view folder, const Path& roots) {
   return false;
 }
 
+// Ninja, rustc, Node and a JVM each work out from these how much of the machine they may use.
+bool is_limit_of_cgroup(std::string_view name) {
+  constexpr std::string_view kLimits[] = {"cgroup.controllers",
+                                          "cpu.max",
+                                          "cpu.weight",
+                                          "cpu.shares",
+                                          "cpu.cfs_quota_us",
+                                          "cpu.cfs_period_us",
+                                          "cpuset.cpus",
+                                          "cpuset.cpus.effective",
+                                          "memory.max",
+                                          "memory.high",
+                                          "memory.limit_in_bytes",
+                                          "memory.soft_limit_in_bytes"};
+  return std::ranges::count(kLimits, name) > 0;
+}
+
 Zone kernels_zone_of(std::string_view folder) {
   if (folder.starts_with("/proc/") && folder[6] >= '1' && folder[6] <= '9') return Zone::live;
   if (is_below(folder, "/proc"))
@@ -279,6 +296,7 @@ long Walk::examine() {
 
 long Walk::finish_on_disk(long result) {
   AHEAD_PASS(claim_if_declared(target_.zone));
+  if (target_.zone == Zone::live && is_limit_of_cgroup(target_.name)) target_.zone = Zone::setting;
   if (target_.zone == Zone::live && !is_committed()) {
     AHEAD_PASS(await_live_look(target_.zone));
     result = examine();

@@ -14,8 +14,10 @@ bool is_set_by_outsiders(std::string_view name) {
 
 // Of a path in /proc that is not a process's.
 Zone zone_in_proc(std::string_view path) {
-  for (const char* setting : {"/proc/filesystems", "/proc/sys/crypto/fips_enabled",
-                              "/proc/sys/kernel/ngroups_max", "/proc/sys/vm/overcommit_memory"}) {
+  for (const char* setting :
+       {"/proc/filesystems", "/proc/sys/crypto/fips_enabled", "/proc/sys/kernel/ngroups_max",
+        "/proc/sys/kernel/ostype", "/proc/sys/kernel/osrelease", "/proc/mounts",
+        "/proc/sys/vm/overcommit_memory"}) {
     if (path == setting) return Zone::setting;
   }
   path.remove_prefix(sizeof "/proc");
@@ -59,6 +61,8 @@ long Walk::in_own_proc(std::string_view path) {
   if (fd == kMaxDescriptors || is_hidden(fd)) return -ENOENT;
 
   if (is_set_by_outsiders(name)) target_.zone = Zone::live;
+  if (!target_.proc.tid && (name == "cgroup" || name == "mountinfo" || name == "mounts"))
+    target_.zone = Zone::setting;
   if (path.empty() && !follow_) {
     if (name == "cwd") target_.own_link = OwnLink::cwd;
     if (name == "exe") target_.own_link = OwnLink::executable;
