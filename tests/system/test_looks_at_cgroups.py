@@ -1,5 +1,4 @@
 """Ninja, rustc, Node and a JVM read their cgroup's limits as they start. That runs ahead, and keeps its order."""
-import pytest
 from harness import eventually, local
 from outsider_rig import python
 from test_outsiders_order import job_with_mounts_of_its_own
@@ -32,7 +31,10 @@ ctypes.CDLL(None).prctl(15, b"has-run-ahead"), input()"""))
 
 def test_the_looks_of_a_process_that_has_ended_are_still_borne_out(lab):
     client, other = lab.client("client"), lab.client("other")
-    _, job = with_a_limit(lab, client, "echo ready; read; mkdir mine; cat /proc/self/cgroup >/dev/null; echo done")
+    _, job = with_a_limit(lab, client, python("""import os
+print("ready"), input(), os.mkdir("mine")
+os.fork() or (open("/proc/self/cgroup").read(), os._exit(0))
+os.wait(), print("done")"""))
     other.plain("[ ! -e mine ]")  # So the batch is late, and its looks are repeated.
     client.link("--heal")
-    assert job.finish().output == "done\n" and job.stats["processes_rolled_back"] == 0
+    assert job.finish().output == "done\n" and job.stats["processes_rolled_back"] == 0 and job.stats["late_batches"] > 0
