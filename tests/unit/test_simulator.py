@@ -37,7 +37,8 @@ def totals(output):
     ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused",
                   "writes merged", "signals taken", "writes to a broken pipe",
                   "writes that local disk had no room for", "writes that the servers refused",
-                  "writes seen on local disk", "folders renamed"]),
+                  "writes seen on local disk", "folders renamed", "requests for warnings", "marks",
+                  "foretellings that came true", "foretellings that did not"]),
 ])
 def test_hundreds_of_seeds(name, seeds, exercised):
     counts = totals(simulate(name, 1, seeds))

@@ -26,6 +26,7 @@
 #include "run/state/streams.h"
 #include "run/state/supervisor_files.h"
 #include "run/state/unlisted_names.h"
+#include "run/state/warned_facts.h"
 #include "wire/local/cache_layout.h"
 
 namespace ahead::run {
@@ -262,6 +263,7 @@ struct Job {
   PatchedCode patched_code[256];
   uint64_t patched_bytes;
   ContendedFacts contended;
+  WarnedFacts warned;
   // By the hash of a fact: the last effect or check after which some process has guessed it.
   Position effects_before_guesses[16384];
   Processes processes;

@@ -42,6 +42,7 @@ Json stats(const Account& account) {
           {"barriers", account.barriers},
           {"rechecks", account.rechecks},
           {"late_batches", account.late_batches},
+          {"warnings", account.warnings},
           {"peak_undo_bytes", account.peak_undo_bytes},
           {"bytes_sent", account.bytes_sent},
           {"bytes_received", account.bytes_received},

@@ -52,6 +52,7 @@ struct Account {
   bool has_terminal = false;         // on standard error
   uint64_t rechecks = 0;             // of guesses whose hold had run out
   uint64_t late_batches = 0;         // sent again with a later date
+  uint64_t warnings = 0;             // of colleagues' changes
   uint64_t peak_undo_bytes = 0;
   uint64_t bytes_sent = 0, bytes_received = 0;
   std::map<std::string, Time> waits;  // summed over processes

@@ -61,8 +61,8 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                  .progressed = [this] { ::eventfd_write(wake_.get(), 1); }}),
       pipeline_({daemon_.client().welcome.stream, options.chaos, launched.cache, checkpoints_,
                  releaser_, outside_.names(), account_, Redo(temp.redo_log()),
-                 [this](Batch batch) { send(std::move(batch)); }, [this] { receive_sinks(); },
-                 daemon_.client().welcome.round_trip},
+                 [this](ToDaemon message) { send(std::move(message)); },
+                 [this] { receive_sinks(); }, daemon_.client().welcome.round_trip},
                 *launched.first_boundary),
       round_trip_(daemon_.client().welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
@@ -241,6 +241,7 @@ void Supervisor::note_trouble(const std::string& trouble) {
 
 void Supervisor::note_lost_daemon() {
   note_trouble("the client daemon has stopped");
+  pipeline_.warnings().start_over();
   // Their files have died with the mount, and they may never look at what `close` says.
   const JobLock lock;
   job().processes.for_each([&](const Process& process) {
@@ -269,6 +270,7 @@ void Supervisor::resume() {
   if (temp_.redo_log() && temp_.place()) send(GuardedFolder{temp_.place()->path});
   open_files_ = {};
   questions_.ask_new_daemon();
+  pipeline_.warnings().start_over();
   note_trouble("");
   pipeline_.note_groups(daemon_.client().welcome.groups_generation);
   for (const ToJob& message : news) hear(message);
@@ -280,6 +282,11 @@ void Supervisor::hear(const ToJob& message) {
     if (verdict->outcome != Verdict::Outcome::passed) cuts_.note_failure(read_clock());
     waiting_since_ = 0;  // the trouble may be with a volume that only another job uses
     pipeline_.judge(*verdict, round_trip_);
+  } else if (const auto* warning = std::get_if<Warning>(&message)) {
+    account_.warnings++;
+    pipeline_.warnings().hear(*warning);
+  } else if (const auto* end = std::get_if<WarningEnd>(&message)) {
+    pipeline_.warnings().hear(*end);
   } else if (const auto* supplied = std::get_if<Supplied>(&message)) {
     questions_.pass_back(*supplied);
   } else if (const auto* report = std::get_if<LockReport>(&message)) {

@@ -14,9 +14,51 @@ Colleague::Colleague(Share& share, Daemon& daemon) : share_(share), daemon_(daem
   if (percent(80)) {
     for (const char* name : {"a", "b", "c", "s", "t", "x", "y", kLockName}) daemon_.hint(name);
   }
+  if (workload().warnings) {
+    share_.make(kOtherStream, {.verb = Verb::create,
+                               .ino = Ino{++last_ino_},
+                               .folder = Ino::root,
+                               .name = kIncludeFolder,
+                               .mode = S_IFDIR | 0777});
+    put_file(flag_for(0), "");
+    daemon_.hint(kIncludeFolder);
+  }
   keep_doing(one_of({4 * kMillisecond, 20 * kMillisecond}) + daemon.round_trip(), [this] {
-    if (acts_left_ > 0) acts_left_--, act();
+    if (acts_left_ == 0 || is_set_aside_) return;
+    acts_left_--;
+    workload().warnings&& percent(80) ? act_after_warning() : act();
   });
+}
+
+void Colleague::act_after_warning() {
+  is_set_aside_ = true;
+  if (percent(30)) return daemon_.warn({}, [this] { return is_set_aside_ = false, act(), true; });
+  const Time time = history().tick();
+  Share after = share_;
+  add_header(after, time);
+  daemon_.warn(after.inode(after.find(kIncludeFolder)), [this, time] {
+    is_set_aside_ = false;
+    // Now and then another change takes the foretold version.
+    Call call{.kind = Kind::stamp_folder, .argument = percent(70) ? time : history().tick()};
+    call.start = call.end = history().tick();
+    call.likely_place = 2 * history().batch_ends[daemon_.last_passed()];
+    put_file(flag_for(call.argument), "");
+    add_header(share_, call.argument);
+    history().colleague.push_back(call);
+    return call.argument == time;
+  });
+  if (percent(70)) put_file(flag_for(time), "");
+}
+
+void Colleague::add_header(Share& share, Time time) {
+  const std::string name = std::to_string(time);
+  Mutation creation{.verb = Verb::create,
+                    .ino = Ino{++last_ino_},
+                    .folder = share.find(kIncludeFolder),
+                    .name = name,
+                    .mode = S_IFREG | 0666};
+  creation.time = time;
+  share.make(kOtherStream, creation);
 }
 
 Ino Colleague::create(const std::string& path) {

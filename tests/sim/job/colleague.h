@@ -11,6 +11,8 @@ class Colleague {
 
  private:
   void act();
+  void act_after_warning();
+  void add_header(Share& share, Time time);
   Ino create(const std::string& path);
   int lock(uint32_t mode);
 
@@ -20,6 +22,7 @@ class Colleague {
   uint64_t acts_left_ = one_of({3, 10, 30});
   uint64_t last_ino_ = 1;
   bool holds_lock_ = false;
+  bool is_set_aside_ = false;
 };
 
 }  // namespace ahead::sim

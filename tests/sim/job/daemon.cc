@@ -71,6 +71,7 @@ bool Daemon::hear() {
 void Daemon::handle(const ToDaemon& message) {
   const bool is_hello = std::holds_alternative<JobHello>(message);
   if (is_hello) {
+    is_greeted_ = true;
     pass_index(socket_.get());
     send(JobWelcome{.stream = kJobStream,
                     .user = kUser,
@@ -86,6 +87,35 @@ void Daemon::handle(const ToDaemon& message) {
     send(LinkReport{.round_trip = round_trip(), .is_final = ask->is_final});
   if (const auto* batch = std::get_if<Batch>(&message)) submit(*batch);
   if (const auto* want = std::get_if<Want>(&message)) fetch(*want);
+  if (const auto* ask = std::get_if<AskWarnings>(&message))
+    asked_ = ask->facts, count("requests for warnings");
+  if (const auto* mark = std::get_if<Mark>(&message))
+    up_.send(delay_of(latency_), [this, id = mark->warning] { count("marks"), end_warning(id); });
+}
+
+void Daemon::warn(const std::optional<Inode>& folder, std::function<bool()> change) {
+  if (!is_greeted_) return void(change());
+  warned_change_ = std::move(change);
+  warning_ = {kJobStream, warning_.id + 1};
+  for (const Subject& fact : asked_) {
+    if (percent(50) && (!folder || fact.ino != folder->ino)) warning_.facts.push_back(fact);
+  }
+  if (folder) warning_.facts.push_back({Aspect::attributes, folder->ino});
+  if (folder && percent(80)) warning_.foretold.push_back(*folder);
+  answer({}, [this, warning = warning_] { send(warning); });
+  after(one_of({latency_, kLongestWarning, kLongestWarning}),
+        [this, id = warning_.id] { end_warning(id); });
+}
+
+void Daemon::end_warning(uint64_t id) {
+  if (id != warning_.id || !warned_change_) return;
+  const bool came_true = std::exchange(warned_change_, {})();
+  if (!warning_.foretold.empty())
+    count(came_true ? "foretellings that came true" : "foretellings that did not");
+  Facts facts;
+  for (const Subject& fact : warning_.facts)
+    fact.aspect == Aspect::name ? add(fact.ino, fact.name, facts) : add(fact.ino, facts);
+  answer(std::move(facts), [=, this] { send(WarningEnd{kJobStream, id, came_true}); });
 }
 
 void Daemon::send(const ToJob& message) {

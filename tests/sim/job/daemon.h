@@ -35,6 +35,9 @@ class Daemon {
   void change(const Mutation& mutation, std::function<void(int error)> done);
   // The change stream tells of this path's name and its file.
   void hint(std::string_view path);
+  // Warns the job of a change to that folder, if any, and to some facts that it has asked about.
+  // `change` runs once the mark has come or is overdue, and says whether the folder is as foretold.
+  void warn(const std::optional<Inode>& folder, std::function<bool()> change);
   uint64_t last_passed() const { return last_passed_; }
 
   // The bytes of every write of the job that the servers have applied, and when they did.
@@ -59,6 +62,7 @@ class Daemon {
   // The cache shows the facts a little before the job hears.
   void answer(Facts facts, Event done);
   void evict();
+  void end_warning(uint64_t id);
 
   static inline Daemon* instance_;
   Share& share_;
@@ -69,6 +73,10 @@ class Daemon {
   Channel up_, down_, to_job_;
   uint64_t last_passed_ = 0;
   uint64_t next_ino_ = 1000;
+  bool is_greeted_ = false;
+  std::vector<Subject> asked_;
+  Warning warning_;                      // the last
+  std::function<bool()> warned_change_;  // until it is made
   std::multimap<std::string, Time> saved_writes_;
 };
 

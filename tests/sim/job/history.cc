@@ -6,10 +6,11 @@ namespace ahead::sim {
 
 std::string describe(const Call& call) {
   constexpr const char* kKinds[] = {
-      "open",        "dup",  "close",   "read",    "write",  "seek",      "truncate",
-      "size",        "lock", "look_up", "list",    "unlink", "rename",    "pipe",
-      "fork",        "wait", "exit",    "print",   "mkdir",  "rmdir",     "signal",
-      "take_signal", "send", "walk",    "replace", "append", "take_lock", "drop_lock"};
+      "open",        "dup",     "close",  "read",        "write",     "seek",
+      "truncate",    "size",    "lock",   "look_up",     "list",      "unlink",
+      "rename",      "pipe",    "fork",   "wait",        "exit",      "print",
+      "mkdir",       "rmdir",   "signal", "take_signal", "send",      "walk",
+      "folder_time", "replace", "append", "take_lock",   "drop_lock", "stamp_folder"};
   std::string bytes = call.bytes;
   std::ranges::replace_if(
       bytes, [](char c) { return c < ' '; }, '_');

@@ -36,11 +36,13 @@ struct Call {
     take_signal,    // without waiting
     send,           // bytes, into the pipe that breaks
     walk,           // name: the subfolder of the next call's name, or with `argument`, its to_name
+    folder_time,    // of kIncludeFolder; argument: the result of then looking up that time's flag
     // By a colleague, each at one moment.
     replace,  // name, bytes
     append,   // name, bytes
     take_lock,
     drop_lock,
+    stamp_folder,  // argument: the new time of kIncludeFolder
   };
 
   Kind kind{};

@@ -36,6 +36,7 @@ struct Text {
 
 struct PathFor {
   explicit PathFor(const char* name) { path_of(name).copy(text, sizeof text - 1); }
+  explicit PathFor(Time time) { flag_for(time).copy(text, sizeof text - 1); }
 
   char text[64] = {};
 };
@@ -100,6 +101,7 @@ class Script {
       if (percent(50)) look_up(name_in(Place::share));
       visit_an_appended_file(place == Place::local_disk ? kLocalNames[0] : kPrivateNames[0]);
     }
+    if (workload().warnings && !bystander_ && percent(40)) look_at_the_include_folder();
     if (!bystander_ && percent(25)) meet_the_outside();
     const uint64_t choice = below(100);
     if (choice < 12) return open(name_in(some_place()));
@@ -270,6 +272,15 @@ class Script {
   void look_up(const char* name) {
     const long result = invoke(SYS_access, PathFor(name).text, F_OK);
     note({.kind = Kind::look_up, .name = name, .result = result});
+  }
+
+  void look_at_the_include_folder() {
+    struct stat status {};
+    invoke(SYS_newfstatat, AT_FDCWD, kIncludeFolder, &status, 0);
+    const Time start = start_, time = status.st_mtim.tv_nsec;
+    const long flag = invoke(SYS_access, PathFor(time).text, F_OK);
+    start_ = start;
+    note({.kind = Kind::folder_time, .argument = flag, .result = time});
   }
 
   void list() {

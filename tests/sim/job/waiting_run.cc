@@ -19,7 +19,9 @@ WaitingRun::WaitingRun()
              {"/local", kFolder},
              {"/private", kFolder}},
       files_{{Id(kLockIno), ""}, {Id(kFullIno), ""}, {kFullLocalFile, ""}, {kFolder, ""}},
-      processes_{{0, {}}} {}
+      processes_{{0, {}}} {
+  if (workload().warnings) names_[kIncludeFolder] = kFolder;
+}
 
 bool WaitingRun::make(Life life, const Call& given, size_t line) {
   Process& process = processes_.at(life);
@@ -56,6 +58,8 @@ bool WaitingRun::make(Life life, const Call& given, size_t line) {
       return lock_ == kNobody ? lock_ = id(), call.result == 0 : call.result == -EAGAIN;
     case Kind::look_up:
       return call.result == (names_.contains(call.name) ? 0 : -ENOENT);
+    case Kind::folder_time:
+      return call.result == folder_time_ && call.argument == 0;
     case Kind::list:
       return call.bytes == listing(call.name);
     case Kind::make_folder:
@@ -97,6 +101,8 @@ bool WaitingRun::make_as_colleague(const Call& call) {
     case Kind::append:
       files_[Id(call.ino)] += call.bytes;
       return names_.try_emplace(call.name, Id(call.ino)).first->second == Id(call.ino);
+    case Kind::stamp_folder:
+      return folder_time_ = call.argument, true;
     case Kind::take_lock:
       return std::exchange(lock_, kColleague) == kNobody;
     case Kind::drop_lock:
@@ -108,7 +114,7 @@ bool WaitingRun::make_as_colleague(const Call& call) {
 
 bool WaitingRun::is_private(Life life, const Call& call) const {
   constexpr Kind kAlways[] = {Kind::list, Kind::dup,  Kind::look_up, Kind::size, Kind::print,
-                              Kind::pipe, Kind::fork, Kind::wait,    Kind::send};
+                              Kind::pipe, Kind::fork, Kind::wait,    Kind::send, Kind::folder_time};
   if (call.result < 0 || std::ranges::count(kAlways, call.kind)) return true;
   if (call.kind == Kind::open) return is_on_share(call.name) && files_.contains(Id(call.ino));
   if (call.kind != Kind::read && call.kind != Kind::seek && call.kind != Kind::close) return false;

@@ -70,6 +70,7 @@ class WaitingRun {
   std::map<Life, Process> processes_;
   std::set<Life> born_;
   Id lock_ = kNobody;
+  long folder_time_ = 0;
 };
 
 }  // namespace ahead::sim

@@ -21,7 +21,8 @@ const Workload& workload() {
                     .full_disk = has("full_disk", 15),
                     .refused_writes = has("refused_writes", 15),
                     .broken_pipe = has("broken_pipe", 15),
-                    .relayed_output = has("relayed_output", 25)};
+                    .relayed_output = has("relayed_output", 25),
+                    .warnings = has("warnings", 35)};
   }();
   return drawn;
 }

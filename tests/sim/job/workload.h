@@ -23,6 +23,7 @@ struct Workload {
   bool refused_writes;   // so has a file of the share
   bool broken_pipe;      // the reader of an inherited pipe goes away
   bool relayed_output;   // the job has --relay-output
+  bool warnings;  // the job is warned of the colleague's changes, and looks at a folder's time
 };
 
 const Workload& workload();
@@ -48,6 +49,11 @@ inline constexpr const char* kFolderNames[][2] = {
 inline constexpr char kFullOnShare[] = "quota", kFullOnDisk[] = "/local/full";
 inline constexpr Ino kFullIno{3};
 inline constexpr size_t kRoom = 12;
+
+// Only the colleague changes this folder. Just before she gives it a time, she raises a flag on
+// local disk that is named after that time.
+inline constexpr char kIncludeFolder[] = "i";
+inline std::string flag_for(Time time) { return "/flag" + std::to_string(time); }
 
 inline constexpr int kBreakingPipeFd = 3;
 

@@ -52,13 +52,44 @@ bool overlay_might_have(Ino folder, std::string_view name, Key key) {
   return name == ".." ? job().overlay.might_have(folder) : job().overlay.might_have_name(key);
 }
 
+long need_new_value() REQUIRES_JOB_LOCK {
+  return need_progress("a colleague's change", job().journal.progress);
+}
+
+// For `stat`, which may be told the times that a colleague is about to give a folder: see
+// run/supervisor/batches/warnings.h.
+long guess_attributes_locked(Ino ino, Inode& inode) REQUIRES_JOB_LOCK {
+  WarnedFacts& warned = job().warned;
+  const Key key = key_of(ino, Aspect::attributes);
+  WarnedFacts::Foretold* const foretold =
+      warned.might_have(key) ? warned.find_foretold(ino) : nullptr;
+  if (!foretold) return read_and_guess_locked(ino, Aspect::attributes, inode);
+  AHEAD_PASS(read_unguessed_locked(ino, inode));
+  if (job().overlay.find(ino)) return need_new_value();
+  if (inode.version >= foretold->folder.version)
+    return read_and_guess_locked(ino, Aspect::attributes, inode);
+  if (version_of(inode, Aspect::access) != version_of(foretold->folder, Aspect::access))
+    return need_new_value();
+  // No batch can pass with both the old times and the new.
+  if (job().journal.last_boundary() < foretold->warning)
+    return need_progress("a colleague's change", job().processes.batch_closed);
+  inode = foretold->folder;
+  // A leased read takes place at once, and so would come before this guess does.
+  thread().leases.are_allowed = false;
+  AHEAD_PASS(
+      guess_locked({Aspect::attributes, ino, {}, version_of(inode, Aspect::attributes)}, nullptr));
+  actor().antecedents.doubtful_name = actor().horizon;
+  if (foretold->first_use == 0) foretold->first_use = job().journal.tail();
+  return 0;
+}
+
 }  // namespace
 
 // A process that sees an effect of ours at this very moment finds us speculative already, so the
 // worst that can come of that is its being rolled back with us.
 bool guess_quickly(const Guess& guess, Key key, Position after) {
   thread().guesses++;
-  if (follows_local_effect()) return false;
+  if (follows_local_effect() || job().warned.might_have(key)) return false;
   GuessMemo memo(key);
   if (memo.has(guess) || read_under_lease(guess)) return true;
   if (casts_doubt(guess)) return false;
@@ -69,6 +100,7 @@ bool guess_quickly(const Guess& guess, Key key, Position after) {
 long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   Process& me = actor();
   const Key key = key_of(guess);
+  if (job().warned.is_paused(key)) return need_new_value();
   if (me.must_check_guesses()) AHEAD_PASS(open_guess_check());
   if (follows_local_effect()) note_guess_after_effect(guess);
   if (!overlay_stamp && (GuessMemo(key).has(guess) || read_under_lease(guess))) return 0;
@@ -162,8 +194,10 @@ long read_and_guess(Ino ino, Aspect aspect, Inode& inode) {
     const Guess guess{.aspect = aspect, .ino = ino, .value = version_of(inode, aspect)};
     if (contended || guess_quickly(guess, key, after)) return 0;
   }
-  return with_job_lock([&]()
-                           REQUIRES_JOB_LOCK { return read_and_guess_locked(ino, aspect, inode); });
+  return with_job_lock([&]() REQUIRES_JOB_LOCK {
+    return aspect == Aspect::attributes ? guess_attributes_locked(ino, inode)
+                                        : read_and_guess_locked(ino, aspect, inode);
+  });
 }
 
 long look_up_and_guess(Ino folder, std::string_view name, std::string_view path, Ino& found) {

@@ -45,9 +45,10 @@ void LookRepeater::take_following_output(const BatchRange& range) {
   });
 }
 
-void LookRepeater::take_dated() {
+void LookRepeater::take_dated(Position after, Position before) {
   job().looks.for_each([&](const Look& look) {
-    if (!look.is_checked && !look.follows_output && look.anchor.at > job().journal.confirmed)
+    if (!look.is_checked && !look.follows_output && look.anchor.at > after &&
+        look.anchor.at < before)
       take(look);
   });
 }

@@ -22,7 +22,9 @@ class LookRepeater {
   void take_following_output(const BatchRange& range) REQUIRES_JOB_LOCK;
   // Takes every unconfirmed look that counts on a date. One that follows output is repeated before
   // its batch is sent again, and until then the kernel may lack what it has seen of that output.
-  void take_dated() REQUIRES_JOB_LOCK;
+  void take_dated() REQUIRES_JOB_LOCK { take_dated(job().journal.confirmed, UINT64_MAX); }
+  // Only those that are anchored between these positions.
+  void take_dated(Position after, Position before) REQUIRES_JOB_LOCK;
   // The first look at that anchor which comes out otherwise now, or null.
   const Entry* repeat(Position anchor);
   // One such look for each anchor that has any.

@@ -56,6 +56,13 @@ void Pipeline::advance() {
   do {
     send_ready();
   } while (!pending_.empty() && advance_oldest());
+  send_marks();
+}
+
+void Pipeline::send_marks() {
+  if (has_failed_batch_) return;
+  const Record* last_sent = sent_ < pending_.size() ? pending_[sent_].range.after : last_boundary_;
+  warnings_.send_marks(last_sent->at, unanswered_id_);
 }
 
 // False if it has to wait.
@@ -145,6 +152,7 @@ void Pipeline::judge_recheck(const Verdict& verdict) {
 void Pipeline::send_ready() {
   if (recheck_ || last_close_ > job().journal.released) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
+    if (warnings_.holds_back(pending_[sent_].range)) return;
     if (awaits_effects(pending_[sent_].range) || is_found_wrong(pending_[sent_])) return;
     std::vector<JournalStep> steps = steps_in(pending_[sent_].range);
     if (is_held_back_ && !steps.empty()) return probe_link();
@@ -177,6 +185,7 @@ bool Pipeline::may_overtake_temporaries(Pending& batch, const std::vector<Journa
 
 void Pipeline::cool(Time now) {
   contention_.cool(now);
+  warnings_.cool(now);
   dates_.cool(now);
   parts_.redo.trim();
   parts_.redo.measure_room();
@@ -241,6 +250,7 @@ void Pipeline::send(Pending& batch, std::vector<JournalStep> all_steps) {
   }
   if (batch.guesses == 0) parts_.account.guesses += all_steps.size();
   batch.guesses = all_steps.size();
+  warnings_.note_steps(all_steps, parts_.account.processes);
   batch.has_changes = std::ranges::any_of(all_steps, &JournalStep::change);
   batch.spoiled = batch.may_be_spoiled ? choose_to_spoil(all_steps) : nullptr;
   batch.state = all_steps.empty() ? Pending::State::passed : Pending::State::sent;
@@ -334,6 +344,7 @@ void Pipeline::undo_failed_batch(const Pending& batch) {
   const JobLock lock;
   const BatchRange unconfirmed = close_unconfirmed();
   Blame blame = find_blame(batch.verdict, steps, batch.spoiled, steps_in(unconfirmed));
+  if (!blame.stale_facts.empty()) warnings_.alert(start);
   for (const Key fact : blame.stale_facts) contention_.note_failure(fact, start, round_trip_);
   for (const JournalStep& step : blame.wrong) {
     if (!blame.stale_facts.empty() && step.guess &&
@@ -400,7 +411,10 @@ bool Pipeline::undo_changes_behind_backlog(const Pending& batch) {
 
 // Some guesses are for the supervisor to check, before their batch is sent.
 bool Pipeline::is_found_wrong(Pending& batch) {
-  if (!batch.wrong_at_home) batch.wrong_at_home = repeat_looks_after_output(batch.range);
+  if (!batch.wrong_at_home) {
+    batch.wrong_at_home = repeat_looks_after_output(batch.range);
+    warnings_.find_wrong(batch.range, *batch.wrong_at_home);
+  }
   return !batch.wrong_at_home->wrong.empty();
 }
 

@@ -20,6 +20,7 @@
 #include "run/supervisor/batches/dates.h"
 #include "run/supervisor/batches/rechecks.h"
 #include "run/supervisor/batches/redo.h"
+#include "run/supervisor/batches/warnings.h"
 #include "run/supervisor/output/releaser.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/undo/checkpoints.h"
@@ -39,7 +40,7 @@ class Pipeline {
     NameWatch& names;
     Account& account;
     Redo redo;
-    std::function<void(Batch)> send;
+    std::function<void(ToDaemon)> send;
     // Takes in the descriptors that processes have sent for their held output.
     std::function<void()> receive_sinks;
     Time round_trip = 0;  // as the job starts
@@ -69,6 +70,7 @@ class Pipeline {
 
   Position last_boundary() const { return last_boundary_->at; }
   uint64_t open_guesses() const;
+  Warnings& warnings() { return warnings_; }
 
  private:
   struct Pending {
@@ -93,6 +95,7 @@ class Pipeline {
 
   void collect(Position boundary);
   void send_ready();
+  void send_marks();
   bool may_overtake_temporaries(Pending& batch, const std::vector<JournalStep>& steps);
   void send(Pending& batch, std::vector<JournalStep> all_steps);
   void add_date(const Pending& batch, const std::vector<JournalStep>& steps, Batch& message);
@@ -130,6 +133,7 @@ class Pipeline {
   std::optional<Recheck> recheck_;  // in the oldest batch; nothing else is sent meanwhile
   Time round_trip_ = parts_.round_trip;
   Contention contention_;
+  Warnings warnings_{parts_.send};
   Dates dates_;
   std::mt19937_64 random_{std::random_device()()};
 };

@@ -1,0 +1,57 @@
+"""A build is warned of a colleague's changes to its headers, and so need not be rolled back for them."""
+import pytest
+from harness import PYTHON, eventually
+from order_rig import metric
+
+# Each child does what a compiler does. It then looks on local disk for the colleague's word that she had begun what it has seen.
+BUILD = """import os, sys, time
+print(flush=True)
+while not os.path.exists("out/done"):
+    if not (child := os.fork()):
+        os.mkdir(f"out/{time.time_ns()}")
+        folders, header = os.stat("include").st_nlink - 2, int(open("include/common.h").read())
+        flags = [os.path.exists(f"{sys.argv[1]}/began{step}") for step in (folders, header)]
+        os.write(1, b"%d %d %d\\n" % (folders, header, all(flags)))
+        os._exit(0)
+    os.waitpid(child, 0), time.sleep(0.01)"""
+
+
+class Build:
+    def __init__(self, lab, *flags, settings=()):
+        self.lab, self.saves, self.lines = lab, 0, [(0, 0, 1)]
+        self.office, self.centre = lab.client("office", "40ms", settings=settings), lab.client("centre")
+        self.centre.plain(f"mkdir include out; echo 0 >include/common.h; touch {lab.scratch}/began0")
+        self.job = self.office.start(f"{PYTHON} -c '{BUILD}' {lab.scratch}", "--relay-output", *flags)
+        self.job.read_line()
+
+    def save(self):
+        """Makes a folder and then replaces the header. Returns how many warnings that caused, and how many failed batches."""
+        counters = "warnings_sent_total", "batches_failed_total"
+        before = [metric(self.lab, name) for name in counters]
+        self.saves += 1
+        (self.lab.scratch / f"began{self.saves}").touch()
+        self.centre.plain(f"cd include; mkdir {self.saves}; echo {self.saves} >new; mv new common.h")
+        while self.lines[-1][1] < self.saves:
+            self.lines.append(tuple(map(int, self.job.read_line().split())))
+        return [metric(self.lab, name) - earlier for name, earlier in zip(counters, before)]
+
+    def finish(self):
+        self.centre.plain("touch out/done"), self.job.finish()
+        assert self.lines == sorted(self.lines)
+        assert all(abs(folders - header) <= 1 and flags for folders, header, flags in self.lines)
+
+
+@pytest.mark.parametrize("clock_keeps_running", ["true", "false"])
+def test_a_save_that_the_build_is_warned_of_fails_none_of_its_batches(lab, clock_keeps_running):
+    """On a busy machine a mark may come too late, so not every save need go that way."""
+    build = Build(lab, settings=[f"clock_keeps_running={clock_keeps_running}"])
+    for _ in range(3):
+        eventually(lambda: build.save() == [3, 0])
+    build.finish()
+
+
+def test_a_build_that_is_warned_sees_only_what_has_begun_under_chaos(lab):
+    build = Build(lab, "--chaos", "0.05")
+    for _ in range(6):
+        eventually(lambda: build.save()[0] > 0)
+    build.finish()
