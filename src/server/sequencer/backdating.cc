@@ -81,6 +81,15 @@ DateCheck::~DateCheck() {
   if (all_.uses_) all_.uses_->flush();
 }
 
+void DateCheck::note_if_made(Use use, Ino ino, std::string_view name) {
+  changes_.push_back(fact_of(static_cast<uint8_t>(use), ino, name));
+}
+
+void DateCheck::commit() {
+  if (!all_.uses_) return;
+  for (const ReadTimes::Fact change : changes_) all_.uses_->note(change, stream_, all_.now_.time);
+}
+
 void DateCheck::judge(uint32_t step, Time last_touch) {
   if (last_touch <= date_ || late_.size() == kMaxFactsPerVerdict) return;
   // A hold counts as a read until it ends.
@@ -166,15 +175,15 @@ void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan,
   if (mutation.verb == Verb::lock) return note(Use::lock, mutation.ino);
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     if (touch.role != Touch::Role::created && touch.role != Touch::Role::folder)
-      note(Use::change, touch.ino);
+      note_if_made(Use::change, touch.ino);
     if (touch.changes_access && (mutation.verb == Verb::set_attributes || mutation.list_kind()))
-      note(Use::new_mode, touch.ino);
+      note_if_made(Use::new_mode, touch.ino);
   }
   // A creation gives its name an inode that has never been there before.
   if (mutation.verb == Verb::create) return;
   const auto restore = [&](Ino folder, std::string_view name) {
-    note(Use::restored, folder);
-    note(Use::restored, folder, name);
+    note_if_made(Use::restored, folder);
+    note_if_made(Use::restored, folder, name);
   };
   if (plan.sets_name) restore(mutation.folder, mutation.name);
   if (plan.sets_to_name) restore(mutation.to_folder, mutation.to_name);

@@ -84,6 +84,10 @@ class DateCheck {
   // For one that is going to be made, and for any lock.
   void check(uint32_t step, const Mutation& mutation, const Plan& plan, StateCache& state);
 
+  // The batch has passed. One that is set aside has changed nothing yet, and must not make late the
+  // very batches that it is waiting for.
+  void commit();
+
   // The late steps, in order. See Conflict::kLate and Conflict::kTooEarly.
   std::vector<Conflict>& conflicts() { return late_; }
 
@@ -97,6 +101,7 @@ class DateCheck {
   Time last(Use use, Ino ino, std::string_view name = {}) const {
     return all_.last(use, ino, name, stream_);
   }
+  void note_if_made(Use use, Ino ino, std::string_view name = {});
   void judge(uint32_t step, Time last_touch);
 
   Backdating& all_;
@@ -107,6 +112,7 @@ class DateCheck {
   bool searched_has_restored_names_ = false;
   Time searched_has_its_mode_since_ = 0;
   absl::flat_hash_set<Ino> climbed_;  // one late step is enough for each
+  std::vector<ReadTimes::Fact> changes_;
   std::vector<Conflict> late_;
 };
 

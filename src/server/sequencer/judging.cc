@@ -170,6 +170,7 @@ Result<Sequencer::Next> Sequencer::commit(Trial& trial) {
   if (!state_.try_keep()) return trial.refuse_last_mutation(E2BIG), Next::go_on;
 
   trial.stamper.commit();
+  trial.date_check.commit();
   trial.judgement.floor = timestamps_.floor_of(caller.user.uid, stream);
   if (is_first) sessions_.add_stream(caller, stream);
   Change change = transaction.describe(trial.judgement);

@@ -60,7 +60,7 @@ void Warnings::cool(Time now) {
 
 void Warnings::hear(const Warning& warning) {
   const Time now = read_clock();
-  if (alert_until_ != 0) alert(now);
+  alert(now);
   const JobLock lock;
   WarnedFacts& warned = job().warned;
   Open& open = open_[warning.id] = {job().journal.tick()};
