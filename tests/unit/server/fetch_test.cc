@@ -46,6 +46,39 @@ TEST_F(FetchTest, AFolderThatLacksANameIsNotListed) {
   EXPECT_FALSE(store->latest().sound());
 }
 
+TEST_F(FetchTest, ManyRangesOfAFileReadItsIndexOnce) {
+  struct Counting final : State {
+    explicit Counting(const State& real) : real(real) {}
+    std::optional<std::string> read(std::string_view key) const override {
+      chunks += table_of(key) == Table::chunks;
+      return real.read(key);
+    }
+    void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const override {
+      real.scan(prefix, from, visit);
+    }
+    bool sound() const override { return real.sound(); }
+    void report_damage(const Error& error) const override { real.report_damage(error); }
+
+    const State& real;
+    mutable size_t chunks = 0;
+  } state(store->latest());
+  FetchContent question{file, {}, {}, FetchContent::Parts::leaves};
+  for (char letter = 'a'; letter <= 'z'; letter++) {
+    ASSERT_TRUE(passes(ann, {append(file, std::string(kBlockBytes, letter))}));
+    question.ranges.push_back({question.ranges.size() * kBlockBytes, kBlockBytes});
+  }
+  question.root = row(file)->inode.content;
+  Fetch fetch(state, ann.identity, *ann.caller->handles, question);
+  std::string got;
+  for (bool more = true; more;) {
+    const Reply reply = fetch.next();
+    for (const Chunk& chunk : reply.facts.chunks) got += chunk.bytes;
+    more = reply.more;
+  }
+  EXPECT_TRUE(got == content(file).substr(0, question.ranges.size() * kBlockBytes));
+  EXPECT_EQ(state.chunks, question.ranges.size() + 1);
+}
+
 TEST_F(FetchTest, NumbersAndHashesGrantNothing) {
   EXPECT_TRUE(leaks());
   run(ann, {chmod(file, 0600)});

@@ -215,12 +215,21 @@ void Fetch::step_walk() {
                       sent_.insert(node->hash).second;
   reply_bytes_++;  // so that a step which sends nothing still ends its Reply some day
   if (!wanted && node->height == 0) return;
-  auto bytes = state_.chunk(node->hash);
+  auto bytes = node->height > 0 ? index_chunk(*node) : state_.chunk(node->hash);
   if (!bytes) return;
   if (node->height > 0) walk.tree.enter(*node, *bytes);
   if (!wanted) return;
   count(bytes->size());
   reply_.facts.chunks.push_back({node->kind, std::move(*bytes)});
+}
+
+// A client asks for each block as a range of its own, and each range is walked from the root. An
+// index chunk of a file that has grown is a chain of patches, and takes a dozen look-ups.
+Result<std::string> Fetch::index_chunk(const TreeNode& node) {
+  auto& [hash, bytes] = last_index_[node.height];
+  if (hash != node.hash) AHEAD_TRY(assign(bytes, state_.chunk(node.hash)));
+  hash = node.hash;
+  return bytes;
 }
 
 void Fetch::step_listing() {

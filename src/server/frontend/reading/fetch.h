@@ -50,6 +50,7 @@ class Fetch {
   void stop_at_volume(Ino root);
   bool step();
   void step_walk();
+  Result<std::string> index_chunk(const TreeNode& node);
   void step_listing();
   void step_inodes();
   void step_versions();
@@ -97,6 +98,7 @@ class Fetch {
   std::deque<FolderLease> leased_;
   std::deque<Ino> unvisited_;
 
+  absl::flat_hash_map<int, std::pair<Hash, std::string>> last_index_;  // at each height
   absl::flat_hash_set<Hash, std::hash<Hash>> sent_;
   bool missed_any_ = false;
   bool walled_any_ = false;
