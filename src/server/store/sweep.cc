@@ -130,6 +130,7 @@ class Pass {
 }  // namespace
 
 Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
+  const uint64_t stored_before = store.bytes_stored();
   auto snapshot = store.begin_sweep();
   if (!snapshot) return Error{EAGAIN, "a large write is under way"};
   // A chunk that cannot be mended leaves the state unsound, so nothing more is erased.
@@ -143,7 +144,9 @@ Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
   AHEAD_TRY(store.flush());
   const uint64_t tolerated =
       std::clamp(store.space().free_bytes / 2, swept->live_bytes / 32, swept->live_bytes / 2);
-  if (store.chunk_bytes() > swept->live_bytes + tolerated) store.reclaim(stop);
+  // What has been written during the sweep was not counted, and is no garbage.
+  const uint64_t newer = store.bytes_stored() - stored_before;
+  if (store.chunk_bytes() > swept->live_bytes + newer + tolerated) store.reclaim(stop);
   return swept;
 }
 

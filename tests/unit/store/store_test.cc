@@ -121,6 +121,28 @@ TEST_F(StoreTest, OneThatHasLostItsFileCurrentIsNotBegunAnew) {
   EXPECT_TRUE(store->latest().chunk(hash));
 }
 
+TEST_F(StoreTest, WhatIsWrittenDuringASweepIsNotTakenForGarbage) {
+  // A chunk that is missing makes the sweep call back in the middle.
+  const Hash hash = put_file(Ino{2});
+  const std::string bytes = *store->latest().chunk(hash);
+  EntryWriter entry;
+  entry.add({chunk_key(hash), std::nullopt});
+  ASSERT_TRUE(store->apply(2, std::array{entry.finish()}));
+  for (uint64_t ino = 20; ino < 24; ino++) put_file(Ino{ino});
+  std::vector<std::string> blobs;
+  store->mend_from([&](const Hash&) {
+    for (uint64_t ino = 3; ino < 20; ino++) put_file(Ino{ino});
+    EXPECT_TRUE(store->flush());
+    blobs = *list_folder(folder + "/store");
+    std::erase_if(blobs, [](const std::string& name) { return !name.ends_with(".blob"); });
+    return std::optional(bytes);
+  });
+  std::atomic<bool> stop = false;
+  ASSERT_TRUE(sweep(*store, stop));
+  ASSERT_FALSE(blobs.empty());
+  EXPECT_THAT(*list_folder(folder + "/store"), testing::IsSupersetOf(blobs));
+}
+
 TEST_F(StoreTest, SweepingGivesTheRoomBack) {
   Hash last;
   for (int i = 0; i < 100; i++) last = put_file(Ino{2});
