@@ -210,7 +210,8 @@ std::optional<int> DemandFetcher::advance_content(const std::shared_ptr<Waiter>&
   // The first blocks come with the index, so nobody could know their hashes.
   const bool comes_with_root = want.offset < kMiB && fetcher_.is_coming(want.root);
   if (!comes_with_root && !fetcher_.is_coming(missing->hash)) {
-    const uint64_t length = want.offset == 0 ? kMiB : std::clamp(want.length, kUrgentBytes, kMiB);
+    const uint64_t least = read_ahead_.is_another_jump(content, want.offset) ? 1 : kUrgentBytes;
+    const uint64_t length = want.offset == 0 ? kMiB : std::clamp(want.length, least, kMiB);
     asked = std::min(want.offset + std::min(length, share), want.size);
     Gaps gaps = find_gaps(fetcher_, content, want.offset, asked);
     Fetcher::Order order = std::move(gaps.leaves);

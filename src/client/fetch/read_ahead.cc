@@ -37,11 +37,25 @@ Gaps find_gaps(const Fetcher& fetcher, const Content& content, uint64_t offset, 
   return gaps;
 }
 
+// The kernel's own read-ahead makes a reader's requests arrive a little out of order.
+bool ReadAhead::Run::goes_on_at(uint64_t offset) const {
+  return offset + kPieceBytes >= reader && offset <= std::max(asked, goal) + kMiB;
+}
+
+bool ReadAhead::is_another_jump(const Content& content, uint64_t offset) const {
+  constexpr int kManyJumps = 16;
+  int jumps = 0;
+  for (const auto& run : runs_) {
+    if (!run->is_of(content)) continue;
+    if (run->goes_on_at(offset)) return false;
+    jumps += run->reader == run->start ? 1 : -1;
+  }
+  return jumps >= kManyJumps;
+}
+
 void ReadAhead::missed(const Content& content, uint64_t offset, uint64_t asked, uint64_t end) {
-  // The kernel's own read-ahead makes a reader's requests arrive a little out of order.
   const auto continues = [&](const auto& run) {
-    return run->content.ino == content.ino && run->content.root == content.root &&
-           offset + kPieceBytes >= run->reader && offset <= std::max(run->asked, run->goal) + kMiB;
+    return run->is_of(content) && run->goes_on_at(offset);
   };
   auto run = std::make_shared<Run>(content, offset);
   if (const auto found = std::ranges::find_if(runs_, continues); found != runs_.end()) {

@@ -28,6 +28,9 @@ class ReadAhead {
 
   // A reader waits for the bytes from `offset` to `end`. Those before `asked` have been asked for.
   void missed(const Content& content, uint64_t offset, uint64_t asked, uint64_t end);
+  // Whether the file has been read at many places and at few of them in order, as a database's is,
+  // and `offset` is yet another.
+  bool is_another_jump(const Content& content, uint64_t offset) const;
 
   // Of those who are waiting for content.
   void count_readers(int change) { readers_ += change; }
@@ -36,6 +39,11 @@ class ReadAhead {
 
  private:
   struct Run {
+    bool is_of(const Content& other) const {
+      return content.ino == other.ino && content.root == other.root;
+    }
+    bool goes_on_at(uint64_t offset) const;
+
     Content content;
     uint64_t start = 0;   // where the reader began to read in order
     uint64_t reader = 0;  // where it is now
