@@ -50,3 +50,20 @@ def test_a_rollback_is_blamed_on_a_file_and_its_writer(lab):
     assert begins.keys() == ends.keys() and all(0 <= begins[key]["ts"] <= ends[key]["ts"] for key in begins)
     assert {name for _, _, name in begins} == {"command", "saving", "batch", "failed batch", "rollback"}
     assert any(event["args"].get("header") == blame for event in begins.values())
+
+
+def test_one_command_of_a_job_is_explained_without_what_came_before_it(lab):
+    stats, inner = lab.scratch / "inner.json", f"{BIN}/ahead run"
+    job = Stale(lab, f"""[ -e guess ] || mkfifo {lab.scratch}/earlier; for n in $(seq 20); do /bin/true; done
+        {inner} --explain --stats {stats} -- bash -c '{PAUSE}; cat header; exit 7' || echo status $?
+        {inner} --explain -- true 2>{lab.scratch}/later""").heal()
+    assert job.output.endswith("status 7\n") and "header was changed" in job.errors and "earlier" not in job.errors
+    figures = json.loads(stats.read_text())
+    assert figures["rollbacks"] >= 1 and 1 <= figures["processes"] < 20
+    later = (lab.scratch / "later").read_text()
+    assert " in all" in later and "went back" not in later
+
+
+def test_a_wait_is_explained_by_its_program_its_file_and_a_remedy(lab):
+    errors = lab.client("office", "50ms").run(f": >new; mkfifo '{lab.scratch}/two\nlines'", "--explain").errors
+    assert f'for mknod on local disk\nahead: (longest in "mkfifo" at "{lab.scratch}/two\\nlines"; keep it on the share' in errors, errors

@@ -48,6 +48,7 @@ struct Note {
     peek,          // a question: the bytes at `address` in the real process `child`
 
     start_launcher,  // on the socket that comes with this; see runtime/loader/plain_program.h
+    account,         // the same, for the InnerAccount in `question`
     key,             // the parked clone `child` has got `signal` from the terminal; see
                      // supervisor/interrupts.h
     relayed,  // an outsider has sent `relayed` to the first pid of `asker`; see state/relay.h

@@ -12,9 +12,19 @@ namespace ahead::run {
 class Waits {
  public:
   struct Reason {
+    // Two at once may mix their texts, which are only shown.
+    void note_longest(Time waited, std::string_view by, std::string_view path) {
+      longest = waited;
+      path.remove_prefix(path.size() - std::min(path.size(), sizeof file - 1));
+      program[by.copy(program, sizeof program - 1)] = file[path.copy(file, sizeof file - 1)] = '\0';
+    }
+
     std::atomic<Key> key;
     std::atomic<Time> total;
-    char name[48];
+    char name[64];
+    // Its longest wait since an account was last begun.
+    std::atomic<Time> longest;
+    char program[16], file[152];
   };
 
   // Reasons are few, and spelled out in the runtime.
@@ -30,7 +40,7 @@ class Waits {
     return reasons[0];
   }
 
-  Reason reasons[128];
+  Reason reasons[256];
 };
 
 struct Statistics {

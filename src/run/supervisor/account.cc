@@ -8,6 +8,8 @@
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/units.h"
+#include "run/state/job.h"
+#include "run/supervisor/remedies.h"
 
 namespace ahead::run {
 namespace {
@@ -19,6 +21,11 @@ constexpr size_t kMostRollbacks = 1000, kMostFlights = 100'000;
 double seconds(Time time) { return static_cast<double>(time) / 1e9; }
 std::string spelled(Time time) { return format_duration(std::chrono::nanoseconds(time)); }
 
+std::string dumped(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+std::string in_quotes(const std::string& text) { return dumped(text); }
+
 std::string what_befell(const Account::Cause& cause) {
   if (!cause.by) return cause.what;
   const passwd* user = ::getpwuid(*cause.by);
@@ -28,7 +35,7 @@ std::string what_befell(const Account::Cause& cause) {
 
 Json stats(const Account& account) {
   Json waits = Json::object();
-  for (const auto& [reason, time] : account.waits) waits[reason] = seconds(time);
+  for (const auto& [reason, wait] : account.waits) waits[reason] = seconds(wait.total);
   return {{"seconds", seconds(account.end - account.start)},
           {"seconds_saving", seconds(account.end - account.command_end)},
           {"guesses", account.guesses},
@@ -116,8 +123,7 @@ std::string advice(const Account& account) {
   std::string list;
   for (size_t listed = 0; const auto& [count, folder] : busiest) {
     if (listed++ == kMostFolders || count < kLeastTurns) break;
-    list += concat(list.empty() ? "" : ", ",
-                   Json(folder).dump(-1, ' ', false, Json::error_handler_t::replace));
+    list += concat(list.empty() ? "" : ", ", in_quotes(folder));
   }
   if (list.empty()) return text;
   return concat(text,
@@ -144,13 +150,20 @@ std::string explanation(const Account& account) {
       concat("ahead: ", spelled(account.end - account.start), " in all, of which the last ",
              spelled(account.end - account.command_end), " waited for the server to confirm\n",
              "ahead: ", format_count(account.processes, "process"), " made ",
-             format_count(account.guesses, "guess"), ", ", account.wrong_guesses,
-             " of them wrong; ", format_size(account.bytes_sent), " sent, ",
-             format_size(account.bytes_received), " received\n");
+             format_count(account.guesses, "guess"), ", ", account.wrong_guesses, " of them wrong");
+  text += account.is_part ? "; these figures include the job's other commands of that time\n"
+                          : concat("; ", format_size(account.bytes_sent), " sent, ",
+                                   format_size(account.bytes_received), " received\n");
   std::multimap<Time, std::string, std::greater<>> longest;
-  for (const auto& [reason, time] : account.waits) longest.emplace(time, reason);
-  for (const auto& [time, reason] : longest)
+  for (const auto& [reason, wait] : account.waits) longest.emplace(wait.total, reason);
+  for (const auto& [time, reason] : longest) {
     text += concat("ahead: together they waited ", spelled(time), " for ", reason, "\n");
+    const Account::Wait& wait = account.waits.at(reason);
+    const std::string place = wait.file.empty() ? "" : " at " + in_quotes(wait.file);
+    const std::string who =
+        wait.program.empty() ? "" : concat("longest in ", in_quotes(wait.program), place, "; ");
+    text += concat("ahead: (", who, remedy_for(reason), ")\n");
+  }
   for (const Account::Rollback& rollback : account.rollbacks) {
     text += concat("ahead: at ", spelled(rollback.start - account.start), ", ",
                    format_count(rollback.processes, "process"), " went back:\n");
@@ -160,10 +173,11 @@ std::string explanation(const Account& account) {
   return text + advice(account);
 }
 
-Status save(const std::string& path, const Json& json) {
+Status save(const std::string& path, const Result<std::string>& text) {
+  AHEAD_TRY(text);
   auto file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC, 0666);
   AHEAD_TRY(file);
-  return write_all(file->get(), json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n");
+  return write_all(file->get(), *text);
 }
 
 }  // namespace
@@ -171,19 +185,68 @@ Status save(const std::string& path, const Json& json) {
 void Account::add(Rollback rollback) {
   rollback_count++;
   processes_rolled_back += rollback.processes;
-  if (rollbacks.size() < kMostRollbacks) rollbacks.push_back(std::move(rollback));
+  if (rollbacks.size() == kMostRollbacks) rollbacks.pop_front();
+  rollbacks.push_back(std::move(rollback));
 }
 
 void Account::add(const Flight& flight) {
   batches++;
-  if (flights.size() < kMostFlights) flights.push_back(flight);
+  if (flights.size() == kMostFlights) flights.pop_front();
+  flights.push_back(flight);
+}
+
+void Account::read_counters() {
+  end = read_clock();
+  barriers = job().journal.turns();
+  batches_with_output = job().copied.batches_in_step;
+  checkpoints = job().statistics.checkpoints;
+  checkpoint_forks = checkpoints - job().statistics.forks_spared;
+  for (const Waits::Reason& reason : job().statistics.waits.reasons) {
+    if (reason.total) waits[reason.name] = {reason.total, reason.program, reason.file};
+  }
+}
+
+Account Account::since(const Account& earlier) const {
+  Account part = *this;
+  part.is_part = true;
+  part.start = earlier.end;
+  for (const auto count :
+       {&Account::guesses, &Account::wrong_guesses, &Account::checkpoints,
+        &Account::checkpoint_forks, &Account::processes, &Account::processes_rolled_back,
+        &Account::rollback_count, &Account::batches, &Account::barriers,
+        &Account::batches_with_output, &Account::rechecks, &Account::late_batches})
+    part.*count -= earlier.*count;
+  for (const auto& [reason, wait] : earlier.waits) part.waits[reason].total -= wait.total;
+  for (const auto& [folder, count] : earlier.changed_folders) part.changed_folders[folder] -= count;
+  std::erase_if(part.waits, [](const auto& one) { return one.second.total <= 0; });
+  std::erase_if(part.rollbacks, [&](const Rollback& one) { return one.start < part.start; });
+  std::erase_if(part.flights, [&](const Flight& one) { return one.sent < part.start; });
+  return part;
+}
+
+std::string Account::text(InnerAccount which) const {
+  if (which == InnerAccount::begin) return {};
+  if (which == InnerAccount::explanation) return explanation(*this);
+  return dumped(which == InnerAccount::stats ? stats(*this) : trace(*this)) + "\n";
+}
+
+Status publish_account(const JobOptions& options,
+                       const std::function<Result<std::string>(InnerAccount)>& text_of) {
+  if (options.explain) {
+    const Result<std::string> text = text_of(InnerAccount::explanation);
+    AHEAD_TRY(text);
+    AHEAD_TRY(write_all(STDERR_FILENO, *text));
+  }
+  if (!options.trace_file.empty())
+    AHEAD_TRY(save(options.trace_file, text_of(InnerAccount::trace)));
+  if (!options.stats_file.empty())
+    AHEAD_TRY(save(options.stats_file, text_of(InnerAccount::stats)));
+  return {};
 }
 
 Status Account::publish(const JobOptions& options) const {
-  if (options.explain) AHEAD_TRY(write_all(STDERR_FILENO, explanation(*this)));
+  AHEAD_TRY(publish_account(options, [this](InnerAccount which) { return text(which); }));
   if (has_terminal) std::ignore = write_all(STDERR_FILENO, hint(*this));
-  if (!options.trace_file.empty()) AHEAD_TRY(save(options.trace_file, trace(*this)));
-  if (!options.stats_file.empty()) AHEAD_TRY(save(options.stats_file, stats(*this)));
   return {};
 }
 

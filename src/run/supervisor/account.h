@@ -1,6 +1,8 @@
 // What a job has to say for itself: --stats, --explain and --trace.
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -8,6 +10,7 @@
 
 #include "base/result.h"
 #include "fs/inode.h"
+#include "run/state/inner_account.h"
 #include "run/supervisor/start/options.h"
 
 namespace ahead::run {
@@ -31,9 +34,19 @@ struct Account {
     bool passed = false;
   };
 
-  // These keep the first few, so that a long job's account stays small.
+  struct Wait {
+    Time total = 0;             // summed over processes
+    std::string program, file;  // of the longest
+  };
+
+  // These keep the last few, so that a long job's account stays small.
   void add(Rollback rollback);
   void add(const Flight& flight);
+  // Takes in what the job's processes have counted.
+  void read_counters();
+  // What has been added since that one.
+  Account since(const Account& earlier) const;
+  std::string text(InnerAccount which) const;
   // Writes what the options ask for.
   Status publish(const JobOptions& options) const;
 
@@ -55,11 +68,16 @@ struct Account {
   uint64_t warnings = 0;             // of colleagues' changes
   uint64_t peak_undo_bytes = 0;
   uint64_t bytes_sent = 0, bytes_received = 0;
-  std::map<std::string, Time> waits;  // summed over processes
+  std::map<std::string, Wait> waits;
+  bool is_part = false;  // of a job, whose bytes are not known yet
   Time round_trip = 0;
   std::map<std::string, uint64_t> changed_folders;  // local ones, and how often; only for --explain
-  std::vector<Rollback> rollbacks;
-  std::vector<Flight> flights;
+  std::deque<Rollback> rollbacks;
+  std::deque<Flight> flights;
 };
+
+// Writes the texts that the options ask for.
+Status publish_account(const JobOptions& options,
+                       const std::function<Result<std::string>(InnerAccount)>& text_of);
 
 }  // namespace ahead::run

@@ -122,6 +122,9 @@ void Questions::hear() {
       answer(note, 0);
     } else if (note.kind == Note::Kind::relayed) {
       pass_on_relayed(note.asker, note.relayed);
+    } else if (note.kind == Note::Kind::account) {
+      inner_accounts_.answer(note.asker, static_cast<InnerAccount>(note.question), account_(),
+                             passed);
     } else if (note.kind == Note::Kind::key) {
       on_key_(note.child, note.signal);
     } else if (note.kind == Note::Kind::miss) {

@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "run/state/notes.h"
+#include "run/supervisor/inner_accounts.h"
 #include "wire/protocol/local.h"
 
 namespace ahead::run {
@@ -14,8 +15,12 @@ namespace ahead::run {
 class Questions {
  public:
   // `on_key` is told of each Note::Kind::key.
-  Questions(Fd notes, std::function<void(ToDaemon)> send, std::function<void(pid_t, int)> on_key)
-      : notes_(std::move(notes)), send_(std::move(send)), on_key_(std::move(on_key)) {}
+  Questions(Fd notes, std::function<void(ToDaemon)> send, std::function<void(pid_t, int)> on_key,
+            std::function<const Account&()> account)
+      : notes_(std::move(notes)),
+        send_(std::move(send)),
+        on_key_(std::move(on_key)),
+        account_(std::move(account)) {}
 
   int fd() const { return notes_.get(); }
   // How many the daemon has yet to answer.
@@ -33,6 +38,8 @@ class Questions {
   Fd notes_;
   std::function<void(ToDaemon)> send_;
   std::function<void(pid_t, int)> on_key_;
+  std::function<const Account&()> account_;
+  InnerAccounts inner_accounts_;
   std::unordered_map<uint64_t, Note> open_;  // by question
   std::unordered_set<pid_t> launchers_;
 };

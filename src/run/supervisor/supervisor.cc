@@ -48,7 +48,8 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
       temp_(temp),
       questions_(
           std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); },
-          [this](pid_t parked, int signal) { interrupts_.note_key(parked, signal); }),
+          [this](pid_t parked, int signal) { interrupts_.note_key(parked, signal); },
+          [this]() -> const Account& { return update_account(); }),
       sinks_(std::move(launched.sinks)),
       front_(std::move(front)),
       wake_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
@@ -389,22 +390,20 @@ void Supervisor::give_up_if_told_to(Time now) {
     abandon_job(std::string(::strsignal(signal)) + ", with " + trouble_, 128 + signal);
 }
 
+const Account& Supervisor::update_account() {
+  account_.read_counters();
+  account_.round_trip = round_trip_;
+  account_.changed_folders = outside_.changed_folders();
+  return account_;
+}
+
 void Supervisor::finish_command(const LinkReport& link) {
-  account_.end = read_clock();
+  update_account();
   if (!account_.command_end) account_.command_end = account_.end;
   account_.bytes_sent = link.bytes_sent;
   account_.bytes_received = link.bytes_received;
   account_.round_trip = link.round_trip;
-  account_.changed_folders = outside_.changed_folders();
-  account_.barriers = job().journal.turns();
-  account_.batches_with_output = job().copied.batches_in_step;
   account_.has_terminal = ::isatty(own_terminal().modes_fd());
-  account_.checkpoints = job().statistics.checkpoints;
-  account_.checkpoint_forks = account_.checkpoints - job().statistics.forks_spared;
-  account_.peak_undo_bytes = job().statistics.peak_undo_bytes;
-  for (const Waits::Reason& reason : job().statistics.waits.reasons) {
-    if (reason.total) account_.waits[reason.name] = reason.total;
-  }
   int status = status_;
   int loss = plain_programs_loss_;
   if (const JobLock lock; job().lost_stores.count > 0) loss = job().lost_stores.latest[0].error;

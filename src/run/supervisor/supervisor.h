@@ -60,6 +60,7 @@ class Supervisor {
   void send(ToDaemon message) { daemon_.send(std::move(message)); }
 
   JobReport report() const REQUIRES_JOB_LOCK;
+  const Account& update_account();
   void finish_command(const LinkReport& link);
 
   const JobOptions options_;

@@ -1,6 +1,9 @@
 #include "run/runtime/kernel/stall.h"
 
+#include <sys/prctl.h>
+
 #include <linux/futex.h>
+#include "run/runtime/kernel/pointers.h"
 
 #include <sys/stat.h>
 #include <climits>
@@ -20,6 +23,31 @@ constexpr Time kPatienceWithSignals = 150 * kMillisecond;
 constexpr Time kFirstPatienceWithThreads = 250 * kMillisecond;
 constexpr uint8_t kMostLostWaits = 8;
 
+// Empty unless the call has a path, or a descriptor whose file the kernel knows.
+std::string_view file_of_call(Path& room) {
+  constexpr long kOnDescriptors[] = {SYS_read,   SYS_write,      SYS_pread64,    SYS_pwrite64,
+                                     SYS_writev, SYS_fstat,      SYS_newfstatat, SYS_statx,
+                                     SYS_close,  SYS_fcntl,      SYS_flock,      SYS_fsync,
+                                     SYS_ioctl,  SYS_getdents64, SYS_ftruncate,  SYS_fallocate};
+  const auto& subject = thread().stall.subject;
+  const std::string_view path = subject.path ? steady_text(subject.path, room).value_or("") : "";
+  const auto fd = static_cast<int>(subject.first_argument);
+  if (!path.empty() || std::ranges::count(kOnDescriptors, subject.call) == 0 ||
+      descriptor(fd).kind == Descriptor::Kind::share)
+    return path;
+  room.assign("/proc/thread-self/fd/"), room.append(Decimal(fd));
+  return {room.bytes,
+          static_cast<size_t>(std::max(0L, sys(SYS_readlink, room.c_str(), room.bytes, kMaxPath)))};
+}
+
+[[gnu::noinline]] void note_longest(Waits::Reason& reason, Time waited) {
+  Path room;
+  const std::string_view file = file_of_call(room);
+  char name[sizeof reason.program] = {};
+  sys(SYS_prctl, PR_GET_NAME, name);
+  reason.note_longest(waited, name, file);
+}
+
 // Shows the wait in `ahead status` and counts it for `--explain`.
 class AccountedWait {
  public:
@@ -29,7 +57,9 @@ class AccountedWait {
   AccountedWait(const AccountedWait&) = delete;
   ~AccountedWait() {
     process().waiting_for = nullptr;
-    account_.total += read_clock() - start_;
+    const Time waited = read_clock() - start_;
+    account_.total += waited;
+    if (waited > account_.longest) note_longest(account_, waited);
   }
 
  private:

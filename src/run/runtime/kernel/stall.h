@@ -26,8 +26,9 @@ namespace ahead::run {
 long stall(EventCount::Ticket ticket, const char* reason, bool is_brief = false);
 
 // A call may yield from here until Stall::may_yield is cleared.
-inline void begin_call() {
+inline void begin_call(const SyscallArgs& call) {
   Stall& state = thread().stall;
+  state.subject = {.call = call.number, .first_argument = call.arguments[0]};
   state.may_yield = true;
   state.effects_before = actor().effects;
 }

@@ -73,6 +73,11 @@ struct Stall {
   uint32_t effects_before;  // Process::effects when the call began
   Time since;               // when the call first stalled; 0 if it has not
   Need need;                // at which it yielded
+  // For --explain.
+  struct {
+    long call, first_argument;
+    const char* path;  // the last that the call has resolved; it may have gone since
+  } subject;
 };
 
 struct Thread {

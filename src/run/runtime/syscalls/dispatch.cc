@@ -14,6 +14,7 @@
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/arguments.h"
 #include "run/runtime/syscalls/hand_over.h"
+#include "run/runtime/syscalls/inner_account.h"
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
@@ -49,6 +50,7 @@ long apply_rule(const SyscallArgs& call) {
     program().leaves_at_exec = call.arguments[0] != 0;
     return 0;
   }
+  if (call.number == kInnerAccountCall) return sys_inner_account(call.arguments[0]);
   const Rule* rule = rule_for(call.number);
   if (!rule) program().note_untracked_state();
   if (!rule) return call.number >= kFirstX32Call ? -ENOSYS : pass(call, "", "another system call");
@@ -197,7 +199,7 @@ static long run_call(const SyscallArgs& call) {
   if (!only_copies_pinned(call)) program().pinned.ino = Ino::none;
   if (program().mappings) mappings_before_call(call);
   note_finished_writes(call);
-  begin_call();
+  begin_call(call);
   const LeasedReads leased_reads(call);
   const long result =
       program().shares_memory ? call_with_shared_memory(call, follow_rule) : follow_rule(call);

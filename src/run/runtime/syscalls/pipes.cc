@@ -173,7 +173,7 @@ void outlast_checkpoints(const Pipe& pipe) REQUIRES_JOB_LOCK {
 }
 
 long try_to_turn_real(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
-  constexpr char kReason[] = "a pipe that the kernel must know";
+  constexpr const char* kReason = "a pipe that the kernel must know";
   if (pipe.nature == Pipe::Nature::offered) pipe.leave_to_kernel();
   if (pipe.nature == Pipe::Nature::real) return 0;
   if (pipe.nature == Pipe::Nature::ours) {

@@ -85,6 +85,7 @@ void Target::use_mount() {
 
 long resolve(int base, const char* path, Follow follow, Target& target, int at_flags) {
   if (!path && at_flags & AT_EMPTY_PATH) path = "";
+  thread().stall.subject.path = path;
   const std::optional<std::string_view> given = steady_text(path, target.original);
   if (!given) return -EFAULT;
   std::string_view text = *given;

@@ -9,6 +9,7 @@
 #include <sys/wait.h>
 
 #include "base/log.h"
+#include "run/supervisor/inner_accounts.h"
 #include "run/supervisor/start/kernel_needs.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
@@ -103,7 +104,7 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   }
   const int status = await_child(*child, client.socket, signals);
   account.command_end = account.end = read_clock();
-  account.waits["--wait"] = account.end - account.start;
+  account.waits["--wait"].total = account.end - account.start;
   const auto link = ask_link(client.socket);
   AHEAD_TRY(link);
   account.bytes_sent = link->bytes_sent;
@@ -223,7 +224,13 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
 }  // namespace
 
 Result<int> run_job(const JobOptions& options) {
-  if (sys(kInsideJobCall, options.wait) == 0) execute(options.command);
+  if (sys(kInsideJobCall, options.wait) == 0) {
+    if (!options.explain && options.stats_file.empty() && options.trace_file.empty())
+      execute(options.command);
+    const Result<int> status = run_with_inner_account(options);
+    AHEAD_TRY(status);
+    return end_like(*status);
+  }
   const Time start = read_clock();
   fill_standard_descriptors();
   auto client = JobClient::connect(options);
