@@ -258,6 +258,8 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .has_gone_back = engine_.has_gone_back()});
     share_undo();
     send(*job, InoRange{numbers->first + 1, numbers->count - 1});
+    const auto pass_on = [this, job](const ToJob& warning) { send(*job, warning); };
+    if (job->socket) engine_.warnings().begin(*job->stream, job->hello, pass_on);
     if (!engine_.router().trouble().empty()) handle(job, AskLink{});
   });
   link.measure_round_trip();
@@ -480,11 +482,6 @@ void JobServer::handle(const JobPtr& job, OpenFiles files) {
   if (open_files_ - job->open_files.size() + files.inos.size() > kMaxOpenFilesOfJobs)
     return send(*job, JobRefused{"your jobs have too many files of the share open"});
   keep_open(*job, std::move(files.inos));
-}
-
-void JobServer::handle(const JobPtr& job, const AskWarnings& wish) {
-  if (wish.stream != job->stream) return send(*job, JobRefused{"not the job's stream"});
-  engine_.warnings().ask(wish, [this, job](const ToJob& message) { send(*job, message); });
 }
 
 void JobServer::keep_open(Job& job, std::vector<Ino> inos) {

@@ -148,7 +148,9 @@ class JobServer {
   void handle(const JobPtr& job, GuardedFolder folder) {
     job->temp_place.emplace(TempPlace{std::move(folder.place)}, job->status.pid);
   }
-  void handle(const JobPtr& job, const AskWarnings& wish);
+  void handle(const JobPtr& job, AskWarnings wish) {
+    if (wish.stream == job->stream) engine_.warnings().ask(std::move(wish));
+  }
   void handle(const JobPtr& job, const Mark& mark) {
     if (mark.stream == job->stream) engine_.warnings().mark(mark);
   }

@@ -1,37 +1,87 @@
 #include "client/daemon/warning_relay.h"
 
 #include <algorithm>
-#include <span>
+#include <set>
 
 namespace ahead::client {
 namespace {
 
 // Only a job that sends no marks gets this far. It then hears no more, and is not waited for.
 constexpr size_t kMostWarningsOfJob = 256;
+constexpr size_t kMostFacts = 16 * kMaxWarnedFacts;
+constexpr size_t kMostLegacies = 8;
+// After so many runs without a warning, the colleagues have gone.
+constexpr int kMostQuietRuns = 4;
+
+// In order. If there are too many, those of `first` are preferred.
+std::vector<Subject> join(const std::vector<Subject>& first, const std::vector<Subject>& second) {
+  std::set<Subject> all(first.begin(), first.end());
+  for (const Subject& fact : second) {
+    if (all.size() < kMaxWarnedFacts) all.insert(fact);
+  }
+  return {all.begin(), all.end()};
+}
 
 }  // namespace
 
-void WarningRelay::ask(const AskWarnings& wish, Deliver deliver) {
-  Job& job = jobs_[wish.stream];
-  job.deliver = std::move(deliver);
+void WarningRelay::begin(StreamId stream, const JobHello& hello, Deliver deliver) {
+  Job& job = jobs_[stream] = {std::move(deliver), std::hash<std::string>()(encode(hello))};
+  const auto legacy = std::ranges::find(legacies_, job.command, &Legacy::command);
+  if (legacy == legacies_.end() || legacy->quiet_runs == kMostQuietRuns || !has_room()) return;
+  job.inherited = legacy->facts;
+  legacy->quiet_runs++;
+  ask_sequencers(stream, job);
+  driver_.after(kInheritanceLasts, [this, stream] {
+    const auto heir = jobs_.find(stream);
+    if (heir == jobs_.end()) return;
+    heir->second.inherited = std::vector<Subject>();
+    ask_sequencers(stream, heir->second);
+  });
+}
+
+void WarningRelay::ask(AskWarnings wish) {
+  const auto job = jobs_.find(wish.stream);
+  if (job == jobs_.end()) return;
+  job->second.own.clear();
+  wish.facts.resize(has_room() ? std::min(wish.facts.size(), kMaxWarnedFacts) : 0);
+  job->second.own = join(wish.facts, {});
+  ask_sequencers(wish.stream, job->second);
+}
+
+// On a shared host, all users' jobs share one daemon's memory.
+bool WarningRelay::has_room() const {
+  size_t facts = 0;
+  for (const auto& [stream, job] : jobs_) facts += job.own.size() + job.inherited.size();
+  return facts < kMostFacts;
+}
+
+void WarningRelay::ask_sequencers(StreamId stream, Job& job) {
   std::map<VolumeId, std::vector<Subject>> wanted;
   for (const auto& [volume, facts] : job.facts) wanted[volume];
-  for (const Subject& fact :
-       std::span(wish.facts).first(std::min(wish.facts.size(), kMaxWarnedFacts)))
+  for (const Subject& fact : join(job.own, job.inherited))
     wanted[volume_of(fact.ino)].push_back(fact);
   for (const auto& [volume, facts] : wanted) {
-    if (facts != job.facts[volume]) driver_.tell(volume, AskWarnings{wish.stream, facts});
+    if (facts != job.facts[volume]) driver_.tell(volume, AskWarnings{stream, facts});
   }
   std::erase_if(wanted, [](const auto& part) { return part.second.empty(); });
   job.facts = std::move(wanted);
   // A sequencer forgets a job that asks for nothing.
-  drop_warnings(wish.stream, [&](VolumeId volume) { return !job.facts.contains(volume); });
+  drop_warnings(stream, [&](VolumeId volume) { return !job.facts.contains(volume); });
 }
 
 void WarningRelay::forget(StreamId stream) {
-  if (!jobs_.contains(stream)) return;
-  ask({stream}, [](const ToJob&) {});
-  jobs_.erase(stream);
+  const auto found = jobs_.find(stream);
+  if (found == jobs_.end()) return;
+  Job& job = found->second;
+  if (job.was_warned && !job.facts.empty()) bequeath(job);
+  for (const auto& [volume, facts] : job.facts) driver_.tell(volume, AskWarnings{stream});
+  jobs_.erase(found);
+}
+
+void WarningRelay::bequeath(const Job& job) {
+  std::erase_if(legacies_, [&](const Legacy& older) { return older.command == job.command; });
+  legacies_.push_back({job.command, join(job.own, job.inherited)});
+  if (legacies_.size() > kMostLegacies) legacies_.pop_front();
 }
 
 void WarningRelay::mark(const Mark& mark) {
@@ -65,6 +115,7 @@ void WarningRelay::receive(VolumeId volume, Warning warning) {
   if (job == jobs_.end() || job->second.warnings.size() == kMostWarningsOfJob)
     return driver_.tell(volume, Mark{stream, warning.id});
   const uint64_t id = ++last_id_;
+  job->second.was_warned = true;
   job->second.warnings[id] = {volume, std::exchange(warning.id, id)};
   driver_.after(kPatience, [this, stream, id] { end({stream, id}); });
   job->second.deliver(std::move(warning));

@@ -4,9 +4,13 @@
 // facts, asks again after a failover, and sees to it that every Warning gets exactly one
 // WarningEnd, since the job's processes may be paused until then.
 //
+// A job must run for a while to know what to ask for, and an incremental build is half over by
+// then. So for its first moments it *inherits* the facts of the last run of its command.
+//
 // It has no socket or clock, and runs on the engine's thread.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -25,11 +29,13 @@ class WarningRelay {
 
   // A warning whose end has not come by then, as behind a cut link, is ended here.
   static constexpr Time kPatience = 2 * kSecond;
+  static constexpr Time kInheritanceLasts = 3 * kSecond;
 
   explicit WarningRelay(Driver driver) : driver_(std::move(driver)) {}
 
   // From a job. `deliver` must not call the relay.
-  void ask(const AskWarnings& wish, Deliver deliver);
+  void begin(StreamId stream, const JobHello& hello, Deliver deliver);
+  void ask(AskWarnings wish);
   void mark(const Mark& mark);
   void forget(StreamId stream);
 
@@ -49,16 +55,29 @@ class WarningRelay {
   };
   struct Job {
     Deliver deliver;
-    std::map<VolumeId, std::vector<Subject>> facts;
-    std::map<uint64_t, Relayed> warnings;  // by the id that the job knows
+    size_t command = 0;  // a hash, with its folder
+    std::vector<Subject> own, inherited;
+    bool was_warned = false;
+    std::map<VolumeId, std::vector<Subject>> facts;  // as the sequencers have been asked
+    std::map<uint64_t, Relayed> warnings;            // by the id that the job knows
     uint64_t last_verdict = 0;
   };
 
+  struct Legacy {
+    size_t command = 0;
+    std::vector<Subject> facts;
+    int quiet_runs = 0;  // heirs, since one was last warned
+  };
+
+  void ask_sequencers(StreamId stream, Job& job);
+  bool has_room() const;
+  void bequeath(const Job& job);
   void end(WarningEnd outcome);
   void drop_warnings(StreamId stream, const std::function<bool(VolumeId)>& is_lost);
 
   const Driver driver_;
   std::map<StreamId, Job> jobs_;
+  std::deque<Legacy> legacies_;  // the newest last
   uint64_t last_id_ = 0;
 };
 

@@ -16,12 +16,14 @@ Build::Build(Office& office, Judge& judge, uint64_t first_number, Habits habits)
     wish.facts.push_back({Aspect::name, folder, std::string(kHeader)});
   }
   office_.on_new_values = [this](const Facts& facts) { take(facts); };
-  office_.warnings.ask(wish, [this, socket = std::make_shared<Channel>()](const ToJob& message) {
-    socket->send(delay_of(kMillisecond), [this, message] {
-      const auto* const warning = std::get_if<Warning>(&message);
-      warning ? hear(*warning) : hear(std::get<WarningEnd>(message));
-    });
-  });
+  office_.warnings.begin(stream_, {},
+                         [this, socket = std::make_shared<Channel>()](const ToJob& message) {
+                           socket->send(delay_of(kMillisecond), [this, message] {
+                             const auto* const warning = std::get_if<Warning>(&message);
+                             warning ? hear(*warning) : hear(std::get<WarningEnd>(message));
+                           });
+                         });
+  office_.warnings.ask(wish);
   keep_doing(20 * kMillisecond, [this] { compile(); });
   keep_doing(one_of({40, 200}) * kMillisecond, [this] { close_batch(); });
 }
