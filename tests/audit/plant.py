@@ -103,6 +103,9 @@ BUGS = {
     "lock-dropped-at-hand-over": Bug([
         ("server/sequencer/transaction.cc", "take_over_locks(mutation, locks)) return error;", "take_over_locks(mutation, locks)) return error;\n    locks.clear();")],
         ("p129",), "history --trials handover --faults"),
+    "foretold-time-always-true": Bug([
+        ("server/sequencer/warnings.cc", "row && row->inode == folder.second.inode;", "row != nullptr;")],
+        ("p171",), "history --trials foretold --faults"),
     "tmpdir-opened-at-once": Bug([
         ("run/supervisor/output/temp_guard.cc", "job().journal.released < opens_after_ || ", "")],
         ("p124",), "history --trials overtaken --faults"),

@@ -32,7 +32,7 @@ class TrialCheck:
     def findings(self):
         self.counts["operations"] += sum(len(actor["reports"]) for run in self.runs for actor in run["actors"])
         for check in (self.outcomes, self.output, self.values, self.logs, self.losses, self.order, self.locks, self.offsets, self.disks,
-                      self.bystander, self.walls, self.quota, self.spool):
+                      self.bystander, self.times, self.walls, self.quota, self.spool):
             for promises, sort, text in check():
                 if self.trial["kind"] in AIMS:
                     promises = " ".join(dict.fromkeys([*promises.split(), *AIMS[self.trial["kind"]].split()]))
@@ -273,6 +273,15 @@ class TrialCheck:
                     yield promises, "a shut folder was written to", f"{first}, {second}, {self.gate}"
             if refused := [step for step in owner if "refused" in step.report]:
                 yield "P1 P89", "an owner was refused", f"{refused[0]} {refused[0].report}"
+
+    def times(self):
+        """Whoever has seen one state of a folder has seen the same time."""
+        first = {}
+        for step in self.history.steps.values():
+            if "saw_time" in step.report:
+                other = first.setdefault((step.thing, step.report["saw_count"]), step)
+                if other.report["saw_time"] != step.report["saw_time"]:
+                    yield "P1 P171", "one state of a folder had two times", f"{other} {other.report}, {step} {step.report}"
 
     def quota(self):
         facts, used, refused = self.trial["facts"], Counter(), set()

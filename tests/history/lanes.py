@@ -3,6 +3,7 @@ import contextlib
 import itertools
 import shutil
 
+from .foretold import Foretold
 from .outages import Ended, Overtaken, Restarted, Spool
 from .rig import Failed
 from .trials import (Archive, Bystander, Crowd, Handover, Killed, Leased, Lists, Litmus, Mapped, Order, Quota, Revoke, Sigkill,
@@ -10,7 +11,7 @@ from .trials import (Archive, Bystander, Crowd, Handover, Killed, Leased, Lists,
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
                                                    Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased,
-                                                   Overtaken, Ended, Spool, Restarted)}
+                                                   Foretold, Overtaken, Ended, Spool, Restarted)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
 
 

@@ -15,7 +15,7 @@ from .worker import is_sound
 
 LANES = (["order"], ["order"], ["crowd"], ["crowd"], ["sigkill", "order"], ["litmus"], ["litmus"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
          ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["handover"], ["quota", "order", "revoke", "order"],
-         ["temporary"], ["overtaken", "ended"], ["spool", "restarted"])
+         ["temporary"], ["foretold"], ["overtaken", "ended"], ["spool", "restarted"])
 HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased"])
 
 
