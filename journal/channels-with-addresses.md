@@ -38,6 +38,16 @@ The pair's difference was not looked into: the two builds ran side by side, each
 An outsider who opens a job's pipe through `/proc` cannot read it, and is no writer until it has written. A placeholder that cannot be opened would make that a clean refusal, but would also
 refuse `echo >/proc/PID/fd/1`, which works. To be exact, the bytes would have to be in the kernel before the outsider's `read`, which nothing can delay. A FIFO in `$TMPDIR` is behind [the daemon's gate](guarded-tmpdir.md).
 
+We tried the one exact cure, which is to make every pipe the kernel's. Both cases of the test then pass. Over 60 ms, on four cores of a busy machine:
+
+| | The job's pipes | The kernel's |
+|---|---|---|
+| A small `make -j8`, three runs | 1.3 to 1.5 s, in 20 to 23 batches | 2.9 to 3.5 s, in 290 to 337 |
+| Forty rounds of `x=$(echo \| cat)` and a write, two runs | 0.4 to 0.5 s | 3.0 s |
+
+Each job slot and each `$(...)` then costs a round trip, so it was not kept. We also tried, as an ordinary user, the three ways in which the kernel tells of an open. inotify reports one through `/proc`, but only afterwards:
+that could mend the writer's case at a watch for each pipe, but not the reader's, whose `read` follows at once. A lease, which would hold the open, gives `EINVAL` on a pipe, and fanotify's permission events give `EPERM`.
+
 ## Tests replaced
 
 `test_they_act_as_the_kernels_do` forbade waits for all kinds of channel. It still compares them all with the kernel, and its new mode `ahead` forbids waits for those that are still the job's.
