@@ -3,9 +3,11 @@ import sys
 import time
 
 from builds import workspace
-from measure import CORES, RTT, Times, milliseconds
+from main_job import time_build
+from measure import CORES, RTT, Times, Twin, milliseconds
 
 from harness import Lab, eventually, local
+from harness.lab import Client
 from harness.workspace import DIGEST, STIMULUS, edit
 
 MAKE = f"make -s -j{min(CORES, 4)} 2>&1"
@@ -23,6 +25,13 @@ def build(twin, office, label, *flags):
     row = Times(label)
     twin.both("rm -rf out")
     twin.time(row, office, MAKE, *flags, check=DIGEST)
+    return label, row.share[0], row.local[0]
+
+
+def build_printing(twin: Twin, office: Client, label: str, launcher: str) -> tuple[str, float, float]:
+    row = Times(label)
+    twin.both("rm -rf out")
+    time_build(row, twin, office, launcher, min(CORES, 4), with_colleague=False)
     return label, row.share[0], row.local[0]
 
 
@@ -57,11 +66,12 @@ def main():
         show("local disk", local_seconds, local_seconds)
         show(label, seconds, local_seconds)
 
-        say("\nA workspace of 200 models and 6,000 files, running ahead:")
+        say("\nA workspace of 200 models and 6,000 files, running ahead, with make printing its commands on a terminal:")
         twin = workspace(lab, 10)
-        show(*build(twin, office, "ahead run, with an empty cache"))
-        label, seconds, local_seconds = build(twin, office, "ahead run")
+        show(*build_printing(twin, office, "ahead shell, with an empty cache", "shell"))
+        label, seconds, local_seconds = build_printing(twin, office, "ahead shell, whose screen may lag", "shell")
         show(label, seconds, local_seconds)
+        show(*build_printing(twin, office, "ahead run, each line in step with the share", "run"))
         show("local disk", local_seconds, local_seconds)
 
         say("\nThe same build, while a colleague changes a header:")
