@@ -8,12 +8,14 @@ import signal
 import subprocess
 import tempfile
 import threading
+import tty
 from pathlib import Path
 
 from .rig import Failed, now, proc_fields
 
 HANG = 120  # seconds without a line
-LAUNCHERS = {"plain": None, "ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "32MiB"]}
+LAUNCHERS = {"plain": None, "ahead": [], "chaos": ["--chaos", "10"], "capped": ["--max-undo", "32MiB"],
+             "relayed": ["--relay-output", "--chaos", "5"], "shell": ["--chaos", "5"]}
 _numbers = itertools.count()
 
 
@@ -34,11 +36,18 @@ class Run:
             lock = next(thing["path"] for thing in things.values() if thing["kind"] == "lock")
             words += ["sh", "-c", 'exec "$@" 9<>"$0"', lock]
         if mode != "plain":
-            words += [rig.top / "bin/ahead", "run", "--explain", "--stats", self._files / "stats", *LAUNCHERS[mode], "--"]
+            words += [rig.top / "bin/ahead", "shell" if mode == "shell" else "run", "--explain", "--stats", self._files / "stats",
+                      *LAUNCHERS[mode], "--"]
         self._errors, self._input_lock = tempfile.TemporaryFile(), threading.Lock()
+        screen, streams = os.openpty() if mode == "shell" else (None, subprocess.PIPE)
+        if screen:
+            tty.setraw(streams)
         self.process = subprocess.Popen([*words, "/usr/bin/python3", "-BIS", rig.top / "bin/worker.py", self._files / "plan"],
                                         env={"PATH": "/usr/bin:/bin", "HOME": "/nonexistent", "TMPDIR": "/tmp"}, cwd="/", bufsize=0,
-                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self._errors, start_new_session=True)
+                                        stdin=streams, stdout=streams, stderr=self._errors, start_new_session=True)
+        if screen:
+            os.close(streams)
+            self.process.stdin, self.process.stdout = open(os.dup(screen), "wb", 0), open(screen, "rb", 0)
         self._reader = threading.Thread(target=self._read)
         self._reader.start()
 
@@ -71,7 +80,9 @@ class Run:
                     continue  # It waits for another run of its trial.
                 self._give_up()
                 break
-            data, arrived = os.read(self.process.stdout.fileno(), 1 << 16), now()
+            data = b""
+            with contextlib.suppress(OSError):  # A terminal ends with EIO.
+                data, arrived = os.read(self.process.stdout.fileno(), 1 << 16), now()
             if not data:
                 break
             *lines, pending = (pending + data).split(b"\n")

@@ -495,6 +495,16 @@ class Mapped(Trial):
         self.deal()
 
 
+class Copied(Order):
+    """Those of `order` print through a copier, and pass what they read over TCP to themselves."""
+
+    def mode(self):
+        return self.dice.choice(["shell", "shell", "relayed"])
+
+    def habits(self):
+        return super().habits() + ["tcp"] * self.dice.randint(0, 1)
+
+
 class Wal(Trial):
     """Several machines use one SQLite database on the share, in WAL mode. They may be turned away, but lose no row."""
 
