@@ -26,12 +26,25 @@ of `ahead shell`, and is never rolled back.
 - Echo queues behind a background command's held lines, so in an outage it stops. Letting it pass is the third option. Notices go by a pipe of their own.
 - Ctrl-C flushes the kernel's buffer, and marks with it. Output whose mark is missing is placed when it arrives, and a direct write repeats the last mark, so that the prompt comes last.
 - A window of 4 MiB would keep scrolling after Ctrl-C on a slow screen. So a flush also discards the window, if the screen is further behind than a kernel's terminal could be.
+- The kernel counts columns, to know how far back an erased tab goes, and never sees held output. So before it passes on a key, the copier writes hidden spaces that make up the difference.
 - The modes that matter are those at the time of the write. Only `ONLCR` is imitated. Under any rarer mode the writer waits, and the kernel writes.
 
 ## `--relay-output`
 
 A real pipe in front of the inherited stream was not built. A committed process, or a plain program, would write into it and then remove the original, with the only copy in the copier's memory.
 Instead the command keeps its descriptors, and the held output is the copier's buffer. A direct write waits until that is empty. A plain program cannot, so it ends the relaying.
+
+## Results
+
+Over 60 ms, on four cores of a busy machine, one run each.
+
+| In `ahead shell` | Local disk | Plain mount | Job |
+|---|---|---|---|
+| `tar xvf` of 100 files (without `v`: 0.18 s) | 0.02 s | | 0.17 |
+| `cp -rv`; `rm -rv` | 0.04; 0.01 | | 0.17; 0.28 |
+| A simulator that dumps 18 MB and prints 100 lines | 0.14 | 0.53 | 0.31 |
+
+vim, less, tmux, `ssh -t`, sudo reading `/dev/tty`, Python's prompt and job control were each driven by a script, with and without `--chaos`, and with `--wait`.
 
 ## What we got wrong
 

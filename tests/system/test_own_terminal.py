@@ -85,6 +85,12 @@ for step in range(300):
     assert Shell(client, script, *flags).finish() == Shell(client, script, "--wait").finish()
 
 
+def test_a_tab_is_erased_back_to_a_prompt_that_was_held(lab):
+    shell = Shell(lab.client("client", "50ms"), ": >first; printf 'name:'; read")
+    shell.expect("name:"), shell.type("\t\x7f\n")
+    assert shell.finish() == b"\t\b\b\b\r\n"
+
+
 def stale_shell(lab, script):
     """As Stale: the script goes on as far as it can with the link cut, believing that `header` is OLD."""
     office, centre = lab.client("office"), lab.client("centre")
@@ -97,7 +103,7 @@ def stale_shell(lab, script):
 
 
 def test_a_wrong_guess_is_never_shown_and_a_notice_is(lab):
-    shell, office = stale_shell(lab, "cat header")
+    shell, office = stale_shell(lab, "cat header; : >flag")  # With a change on its way, the line stays held.
     shell.expect("ahead: "), office.link("--heal")
     assert shell.finish().endswith(f"{NEW}\r\n".encode()) and OLD not in shell.transcript
     assert shell.stats["wrong_guesses"] > 0

@@ -22,6 +22,8 @@ struct TerminalMark {
   static constexpr size_t kSize = kPrefixSize + kNumberSize;
   // In `value`: it is no position in the journal, but the number of a tcdrain that waits here.
   static constexpr uint64_t kDrain = uint64_t{1} << 63;
+  // Or that many spaces follow, which only move the kernel's column: see ScreenQueue::padding().
+  static constexpr uint64_t kPadding = uint64_t{1} << 62;
 
   std::array<char, kSize> text() const {
     std::array<char, kSize> text{};

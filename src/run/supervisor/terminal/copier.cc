@@ -124,6 +124,13 @@ void Copier::read_keys() {
   const ssize_t got = ::read(STDIN_FILENO, keys, sizeof keys);
   if (got > 0) keys_.append(keys, got);
   if (got < 0 && errno == EIO) has_screen_ = false;
+  termios modes;
+  if (::tcgetattr(ends_.slave.get(), &modes) < 0 || !(modes.c_lflag & ICANON) ||
+      queue_.padding().empty())
+    return;
+  empty_terminal();
+  const std::string padding = queue_.padding();
+  std::ignore = ::write(ends_.slave.get(), padding.data(), padding.size());
 }
 
 void Copier::write_keys() {

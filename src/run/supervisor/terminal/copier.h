@@ -19,6 +19,7 @@ class Copier {
  public:
   struct Ends {
     Fd master;      // in packet mode
+    Fd slave;       // does not block
     Fd supervisor;  // see messages.h
     Fd notices;     // a pipe for our own messages to the user
   };

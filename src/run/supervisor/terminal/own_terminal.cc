@@ -65,6 +65,7 @@ Status OwnTerminal::open(const JobOptions& options) {
   const int master = copiers_.master.get(), on = 1;
   ::unlockpt(master);
   slave_ = Fd(::ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC));
+  copiers_.slave = Fd(::ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC | O_NONBLOCK));
   int sockets[2], pipe[2];
   if (::tcsetattr(slave_.get(), TCSANOW, &screen->usual_modes()) < 0 ||
       ::ioctl(master, TIOCPKT, &on) < 0 ||

@@ -10,11 +10,24 @@ namespace {
 
 // For one write to the screen, which neither Ctrl-S nor Ctrl-C can cut short.
 constexpr size_t kPieceBytes = 16384;
+constexpr size_t kTabWidth = 8;
+
+void advance(size_t& column, std::string_view bytes) {
+  const size_t start = bytes.rfind('\r');
+  for (const unsigned char byte : bytes.substr(start == bytes.npos ? 0 : start)) {
+    const bool continues_character = (byte & 0xc0) == 0x80;
+    if (byte == '\r') column = 0;
+    if (byte == '\t') column += kTabWidth - column % kTabWidth;
+    if (byte == '\b' && column > 0) column--;
+    if (byte >= ' ' && byte != 0x7f && !continues_character) column++;
+  }
+}
 
 }  // namespace
 
 ScreenQueue::ScreenQueue(uint64_t mark_secret)
-    : prefix_(TerminalMark{mark_secret, 0}.text().data(), TerminalMark::kPrefixSize) {}
+    : secret_(mark_secret),
+      prefix_(TerminalMark{mark_secret, 0}.text().data(), TerminalMark::kPrefixSize) {}
 
 void ScreenQueue::add_from_kernel(std::string_view bytes) {
   const std::string text = std::exchange(fragment_, {}).append(bytes);
@@ -45,6 +58,8 @@ void ScreenQueue::add_from_kernel(std::string_view bytes) {
 }
 
 void ScreenQueue::add_mark(uint64_t value) {
+  padding_due_ = value & TerminalMark::kPadding ? value % kTabWidth : 0;
+  if (padding_due_ > 0) return;
   const bool is_drain = value & TerminalMark::kDrain;
   // One that is no higher than an earlier mark is passed when that is.
   if (!is_drain && value <= std::max(highest_mark_, progress_.placed)) return;
@@ -53,6 +68,9 @@ void ScreenQueue::add_mark(uint64_t value) {
 }
 
 void ScreenQueue::add_unmarked(std::string_view bytes) {
+  advance(kernels_column_, bytes);
+  for (; padding_due_ > 0 && bytes.starts_with(' '); padding_due_--) bytes.remove_prefix(1);
+  if (!bytes.empty()) padding_due_ = 0;
   if (waiting_.empty()) return add_ready(bytes);
   waiting_.back().bytes += bytes;
   waiting_bytes_ += bytes.size();
@@ -65,6 +83,7 @@ void ScreenQueue::add_ready(std::string_view bytes, bool adds_returns) {
     std::string_view part = bytes.substr(0, kPieceBytes);
     if (adds_returns) part = is_newline ? "\r\n" : part.substr(0, part.find('\n'));
     ready_.back().bytes += part;
+    advance(column_, part);
     ready_bytes_ += part.size();
     bytes.remove_prefix(is_newline ? 1 : part.size());
   }
@@ -100,6 +119,13 @@ void ScreenQueue::give_up_marks() {
 void ScreenQueue::discard_ready() {
   for (Run& run : ready_) run.bytes = std::string();
   ready_bytes_ = 0;
+}
+
+std::string ScreenQueue::padding() const {
+  const size_t missing = (column_ - kernels_column_) % kTabWidth;
+  if (missing == 0 || !waiting_.empty()) return {};
+  const auto mark = TerminalMark{secret_, TerminalMark::kPadding | missing}.text();
+  return std::string(mark.begin(), mark.end()).append(missing, ' ');
 }
 
 std::string ScreenQueue::take() {

@@ -29,6 +29,10 @@ class ScreenQueue {
   void give_up_marks();
   void discard_ready();
 
+  // The kernel counts columns, to know how far back an erased tab goes, and has not seen the held
+  // output. This is what to write to the terminal to make up for that. It is not shown.
+  std::string padding() const;
+
   // The next bytes for the screen. The screen must have taken the last before this is called again.
   std::string take();
   FromCopier progress() const { return progress_; }
@@ -47,12 +51,15 @@ class ScreenQueue {
   void add_ready(std::string_view bytes, bool adds_returns = false);
   void pass_marks_through(uint64_t at);
 
+  uint64_t secret_;
   std::string prefix_;  // of every mark
   std::string fragment_;
   std::deque<Run> waiting_;  // from the first mark whose output has not come
   std::deque<Run> ready_;    // whose only marks are those of tcdrain
   size_t waiting_bytes_ = 0, ready_bytes_ = 0;
   uint64_t highest_mark_ = 0;
+  size_t kernels_column_ = 0, column_ = 0;
+  size_t padding_due_ = 0;
   FromCopier progress_;
 };
 
