@@ -247,7 +247,7 @@ Result<int> run_job(const JobOptions& options) {
   const Result<int> status = options.wait || !obstacle.empty()
                                  ? run_waiting(options, *client, signals)
                                  : run_ahead(options, std::move(*client), signals, start);
-  own_terminal().close(!status || WIFSIGNALED(*status));
+  own_terminal().close(status && WIFSIGNALED(*status) && bit_of(WTERMSIG(*status)) & kInterrupts);
   AHEAD_TRY(status);
   return end_like(*status);
 }
