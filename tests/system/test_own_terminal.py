@@ -29,7 +29,8 @@ class Shell(Terminal):
 
     def __init__(self, client, script, *flags):
         self.stats_file = client.lab.scratch / "stats.json"
-        super().__init__([str(BIN / "ahead"), "shell", "--stats", str(self.stats_file), *flags, "--", "bash", "-ec", script], client.mount, {})
+        super().__init__([str(BIN / "ahead"), "shell", "--stats", str(self.stats_file), *flags, "--", "bash", "-ec", script],
+                         client.mount, {})
 
     @property
     def process(self):
@@ -73,13 +74,14 @@ def test_printing_makes_no_turns(lab):
 def test_the_screen_gets_the_bytes_that_the_kernel_would_give_it(lab, flags):
     client = lab.client("client", "5ms")
     script = python("""import random
+from termios import OCRNL, OLCUC, ONLCR
 random.seed(1)
 others = [os.open(name, os.O_WRONLY) for name in ("/dev/tty", os.ttyname(1), "/dev/stderr")]
 for step in range(300):
     os.close(os.open(f"file{step % 7}", os.O_CREAT | os.O_TRUNC))
     if step % 20 == 0:
         modes = termios.tcgetattr(1)
-        modes[1] = random.choice([0, *(termios.OPOST | more for more in (0, termios.ONLCR, termios.ONLCR, termios.OLCUC, termios.OCRNL))])
+        modes[1] = random.choice([0, *(termios.OPOST | more for more in (0, ONLCR, ONLCR, OLCUC, OCRNL))])
         termios.tcsetattr(1, termios.TCSADRAIN, modes)
     os.write(random.choice([1] * 20 + others), random.randbytes(random.choice([1, 1, 9, 300, 70_000])) + bytes(step % 2))""")
     assert Shell(client, script, *flags).finish() == Shell(client, script, "--wait").finish()

@@ -50,18 +50,22 @@ for _ in range({threads}): threading.Thread(target=threading.Event().wait, daemo
 fd, pipe, file, events = peer.fileno(), os.pipe(), open("copy", "wb", 0), select.epoll()
 events.register(fd, select.EPOLLIN), random.seed(3)
 def in_parts(size): parts = [bytearray(1), bytearray(size)]; count = os.readv(fd, parts); return b"".join(parts)[:count]
-def counted(size): return peer.recv(struct.unpack("i", fcntl.ioctl(fd, termios.FIONREAD, bytes(4)))[0] or 1, socket.MSG_WAITALL)
+def counted(size):
+    return peer.recv(struct.unpack("i", fcntl.ioctl(fd, termios.FIONREAD, bytes(4)))[0] or 1, socket.MSG_WAITALL)
 def peeked(size): seen = peer.recv(size, socket.MSG_PEEK); assert seen == os.read(fd, len(seen)); return seen
-ways = [peer.recv, in_parts, lambda size: os.read(fd, size), lambda size: peer.recvmsg(size, 64)[0], lambda size: peer.recvfrom(size)[0],
+ways = [peer.recv, in_parts, lambda size: os.read(fd, size), lambda size: peer.recvmsg(size, 64)[0],
+        lambda size: peer.recvfrom(size)[0],
         lambda size: select.select([fd], [], []) and peer.recv(size, socket.MSG_DONTWAIT)] * 8
 ways += [counted, peeked, lambda size: events.poll() and peer.recv(size, socket.MSG_DONTWAIT),
-         lambda size: os.read(pipe[0], os.splice(fd, pipe[1], size)), lambda size: subprocess.check_output(["head", "-c1"], stdin=fd)]
+         lambda size: os.read(pipe[0], os.splice(fd, pipe[1], size)),
+         lambda size: subprocess.check_output(["head", "-c1"], stdin=fd)]
 while file.write(random.choice(ways)(random.choice([1, 5, 4096, 30_000]))): os.path.exists(str(file.tell()))
 print(hashlib.md5(open("copy", "rb").read()).hexdigest())"""), *flags)
     assert job.output.strip() == hashlib.md5(BYTES).hexdigest()
 
 
-@pytest.mark.parametrize("otherwise", ["print(peer.makefile().read(), end='')", "os.dup2(peer.fileno(), 0), os.execlp('setpriv', 'setpriv', 'cat')"],
+@pytest.mark.parametrize("otherwise", ["print(peer.makefile().read(), end='')",
+                                       "os.dup2(peer.fileno(), 0), os.execlp('setpriv', 'setpriv', 'cat')"],
                          ids=["reads again", "hands it over"])
 def test_what_a_wrong_guess_has_read_is_still_there(lab, otherwise):
     with outsider(lambda end: end.sendall(b"one\ntwo\n")) as connect:
@@ -76,7 +80,8 @@ if "{OLD}" in open("header").read():
 def test_a_peer_is_not_reset_by_a_close_that_follows_early_reads(lab):
     heard = []
     with outsider(lambda end: (end.sendall(b"word"), heard.append(end.recv(1)))) as connect:
-        lab.client("client", "50ms").run(python(f"{connect}; select.select([peer], [], []), os.mkdir('first'), peer.recv(4), peer.close()"))
+        lab.client("client", "50ms").run(python(f"""{connect}
+select.select([peer], [], []), os.mkdir("first"), peer.recv(4), peer.close()"""))
     assert heard == [b""]
 
 
@@ -86,15 +91,18 @@ def test_a_reset_is_reported_after_the_bytes_before_it(lab):
 
     with outsider(reset) as connect:
         job = lab.client("client", "50ms").run(python(f"""{connect}; peer.send(b"?")
-(ended := select.poll()).register(peer, 0), ended.poll(), os.mkdir("first"), print(peer.recv(2), peer.recv(9)), peer.recv(1)"""), status=1)
+(ended := select.poll()).register(peer, 0), ended.poll()
+os.mkdir("first"), print(peer.recv(2), peer.recv(9)), peer.recv(1)"""), status=1)
     assert job.output == "b'wo' b'rd'\n" and "ConnectionResetError" in job.errors
 
 
-CONNECTED = """listener = socket.create_server(("127.0.0.1", 0)); near = socket.create_connection(listener.getsockname()); far = listener.accept()[0]"""
+CONNECTED = """listener = socket.create_server(("127.0.0.1", 0))
+near = socket.create_connection(listener.getsockname()); far = listener.accept()[0]"""
 
 
 def test_two_processes_talk_and_write_with_the_link_cut_and_are_undone_together(lab):
-    stale = Stale(lab, python(f"""{CONNECTED}; near.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1), print("ready"), input()
+    stale = Stale(lab, python(f"""{CONNECTED}
+near.setsockopt(socket.SOL_TCP, socket.TCP_NODELAY, 1), print("ready"), input()
 if os.fork() == 0:
     for step in range(50): os.mkdir(f"{{step}}-" + (word := far.recv(99)).decode().strip()), far.send(word)
     os._exit(0)
@@ -126,8 +134,8 @@ for number in range(12 * ("{server}" == "process")): os.wait()"""), *flags, time
     assert job.output == "b'' " * 6
 
 
-@pytest.mark.parametrize("ending", ["near.close()", "near.shutdown(socket.SHUT_WR)", "far.send(b'unread'), near.close()", "near.sendall(bytes(300_000))",
-                                    "subprocess.run(['setpriv', 'echo', 'plain'], stdout=near)"])
+@pytest.mark.parametrize("ending", ["near.close()", "near.shutdown(socket.SHUT_WR)", "far.send(b'unread'), near.close()",
+                                    "near.sendall(bytes(300_000))", "subprocess.run(['setpriv', 'echo', 'plain'], stdout=near)"])
 def test_a_connection_within_the_job_ends_and_fills_as_the_kernels_does(lab, ending):
     script = python(f"""{CONNECTED}
 def attempt(call, *given):
