@@ -12,7 +12,8 @@ NUMBERS = [str(i) for i in range(1, 41)]
 
 
 @pytest.mark.parametrize("chaos", [0, 30])
-@pytest.mark.parametrize("sink", ["", "| cat", ">$HOME/log; cat $HOME/log", ">log; cat log"], ids=["terminal", "pipe", "local file", "share"])
+@pytest.mark.parametrize("sink", ["", "| cat", ">$HOME/log; cat $HOME/log", ">log; cat log"],
+                         ids=["terminal", "pipe", "local file", "share"])
 def test_printing_makes_no_turns(lab, sink, chaos):
     script = f"{BIN}/ahead run {RELAY} --chaos {chaos} --stats ~/stats bash -c '{TURNS}' {sink}; echo end"
     terminal = Terminal(["/bin/bash", "-c", script], lab.client("client", "20ms").mount, {"HOME": str(lab.scratch)})
@@ -26,16 +27,18 @@ def test_a_wrong_guess_is_never_shown(lab):
 
 
 def test_the_job_finds_its_own_lines_in_its_log(lab):
-    log = lab.scratch / "log"
-    lab.client("client", "20ms").plain(f"{BIN}/ahead run {RELAY} sh -c ': >first; echo line; wc -l <{log}; cat {log} | cat' >{log}")
+    log, client = lab.scratch / "log", lab.client("client", "20ms")
+    client.plain(f"{BIN}/ahead run {RELAY} sh -c ': >first; echo line; wc -l <{log}; cat {log} | cat' >{log}")
     assert log.read_text().startswith("line\n1\nline\n1\n")
 
 
-@pytest.mark.parametrize("destroy", ["rm original", ": >original", "mv made original"])
-def test_only_what_destroys_waits_for_a_slow_reader(lab, destroy):
+@pytest.mark.parametrize("destroy", ["rm original", ": >original", "mv made original", "setpriv rm original &>/dev/null"])
+@pytest.mark.parametrize("then", [";", "&"], ids=["in the foreground", "in the background"])
+def test_only_what_destroys_waits_for_a_slow_reader(lab, destroy, then):
     office, centre = lab.client("office", "20ms"), lab.client("centre")
     office.run("seq 100000 >original; cat original; ls -l")
-    job = office.start(f": >first; cat original; : >made; until [ -e go ]; do sleep 0.1; done; : >going; {destroy}", RELAY)
+    job = office.start(f""": >first; cat original {then} : >made; until [ -e go ]; do sleep 0.1; done
+                           : >going; wait; {destroy}""", RELAY)
     eventually((centre.mount / "made").exists), (centre.mount / "go").touch()
     eventually((centre.mount / "going").exists), await_rest(job)
     centre.plain("sleep 0.5; test -s original")
@@ -62,10 +65,23 @@ def test_a_writer_learns_that_its_reader_has_gone(lab):
     assert lab.client("client", "20ms").plain(script, timeout=60).output == "line\n141\n"
 
 
-@pytest.mark.parametrize("step, errors, remedy", [("echo $i", "", RELAY), ("rm ~/$i", "", "--private"), ("echo $i", "2>&1 | cat", None), (":", "", None)])
+@pytest.mark.parametrize("step, errors, remedy", [("echo $i", "", RELAY), ("rm ~/$i", "", "--private"),
+                                                  ("echo $i", "2>&1 | cat", None), (":", "", None)])
 def test_a_terminal_is_told_in_one_line_when_turns_have_taken_most_of_the_time(lab, step, errors, remedy):
     script = f"touch ~/{{1..16}}; {BIN}/ahead run bash -c 'for i in {{1..16}}; do {step}; : >$i; done' {errors}; echo end"
     terminal = Terminal(["/bin/bash", "-c", script], lab.client("client", "300ms").mount, {"HOME": str(lab.scratch)})
     terminal.expect("end\r")
     hints = [line for line in terminal.transcript.splitlines() if line.startswith("ahead: ")]
     assert [remedy in hint for hint in hints] == [True] if remedy else not hints
+
+
+def test_a_copy_is_awaited_by_one_who_hears_of_it_only_after_it_is_confirmed(lab):
+    office, centre = lab.client("office", "20ms"), lab.client("centre")
+    office.run("seq 100000 >original; cat original; ls -l")
+    job = office.start(f"""exec {PYTHON} -c 'import os, subprocess
+copier = subprocess.Popen(": >first; cat original; : >made", shell=True)
+input(), copier.wait(), os.mkdir("going"), os.unlink("original")'""", RELAY, stdin=subprocess.PIPE)
+    eventually((centre.mount / "made").exists), office.run("sleep 0.5"), job.tell()
+    eventually((centre.mount / "going").exists), await_rest(job)
+    centre.plain("sleep 0.5; test -s original")
+    assert len(job.finish().output.split()) == 100000

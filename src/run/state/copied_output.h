@@ -21,6 +21,7 @@ struct CopiedOutput {
   FileId relayed[2];
   // A plain program has been given one of those. It cannot queue, so from then on nothing does.
   bool is_bypassed;
+  Position last_relayed;  // to anything but a terminal
   uint64_t relayed_bits;  // of those that are pipes or sockets: see TroubledStreams::bit_of()
 
   uint64_t batches_in_step;  // with standard output that went through no copier

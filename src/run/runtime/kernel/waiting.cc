@@ -256,6 +256,9 @@ long wait_until_streams_drained() {
   if (!job().streams.has_backlog()) return 0;
   return retry_until_ready([] {
     const JobLock lock;
+    // The kernel's call may destroy what relayed output is a copy of.
+    if (const uint64_t bits = job().copied.relayed_bits)
+      actor().antecedents.streamed.learn({job().journal.released, bits});
     return require_streams_drained();
   });
 }

@@ -68,7 +68,7 @@ void hold_for_copier(Sink& sink, std::span<const char> bytes, bool adds_returns)
     hold_part_of_write(sink, bytes, done, Risk::none).adds_returns = adds_returns;
   past.change = change;  // it has shown outsiders nothing, so it may go on reading under leases
   if (S_ISCHR(sink.status.st_mode)) return;
-  past.in_flight = sink.last_use;
+  past.in_flight = job().copied.last_relayed = sink.last_use;
   job().copied.relayed_bits |= sink.bit;
 }
 
@@ -109,11 +109,7 @@ long stop_relaying_if_handed_over(int fd) {
     const JobLock lock;
     job().copied.is_bypassed = true;
   }
-  AHEAD_PASS(await_relayed_output(stream));
-  return with_job_lock([]() REQUIRES_JOB_LOCK {
-    actor().antecedents.streamed.learn({job().journal.released, job().copied.relayed_bits});
-    return require_streams_drained();
-  });
+  return await_relayed_output(stream) ?: wait_until_streams_drained();
 }
 
 long await_screen(int fd) {
@@ -141,6 +137,9 @@ long await_screen(int fd) {
 
 void follow_relayed_copy(const Mutation& mutation, const Plan& plan) {
   Antecedents& past = actor().antecedents;
+  // Nobody keeps track of who has heard of what is confirmed.
+  past.in_flight = std::max(past.in_flight,
+                            std::min<Position>(job().copied.last_relayed, job().journal.confirmed));
   const uint64_t bits = job().copied.relayed_bits;
   if (bits && past.in_flight && may_destroy_original(mutation, plan, past.in_flight))
     past.streamed.learn({past.in_flight, bits});
