@@ -46,6 +46,8 @@ Over 60 ms, on four cores of a busy machine, one run each.
 
 vim, less, tmux, `ssh -t`, sudo reading `/dev/tty`, Python's prompt and job control were each driven by a script, with and without `--chaos`, and with `--wait`.
 
+The recorder's trial `copied` held in two short runs with 48 faults. With a planted bug that writes to the terminal at once, it made 86 findings.
+
 ## What we got wrong
 
 - A `splice` that was already blocked on its source overtook lines that were held later. It now ends the relaying too.

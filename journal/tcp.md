@@ -46,3 +46,5 @@ The last row is not cured. Each wait there also says that no outsider has connec
 ## What we got wrong
 
 A `poll` with a timeout of zero that met a channel as it turned real said that nothing was ready. That had been so for pipes too, but a peer's close now makes it common. The comparison with the kernel in `test_channels.py` found it.
+
+The recorder's trial `copied` first missed a planted bug, a rollback that leaves the count of bytes read. It looked up a name before each read, which evidently left no guess open. With a change there instead, it caught the bug three times in 21 trials.
