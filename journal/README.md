@@ -138,6 +138,7 @@ three entries below are the place to start.
 | [older-kernels](older-kernels.md) | What happens on the kernels that our users have? |
 | [client-for-rhel](client-for-rhel.md) | How does a client that is built on Debian 12 run on RHEL 8, and when do its jobs wait? |
 | [outlasting-outages](outlasting-outages.md) | How does a job wait for ever, and move to a new daemon? |
+| [login-shell](login-shell.md) | What kept `ahead shell` from being a login shell or a farm job's wrapper? |
 | [exit-keeper](exit-keeper.md) | Who holds up the end of a killed job or daemon until its changes have expired? |
 | [tmpdir-after-sudo](tmpdir-after-sudo.md) | How does a shell's `$TMPDIR` stay guarded after `sudo` or `gdb`? |
 | [guarded-tmpdir](guarded-tmpdir.md) | How can changes to the share overtake a compiler's temporary files, and no outsider tell? |

@@ -7,6 +7,7 @@ import pytest
 from file_rig import script_file
 from harness import BIN, PYTHON, ahead, eventually
 from test_ended_jobs import has_no_batches
+from test_shared_host import ALICE, Login
 
 ENDINGS = pytest.mark.parametrize("ending", ["stop", "kill"])
 
@@ -152,3 +153,23 @@ def test_a_job_waits_beyond_the_clients_patience(lab, folder):
     office.link("--heal")
     assert writer.finish().output == "once\n" and writer.errors.count("waiting") == 1
     assert reader.finish().output == centre.plain(f"cksum <{folder}/large").output
+
+
+def test_a_deadline_inside_a_job_ends_only_its_own_command(lab):
+    office = lab.client("office")
+    job = start(office, f"{BIN}/ahead run --patience 1s -- bash -c 'echo ready; read; echo new >file; echo saved' || echo $?")
+    office.link("--cut"), job.tell()
+    assert job.read_line() == "125\n"
+    office.link("--heal"), job.finish()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
+@ENDINGS
+def test_a_users_job_outlasts_a_shared_hosts_daemon(lab, ending):
+    lab.client("centre", user="0:0").plain("chmod 777 .")
+    host = lab.shared_host("farm")
+    script = "echo 1 >file; echo ready; read; echo 2 >>file; cat file"
+    job = Login(host, ALICE).start(script, "ahead", "run", "--", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    restart(host, ending), job.tell()
+    assert job.finish().output == "1\n2\n"

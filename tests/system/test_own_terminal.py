@@ -108,7 +108,7 @@ def test_a_wrong_guess_is_never_shown_and_a_notice_is(lab):
     shell, office = stale_shell(lab, "cat header; : >flag")  # With a change on its way, the line stays held.
     shell.expect("ahead: "), office.link("--heal")
     assert shell.finish().endswith(f"{NEW}\r\n".encode()) and OLD not in shell.transcript
-    assert shell.stats["wrong_guesses"] > 0
+    assert shell.stats["processes_rolled_back"] > 0  # in an outage, before the servers have judged the guess
 
 
 @pytest.mark.parametrize("source", ["a key", "an outsider"])

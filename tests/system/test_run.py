@@ -157,7 +157,7 @@ def test_bad_input_gets_a_message_and_a_status(lab):
     fails("--patience 0s -- true", None, "--patience")
     fails("-- no-such-program", 127, "no-such-program: command not found")
     fails("-- ./data", 126, "permission denied")
-    fails("-- true", None, "mount", cwd=lab.scratch)
+    lab.client("second"), fails("-- true", None, "mount", cwd=lab.scratch)
     job = client.start(f"{PAUSE}; cat data; echo unconfirmed", "--patience", "1s", stdin=subprocess.PIPE)
     job.read_line()
     lab.server("all", "kill")

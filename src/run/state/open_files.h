@@ -29,6 +29,7 @@ struct OpenFilePlaces {
   uintptr_t mappings_at;  // a pointer, which may be null
   InoTable mappings;      // relative to that
   uintptr_t cwd_at, executable_at;
+  uintptr_t cwd_path_at;  // see run/supervisor/shown_folder.h
 };
 
 class FileList {

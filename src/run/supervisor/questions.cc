@@ -115,6 +115,7 @@ void Questions::hear() {
   for (int fd; receive_with_descriptor(notes_.get(), bytes, fd, MSG_DONTWAIT) == sizeof note;) {
     const Fd passed(fd);
     if (note.kind == Note::Kind::start_launcher) {
+      job().may_have_passed_on_environment = true;
       launchers_.insert(start_launcher(passed));
     } else if (note.kind == Note::Kind::relayed && note.relayed.si_signo == kWakeSignal &&
                note.relayed.si_code == kRuntimeCode) {

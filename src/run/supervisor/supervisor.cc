@@ -7,6 +7,7 @@
 
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/regions.h"
+#include "run/supervisor/shown_folder.h"
 #include "run/supervisor/start/dead_holder.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/start/terminal.h"
@@ -68,6 +69,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
       round_trip_(daemon_.client().welcome.round_trip),
       next_housekeeping_(start + kHousekeeping) {
   job().round_trip = round_trip_;
+  if (options.is_shell) job().may_have_passed_on_environment = true;
   if (options.explain) outside_.count_changed_folders();
   start_reaper(checkpoints_);
 }
@@ -200,6 +202,7 @@ void Supervisor::keep_house(Time now) {
     if (options_.is_shell && waiting_since_ != now) interrupts_.make_guessers_wait();
   }
   if (status_ == kRunning) send(AskLink{});
+  if (options_.is_shell && front_ && !trouble_since_) tell_folder_to(front_.get());
   if (std::optional<OpenFiles> files = open_files_.take()) send(std::move(*files));
   send([&] {
     const JobLock lock;
@@ -226,6 +229,11 @@ JobReport Supervisor::report() const {
   });
   for (const auto& [reason, count] : waiting) report.waiting.push_back({reason, count});
   return report;
+}
+
+void Supervisor::send(ToDaemon message) {
+  if (const auto* batch = std::get_if<Batch>(&message)) temp_.look_for_name_in(batch->steps);
+  daemon_.send(std::move(message));
 }
 
 void Supervisor::hear_daemon() {

@@ -57,7 +57,7 @@ class Supervisor {
   void hear_front();
   void give_up_if_told_to(Time now);
   void receive_sinks();
-  void send(ToDaemon message) { daemon_.send(std::move(message)); }
+  void send(ToDaemon message);
 
   JobReport report() const REQUIRES_JOB_LOCK;
   const Account& update_account();

@@ -22,7 +22,7 @@ std::vector<Command> delegated_commands() {
   auto shell = job;
   shell.push_back({"[SHELL...]", "The shell and its arguments; otherwise $SHELL"});
   return {
-      {"run", "Run a command ahead of the server, from a folder on the share", run},
+      {"run", "Run a command ahead of the server", run},
       {"shell", "Start your shell, and all that it runs, ahead of the server", shell},
       {"client",
        "Run your client daemon, and mount the share",

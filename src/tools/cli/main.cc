@@ -23,6 +23,13 @@ int become(std::string_view program, char** argv) {
 }  // namespace ahead::tools
 
 int main(int argc, char** argv) {
+  // As through the link /usr/local/bin/ahead-shell-tcsh. `login` puts a dash before that name.
+  constexpr std::string_view kShellPrefix = "ahead-shell-";
+  const std::string_view path = argc > 0 ? argv[0] : "", name = path.substr(path.rfind('/') + 1);
+  if (const size_t at = name.find(kShellPrefix); at <= 1) {
+    return ahead::tools::run_login_shell(name.substr(at + kShellPrefix.size()),
+                                         path.starts_with('-'), {argv + 1, argv + argc});
+  }
   const std::string_view command = argc > 1 ? argv[1] : "";
   const std::string_view next = argc > 2 ? argv[2] : "";
   if (next == "--help" || next == "-h") return ahead::tools::become("ahead-admin", argv);

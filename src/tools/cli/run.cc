@@ -4,8 +4,10 @@
 #include <cstdio>
 #include <filesystem>
 
+#include "base/program.h"
 #include "base/units.h"
 #include "run/supervisor/start/front.h"
+#include "run/supervisor/start/launch.h"
 
 namespace ahead::tools {
 using namespace run;
@@ -77,8 +79,16 @@ Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
     const char* shell = std::getenv("SHELL");
     options.command.insert(options.command.begin(), shell && *shell ? shell : "/bin/sh");
   }
+  if (options.wait && options.patience_nanoseconds != 0)
+    return Error{EINVAL, "with --wait, the client's `patience` applies in place of --patience"};
   if (options.command.empty()) return Error{EINVAL, "no command given"};
   return options;
+}
+
+int run_and_report(const JobOptions& options) {
+  const auto status = run_job(options);
+  if (!status) std::fprintf(stderr, "ahead: %s\n", status.error().message.c_str());
+  return status ? *status : 125;
 }
 
 }  // namespace
@@ -90,9 +100,22 @@ int run_command(std::string_view command, std::span<char*> words) {
                  command.data());
     return 2;
   }
-  const auto status = run_job(*options);
-  if (!status) std::fprintf(stderr, "ahead: %s\n", status.error().message.c_str());
-  return status ? *status : 125;
+  // Inside a job, a command that may be given up on needs a job of its own.
+  if (options->patience_nanoseconds != 0 && leave_job_at_exec()) {
+    std::vector<std::string> again = {sibling_program("ahead"), std::string(command)};
+    again.insert(again.end(), words.begin(), words.end());
+    execute(again);
+  }
+  return run_and_report(*options);
+}
+
+int run_login_shell(std::string_view name, bool is_login, std::span<char*> words) {
+  JobOptions options{
+      .command = {"/bin/" + std::string(name)}, .is_shell = true, .is_login_shell = true};
+  ::setenv("SHELL", options.command[0].c_str(), 1);
+  if (is_login) options.command.emplace_back("-l");
+  options.command.insert(options.command.end(), words.begin(), words.end());
+  return run_and_report(options);
 }
 
 }  // namespace ahead::tools

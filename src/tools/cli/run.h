@@ -7,5 +7,7 @@ namespace ahead::tools {
 
 // `ahead run` and `ahead shell`. Returns the exit status.
 int run_command(std::string_view command, std::span<char*> words);
+// `ahead shell` for a shell in /bin, which gets all the words. /etc/passwd has no room for options.
+int run_login_shell(std::string_view name, bool is_login, std::span<char*> words);
 
 }  // namespace ahead::tools

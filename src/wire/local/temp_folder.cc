@@ -105,10 +105,11 @@ Status TempPlace::open() const {
   return {};
 }
 
-void TempPlace::clean_up() const {
+void TempPlace::clean_up(bool keeps_folder) const {
   // The last three are left if open() was cut short.
   for (const std::string& file : {hidden(), way(), redo(), door(), spare_name(*this)})
     ::unlink(file.c_str());
+  if (keeps_folder) return;
   for (const std::string& folder : {shown() + kFolder, shown(), path}) ::rmdir(folder.c_str());
 }
 

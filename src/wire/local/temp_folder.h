@@ -60,7 +60,7 @@ struct TempPlace {
   // Lets everybody in. Whoever has found the hidden path a moment earlier still gets there.
   Status open() const;
   // Once it is open and the job has ended. Whatever the job has left in its folder stays.
-  void clean_up() const;
+  void clean_up(bool keeps_folder = false) const;
 
   std::string path;
 };

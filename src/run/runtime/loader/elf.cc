@@ -64,6 +64,8 @@ std::optional<ElfImage> parse_elf(std::string_view head) {
     const auto header = read_at<Elf64_Phdr>(head, file.e_phoff + i * sizeof(Elf64_Phdr));
     if (header.p_type == PT_LOAD && !add_segment(image, header, file.e_phoff)) return std::nullopt;
     if (header.p_type == PT_GNU_STACK) image.executable_stack = header.p_flags & PF_X;
+    if (header.p_type == PT_DYNAMIC)
+      image.dynamic_offset = header.p_offset, image.dynamic_bytes = header.p_filesz;
     if (header.p_type == PT_INTERP) {
       if (header.p_filesz < 2 || header.p_filesz > kMaxPath) return std::nullopt;
       image.interpreter_offset = header.p_offset;

@@ -26,6 +26,7 @@ struct ElfImage {
   uint64_t start = 0, end = 0, alignment = 4096;  // of all segments, in whole pages
   uint64_t headers_address = 0, header_count = 0;
   uint64_t interpreter_offset = 0, interpreter_bytes = 0;
+  uint64_t dynamic_offset = 0, dynamic_bytes = 0;
   size_t segment_count = 0;
   Segment all_segments[kMaxSegments];
 };

@@ -7,6 +7,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/loader/elf.h"
+#include "run/runtime/loader/leak_checkers.h"
 #include "run/runtime/loader/plain_detection.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/io.h"
@@ -217,9 +218,11 @@ long sys_execveat(int base, const char* path, const char* const* given,
     const std::string_view head(buffer, std::max(result, 0L));
     if (const std::optional<Shebang> script = parse_shebang(head)) {
       result = arguments.interpose(*script, name);
-    } else if (parse_elf(head)) {
+    } else if (const std::optional<ElfImage> image = parse_elf(head)) {
+      const long traces = checks_for_leaks(*image, launch.program_fd, environment);
       result =
-          plain != PlainKind::none || carries_privileges(target, launch.program_fd)
+          traces < 0 ? traces
+          : traces || plain != PlainKind::none || carries_privileges(target, launch.program_fd)
               ? start_plain(plain, target, name, launch.program_fd, arguments.list(), environment)
               : start(target, launch, arguments.list(), environment);
     } else if (result >= 0) {

@@ -55,6 +55,7 @@ void adopt_cwd() {
           &status) < 0) {
     die("the current folder is gone from the share");
   }
+  if (device_number(status.stx_dev_major, status.stx_dev_minor) != job().settings.device) return;
   get_cwd(program().cwd_path);
   program().cwd = Ino{status.stx_ino};
   std::string_view path = program().cwd_path.text();
@@ -77,7 +78,8 @@ void tell_open_file_places() {
       .mappings_at = at(mine.mappings),
       .mappings = MappingTable::ino_table(),
       .cwd_at = at(mine.cwd),
-      .executable_at = at(mine.executable.ino)};
+      .executable_at = at(mine.executable.ino),
+      .cwd_path_at = at(mine.cwd_path.bytes)};
 }
 
 std::string_view search_path(const char** environment) {

@@ -93,7 +93,7 @@ bool touches_guarded(const SyscallArgs& call) {
   constexpr long kWithParts[] = {SYS_readv,   SYS_writev,   SYS_preadv,  SYS_pwritev,
                                  SYS_preadv2, SYS_pwritev2, SYS_vmsplice};
   constexpr long kWithMessages[] = {SYS_sendmmsg, SYS_recvmmsg, SYS_process_vm_readv,
-                                    SYS_process_vm_writev};
+                                    SYS_process_vm_writev, SYS_io_submit};
   const auto is_one_of = [&](auto& numbers) {
     return std::ranges::count(numbers, call.number) > 0;
   };

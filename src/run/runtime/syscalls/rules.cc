@@ -5,6 +5,7 @@
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/syscalls/async_io.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/groups.h"
 #include "run/runtime/syscalls/io.h"
@@ -96,7 +97,7 @@ constexpr Rule kRules[] = {
     BY(harmless, fadvise64, take_advice), BY(harmless, readahead, take_advice),
     BY(harmless, sync_file_range, take_advice),
     OWN(undoable, splice), OWN(undoable, tee), OWN(undoable, vmsplice), WAITS(syncfs, "f"),
-    REFUSED(io_setup), REFUSED(io_uring_setup),
+    OWN(waits, io_setup), OWN(waits, io_submit), REFUSED(io_uring_setup),
 
     // Descriptors.
     OWN(undoable, open), OWN(undoable, openat), OWN(undoable, creat), REFUSED(openat2),

@@ -198,6 +198,8 @@ long sys_connect(int fd, const sockaddr* address, socklen_t length) {
   AHEAD_PASS(require_socket(fd));
   AHEAD_PASS(prepare_address(as_word(address), length));
   note_peer(fd);
+  if (readable(&address->sa_family) && address->sa_family != AF_UNIX)
+    job().may_have_passed_on_environment = true;
   return connect_and_offer(fd, address, length);
 }
 

@@ -52,7 +52,11 @@ bool is_needed_ajar() REQUIRES_JOB_LOCK {
 
 std::optional<TempPlace> make_temp_place(const std::string& mount_point) {
   const char* chosen = std::getenv("TMPDIR");
-  const std::string parent = chosen && *chosen == '/' ? chosen : "/tmp";
+  std::string parent = chosen && *chosen == '/' ? chosen : "/tmp";
+  // A farm job inherits the folder of a job on another machine.
+  if (parent.ends_with(TempPlace().shown() + TempPlace::kFolder) &&
+      ::access(parent.c_str(), F_OK) < 0)
+    parent = parent.substr(0, parent.rfind("/ahead-"));
   if (is_within(parent, mount_point)) return std::nullopt;
   std::error_code error;
   std::string path = std::filesystem::canonical(parent, error) / "ahead-XXXXXX";
@@ -197,9 +201,15 @@ bool TempGuard::hand_back(bool has_job_ended, Time now) {
   return now - handed_back_at_ > kLongestHandBack;
 }
 
+void TempGuard::look_for_name_in(std::string_view bytes) const {
+  if (!place_ || job().may_have_passed_on_environment) return;
+  if (::memmem(bytes.data(), bytes.size(), place_->path.data(), place_->path.size()))
+    job().may_have_passed_on_environment = true;
+}
+
 void TempGuard::end() {
   if (job().local.temp_state != TempState::open) open();
-  if (place_) std::exchange(place_, std::nullopt)->clean_up();
+  if (place_) std::exchange(place_, std::nullopt)->clean_up(job().may_have_passed_on_environment);
 }
 
 }  // namespace ahead::run

@@ -44,7 +44,10 @@ class TempGuard {
   // The command has ended, and its caller may go on to collect or remove the folder. False while it
   // is worth waiting for that to be opened, though processes that were left behind hold it up.
   bool hand_back(bool has_job_ended, Time now);
-  // All of the job's changes have been made.
+  // For what is about to be saved on the share, such as a script for the farm.
+  void look_for_name_in(std::string_view bytes) const;
+  // All of the job's changes have been made. An empty folder stays if a farm job may have inherited
+  // it.
   void end();
 
  private:

@@ -6,8 +6,32 @@
 
 #include <algorithm>
 #include <climits>
+#include <filesystem>
+#include <map>
 
 namespace ahead::run {
+namespace {
+
+size_t names_in_common(const std::filesystem::path& one, const std::filesystem::path& other) {
+  return std::distance(one.begin(),
+                       std::mismatch(one.begin(), one.end(), other.begin(), other.end()).first);
+}
+
+// The one that holds the folder, or else the user's own that is nearest to it.
+Result<MountEntry> choose_mount(const std::vector<MountEntry>& mounts, const std::string& cwd) {
+  std::map<size_t, std::map<std::string, MountEntry>> by_nearness;  // and by daemon
+  for (const MountEntry& one : mounts) {
+    if (is_within(cwd, one.point)) return one;
+    if (one.is_ours) by_nearness[names_in_common(cwd, one.point)].emplace(one.client_folder, one);
+  }
+  const std::string problem = cwd + " is not on an AheadFS mount, and you have ";
+  if (by_nearness.empty()) return Error{ENOENT, problem + "none"};
+  const auto& nearest = by_nearness.rbegin()->second;
+  if (nearest.size() > 1) return Error{ENOENT, problem + "several: start in the one that you mean"};
+  return nearest.begin()->second;
+}
+
+}  // namespace
 
 Result<JobClient> JobClient::connect(const JobOptions& options) {
   char cwd[PATH_MAX];
@@ -15,11 +39,9 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   auto mounts = list_mounts_and_parts();
   AHEAD_TRY(mounts);
   std::ranges::reverse(*mounts);  // a later one hides an earlier one
-  const auto holder = std::ranges::find_if(
-      *mounts, [&](const MountEntry& one) { return is_within(cwd, one.point); });
-  if (holder == mounts->end())
-    return Error{ENOENT, std::string(cwd) + " is not on an AheadFS mount"};
-  const MountEntry here = *holder;
+  MountEntry here;
+  AHEAD_TRY(assign(here, choose_mount(*mounts, cwd)));
+  const bool starts_on_share = is_within(cwd, here.point);
   std::erase_if(*mounts, [&](const MountEntry& one) { return one.device != here.device; });
   // What must wait goes through a mount of the whole share, where files can be named by number.
   const auto is_whole = [](const MountEntry& one) { return one.root == "/" && !one.is_read_only; };
@@ -39,6 +61,7 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
                      here.root + "/" +
                      std::string(cwd).substr(std::min(here.point.size() + 1, std::strlen(cwd)))};
   hello.folder.erase(0, hello.folder.find_first_not_of('/'));
+  if (!starts_on_share) hello.folder.clear();
   for (const std::string& word : options.command)
     hello.command += (hello.command.empty() ? "" : " ") + word;
   hello.command.resize(std::min(hello.command.size(), kMaxPath));
@@ -48,8 +71,8 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   AHEAD_TRY(answer);
   auto* welcome = std::get_if<JobWelcome>(&*answer);
   if (!welcome) return Error{EPROTO, "the client daemon did not welcome the job"};
-  return JobClient{std::move(mount), std::move(*mounts), std::move(*socket), std::move(*welcome),
-                   std::move(hello)};
+  return JobClient{std::move(mount),    std::move(*mounts), std::move(*socket),
+                   std::move(*welcome), std::move(hello),   starts_on_share};
 }
 
 Result<Fd> JobClient::hold_exit(uint64_t flags) const {
@@ -77,7 +100,8 @@ std::string JobClient::why_paths_need_kernel() const {
     if (!one.follows_links) return one.point + " is mounted with nosymfollow";
   }
   struct statx cwd;
-  if (::statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &cwd) == 0 &&
+  if (starts_on_share &&
+      ::statx(AT_FDCWD, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &cwd) == 0 &&
       makedev(cwd.stx_dev_major, cwd.stx_dev_minor) != mount.device)
     return "the current folder is on another file system than the share";
   return "";

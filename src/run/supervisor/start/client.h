@@ -7,7 +7,7 @@
 
 namespace ahead::run {
 
-// A job's connection to the daemon whose mount holds the current folder.
+// A job's connection to the daemon whose mount holds the current folder, or is nearest to it.
 struct JobClient {
   static Result<JobClient> connect(const JobOptions& options);
 
@@ -25,6 +25,7 @@ struct JobClient {
   DaemonSocket socket;
   JobWelcome welcome;
   JobHello hello;
+  bool starts_on_share = false;
   // The supervisor's. Without the second, another file system could get a dead mount's device.
   Fd exit_hold, mount_root;
 };

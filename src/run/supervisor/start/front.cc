@@ -10,6 +10,7 @@
 
 #include "base/log.h"
 #include "run/supervisor/inner_accounts.h"
+#include "run/supervisor/shown_folder.h"
 #include "run/supervisor/start/kernel_needs.h"
 #include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
@@ -151,11 +152,16 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Fd
       union {
         int status;
         NewExitFile news;
+        ShownFolder folder;
       } said;
       int passed;
       const long got = receive_with_descriptor(
           supervisor.get(), {reinterpret_cast<char*>(&said), sizeof said}, passed, 0);
       if (got == sizeof said.status) return said.status;
+      if (got == sizeof said.folder) {
+        enter_in_background(said.folder);
+        continue;
+      }
       if (got != sizeof said.news) return std::nullopt;
       // If that fails, the new daemon has gone too.
       std::ignore = assign(exit_hold, hold_exit(Fd(passed), said.news.ticket | kUnlessDetached));
@@ -223,6 +229,8 @@ Result<int> run_ahead(JobOptions options, JobClient client, const Signals& signa
 
 }  // namespace
 
+bool leave_job_at_exec() { return sys(kInsideJobCall, true) == 0; }
+
 Result<int> run_job(const JobOptions& options) {
   if (sys(kInsideJobCall, options.wait) == 0) {
     if (!options.explain && options.stats_file.empty() && options.trace_file.empty())
@@ -234,6 +242,11 @@ Result<int> run_job(const JobOptions& options) {
   const Time start = read_clock();
   fill_standard_descriptors();
   auto client = JobClient::connect(options);
+  if (!client && options.is_login_shell) {
+    if (::isatty(STDERR_FILENO))
+      tell_user(client.error().message + ", so this shell does not run ahead");
+    execute(options.command);
+  }
   AHEAD_TRY(client);
   for (const std::string& file : {options.stats_file, options.trace_file}) {
     if (!file.empty()) AHEAD_TRY(open_file(file, O_WRONLY | O_CREAT, 0666));

@@ -18,6 +18,8 @@ struct JobOptions {
   bool wait = false;
   // It is `ahead shell`, whose terminal may lag behind the share: run/state/copied_output.h.
   bool is_shell = false;
+  // It stands for a user's login shell, which must start even if no client does.
+  bool is_login_shell = false;
   // Lets standard output and error lag too, whatever they are. That saves a round trip each time
   // the job turns from printing to changing the share. It is off since whoever reads that output
   // may count on finding a line there once the share shows what came after it. Turn it on for a
