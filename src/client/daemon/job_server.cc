@@ -253,6 +253,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
                           .groups_generation = engine_.groups_generation(),
                           .cannot_fence = link.version() < kFenceStreamVersion,
                           .cannot_move_locks = !can_move_locks(engine_.router(), link),
+                          .has_no_holds = !clock_keeps_running_,
                           .exit_ticket = ExitTable::exit_file() ? ticket : 0,
                           .cluster = link.cluster(),
                           .has_gone_back = engine_.has_gone_back()});

@@ -55,6 +55,7 @@ bool LookBlock::try_to_add(const Look& look, std::string_view path) {
   if (start + bytes > capacity) return false;
   auto* entry = new (reinterpret_cast<char*>(this + 1) + start) Look(look);
   entry->path_length = path.copy(reinterpret_cast<char*>(entry + 1), path.size());
+  first_anchor = start == 0 ? look.anchor.at : std::min(first_anchor, look.anchor.at);
   last_anchor = std::max(last_anchor, look.anchor.at);
   used = start + bytes;
   return true;

@@ -80,7 +80,7 @@ struct LookBlock {
   }
 
   Link<LookBlock> link;
-  Position last_anchor = 0;
+  Position first_anchor = 0, last_anchor = 0;
   uint32_t capacity = 0;
   std::atomic<uint32_t> used = 0;
 };
@@ -115,6 +115,17 @@ class Looks {
   void for_each(auto visit) REQUIRES_JOB_LOCK {
     for (LookBlock& block : full_) block.for_each(visit);
     for (LookBlock& block : filling_) block.for_each(visit);
+  }
+  // Those whose anchors lie between these two boundaries.
+  void for_each_between(Position after, Position before, auto visit) REQUIRES_JOB_LOCK {
+    for (List<LookBlock>* blocks : {&full_, &filling_}) {
+      for (LookBlock& block : *blocks) {
+        if (block.used == 0 || block.last_anchor <= after || block.first_anchor >= before) continue;
+        block.for_each([&](Look& look) {
+          if (look.anchor.at > after && look.anchor.at < before) visit(look);
+        });
+      }
+    }
   }
   uint64_t bytes() const { return full_bytes_; }  // towards the cap
 

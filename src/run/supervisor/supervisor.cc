@@ -31,6 +31,12 @@ bool has_spare_cores() {
          running <= cores / 2 + 1;
 }
 
+// The open batch could not be sent yet, so a boundary would only cost its processes checkpoints.
+bool is_behind_barrier() {
+  return job().journal.has_barriers() && !job().processes.boundary_waits &&
+         has_policy(Policy::whole_turns);
+}
+
 bool is_in_call_on_mount() {
   const JobLock lock;
   bool is_found = false;
@@ -100,7 +106,7 @@ void Supervisor::run() {
     const Time now = read_clock();
     temp_.advance();
     close_batch_if_due(now);
-    send_full_batches();
+    send_closed_batches(now);
     receive_sinks();
     outside_.reserves().grow_as_wanted();
     declared_.advance(now);
@@ -128,7 +134,7 @@ void Supervisor::run() {
 
 Time Supervisor::next_deadline() const {
   const Urgency urgency = job().journal.urgency();
-  if (urgency == Urgency::idle) return next_housekeeping_;
+  if (urgency == Urgency::idle || is_behind_barrier()) return next_housekeeping_;
   return std::min(cuts_.deadline(round_trip_, urgency == Urgency::urgent), next_housekeeping_);
 }
 
@@ -141,15 +147,22 @@ void Supervisor::close_batch_if_due(Time now) {
           now, round_trip_,
           {.is_urgent = urgency == Urgency::urgent,
            .is_rewritten_behind_another = journal.batch_is_being_rewritten() && follows_another,
-           .may_shrink = journal.batch_may_linger()}))
+           .may_shrink = journal.batch_may_linger()}) ||
+      is_behind_barrier())
     return;
+  const JobLock lock;
+  job().processes.boundary_waits = cuts_.puts_off(now, job().processes.holding_up_boundary > 0);
+  if (!job().processes.boundary_waits) job().journal.close_batch();
+}
+
+// A process that fills a batch or begins a turn closes it itself.
+void Supervisor::send_closed_batches(Time now) {
+  if (job().journal.last_boundary() == pipeline_.last_boundary()) return;
   Position boundary;
   CutTimer::Cut cut;
   {
     const JobLock lock;
-    job().processes.boundary_waits = cuts_.puts_off(now, job().processes.holding_up_boundary > 0);
-    if (job().processes.boundary_waits) return;
-    boundary = job().journal.close_batch().at;
+    boundary = job().journal.last_boundary();
     cut.dearest_checkpoint = std::exchange(job().dearest_checkpoint, 0);
     checkpoints_.collect(now);
     cut.is_short_of_room = job().undo_bytes() > job().settings.max_undo / 2;
@@ -168,15 +181,6 @@ void Supervisor::close_batch_if_due(Time now) {
   cut.processes_born = account_.processes - born_before;
   cuts_.note_cut(now, cut);
   if (has_policy(Policy::huge_pages)) huge_pages_.keep_up(account_.processes);
-}
-
-// A process that fills a batch closes it itself.
-void Supervisor::send_full_batches() {
-  if (job().journal.last_boundary() == pipeline_.last_boundary()) return;
-  pipeline_.admit([] {
-    const JobLock lock;
-    return job().journal.last_boundary();
-  }());
 }
 
 void Supervisor::keep_house(Time now) {

@@ -45,7 +45,7 @@ class Supervisor {
  private:
   Time next_deadline() const;
   void close_batch_if_due(Time now);
-  void send_full_batches();
+  void send_closed_batches(Time now);
   void keep_house(Time now);
 
   void hear_daemon();

@@ -76,6 +76,7 @@ struct JobWelcome {
   uint64_t groups_generation = 0;  // of `user`: see AssumedGroups
   bool cannot_fence = false;       // the servers are too old for a FenceStream
   bool cannot_move_locks = false;  // some are too old for Mutation::kTakeOver
+  bool has_no_holds = false;       // the clock may stand still, so no hold could be trusted
   // If not 0, a last descriptor has come, of the exit file: see wire/local/exit_hold.h.
   uint64_t exit_ticket = 0;
   ClusterId cluster{};
@@ -84,7 +85,7 @@ struct JobWelcome {
   AHEAD_FIELDS(stream, user, segments_folder, clock_offset, round_trip, space, private_folders,
                plain_programs, user_namespace, clock, lease_reader, boot_time)
   AHEAD_ADDED_FIELDS(groups_generation, cannot_fence, cannot_move_locks, exit_ticket, cluster,
-                     has_gone_back)
+                     has_gone_back, has_no_holds)
 };
 
 // The job has a guarded $TMPDIR at this place: see wire/local/temp_folder.h. If it leaves it so,

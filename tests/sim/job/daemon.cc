@@ -77,7 +77,8 @@ void Daemon::handle(const ToDaemon& message) {
                     .user = kUser,
                     .segments_folder = kClientFolder,
                     .round_trip = round_trip(),
-                    .clock = clock()});
+                    .clock = clock(),
+                    .has_no_holds = percent(30)});
   }
   if (is_hello || std::holds_alternative<MoreInos>(message)) {
     const uint64_t count = one_of({3, 1000});

@@ -7,12 +7,16 @@ namespace ahead::run {
 namespace {
 
 constexpr size_t kTurnsThatKeepTheLinkBusy = 2;
+constexpr const char* kNextTurn = "local effects before a change";
 
-bool is_another_process_running() REQUIRES_JOB_LOCK {
+// One that waits for room in a pipe, or for a verdict, goes on as soon as a turn has passed.
+bool may_another_join_turn() REQUIRES_JOB_LOCK {
+  const Waits::Reason* const next_turn = &job().statistics.waits[kNextTurn];
   bool found = false;
   job().processes.for_each([&](const Process& other) {
-    found |= other.state == Process::State::running && !other.asleep && !other.waiting_for &&
-             !other.is_outside && !other.is_stopped && &other != &process() && &other != &actor();
+    found |= other.state == Process::State::running && !other.asleep &&
+             other.waiting_for != next_turn && !other.is_outside && !other.is_stopped &&
+             &other != &process() && &other != &actor();
   });
   return found;
 }
@@ -67,11 +71,20 @@ long admit_effect(Risk risk) {
 // process lets the others that are running catch up, and then one turn serves them all.
 long admit_barrier() {
   const size_t turns = job().journal.waiting_turns();
-  constexpr const char* kReason = "local effects before a change";
-  if (turns == kMaxBarriers) return need_progress(kReason, job().journal.progress);
+  if (turns == kMaxBarriers) return need_progress(kNextTurn, job().journal.progress);
   const bool lets_others_catch_up =
-      turns >= kTurnsThatKeepTheLinkBusy && is_another_process_running();
-  return lets_others_catch_up ? need_progress_or_pause(kReason) : 0;
+      turns >= kTurnsThatKeepTheLinkBusy - !has_policy(Policy::two_turns) &&
+      may_another_join_turn();
+  return lets_others_catch_up ? need_progress_or_pause(kNextTurn) : 0;
+}
+
+long begin_turn_after(Position effect) {
+  Journal& journal = job().journal;
+  if (effect <= journal.released || !journal.would_begin_turn(effect)) return 0;
+  AHEAD_PASS(admit_barrier());
+  const bool has_closed = journal.close_batch_that_holds(std::max(effect, journal.last_effect));
+  journal.raise_barrier(effect);
+  return has_closed ? need_nothing() : 0;
 }
 
 long await_kernels_stamps() {
@@ -93,11 +106,7 @@ long admit_change(const Mutation& mutation, const Plan& plan) {
                     read_unguessed_locked(mutation.ino, file) == 0 && mutation.offset >= file.size;
   const Position effect =
       adds ? actor().antecedents.effect : effect_before(actor(), mutation, plan);
-  if (effect <= journal.released || !journal.would_begin_turn(effect)) return 0;
-  AHEAD_PASS(admit_barrier());
-  const bool has_closed = journal.close_batch_that_holds(std::max(effect, journal.last_effect));
-  journal.raise_barrier(effect);
-  return has_closed ? need_nothing() : 0;
+  return begin_turn_after(effect);
 }
 
 long check_streams() {
@@ -127,6 +136,11 @@ long open_guess_check() {
   Process& me = actor();
   Journal& journal = job().journal;
   const Position effect = me.effect_before_guesses();
+  // Without a hold each check takes a round trip of its own, and a turn serves all of make's jobs.
+  if (job().settings.has_no_holds || !has_policy(Policy::check_first)) {
+    AHEAD_PASS(begin_turn_after(effect));
+    if (effect > journal.released) journal.raise_barrier(effect);
+  }
   // This batch is not even sent until the effect has been made.
   if (journal.open_barrier() >= effect ||
       (effect == me.antecedents.told && order_batch_after_output(effect)))

@@ -41,6 +41,8 @@ long await_kernels_stamps() REQUIRES_JOB_LOCK;
 // Comes before anything that raises a barrier behind all of the open batch, and so adds a round
 // trip to the queue of batches.
 long admit_barrier() REQUIRES_JOB_LOCK;
+// If the effect is of the present turn, this begins the next, and the attempt may start again.
+long begin_turn_after(Position effect) REQUIRES_JOB_LOCK;
 
 // Comes before a local change that cannot fail by itself. The output before it may yet find its
 // terminal full, and the process must then be able to go back and wait, out of the job's queue.

@@ -31,17 +31,14 @@ void LookRepeater::take(const Look& look) {
 }
 
 void LookRepeater::take_checked(const BatchRange& range) {
-  job().looks.for_each([&](const Look& look) {
-    if (look.is_checked && look.anchor.at > range.after->at && look.anchor.at < range.boundary->at)
-      take(look);
+  job().looks.for_each_between(range.after->at, range.boundary->at, [&](const Look& look) {
+    if (look.is_checked) take(look);
   });
 }
 
 void LookRepeater::take_following_output(const BatchRange& range) {
-  job().looks.for_each([&](const Look& look) {
-    if (look.follows_output && look.anchor.at > range.after->at &&
-        look.anchor.at < range.boundary->at)
-      take(look);
+  job().looks.for_each_between(range.after->at, range.boundary->at, [&](const Look& look) {
+    if (look.follows_output) take(look);
   });
 }
 

@@ -99,7 +99,8 @@ Releaser::Outcome Releaser::make_effects(const BatchRange& range, Time held_unti
     const bool was_attempted = error == 0;
     if (was_attempted) error = outside_.make(*output);
     if (output->risk != Risk::check) {
-      if (output->risk != Risk::none || as_local_change(*output)) repeater.forget_answers();
+      // The next check's looks may follow this, if only a line that an outsider has missed.
+      repeater.forget_answers();
     } else if (output->guesses_follow && hold_clock() >= held_until) {
       outcome = {.failed = output, .needs_recheck = true};
       break;
@@ -159,6 +160,8 @@ void Releaser::retire(const BatchRange& range) {
     all_ended = job().processes.count() == 0;
     if (all_ended) job().overlay.forget_shown_times();
   }
+  // The next turn may be waiting, and freeing a removed file's blocks takes a while.
+  events_.progressed();
   closing.clear();
   if (sink_files > 0) {
     const JobLock lock;

@@ -117,6 +117,7 @@ void fill_settings(const JobOptions& options, const JobClient& client, const Tem
   settings.supervisor = ::getpid();
   settings.stream = static_cast<uint64_t>(client.welcome.stream);
   settings.cannot_move_locks = client.welcome.cannot_move_locks;
+  settings.has_no_holds = client.welcome.has_no_holds;
   settings.user = client.welcome.user;
   settings.groups_generation = client.welcome.groups_generation;
   if (client.welcome.lease_reader) {
