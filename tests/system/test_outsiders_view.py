@@ -18,7 +18,7 @@ from process_rig import check_against_local_disk
 
 class Watch:
     """inotify on a local folder."""
-    CLOSE_WRITE, OPEN, CREATE = 0x8, 0x20, 0x100
+    MODIFY, CLOSE_WRITE, OPEN, CREATE = 0x2, 0x8, 0x20, 0x100
 
     def __init__(self, folder, events):
         libc = ctypes.CDLL(None)
@@ -132,10 +132,12 @@ def test_a_watcher_hears_of_a_read_that_came_of_a_wrong_guess_and_then_of_the_ri
     assert watch.names() == [OLD, NEW]
 
 
-@pytest.mark.known_bug("k20")
-def test_a_watcher_hears_the_name_of_a_temporary_file_that_was_open_when_it_came(lab):
-    job = lab.client("client").start("exec 3>$TMPDIR/file; echo $TMPDIR; read", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
-    watch = Watch(Path(job.read_line().strip()), Watch.CLOSE_WRITE)
+@pytest.mark.parametrize("last, event", [(":", Watch.CLOSE_WRITE), ("echo >&3", Watch.CLOSE_WRITE), ("echo >&3", Watch.MODIFY)])
+@pytest.mark.parametrize("first", [":", ": >guess; : >$TMPDIR/file"], ids=["created", "opened again"])
+def test_a_watcher_hears_the_name_of_a_temporary_file_that_was_open_when_it_came(lab, first, last, event):
+    job = lab.client("client", "20ms").start(f"{first}; exec 3>$TMPDIR/file; echo $TMPDIR; read; {last}", stdin=subprocess.PIPE,
+                                             env={"TMPDIR": str(lab.scratch)})
+    watch = Watch(Path(job.read_line().strip()), event)
     job.tell(), job.finish()
     assert watch.names() == ["file"]
 
@@ -158,13 +160,12 @@ def test_a_watcher_hears_of_no_writer_that_came_of_a_wrong_guess(lab, place, doo
 
 @pytest.mark.parametrize("place", ["$L", "$TMPDIR"])
 def test_nor_of_one_of_a_file_that_the_job_has_made_itself(lab, place):
-    """The closing that follows its making may come late, but under a number (k20)."""
     (lab.scratch / "local").mkdir()
     stale = Stale(lab, f"""echo old >{place}/file; echo {place} >$L/place; read -t 0.2 || :; {PAUSE}; read; read v <header; cd {place}
         [ $v = {NEW} ] || {{ {WRITERS}; }}; cat file""", env={"L": str(lab.scratch / "local"), "TMPDIR": str(lab.scratch)})
     watch = Watch(Path((lab.scratch / "local/place").read_text().strip()), Watch.CLOSE_WRITE)
     stale.go_on()
-    assert stale.heal().output == "old\n" and "file" not in watch.names()
+    assert stale.heal().output == "old\n" and watch.names() == []
 
 
 def test_a_watcher_hears_nothing_of_the_room_that_is_reserved_for_a_temporary_file(lab):

@@ -374,6 +374,10 @@ long open_at_once(Target& target, int flags) {
 
 long try_to_open(Target& target, int flags) {
   const FileId id = FileId::of(target.status);
+  // It could be reached only under a number, which /proc would show and a later watcher would hear.
+  const bool is_nameless =
+      target.held && target.zone == Zone::temporary && S_ISREG(target.status.st_mode);
+  if (is_nameless && flags & O_PATH) return kMustWait;
   if (flags & O_PATH || S_ISLNK(target.status.st_mode)) return open_at_once(target, flags);
   const bool reads = (flags & O_ACCMODE) != O_WRONLY, changes = writes(flags) || flags & O_TRUNC;
   if (!S_ISREG(target.status.st_mode)) return open_at_once(target, flags);
@@ -384,9 +388,9 @@ long try_to_open(Target& target, int flags) {
       might_have_held_changes(id))
     AHEAD_PASS(require_local((reads ? R_OK : 0) | (changes ? W_OK : 0), target, AT_EACCESS));
   if (flags & O_TRUNC && !writes(flags)) return kMustWait;
+  if (is_nameless) return open_deferred(target, flags);
   // Somebody may watch the whole disk, and would hear that the file is closed.
-  const bool is_heard =
-      changes && target.zone == Zone::temporary && !target.held && !is_committed();
+  const bool is_heard = changes && target.zone == Zone::temporary && !is_committed();
   // Such an open cannot fail, and only the kernel knows whether somebody is running a program.
   if (is_heard && is_private(target) && target.status.st_mode & 0111) return kMustWait;
   if (is_private(target))
@@ -400,11 +404,15 @@ long try_to_open(Target& target, int flags) {
 }
 
 // Opens a file that has no name, as if in the folder at `path`. Those who watch a folder hear when
-// such a file in it is closed, so outside the job's own it is made in a staging folder.
-long open_unnamed(const Target& target, const char* path, int flags, mode_t mode) {
-  if (is_private(target.zone)) return sys(SYS_openat, target.base, path, flags, mode);
+// such a file in it is closed, so it is made in a staging folder.
+long open_unnamed(const Target& target, const char* path, int flags, mode_t mode, bool gets_name) {
+  const bool is_own = is_private(target.zone);
+  const bool may_be_watched = !is_own || (gets_name && target.zone == Zone::temporary &&
+                                          job().local.staging[0].mount_id != 0);
   const StagingFolder* staging;
-  AHEAD_PASS(find_staging(target.base, path, staging));
+  const long found = may_be_watched ? find_staging(target.base, path, staging) : kMustWait;
+  if (found == kMustWait && is_own) return sys(SYS_openat, target.base, path, flags, mode);
+  AHEAD_PASS(found);
   if (sys(SYS_faccessat2, target.base, path, W_OK | X_OK, AT_EACCESS) < 0) return kMustWait;
   return sys(SYS_open, staging->path, flags, mode);
 }
@@ -419,6 +427,8 @@ long reopen_for_reading(const OwnedFd& file, int flags) {
 
 long hold_creation(Target& target, int flags, mode_t mode) {
   const bool is_own = is_private(target.zone);
+  // A watcher may come to $TMPDIR while the file is still open, and must hear of it by its name.
+  const bool is_deferred = !is_own || target.zone == Zone::temporary;
   const Identity user = local_user();
   // The supervisor opens it by name, which unlike creating it takes the right to do so.
   const mode_t needed = (writes(flags) ? S_IWUSR : 0) | S_IRUSR;
@@ -426,10 +436,10 @@ long hold_creation(Target& target, int flags, mode_t mode) {
     return kMustWait;
   Path path;
   folder_path_of(target, path);
-  // In the job's own folders this is the program's description, which a plain program may inherit.
-  const int access = is_own && writes(flags) ? flags & O_ACCMODE : O_RDWR;
+  // Otherwise this is the program's description, which a plain program may inherit.
+  const int access = !is_deferred && writes(flags) ? flags & O_ACCMODE : O_RDWR;
   OwnedFd unnamed(open_unnamed(target, path.c_str(),
-                               O_TMPFILE | access | (flags & (O_CLOEXEC | O_SYNC)), mode));
+                               O_TMPFILE | access | (flags & (O_CLOEXEC | O_SYNC)), mode, true));
   struct stat status;
   if (unnamed.get() < 0 || sys(SYS_fstat, unnamed.get(), &status) < 0)
     return unnamed.get() == kRestart ? kRestart : kMustWait;
@@ -437,7 +447,7 @@ long hold_creation(Target& target, int flags, mode_t mode) {
 
   // Checkpoints and the supervisor keep this descriptor for a while, and nobody can run a program
   // that is open for writing.
-  const bool is_writable = is_own && writes(flags);
+  const bool is_writable = !is_deferred && writes(flags);
   if (!is_writable) AHEAD_PASS(reopen_for_reading(unnamed, flags & O_CLOEXEC));
 
   LocalView view;
@@ -450,10 +460,10 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   Description* description = nullptr;
   AHEAD_PASS(view.run([&]() REQUIRES_JOB_LOCK -> long {
     const Risk risk = is_own ? Risk::none : Risk::decisive;
-    if (!is_own) AHEAD_PASS(require_room_to_defer());
+    if (is_deferred) AHEAD_PASS(require_room_to_defer());
     AHEAD_PASS(view.prepare(&creation, user, risk));
     LocalChange& change = view.record(Action::change_local, creation, file, risk);
-    if (!is_own) description = defer_open(change, flags);
+    if (is_deferred) description = defer_open(change, flags);
     job().overlay.apply(change);
     return 0;
   }));
@@ -559,8 +569,9 @@ long create_local_file(Target& target, int flags, mode_t mode) {
 
 long create_unnamed_local_file(Target& folder, int flags, mode_t mode) {
   if (folder.held) AHEAD_PASS(reach_held_folder(folder));
-  OwnedFd opened(is_committed() ? kMustWait
-                                : open_unnamed(folder, folder.path, flags & ~kOurFlags, mode));
+  OwnedFd opened(is_committed()
+                     ? kMustWait
+                     : open_unnamed(folder, folder.path, flags & ~kOurFlags, mode, false));
   if (opened.get() == kRestart) return kRestart;
   // Nobody else can ever find it.
   if (flags & O_EXCL) folder.zone = Zone::own;

@@ -121,6 +121,18 @@ int open_description(const LocalChange& change) {
   return 0;
 }
 
+// git makes its objects read-only, which does not bind their creator. Nobody else can see the mode
+// of a private file.
+int open_new_file(const LocalChange& creation) {
+  const int error = open_description(creation);
+  if (error != EACCES || creation.risk != Risk::none) return error;
+  const std::string file = link_to(creation.sink->fd);
+  ::chmod(file.c_str(), S_IRUSR | S_IWUSR);
+  const int second = open_description(creation);
+  ::chmod(file.c_str(), creation.mutation.mode & ALLPERMS);
+  return second;
+}
+
 // Before a new file has its name, or if an outsider has moved it since.
 Fd open_without_name(const LocalChange& creation) {
   return Fd(
@@ -256,7 +268,7 @@ int LocalEffects::mutate(LocalChange& change) {
       if (change.risk != Risk::none && change.stamps_file() && S_ISREG(mutation.mode))
         ::utimensat(AT_FDCWD, link_to(change.sink->fd).c_str(), nullptr, 0);
       if (const int error = give_name(change, name); error != 0 || !change.opens) return error;
-      if (open_description(change) != 0)
+      if (open_new_file(change) != 0)
         change.opened->kernel_fd = open_without_name(change).release();
       return 0;
     }
