@@ -21,3 +21,6 @@ first closes the batch that holds that change. Its own batch is still sent at on
 | A boundary where room is short | Chosen. That cost remains on such a disk |
 
 **Test.** `test_no_write_overtakes_a_copy_that_the_redo_log_had_no_room_for`. Both cases lost the bytes before.
+
+**A hang beside it.** If the log failed and the job's very first batch was then sent again, that waited for the release of the journal's first boundary, which never comes.
+The script of `test_a_job_goes_on_when_its_redo_log_has_no_room` hung in each of four series of up to 40 runs under `--chaos`.

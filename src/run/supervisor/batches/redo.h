@@ -14,7 +14,9 @@ class Redo {
   // Whether this batch has to wait, if it changes the share: earlier changes that have not been
   // written down have yet to be made.
   bool awaits_release(const BatchRange& batch) const {
-    return std::min(unwritten_through_, batch.after->at) > job().journal.released;
+    constexpr Position kFirstBoundary = 1;  // nothing precedes it, so it is never released
+    return std::min(unwritten_through_, batch.after->at) >
+           std::max(job().journal.released.load(), kFirstBoundary);
   }
   // Before such a batch is sent. `unconfirmed` ends with it. False once the disk has been too full
   // for the log. No change that the job makes from then on is overtaken.
