@@ -22,8 +22,6 @@ enum class Policy : uint8_t {
   linger,        // late, while the batch is being rewritten or has a temporary file
   spare_spawns,  // not between a vfork and its execve, where no checkpoint can be taken
   whole_turns,   // not while a barrier would keep it from being sent
-  check_first,   // a guess after output is checked, and does not begin the next turn
-  two_turns,     // the next turn begins at once while only one is waiting
   // When to take a checkpoint, and how.
   zygotes,         // programs that start alike share their first
   only_child,      // a parent hears from its only new child without a new one
@@ -37,9 +35,9 @@ enum class Policy : uint8_t {
 };
 
 inline constexpr std::string_view kPolicyNames[] = {
-    "stride",      "large-gap",      "linger",    "spare-spawns", "whole-turns",
-    "check-first", "two-turns",      "zygotes",   "only-child",   "made-by-parent",
-    "while-idle",  "before-growing", "hang-back", "keep-place",   "huge-pages"};
+    "stride",    "large-gap",  "linger",         "spare-spawns", "whole-turns",
+    "zygotes",   "only-child", "made-by-parent", "while-idle",   "before-growing",
+    "hang-back", "keep-place", "huge-pages"};
 static_assert(std::size(kPolicyNames) == static_cast<size_t>(Policy::kCount));
 
 // All zeros has every policy on.

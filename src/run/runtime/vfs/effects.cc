@@ -9,16 +9,22 @@ namespace {
 constexpr size_t kTurnsThatKeepTheLinkBusy = 2;
 constexpr const char* kNextTurn = "local effects before a change";
 
-// One that waits for room in a pipe, or for a verdict, goes on as soon as a turn has passed.
-bool may_another_join_turn() REQUIRES_JOB_LOCK {
+struct Others {
+  size_t awaiting_turn = 0;
+  // Those that run, or that go on as soon as a turn has passed, as one that waits for room in a
+  // pipe.
+  size_t catching_up = 0;
+};
+
+Others count_others() REQUIRES_JOB_LOCK {
   const Waits::Reason* const next_turn = &job().statistics.waits[kNextTurn];
-  bool found = false;
+  Others others;
   job().processes.for_each([&](const Process& other) {
-    found |= other.state == Process::State::running && !other.asleep &&
-             other.waiting_for != next_turn && !other.is_outside && !other.is_stopped &&
-             &other != &process() && &other != &actor();
+    if (other.state == Process::State::running && !other.asleep && !other.is_outside &&
+        !other.is_stopped && &other != &process() && &other != &actor())
+      (other.waiting_for == next_turn ? others.awaiting_turn : others.catching_up)++;
   });
-  return found;
+  return others;
 }
 
 // A process stays ahead for as long as its own effects are held, and takes a checkpoint for most of
@@ -68,13 +74,15 @@ long admit_effect(Risk risk) {
 // Each turn takes a round trip to pass. Without a bound, Ctrl-C in a loop that alternates local and
 // shared writes would take minutes to be confirmed. And the journal is one queue: if each of eight
 // compilers began a turn for itself, all would wait for all. So while the link has work enough, a
-// process lets the others that are running catch up, and then one turn serves them all.
+// process lets the others that are running catch up, and then one turn serves them all. With
+// a single turn waiting, it does so only until half of them have.
 long admit_barrier() {
   const size_t turns = job().journal.waiting_turns();
   if (turns == kMaxBarriers) return need_progress(kNextTurn, job().journal.progress);
+  if (turns == 0) return 0;
+  const Others others = count_others();
   const bool lets_others_catch_up =
-      turns >= kTurnsThatKeepTheLinkBusy - !has_policy(Policy::two_turns) &&
-      may_another_join_turn();
+      others.catching_up > (turns >= kTurnsThatKeepTheLinkBusy ? 0 : others.awaiting_turn + 1);
   return lets_others_catch_up ? need_progress_or_pause(kNextTurn) : 0;
 }
 
@@ -137,7 +145,7 @@ long open_guess_check() {
   Journal& journal = job().journal;
   const Position effect = me.effect_before_guesses();
   // Without a hold each check takes a round trip of its own, and a turn serves all of make's jobs.
-  if (job().settings.has_no_holds || !has_policy(Policy::check_first)) {
+  if (job().settings.has_no_holds) {
     AHEAD_PASS(begin_turn_after(effect));
     if (effect > journal.released) journal.raise_barrier(effect);
   }
