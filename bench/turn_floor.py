@@ -52,6 +52,12 @@ def calls_in(trace: Iterable[str]) -> Iterator[tuple[int, str, str, int]]:
             yield pid, call[1], call[2] + call[4], int(call[3])
 
 
+def is_change(call: str, arguments: str, workspace: str) -> bool:
+    if call == "openat":
+        return bool(re.search("O_CREAT|O_TRUNC", arguments)) and arguments.rpartition("<")[2].startswith(workspace)
+    return call in WRITES | NAMINGS and workspace in arguments or call in NAMINGS and '"/' not in arguments
+
+
 def count_turns(trace: Iterable[str], workspace: str, output: str) -> tuple[int, int]:
     """The outputs that a change follows before the next output does, and the longest chain of turns."""
     pasts: dict[int | str, Past] = defaultdict(Past)
@@ -67,8 +73,7 @@ def count_turns(trace: Iterable[str], workspace: str, output: str) -> tuple[int,
             pasts[pid], last_output[pid] = pasts[pid].joined(Past(0, pasts[pid].turns + 1)), index
         elif call in WRITES and file.startswith("pipe:"):
             pasts[file] = pasts[file].joined(pasts[pid])
-        elif (call in WRITES and file.startswith(workspace) or call in NAMINGS and (workspace in arguments or '"/' not in arguments)
-              or call == "openat" and re.search("O_CREAT|O_TRUNC", arguments) and arguments.rpartition("<")[2].startswith(workspace)):
+        elif is_change(call, arguments, workspace):
             pasts[pid] = Past(pasts[pid].with_change, pasts[pid].with_change)
             turned.add(last_output.get(pid))
     return len(turned - {None}), max((past.turns for past in pasts.values()), default=0)
@@ -86,7 +91,8 @@ def main() -> None:
         with open(f"{scratch}/trace", errors="replace") as trace:
             turns, longest = count_turns(trace, os.getcwd() + "/", os.path.realpath(output.name))
     fewest = min(longest, math.ceil(turns / max(options.jobs, 1)))
-    print(f"{turns} turns; longest chain {longest}; fewest {fewest}: {longest * options.rtt:.2f} s and {fewest * options.rtt:.2f} s")
+    print(f"{turns} turns; longest chain {longest}; fewest {fewest}:",
+          f"{longest * options.rtt:.2f} s and {fewest * options.rtt:.2f} s")
 
 
 if __name__ == "__main__":

@@ -61,7 +61,8 @@ def test_scratch_files_take_no_turns_after_a_plain_program(lab, env, program):
                                    "{} cat <$TMPDIR/file"], ids=["by itself", "argument", "working folder", "descriptor"])
 @pytest.mark.parametrize("program", [TRACER, SUDO], ids=["tracer", "privileged"])
 def test_a_plain_program_that_goes_there_finds_the_files_and_opens_the_folder(lab, env, program, visit):
-    job = lab.client("client", "100ms").run(f": >guess; echo text >$TMPDIR/file; {visit.format(program)}; while {IS_GUARDED}; do :; done", env=env)
+    job = lab.client("client", "100ms").run(
+        f": >guess; echo text >$TMPDIR/file; {visit.format(program)}; while {IS_GUARDED}; do :; done", env=env)
     assert job.output == "text\n"
 
 
@@ -86,7 +87,8 @@ def test_a_visitor_gets_no_error_while_the_folder_goes_from_ajar_to_open(lab, en
 def test_a_job_that_is_killed_while_the_folder_is_ajar_leaves_an_ordinary_one(lab, env):
     job, temp = start_ajar(lab, lab.client("client"), env, ":")
     os.kill(supervisor_of(job), signal.SIGKILL), job.finish(None)
-    eventually(lambda: not temp.parent.is_symlink() and os.access(temp.parent.parent, os.R_OK) and os.listdir(temp.parent.parent) == ["job"])
+    place = temp.parent.parent
+    eventually(lambda: not temp.parent.is_symlink() and os.access(place, os.R_OK) and os.listdir(place) == ["job"])
     assert (temp / "early").read_text() == "early\n"
 
 

@@ -8,11 +8,12 @@ from harness import local
 from harness.stale import await_rest
 
 FLOOR = Path(__file__).parents[2] / "bench/turn_floor.py"
+NO_HOLDS = ["clock_keeps_running = false"]
 
 
 @pytest.mark.parametrize("chaos", ["0", "30"])
 def test_guesses_after_output_are_not_asked_again_where_there_are_no_holds(lab, chaos):
-    client = lab.client("client", "20ms", *NO_HOLDS)
+    client = lab.client("client", "20ms", settings=NO_HOLDS)
     client.run("for n in $(seq 8); do echo $n >in$n; done")
     job = client.run("for n in $(seq 8); do for _ in 1 2 3; do echo $n; cat in$n >>out$n; done & done; wait", "--chaos", chaos)
     assert sorted(job.output.split()) == client.plain("cat out*").output.split() == sorted("12345678" * 3)
@@ -21,7 +22,7 @@ def test_guesses_after_output_are_not_asked_again_where_there_are_no_holds(lab, 
 
 def test_without_holds_a_guess_still_follows_the_line_before_it(lab):
     """The colleague raises a flag while the job's line has not been shown, so the job must find it."""
-    client, centre = lab.client("client", "0ms", *NO_HOLDS), lab.client("centre")
+    client, centre = lab.client("client", "0ms", settings=NO_HOLDS), lab.client("centre")
     client.run("ls -l")
     job = client.start("echo; read; : >mine; echo ready; [ -e flag ] && echo found", stdin=subprocess.PIPE)
     job.read_line(), client.link("--cut-down"), job.tell(), await_rest(job)
@@ -29,8 +30,9 @@ def test_without_holds_a_guess_still_follows_the_line_before_it(lab):
     assert job.finish().output == "ready\nfound\n"
 
 
-@pytest.mark.parametrize("script, floor", [("for n in 1 2 3; do echo $n; touch $n; done", "3 turns; longest chain 3; fewest 3"),
-                                           ("touch 1 2 3; echo done", "0 turns; longest chain 0; fewest 0"),
-                                           ("for n in 1 2 3; do echo $n; touch $n; done | cat", "0 turns; longest chain 0; fewest 0")])
+@pytest.mark.parametrize("script, floor", [
+    ("for n in 1 2 3; do echo $n; touch $n; done", "3 turns; longest chain 3; fewest 3"),
+    ("touch 1 2 3; echo done", "0 turns; longest chain 0; fewest 0"),
+    ("for n in 1 2 3; do echo $n; touch $n; done | cat", "0 turns; longest chain 0; fewest 0")])
 def test_the_floor_is_worked_out_from_a_trace(tmp_path, script, floor):
     assert floor in local(f"{sys.executable} {FLOOR} -- sh -c '{script}'", tmp_path).output

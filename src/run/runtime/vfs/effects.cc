@@ -145,7 +145,7 @@ long open_guess_check() {
   Journal& journal = job().journal;
   const Position effect = me.effect_before_guesses();
   // Without a hold each check takes a round trip of its own, and a turn serves all of make's jobs.
-  if (job().settings.has_no_holds) {
+  if (job().settings.has_no_holds && effect == me.antecedents.told) {
     AHEAD_PASS(begin_turn_after(effect));
     if (effect > journal.released) journal.raise_barrier(effect);
   }
