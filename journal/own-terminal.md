@@ -52,5 +52,6 @@ The recorder's trial `copied` held in two short runs with 48 faults. With a plan
 
 - A `splice` that was already blocked on its source overtook lines that were held later. It now ends the relaying too.
 - At first only a process that had heard of relayed output waited for a slow reader before it destroyed a file. But nobody tracks who hears of what is confirmed, and `sudo rm` passes no check of ours. Now all wait.
+- The session's leader was to give the screen its modes back after a `SIGKILL`. In half of the runs on a busy machine it had ended first, with its child. A process now waits for nothing else.
 - Ctrl-Z was first passed to the user's whole process group at once. A script around `ahead shell` then stopped first, and the user's shell took a terminal that was still raw.
 - After a hang-up, the kernel's `SIGHUP` to the session's leader merged with the one that was to be passed on, and with `--wait` the command lived on.

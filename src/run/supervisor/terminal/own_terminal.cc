@@ -14,19 +14,33 @@
 namespace ahead::run {
 namespace {
 
-// Forks, and returns only in the child. The parent keeps nothing open but `screen`, passes on the
+void become_helper(int first_to_close) {
+  ::prctl(PR_SET_NAME, "ahead-terminal");
+  ::close_range(first_to_close, ~0U, 0);
+  std::ignore = ::chdir("/");
+}
+
+// Leaves a process that gives the screen its modes back if `ahead shell` ends without a word.
+void guard_screen(const Screen& screen, int farewell) {
+  if (::fork() != 0) return;
+  ::setpgid(0, 0);
+  ::dup2(farewell, STDERR_FILENO);
+  become_helper(STDERR_FILENO + 1);
+  if (char word; ::read(STDERR_FILENO, &word, 1) == 0 && screen.restore())
+    leave_full_screen(STDOUT_FILENO);
+  ::_exit(0);
+}
+
+// Forks, and returns only in the child. The parent keeps nothing open, passes on the
 // signals of its own parent, gives any others to `hear`, and ends as the child does.
-void stand_for_child(int screen, const std::function<void(const siginfo_t&)>& hear) {
+void stand_for_child(const std::function<void(const siginfo_t&)>& hear) {
   const pid_t parent = ::getppid(), child = ::fork();
   if (child == 0) return;
   if (child < 0) {
     tell_user(system_error("fork").message);
     ::_exit(125);
   }
-  ::prctl(PR_SET_NAME, "ahead-terminal");
-  ::dup2(screen, STDIN_FILENO);
-  ::close_range(STDIN_FILENO + 1, ~0U, 0);
-  std::ignore = ::chdir("/");
+  become_helper(0);
   sigset_t all;
   sigfillset(&all);
   int status = 0;
@@ -66,15 +80,16 @@ Status OwnTerminal::open(const JobOptions& options) {
   ::unlockpt(master);
   slave_ = Fd(::ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC));
   copiers_.slave = Fd(::ioctl(master, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC | O_NONBLOCK));
-  int sockets[2], pipe[2];
+  int sockets[2], pipe[2], to_guard[2];
   if (::tcsetattr(slave_.get(), TCSANOW, &screen->usual_modes()) < 0 ||
       ::ioctl(master, TIOCPKT, &on) < 0 ||
       ::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets) < 0 ||
-      ::pipe2(pipe, O_CLOEXEC | O_NONBLOCK) < 0 ||
+      ::pipe2(pipe, O_CLOEXEC | O_NONBLOCK) < 0 || ::pipe2(to_guard, O_CLOEXEC) < 0 ||
       ::getentropy(&mark_secret_, sizeof mark_secret_) < 0)
     return system_error("cannot give the job a terminal");
   copiers_.supervisor = Fd(sockets[0]), to_copier_ = Fd(sockets[1]);
   copiers_.notices = Fd(pipe[0]), notices_ = Fd(pipe[1]);
+  guards_end_ = Fd(to_guard[0]), farewell_ = Fd(to_guard[1]);
   Screen::copy_size_to(master);
   screen_ = screen;
   is_error_on_screen_ = Screen::is_on(STDERR_FILENO);
@@ -121,19 +136,17 @@ void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
   ::sigprocmask(SIG_BLOCK, &all, nullptr);
   ::prctl(PR_SET_PDEATHSIG, SIGHUP);
   copiers_ = {};
-  const Fd screen(::dup(STDOUT_FILENO));
+  farewell_ = {};
   if (::setsid() < 0 || ::ioctl(slave_.get(), TIOCSCTTY, 0) < 0) {
     tell_user(system_error("cannot give the job a terminal").message);
     ::_exit(125);
   }
+  guard_screen(*screen_, guards_end_.get());
   for (int fd = STDIN_FILENO; fd <= (is_error_on_screen_ ? STDERR_FILENO : STDOUT_FILENO); fd++)
     ::dup2(slave_.get(), fd);
   const pid_t leader = ::getpid();
-  stand_for_child(screen.get(), [&](const siginfo_t& info) {
-    if (::getppid() != front) {
-      if (screen_->restore()) leave_full_screen(STDIN_FILENO);
-      ::_exit(125);
-    }
+  stand_for_child([&](const siginfo_t& info) {
+    if (::getppid() != front) ::_exit(125);
     const int signal = info.si_signo;
     // An editor that has read Ctrl-Z stops its group by itself.
     if (signal == SIGTSTP) ::kill(front, signal);
@@ -143,7 +156,7 @@ void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
   if (child == Child::supervisor) return;
   // Ctrl-Z stops only a group that has a parent in another, as the supervisor is.
   end_with_parent(leader);
-  stand_for_child(screen.get(), [](const siginfo_t&) { ::setpgid(0, 0); });
+  stand_for_child([](const siginfo_t&) { ::setpgid(0, 0); });
 }
 
 std::vector<int> OwnTerminal::descriptors() const {
@@ -177,6 +190,7 @@ void OwnTerminal::close(bool is_asked_for) {
   if (!screen_) return;
   if (copier_) copier_->finish(is_asked_for);
   screen_->restore();
+  std::ignore = write_all(farewell_.get(), "\n");
   if (standard_error_) ::dup2(standard_error_.get(), STDERR_FILENO);
   // Unless it has been waited for, and its pid may be another's.
   if (leader_ && ::waitpid(leader_, nullptr, WNOHANG) == 0) {

@@ -48,7 +48,8 @@ class OwnTerminal {
   std::optional<Screen> screen_;
   Copier::Ends copiers_;
   Fd slave_, to_copier_, notices_;
-  Fd standard_error_;  // as it was, if it was the screen
+  Fd farewell_, guards_end_;  // a pipe: see guard_screen()
+  Fd standard_error_;         // as it was, if it was the screen
   bool is_error_on_screen_ = false;
   uint64_t mark_secret_ = 0;
   pid_t leader_ = 0;
