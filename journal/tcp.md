@@ -43,6 +43,10 @@ A listener that lets an offer run out gets no more until it next accepts.
 
 The last row is not cured. Each wait there also says that no outsider has connected, which is the look above. 0.2.0 did not order it with the job's changes.
 
+Gradle gained nothing from this at first. A thread of its daemon sleeps in `epoll_wait`. Each checkpoint woke it, and before sleeping again it waited for the other threads' changes: 19 s in two small builds. A poll now waits
+only before it returns, and `epoll` only if that very set has had an outsider's descriptor. That wait went, and the second build fell from 13.8 s to 7.0 (11.2 before any of this; one run each). The two changes were not timed apart.
+Most of the rest is the JVM reading its cgroup's memory.
+
 ## What we got wrong
 
 A `poll` with a timeout of zero that met a channel as it turned real said that nothing was ready. That had been so for pipes too, but a peer's close now makes it common. The comparison with the kernel in `test_channels.py` found it.

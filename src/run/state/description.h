@@ -114,6 +114,7 @@ struct Description {
   bool handed_over = false;  // an epoll set or the end of a pipe, which the kernel has whole
   // The epoll sets in which the kernel has been given this end: see runtime/syscalls/epoll.cc.
   std::atomic<uint64_t> given_memberships = 0;
+  std::atomic<bool> has_outside_members = false;  // of such a set, now or ever
 };
 
 // Frees the descriptions that nobody holds and no record names.

@@ -28,6 +28,11 @@ uint64_t membership_bit(int epoll, int fd) {
   return uint64_t{1} << mix(descriptor(epoll).shared->opened_at, fd) % 64;
 }
 
+void note_outside_member(int epoll) {
+  program().has_outsiders_in_epoll = true;
+  if (Description* set = descriptor(epoll).shared) set->has_outside_members = true;
+}
+
 // Forgets those that have been closed, and gives the kernel those of this set that have turned
 // real.
 long tidy(int epoll) {
@@ -41,7 +46,7 @@ long tidy(int epoll) {
       AHEAD_PASS(wait_until_committed("epoll"));
       const long added = sys(SYS_epoll_ctl, epoll, EPOLL_CTL_ADD, interest.fd, &event);
       if (added != -EEXIST) AHEAD_PASS(added);
-      program().has_outsiders_in_epoll = true;
+      note_outside_member(epoll);
       if (end.shared) end.shared->given_memberships |= membership_bit(epoll, interest.fd);
     }
     drop(interest);
@@ -55,6 +60,9 @@ bool is_random(int fd) {
   struct stat status;
   return sys(SYS_fstat, fd, &status) == 0 && status.st_rdev == kRandom;
 }
+
+// Whose own members may be outsiders'. No set has the runtime's descriptor as a member.
+bool is_epoll_set(int fd) { return sys(SYS_epoll_ctl, fd, EPOLL_CTL_DEL, kNotesFd, 0) == -ENOENT; }
 
 Interest* find_interest(uint32_t set, int fd) {
   const auto found = std::ranges::find_if(
@@ -133,7 +141,6 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
   const uint32_t set = descriptor(epoll).epoll_set;
   if (!set && program().has_exclusive_epoll && !held_signals())
     return sleep_in_kernel(epoll, events, timeout, mask);
-  if (program().has_outsiders_in_epoll) AHEAD_PASS(await_unseen_steps());
   pollfd fds[1 + kMaxInterests];
   PipeEdge edges[1 + kMaxInterests];
   fds[0] = {.fd = epoll, .events = POLLIN};
@@ -163,6 +170,12 @@ long look_once(int epoll, std::span<epoll_event> events, timespec* timeout, cons
 }
 
 }  // namespace
+
+bool has_outside_members(int epoll) {
+  const Descriptor& set = descriptor(epoll);
+  return (set.shared && set.shared->has_outside_members) ||
+         (!set.epoll_set && program().has_outsiders_in_epoll);
+}
 
 long sys_epoll_create1(int flags) {
   OwnedFd made(sys(SYS_epoll_create1, flags));
@@ -194,8 +207,8 @@ long sys_epoll_ctl(int epoll, int operation, int fd, epoll_event* event) {
   // The kernel's set would hear nothing of bytes that pass through the job's memory.
   if (const Description* member = descriptor(fd).shared; member && !member->tcp.listens_at)
     limit_socket(fd, TcpSocket::Freedom::read_ahead);
-  if (operation != EPOLL_CTL_DEL && is_fed_by_outsiders(fd))
-    program().has_outsiders_in_epoll = true;
+  if (operation != EPOLL_CTL_DEL && (is_fed_by_outsiders(fd) || is_epoll_set(fd)))
+    note_outside_member(epoll);
   return pass(
       syscall_args(SYS_epoll_ctl, epoll, operation, descriptor(fd).is_ours() ? -1 : fd, event), "",
       "epoll");

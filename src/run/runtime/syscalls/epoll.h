@@ -22,5 +22,7 @@ long sys_epoll_pwait2(int epoll, epoll_event* events, int count, const timespec*
 long hand_over_epoll(int fd);
 // Before `fd` is closed. It stays in its sets while it has a duplicate, as only the kernel's can.
 long keep_in_epoll(int fd);
+// Whether a wait on the set may tell that an outsider has sent nothing.
+bool has_outside_members(int epoll);
 
 }  // namespace ahead::run

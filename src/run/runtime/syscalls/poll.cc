@@ -123,7 +123,7 @@ bool may_have_polled_child_signal() {
 long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, PipeEdge* edges) {
   const std::span<pollfd> theirs = scratch<pollfd>(fds.size());
   long ready = 0;
-  bool any_pipe = false, any_theirs = false;
+  bool any_pipe = false, any_theirs = false, must_order = false;
   for (size_t i = 0; i < fds.size(); i++) {
     const Kind kind = descriptor(fds[i].fd).kind;
     if (kind == Kind::pipe && descriptor(fds[i].fd).shared->pipe->nature != Pipe::Nature::ours) {
@@ -142,8 +142,10 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
     const bool wants_input = fds[i].events & (POLLIN | POLLRDNORM | POLLPRI | POLLRDHUP);
     const long has_input = fds[i].events & (POLLIN | POLLRDNORM) ? await_early_input(fds[i].fd) : 0;
     AHEAD_PASS(has_input);
-    if (wants_input && !has_input && has_unseen_steps() && is_fed_by_outsiders(fds[i].fd))
-      AHEAD_PASS(await_unseen_steps());
+    must_order =
+        must_order ||
+        (wants_input && !has_input && has_unseen_steps() &&
+         (edges && i == 0 ? has_outside_members(fds[i].fd) : is_fed_by_outsiders(fds[i].fd)));
   }
   if (any_theirs) AHEAD_PASS(await_held_streams());
   if (any_theirs && held_signals()) ready += poll_now(theirs) > 0;
@@ -152,6 +154,8 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
   const long pipes = any_pipe ? check_pipes(fds, edges, may_sleep, kept) : 0;
   AHEAD_PASS(pipes);
   ready += pipes;
+  // Only an answer needs that, and not a sleep, which each checkpoint of a daemon's interrupts.
+  if (must_order && (ready > 0 || !may_sleep)) AHEAD_PASS(await_unseen_steps());
 
   long result = 0;
   if (ready == 0) {
@@ -160,6 +164,7 @@ long poll_once(std::span<pollfd> fds, timespec* timeout, const uint64_t* mask, P
       const JobLock lock;
       stop_polling();
     }
+    if (must_order && may_sleep && result > 0) result = await_unseen_steps() ?: poll_now(theirs);
     // The call will return, and so say that the pipes are not ready.
     if (any_pipe && result > 0) AHEAD_PASS(check_pipes(fds, edges, false, kept = 0));
   } else if (any_theirs) {
