@@ -35,9 +35,14 @@ Without a restart, this costs a process one load of a shared word for each look 
 With the link cut, a background `cat` of a cached file froze the shell: none of six commands answered. We suspected held output, but it happened with `>/dev/null` too. bash reaps the child, and so comes to depend on its guess.
 `ahead shell` now rolls such processes back, by the means that Ctrl-C uses, and has them ask the servers. `ahead run` still runs ahead up to its cap, since no prompt is at stake.
 
+## Lost locks
+
+A closed laptop outlasts `lock_lease`, so one background `flock` would still have ended the shell. It now [kills the holders](../src/run/supervisor/lost_locks.h), and takes a new stream as after a restart.
+Giving them `EIO`, as the mount does, was not built: every call that changes something would need a test. A script under `ahead run` ends as before, since it may not look at a child's status.
+
 ## What remains
 
-- A job that has lost a lock ends as a whole. Ending only the holder needs a way to drop its writes, and those that took no checkpoint cannot be undone.
+- A shell ends as a whole if the holder of a lost lock has unsaved changes, since those that took no checkpoint cannot be undone.
 - A change that was sent before the silence was noticed, or a write to an open file, cannot be taken back. If its process then ends, its shell's prompt waits for the link.
 - An upgrade that changes the layout of the index ends running jobs. Later versions with the same layout are let in, which no test can show yet.
 - No simulator has a daemon that restarts. The recorder's trial `restarted` has, with the planted bug `saved-batch-sent-to-the-next-daemon`.

@@ -3,8 +3,9 @@ import os
 
 import pytest
 from file_rig import script_file
-from harness import BIN, PYTHON
+from harness import BIN, PYTHON, eventually
 from harness.terminal import CONTROL_C, Terminal
+from test_ended_jobs import has_no_batches
 
 pytestmark = pytest.mark.lab(leases=False)
 PROMPT = "prompt> "
@@ -61,3 +62,38 @@ tty.setraw(0), os.write(1, b'[['), os.read(0, 1), os.stat('file'), os.write(1, b
     title = "ahead: waiting: the client daemon has stopped"
     assert terminal.transcript.partition("[[")[2] == f"\33[22;2t\33]2;{title}\a\a\33]2;\a\33[23;2t]]"
     terminal.type("q")
+
+
+@pytest.mark.lab(leases=False, settings=['lock_lease = "1s"'])
+@pytest.mark.parametrize("chaos", ["0", "30"])
+@pytest.mark.parametrize("outage", ["link", "daemon"])
+def test_only_the_holder_of_a_lost_lock_ends(lab, outage, chaos):
+    office, centre = lab.client("office"), lab.client("centre")
+    terminal = start_shell(office, "--chaos", chaos)
+    terminal.type("echo kept >$TMPDIR/note\n", PROMPT)
+    for _ in range(2):
+        terminal.type("flock file sh -c 'expr 6 \\* 7; sleep 600; echo late >file' &\n", "42\r\n")
+        office.link("--cut") if outage == "link" else office.daemon("kill")
+        centre.plain("flock file sh -c 'echo next >file'")
+        office.link("--heal") if outage == "link" else office.daemon("start")
+        terminal.type("cat $TMPDIR/note >>other; wait $!; echo status $?\n", "status 137")
+    assert terminal.transcript.count("have lost a lock") == 2
+    assert centre.plain("cat file other").output == "next\nkept\nkept\n"
+    terminal.type("exit 0\n")
+    assert os.waitpid(terminal.pid, 0)[1] == 0
+
+
+@pytest.mark.lab(leases=False, settings=['lock_lease = "1s"'])
+def test_what_a_holder_has_written_under_a_lost_lock_is_never_saved(lab):
+    office, centre, go = lab.client("office"), lab.client("centre"), lab.scratch / "go"
+    os.mkfifo(go)
+    terminal = start_shell(office)
+    terminal.type(f"(exec 3>>file; flock 3; expr 6 \\* 7; read <{go}; echo late >&3) &\n", "42\r\n")
+    with open(go, "w") as signal:
+        office.link("--cut"), signal.write("\n")
+    eventually(lambda: not has_no_batches(office))
+    centre.plain("flock file sh -c 'echo next >file'")
+    office.link("--heal")
+    terminal.expect("locks were lost")
+    assert os.waitstatus_to_exitcode(os.waitpid(terminal.pid, 0)[1]) == 125
+    assert centre.plain("cat file").output == "next\n"

@@ -213,6 +213,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     return send(*job, JobRefused{"the client has too many files open to start a job"});
   Leases& leases = engine_.leases();
   job->guards = engine_.held_locks().guards_of(job->status.pid);
+  std::erase(job->guards, hello.former_stream);  // the holders of its locks have been killed
   // A read under a lease would not tell it that one of those locks has been lost.
   if (may_map && job->guards.empty() && leases.uses_fd() >= 0 &&
       job->socket->send_descriptor(leases.uses_fd())) {
@@ -288,7 +289,8 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   HeldLocks& locks = engine_.held_locks();
   if (const uint64_t now = locks.generation(); std::exchange(job->guards_generation, now) != now) {
     for (const StreamId guard : locks.guards_of_job(job->status.pid)) {
-      if (guard != job->stream && std::ranges::count(job->guards, guard) == 0)
+      if (guard != job->stream && guard != job->hello.former_stream &&
+          std::ranges::count(job->guards, guard) == 0)
         job->guards.push_back(guard);
     }
   }
@@ -414,7 +416,10 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
         if (takes_lock && job->socket && verdict && verdict->outcome == Verdict::Outcome::passed)
           engine_.held_locks().add_job(job->status.pid, *job->stream);
         job->status.open_batches--;
-        if (!verdict) return send(*job, JobRefused{verdict.error().message});
+        if (!verdict) {
+          const bool may_go_on = job->hello.is_patient && verdict.error().code == ENOLCK;
+          return send(*job, JobRefused{verdict.error().message, may_go_on});
+        }
         // `ahead run` is ending, and the job with it. Its later batches are skipped.
         if (job->has_expired |= verdict->has_expired()) return;
         send_to_mount(*verdict, spoiled);

@@ -254,6 +254,11 @@ bool Overlay::is_mapped(Ino ino) const {
   return std::find(mapped_, mapped_ + mapped_end_, ino) != mapped_ + mapped_end_;
 }
 
+bool Overlay::has_mappings() const {
+  return std::count(mapped_, mapped_ + kMaxMapped, Ino::none) <
+         std::ranges::count(kept_, Ino::none);
+}
+
 bool Overlay::is_paged(Ino ino) const {
   return is_mapped(ino) || lease_table().mapped.might_have(ino);
 }

@@ -4,20 +4,27 @@
 #include <sys/socket.h>
 
 #include "fs/advisory_locks.h"
+#include "run/supervisor/lost_locks.h"
 
 namespace ahead::run {
 namespace {
 
-// It errs towards true. Whatever has been done under a lock comes before its release.
-bool counts_on_locks() REQUIRES_JOB_LOCK {
-  bool has_owner = false;
-  job().processes.for_each([&](const Process& process) {
-    for (const Hold& hold : process.holds) {
-      for (const auto& lock : hold.description->locks) has_owner |= lock.taken;
+// Returns whether there were any.
+bool end_lock_holders(const std::string& why, bool spares_others) {
+  std::string names;
+  {
+    const JobLock lock;
+    const LockHolders holders = LockHolders::find();
+    if (holders.processes.empty()) return false;
+    if (!spares_others || !holders.can_end_alone) abandon_job(why);
+    for (Process* process : holders.processes) {
+      if (process->state == Process::State::running) names += " " + std::to_string(process->pid);
+      process->send(SIGKILL);
     }
-  });
-  return (has_owner && job().locks.may_hold_any()) ||
-         job().journal.last_lock > job().journal.confirmed;
+  }
+  if (!names.empty())
+    tell_user("these processes have lost a lock on the share, and are killed:" + names);
+  return true;
 }
 
 // A process takes its copy with MSG_PEEK, so one message serves them all.
@@ -47,6 +54,7 @@ void DaemonLine::send(ToDaemon message) {
 void DaemonLine::note_verdict(const Verdict& verdict) {
   std::erase_if(unanswered_, [&](const Unanswered& one) { return one.batch().id == verdict.id; });
   if (verdict.outcome == Verdict::Outcome::passed) {
+    was_just_fenced_ = false;
     last_passed_ = std::max(last_passed_, verdict.id);
     if (!verdict.inodes.empty()) last_saved_ = verdict.id;
     return;
@@ -63,15 +71,25 @@ std::optional<ToJob> DaemonLine::receive() {
     if (const auto* verdict = std::get_if<Verdict>(&*message)) note_verdict(*verdict);
     return std::move(*message);
   }
-  if (!DaemonSocket::has_gone(message.error())) abandon_job(message.error().message);
-  if (const JobLock lock; counts_on_locks())
-    abandon_job("the client daemon has stopped, and the job's locks have gone with it");
+  const Error& error = message.error();
+  const bool has_gone = DaemonSocket::has_gone(error);
+  if (has_gone) {
+    end_lock_holders("the client daemon has stopped, and the job's locks have gone with it",
+                     is_shell_);
+  } else if (error.code != ENOLCK || std::exchange(was_just_fenced_, true) ||
+             !end_lock_holders(error.message, is_shell_)) {
+    abandon_job(error.message);
+  } else {
+    send(GuardedFolder{});  // which is not to be opened when this socket closes
+  }
   job().daemon.is_away = is_down_ = true;
-  Parting parting{client_.mount, client_.hello, client_.welcome};
+  Parting parting{client_.mount, client_.hello, client_.welcome, !has_gone};
   // Their verdicts would tell the job nothing.
   std::erase_if(unanswered_, [](const Unanswered& one) { return one.is_doomed; });
   for (const Unanswered& one : unanswered_)
     parting.unanswered.emplace_back(one.message, &one.batch());
+  // The keeper has room for one hold of each process.
+  sender_.post([hold = client_.exit_hold.release()] { ::close(hold); });
   const auto search = std::make_shared<std::packaged_task<Result<Rejoined>()>>(
       [parting = std::move(parting)] { return rejoin(parting); });
   search_ = search->get_future();
@@ -84,14 +102,16 @@ bool DaemonLine::has_found_successor() {
     return false;
   Result<Rejoined> joined = search_.get();
   if (!joined) abandon_job(joined.error().message);
-  former_mounts_[job().daemon.restarts > 0] = std::move(client_.mount_root);
+  is_same_daemon_ = joined->client.welcome.segments_folder == client_.welcome.segments_folder;
+  if (!is_same_daemon_) former_mounts_[job().daemon.restarts > 0] = std::move(client_.mount_root);
+  ::shutdown(client_.socket.fd(), SHUT_RDWR);  // `ahead run` has the first one open too
   client_ = std::move(joined->client);
   passed_ = std::move(joined->passed);
   news_ = std::move(joined->news);
   return true;
 }
 
-void DaemonLine::move_job_over() {
+void DaemonLine::move_to_new_cache() {
   const JobWelcome& welcome = client_.welcome;
   Settings& settings = job().settings;
   const Result<Fd> index = client_.socket.open_index();
@@ -101,7 +121,6 @@ void DaemonLine::move_job_over() {
       ::mmap(reinterpret_cast<void*>(kIndexAddress), settings.index_bytes, PROT_READ,
              MAP_SHARED | MAP_FIXED, kIndexFd, 0) == MAP_FAILED)
     abandon_job(system_error("cannot map the new client daemon's cache").message);
-  client_.socket.close_passed();
   offer_to_processes(notes_, kNotesFd, *index);
   offer_to_processes(sinks_, kSinksFd, *uses);
 
@@ -109,21 +128,27 @@ void DaemonLine::move_job_over() {
   // Processes read it without the lock, so it must never be empty.
   const std::string segments = welcome.segments_folder + "/";
   settings.segments.cut_to(segments.copy(settings.segments.bytes, kMaxPath - 1));
-  settings.stream = static_cast<uint64_t>(welcome.stream);
-  if (settings.lease_reader != LeaseReader{})
-    settings.lease_reader = LeaseReader{welcome.lease_reader};
   settings.device = client_.mount.device;
   job().mounts.changes++;
   job().local.folders_changed++;
-  job().inos = {};
 
   job().overlay.announce_writes_again();
   for (const Region& region : job().regions.all()) {
     struct flock lock = lock_for(AdvisoryLock::leased, region.file.ino, F_RDLCK);
     if (region.file.ino != Ino::none && !region.is_revoked) ::fcntl(kIndexFd, F_OFD_SETLK, &lock);
   }
+}
 
-  // The new daemon counts the changes of the user's groups afresh.
+void DaemonLine::move_job_over() {
+  const JobWelcome& welcome = client_.welcome;
+  Settings& settings = job().settings;
+  if (!is_same_daemon_) move_to_new_cache();
+  client_.socket.close_passed();
+  settings.stream = static_cast<uint64_t>(welcome.stream);
+  if (settings.lease_reader != LeaseReader{})
+    settings.lease_reader = LeaseReader{welcome.lease_reader};
+  job().inos = {};
+  // A new daemon counts the changes of the user's groups afresh.
   if (settings.groups_generation != 0 || welcome.groups_generation != 0 ||
       settings.user != welcome.user) {
     settings.user.regroup(welcome.user);

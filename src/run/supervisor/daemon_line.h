@@ -19,9 +19,13 @@ namespace ahead::run {
 // For the main thread.
 class DaemonLine {
  public:
-  // `redo_log` may be null. The last two are our ends of the sockets that all processes have.
-  DaemonLine(JobClient client, RedoLog* redo_log, int notes, int sinks)
-      : client_(std::move(client)), redo_log_(redo_log), notes_(notes), sinks_(sinks) {}
+  // `redo_log` may be null. The next two are our ends of the sockets that all processes have.
+  DaemonLine(JobClient client, RedoLog* redo_log, int notes, int sinks, bool is_shell)
+      : client_(std::move(client)),
+        redo_log_(redo_log),
+        notes_(notes),
+        sinks_(sinks),
+        is_shell_(is_shell) {}
 
   const JobClient& client() const { return client_; }
   bool is_down() const { return is_down_; }
@@ -29,7 +33,8 @@ class DaemonLine {
 
   // It never blocks. While the line is down, all but batches is dropped.
   void send(ToDaemon message);
-  // Nothing if the daemon has gone. The search for its successor has then begun.
+  // Nothing if the daemon has gone, or the stream is fenced. The search for its successor has then
+  // begun.
   std::optional<ToJob> receive();
   // True once, when that has ended. client() is then the successor's.
   bool has_found_successor();
@@ -45,15 +50,19 @@ class DaemonLine {
   };
 
   void note_verdict(const Verdict& verdict);
+  void move_to_new_cache() REQUIRES_JOB_LOCK;
   void move_job_over() REQUIRES_JOB_LOCK;
 
   JobClient client_;
   RedoLog* const redo_log_;
   const int notes_, sinks_;
+  const bool is_shell_;  // see lost_locks.h
   Fd former_mounts_[2];  // the first, whose device the job goes on showing, and the last
   Worker sender_;
   std::deque<Unanswered> unanswered_;
   bool is_down_ = false;
+  bool is_same_daemon_ = false;   // which has given the job a new stream in place of a fenced one
+  bool was_just_fenced_ = false;  // nothing has passed since
   std::future<Result<Rejoined>> search_;
   std::vector<Verdict> passed_;
   std::vector<ToJob> news_;

@@ -129,11 +129,11 @@ Result<Rejoined> try_to_rejoin(const Parting& parting) {
   Rejoined joined{.client = {.mount = *mount, .socket = std::move(*socket), .hello = hello}};
   AHEAD_TRY(assign(joined.client.welcome, ask<JobWelcome>(joined, hello)));
   const JobWelcome &before = parting.welcome, &now = joined.client.welcome;
-  if (now.segments_folder == before.segments_folder)
+  if (now.segments_folder == before.segments_folder && !parting.is_fenced)
     return Error{EIO, "the client daemon has cut the job off"};
   if (now.cluster != before.cluster || now.user.uid != before.user.uid || now.has_gone_back)
     return Error{EIO, "the client daemon has come back with another share, user or history"};
-  AHEAD_TRY(settle_batches(parting, joined));
+  if (!parting.is_fenced) AHEAD_TRY(settle_batches(parting, joined));
   AHEAD_TRY(correct_cache(joined));
   // The daemon may have been replaced once more.
   if (!joined.client.attach_supervisor()) return Error{EAGAIN};

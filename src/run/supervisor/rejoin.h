@@ -16,6 +16,7 @@ struct Parting {
   MountEntry mount;
   JobHello hello;
   JobWelcome welcome;
+  bool is_fenced = false;  // The daemon has not gone, but has said that none of these was saved.
   std::vector<std::shared_ptr<const Batch>> unanswered;  // in order
 };
 

@@ -51,7 +51,8 @@ bool is_in_call_on_mount() {
 Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched launched,
                        TempGuard& temp, Fd front, Time start)
     : options_(options),
-      daemon_(std::move(client), temp.redo_log(), launched.notes.get(), launched.sinks.get()),
+      daemon_(std::move(client), temp.redo_log(), launched.notes.get(), launched.sinks.get(),
+              options.is_shell),
       temp_(temp),
       questions_(
           std::move(launched.notes), [this](ToDaemon message) { send(std::move(message)); },

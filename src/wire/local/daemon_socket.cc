@@ -98,7 +98,7 @@ Result<ToJob> DaemonSocket::receive() {
   std::optional<ToJob> message = decode<ToJob>(bytes);
   if (!message) return Error{ECONNABORTED, "the client daemon is of another version: restart it"};
   if (const auto* refused = std::get_if<JobRefused>(&*message)) {
-    return Error{ECONNABORTED, refused->reason};
+    return Error{refused->has_lost_locks ? ENOLCK : ECONNABORTED, refused->reason};
   }
   return std::move(*message);
 }

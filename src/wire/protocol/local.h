@@ -182,8 +182,10 @@ struct LinkReport {
 // The job cannot go on, as when no server has answered for too long.
 struct JobRefused {
   std::string reason;
+  bool has_lost_locks = false;  // and none of its unanswered batches has been saved
 
   AHEAD_FIELDS(reason)
+  AHEAD_ADDED_FIELDS(has_lost_locks)
 };
 
 // For a command that speaks to the servers as the daemon's user, such as `ahead quota`. It gets

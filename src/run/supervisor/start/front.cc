@@ -163,7 +163,8 @@ std::optional<int> await_status(const Fd& supervisor, const Signals& signals, Fd
         continue;
       }
       if (got != sizeof said.news) return std::nullopt;
-      // If that fails, the new daemon has gone too.
+      exit_hold = Fd();
+      // If this fails, the new daemon has gone too.
       std::ignore = assign(exit_hold, hold_exit(Fd(passed), said.news.ticket | kUnlessDetached));
       const FrontSignal answer{};
       ::send(supervisor.get(), &answer, sizeof answer, MSG_NOSIGNAL);
