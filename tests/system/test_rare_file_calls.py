@@ -239,15 +239,14 @@ def test_a_job_does_as_the_mount_in_small_things(lab, case):
     compare(lab, "share", f"import ctypes, socket\n{SHARED_WITH_OUTSIDERS[case]}", before="exec 3<.; export HOLDER=$$")
 
 
-def test_a_watch_on_the_share_is_refused_so_that_its_program_polls(lab):
-    """The kernel hears nothing of a job's changes, so a watch would stay silent."""
+def test_f_notify_and_leases_on_the_share_are_refused(lab):
+    """The kernel does not know a job's descriptors there."""
     program = script_file(lab, """import ctypes, errno, fcntl, os
 libc = ctypes.CDLL(None, use_errno=True)
 for call in (lambda: libc.fcntl(os.open(".", 0), fcntl.F_NOTIFY, fcntl.DN_CREATE),
-             lambda: libc.fcntl(os.open("file", os.O_CREAT), fcntl.F_SETLEASE, fcntl.F_RDLCK),
-             lambda: libc.inotify_add_watch(libc.inotify_init(), b".", 0x100)):
+             lambda: libc.fcntl(os.open("file", os.O_CREAT), fcntl.F_SETLEASE, fcntl.F_RDLCK)):
     print(call(), errno.errorcode[ctypes.get_errno()])""")
-    assert lab.client("client").run(f"{PYTHON} {program}").output == "-1 EINVAL\n-1 EINVAL\n-1 ENOTSUP\n"
+    assert lab.client("client").run(f"{PYTHON} {program}").output == "-1 EINVAL\n-1 EINVAL\n"
 
 
 @pytest.mark.parametrize("how", ["run", "plain"])

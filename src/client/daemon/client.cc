@@ -156,6 +156,17 @@ class Daemon final : public Client {
       done(true);
     });
   }
+  void follow(Ino folder) override {
+    asio::post(io_, [this, folder] {
+      if (!engine_.stopped()) engine_.router().link(volume_of(folder)).watch({folder});
+    });
+  }
+  void hear_of_changes(std::function<void(std::vector<SavedChange>)> hear) override {
+    call<bool>([&](auto done) {
+      engine_.hear_of_changes(hear);
+      done(true);
+    });
+  }
   void hear_of_gaps(std::function<void()> hear) override {
     call<bool>([&](auto done) {
       engine_.hear_of_gaps(hear);

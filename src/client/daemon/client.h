@@ -13,6 +13,7 @@
 #include "client/daemon/config.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/job_deadlines.h"
+#include "client/daemon/saved_changes.h"
 #include "client/daemon/temp_recovery.h"
 #include "fs/guess.h"
 #include "fs/mutation.h"
@@ -82,6 +83,10 @@ class Client {
   virtual void hear_of_names(std::function<void(const Names&)> hear) = 0;
   // Likewise, of the times when such news may have been lost.
   virtual void hear_of_gaps(std::function<void()> hear) = 0;
+  // Has the servers send the changes in a folder whose names they have not told. It does not wait.
+  virtual void follow(Ino folder) = 0;
+  // As hear_of_names(), of all that a watcher could want to know.
+  virtual void hear_of_changes(std::function<void(std::vector<SavedChange>)> hear) = 0;
 
   // Runs `call` on the client's own thread, unless that has stopped. It must not wait.
   virtual void after(std::chrono::nanoseconds delay, std::function<void()> call) = 0;

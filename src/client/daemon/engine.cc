@@ -279,7 +279,9 @@ std::optional<Date> Engine::sequencer_clock() const {
 
 void Engine::on_changes(Changes changes) {
   if (changes.missed) note_gap();
+  auto saved = saved_changes(cache_.index(), changes.facts, changes.facts.inodes, false);
   cache_filler_.take_hint(changes.facts);
+  if (hear_of_changes_) hear_of_changes_(std::move(saved));
   tell_of_names(changes.facts);
   save_later();
 }
@@ -287,6 +289,7 @@ void Engine::on_changes(Changes changes) {
 void Engine::note_gap() {
   prefetcher_.missed_changes();
   if (hear_of_gap_) hear_of_gap_();
+  if (hear_of_changes_) hear_of_changes_({{.kind = SavedChange::Kind::gap}});
 }
 
 void Engine::tell_of_names(const Facts& facts) const {
@@ -307,7 +310,12 @@ void Engine::submit(Batch batch, Usage* usage, std::function<void(Result<Verdict
                  hashes = plan.deduplication.hashes, changed = std::move(plan.changed)](
                     const Batch& batch, Result<Judgement> judgement) {
     origins_.judged(changed);
-    if (judgement) cache_filler_.take(batch, *hashes, *judgement);
+    if (judgement) {
+      auto saved =
+          saved_changes(cache_.index(), judgement->facts, judgement->verdict.inodes, !usage);
+      cache_filler_.take(batch, *hashes, *judgement);
+      if (hear_of_changes_) hear_of_changes_(std::move(saved));
+    }
     read_leases_.judged(withheld, judgement ? &*judgement : nullptr);
     if (!judgement) return done(judgement.error());
     rooms_.note(*judgement);

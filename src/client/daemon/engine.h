@@ -13,6 +13,7 @@
 #include "client/daemon/job_deadlines.h"
 #include "client/daemon/leases.h"
 #include "client/daemon/quota_rooms.h"
+#include "client/daemon/saved_changes.h"
 #include "client/daemon/warning_relay.h"
 #include "client/fetch/demand_fetcher.h"
 #include "client/fetch/office_route.h"
@@ -41,6 +42,9 @@ class Engine {
   void release(Ino ino);
   void hear_of_names(std::function<void(const Names&)> hear) { hear_ = std::move(hear); }
   void hear_of_gaps(std::function<void()> hear) { hear_of_gap_ = std::move(hear); }
+  void hear_of_changes(std::function<void(std::vector<SavedChange>)> hear) {
+    hear_of_changes_ = std::move(hear);
+  }
   // Fails all work, and saves the cache.
   void stop();
   bool stopped() const { return stopped_; }
@@ -123,6 +127,7 @@ class Engine {
   WarningRelay warnings_;
   std::function<void(const Names&)> hear_;
   std::function<void()> hear_of_gap_;
+  std::function<void(std::vector<SavedChange>)> hear_of_changes_;
 
   std::deque<InoRange> leases_;
   std::deque<Taker> takers_;

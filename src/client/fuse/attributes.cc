@@ -132,7 +132,9 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
       which & FUSE_SET_ATTR_SIZE
           ? Mutation{.verb = Verb::resize, .ino = ino, .offset = uint64_t(wanted->st_size)}
           : attribute_change(ino, *wanted, which, share.client().now());
-  if (change.verb == Verb::resize) {
+  if (request.is_self_access()) {
+    // An echo changes nothing.
+  } else if (change.verb == Verb::resize) {
     if (!file) AHEAD_TRY(presume_access(request, ino, W_OK));
     AHEAD_TRY(change_bytes(request, ino, {change}));
   } else if (change.flags == 0) {
@@ -155,6 +157,10 @@ Status check_access(Request& request, fuse_ino_t node, int wanted) {
   if (node == kByInodeNode) return Error{EACCES};
   const Result<Inode> inode = request.walk().confirmed(ino_of(node), Aspect::access);
   AHEAD_TRY(inode);
+  // After `chdir` a program can watch "." without a word to us.
+  if (inode->is_folder() && wanted == X_OK &&
+      !request.mount.share.cache().listed_version(inode->ino))
+    request.mount.share.client().follow(inode->ino);
   if ((wanted & W_OK) && in_snapshot(inode->ino)) return Error{EROFS};
   if (!request.mount.share.user().may(wanted, *inode)) return Error{EACCES};
   return {};

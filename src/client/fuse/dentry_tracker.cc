@@ -193,23 +193,34 @@ void DentryTracker::correct_doubtful(std::stop_token stop) {
   }
 }
 
-// EAGAIN if another try may do better.
-Result<Place> DentryTracker::correct(Ino ino, bool fresh) {
+bool DentryTracker::knows(Ino folder) {
+  const std::lock_guard lock(mutex_);
+  return folder == Ino::root || folders_.contains(folder);
+}
+
+Result<std::string> DentryTracker::path_of(Ino ino, bool fresh, Place* own) {
   Inode cached;
   if (share_.cache().find_inode(ino, cached) && cached.links == 0) return Error{ENOENT};
   Result<Inode> folder = share_.inode(ino, fresh);
-  Place own;
   std::string path;
   while (folder && folder->ino != Ino::root && path.size() < kMaxPath) {
     if (folder->links == 0) return Error{path.empty() ? ENOENT : EAGAIN};
     const Result<Place> place = place_of(*folder);
     AHEAD_TRY(place);
-    if (path.empty()) own = *place;
+    if (own && path.empty()) *own = *place;
     path.insert(0, "/" + place->name);
     folder = share_.inode(place->folder);
   }
   AHEAD_TRY(folder);
-  const Result<Ino> found = self_access_.look_up(path);
+  return path;
+}
+
+// EAGAIN if another try may do better.
+Result<Place> DentryTracker::correct(Ino ino, bool fresh) {
+  Place own;
+  const Result<std::string> path = path_of(ino, fresh, &own);
+  AHEAD_TRY(path);
+  const Result<Ino> found = self_access_.look_up(*path);
   if (!found || *found != ino) return Error{EAGAIN};
   return own;
 }

@@ -44,6 +44,10 @@ class DentryTracker {
   bool has_just_moved(Ino folder);
   // The parent that it had as it was removed, if it is known to have been.
   Ino removed_from(Ino folder);
+  // Whether the kernel has been told of it for this user, and remembers it.
+  bool knows(Ino folder);
+  // By the cache, from the share's root, with a slash before each name.
+  Result<std::string> path_of(Ino ino, bool fresh = false, Place* own = nullptr);
 
  private:
   struct Known {

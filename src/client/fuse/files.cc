@@ -86,6 +86,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   }
   Handles& handles = request.mount.handles;
   const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
+  request.mount.echoes.note_opened(request.thread);
   handle->advisory_lock = std::move(*locked);
   handle->runs = file.flags & kOpenedToExecute;
   handle->writer = handle->opener = request.thread;
@@ -488,6 +489,7 @@ Status allocate(Request& request, fuse_ino_t node, int mode, off_t offset, off_t
                 fuse_file_info*) {
   constexpr int kZeroes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if (mode & ~(kZeroes | FALLOC_FL_KEEP_SIZE)) return Error{EOPNOTSUPP};
+  if (request.is_self_access()) return {};  // an echo
   const Ino ino = ino_of(node);
   const uint64_t start = offset, count = length;
   std::vector<Mutation> changes;

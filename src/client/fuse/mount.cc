@@ -74,7 +74,7 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
   return written;
 }
 
-void note_offer(MountState& mount, const fuse_init_in& offer) {
+void note_offer(const fuse_init_in& offer) {
   MountState::can_map_direct_files =
       (offer.flags & FUSE_INIT_EXT) && (offer.flags2 & kDirectIoAllowMmap);
 }
@@ -92,7 +92,7 @@ ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   } while (length > 0 &&
            mount.sync_barriers.intercept({static_cast<char*>(buffer), size_t(length)}));
   if (length > 0 && header->opcode == FUSE_INIT)
-    note_offer(mount, *reinterpret_cast<fuse_init_in*>(header + 1));
+    note_offer(*reinterpret_cast<fuse_init_in*>(header + 1));
   if (length > 0 && header->opcode == FUSE_TMPFILE) header->opcode = FUSE_CREATE;
   return length;
 }
@@ -125,6 +125,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   });
   mount->state_.self_access.look_up_private_folder();
   mount->state_.sync_barriers.probe();
+  mount->state_.watchers.begin(geteuid());
   mount->refresher_ = refresh_idle_readers(mount->state_);
   return mount;
 }
@@ -141,6 +142,7 @@ Mount::~Mount() {
   }
   state_.sync_barriers.end();
   for (MountState* user : state_.all_users()) user->self_access.end();
+  for (MountState* user : state_.all_users()) user->watchers.end();
   refresher_ = {};
   if (workers_) workers_->stop();
   if (loop_.joinable()) loop_.join();

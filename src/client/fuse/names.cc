@@ -66,15 +66,25 @@ Status reply_found(Request& request, fuse_ino_t folder, const char* name, Result
     if (const Status allowed = check_unasked_use(request, *inode); !allowed)
       inode = allowed.error();
   }
+  if (inode && inode->ino != Ino::none && !request.is_self_access()) {
+    const std::optional<SystemCall>& call = request.walk().call();
+    if (call && call->watches && !request.walk().passes_through())
+      request.mount.watchers.note_watch(*inode);
+    const bool may_open = inode->is_file() && (!call || call->runs || call->opens_for);
+    if (may_open && !request.mount.echoes.note_opening(inode->ino, request.thread) && call &&
+        !request.walk().may_be_last())
+      return request.walk().start_again();
+  }
   return reply_entry(request, folder, name, inode);
 }
 
 // The servers would let this client have a colleague's removed file, since it was shown the file
 // while it had a name. But that is meant for programs that have it open. Only a job knows what it
 // has open, so while one runs, it may be any.
-bool is_removed_and_closed(MountState& mount, const Inode& inode) {
-  return inode.links == 0 && !mount.share.user().owns(inode) &&
-         !mount.handles.open_inode(inode.ino) && !mount.share.client().has_jobs();
+bool is_removed_and_closed(Request& request, const Inode& inode) {
+  Share& share = request.mount.share;
+  return inode.links == 0 && !request.mount.handles.open_inode(inode.ino) &&
+         (request.is_self_access() || (!share.user().owns(inode) && !share.client().has_jobs()));
 }
 
 // The size leaves out nothing that the kernel has heard of.
@@ -102,7 +112,7 @@ Status look_up_by_number(Request& request, const char* name) {
   const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(Ino{number})
                                                        : request.walk().look_up(Ino{number});
   // One that is gone gives ESTALE, since the servers say the same of one that is out of reach.
-  if (inode && is_removed_and_closed(request.mount, *inode)) return Error{ENOENT};
+  if (inode && is_removed_and_closed(request, *inode)) return Error{ENOENT};
   return reply_found(request, kByInodeNode, name, inode);
 }
 
@@ -116,6 +126,12 @@ Status look_up(Request& request, fuse_ino_t folder, const char* name) {
                                     .entry_timeout = INT32_MAX};
     request.reply(fuse_reply_entry, &entry);
     return {};
+  }
+  if (const auto echo = request.is_self_access()
+                            ? request.mount.echoes.answer(request.thread, {ino_of(folder), name})
+                            : std::nullopt) {
+    if (echo->ino == 0) return Error{ENOENT};
+    return request.reply(fuse_reply_entry, &*echo), Status();
   }
   if (!request.is_self_access() && request.walk().may_hold_move_lock(name))
     request.note_move_lock(ino_of(folder));
@@ -149,11 +165,15 @@ Status read_link(Request& request, fuse_ino_t node) {
 }
 
 Status make_node(Request& request, fuse_ino_t folder, const char* name, mode_t mode, dev_t) {
+  if (request.is_self_access()) {
+    const fuse_entry_param echo = Echoes::phantom(S_ISDIR(mode));
+    return request.reply(fuse_reply_entry, &echo), Status();
+  }
   return reply_entry(request, folder, name, create_inode(request, folder, name, mode));
 }
 
 Status make_folder(Request& request, fuse_ino_t folder, const char* name, mode_t mode) {
-  return reply_entry(request, folder, name, create_inode(request, folder, name, S_IFDIR | mode));
+  return make_node(request, folder, name, S_IFDIR | mode, 0);
 }
 
 Status make_symlink(Request& request, const char* target, fuse_ino_t folder, const char* name) {
@@ -210,6 +230,7 @@ Status make_link(Request& request, fuse_ino_t node, fuse_ino_t folder, const cha
 
 template <uint32_t flags>
 Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
+  if (request.is_self_access()) return request.mount.echoes.admit();
   AHEAD_TRY(request.change(
       {{.verb = Verb::remove, .flags = flags, .folder = ino_of(folder), .name = name}}));
   if (flags & Mutation::kFolder) request.mount.dentries.removed({ino_of(folder), name});
@@ -218,6 +239,7 @@ Status remove_name(Request& request, fuse_ino_t folder, const char* name) {
 
 Status move_name(Request& request, fuse_ino_t folder, const char* name, fuse_ino_t to_folder,
                  const char* to_name, unsigned flags) {
+  if (request.is_self_access()) return request.mount.echoes.admit();
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) return Error{EINVAL};
   if (to_folder == FUSE_ROOT_ID && strcmp(to_name, kByInodeFolder) == 0) return Error{EPERM};
   if (folder != to_folder) request.note_move_lock(ino_of(folder));

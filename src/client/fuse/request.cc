@@ -1,5 +1,6 @@
 #include "client/fuse/request.h"
 
+#include "base/check.h"
 #include "base/clock.h"
 #include "client/fuse/shared_host.h"
 #include "client/fuse/workers.h"
@@ -133,6 +134,7 @@ Result<Verdict> Request::deliver(Ino ino, const SendChange& send) {
 }
 
 Status Request::change(std::vector<Mutation> mutations) {
+  AHEAD_CHECK(!is_self_access());  // see echoes.h
   const Mutation& first = mutations.front();
   const Ino changed = first.folder == Ino::none ? first.ino : first.folder;
   AHEAD_TRY(await_servers(changed));

@@ -14,6 +14,7 @@
 #include "client/fuse/narrow_numbers.h"
 #include "client/fuse/reader_throttle.h"
 #include "client/fuse/walk.h"
+#include "client/fuse/watchers.h"
 
 namespace ahead::client::mount {
 
@@ -73,6 +74,8 @@ struct MountState {
   static inline std::atomic<bool> can_map_direct_files = false;  // from Linux 6.6 on
   SharedHost* host = nullptr;
   uint32_t number = 0;  // its place among the host's users
+  Echoes echoes{*this};
+  Watchers watchers{*this};
 };
 
 // Whose request it is. `handle` is that of the open file which it names, or 0.

@@ -45,6 +45,7 @@ class SelfAccess {
   void end();
 
   dev_t device() const { return device_; }
+  const std::string& mount_path() const { return mount_path_; }
   bool is(pid_t thread) const;
   bool has_ended() const;
 

@@ -182,6 +182,12 @@ uint64_t signal_set(const std::string& status, const char* key) {
   return at == std::string::npos ? 0 : strtoull(&status[at + strlen(key)], nullptr, 16);
 }
 
+// A process may end at any time.
+std::vector<std::string> names_in(const std::string& folder) {
+  const auto names = list_folder(folder);
+  return names ? *names : std::vector<std::string>();
+}
+
 bool has_mapping(pid_t thread, uint64_t inode, std::string_view letters) {
   std::ifstream maps("/proc/" + std::to_string(thread) + "/maps");
   std::string range, rights, offset, device, path;
@@ -296,10 +302,12 @@ std::optional<SystemCall> Caller::system_call() {
 
 std::optional<KernelInode> kernel_inode(const std::string& path) {
   struct statx found;
-  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE, &found) != 0)
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE | STATX_MODE,
+            &found) != 0)
     return std::nullopt;
   return KernelInode{makedev(found.stx_dev_major, found.stx_dev_minor), Ino{found.stx_ino},
-                     (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0, found.stx_size};
+                     (found.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0, found.stx_size,
+                     found.stx_mode};
 }
 
 bool has_mount_point_called(pid_t thread, std::string_view name) {
@@ -319,10 +327,6 @@ std::string link_to_start(pid_t thread, int start) {
 
 std::vector<pid_t> blocked_renamers() {
   std::vector<pid_t> blocked;
-  const auto names_in = [](const std::string& folder) {
-    const auto names = list_folder(folder);
-    return names ? *names : std::vector<std::string>();
-  };
   for (const std::string& process : names_in("/proc")) {
     if (!isdigit(process[0])) continue;
     for (const std::string& thread : names_in(concat("/proc/", process, "/task"))) {
@@ -344,6 +348,32 @@ std::set<Ino> working_folders(dev_t device) {
     if (folder && folder->device == device) folders.insert(folder->ino);
   }
   return folders;
+}
+
+std::set<Ino> watched_inodes(dev_t device, uid_t user) {
+  std::ostringstream on_device;
+  on_device << " sdev:" << std::hex << (major(device) << 20 | minor(device)) << " ";
+  std::set<Ino> watched;
+  for (const std::string& process : names_in("/proc")) {
+    const std::string folder = "/proc/" + process;
+    struct stat owner;
+    if (!isdigit(process[0]) || stat(folder.c_str(), &owner) != 0 || owner.st_uid != user) continue;
+    const Fd links(open((folder + "/fd").c_str(), O_PATH | O_CLOEXEC));
+    for (const std::string& descriptor : names_in(folder + "/fd")) {
+      char text[32] = {};
+      if (readlinkat(links.get(), descriptor.c_str(), text, sizeof text - 1) < 0) continue;
+      if (const std::string_view kind = text;
+          kind != "anon_inode:inotify" && kind != "anon_inode:[fanotify]")
+        continue;
+      std::ifstream marks(concat(folder, "/fdinfo/", descriptor));
+      for (std::string line; std::getline(marks, line);) {
+        const size_t number = line.find(" ino:");
+        if (number != line.npos && line.find(on_device.view()) != line.npos)
+          watched.insert(Ino{strtoull(&line[number + strlen(" ino:")], nullptr, 16)});
+      }
+    }
+  }
+  return watched;
 }
 
 bool maps_for_writing(pid_t thread, uint64_t inode) { return has_mapping(thread, inode, "ws"); }

@@ -96,6 +96,7 @@ struct KernelInode {
   Ino ino{};
   bool is_mount_root = false;
   uint64_t size = 0;
+  mode_t mode = 0;
 };
 std::optional<KernelInode> kernel_inode(const std::string& path);
 
@@ -110,6 +111,9 @@ std::string link_to_start(pid_t thread, int start);
 
 // Of the processes that we may look at, those on this device.
 std::set<Ino> working_folders(dev_t device);
+
+// What that user's processes watch on this device, with inotify or fanotify. It is slow.
+std::set<Ino> watched_inodes(dev_t device, uid_t user);
 
 // The st_ino of kByInodeFolder.
 inline constexpr Ino kByInodeIno{uint64_t{1} << 63};

@@ -144,7 +144,7 @@ Status set_one(Request& request, fuse_ino_t node, const char* name, const char* 
 Status remove_one(Request& request, fuse_ino_t node, const char* name) {
   if (request.is_self_access()) {  // see SelfAccess::ask_between_writes
     if (const auto open = request.mount.handles.open_inode(ino_of(node))) open->end_call();
-    return Error{ENODATA};
+    return strcmp(name, Echoes::kAttribute) == 0 ? Status() : Error{ENODATA};
   }
   return put(request, ino_of(node), name, std::nullopt, XATTR_REPLACE);
 }

@@ -235,7 +235,6 @@ struct Job {
   std::atomic<uint64_t> unseen_writes;  // rises when a file may have changed without a record
   // It has connected over the network or started a plain program, as `sbatch` and `at` need to.
   std::atomic<bool> may_have_passed_on_environment;
-  std::atomic<bool> has_refused_watch;  // and has told the user so
 
   // A write to the share that is too long for one attempt, while it lasts. Other writers of the
   // file wait, as they would for the kernel's lock on its inode.

@@ -246,6 +246,13 @@ long sys_select(int count, uint64_t* in, uint64_t* out, uint64_t* urgent, timeva
 long sys_clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* left) {
   if (!readable(time)) return -EFAULT;
   timespec rest = *time;
+  // `tail -f` sleeps, and then guesses that its log has not grown. It must not sleep again for
+  // that.
+  if (!(flags & TIMER_ABSTIME) && !program().is_threaded() &&
+      (rest.tv_sec > 0 || rest.tv_nsec >= 100 * kMillisecond)) {
+    const JobLock lock;
+    actor().expire_checkpoint();
+  }
   const long result =
       sleep_in(syscall_args(SYS_clock_nanosleep, real_clock(clock), flags, &rest, &rest));
   if (result == -EINTR && !(flags & TIMER_ABSTIME)) AHEAD_PASS(give_if_wanted(left, rest));

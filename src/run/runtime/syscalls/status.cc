@@ -336,8 +336,8 @@ long sys_change_xattr(const SyscallArgs& call) {
   return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");
 }
 
-// The job's changes to the share do not pass through the kernel, so a watch there would stay
-// silent. Programs that are refused one fall back to looking.
+// A watch on the share is the mount's, which hears of the job's changes once they are saved. A
+// folder must be reached by its path, since by its number it is another inode to the kernel.
 long sys_watch(const SyscallArgs& call) {
   const long* a = call.arguments;
   const bool is_inotify = call.number == SYS_inotify_add_watch;
@@ -354,11 +354,18 @@ long sys_watch(const SyscallArgs& call) {
     return pass(call, roles[is_inotify][follows],
                 is_inotify ? "inotify_add_watch" : "fanotify_mark");
   }
+  Path& path = target.buffers[0];
+  if (target.is_folder()) {
+    path.assign("");
+    AHEAD_PASS(append_path_of({.ino = target.inode.ino, .mount = target.mount}, path));
+  } else {
+    set_path_by_inode(path, target.inode.ino);
+  }
   AHEAD_PASS(wait_until_committed("inotify_add_watch"));
-  if (!job().has_refused_watch.exchange(true))
-    complain(
-        "files of the share cannot be watched in a job that runs ahead; use `ahead run --wait`");
-  return -EOPNOTSUPP;
+  SyscallArgs on_mount = call;
+  on_mount.arguments[is_inotify ? 1 : 4] = as_word(path.c_str());
+  const MayWaitOnMount waiting;
+  return call_on_files(on_mount);
 }
 
 long sys_statfs(const SyscallArgs& call) {

@@ -25,10 +25,9 @@ bool stays(const void* place) {
   return lies_in(place, all.settings, all.failure, all.locks_taken, all.real_pipes,
                  all.handed_over_files, all.has_guessed_foreground, all.has_changed_signalfd,
                  all.has_run_out_of_signals, all.questions, all.untracked_state_tags,
-                 all.unseen_writes, all.has_refused_watch, all.lost_stores, all.statistics.waits,
-                 all.leases_paused_until, all.has_output_on_share, all.patched_code, all.contended,
-                 all.has_shared_copies, all.overlay.counts(), all.local, all.looks.last_look,
-                 all.mounts);
+                 all.unseen_writes, all.lost_stores, all.statistics.waits, all.leases_paused_until,
+                 all.has_output_on_share, all.patched_code, all.contended, all.has_shared_copies,
+                 all.overlay.counts(), all.local, all.looks.last_look, all.mounts);
 }
 
 }  // namespace

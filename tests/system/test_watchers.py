@@ -1,0 +1,117 @@
+"""An inotify watch on the share hears what colleagues and jobs have saved, on the mount and in a job."""
+import os
+
+import pytest
+from harness import eventually
+from harness.stale import NEW, PAUSE, Stale
+from outsider_rig import python
+from test_shared_host import ALICE, EVE, Login
+from test_shared_host_kernel import host, session  # noqa: F401
+
+EVENTS = "create,delete,modify,close_write,attrib,move,delete_self"
+
+
+class Watch:
+    def __init__(self, start, path, *flags, **options):
+        self.program = start(f"exec timeout 40 inotifywait -m -e {EVENTS} --format '%e %f' {path} 2>&1", *flags, **options)
+        self.heard = []
+        self.hears("Watches established.")
+
+    def hears(self, *events):
+        awaited = set(events)
+        while awaited:
+            line = self.program.read_line()
+            assert line, f"{awaited} are not among {self.heard}"
+            self.heard.append(line.strip())
+            awaited.discard(line.strip())
+
+
+STEPS = [("echo a >top.v", ["CREATE top.v", "MODIFY top.v", "CLOSE_WRITE,CLOSE top.v"]),
+         ("echo b >>old.v", ["MODIFY old.v", "CLOSE_WRITE,CLOSE old.v"]), ("chmod 755 old.v", ["ATTRIB old.v"]),
+         ("echo c >>old.v", ["MODIFY old.v"]), ("mv top.v chip.v", ["MOVED_FROM top.v", "MOVED_TO chip.v"]),
+         ("mkdir sim", ["CREATE,ISDIR sim"]), ("mv sim run", ["MOVED_FROM,ISDIR sim", "MOVED_TO,ISDIR run"]),
+         ("mv chip.v run", ["DELETE chip.v"]), ("ln -s old.v link", ["CREATE link"]), ("rm -r run", ["DELETE,ISDIR run"])]
+
+
+@pytest.mark.parametrize("author", ["a colleague", "a job"])
+@pytest.mark.parametrize("watcher", ["by name", "from inside", "in a job", "in a job with wrong guesses"])
+def test_a_watch_on_a_folder_hears_each_kind_of_change_and_changes_nothing(lab, author, watcher):
+    farm, office = lab.client("farm"), lab.client("office", rtt="10ms")
+    farm.plain("mkdir rtl; touch rtl/old.v")
+    if "job" in watcher:
+        watch = Watch(office.start, ".", *["--chaos", "20"] * ("wrong" in watcher), cwd="rtl")
+    else:
+        watch = Watch(office.start_plain, "rtl") if watcher == "by name" else Watch(office.start_plain, ".", cwd="rtl")
+    for script, events in STEPS:
+        (farm.plain if author == "a colleague" else office.run)(script, cwd="rtl")
+        state = farm.plain("find . -printf '%p %i %s %m %C@ %T@\n'").output
+        watch.hears(*events)
+        assert sorted(office.plain("find . -printf '%p %i %s %m %C@ %T@\n'").output.splitlines()) == sorted(state.splitlines())
+
+
+def test_a_watch_on_the_root_or_on_a_file_hears_too(lab):
+    farm, office = lab.client("farm"), lab.client("office")
+    farm.plain("mkdir rtl empty; touch rtl/top.v")
+    root, file, folder = (Watch(office.start_plain, path) for path in (office.mount, "rtl/top.v", "empty"))
+    farm.plain("touch new; echo >>rtl/top.v")
+    root.hears("CREATE new"), file.hears("MODIFY")
+    farm.plain("sed -i 1d rtl/top.v; rmdir empty")
+    file.hears("DELETE_SELF"), folder.hears("DELETE_SELF")
+    assert office.plain("ls . rtl").output.split() == [".:", "new", "rtl", "rtl:", "top.v"]
+
+
+def test_a_watcher_hears_what_it_missed_while_the_servers_were_away(lab):
+    farm, office = lab.client("farm"), lab.client("office")
+    farm.plain("mkdir rtl; cd rtl; touch edited removed same")
+    watch = Watch(office.start_plain, "rtl")
+    office.plain("ls -l rtl"), office.link("--cut")
+    farm.plain("echo >>edited; rm removed; mkdir made", cwd="rtl")
+    lab.server(1, "kill"), lab.server(1, "start"), office.link("--heal")
+    watch.hears("MODIFY edited", "DELETE removed", "CREATE,ISDIR made")
+    farm.plain("mkdir rtl/last"), watch.hears("CREATE,ISDIR last")
+    assert not any("same" in event for event in watch.heard)
+
+
+def test_a_watcher_never_hears_of_a_guess(lab):
+    stale = Stale(lab, f"""exec 3< <(timeout 40 inotifywait -m -e create --format %f . 2>&1); read -u 3; read -u 3; {PAUSE}
+        touch made-of-$(cat header); mkdir next; read -u 3 first; read -u 3 second; echo $first $second; kill $!""")
+    assert stale.heal().output.splitlines()[-1] == f"made-of-{NEW} next"
+
+
+def test_a_program_that_is_started_at_once_keeps_its_name(lab):
+    office = lab.client("office")
+    office.plain("mkdir bin")
+    watch = Watch(office.start_plain, "bin")
+    runner = office.start_plain("for n in {1..20}; do until [ -x bin/$n ]; do :; done; bin/$n 0.1 & sleep 0.05; readlink /proc/$!/exe || :; done")
+    for number in range(1, 21):
+        office.run(f"cp /bin/sleep new; mv new bin/{number}")
+    assert "deleted" not in runner.finish().output
+    watch.hears(*(f"CREATE {number}" for number in range(1, 21)))
+
+
+@pytest.mark.parametrize("way", ["start_plain", "start"])
+def test_node_hears_a_colleague_and_itself(lab, way):
+    farm, office = lab.client("farm"), lab.client("office", rtt="10ms")
+    farm.plain("mkdir rtl")
+    node = getattr(office, way)("""timeout 40 node -e 'const fs = require("fs");
+        fs.watch("rtl", (kind, name) => name == "mine" ? process.exit(0) : fs.writeFileSync("rtl/mine", name)); console.log()'""")
+    node.read_line(), farm.plain("touch rtl/theirs"), node.finish()
+    assert farm.plain("cat rtl/mine").output == "theirs"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
+@pytest.mark.parametrize("closing", ["chmod 711 top/rtl", "chmod 700 top"])
+def test_a_user_who_has_been_shut_out_hears_no_colleague_through_another_users_watch(lab, host, closing):  # noqa: F811
+    farm = lab.client("desk", user=f"{ALICE}:{ALICE}")
+    farm.plain("umask 022; mkdir -p top/rtl marks")
+    eve = session(host, EVE)
+    eve("(watcher := watch('top/rtl'))")
+    alice = Watch(Login(host, ALICE).start, "top/rtl marks")
+    farm.plain("mkdir top/rtl/public")
+    eventually(lambda: "public" in eve("os.read(watcher, 9999)"))
+    farm.plain(f"{closing}; mkdir top/rtl/secret")
+    for mark in "first", "second":
+        farm.plain(f"mkdir marks/{mark}"), alice.hears(f"CREATE,ISDIR {mark}")
+    assert "secret" not in eve("os.read(watcher, 9999)")
+    eve("os.close(watcher)")
+    farm.plain("mkdir top/rtl/later"), alice.hears("CREATE,ISDIR later")
