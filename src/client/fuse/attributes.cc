@@ -123,6 +123,47 @@ Mutation attribute_change(Ino ino, const struct stat& wanted, int which, Time no
           .mtime = which & FUSE_SET_ATTR_MTIME_NOW ? now : to_time(wanted.st_mtim)};
 }
 
+bool changes_only_times(const Mutation& change, const Inode& file) {
+  return !(file.mode & (S_ISUID | S_ISGID)) && !change.has(Mutation::kSetMode) &&
+         (!change.has(Mutation::kSetUid) || change.uid == file.uid) &&
+         (!change.has(Mutation::kSetGid) || change.gid == file.gid);
+}
+
+// `tar x` writes a file, sets its times, owner and mode, and closes it, which takes one round trip
+// in all. Colleagues see the times by the `close`, as they do those of the writes. New rights must
+// hold as soon as their call returns.
+Status change_new_file(Request& request, Handle& handle, const Mutation& change) {
+  MountState& mount = request.mount;
+  const Guards guards = mount.share.client().held_locks().guards_of(request.thread, change.ino);
+  const Result<Inode> file = mount.share.inode(change.ino);
+  AHEAD_TRY(file);
+  AHEAD_TRY(request.await_servers(change.ino));
+  SyncBarriers& barriers = mount.all_users().front()->sync_barriers;
+  if (guards.empty() && mount.share.user().owns(*file) && changes_only_times(change, *file) &&
+      !barriers.must_writes_wait()) {
+    AHEAD_TRY(request.set_interruptible(Interruptible::no));
+    Mutation times = change;
+    times.flags &= ~(Mutation::kSetUid | Mutation::kSetGid);
+    auto barrier = barriers.barrier_for_a_write();
+    const uint64_t barrier_node = barrier ? barrier->node : 0;
+    if (handle.inode->add_to_unsaved(times, handle.id, std::move(barrier))) {
+      std::unique_lock lock(handle.mutex);
+      handle.unsaved_writers[request.thread] = ++handle.write_count;
+      lock.unlock();
+      return barrier_node && !barriers.await(barrier_node) ? handle.report_loss() : Status();
+    }
+  }
+  return handle.inode->change(request, {change}, guards);
+}
+
+// Null unless the call is by descriptor, and so has no path to confirm.
+std::shared_ptr<Handle> handle_of_new_file(Request& request, Ino ino) {
+  std::shared_ptr<Handle> handle = request.mount.handles.makers_handle(ino, request.thread);
+  if (!handle || !handle->inode->has_unsaved()) return nullptr;
+  const std::optional<SystemCall>& call = request.walk().call();
+  return call && call->on_descriptor ? handle : nullptr;
+}
+
 Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, int which,
                       fuse_file_info* file) {
   const Ino ino = ino_of(node);
@@ -141,8 +182,12 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
     AHEAD_TRY(request.walk().settle());
   } else {
     if (change.has(Mutation::kSetMtime)) AHEAD_TRY(take_stores(request, ino));
-    request.mount.handles.drain(ino);
-    AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));
+    if (const auto handle = handle_of_new_file(request, ino)) {
+      AHEAD_TRY(change_new_file(request, *handle, change));
+    } else {
+      request.mount.handles.drain(ino);
+      AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));
+    }
   }
   const Result<Inode> inode = share.inode(ino);
   AHEAD_TRY(inode);

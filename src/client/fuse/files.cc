@@ -192,6 +192,8 @@ Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t
   AHEAD_TRY(entry);
   const Result<HandleId> id = open_handle(request, entry->ino, *inode, *file);
   AHEAD_TRY(id);
+  if (const auto handle = request.mount.handles.find(file->fh))
+    (*handle)->is_new = inode->content_version == 0;
   if (*name) note_place(request, inode->ino, {ino_of(folder), name});
   if (!request.reply(fuse_reply_create, &*entry, file))
     undo_open(request.mount.handles, *id, inode->ino);
@@ -432,6 +434,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   const auto found = request.mount.handles.find(file->fh);
   AHEAD_TRY(found);
   Handle& handle = **found;
+  handle.is_new = false;
   // The kernel names an owner by an address, which the next process may get as soon as this ends.
   const LockOwner owner{file->lock_owner};
   const auto releasing = handle.keeps_locks ? nullptr : handle.inode->announce_release(owner);

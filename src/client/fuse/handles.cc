@@ -72,6 +72,15 @@ Status Handles::report_writers_loss(Ino ino) {
   return {};
 }
 
+std::shared_ptr<Handle> Handles::makers_handle(Ino ino, pid_t thread) {
+  const std::lock_guard lock(mutex_);
+  if (!written_.contains(ino)) return nullptr;
+  for (const auto& [id, handle] : handles_) {
+    if (handle->is_new && handle->opener == thread && handle->inode->ino() == ino) return handle;
+  }
+  return nullptr;
+}
+
 bool Handles::is_only_handle(const Handle& handle) {
   const std::lock_guard lock(mutex_);
   return std::ranges::none_of(handles_, [&](const auto& open) {

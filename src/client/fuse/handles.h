@@ -42,8 +42,9 @@ struct Handle {
   std::atomic<bool> runs = false;  // it is execve's, or has been found mapped as code
   std::atomic<bool> has_outlived_opener = false;
   std::atomic<pid_t> opener = 0;
-  bool keeps_locks = false;                        // at its close: see kKeepsLocks
-  bool direct = false;                             // its writes pass by the page cache
+  std::atomic<bool> is_new = false;  // its open made the file, and nobody has closed it yet
+  bool keeps_locks = false;          // at its close: see kKeepsLocks
+  bool direct = false;               // its writes pass by the page cache
   std::atomic<bool> writes_synchronously = false;  // it has, as with O_SYNC or RWF_SYNC
   // Any later loss fails it for good: were it reported once, a child's close could swallow it.
   uint64_t earlier_losses = 0;
@@ -81,6 +82,8 @@ class Handles {
   bool may_have_stores(Ino ino);
   // That of any handle that is open for writing to it.
   Status report_writers_loss(Ino ino);
+  // Null unless that thread has made the file, and has yet to close it.
+  std::shared_ptr<Handle> makers_handle(Ino ino, pid_t thread);
   bool is_only_handle(const Handle& handle);  // of its inode
   // As a program, or as a library of the process that opened it.
   bool is_running(Ino ino);

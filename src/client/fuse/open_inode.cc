@@ -194,6 +194,8 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   const Lock turn(turn_);
   const bool waits = drain_if_near_quota(write);
   lock.lock();
+  // The spool keeps no times, and could not tell how far a mixture of the two had got.
+  if (!sent_.empty() && sent_.back().times) drain(lock);
   // The pages of a mapping may come in the middle of a call.
   if (write.thread == 0 ? call_.left == 0 : !continues_call(write, call))
     drain_if_guarded_otherwise(lock, guards);
@@ -375,11 +377,31 @@ Status OpenInode::change(Request& request, std::vector<Mutation> mutations, cons
     mutation.time = share_.client().now();
     steps.add(mutation);
   }
-  const Result<Verdict> verdict = request.deliver(
-      ino_, [&](const Expires& expires) { return exchange(steps, guards, {}, expires); });
+  const Result<Verdict> verdict = request.deliver(ino_, [&](const Expires& expires) {
+    Result<Verdict> first = exchange(steps, guards, {}, expires, true);
+    if (!first || first->outcome != Verdict::Outcome::skipped) return first;
+    return exchange(steps, guards, {}, expires);  // a batch of writes was refused or came late
+  });
   AHEAD_TRY(verdict);
   if (passed(*verdict)) return {};
   return Error{first_error(*verdict)};
+}
+
+bool OpenInode::add_to_unsaved(const Mutation& change, HandleId handle,
+                               std::shared_ptr<SyncBarrier> barrier) {
+  const Lock turn(turn_);
+  Lock lock(mutex_);
+  if (!stream_ || !guards_.empty() || call_.left > 0) return false;
+  send_unsent();
+  if (sent_.empty()) return false;
+  unsent_ = {
+      .times = change, .handles = {handle}, .note = share_.client().note_unsaved_writes(ino_)};
+  unsent_.times->time = share_.client().now();
+  if (barrier) unsent_.barriers.insert(std::move(barrier));
+  send_unsent();
+  lock.unlock();
+  share_.client().let_jobs_know();
+  return true;
 }
 
 Status OpenInode::need_stream(Lock& lock) {
@@ -396,7 +418,7 @@ Status OpenInode::need_stream(Lock& lock) {
 }
 
 void OpenInode::send_unsent() {
-  if (unsent_.writes.empty()) return;
+  if (unsent_.writes.empty() && !unsent_.times) return;
   if (sent_.empty()) life_ = share_.first_life();
   sent_.push_back(std::exchange(unsent_, {}));
   parcels_sent_++;
@@ -414,6 +436,7 @@ void OpenInode::send(Parcel& parcel, bool pipelined) {
                        .offset = write.append ? 0 : write.offset,
                        .data = write.data});
   }
+  if (parcel.times) steps.add(*parcel.times);
   Batch batch =
       stream_->next(std::move(steps), {parcel.guards.begin(), parcel.guards.end()}, pipelined);
   // A version that is too old only makes the batch expire when it need not.
@@ -421,7 +444,7 @@ void OpenInode::send(Parcel& parcel, bool pipelined) {
     next_version_ = share_.cache().find_inode(ino_, saved) ? saved.content_version : 0;
   parcel.expired_by = {};
   // One that the next daemon may send again must not then arrive a second time.
-  const bool may_overwrite = std::ranges::any_of(parcel.writes, overwrites);
+  const bool may_overwrite = parcel.times || std::ranges::any_of(parcel.writes, overwrites);
   if (const Deadline deadline = share_.deadline(ino_, life_); deadline.expires) {
     batch.expires = {deadline.expires->date, ino_, next_version_};
     if (may_overwrite) parcel.expired_by = deadline.passed_by;
@@ -438,6 +461,7 @@ void OpenInode::send(Parcel& parcel, bool pipelined) {
 // The first has been refused, so the others will be skipped.
 void OpenInode::send_again() {
   const auto drop_abandoned = [&](Parcel& parcel) {
+    if (parcel.are_times_abandoned) parcel.times.reset();
     for (Write& write : parcel.writes) {
       if (!is_droppable(write)) continue;
       if (robbed_.insert(write.handle).second) {
@@ -498,6 +522,7 @@ bool OpenInode::abandon(HandleId handle, uint64_t batches) {
     return false;
   for (auto parcel = first; parcel != last; ++parcel) {
     for (Write& write : parcel->writes) write.is_abandoned |= write.handle == handle;
+    parcel->are_times_abandoned |= parcel->handles.contains(handle);
   }
   return true;
 }
@@ -567,17 +592,23 @@ void OpenInode::drain_if_guarded_by(StreamId guard) {
   if (is_guarded(unsent_) || std::ranges::any_of(sent_, is_guarded)) drain(lock);
 }
 
-// Sends a batch that may fail, with no write before or behind it.
+// Sends a batch that may fail, with no write behind it, and none before it unless `follows_writes`.
 Result<Verdict> OpenInode::exchange(StepWriter steps, Guards guards,
-                                    const std::function<void()>& if_passed, Expires expires) {
+                                    const std::function<void()>& if_passed, Expires expires,
+                                    bool follows_writes) {
   const Lock turn(turn_);
   Lock lock(mutex_);
-  drain(lock);
+  follows_writes && !is_looking_for_holes_ ? send_unsent() : drain(lock);
   AHEAD_TRY(need_stream(lock));
-  Batch batch = stream_->next(std::move(steps), std::move(guards));
+  Batch batch = stream_->next(std::move(steps), std::move(guards), !sent_.empty());
   batch.expires = expires;
+  const auto judged = std::make_shared<std::promise<Result<Verdict>>>();
+  std::future<Result<Verdict>> judgement = judged->get_future();
+  // Under the lock, or writes that are sent again could overtake it.
+  share_.client().submit(std::move(batch),
+                         [judged](Result<Verdict> given) { judged->set_value(std::move(given)); });
   lock.unlock();
-  Result<Verdict> verdict = share_.client().submit(std::move(batch));
+  Result<Verdict> verdict = judgement.get();
   lock.lock();
   if (verdict) {
     if (if_passed && passed(*verdict)) if_passed();

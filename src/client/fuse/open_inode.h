@@ -102,8 +102,13 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // An append whose caller cannot be seen is taken to go on until end_call(). While there is one,
   // this keeps calling `end_it`, unless another thread is doing so.
   void end_unseen_calls(const std::function<void()>& end_it);
-  // Saves them in this stream, and gives them their time.
+  // Saves them in this stream, in the same round trip as the unsaved writes, and gives them their
+  // time.
   Status change(Request& request, std::vector<Mutation> mutations, const Guards& guards);
+  // For a change that touches only the file's times, which its unsaved writes leave open anyway. It
+  // follows them, and is saved or lost as they are. False, and nothing is done, if there are none.
+  bool add_to_unsaved(const Mutation& change, HandleId handle,
+                      std::shared_ptr<SyncBarrier> barrier);
   bool has_unsaved();
   // Returns how many batches have then been sent.
   uint64_t send_now();
@@ -178,6 +183,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // One batch.
   struct Parcel {
     std::vector<Write> writes;
+    std::optional<Mutation> times;  // in place of writes: see add_to_unsaved()
+    bool are_times_abandoned = false;
     size_t bytes = 0;
     std::set<StreamId> guards;
     std::set<HandleId> handles;
@@ -214,7 +221,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void note_loss(const Parcel& parcel);
   void drain_if_guarded_otherwise(Lock& lock, const Guards& guards);
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
-                           const std::function<void()>& if_passed = {}, Expires expires = {});
+                           const std::function<void()>& if_passed = {}, Expires expires = {},
+                           bool follows_writes = false);
   Status unlock(const Mutation& request);
   Announcement announce_release_if(const std::function<bool(LockOwner, HandleId)>& is_released);
 

@@ -286,8 +286,8 @@ std::optional<SystemCall> Caller::system_call() {
     while (makes_folder && text->size() > 1 && text->ends_with('/')) text->pop_back();
     call.paths.push_back({std::move(*text), argument.goal, argument.start});
   }
-  call.on_descriptor = number == SYS_fstat || number == SYS_fstatfs ||
-                       (!call.paths.empty() && call.paths[0].text.empty());
+  call.on_descriptor = number == SYS_fstat || number == SYS_fstatfs || number == SYS_fchmod ||
+                       number == SYS_fchown || (!call.paths.empty() && call.paths[0].text.empty());
   const uint64_t flags = number == SYS_open     ? arguments[1]
                          : number == SYS_openat ? arguments[2]
                                                 : 0;
