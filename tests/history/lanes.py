@@ -6,11 +6,11 @@ import shutil
 from .foretold import Foretold
 from .outages import Ended, Overtaken, Restarted, Spool
 from .rig import Failed
-from .trials import (Archive, Bystander, Copied, Crowd, Handover, Killed, Leased, Lists, Litmus, Mapped, Order, Quota, Revoke,
-                     Sigkill, Sqlite, Synchronous, Temporary, Wal, Walls)
+from .trials import (Archive, Bystander, Copied, Crowd, Handover, Kept, Killed, Leased, Lists, Litmus, Mapped, Order, Quota,
+                     Revoke, Sigkill, Sqlite, Synchronous, Temporary, Wal, Walls)
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
-                                                   Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased,
+                                                   Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased, Kept,
                                                    Foretold, Overtaken, Ended, Spool, Copied, Restarted)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
 

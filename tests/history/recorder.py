@@ -17,7 +17,7 @@ LANES = (["order"], ["order", "copied"], ["crowd"], ["crowd"],
          ["sigkill", "order"], ["litmus"], ["litmus"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
          ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["handover"], ["quota", "order", "revoke", "order"],
          ["temporary"], ["foretold"], ["overtaken", "ended"], ["spool", "restarted"])
-HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased"])
+HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased", "kept"])
 
 
 def lanes_for(trials, harsh):

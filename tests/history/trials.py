@@ -514,6 +514,18 @@ class Wal(Trial):
             self.add(seat, self.mode(), self.actor(self.dice.choices([("put", table), ("put", table), ("get", table)], k=8), pace=0.1))
 
 
+class Kept(Trial):
+    """Programs on one mount take a lock again and again, so that it keeps the lock. Other machines then come for it, one by one."""
+
+    def plan(self):
+        lock = self.thing("lock", self.dice.choice(SHARE), "quiet/lock")
+        log = self.thing("log", self.dice.choice(SHARE), lock=lock, locking="fcntl")
+        seats = [seat for seat in self.seats(len(SEATS) + 1) if seat.client in LEASING][:3]
+        for turn, seat in enumerate(seats):
+            steps = [("bump", log, round(2.5 * turn + 0.05 * index, 4)) for index in range(8 if turn else 50)]
+            self.add(seat, self.mode() if turn else "plain", *(self.actor(steps, habits=["keep the lock open"]) for _ in range(2)))
+
+
 class Leased(Trial):
     """Readers keep looking into quiet folders, and so lease them. A writer beside the servers changes each folder once."""
 

@@ -21,7 +21,8 @@ def used(lab):
 def test_an_image_costs_only_what_has_been_written(lab, way):
     ahead(f"quota set {lab.folder} / 4MiB")
     sizes = run(lab.client("client", rtt="10ms"), way, """truncate -s 1T image
-        for at in 0 300 1000; do head -c 1M /dev/urandom | dd of=image bs=1M seek=$at conv=notrunc iflag=fullblock status=none; done
+        for at in 0 300 1000
+        do head -c 1M /dev/urandom | dd of=image bs=1M seek=$at conv=notrunc iflag=fullblock status=none; done
         du -B1 image | cut -f1; tar -Scf - image | wc -c
         fallocate -p -o 300M -l 1M image; df image >/dev/null; du -B1 image | cut -f1""")
     assert [int(size) // BLOCK for size in sizes.split()] == [48, 48, 32]

@@ -4,7 +4,6 @@ import os
 import pytest
 from harness import eventually
 from harness.stale import NEW, PAUSE, Stale
-from outsider_rig import python
 from test_shared_host import ALICE, EVE, Login
 from test_shared_host_kernel import host, session  # noqa: F401
 
@@ -82,7 +81,8 @@ def test_a_program_that_is_started_at_once_keeps_its_name(lab):
     office = lab.client("office")
     office.plain("mkdir bin")
     watch = Watch(office.start_plain, "bin")
-    runner = office.start_plain("for n in {1..20}; do until [ -x bin/$n ]; do :; done; bin/$n 0.1 & sleep 0.05; readlink /proc/$!/exe || :; done")
+    runner = office.start_plain("for n in {1..20}; do until [ -x bin/$n ]; do :; done;"
+                                "bin/$n 0.1 & sleep 0.05; readlink /proc/$!/exe || :; done")
     for number in range(1, 21):
         office.run(f"cp /bin/sleep new; mv new bin/{number}")
     assert "deleted" not in runner.finish().output

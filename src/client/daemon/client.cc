@@ -181,6 +181,11 @@ class Daemon final : public Client {
     });
   }
 
+  FormatVersion version_of(VolumeId volume) override {
+    return call<FormatVersion>(
+        [&](auto done) { done(engine_.stopped() ? 0 : engine_.router().link(volume).version()); });
+  }
+
   bool is_unknown(VolumeId volume) override {
     using namespace std::chrono_literals;
     const auto deadline = Clock::now() + 10s + 8 * std::chrono::nanoseconds(round_trip());
@@ -285,9 +290,7 @@ class Daemon final : public Client {
     AHEAD_TRY(reply);
     const auto& held = reply->conflict;
     if (!held) return std::optional<HeldLock>();
-    return std::optional(
-        HeldLock{uint32_t(held->exclusive ? F_WRLCK : F_RDLCK), held->offset, held->length,
-                 held->stream == stream ? std::optional(held->owner) : std::nullopt});
+    return std::optional(HeldLock::of(*held, stream));
   }
 
   std::optional<uint64_t> room_in(Ino ino) const override { return engine_.rooms().find(ino); }
@@ -418,6 +421,11 @@ class Daemon final : public Client {
 };
 
 }  // namespace
+
+HeldLock HeldLock::of(const Lock& lock, StreamId asker) {
+  return {uint32_t(lock.exclusive ? F_WRLCK : F_RDLCK), lock.offset, lock.length,
+          lock.stream == asker ? std::optional(lock.owner) : std::nullopt};
+}
 
 Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
   auto tls = config.guest ? Tls::create(config.guest->credentials) : Tls::load(config.credentials);

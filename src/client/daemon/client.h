@@ -24,6 +24,8 @@
 namespace ahead::client {
 
 struct HeldLock {
+  static HeldLock of(const Lock& lock, StreamId asker);
+
   uint32_t type = 0;  // F_RDLCK or F_WRLCK
   uint64_t offset = 0;
   uint64_t length = 0;
@@ -91,6 +93,8 @@ class Client {
   // Runs `call` on the client's own thread, unless that has stopped. It must not wait.
   virtual void after(std::chrono::nanoseconds delay, std::function<void()> call) = 0;
 
+  // Of the servers of that volume, when they were last heard from.
+  virtual FormatVersion version_of(VolumeId volume) = 0;
   // For a number that a user has given. Other calls wait for such a volume as in an outage.
   virtual bool is_unknown(VolumeId volume) = 0;
 

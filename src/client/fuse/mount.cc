@@ -32,6 +32,7 @@ fuse_lowlevel_ops all_operations() {
   add_name_operations(operations);
   add_attribute_operations(operations);
   add_file_operations(operations);
+  add_hole_operations(operations);
   add_folder_operations(operations);
   add_lock_operations(operations);
   add_xattr_operations(operations);

@@ -5,7 +5,6 @@
 
 #include "base/log.h"
 #include "client/fuse/request.h"
-#include "fs/holes.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -28,9 +27,10 @@ OpenInode::~OpenInode() {
   share_.client().release(ino_);
   budget_.refund(ino_, unsent_.bytes);
   note_loss(unsent_);
-  // It has locks only if the daemon is stopping. Their notes stay, so that the next one fences.
+  // Programs hold locks only if the daemon is stopping. Their notes stay, so that the next one
+  // fences.
   if (!stream_) return;
-  if (lock_owners_.empty()) {
+  if (lock_owners_.empty() && !kept_.is_held()) {
     share_.give_back(*stream_);
   } else {
     share_.client().close_stream(stream_->id);
@@ -179,6 +179,12 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
                         const Guards& guards) {
   if (end_of(write) > kMaxFileSize) return Error{EFBIG};
   Lock lock(mutex_);
+  // A write that is made under no lock must not be lost with a kept one in a long outage.
+  if (kept_.is_held() && lock_owners_.empty()) {
+    lock.unlock();
+    if (const Lock locking(locking_, std::try_to_lock); locking) give_back_kept_lock();
+    lock.lock();
+  }
   if (continues_call(write, call)) {
     AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));  // or the record would be torn
     // The budget may be full of writes that wait for another client's call, and that client's of
@@ -320,35 +326,6 @@ void OpenInode::cut_call_short() {
     if (!sent_.empty() && !(unsent_.writes.front().flags & Mutation::kContinues)) return;
   }
   send_unsent();
-}
-
-bool OpenInode::may_exceed_quota(const Write& write) {
-  const std::optional<uint64_t> room = share_.client().room_in(ino_);
-  if (!room) return false;
-  const Result<Inode> saved = share_.inode(ino_);
-  if (!saved) return false;
-  const uint64_t end = write.append ? saved->size + write.data.size() : end_of(write);
-  if (end <= saved->size && saved->hole_blocks == 0) return false;
-  uint64_t needed = std::max(end, saved->size) - saved->size;
-  // The whole of a removed file is held against what is left.
-  if (saved->links == 0) needed += allocated_bytes(*saved);
-  if (const Lock lock(mutex_); saved->hole_blocks > 0) {  // a write may fill a block at either end
-    size_t writes = 1 + unsent_.writes.size();
-    for (const Parcel& parcel : sent_) writes += parcel.writes.size();
-    needed += write.data.size() + writes * 2 * kBlockBytes;
-  }
-  return needed + budget_.spent() + kQuotaUnitBytes > *room;
-}
-
-// A shell's `echo >file` takes no notice of an error from close, so EDQUOT should come from the
-// write itself. Returns whether this one must wait for its verdict. It then has a batch to itself,
-// since the writes before it have been reported as made.
-bool OpenInode::drain_if_near_quota(const Write& write) {
-  if (!may_exceed_quota(write)) return false;
-  Lock lock(mutex_);
-  drain(lock);
-  lock.unlock();
-  return may_exceed_quota(write);
 }
 
 void OpenInode::await_the_rest() {
@@ -568,6 +545,7 @@ void OpenInode::lose_stream() {
   share_.client().close_stream(std::exchange(stream_, std::nullopt)->id);
   budget_.refund(ino_, std::exchange(unsent_, {}).bytes);
   call_ = {};
+  kept_.end();
   fenced_ = !lock_owners_.empty();
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "client/fuse/dentry_tracker.h"
+#include "client/fuse/kept_lock.h"
 #include "client/fuse/kernel_size.h"
 #include "client/fuse/share.h"
 #include "client/fuse/stale_pages.h"
@@ -224,6 +225,12 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
                            const std::function<void()>& if_passed = {}, Expires expires = {},
                            bool follows_writes = false);
   Status unlock(const Mutation& request);
+  bool is_leased();
+  // These three need locking_. The first gives the kept lock back unless it returns true.
+  bool keep_lock_for(const Mutation& request, bool is_guarded);
+  bool renew_kept_lock(const Mutation& request);
+  void give_back_kept_lock();
+  void give_back_unless_renewed(Time term_end);
   Announcement announce_release_if(const std::function<bool(LockOwner, HandleId)>& is_released);
 
   Share& share_;
@@ -266,6 +273,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   std::optional<std::shared_ptr<void>> loss_note_;  // see Client::note_lossy_file
   Place place_;
   bool was_over_quota_ = false;  // the awaited parcel
+  KeptLock kept_;
   std::map<LockOwner, HandleId> lock_owners_;
   std::optional<std::pair<LockOwner, HandleId>> asking_;  // whose LockTurn it is
   int announced_releases_ = 0;

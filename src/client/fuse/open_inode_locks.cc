@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "client/daemon/leases.h"
 #include "client/fuse/open_inode.h"
 
 namespace ahead::client::mount {
@@ -54,6 +55,17 @@ Status OpenInode::lock(const LockTurn&, const Mutation& request, HandleId throug
                        const Guards& guards) {
   if (request.mode == F_UNLCK) return unlock(request);
   drain();
+  const auto note_taken = [&] {
+    lock_owners_[owner_of(request)] = through;
+    share_.client().held_locks().add(ino_, stream_->id);
+  };
+  if (keep_lock_for(request, !guards.empty())) {
+    const Lock lock(mutex_);
+    if (!kept_.is_held()) return Error{EIO};
+    if (!kept_.grant(request)) return Error{EAGAIN};
+    fresh_at_ = Clock::now();
+    return note_taken(), Status();
+  }
   const Result<Inode> inode = share_.inode(ino_);
   AHEAD_TRY(inode);
   // A guess that the cache is up to date usually saves asking afterwards.
@@ -61,10 +73,7 @@ Status OpenInode::lock(const LockTurn&, const Mutation& request, HandleId throug
     StepWriter steps;
     if (guessing) steps.add(guess_about(*inode, Aspect::attributes));
     steps.add(request);
-    const Result<Verdict> verdict = exchange(std::move(steps), guards, [&] {
-      lock_owners_[owner_of(request)] = through;
-      share_.client().held_locks().add(ino_, stream_->id);
-    });
+    const Result<Verdict> verdict = exchange(std::move(steps), guards, note_taken);
     AHEAD_TRY(verdict);
     if (passed(*verdict)) {
       if (!guessing) AHEAD_TRY(share_.inode(ino_, true));
@@ -83,9 +92,15 @@ Status OpenInode::unlock(const Mutation& request) {
     if (request.offset == 0 && request.length == 0) lock_owners_.erase(owner);
     if (!lock_owners_.contains({owner.id, false})) lock_processes_.erase(owner.id);
     if (lock_owners_.empty()) share_.client().held_locks().remove(ino_);
+    if (lock_owners_.empty() && !owner.flock) kept_.note_release(boot_time());
     fenced_ &= !lock_owners_.empty();
     changed_.notify_all();
   };
+  drain();
+  if (keep_lock_for(request, false)) {
+    const Lock lock(mutex_);
+    if (kept_.is_held() && kept_.grant(request)) return forget(), Status();
+  }
   StepWriter steps;
   steps.add(request);
   const Result<Verdict> verdict = exchange(std::move(steps), {}, forget);
@@ -95,7 +110,82 @@ Status OpenInode::unlock(const Mutation& request) {
   return Error{EIO};
 }
 
+bool OpenInode::is_leased() {
+  Inode file;
+  if (!share_.cache().find_inode(ino_, file)) return false;
+  const Guess guess = guess_about(file, Aspect::attributes);
+  return share_.client().is_leased({&guess, 1});
+}
+
+// Only the servers can tell whether a lock that guards the taker has been lost.
+bool OpenInode::keep_lock_for(const Mutation& request, bool is_guarded) {
+  Lock lock(mutex_);
+  const Time now = boot_time();
+  const bool is_wanted = !is_guarded && kept_.suits(request) &&
+                         (kept_.is_held() || (lock_owners_.empty() && kept_.is_worth_taking(now)));
+  const bool is_covered = kept_.covers(request, now);
+  lock.unlock();
+  if (is_wanted && is_leased() && (is_covered || (renew_kept_lock(request) && is_leased())))
+    return true;
+  give_back_kept_lock();
+  return false;
+}
+
+bool OpenInode::renew_kept_lock(const Mutation& request) {
+  if (share_.client().version_of(volume_of(ino_)) < kKeptLocksVersion) return false;
+  Lock lock(mutex_);
+  const Mutation renewal = kept_.renewal(request);
+  lock.unlock();
+  StepWriter steps;
+  steps.add(renewal);
+  const Time asked_at = boot_time();
+  const Result<Verdict> verdict =
+      exchange(std::move(steps), {}, [&] { kept_.note_renewed(renewal, asked_at); });
+  lock.lock();
+  if (!verdict || !passed(*verdict) || !kept_.covers(request, boot_time()))
+    return kept_.note_refused(boot_time()), false;
+  give_back_unless_renewed(kept_.term_end());
+  return true;
+}
+
+void OpenInode::give_back_unless_renewed(Time term_end) {
+  constexpr Time kGrace = 30 * kMillisecond;  // in which a program that is busy asks again
+  const std::chrono::nanoseconds delay(term_end + kGrace - boot_time());
+  share_.client().after(delay, [weak = weak_from_this(), term_end] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->budget_.count_batches(+1);  // so that the daemon waits for it as it stops
+    start_when_possible(self->share_.client(), [self, term_end] {
+      const Lock locking(self->locking_);
+      if (Lock lock(self->mutex_); self->kept_.term_end() == term_end) {
+        lock.unlock();
+        self->give_back_kept_lock();
+      }
+      self->budget_.count_batches(-1);
+    });
+  });
+}
+
+void OpenInode::give_back_kept_lock() {
+  Lock lock(mutex_);
+  if (!kept_.is_held()) return;
+  StepWriter steps = kept_.giving_back(ino_);
+  lock.unlock();
+  const Result<Verdict> verdict = exchange(std::move(steps), {}, [this] { kept_.end(); });
+  if (verdict && !passed(*verdict)) lose_locks();
+}
+
 Result<std::optional<HeldLock>> OpenInode::test_lock(const Mutation& request) {
+  const Lock locking(locking_);
+  const bool is_kept = [this] {
+    const Lock lock(mutex_);
+    return kept_.is_held();
+  }();
+  if (is_kept && keep_lock_for(request, false)) {
+    const Lock lock(mutex_);
+    const auto held = kept_.conflict_with(request);
+    return held ? std::optional(HeldLock::of(*held, held->stream)) : std::nullopt;
+  }
   const Lock turn(turn_);
   Lock lock(mutex_);
   AHEAD_TRY(need_stream(lock));

@@ -10,6 +10,7 @@
 
 #include "base/limits.h"
 #include "client/fuse/nodes.h"
+#include "client/fuse/share.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -17,16 +18,6 @@ namespace {
 // If the kernel has forgotten the private folder, the keeper's open needs the lock on the root,
 // which the very request that waits for it may hold.
 constexpr std::chrono::seconds kPatienceForOpen(2);
-
-// Jobs' checkpoints may have used up RLIMIT_NPROC for a moment.
-void start_when_possible(Client& client, const std::function<void()>& work) {
-  try {
-    std::thread(work).detach();
-  } catch (const std::system_error&) {
-    client.after(std::chrono::milliseconds(100),
-                 [&client, work] { start_when_possible(client, work); });
-  }
-}
 
 }  // namespace
 

@@ -6,6 +6,16 @@
 
 namespace ahead::client::mount {
 
+// Jobs' checkpoints may have used up RLIMIT_NPROC for a moment.
+void start_when_possible(Client& client, const std::function<void()>& work) {
+  try {
+    std::thread(work).detach();
+  } catch (const std::system_error&) {
+    client.after(std::chrono::milliseconds(100),
+                 [&client, work] { start_when_possible(client, work); });
+  }
+}
+
 Result<Inode> Share::inode(Ino ino, bool fresh) {
   for (Inode inode;; fresh = false) {
     if (!fresh && cache_.find_inode(ino, inode)) return inode;

@@ -54,6 +54,9 @@ using SendChange = std::function<Result<Verdict>(const Expires& expires)>;
 // Calls it until the batch has arrived in time: see Request::deliver.
 using DeliverChange = std::function<Result<Verdict>(const SendChange&)>;
 
+// On a thread of its own.
+void start_when_possible(Client& client, const std::function<void()>& work);
+
 class Share {
  public:
   explicit Share(Client& client) : client_(client), cache_(client.cache()), user_(client.user()) {}

@@ -10,6 +10,7 @@ constexpr Time kWaitThatEarnsATurn = kSecond;
 // A job asks again after half a second and a round trip.
 constexpr Time kPatienceForWaiter = 2 * kSecond;
 constexpr Time kLongestClose = 3 * kSecond;
+constexpr Time kLongestRecall = 3 * kSecond, kRestAfterRecall = 10 * kSecond;
 
 bool is_same_owner(const Lock& a, const Lock& b) {
   return a.stream == b.stream && a.owner == b.owner && a.flock == b.flock;
@@ -33,11 +34,27 @@ void LockTurns::note_waiter(Ino file, const Lock& wanted) {
   if (turns->waiters.size() < kMaxLockTurnsOfFile) turns->waiters.push_back({wanted, now_, now_});
 }
 
+bool LockTurns::recall(Ino file) {
+  Turns* const turns = turns_for(file);
+  if (!turns) return false;
+  if (std::exchange(turns->contended_until, now_ + kRestAfterRecall) <= now_)
+    turns->recalled_at = now_;
+  return now_ < turns->recalled_at + kLongestRecall;
+}
+
+bool LockTurns::may_be_kept(Ino file) const {
+  const auto found = files_.find(file);
+  if (found == files_.end()) return files_.size() < kMaxFilesWithLockTurns / 2;
+  return found->second.waiters.empty() && found->second.contended_until <= now_;
+}
+
 int LockTurns::refuse(const Mutation& request, const Lock& wanted, const Lock& held) {
+  if (is_kept(wanted)) return EAGAIN;  // two keepers must not wait for each other
+  if (is_kept(held) && recall(request.ino)) return LongWrites::kDeferred;
   if (request.has(Mutation::kWaits)) return note_waiter(request.ino, wanted), EAGAIN;
   const auto found = files_.find(request.ino);
   if (found == files_.end() || held.stream == wanted.stream) return EAGAIN;
-  auto& [waiters, closing_until, deferred_until] = found->second;
+  auto& [waiters, closing_until, deferred_until, recalled_at, contended_until] = found->second;
   const auto closing = closing_until.find(held.stream);
   if (closing == closing_until.end() || closing->second <= now_) return EAGAIN;
   if (deferred_until.size() >= kMaxLockTurnsOfFile && !deferred_until.contains(wanted.stream))
@@ -85,12 +102,12 @@ void LockTurns::tick(Time now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSecond / 10;
   absl::erase_if(files_, [&](auto& file) {
-    auto& [waiters, closing_until, deferred_until] = file.second;
+    auto& [waiters, closing_until, deferred_until, recalled_at, contended_until] = file.second;
     std::erase_if(waiters,
                   [&](const Waiter& one) { return now - one.last_asked > kPatienceForWaiter; });
     absl::erase_if(closing_until, [&](const auto& one) { return one.second <= now; });
     if (closing_until.empty()) deferred_until.clear();
-    return waiters.empty() && closing_until.empty();
+    return waiters.empty() && closing_until.empty() && contended_until <= now;
   });
 }
 

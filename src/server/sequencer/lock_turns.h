@@ -9,11 +9,14 @@
 // A flock ends with its file's last close, of which the kernel tells the mount only after `close`
 // has returned. But it waits for the mount at every close, and the mount then says that the lock
 // may be ending. For a moment, one who would be refused it for good is deferred instead.
+//
+// One who meets a kept lock is deferred likewise. That recalls the lock: its keeper has to renew it
+// several times a second, and is refused for as long as others have lately wanted the file.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "server/sequencer/locks.h"
+#include "wire/protocol/locks.h"
 
 namespace ahead::server {
 
@@ -21,6 +24,9 @@ class LockTurns {
  public:
   // `held` is in the way of `wanted`. Returns EAGAIN or LongWrites::kDeferred.
   int refuse(const Mutation& request, const Lock& wanted, const Lock& held);
+  // A kept lock is in the way. False once its keeper should long have given it back.
+  bool recall(Ino file);
+  bool may_be_kept(Ino file) const;
   // Nothing in `locks` is in the way. If this is true, the request is refused all the same.
   bool is_anothers_turn(const Mutation& request, const Lock& wanted,
                         const std::vector<Lock>& locks);
@@ -37,6 +43,7 @@ class LockTurns {
     std::vector<Waiter> waiters;  // the first has waited longest
     absl::flat_hash_map<StreamId, Time> closing_until;
     absl::flat_hash_map<StreamId, Time> deferred_until;  // however many closes follow
+    Time recalled_at = 0, contended_until = 0;
   };
 
   Turns* turns_for(Ino file);

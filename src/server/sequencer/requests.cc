@@ -1,8 +1,8 @@
 // The requests that only the sequencer can answer. Batches are in sequencer.cc.
 #include "server/sequencer/corrections.h"
-#include "server/sequencer/locks.h"
 #include "server/sequencer/sequencer.h"
 #include "server/sequencer/volume_orders.h"
+#include "wire/protocol/locks.h"
 
 namespace ahead::server {
 namespace {
@@ -25,6 +25,18 @@ bool Sequencer::answers(const Request& request) {
          std::holds_alternative<LeaseInos>(request.question) ||
          std::holds_alternative<ManageVolumes>(request.question) ||
          std::holds_alternative<Revoke>(request.question) || is_roots_order(request.question);
+}
+
+void Sequencer::answer_request(const std::shared_ptr<Caller>& caller, const Request& request,
+                               Respond respond) {
+  Reply reply = reply_to(*caller, request);
+  if (!std::holds_alternative<TestLock>(request.question) || reply.error != LongWrites::kDeferred)
+    return void(answer(*caller, std::move(respond), std::move(reply)));
+  constexpr std::chrono::milliseconds kPauseForKeptLock(50);
+  reservations_.set_alarm(reservations_.now() + kPauseForKeptLock, [=, this] {
+    state_.reset_budget();
+    if (caller->current) answer_request(caller, request, respond);
+  });
 }
 
 Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
@@ -136,6 +148,8 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
   const LocksRow* const held = state_.find(locks_key(test.ino));
   std::optional<Lock> conflict =
       held ? find_lowest_conflict(held->locks, test.wanted) : std::nullopt;
+  if (conflict && is_kept(*conflict))
+    return {.id = id, .error = lock_turns_.recall(test.ino) ? LongWrites::kDeferred : ENOLCK};
   if (conflict && keeps_file_to_its_machine(*conflict)) {
     const StreamRow* const holder = state_.find(stream_key(conflict->stream));
     conflict->exclusive |= holder && holder->session != caller.session;

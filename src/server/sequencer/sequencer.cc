@@ -4,9 +4,9 @@
 #include "server/sequencer/append_ends.h"
 #include "server/sequencer/corrections.h"
 #include "server/sequencer/expiry.h"
-#include "server/sequencer/locks.h"
 #include "server/sequencer/transaction.h"
 #include "server/sequencer/volume_orders.h"
+#include "wire/protocol/locks.h"
 
 namespace ahead::server {
 namespace {
@@ -177,7 +177,7 @@ Sequencer::Progress Sequencer::try_message(const std::shared_ptr<Caller>& caller
     warnings_.note_judged(*caller, *batch);
     tell_successors(batch->stream);
   } else if (const auto* request = std::get_if<Request>(&message)) {
-    answer(*caller, std::move(respond), reply_to(*caller, *request));
+    answer_request(caller, *request, std::move(respond));
   } else if (const auto* leases = std::get_if<KeepLeases>(&message)) {
     read_leases_.handle(caller, *leases, respond);
   } else if (const auto* wish = std::get_if<AskWarnings>(&message)) {

@@ -205,6 +205,8 @@ class Sequencer {
   std::optional<Date> clock_for(const Caller& caller) const;
   Status try_when_admitted(Caller& caller, const Batch& batch, Judgement& judgement,
                            Attempt& attempt);
+  void answer_request(const std::shared_ptr<Caller>& caller, const Request& request,
+                      Respond respond);
   Reply reply_to(const Caller& caller, const Request& request);
   // An order about quotas or snapshots. Returns 0 or an errno.
   int carry_out(const Request::Question& question);

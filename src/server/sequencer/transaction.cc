@@ -7,8 +7,8 @@
 
 #include "fs/blocks.h"
 #include "fs/holes.h"
-#include "server/sequencer/locks.h"
 #include "server/sequencer/number_leases.h"
+#include "wire/protocol/locks.h"
 #include "wire/protocol/steps.h"
 #include "wire/protocol/xattrs.h"
 
@@ -183,7 +183,7 @@ int Transaction::make(const Mutation& proposed) {
   Plan planned;
   // A user who has lost access to a file can still let go of their locks on it.
   if (proposed.verb == Verb::lock &&
-      (proposed.mode == F_UNLCK || proposed.mode == Mutation::kTakeOver))
+      (proposed.mode == F_UNLCK || proposed.mode == Mutation::kTakeOver || was_kept(proposed)))
     return lock(proposed);
   const int refusal = plan(*this, user_, proposed, planned);
   // One who may not even search the folder learns nothing, and must not slow down those who may.
@@ -336,6 +336,14 @@ int Transaction::take_over_locks(const Mutation& mutation, std::vector<Lock>& lo
   return 0;
 }
 
+// A keeper that gives its lock back takes nothing new, and so needs no rights for the part that
+// stays.
+bool Transaction::was_kept(const Mutation& request) const {
+  return given_back_ && given_back_->first == request.ino && request.flags == 0 &&
+         request.owner != kKeeper &&
+         (request.mode == F_RDLCK || (request.mode == F_WRLCK && given_back_->second));
+}
+
 int Transaction::lock(const Mutation& mutation) {
   const Lock wanted = lock_of(session_, batch_.stream, mutation);
   auto& row = state_.change(locks_key(mutation.ino));
@@ -348,6 +356,10 @@ int Transaction::lock(const Mutation& mutation) {
   if (takes_over) {
     if (const int error = take_over_locks(mutation, locks)) return error;
   } else if (mutation.mode == F_UNLCK) {
+    for (const Lock& held : is_kept(wanted) ? std::span(locks) : std::span<Lock>()) {
+      if (is_kept(held) && held.stream == batch_.stream && held.offset == 0 && held.length == 0)
+        given_back_ = {mutation.ino, held.exclusive};
+    }
     unlock(locks, wanted);
     lock_turns_.note_unlock(mutation.ino, wanted);
   } else if (mutation.has(Mutation::kClosing)) {
@@ -355,7 +367,8 @@ int Transaction::lock(const Mutation& mutation) {
   } else if (const std::optional<Lock> held = find_conflict(locks, wanted)) {
     obstacle_ = {mutation.ino, held->stream};
     return lock_turns_.refuse(mutation, wanted, *held);
-  } else if (lock_turns_.is_anothers_turn(mutation, wanted, locks)) {
+  } else if (lock_turns_.is_anothers_turn(mutation, wanted, locks) ||
+             (is_kept(wanted) && !lock_turns_.may_be_kept(mutation.ino))) {
     return EAGAIN;
   } else if (!mutation.has(Mutation::kOnlyTests)) {
     add_lock(locks, wanted);

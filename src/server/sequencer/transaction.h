@@ -84,6 +84,7 @@ class Transaction final : private View {
   int check_original(const Mutation& mutation);
   void inherit(InodeRow& created, AccessLists lists);
   void copy(const InodeRow& original, Ino ino);
+  bool was_kept(const Mutation& request) const;
   int lock(const Mutation& mutation);
   int take_over_locks(const Mutation& mutation, std::vector<Lock>& locks);
   void touch(const Touch& touch, const Mutation& mutation);
@@ -117,6 +118,7 @@ class Transaction final : private View {
   Drafts drafts_;
   absl::btree_map<std::pair<Ino, std::string_view>, NameRow> names_;
   absl::btree_map<Ino, bool> locked_;
+  std::optional<std::pair<Ino, bool>> given_back_;  // a kept lock, and whether it was exclusive
   size_t newly_locked_ = 0;
   std::vector<Ino> changed_walls_;  // folders whose mode, owner or place has changed
   LeasedChanges leased_changes_;

@@ -1,10 +1,10 @@
-#include "server/sequencer/locks.h"
+#include "wire/protocol/locks.h"
 
 #include <fcntl.h>
 
 #include <algorithm>
 
-namespace ahead::server {
+namespace ahead::inline wire {
 namespace {
 
 uint64_t end_of(const Lock& lock) {
@@ -116,4 +116,4 @@ int change_owner(std::vector<Lock>& locks, const Lock& from, const Lock& to) {
   return 0;
 }
 
-}  // namespace ahead::server
+}  // namespace ahead::inline wire

@@ -7,7 +7,14 @@
 #include "fs/mutation.h"
 #include "wire/protocol/messages.h"
 
-namespace ahead::server {
+namespace ahead::inline wire {
+
+// From this version on, a mount may keep a lock on a whole file under this owner, and grant its
+// programs' locks itself: see client/fuse/kept_lock.h. Nobody is refused for it. They wait until it
+// has been exchanged for the locks that those programs hold.
+inline constexpr FormatVersion kKeptLocksVersion = 10;
+inline constexpr uint64_t kKeeper = UINT64_MAX;
+inline bool is_kept(const Lock& lock) { return lock.owner == kKeeper && !lock.flock; }
 
 Lock lock_of(SessionId session, StreamId stream, const Mutation& mutation);
 
@@ -29,4 +36,4 @@ void add_lock(std::vector<Lock>& locks, Lock lock);
 // has locks already.
 int change_owner(std::vector<Lock>& locks, const Lock& from, const Lock& to);
 
-}  // namespace ahead::server
+}  // namespace ahead::inline wire

@@ -1,0 +1,75 @@
+// The calls that make and find the holes of a sparse file.
+#include <fcntl.h>
+
+#include "client/fuse/operations.h"
+#include "fs/blocks.h"
+#include "fs/content/walk.h"
+
+namespace ahead::client::mount {
+namespace {
+
+// Holes are free and nothing is ever reserved, so to allocate is only to make the file long enough.
+Status allocate(Request& request, fuse_ino_t node, int mode, off_t offset, off_t length,
+                fuse_file_info*) {
+  constexpr int kZeroes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if (mode & ~(kZeroes | FALLOC_FL_KEEP_SIZE)) return Error{EOPNOTSUPP};
+  if (request.is_self_access()) return {};  // an echo
+  const Ino ino = ino_of(node);
+  const uint64_t start = offset, count = length;
+  std::vector<Mutation> changes;
+  if (mode & kZeroes) {
+    changes.push_back({.verb = Verb::zero, .ino = ino, .offset = start, .length = count});
+  }
+  if (!(mode & FALLOC_FL_KEEP_SIZE)) {
+    changes.push_back({.verb = Verb::write, .ino = ino, .offset = start + count});
+  }
+  return changes.empty() ? Status{} : change_bytes(request, ino, std::move(changes));
+}
+
+// Holes are whole blocks of zeros, however they were written.
+Result<uint64_t> find_edge(Client& client, const Inode& file, uint64_t offset, int whence) {
+  if (offset >= file.size) return Error{ENXIO};
+  TreeWalk walk(file.content, file.size, offset);
+  while (const std::optional<TreeNode> node = walk.next()) {
+    const uint64_t start = std::max(offset, node->offset);
+    if (whence == SEEK_HOLE && start > offset) break;
+    if (node->height > 0) {
+      const Result<std::string> index = client.chunk(file, node->hash, start);
+      AHEAD_TRY(index);
+      walk.enter(*node, *index);
+    } else if (whence == SEEK_DATA) {
+      return start;
+    } else {
+      offset = std::min(file.size, node->offset + kBlockBytes);
+    }
+  }
+  if (whence == SEEK_DATA) return Error{ENXIO};
+  return offset;
+}
+
+Status seek(Request& request, fuse_ino_t node, off_t offset, int whence, fuse_file_info*) {
+  Share& share = request.mount.share;
+  // Any part of a file may be called data.
+  const bool knows_holes = bool(request.mount.page_keeper.write_back(ino_of(node)));
+  request.mount.handles.drain(ino_of(node));
+  for (;;) {
+    const Result<Inode> file = share.inode(ino_of(node));
+    AHEAD_TRY(file);
+    const Result<uint64_t> edge = knows_holes || uint64_t(offset) >= file->size
+                                      ? find_edge(share.client(), *file, offset, whence)
+                                      : Result<uint64_t>(whence == SEEK_DATA ? offset : file->size);
+    if (!edge && edge.error().code == ESTALE) continue;
+    AHEAD_TRY(edge);
+    request.reply(fuse_reply_lseek, *edge);
+    return {};
+  }
+}
+
+}  // namespace
+
+void add_hole_operations(fuse_lowlevel_ops& operations) {
+  operations.lseek = serve<seek>;
+  operations.fallocate = serve<allocate>;
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,36 @@
+// Which writes must wait for their verdict, because they may not fit in a quota.
+#include "client/fuse/open_inode.h"
+#include "fs/holes.h"
+
+namespace ahead::client::mount {
+
+bool OpenInode::may_exceed_quota(const Write& write) {
+  const std::optional<uint64_t> room = share_.client().room_in(ino_);
+  if (!room) return false;
+  const Result<Inode> saved = share_.inode(ino_);
+  if (!saved) return false;
+  const uint64_t end = (write.append ? saved->size : write.offset) + write.data.size();
+  if (end <= saved->size && saved->hole_blocks == 0) return false;
+  uint64_t needed = std::max(end, saved->size) - saved->size;
+  // The whole of a removed file is held against what is left.
+  if (saved->links == 0) needed += allocated_bytes(*saved);
+  if (const Lock lock(mutex_); saved->hole_blocks > 0) {  // a write may fill a block at either end
+    size_t writes = 1 + unsent_.writes.size();
+    for (const Parcel& parcel : sent_) writes += parcel.writes.size();
+    needed += write.data.size() + writes * 2 * kBlockBytes;
+  }
+  return needed + budget_.spent() + kQuotaUnitBytes > *room;
+}
+
+// A shell's `echo >file` takes no notice of an error from close, so EDQUOT should come from the
+// write itself. Returns whether this one must wait for its verdict. It then has a batch to itself,
+// since the writes before it have been reported as made.
+bool OpenInode::drain_if_near_quota(const Write& write) {
+  if (!may_exceed_quota(write)) return false;
+  Lock lock(mutex_);
+  drain(lock);
+  lock.unlock();
+  return may_exceed_quota(write);
+}
+
+}  // namespace ahead::client::mount

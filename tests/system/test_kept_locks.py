@@ -1,0 +1,107 @@
+"""A mount keeps a lock that its programs take again and again, and no colleague can tell."""
+import subprocess
+
+import pytest
+from harness import PYTHON, eventually
+from order_rig import metric
+from outsider_rig import python
+from test_shared_host_kernel import ANSWER
+
+pytestmark = pytest.mark.lab(leases=True)
+
+# Locks and unlocks byte 0 without a pause, and between two turns evaluates each line that it is given.
+KEEPER = python("""import errno, fcntl, os, select
+file, turns = os.open("d/db", os.O_RDWR), 0
+while True:
+    try: fcntl.lockf(file, fcntl.LOCK_EX, 1), fcntl.lockf(file, fcntl.LOCK_UN, "holds" in globals())
+    except OSError as error: raise SystemExit(print(errno.errorcode[error.errno]))
+    turns += 1
+    if select.select([0], [], [], 0)[0]: print(eval(input()))""")
+TAKE = "fcntl.lockf(os.open('d/db', os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, {})"
+FROM_BYTE_1 = "bytes((ctypes.c_long * 4)(fcntl.F_WRLCK, 1, 0))"
+TEST = f"memoryview(fcntl.fcntl(os.open('d/db', 2), fcntl.F_GETLK, {FROM_BYTE_1})).cast('q').tolist()[:3]"
+
+
+def asker(program):
+    return lambda expression: (program.tell(expression + "\n"), program.read_line().strip())[1]
+
+
+def keeper(lab, **options):
+    """Returns once it has made several turns without a word to the servers."""
+    office = lab.client("office", rtt="10ms", **options)
+    program = office.start_plain(KEEPER, stdin=subprocess.PIPE)
+    ask = asker(program)
+
+    def is_kept():
+        batches, turns = metric(lab, "batches_passed_total"), int(ask("turns"))
+        return [int(ask("turns")) for _ in range(3)][-1] >= turns + 3 and metric(lab, "batches_passed_total") == batches
+    eventually(is_kept)
+    return office, program, ask
+
+
+@pytest.fixture
+def farm(lab):
+    client = lab.client("farm", user="0:0")
+    client.plain("umask 0; mkdir d; echo old >d/db")
+    return client
+
+
+def colleague(start, *flags):
+    return asker(start(f"{PYTHON} -uc '{ANSWER}'", *flags, stdin=subprocess.PIPE))
+
+
+@pytest.mark.parametrize("way", ["start_plain", "start", "start --chaos 20"])
+@pytest.mark.parametrize("call, answer", [(TAKE.format(5), "None"), (TAKE.format(7), "EAGAIN"), (TEST, "[1, 7, 2]")],
+                         ids=["free", "held", "test"])
+def test_a_colleague_meets_just_the_locks_that_programs_hold(lab, farm, way, call, answer):
+    other = colleague(getattr(farm, way.split()[0]), *way.split()[1:])
+    *_, ask = keeper(lab)
+    ask("(holds := fcntl.lockf(file, fcntl.LOCK_EX, 2, 7))")
+    assert other(call) == answer
+
+
+def test_programs_on_the_keepers_mount_exclude_each_other(lab, farm):
+    office, _, ask = keeper(lab)
+    other = colleague(office.start_plain)
+    ask("(holds := fcntl.lockf(file, fcntl.LOCK_EX, 2, 7))")
+    assert [other(TEST), other(TAKE.format(7)), other(TAKE.format(5))] == ["[1, 7, 2]", "EAGAIN", "None"]
+
+
+def test_a_lock_shows_the_write_of_a_colleague_who_takes_none(lab, farm):
+    *_, ask = keeper(lab)
+    read = "(fcntl.lockf(file, fcntl.LOCK_SH, 1), os.pread(file, 3, 0))[1]"
+    assert ask(read) == "b'old'"
+    (farm.mount / "d/db").write_text("new")
+    assert ask(read) == "b'new'"
+
+
+def test_a_keeper_who_is_shut_out_gets_no_further_lock(lab, farm):
+    _, program, _ = keeper(lab, user="7001:7001")
+    farm.plain("chmod 700 d")
+    program.tell("turns\nturns\n")
+    assert program.finish().output.split()[-1] == "ESTALE"
+
+
+@pytest.mark.lab(leases=True, settings=['lock_lease = "2s"'])
+def test_a_keeper_that_is_cut_off_grants_nothing_once_a_colleague_has_the_lock(lab, farm):
+    office, _, ask = keeper(lab)
+    mine, other = colleague(office.start_plain), colleague(farm.start_plain)
+    mine("(file := os.open('d/db', os.O_RDWR))")
+    office.link("--cut")
+    assert other("fcntl.lockf(os.open('d/db', os.O_RDWR), fcntl.LOCK_EX, 1, 5)") == "None"
+    office.link("--heal")
+    assert mine("fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 5)") in ("EAGAIN", "EIO")
+
+
+def test_machines_that_count_in_bursts_lose_no_step(lab, farm):
+    counter = python("""import fcntl, os, random, time
+for name in range(6):
+    file = os.open(f"d/{name}/count", os.O_RDWR)
+    time.sleep(random.random() / 2)
+    for _ in range(40):
+        fcntl.lockf(file, fcntl.LOCK_EX), os.pwrite(file, b"%d" % (int(os.pread(file, 9, 0)) + 1), 0)
+        fcntl.lockf(file, fcntl.LOCK_UN)""")
+    farm.plain("for n in {0..5}; do mkdir d/$n; printf 0 >d/$n/count; chmod 666 d/$n/count; done")
+    for program in [lab.client(name, rtt="2ms").start_plain(counter) for name in ("one", "two")]:
+        program.finish()
+    assert farm.plain("cat d/*/count").output == "80" * 6
