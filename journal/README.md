@@ -151,3 +151,5 @@ three entries below are the place to start.
 | [sparse-files](sparse-files.md) | Who counts a sparse file's holes, and what inode numbers does a 32-bit tool see? |
 | [mapped-installed-files](mapped-installed-files.md) | Why did rustc wait after every guess? |
 | [looks-at-cgroups](looks-at-cgroups.md) | How does a look at `/proc/self/cgroup` run ahead, and why does `/proc/meminfo` not? |
+| [watchers](watchers.md) | How does inotify come to hear of a change that never passed through the kernel? |
+| [plain-mount-floor](plain-mount-floor.md) | Which round trips of `tar` and SQLite on the plain mount can go, with no answer changed? |

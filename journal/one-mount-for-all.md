@@ -54,3 +54,14 @@ A second reading rejected that. The argument was made for a mount for each user,
 and POSIX asks for that. Nor is it impossible: one node for both is exact, at the price of that hole. So host5 has its entry and its expected failure again. It accepted host2's fix.
 
 **Tests.** `tests/system/test_shared_host_kernel.py`: `test_a_fifo_that_is_open_to_a_user_at_one_end_...` and `test_a_store_shows_in_another_users_mapping_once_it_is_synced_...`.
+
+## A third look
+
+These were reasoned from the kernel's behaviour, and not built. Both bugs keep their marks.
+
+- **host1: the kernel's checks, with attributes that `stat` never shows.** The race above has a cure, since a reply can be given to its caller and kept from the inode ([inode numbers](sparse-files.md#inode-numbers)). But the kernel refuses `fchown` to a group
+  that was joined since the login before it sends anything, so P89 still breaks.
+- **host1: a second node for the folder, only for a non-lister who would keep hold of it.** The name changes hands less often, but her own `getcwd` there then fails for good, and any user can unmount what is below.
+- **host1: a BPF program on the `path_notify` hook** would be exact. It needs a security module that is switched on at boot, and runs for the whole machine.
+- **host5** needs one inode for both users, since a futex is known by its inode and a store makes no request. `test_an_old_mapping_shows_nothing_of_a_file_that_its_owner_had_open_all_along` needs two, for the same
+  mappings, made while both had every right, since the kernel cannot take a page from one user alone. No FUSE daemon can pass both. We keep the wall.

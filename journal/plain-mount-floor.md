@@ -1,0 +1,32 @@
+# Fewer round trips on the plain mount
+
+Seconds at 60 ms with leases, on a busy machine. The issue's figures for the old release were five round trips a file, and 85 s.
+
+| | Now |
+|---|---|
+| `tar xf` of 50 files, as root | 7.0, which is 2.3 round trips a file with the folders |
+| `svn status` of 100 folders | 3.6 |
+
+## A new file
+
+`tar` makes a file, writes it, sets its times, owner and mode, and closes it. The plan was to put all of that off until the `close`. But a colleague who opens the file after `fchmod` has returned must meet the new mode.
+So only times are put off, with a `fchown` that changes nothing else, and only while the file has unsaved writes, which leave its times open anyway. `fchmod` waits, but goes out behind the writes without waiting for
+their verdict, and the `close` then has nothing left. That is two round trips for root and for others.
+
+The spool keeps no times. So they have a batch of their own, and a later write waits for it.
+
+## Kept locks
+
+A mount that sees a file locked again within a second of its last release takes one lock on the whole file, and grants ranges itself, by the servers' own rules (`wire/protocol/locks.h`).
+
+| Choice | Why |
+|---|---|
+| A term of 0.4 s, and no message for a recall | The keeper must renew anyway, to know that it has not been fenced. A refused renewal is the recall, a failover has nothing to rebuild, and an idle or suspended machine keeps nothing. It costs a round trip each term, and a colleague up to a term, once in 10 s |
+| Only under a read lease | A lock must show the write of a colleague who took none, and must be refused to a user who has been shut out. The lease proves both, and is off where the clock cannot be trusted |
+| A colleague's batch is deferred, as for a `flock` that is closing | Clients of every release already send such a batch again. `F_GETLK` is no batch, so the sequencer answers it from an alarm |
+| The kept lock is given back in a batch of its own | Two readers who both want to write would otherwise each wait for the other's |
+| A write under no lock gives it back first | The two share a stream, and a long outage would fence that |
+
+A keeper that is cut off may have granted any range. So after 3 s colleagues are refused the whole file, until `lock_lease` ends.
+
+The first version waited for two releases, and forgot them after a pause of 0.4 s. It took 4.05 s.

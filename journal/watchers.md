@@ -1,0 +1,31 @@
+# Watchers hear colleagues and jobs
+
+**The problem.** An IDE's inotify watch heard only the calls of its own mount, so it missed a colleague's edit and the user's own build. In a job a watch was refused.
+
+| Option | Verdict |
+|---|---|
+| FUSE's notifications | They drop entries and pages. None of them reports a new name or new content to a watcher |
+| Imitate inotify in a job's runtime | A second mechanism, and nothing for an IDE on the mount. Not built |
+| The daemon makes a like call on its own mount, and answers it without doing it | Chosen. The kernel builds the events, and a job's watch is an ordinary one on the mount |
+
+Only the change stream and verdicts feed it, so no guess can be heard, and the servers already keep back folders that the user may not list.
+
+## Finding the watches
+
+An echo costs several requests, so only what is watched gets one. A watch by name shows in its look-up. One on `.` or on the root makes no request, so the daemon reads `/proc/PID/fdinfo` when it has news for a folder that the kernel knows, and now and then
+besides. With some thousand processes that took about 80 ms of a processor, so it rests for 30 times its cost, and the news waits.
+
+## What each echo must not disturb
+
+- **A new name** needs the kernel to think it absent, which unhooks its entry. A program that had just been started from it showed `(deleted)` in `/proc/PID/exe`. So the echo waits while the file is open. That was not enough:
+  in one run of 20 starts under load, a look-up passed between our answer and the kernel's acting on it. Such an open now walks again. A caller whose system call cannot be read still has that window, and so does an `O_PATH` descriptor.
+- **New content.** `utimensat` gives `IN_MODIFY`, but the kernel takes the size from its answer whatever it has heard since, which could cut a mapping short. An open for writing with an empty `fallocate` is safe and gives `IN_CLOSE_WRITE` too,
+  but would give `ETXTBSY` to somebody who starts the file. So executable files get the first.
+- **On a shared host** every watcher of a folder hears every echo. So none is made while a user who may not list it has a watch there. One who hides the descriptor from `/proc` is not found, which widens host1.
+
+## Wrong guesses
+
+- We took a cached listing to mean that the servers send the folder's changes. An empty folder has one without ever being asked for, and Node's watch on it stayed silent. Nor is a folder followed after only a `chdir`.
+- `IN_DELETE_SELF` did not come while the inode had a second entry, the daemon's own by number.
+- `tail -f` uses no watch: it takes any FUSE mount for remote, and looks once a second. On the mount it lags by 0.51 s (median) and 1.04 s (worst). In a job a rollback made it sleep again, so a long sleep now ends a checkpoint's service.
+  By itself that gave 1.27 s and 2.62 s, for 1.32 s and 2.80 s, on a busy machine: most of the lag is in reading a file that keeps growing.
