@@ -141,7 +141,7 @@ long check_listing(FileId folder) REQUIRES_JOB_LOCK {
 
 long try_to_list_local(int fd, Ino folder) {
   const bool is_public = !is_private(descriptor(fd));
-  const bool is_noted = is_public && !might_have_held_changes(descriptor(fd).id);
+  const bool is_noted = is_public && !has_held_changes(descriptor(fd).id);
   if (is_noted) AHEAD_PASS(note_listing(fd));
   Builder builder;
   AHEAD_PASS(builder.reserve(0));

@@ -42,6 +42,12 @@ inline bool might_have_held_changes(FileId id) {
   const Ino ino = local_ino(id);
   return ino != Ino::none && job().overlay.might_have(ino);
 }
+// The same for certain, where a wrong yes would cost a wait.
+inline bool has_held_changes(FileId id) {
+  if (!might_have_held_changes(id)) return false;
+  const JobLock lock;
+  return job().overlay.find(local_ino(id)) != nullptr;
+}
 // Whether nobody but the job looks at a file in this zone. A program that has left the filter, such
 // as gdb, is an outsider that knows the job's folders.
 inline bool is_private(Zone zone) {

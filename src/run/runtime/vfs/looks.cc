@@ -361,7 +361,7 @@ long note_listing(int fd) {
   const Descriptor& folder = descriptor(fd);
   AHEAD_PASS(await_live_look(folder.zone));
   if (!needs_entry(folder)) return 0;
-  if (!might_have_held_changes(folder.id)) return log_open_file(fd);
+  if (!has_held_changes(folder.id)) return log_open_file(fd);
   return wait_until_committed("listing a local folder with held names");
 }
 
