@@ -198,6 +198,7 @@ struct Job {
   std::atomic<uint64_t> locks_taken;        // on any file: see notice_locks()
   std::atomic<uint64_t> real_pipes;         // how many have turned real
   std::atomic<uint64_t> handed_over_files;  // how many have become the kernel's
+  std::atomic<bool> lists_open_files;       // see run/state/open_files.h
   alignas(64) Mutex lock;
   alignas(64) StoreLog stores;
   alignas(64) Wakeups wakeups;
@@ -211,7 +212,6 @@ struct Job {
   Process* first_process;
   std::array<uintptr_t, 3> signal_entries;  // where a thread of the runtime is as it gets a signal
   uintptr_t relay_entry;                    // see state/relay.h
-  std::atomic<bool> lists_open_files;       // see run/state/open_files.h
   OpenFilePlaces open_file_places;          // zeros until the first process has started
   List<Checkpoint> checkpoints;
   bool has_idle_zygotes;

@@ -124,10 +124,9 @@ class Journal {
   Position last_change = 0;    // of the share
   Position last_lock = 0;      // or unlock, of the share
   VolumeId last_changed_volume{};
-  Position last_local = 0;  // of a local file
-  Position last_close = 0;  // that can be seen: see record_visible_close()
-  Position last_sent = 0;   // of a stream that the job opened itself
-  Position last_rollback = 0;
+  Position last_local = 0;               // of a local file
+  Position last_close = 0;               // that can be seen: see record_visible_close()
+  Position last_sent = 0;                // of a stream that the job opened itself
   std::atomic<Position> last_in_flight;  // on standard output or error
   Position last_effect = 0;  // on the outside, that is made before its batch is confirmed
   bool has_looks_after_output = false;  // the open batch: see Look::follows_output
@@ -136,9 +135,12 @@ class Journal {
   Ino scratch_file{};       // the last to be made as temporary files are, unless it has been kept
   bool is_awaited = false;  // it has held output, closes a stream or changes a lock
   EventCount progress;      // notified when either of the next two rises
+  // From here to `last_boundary_` is read by every call, and changes only with each batch. A
+  // field that changed with each record would take this cache line from every core.
   alignas(64) std::atomic<Position> confirmed;
   std::atomic<Position> released;
   std::atomic<Position> passed;  // outside effects up to here may be under way
+  Position last_rollback = 0;
 
  private:
   struct Segment;
@@ -146,9 +148,9 @@ class Journal {
   void* reserve(size_t bytes) REQUIRES_JOB_LOCK;
   void link(Record& record, size_t bytes) REQUIRES_JOB_LOCK;
 
-  std::atomic<Position> published_;
-  alignas(64) Position tail_;
   Position last_boundary_;
+  alignas(64) std::atomic<Position> published_;
+  alignas(64) Position tail_;
   std::atomic<Urgency> urgency_;
   uint64_t bytes_;
   uint64_t open_bytes_;

@@ -172,8 +172,8 @@ class Overlay {
   std::atomic<Position> last_change_of_rights_;
   std::atomic<Position> last_change_of_local_mode_;
   alignas(64) std::atomic<uint32_t> local_names_;
-  std::atomic<uint32_t> local_path_names_;  // those of them that move paths
-  List<LocalChange> local_changes_;         // that have been applied and not retired
+  std::atomic<uint32_t> local_path_names_;       // those of them that move paths
+  alignas(64) List<LocalChange> local_changes_;  // that have been applied and not retired
   std::atomic<uint32_t> local_name_counts_[kNameSlots];
   std::atomic<int> mapped_end_;
   std::atomic<Ino> mapped_[kMaxMapped];
