@@ -272,8 +272,11 @@ Checkpoint& Process::add_checkpoint(Checkpoint::Kind kind, uint64_t cost) {
   added.set_cost(cost);
   // None can go before its batch has passed, so a batch must not take much of the cap. But a batch
   // boundary on account of a few large ones would only make their processes take more.
-  const uint64_t in_open_batch = job().open_checkpoint_bytes;
-  const bool many = in_open_batch > job().settings.max_undo / 12 && in_open_batch > 4 * cost;
+  // While the cap is far off, so would one in a build: 32 makes and compilers would at once replace
+  // their checkpoints, and those would close the next batch.
+  const uint64_t in_open_batch = job().open_checkpoint_bytes, cap = job().settings.max_undo;
+  const bool leaves_room_for_next = job().undo_bytes() + in_open_batch <= cap / 3 * 2;
+  const bool many = in_open_batch > cap / 12 && in_open_batch > 4 * cost && !leaves_room_for_next;
   job().journal.ask_to_close_batch(many ? Journal::Urgency::urgent : Journal::Urgency::due);
   return added;
 }
