@@ -47,7 +47,8 @@ bool Mutex::spin_to_acquire(pid_t me) {
   constexpr uint64_t kMostCycles = 200'000;
   if (try_acquire(me)) return true;
   for (const uint64_t start = __builtin_ia32_rdtsc();
-       __builtin_ia32_rdtsc() - start < kMostCycles;) {
+       __builtin_ia32_rdtsc() - start < kMostCycles &&
+       !is_held_for_long_.load(std::memory_order_relaxed);) {
     __builtin_ia32_pause();
     if (word_.load(std::memory_order_relaxed) == 0 && try_acquire(me)) return true;
   }

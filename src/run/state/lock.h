@@ -26,6 +26,8 @@ class Mutex {
   // From a holder that is dead. False if somebody else has been quicker.
   bool take_over(pid_t dead, pid_t me);
   void release();
+  // While this is set, those who want it go to sleep without spinning first.
+  void set_held_for_long(bool is_so) { is_held_for_long_.store(is_so, std::memory_order_relaxed); }
   // After a process has been killed, perhaps between releasing it and waking the sleepers.
   void wake_everybody();
   pid_t holder() const { return static_cast<pid_t>(word_ & ~kContended); }
@@ -34,6 +36,7 @@ class Mutex {
   static constexpr uint32_t kContended = 1u << 31;
 
   std::atomic<uint32_t> word_ = 0;
+  std::atomic<bool> is_held_for_long_ = false;
 };
 
 // An event count: something to sleep on until it changes, without losing a wake-up. Both calls need

@@ -179,6 +179,7 @@ long stall(EventCount::Ticket ticket, const char* reason, bool is_brief) {
 
   // A contender counts itself and then reads this, so one of us sees the other.
   mine.stalled_on = ticket.word;
+  mine.lock.set_held_for_long(true);
   const Time left_for_threads = patience_with_threads() - waited;
   bool gives_way = yields && mine.contenders > 0 && left_for_threads <= 0;
   if (!gives_way) {
@@ -193,6 +194,7 @@ long stall(EventCount::Ticket ticket, const char* reason, bool is_brief) {
     gives_way = !mine.ending_signal && sleep_until(ticket, longest, wanted) && yields;
   }
   mine.stalled_on = nullptr;
+  mine.lock.set_held_for_long(false);
   if (mine.ending_signal) end_by_signal(mine.ending_signal);
   if (!gives_way) return 0;
   state.has_yielded = true;
