@@ -12,13 +12,16 @@ namespace ahead::run {
 // A mutex that works across processes, and knows its holder.
 class Mutex {
  public:
+  // Most hold it for a microsecond, but some for dozens; and a sleeper is slow to wake.
+  static constexpr uint64_t kLongSpin = 200'000;
+
   bool try_acquire(pid_t me) {
     uint32_t free = 0;
     return word_.compare_exchange_strong(free, me);
   }
-  bool spin_to_acquire(pid_t me);
+  bool spin_to_acquire(pid_t me, uint64_t most_cycles = kLongSpin);
   // False if it is still taken after `patience`.
-  bool acquire(pid_t me, Time patience);
+  bool acquire(pid_t me, Time patience, uint64_t spin_cycles = kLongSpin);
   void acquire(pid_t me) {
     while (!acquire(me, kSecond)) {
     }
@@ -26,8 +29,6 @@ class Mutex {
   // From a holder that is dead. False if somebody else has been quicker.
   bool take_over(pid_t dead, pid_t me);
   void release();
-  // While this is set, those who want it go to sleep without spinning first.
-  void set_held_for_long(bool is_so) { is_held_for_long_.store(is_so, std::memory_order_relaxed); }
   // After a process has been killed, perhaps between releasing it and waking the sleepers.
   void wake_everybody();
   pid_t holder() const { return static_cast<pid_t>(word_ & ~kContended); }
@@ -36,7 +37,6 @@ class Mutex {
   static constexpr uint32_t kContended = 1u << 31;
 
   std::atomic<uint32_t> word_ = 0;
-  std::atomic<bool> is_held_for_long_ = false;
 };
 
 // An event count: something to sleep on until it changes, without losing a wake-up. Both calls need

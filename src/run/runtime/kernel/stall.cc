@@ -179,7 +179,6 @@ long stall(EventCount::Ticket ticket, const char* reason, bool is_brief) {
 
   // A contender counts itself and then reads this, so one of us sees the other.
   mine.stalled_on = ticket.word;
-  mine.lock.set_held_for_long(true);
   const Time left_for_threads = patience_with_threads() - waited;
   bool gives_way = yields && mine.contenders > 0 && left_for_threads <= 0;
   if (!gives_way) {
@@ -194,7 +193,6 @@ long stall(EventCount::Ticket ticket, const char* reason, bool is_brief) {
     gives_way = !mine.ending_signal && sleep_until(ticket, longest, wanted) && yields;
   }
   mine.stalled_on = nullptr;
-  mine.lock.set_held_for_long(false);
   if (mine.ending_signal) end_by_signal(mine.ending_signal);
   if (!gives_way) return 0;
   state.has_yielded = true;
@@ -255,7 +253,7 @@ void contend_for_program() {
   do {
     if (const void* word = mine.stalled_on) sys(SYS_futex, word, FUTEX_WAKE, INT_MAX);
     pause = std::min(4 * pause, kSecond);
-  } while (!mine.lock.acquire(1, pause));
+  } while (!mine.lock.acquire(1, pause, kSpinForProgram));
   mine.contenders--;
 }
 

@@ -317,7 +317,6 @@ void catch_freezes() { catch_reserved(kFreezeSignal, reinterpret_cast<void*>(fre
 bool freeze_other_threads() {
   Program& mine = program();
   bool has_all = true;
-  mine.lock.set_held_for_long(true);
   save_kernel_state(thread());
   for (Thread& ended : mine.ended_threads) {
     while (ended.real_tid != mine.real_pid && !is_gone(ended)) sys(SYS_sched_yield);
@@ -338,7 +337,6 @@ bool freeze_other_threads() {
 
 void thaw_other_threads() {
   thread().frozen.signals.forget();
-  program().lock.set_held_for_long(false);
   if (!program().is_threaded()) return;
   program().freezing.round++;
   sys(SYS_futex, &program().freezing.round, FUTEX_WAKE_PRIVATE, INT_MAX);
