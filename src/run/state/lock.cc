@@ -42,24 +42,26 @@ bool is_runtime_signal(const siginfo_t& info) {
          (info.si_code == SI_USER && job().has_run_out_of_signals);
 }
 
-bool Mutex::spin_to_acquire(pid_t me, uint64_t most_cycles) {
+bool Mutex::spin_to_acquire(pid_t me) {
+  // Most hold it for a microsecond, but some for dozens; and a sleeper is slow to wake.
+  constexpr uint64_t kMostCycles = 200'000;
   if (try_acquire(me)) return true;
   for (const uint64_t start = __builtin_ia32_rdtsc();
-       __builtin_ia32_rdtsc() - start < most_cycles;) {
+       __builtin_ia32_rdtsc() - start < kMostCycles;) {
     __builtin_ia32_pause();
     if (word_.load(std::memory_order_relaxed) == 0 && try_acquire(me)) return true;
   }
   return false;
 }
 
-bool Mutex::acquire(pid_t me, Time patience, uint64_t spin_cycles) {
+bool Mutex::acquire(pid_t me, Time patience) {
   const timespec timeout = to_span(patience);
   for (;;) {
     uint32_t seen = 0;
     if (word_.compare_exchange_strong(seen, me)) return true;
     if (!(seen & kContended) && !word_.compare_exchange_strong(seen, seen | kContended)) continue;
     if (sys(SYS_futex, &word_, FUTEX_WAIT, seen | kContended, &timeout) == -ETIMEDOUT) return false;
-    if (spin_to_acquire(me, spin_cycles)) return true;
+    if (spin_to_acquire(me)) return true;
   }
 }
 

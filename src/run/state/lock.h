@@ -12,16 +12,13 @@ namespace ahead::run {
 // A mutex that works across processes, and knows its holder.
 class Mutex {
  public:
-  // Most hold it for a microsecond, but some for dozens; and a sleeper is slow to wake.
-  static constexpr uint64_t kLongSpin = 200'000;
-
   bool try_acquire(pid_t me) {
     uint32_t free = 0;
     return word_.compare_exchange_strong(free, me);
   }
-  bool spin_to_acquire(pid_t me, uint64_t most_cycles = kLongSpin);
+  bool spin_to_acquire(pid_t me);
   // False if it is still taken after `patience`.
-  bool acquire(pid_t me, Time patience, uint64_t spin_cycles = kLongSpin);
+  bool acquire(pid_t me, Time patience);
   void acquire(pid_t me) {
     while (!acquire(me, kSecond)) {
     }

@@ -521,7 +521,7 @@ void deliver_under_mask(uint64_t mask) {
 }
 
 void lock_program() {
-  if (program().lock.spin_to_acquire(1, kSpinForProgram)) return;
+  if (program().lock.spin_to_acquire(1)) return;
   // The holder may be waiting for us to freeze.
   block_signals();
   set_signal_mask(~bit_of(kFreezeSignal));

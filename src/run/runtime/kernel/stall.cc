@@ -253,7 +253,7 @@ void contend_for_program() {
   do {
     if (const void* word = mine.stalled_on) sys(SYS_futex, word, FUTEX_WAKE, INT_MAX);
     pause = std::min(4 * pause, kSecond);
-  } while (!mine.lock.acquire(1, pause, kSpinForProgram));
+  } while (!mine.lock.acquire(1, pause));
   mine.contenders--;
 }
 

@@ -59,8 +59,6 @@ bool yield_to_outside_calls();
 // process guesses again: it ends or stops it here, or makes the call end as if it had yielded.
 void act_on_interrupt(int signal);
 
-// In cycles. A thread that keeps the lock for longer is in the kernel, as to make a local file.
-inline constexpr uint64_t kSpinForProgram = 20'000;
 // Takes the Program's lock from a thread that may be stalled with it.
 void contend_for_program();
 
