@@ -257,3 +257,24 @@ void allow() {{ setrlimit(RLIMIT_CORE, &(struct rlimit){{-1, -1}}); }}
 int main(int count) {{ {steps}; __builtin_trap(); }}""")
     local("cc -w -pthread trap.c", lab.scratch)
     assert "core" in run(lab, "job", f"cd {lab.scratch}; ulimit -Sc 0; ./a.out || ls")
+
+
+@pytest.mark.parametrize("chaos", ["0", "20"])
+def test_signals_during_libcs_generic_call_leave_the_mask_and_the_results_alone(lab, chaos):
+    (lab.scratch / "generic.c").write_text("""#include <signal.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+volatile int rings;
+void ring(int unused) { rings++; }
+int main() {
+  long wrong = 0, before, now, user = getuid(), status[32];
+  signal(SIGALRM, ring), sighold(SIGUSR1), syscall(SYS_rt_sigprocmask, 0, 0, &before, 8), ualarm(200, 200);
+  while (rings < 2000) {
+    wrong += syscall(SYS_gettid) != syscall(SYS_getpid);
+    for (int i = 0; i < 100; i++) wrong += syscall(SYS_getuid) != user;
+    wrong += syscall(SYS_rt_sigprocmask, 0, 0, &now, 8) || now != before || syscall(SYS_statx, -100, ".", 0, 0, status);
+  }
+  printf("%ld", wrong);
+}""")
+    local("cc -w generic.c", lab.scratch)
+    assert lab.client("client", "5ms").run(f"{lab.scratch}/a.out", "--chaos", chaos, timeout=60).output == "0"

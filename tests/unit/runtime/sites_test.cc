@@ -55,6 +55,12 @@ TEST(Sites, InstructionsThatSomethingJumpsIntoAreLeftAlone) {
   EXPECT_EQ(patched(page), page);
 }
 
+TEST(Sites, BytesThatSeemToJumpIntoTheMiddleOfAnInstructionAreNoJump) {
+  Code page = page_with(kRead);
+  page[kSite - 2] = 0xeb, page[kSite - 1] = 6;
+  EXPECT_GE(target_of_jump(patched(page), kSite + 2), 4096 - 1024);
+}
+
 TEST(Sites, CodeWithNoRoomForAStubIsLeftAlone) {
   const Code page = page_with(kClose, 40);
   EXPECT_EQ(patched(page), page);

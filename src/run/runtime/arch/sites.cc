@@ -28,9 +28,17 @@ bool sets_fast_number(const uint8_t* instruction) {
 // works.
 bool is_numbered_site(const uint8_t* syscall) { return sets_fast_number(syscall - kJumpBytes); }
 
+// mov 8(%rsp),%r9; syscall: libc's syscall(), by which libuv and Rust call statx. It is replaced in
+// the same way, and a call that is not a fast one comes straight back to the instruction.
+bool is_generic_site(const uint8_t* syscall) {
+  constexpr uint8_t kGeneric[] = {0x4c, 0x8b, 0x4c, 0x24, 0x08, 0x0f, 0x05,
+                                  0x48, 0x3d, 0x01, 0xf0, 0xff, 0xff};
+  return memcmp(syscall - kJumpBytes, kGeneric, sizeof kGeneric) == 0;
+}
+
 // The number is set further back, or by the xor that is how libc calls read. We may be wrong about
-// that, which costs only time. kChecked is replaced whole, so nothing may jump into it. Bytes that
-// only look like a jump count too.
+// that, which costs only time. kChecked is replaced whole, so nothing may jump to its cmp. Bytes
+// that only look like a jump count too.
 bool is_checked_site(std::span<const uint8_t> code, size_t start) {
   constexpr size_t kNear = 1024;  // libc's wrappers are a few dozen bytes long
   constexpr size_t kFurthestNumber = 20;
@@ -40,7 +48,7 @@ bool is_checked_site(std::span<const uint8_t> code, size_t start) {
        back++)
     is_fast |= sets_fast_number(&code[start - back]);
   if (!is_fast) return false;
-  const auto inside = [&](size_t target) { return target - (start + 1) < sizeof kChecked - 1; };
+  const auto inside = [&](size_t target) { return target == start + 2; };
   for (size_t at = start - std::min(start, kNear); at + 6 < std::min(code.size(), start + kNear);
        at++) {
     const uint8_t op = code[at];
@@ -70,12 +78,18 @@ class Assembler {
   uint8_t* at() const { return at_; }
   void copy(const uint8_t* from, size_t size) { at_ = std::copy_n(from, size, at_); }
   void jump(const uint8_t* to) { bytes({0xe9}), relative(to); }
-  void enter_runtime(const uint8_t* syscall) {
-    bytes({0x48, 0x8d, 0x0d}), relative(syscall);  // lea syscall(%rip),%rcx
+  // The padding may be short, so neighbouring stubs share the long jump. Without `syscall`, that
+  // instruction is the next to be added.
+  void enter_runtime(const uint8_t* syscall = nullptr) {
+    constexpr size_t kLeaBytes = 7, kShortBytes = 2, kLongBytes = 8;
+    const bool is_near = long_jump_ && at_ + kLeaBytes + kShortBytes - long_jump_ <= 128;
+    const uint8_t* const end = at_ + kLeaBytes + (is_near ? kShortBytes : kLongBytes);
+    bytes({0x48, 0x8d, 0x0d}), relative(syscall ?: end);  // lea syscall(%rip),%rcx
+    if (is_near) return bytes({0xeb, static_cast<uint8_t>(long_jump_ - end)});
+    long_jump_ = at_;
     bytes({0x65, 0xff, 0x24, 0x25});
     number(THREAD_FAST_ENTRY);  // jmp *%gs:...
   }
-  static constexpr size_t kEnterBytes = 15;
 
  private:
   void bytes(std::initializer_list<uint8_t> some) { copy(some.begin(), some.size()); }
@@ -83,6 +97,7 @@ class Assembler {
   void relative(const uint8_t* to) { number(static_cast<int32_t>(to - (at_ + 4))); }
 
   uint8_t* at_;
+  const uint8_t* long_jump_ = nullptr;
 };
 
 }  // namespace
@@ -103,12 +118,12 @@ void patch_sites(std::span<uint8_t> code) {
     uint8_t* const stub = stubs.at();
     uint8_t* const syscall = &code[at];
     if (stub + kMostStubBytes > code.data() + code.size()) return false;
-    if (is_numbered_site(syscall)) {
+    if (is_numbered_site(syscall) || is_generic_site(syscall)) {
       stubs.copy(syscall - kJumpBytes, kJumpBytes);
       stubs.enter_runtime(syscall);
       Assembler(syscall - kJumpBytes).jump(stub);
     } else if (is_checked_site(code.first(used), at)) {
-      stubs.enter_runtime(stubs.at() + Assembler::kEnterBytes);
+      stubs.enter_runtime();
       stubs.copy(kChecked, sizeof kChecked);
       stubs.jump(syscall + sizeof kChecked);
       Assembler(syscall).jump(stub);

@@ -259,6 +259,8 @@ extern "C" [[gnu::used]] Frame* handle_trap(Frame* frame) {
 }
 
 extern "C" [[gnu::used]] long handle_fast_call(const SyscallArgs* call) {
+  thread().frame =
+      &thread().fast_frame;  // where entry.S finds the mask, if a signal comes meanwhile
   if (!is_fast_call(call->number)) return kRestart;
   if (const std::optional<long> result = try_lock_free_stat(*call)) return *result;
   enter_runtime_fast();

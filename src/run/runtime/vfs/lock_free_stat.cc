@@ -90,7 +90,6 @@ std::optional<long> try_lock_free_stat(const SyscallArgs& call) {
   if (call.number != SYS_newfstatat || flags & ~AT_SYMLINK_NOFOLLOW || !program().is_threaded() ||
       thread().number >= Process::kOwnBuffers)
     return std::nullopt;
-  thread().frame = &thread().fast_frame;  // a copy that faults is tried again with signals blocked
   Path room;
   const auto path = steady_text(reinterpret_cast<const char*>(arguments[1]), room);
   const LeasedReads leased_reads(call);
