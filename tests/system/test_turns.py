@@ -4,8 +4,8 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import local
-from harness.stale import await_rest
+from harness import eventually, local
+from harness.stale import await_rest, proc_file, processes
 
 FLOOR = Path(__file__).parents[2] / "bench/turn_floor.py"
 NO_HOLDS = ["clock_keeps_running = false"]
@@ -36,3 +36,15 @@ def test_without_holds_a_guess_still_follows_the_line_before_it(lab):
     ("for n in 1 2 3; do echo $n; touch $n; done | cat", "0 turns; longest chain 0; fewest 0")])
 def test_the_floor_is_worked_out_from_a_trace(tmp_path, script, floor):
     assert floor in local(f"{sys.executable} {FLOOR} -- sh -c '{script}'", tmp_path).output
+
+
+@pytest.mark.parametrize("size", [400, 1024])
+def test_short_lines_run_ahead_as_far_as_an_unread_pipe_is_sure_to_take_them(lab, size):
+    client, lines = lab.client("client"), 40_000 // size
+    client.run("ls -l")
+    job = client.start(f"echo; read; : >first; for n in {{1..{lines}}}; do printf %{size}s; done; : >flag; exec -a past sleep 1h",
+                       stdin=subprocess.PIPE)
+    job.read_line(), client.link("--cut"), job.tell()
+    eventually(lambda: any(proc_file(pid, "cmdline").startswith("past") for pid in processes(job)))
+    client.link("--heal"), eventually((client.mount / "flag").exists), job.process.terminate()
+    assert job.finish(None).output == " " * size * lines

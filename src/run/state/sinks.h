@@ -37,9 +37,10 @@ struct Sink {
   uint64_t description = 0;  // that `fd` is of: see Descriptor::description
   uint64_t read_ahead = 0;   // of a socket: what the job has read, and the kernel still has
   uint64_t held_bytes = 0;
-  uint64_t open_bytes = 0;      // of those, about how many are in flight in the open batch
-  uint64_t saved_size = 0;      // the kernel's offset
-  Position append_mode_at = 0;  // the last Output::Action::append_from_now
+  uint64_t open_bytes = 0;       // of those, about how many are in flight in the open batch
+  uint64_t saved_size = 0;       // the kernel's offset
+  Position last_long_write = 0;  // see StreamBuffer::kShortWrite
+  Position append_mode_at = 0;   // the last Output::Action::append_from_now
   WriterStamp stamp;
 
   // Of a file. If `fd` cannot be written through, the first writer sends another.

@@ -44,6 +44,9 @@ class TroubledStreams {
 // How much a pipe or a stream socket is sure to take before its writer blocks, and how much is in
 // it.
 struct StreamBuffer {
+  // Writes no longer than this fill a pipe's pages to three quarters, and not just to half.
+  static constexpr uint64_t kShortWrite = kPage / 4;
+
   static StreamBuffer of(int fd, mode_t type);
   uint64_t room() const { return capacity - std::min(capacity, unread); }
 

@@ -33,6 +33,7 @@ Output& hold_part_of_write(Sink& sink, std::span<const char> bytes, size_t done,
   output.patch = {
       .verb = Verb::write, .offset = done, .length = part.size(), .data = output.data()};
   job().sinks.apply(output);
+  if (bytes.size() > StreamBuffer::kShortWrite) sink.last_long_write = output.at;
   return output;
 }
 

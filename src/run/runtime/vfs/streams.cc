@@ -91,7 +91,10 @@ long assess(const Stream& stream, uint64_t size, Risk& risk) REQUIRES_JOB_LOCK {
   const bool is_terminal = S_ISCHR(stream.type);
   const uint64_t room =
       is_terminal && stream.is_standard ? kMaxTerminalOutput : stream.buffer.room();
-  if (stream.is_standard && !stream.takes_messages && held <= room) {
+  const bool packs_tightly = S_ISFIFO(stream.type) && size <= StreamBuffer::kShortWrite && sink &&
+                             sink->last_long_write <= journal.released;
+  if (stream.is_standard && !stream.takes_messages &&
+      held <= (packs_tightly ? room + room / 2 : room)) {
     risk = Risk::none;
     return 0;
   }

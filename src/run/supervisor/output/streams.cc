@@ -147,8 +147,9 @@ int Streams::make(Output& output) {
 // A write of up to PIPE_BUF is never split, which keeps the lines of parallel writers whole. As
 // part of a larger write it could be, if the pipe fills while another process writes directly.
 void Streams::gather(Sink& sink, std::string_view bytes, bool goes_on) {
-  const bool may_split = S_ISFIFO(sink.status.st_mode) || S_ISSOCK(sink.status.st_mode);
-  const size_t most = may_split ? kAtomicWrite : kMiB;
+  const size_t most = S_ISFIFO(sink.status.st_mode)   ? StreamBuffer::kShortWrite
+                      : S_ISSOCK(sink.status.st_mode) ? kAtomicWrite
+                                                      : kMiB;
   if (gathered_.empty() || (!goes_on && gathered_.back().size() + bytes.size() > most))
     gathered_.emplace_back();
   gathered_.back() += bytes;
