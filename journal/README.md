@@ -142,6 +142,7 @@ three entries below are the place to start.
 | [exit-keeper](exit-keeper.md) | Who holds up the end of a killed job or daemon until its changes have expired? |
 | [tmpdir-after-sudo](tmpdir-after-sudo.md) | How does a shell's `$TMPDIR` stay guarded after `sudo` or `gdb`? |
 | [turns](turns.md) | What must the turns of a printing build cost, and what do they? |
+| [local-disk-cliffs](local-disk-cliffs.md) | Why did a JVM pay three round trips for each class, and what is left? |
 | [guarded-tmpdir](guarded-tmpdir.md) | How can changes to the share overtake a compiler's temporary files, and no outsider tell? |
 | [own-local-changes](own-local-changes.md) | Why were builds rolled back with no colleague about? |
 | [what-a-running-process-shows](what-a-running-process-shows.md) | What can outsiders tell of a wrong guess, whatever the client does? |

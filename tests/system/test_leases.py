@@ -152,6 +152,24 @@ def test_a_job_that_reads_only_what_is_leased_makes_no_guess(lab):
     assert office.run("cat top/link").output == "new\n"
 
 
+def test_nor_does_one_that_stores_to_a_mapped_local_file_and_it_sees_what_is_saved_meanwhile(lab):
+    """A JVM keeps its counters so. An outsider tells it through that mapping that the file has changed."""
+    office, centre = holder(lab)
+    (counters := lab.scratch / "counters").write_text("..")
+    (lab.scratch / "program.py").write_text(f"""import mmap, os, sys
+pages = mmap.mmap(os.open("{counters}", os.O_RDWR), 2)
+for _ in range(200):
+    text, pages[0] = open(sys.argv[1] + "/top/below/file").read(), ord(".")
+pages[0] = ord("r")
+while pages[1] != ord("w"): pass
+print(text + open(sys.argv[1] + "/top/below/file").read(), end="")""")
+    await_leases(office)
+    job = office.start(f"{PYTHON} {lab.scratch}/program.py {office.mount}")
+    eventually(lambda: counters.read_text() == "r.")
+    centre.plain(f"echo new >top/below/file; printf rw 1<>{counters}")
+    assert job.finish().output == "old\nnew\n" and job.stats["batches"] < 200
+
+
 def test_a_colleagues_lease_that_is_not_being_used_rolls_nobody_back(lab):
     office, centre = holder(lab)
     script = "echo ready; read; sleep 0.1; echo new > top/below/file; : > top/new; stat top/below/file top/new"

@@ -109,6 +109,7 @@ struct SpawnInheritedState : ExecPersistentState {
   MappingTable* mappings;          // null until it has one: see mm/table.h
   MappingTable* parents_mappings;  // in a vfork child
   uint32_t mapped_pieces;          // no less than the sum of their Mapping::pieces
+  bool maps_jobs_memory;           // a region, or a file of the share for real
   bool shares_memory;   // it has a mapping that is guarded (mm/access.h), or real and of the share
   bool logs_loads;      // see vfs/mapped_looks.h
   bool sees_outsiders;  // through a shared mapping that is not guarded

@@ -83,9 +83,10 @@ void MappingTable::summarise() {
   using enum Mapping::State;
   if (summary.has_logged_files) looks.forget_uses();
   summary = {};
-  program().sees_outsiders = program().maps_temporaries = false;
+  program().sees_outsiders = program().maps_temporaries = program().maps_jobs_memory = false;
   for (const Mapping& one : all()) {
     summary.has_leases |= one.state == leased;
+    program().maps_jobs_memory |= one.region || (one.state == real && one.is_of_share());
     summary.has_shared_copies |= one.state == copy && one.is_shared;
     summary.has_real_share_files |= one.state == real && one.is_of_share();
     summary.has_real_local_files |= one.state == real && one.is_of_local_file();

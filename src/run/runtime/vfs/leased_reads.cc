@@ -94,8 +94,9 @@ bool may_use_leases() {
 LeasedReads::LeasedReads(const SyscallArgs& call) {
   thread().leases.now = 0;
   // What it has learned through memory that other processes store to is not among its antecedents.
-  thread().leases.are_allowed =
-      !program().shares_memory && job().settings.lease_reader != LeaseReader{} && only_reads(call);
+  // But only committed processes store to a mapped local file, such as a JVM's counters.
+  thread().leases.are_allowed = !program().maps_jobs_memory &&
+                                job().settings.lease_reader != LeaseReader{} && only_reads(call);
 }
 
 bool read_under_lease(const Guess& guess) {
