@@ -24,7 +24,7 @@ What still waits:
 
 - The answer that nothing has come, and a poll that also names another outsider's descriptor. That is a look which cannot be repeated. A short read says it too, but only of bytes whose time of arrival TCP does not promise.
 - Pipes and Unix sockets, which do promise that, and may carry descriptors.
-- A socket that two processes hold. One might be blocked in the kernel's `read`, and take the bytes that the other has peeked at.
+- A socket on which another process or thread is in the kernel's `read`, which would take the bytes that we have peeked at.
 - A request that follows a change. It may not leave before that is saved, so SFTP still pays for each file: `scp -r` of 50 small ones took 10.6 s, and `scp` of 20 MiB 2.3 s.
 
 ## Two processes of one job

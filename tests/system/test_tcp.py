@@ -7,6 +7,7 @@ import socket
 import struct
 import threading
 import time
+from collections import Counter
 
 import pytest
 from harness import PYTHON, local
@@ -75,6 +76,31 @@ if "{OLD}" in open("header").read():
     while True: pass  # which shows that the read has not waited
 {otherwise}"""), spinning=1)
         assert stale.heal().output == "one\ntwo\n"
+
+
+@calm_or_chaos
+def test_processes_that_share_a_socket_take_each_byte_once_between_them(lab, flags):
+    client = lab.client("client", "5ms")
+    with outsider(send_unevenly) as connect:
+        client.run(python(f"""{connect}
+for number in range(3):
+    if os.fork() == 0:
+        with open(f"part{{number}}", "wb", 0) as file:
+            while file.write(peer.recv(7000 + number)): os.path.exists(str(file.tell()))
+        os._exit(0)
+for _ in range(3): os.wait()"""), *flags)
+    assert Counter(b"".join(part.read_bytes() for part in client.mount.glob("part*"))) == Counter(BYTES)
+
+
+def test_a_child_reads_its_parents_socket_ahead_and_the_parent_goes_on_from_the_true_place(lab):
+    with outsider(lambda end: end.sendall(b"one\ntwo\n")) as connect:
+        stale = Stale(lab, python(f"""{connect}; select.select([peer], [], []), print("ready"), input()
+if os.fork() == 0:
+    peer.recv(6 if (is_stale := "{OLD}" in open("header").read()) else 4)
+    while is_stale: pass
+    os._exit(0)
+os.wait(), print(peer.recv(9))"""), spinning=1)
+        assert stale.heal().output == "b'two\\n'\n"
 
 
 def test_a_peer_is_not_reset_by_a_close_that_follows_early_reads(lab):

@@ -13,7 +13,9 @@ struct TcpSocket {
     imitation,   // that, and runtime/syscalls/own_connections.h
   };
 
-  uint64_t last_read_ahead = 0;  // in the journal
+  uint64_t last_read_ahead = 0;    // in the journal
+  uint32_t reads = 0;              // of either kind, that have begun; only compared
+  uint32_t readers_in_kernel = 0;  // one that is killed there is never taken off
   Freedom freedom{};
   bool has_large_buffer = false;
 

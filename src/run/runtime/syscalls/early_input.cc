@@ -32,6 +32,7 @@ struct Input {
   FileId id;
   uint64_t read = 0;  // of what the kernel has
   uint64_t unread = 0;
+  uint32_t reads = 0;
 };
 
 uint64_t read_ahead_of(FileId id) REQUIRES_JOB_LOCK {
@@ -39,12 +40,19 @@ uint64_t read_ahead_of(FileId id) REQUIRES_JOB_LOCK {
   return sink ? sink->read_ahead : 0;
 }
 
-// Only a socket's sole holder reads ahead, and only while none of its threads may be in the
-// kernel's read. Whoever else comes to hold it is its child, and so waits for its records.
-long require_sole_reader(int fd) REQUIRES_JOB_LOCK {
+// A read of the kernel's would take the bytes that we peek at.
+long admit_early_read(int fd) REQUIRES_JOB_LOCK {
   Description& socket = *descriptor(fd).shared;
-  if (socket.holders != 1 || program().calls_outside > 0 || !may_read_ahead(fd)) return kMustWait;
-  return socket.released.observe(actor()) ? 0 : need_checkpoint();
+  if (socket.tcp.readers_in_kernel > 0 || program().calls_outside > 0 || !may_read_ahead(fd))
+    return kMustWait;
+  return socket.moved.observe(actor()) ? 0 : need_checkpoint();
+}
+
+// Then nobody can read ahead during the present call.
+bool is_sole_reader(int fd) {
+  return descriptor(fd).shared->holders == 1 &&
+         descriptor(fd).shared->released.at() <= job().journal.confirmed &&
+         !program().is_threaded();
 }
 
 // The buffer has to hold a round trip's worth. SO_RCVBUF is capped at some 200 KiB and turns the
@@ -66,7 +74,8 @@ long find_input(int fd, Input& input) {
     int queued = 0;
     sys(SYS_ioctl, fd, FIONREAD, &queued);
     if (queued == 0) return kMustWait;
-    AHEAD_PASS(require_sole_reader(fd));
+    AHEAD_PASS(admit_early_read(fd));
+    input.reads = descriptor(fd).shared->tcp.reads;
     if (input.read >= kFirstWindow / 2 &&
         !std::exchange(descriptor(fd).shared->tcp.has_large_buffer, true))
       enlarge_buffer(fd);
@@ -161,8 +170,11 @@ long read_early(const SyscallArgs& call) {
     if (size == 0) return kMustWait;
     const std::span<const char> bytes = peek(fd, input.read, size);
     result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-      // The supervisor has taken some meanwhile, so these are not the bytes that we meant.
-      if (read_ahead_of(input.id) != input.read) return kHasMoved;
+      // The supervisor or a sibling has taken some, so these are not the bytes that we meant.
+      Description& socket = *descriptor(fd).shared;
+      if (read_ahead_of(input.id) != input.read || socket.tcp.reads != input.reads)
+        return kHasMoved;
+      AHEAD_PASS(admit_early_read(fd));
       Sink* sink;
       AHEAD_PASS(find_sink(fd, input.id, sink));
       if (bytes.empty() || !reception.deliver(bytes)) return kMustWait;
@@ -171,7 +183,9 @@ long read_early(const SyscallArgs& call) {
       actor().antecedents.change = change;  // the peer cannot tell when that happens
       taking.patch.length = bytes.size();
       job().sinks.apply(taking);
-      descriptor(fd).shared->tcp.last_read_ahead = taking.at;
+      socket.moved.supersede(taking);
+      socket.last_use = socket.tcp.last_read_ahead = taking.at;
+      socket.tcp.reads++;
       return std::ssize(bytes);
     });
   }
@@ -185,6 +199,30 @@ long await_true_input(int fd) {
   const bool may_be_ahead = socket && socket->tcp.last_read_ahead > job().journal.released;
   return may_be_ahead ? wait_until_committed("input from a socket", socket->tcp.last_read_ahead)
                       : 0;
+}
+
+long read_in_kernel(const SyscallArgs& call, const char* reason) {
+  const int fd = static_cast<int>(call.arguments[0]);
+  AHEAD_PASS(wait_until_committed(reason));
+  if (!may_read_ahead(fd) || is_sole_reader(fd)) return await_true_input(fd) ?: call_outside(call);
+  TcpSocket& socket = descriptor(fd).shared->tcp;
+  {
+    const JobLock lock;
+    if (socket.last_read_ahead > job().journal.released) return kRestart;
+    socket.reads++, socket.readers_in_kernel++;
+  }
+  const long result = call_outside(call);
+  // Another thread may have closed it meanwhile.
+  const JobLock lock;
+  for (Hold& hold : process().holds) {
+    if (&hold.description->tcp == &socket) socket.readers_in_kernel--;
+  }
+  return result;
+}
+
+long prepare_to_splice_from(int fd) {
+  if (may_read_ahead(fd) && !is_sole_reader(fd)) limit_socket(fd, Freedom::none);
+  return await_true_input(fd);
 }
 
 long await_early_input(int fd) {

@@ -3,7 +3,7 @@
 //
 // The process only peeks. The journal logs how much it has read, as held output, and the supervisor
 // takes those bytes from the kernel once that is confirmed. So a rollback has nothing to put back,
-// and for a committed process the socket is just as if it had read by itself: any other use of it
+// and once that is released the socket is just as if it had read by itself: any other use of it
 // only has to wait, as it does anyway.
 //
 // A short read says that no more has come yet. TCP promises no time of arrival, so that needs no
@@ -16,6 +16,10 @@ namespace ahead::run {
 
 // For a call that receives from its first argument. kMustWait if it is for the kernel.
 long read_early(const SyscallArgs& call);
+
+// Waits, and makes such a call. Nobody reads that socket ahead meanwhile.
+long read_in_kernel(const SyscallArgs& call, const char* reason);
+long prepare_to_splice_from(int fd);
 
 // Before the kernel is asked what input there is: waits until it has none that has been read.
 long await_true_input(int fd);

@@ -157,6 +157,7 @@ long hand_over_descriptor(int fd, Recipient recipient) {
   notice_handed_over_files();
   AHEAD_PASS(hand_over_epoll(fd));
   limit_socket(fd, TcpSocket::Freedom::none);
+  AHEAD_PASS(await_true_input(fd));
   AHEAD_PASS(stop_relaying_if_handed_over(fd));
   if (descriptor(fd).kind == Kind::pipe) return make_pipe_real(fd);
   // A process of this job that receives the file cannot tell that it is on the share. With O_SYNC

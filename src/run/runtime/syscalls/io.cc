@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/file_ops.h"
 #include "run/runtime/syscalls/hand_over.h"
 #include "run/runtime/syscalls/limits.h"
@@ -478,6 +479,7 @@ long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, con
   if (call.number == SYS_sendfile || !call.arguments[3]) AHEAD_PASS(give_offset_to_kernel(to));
   // The kernel may wait for its source, and would then write whatever has been held meanwhile.
   if (call.number != SYS_copy_file_range) AHEAD_PASS(stop_relaying_if_handed_over(to));
+  AHEAD_PASS(prepare_to_splice_from(static_cast<int>(call.arguments[call.number == SYS_sendfile])));
   AHEAD_PASS(follow_copied_output(to) ?: await_backlog(to));
   const long copied = pass(call, roles, reason);
   // See write_stream_now().

@@ -347,7 +347,7 @@ long take_input(const SyscallArgs& call, const char* reason, bool nonblocking) {
   if (result == kMustWait) {
     AHEAD_PASS(await_true_input(static_cast<int>(call.arguments[0])));
     if (!is_committed() || program().is_threaded()) AHEAD_PASS(await_input(call, nonblocking));
-    result = pass(call, "", reason);
+    result = read_in_kernel(call, reason);
   }
   if (result >= 0 && process().has_relay) await_relayed_signals();
   return result;

@@ -130,7 +130,7 @@ void count_received(msghdr& message, bool cloexec) {
 
 long leave_to_kernel(const SyscallArgs& call) {
   AHEAD_PASS(require_socket(static_cast<int>(call.arguments[0])));
-  return use_socket(call, false);
+  return await_true_input(static_cast<int>(call.arguments[0])) ?: use_socket(call, false);
 }
 
 }  // namespace
@@ -200,7 +200,10 @@ long sys_connect(int fd, const sockaddr* address, socklen_t length) {
   note_peer(fd);
   if (readable(&address->sa_family) && address->sa_family != AF_UNIX)
     job().may_have_passed_on_environment = true;
-  return connect_and_offer(fd, address, length);
+  // With AF_UNSPEC this drops a connection and its input.
+  if (readable(&address->sa_family) && address->sa_family == AF_UNSPEC)
+    limit_socket(fd, TcpSocket::Freedom::none);
+  return await_true_input(fd) ?: connect_and_offer(fd, address, length);
 }
 
 long sys_listen(int fd, int backlog) {
