@@ -41,3 +41,17 @@ looked dearer than a round trip. And hearing from a child is no guess, so nothin
 | By `vfork` | 0.9 to 1.8 | 5.0 | 3.2 | 3.1 | 0 |
 
 What is left is one fork for each command, which promise 4 asks for.
+
+## Threads that queue for their process's lock
+
+Eight threads on four cores, each opening, reading and closing 20,000 files, take 1.5 to 2.0 s where local disk takes 0.23 to 0.5. That is about the pace of one thread. In the flows `npm` and `go`, spinning for the lock was
+about 3% of all samples, the local runs included. **It is not cured.** No way of waiting helped:
+
+| Tried | The eight threads, s | `npm` and `go` |
+|---|---|---|
+| No spinning while the holder stalls or forks | Not run | As much spinning as before: the holders are in the kernel, making local files |
+| Spinning a tenth as long | 2.0 and 3.0 | In `npm` the time moved into `futex`; `go` gained a little |
+| Looking ever more rarely, so that one thread makes several calls in a row | 1.6 to 2.5 | Not run |
+
+The cure is to hold the lock for less, and `open` and `close` change the table of descriptors that a checkpoint must find whole. One cause of long holds did go: in a program with threads every `read` trapped, and so did
+libuv's `statx` ([why](cost-of-a-process.md#traps)). One thread's 20,000 files went from 0.23 s to 0.12, against 0.10 on local disk. The eight threads' time hardly moved.

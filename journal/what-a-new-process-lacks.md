@@ -56,17 +56,16 @@ bash with job control, Python's `multiprocessing` and `asyncio`, Perl, Java, Nod
 | Signals 32 and 33 were lost | Every process was exempt, and not only a spawned child | Fixed |
 | An outsider's `SIGCHLD` was lost | It was never logged, and the relay dropped it | Fixed: it is counted, and a rollback to before one sends one, since they merge anyway |
 | Of 200 signals 64 to a program with busy threads, 38 were handled; 104 in 0.2.0 | A thread that waits for the program's lock must take that signal, and had room for 32 | Fixed: it has room for 4,096. That alone gave 203 under `--chaos`, since a checkpoint kept those that the log had no room for. Now a rollback reads them from the threads, and the checkpoint forgets them |
-| A backtrace ends at a handler of 63 or 64 (signals8), which is new | libgcc knows a signal frame only by the bytes of libc's restorer | Open. Trapping such a restorer would put every `rt_sigreturn` through the filter, and nested handlers were worse |
+| A backtrace ends at a handler of 63 or 64 (signals8), which is new | libgcc knows a signal frame only by the bytes of libc's restorer | [Fixed since](handlers-return-through-the-runtime.md). We thought then: trapping such a restorer would put every `rt_sigreturn` through the filter, and nested handlers were worse |
 | A raw `FUTEX_WAIT` returns 0 early when a signal comes that a guess ignores | The call is not trapped | No bug: futex(2) allows that, and libc's waits look again |
 
 ## Still open
 
 | Id | What | Why |
 |---|---|---|
-| chan3 | A fault in a handler whose mask blocks it | Hiding those needs the stub above for every handler, which breaks backtraces from handlers |
-| chan4 | A later pid ends at the next rollback | It needs a relay for each rollback. Not tried |
+| chan4 | A later pid ends at the next rollback | Tried: every replaced process stayed as a relay, and the test passed. Reading `/proc` leaves no trace, so none can go before the process ends. One shell under `--chaos 25` had 133 relays after 133 rollbacks in 5 s. They count against the user's limit on processes, so a long-lived shell would in the end cause `EAGAIN`. Keeping only the last few would pass the test and leave the bug |
 | chan4 | A process that is stuck on a mount loses its first pid | Waiting for it holds the job's lock, perhaps for good. Making it a relay later would keep its descriptors open past their closing. Not tried |
-| chan4 | Without `ptrace`, pending signals lose their count | Taking no checkpoints there would end all running ahead on such machines. Not tried |
+| chan4 | Without `ptrace`, pending signals lose their count | Tried: with no checkpoints the test passed, and 20 compiles over 60 ms took 6.8 s where they take 1.0. The process could hand its signals over itself, but not while it is stopped or between the kernel and its handler, so that was not built |
 | k17 | An outsider waits for a later thread's mutex | Every relay would have to keep its threads. Not tried |
 
 No cost was timed. Tests: the former expected failures, and two new ones in `tests/system/test_outsiders_signals.py`.
