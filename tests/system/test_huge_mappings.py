@@ -34,3 +34,15 @@ ctypes.CDLL(None).prctl(15, b"finished"), input()"""))
     stale.job.tell()
     assert stale.heal().output == f"{NEW}! {NEW}! {NEW}!\n"
     assert stale.centre.plain("head -c 6M db | tr -d '\\0'").output == f"{NEW}!" * 3 and not lab.on_server_disk(f"{OLD}!")
+
+
+@pytest.mark.parametrize("call", ["os.pwrite(copy, piece, 0)", "os.pwritev(copy, [piece], 0)"], ids=["pwrite", "pwritev"])
+def test_a_call_can_be_given_bytes_that_nobody_has_touched(lab, call):
+    assert lab.client("client", "4ms").run(python(f"""import mmap, os
+fd, copy = (os.open(name, os.O_RDWR | os.O_CREAT) for name in ("db", "copy"))
+os.ftruncate(fd, 1 << 30)
+pages = memoryview(mmap.mmap(fd, 0, access=mmap.ACCESS_READ))
+for edge in 1 << 18, 1 << 20, 24 << 20:
+    os.pwrite(fd, b"across", edge - 3)
+    piece = pages[edge - 3:edge + 3]
+    print({call}, os.pread(copy, 6, 0).decode())""")).output == "6 across\n" * 3
