@@ -159,8 +159,9 @@ void finish_wait(const Need need) {
     if (thread().interrupted || looks_again) break;
   }
   // What has been fetched stays in the cache, but an error or a verdict is of no use afterwards.
-  const bool lost = need.kind == Need::Kind::cache ? process().answers.was_error(thread().number)
-                                                   : job().journal.released != released;
+  const bool lost = need.kind == Need::Kind::cache
+                        ? need.miss.fresh || process().answers.was_error(thread().number)
+                        : job().journal.released != released;
   Stall& state = thread().stall;
   state.lost_waits = std::min<uint8_t>(state.lost_waits + lost, kMostLostWaits);
 }

@@ -163,7 +163,13 @@ bool must_ask(Key key) {
 }
 
 long fetch_fresh(Miss miss, std::string_view path) {
+  Stall& state = thread().stall;
+  const bool may_yield = state.may_yield && !thread().waits_at_end;
   AHEAD_PASS(wait_until_committed("a file that keeps changing"));
+  // Only a question follows, so Ctrl-C may still get in. The answer is lost if the call starts
+  // over, so another thread has to wait a little.
+  state.may_yield = may_yield;
+  state.lost_waits = std::max<uint8_t>(state.lost_waits, 1);
   miss.fresh = true;
   need_cached(miss, path);
   return satisfy_need();
