@@ -38,4 +38,6 @@ If the keeper is killed in the same instant as the daemon, no process is left to
 If the keeper is frozen too, as with the daemon's whole control group, jobs cannot end until it is thawed: FLUSH is the only wait in a dying process that an ordinary user can control, and no signal ends it.
 If the keeper alone dies, the daemon stops with an error, so that its service manager starts both again.
 
+It has run only under a daemon of root's, since `/dev/fuse` was closed to users. An ordinary user's mounts it through `fusermount3`, as it does the gate.
+
 **Tests.** `tests/system/test_ended_jobs.py` and `test_mount_spool.py`. The three that were expected to fail passed unchanged. A job now [outlasts its daemon](outlasting-outages.md), so the test of tdesc1 kills both.

@@ -45,6 +45,7 @@ Giving them `EIO`, as the mount does, was not built: every call that changes som
 - A shell ends as a whole if the holder of a lost lock has unsaved changes, since those that took no checkpoint cannot be undone.
 - A change that was sent before the silence was noticed, or a write to an open file, cannot be taken back. If its process then ends, its shell's prompt waits for the link.
 - An upgrade that changes the layout of the index ends running jobs. Later versions with the same layout are let in, which no test can show yet.
-- No simulator has a daemon that restarts. The recorder's trial `restarted` has, with the planted bug `saved-batch-sent-to-the-next-daemon`.
+- No simulator has a daemon that restarts. The recorder's trial `restarted` has, with the planted bug `saved-batch-sent-to-the-next-daemon`, which showed in 5 trials of 6.
+- The need to compare the two indexes was found by reading. `test_an_open_file_does_not_go_back_with_the_cache` passes without that step too, as did four variants of it, and we did not find what else refreshes the file.
 
 **Tests.** `tests/system/test_daemon_restarts.py` and `test_outages_in_a_shell.py`. Five tests that ended a job by ending its daemon now also remove its socket, and two that ended it by `patience` give `--patience`.

@@ -1,5 +1,6 @@
 """A job outlasts its daemon: it waits for the next one, and every change is saved exactly once."""
 import os
+import shutil
 import signal
 import subprocess
 
@@ -173,3 +174,38 @@ def test_a_users_job_outlasts_a_shared_hosts_daemon(lab, ending):
     assert job.read_line() == "ready\n"
     restart(host, ending), job.tell()
     assert job.finish().output == "1\n2\n"
+
+
+def test_threads_that_read_many_segments_get_the_right_bytes_from_each_cache(lab):
+    """An emptied cache gives the old segments' numbers to other bytes."""
+    office, centre = lab.client("office", settings=["cache_size = '16MiB'"]), lab.client("centre")
+    centre.run("for i in $(seq 40); do head -c 200k /dev/urandom >new; mv new $(md5sum <new | cut -c-32); done")
+    program = script_file(lab, """import hashlib, os, random, sys, threading
+done, wrong = threading.Event(), []
+def read_all():
+    for name in random.sample(os.listdir(), 40):
+        with open(name, "rb") as file:
+            if os.stat(name).st_size != 200 << 10 or hashlib.md5(file.read()).hexdigest() != name: wrong.append(name)
+def keep_reading():
+    while not done.is_set(): read_all()
+threads = [threading.Thread(target=keep_reading) for _ in range(3)]
+for thread in threads: thread.start()
+for line in sys.stdin: read_all(), print(wrong, flush=True)
+done.set()""")
+    job = office.start(f"exec {PYTHON} {program}", stdin=subprocess.PIPE)
+    for ending in "kill", "stop", "kill", None:
+        job.tell()
+        assert job.read_line() == "[]\n", job.errors
+        if ending:
+            office.daemon(ending), shutil.rmtree(office.folder / "state/cache"), office.daemon("start")
+    assert "Error" not in job.finish().errors
+
+
+def test_a_job_ends_if_the_servers_have_gone_back_in_time_while_its_daemon_was_down(lab):
+    office, data, copy = lab.client("office"), lab.folder / "server-1/data", lab.scratch / "copy"
+    lab.server("all", "stop"), shutil.copytree(data, copy), lab.server("all", "start")
+    job = start(office, "exec 3>file; echo ready; read; echo late >&3")
+    office.daemon("stop"), lab.server("all", "stop"), shutil.rmtree(data), copy.rename(data)
+    lab.server("all", "start"), office.daemon("start")
+    job.process.wait(60)
+    assert "history" in job.finish(125).errors
