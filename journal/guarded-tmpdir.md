@@ -86,3 +86,11 @@ Each was shown on the real programs, but for the last.
 36 kills at random moments of `mv` of 25 small trees lost nothing: of the supervisor, and kills and stops of the daemon, as root and as a user of a shared host, half of them under `--chaos`.
 
 Two things worked before the gate and still do not, and are known issues. FUSE keeps root out of a user's mount, and an outsider that is not root cannot list the place.
+
+## Two later tries, neither kept
+
+**files4.** A `stat` of a temporary file with held changes was made to wait for them, and the bug's test passed. But stdio asks for the status of every file that it opens. A silent build of 138 commands with `-j4` across 60 ms took 4.7 and 5.9 s
+for 2.0 and 2.2, on a busy machine, which is all that the guard gains. The bug is therefore no impossibility, and keeps its mark.
+
+**gate1.** With the place made listable, the bug's test passed. But `find` from outside then went down the hidden path, past the gate, where files may lag behind the share. That trades an error for a wrong answer.
+Only a mount over the place could stop such a walk and hold it, and that was not built.

@@ -50,3 +50,6 @@ Any effect now does. This was found by reading; the window is microseconds, and 
 
 The flight is 26 ms over the round trip: the commit, and servers that share their cores with 32 compilers which all start as the turn is sent. The gap is the supervisor's work for 28 commands on one thread:
 making their temporary files, and repeating their looks. Neither is a matter of order.
+
+Two things that are slow without holds and leases are not turns at all. `ls -l` of 100 files on the plain mount took 19 s. And `emacs -nw` with its home on the share took 29 s to start and quit: it asks for `SIGIO` by `F_SETOWN`,
+which no clone inherits, so it waits at each guess. Its relay could pass that signal on after a rollback, but there is none where `ptrace` is forbidden, so this was not built.
