@@ -19,5 +19,5 @@ and one with shared memory, which may leave no relay, waits at its exit. If a pr
 
 ## What still waits
 
-`/proc/meminfo` never reads the same twice, so ngspice, which reads it 13 times a run, takes four times local disk's time. The same goes for `statfs`, which Mercurial
+`/proc/meminfo` never reads the same twice, so ngspice, which reads it 13 times a run, takes four times local disk's time. A JVM's compiler thread reads its cgroup's `memory.stat`, which cost Gradle 19 s. The same goes for `statfs`, which Mercurial
 and Cargo call only to learn the type of the file system: 0.5 to 0.9 s a flow. Both would have to be exempted, which [was undone](exempted-looks.md) for being wrong.

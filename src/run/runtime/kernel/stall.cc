@@ -30,8 +30,11 @@ std::string_view file_of_call(Path& room) {
                                      SYS_close,  SYS_fcntl,      SYS_flock,      SYS_fsync,
                                      SYS_ioctl,  SYS_getdents64, SYS_ftruncate,  SYS_fallocate};
   const auto& subject = thread().stall.subject;
-  const std::string_view path = subject.path ? steady_text(subject.path, room).value_or("") : "";
-  const auto fd = static_cast<int>(subject.first_argument);
+  // One of the runtime's own lay on its stack, which a call that has yielded has left.
+  const bool is_programs =
+      subject.path && std::ranges::count(subject.arguments, as_word(subject.path)) > 0;
+  const std::string_view path = is_programs ? steady_text(subject.path, room).value_or("") : "";
+  const auto fd = static_cast<int>(subject.arguments[0]);
   if (!path.empty() || std::ranges::count(kOnDescriptors, subject.call) == 0 ||
       descriptor(fd).kind == Descriptor::Kind::share)
     return path;

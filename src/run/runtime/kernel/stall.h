@@ -28,7 +28,8 @@ long stall(EventCount::Ticket ticket, const char* reason, bool is_brief = false)
 // A call may yield from here until Stall::may_yield is cleared.
 inline void begin_call(const SyscallArgs& call) {
   Stall& state = thread().stall;
-  state.subject = {.call = call.number, .first_argument = call.arguments[0]};
+  state.subject = {.call = call.number};
+  std::copy_n(call.arguments, std::size(state.subject.arguments), state.subject.arguments);
   state.may_yield = true;
   state.effects_before = actor().effects;
 }

@@ -75,7 +75,7 @@ struct Stall {
   Need need;                // at which it yielded
   // For --explain.
   struct {
-    long call, first_argument;
+    long call, arguments[4];
     const char* path;  // the last that the call has resolved; it may have gone since
   } subject;
 };
