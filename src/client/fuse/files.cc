@@ -149,7 +149,8 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   if (const Node through = node_at(node); request.mount.host && MountState::can_map_direct_files &&
                                           (file->flags & O_ACCMODE) == O_RDWR &&
                                           through.user != request.mount.number) {
-    if (!request.walk().may_be_last()) return request.walk().start_again();
+    if (!request.walk().call() || !request.walk().may_be_last())
+      return request.walk().start_again();
     return Error{through.program ? ETXTBSY : EACCES};
   }
   if (!request.is_self_access() && save_other_users_stores(request.mount, ino_of(node)))
