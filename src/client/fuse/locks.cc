@@ -43,9 +43,15 @@ bool would_break_lease_needlessly(MountState& mount, const Inode& file, pid_t ta
 // The holder of a lock must see what the one before it wrote, even through a mapping. `taker` is
 // given if the lock is on this very file.
 Status show_latest(MountState& mount, Ino ino, pid_t taker = 0) {
-  tell_size(mount, ino);
-  const Result<Inode> file = mount.share.inode(ino);
+  Result<Inode> file = mount.share.inode(ino);
   AHEAD_TRY(file);
+  // That takes a thread and a request, which is most of what a lock costs under a kept one.
+  if (const auto open = mount.handles.open_inode(ino);
+      !open || open->size_told_at != file->content_version) {
+    tell_size(mount, ino);
+    if (open) open->size_told_at = file->content_version;
+    AHEAD_TRY(file = mount.share.inode(ino));
+  }
   const std::optional<PageDrop> drop = mount.handles.check_pages(*file);
   if (!drop || would_break_lease_needlessly(mount, *file, taker)) return {};
   if (!mount.self_access.drop_pages(ino)) return Error{EIO};

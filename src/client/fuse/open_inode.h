@@ -172,6 +172,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
 
   KernelSize kernel_size;
   PossibleSizes possible_sizes;
+  std::atomic<Version> size_told_at = UINT64_MAX;  // the content's, at the latest lock
   UserPages pages;
   StalePages stale_pages;
   std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
