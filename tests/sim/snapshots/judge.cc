@@ -19,9 +19,12 @@ void SnapshotJudge::committed(std::string_view encoded) {
   int64_t bytes = 0;
   for (const auto& [ino, inode] : live_.inodes) {
     if (ino == Ino::root) continue;
+    // No file here that has a hole has a second block.
+    expect(inode.hole_blocks == 0 || inode.content.empty(), "a block with bytes counts as a hole");
+    const uint64_t size = inode.hole_blocks == 0 ? inode.size : 0;
     bytes += inode.is_folder()
                  ? 512
-                 : std::max<int64_t>((inode.size + 511) / 512, 1) * 512 + (inode.links - 1) * 512;
+                 : std::max<int64_t>((size + 511) / 512, 1) * 512 + (inode.links - 1) * 512;
     bytes += live_.xattrs.contains(ino) ? std::ssize(live_.xattrs.at(ino)) : 0;
   }
   expect(usage_[QuotaId::volume].bytes == bytes, "the volume's usage is wrong");
