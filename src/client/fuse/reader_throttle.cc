@@ -3,9 +3,7 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <cerrno>
-#include <chrono>
 
 namespace ahead::client::mount {
 namespace {
@@ -20,13 +18,6 @@ bool has_request(int device) {
 }  // namespace
 
 ssize_t ReaderThrottle::read_request(int device, void* buffer, size_t size) {
-  // A program such as `find` asks again within microseconds, sooner than an idle core wakes.
-  static std::atomic_flag is_spinning;
-  if (!is_spinning.test_and_set()) {
-    const auto end = std::chrono::steady_clock::now() + std::chrono::microseconds(100);
-    while (!has_request(device) && std::chrono::steady_clock::now() < end) sched_yield();
-    is_spinning.clear();
-  }
   await_turn(device);
   const ssize_t length = read(device, buffer, size);
   const int error = errno;
