@@ -30,3 +30,14 @@ A mount that sees a file locked again within a second of its last release takes 
 A keeper that is cut off may have granted any range. So after 3 s colleagues are refused the whole file, until `lock_lease` ends.
 
 The first version waited for two releases, and forgot them after a pause of 0.4 s. It took 4.05 s.
+
+## The cost of a call
+
+On a busy machine, with no delay, three runs of each.
+
+- **`ls -l` without leases** asked each file for its SELinux label. It stops at the first `EOPNOTSUPP`, which leaves two round trips a file for three.
+- **A lock** told the kernel the file's size each time, which takes a thread and a request. It now does so only after a change. That was not timed by itself.
+- **`find`** makes two requests a file, and the daemon five system calls for each. Over a third of its samples are in switching tasks. A worker that spins for 100 µs before it sleeps took a warm `find` of 10,000 files
+  from 1.54 to 1.75 s down to 1.11 to 1.19 s, but the daemon's processor time from 0.68 to 0.79 s up to 1.21 to 1.27 s. It was taken out, for want of a comparison on a quiet machine.
+  The second request could go only if the kernel kept attributes for a tick. But it ignores a look-up's answer when another has just come, and would then show the older. Not built.
+- **A create** beside the servers is two commits, and they used 10 ms of the servers' processors for each file, where the daemon used 2.6.

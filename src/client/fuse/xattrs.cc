@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/fuse/operations.h"
+#include "fs/foreign_xattrs.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -41,7 +42,7 @@ Status get_one(Request& request, fuse_ino_t node, const char* name, size_t room)
   if (const auto kind = list_kind_of(name); kind && node != kByInodeNode)
     return get_list(request, ino_of(node), *kind, room);
   // The kernel asks for security.capability before each write.
-  if (!is_stored(name)) return Error{ENODATA};
+  if (!is_stored(name)) return Error{error_for_foreign_xattr(name)};
   const Result<Inode> inode = request.walk().confirmed(ino_of(node));
   if (inode && !request.mount.share.user().may(R_OK, *inode)) return Error{EACCES};
   const Result<Xattrs> all = fetch_all(request.mount.share, inode);

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "fs/cached_xattrs.h"
+#include "fs/foreign_xattrs.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/mutate.h"
@@ -149,7 +150,7 @@ long get_share_xattr(Target& target, const char* given, std::span<char> room) {
   std::string_view name, all;
   AHEAD_PASS(read_name(given, name));
   if (const auto kind = list_kind_of(name)) return get_list(target, *kind, room);
-  if (!name.starts_with(kPrefix)) return -ENODATA;
+  if (!name.starts_with(kPrefix)) return -error_for_foreign_xattr(name);
   AHEAD_PASS(require(R_OK, target));
   if (name == kPrefix) return -EINVAL;
   AHEAD_PASS(load(target, all));
