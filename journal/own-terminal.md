@@ -44,6 +44,14 @@ Over 60 ms, on four cores of a busy machine, one run each.
 | `cp -rv`; `rm -rv` | 0.04; 0.01 | | 0.17; 0.28 |
 | A simulator that dumps 18 MB and prints 100 lines | 0.14 | 0.53 | 0.31 |
 
+A printing `make -j32` of 6,000 files on a terminal, three runs each. Four cores bound its time, so the counts say more.
+
+| | Turns | Forks for checkpoints | Seconds |
+|---|---|---|---|
+| `ahead run` | 29 to 33 | 1,594 to 1,607 | 3.7 to 4.8 |
+| `ahead run --relay-output` | 0 | 1,035 to 1,284 | 3.3 to 4.4 |
+| `ahead shell` | 0 | 983 to 1,088 | 3.1 to 4.0 |
+
 vim, less, tmux, `ssh -t`, sudo reading `/dev/tty`, Python's prompt and job control were each driven by a script, with and without `--chaos`, and with `--wait`.
 
 The recorder's trial `copied` held in two short runs with 48 faults. With a planted bug that writes to the terminal at once, it made 86 findings.
