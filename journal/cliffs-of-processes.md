@@ -20,6 +20,8 @@ When the kernel itself may touch the pages, no fault can extend the lease, so it
 
 **Not cured:** a database that has grown past 24 MiB, and a map of 128 GiB or more, which does not fit where the filter watches pointers. Both need pages that are kept one by one, with stores found by faults.
 
+The simulator has no `mmap`. `tests/system/test_huge_mappings.py` runs under `--chaos`, and catches a planted bug that leaves the lease unbroken for the kernel. The recorder has no trial of it.
+
 ## A process group for each command
 
 Of nine ways to run short commands in groups of their own, with and without ignored signals, two kinds waited for the group. Ignoring signals cost nothing in any.
