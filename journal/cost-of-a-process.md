@@ -32,7 +32,7 @@ No function of the runtime has more than 3. A call costs about twice in a build 
 | Listing a local folder asks the table, and not only its filter, before it waits | Five of six warm builds on 32 cores waited 2.2 s there, and had 220 batches for 97. The cause was found by reading, and the gain is not measured |
 | Fields that every call reads have cache lines of their own | Not measured: it cannot show on four cores |
 
-The first three together, in six warm builds of each on 32 quiet cores: 4.97 to 5.71 s became 4.75 to 5.33, and the median ratio 1.32 became 1.28. That is within the noise.
+The first three together, in six warm builds of each on 32 quiet cores: 4.97 to 5.71 s became 4.75 to 5.33, and the median ratio 1.31 became 1.28. That is within the noise.
 
 **Batches closed each other.** A batch was closed once its checkpoints took a twelfth of the cap. After a boundary, 32 `make`s and a third of the compilers each need a new one of 4.5 MB, which is most of that twelfth. We saw it only by logging
 why each batch closed, with `-j32` on four cores and all timers ten times slower. The figures above are from that, with 50 blocks.
