@@ -25,6 +25,11 @@ class Office {
   void end_stream(StreamId stream) { router_.end_stream(stream); }
   void hang_up() { one_of(links_).client.hang_up(); }
   void cut_off() { one_of(links_).client.cut_off(); }
+  size_t connections() const {
+    size_t made = 0;
+    for (const Link& link : links_) made += link.client.connections();
+    return made;
+  }
 
   void lease(Ino folder) { link_to(folder).holder.take({folder}); }
   // Whether the folder has that name, if a lease tells.

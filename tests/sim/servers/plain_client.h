@@ -39,6 +39,7 @@ class PlainClient {
   void cut_off() {
     if (connected_) wires_.back().up.cut(), wires_.back().down.cut();
   }
+  size_t connections() const { return wires_.size(); }
   bool finished() const { return welcomed_ && !session.waiting(); }
 
   void send(const ToServer& message) {

@@ -84,7 +84,8 @@ void Build::send(const std::vector<Compile>& compiles) {
                    if (outcome == Verdict::Outcome::failed || unanswered_id_ == sent.id)
                      unanswered_id_ = 0;
                    if (outcome == Verdict::Outcome::failed) failures_++, take(judged->facts);
-                   if (outcome != Verdict::Outcome::passed) return;
+                   if (outcome != Verdict::Outcome::passed)
+                     return trace("batch ", uint64_t(stream_), ".", sent.id, " has not passed");
                    count("compiles confirmed", compiles.size());
                    for (const Compile& compile : compiles)
                      judge_.job_saw(compile.folder, compile.count);
@@ -106,12 +107,17 @@ void Build::take(const Facts& facts) {
 
 void Build::hear(const Warning& warning) {
   expect(warnings_.emplace(warning.id, warning).second, "two warnings have one id");
+  trace("job ", uint64_t(stream_), " hears warning ", warning.id);
   open_.marks.push_back(warning.id);
   close_batch();
 }
 
 void Build::hear(const WarningEnd& end) {
   expect(warnings_.erase(end.warning) == 1, "a warning has ended twice");
+  trace("job ", uint64_t(stream_), " hears the end of ", end.warning,
+        end.came_true ? ", as foretold"
+        : end.clock   ? ""
+                      : ", from its daemon");
   const auto settle = [&](Draft& draft) {
     std::erase_if(draft.compiles, [&](const Compile& compile) {
       if (compile.foretold_by != end.warning) return false;

@@ -98,6 +98,9 @@ void simulate() {
   wait(3 * kSecond);
 
   const Time calm = now() + 10 * kSecond;
+  // Even without faults a client hangs up on a slow wire, and is not warned until it is back.
+  const auto connections = [&] { return offices[0].connections() + offices[1].connections(); };
+  const size_t connections_before = connections();
   std::deque<Colleague> colleagues;
   for (uint32_t uid = 3; uid <= kMostClients; uid++) {
     Colleague& colleague = colleagues.emplace_back(offices[uid - 1], judge, uid * kLeaseInos);
@@ -124,7 +127,9 @@ void simulate() {
   count("warnings unanswered", unanswered);
   count("changes that were spared a warning", spared);
   count("checks for other volumes", total(network, &Counters::foreign_checks));
-  if (has_faults || builds_warn_each_other || unanswered + spared > 0) return;
+  if (has_faults || builds_warn_each_other || unanswered + spared > 0 ||
+      connections() > connections_before)
+    return;
   count("runs in which every change was announced");
   expect(std::ranges::none_of(builds, &Build::failures),
          "a job guessed wrong although it was warned");
