@@ -137,7 +137,8 @@ bool Sequencer::set_aside_for(Trial& trial, Reserved kind, std::span<const FactK
   if (!obstacle) return false;
   // Nobody waits while holding locks in another volume, so there is no deadlock.
   coordinator_.release_locks(trial.waiter);
-  if (kind <= Reserved::hold) warnings_.excuse(trial.waiter);
+  // Any other wait ends without this job's help, and a build has many of a millisecond each.
+  if (kind == Reserved::warning) warnings_.excuse(trial.waiter);
   trial.attempt.progress = {Progress::Kind::waiting, obstacle};
   add_alone(counters_.read_lock_waits, kind == Reserved::read_lock);
   add_alone(counters_.content_waits, kind == Reserved::content);

@@ -8,7 +8,7 @@
 // What a writer can be made to pay is bounded:
 //  - A batch is warned of once, and waits for kLongestWarning at most. A job that has missed that
 //    is passed over until its mark does come, so one that is cut off delays one batch.
-//  - A job whose own batch is set aside is not waited for, so two jobs never wait for each other.
+//  - A job whose own batch waits for marks is not waited for, or two could wait for each other.
 //  - A connection that would spend over half of its time waiting, as in a `cp -r` into a folder
 //    that a build uses, makes its changes unannounced.
 //
@@ -41,7 +41,7 @@ class Warnings {
   void mark(const Caller& caller, const Mark& mark);
   // After every verdict, and every check for another volume.
   void note_judged(const Caller& caller, const Batch& batch);
-  // The stream's batch has been set aside for a round trip or more.
+  // The stream's batch has been set aside for other jobs' marks.
   void excuse(WaiterId job);
   void disconnect(const Caller& caller);
 

@@ -139,6 +139,14 @@ TEST_F(WarningTest, TwoJobsDoNotWaitForEachOther) {
   EXPECT_FALSE(let_through(warning, bobs).came_true);
 }
 
+TEST_F(WarningTest, AJobWhoseBatchWaitsForALeaseIsStillWaitedFor) {
+  ask<LeaseNews>(bob, KeepLeases{.asked_at = 1, .wanted = {Ino::root}});
+  const Batch creation = new_file(bob);
+  warning_of(creation);
+  EXPECT_FALSE(is_judged(ann, batch(ann, {create(Ino::root, "object", ann.new_ino())})));
+  EXPECT_FALSE(is_woken() || is_judged(bob, creation));
+}
+
 TEST_F(WarningTest, ALongCopyWaitsForAboutASecondInAll) {
   Clock::duration waited{};
   for (int file = 0; file < 1000; file++, wait(5ms)) {
