@@ -44,7 +44,8 @@ def contended_tail(lab: Lab, options: argparse.Namespace) -> Iterator[Times | Fi
     usual, harmed = Times("incremental, colleague editing", 1.3), Times("the one in which the sequencer is killed")
     with colleague_editing(twin, lab.scratch / "stop"):
         for turn in range(BUILDS):
-            twin.both(edit(shared_header(40), random.getrandbits(30)))
+            # Without their removal, the colleague would soon only overwrite her drafts, which no build reads.
+            twin.both(f"rm -f lib/*/draft*; {edit(shared_header(40), random.getrandbits(30))}")
             if turn != BUILDS // 2:
                 time_build(usual, twin, office, options.launcher, options.jobs, with_colleague=False)
                 continue

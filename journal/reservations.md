@@ -35,3 +35,34 @@ found a read of a replaced header that failed with `ESTALE` in its first 25 seco
 
 **Short builds.** An incremental build of 130 processes asked for warnings when it was half over. All of 12 such builds were rolled back, by 1 to 24 processes. With the last
 run's facts inherited through the daemon, the first of 16 was and the others were not (4 cores of a busy machine).
+
+Of 8,000 further seeds, one failed for a fault of the judge's: a client had hung up on a slow wire, in a run that was taken to have no faults. On the new table, 8,000 seeds each of
+`simulate-servers`, `-volumes` and `-dates` passed, and 4,000 with leases.
+
+## What the writer pays
+
+`./dev bench warned-writer`, one run on a quiet machine of 32 cores. The writer is beside three servers, and the jobs are 60 ms away.
+
+| Warned jobs | 0 | 1 | 16 | 128 |
+|---|--:|--:|--:|--:|
+| One `mkdir`, median of 12, ms | 4.0 | 65 | 67 | 70 |
+| The slowest, ms | 4.8 | 68 | 69 | 87 |
+| 300 in a row, s | 0.77 | 1.85 | 2.11 | 2.31 |
+
+## The slowest of 100 incremental builds
+
+`./dev bench contended-tail`, one run on 32 cores, in `ahead shell`. **It missed the bar of 1.5.** The host was short of processors: local builds took from 0.97 to 2.53 s, with a median of 1.32.
+
+| | Seconds | Times the local median | Processes rolled back |
+|---|--:|--:|--:|
+| Median | 1.75 | 1.33 | 0 |
+| Slowest | 3.71 | 2.82 | 423 |
+| Slowest with no rollback | 3.07 | 2.33 | 0 |
+| With the sequencer killed | 3.59 | 2.72 | 763 |
+
+Fifteen builds beside the last were rolled back, among them all of the first six. After those the colleague had made all her files, and only replaced the header; the benchmark now removes
+them before each build. One cause was the rule that a job whose own batch is set aside is not waited for. The colleague had read the objects, so the build's batches kept waiting
+for a moment for her leases, and each wait let a change through. Now only a batch that waits for marks excuses its job. On 4 cores of a busy machine, five builds in a row had
+5, 5, 6, 2 and 4 rollbacks before that, and 2, 0, 0, 0 and 0 after. The table is from before, and has not been measured again.
+
+Another cost is known and was not worked on: after the failover, that build's processes waited 26 s in all for "the time of a file that others watch".
