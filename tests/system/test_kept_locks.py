@@ -78,8 +78,7 @@ def test_a_lock_shows_the_write_of_a_colleague_who_takes_none(lab, farm):
 def test_a_keeper_who_is_shut_out_gets_no_further_lock(lab, farm):
     _, program, _ = keeper(lab, user="7001:7001")
     farm.plain("chmod 700 d")
-    program.tell("turns\nturns\n")
-    assert program.finish().output.split()[-1] == "ESTALE"
+    assert program.read_line() == "ESTALE\n"
 
 
 @pytest.mark.lab(leases=True, settings=['lock_lease = "2s"'])
