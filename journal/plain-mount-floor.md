@@ -41,3 +41,8 @@ On a busy machine, with no delay, three runs of each.
   from 1.54 to 1.75 s down to 1.11 to 1.19 s, but the daemon's processor time from 0.68 to 0.79 s up to 1.21 to 1.27 s. It was taken out, for want of a comparison on a quiet machine.
   The second request could go only if the kernel kept attributes for a tick. But it ignores a look-up's answer when another has just come, and would then show the older. Not built.
 - **A create** beside the servers is two commits, and they used 10 ms of the servers' processors for each file, where the daemon used 2.6.
+
+## What the recorder has not shown
+
+The trial `kept` held for a minute with 32 faults. But it also held with each of two planted bugs: a giving back that drops the programs' locks, and a kept lock that the servers never record.
+So it probably never brings a mount to keep a lock, and is no evidence yet. We have not found why. `test_kept_locks.py` does check that the lock is kept before it begins.
