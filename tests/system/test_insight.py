@@ -5,6 +5,7 @@ import pwd
 import re
 import subprocess
 
+import pytest
 from harness import BIN, eventually, local
 from harness.stale import PAUSE, Stale
 
@@ -67,3 +68,12 @@ def test_one_command_of_a_job_is_explained_without_what_came_before_it(lab):
 def test_a_wait_is_explained_by_its_program_its_file_and_a_remedy(lab):
     errors = lab.client("office", "50ms").run(f": >new; mkfifo '{lab.scratch}/two\nlines'", "--explain").errors
     assert f'for mknod on local disk\nahead: (longest in "mkfifo" at "{lab.scratch}/two\\nlines"; keep it on the share' in errors, errors
+
+
+@pytest.mark.parametrize("chaos", ["0", "50"])
+@pytest.mark.parametrize("signal, status", [("TERM", 7), ("KILL", 137)])
+def test_a_signal_for_an_explained_command_of_a_job_reaches_it(lab, signal, status, chaos):
+    command = "trap 'exit 7' TERM; : >started; for n in {1..100}; do sleep 0.1; done; echo survived"
+    script = f"""{BIN}/ahead run --explain -- bash -c "{command}" &
+        until [ -e started ]; do sleep 0.05; done; kill -{signal} $!; wait $! || echo $?"""
+    assert lab.client("office").run(f"{{ {script}; }} | cat", "--chaos", chaos).output == f"{status}\n"

@@ -2,10 +2,8 @@
 
 #include <sys/mman.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 
 #include "run/state/job.h"
-#include "run/supervisor/start/launch.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -38,16 +36,11 @@ void InnerAccounts::answer(pid_t asker, InnerAccount wanted, const Account& now,
     send_descriptor(socket.get(), &byte, sizeof byte, file.get(), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
-Result<int> run_with_inner_account(const JobOptions& options) {
+Result<int> run_with_inner_account(const JobOptions& options,
+                                   const std::function<Result<int>()>& run) {
   AHEAD_TRY(ask(InnerAccount::begin));
-  ::signal(SIGCHLD, SIG_DFL);
-  const pid_t command = ::fork();
-  if (command < 0) return system_error("cannot start a process");
-  if (command == 0) execute(options.command);
-  // The terminal sends these to the command too.
-  for (const int key : {SIGINT, SIGQUIT}) ::signal(key, SIG_IGN);
-  int status = 0;
-  if (::waitpid(command, &status, 0) < 0) return system_error("cannot wait for the command");
+  Result<int> status = run();
+  AHEAD_TRY(status);
   AHEAD_TRY(publish_account(options, ask));
   return status;
 }

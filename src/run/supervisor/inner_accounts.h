@@ -18,7 +18,8 @@ class InnerAccounts {
   std::map<pid_t, Account> beginnings_;
 };
 
-// The inner `ahead run`. Returns the command's status, as `wait` gives it.
-Result<int> run_with_inner_account(const JobOptions& options);
+// The inner `ahead run`. Returns what `run` does, which runs the command.
+Result<int> run_with_inner_account(const JobOptions& options,
+                                   const std::function<Result<int>()>& run);
 
 }  // namespace ahead::run

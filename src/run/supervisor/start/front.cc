@@ -115,6 +115,24 @@ Result<int> run_waiting(const JobOptions& options, JobClient& client, const Sign
   return status;
 }
 
+Result<int> run_in_same_job(const JobOptions& options) {
+  ::signal(SIGCHLD, SIG_DFL);
+  const Signals signals;
+  const pid_t parent = ::getpid(), child = ::fork();
+  if (child < 0) return system_error("cannot start a process");
+  if (child == 0) {
+    end_with_parent(parent);
+    ::sigprocmask(SIG_SETMASK, &signals.original_mask(), nullptr);
+    execute(options.command);
+  }
+  int status = 0;
+  while (::waitpid(child, &status, WNOHANG) == 0) {
+    const signalfd_siginfo info = signals.next();
+    if (needs_passing_on(info)) ::kill(child, static_cast<int>(info.ssi_signo));
+  }
+  return status;
+}
+
 [[noreturn]] void supervise(const JobOptions& options, JobClient client,
                             const std::optional<TempPlace>& place, const sigset_t& mask, Fd front,
                             Time start) {
@@ -236,7 +254,8 @@ Result<int> run_job(const JobOptions& options) {
   if (sys(kInsideJobCall, options.wait) == 0) {
     if (!options.explain && options.stats_file.empty() && options.trace_file.empty())
       execute(options.command);
-    const Result<int> status = run_with_inner_account(options);
+    const Result<int> status =
+        run_with_inner_account(options, [&] { return run_in_same_job(options); });
     AHEAD_TRY(status);
     return end_like(*status);
   }
