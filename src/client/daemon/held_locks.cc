@@ -251,6 +251,18 @@ std::vector<StreamId> HeldLocks::guards_of_job(pid_t supervisor) const {
   return guards;
 }
 
+bool HeldLocks::has_lost_lock_below(pid_t supervisor) const {
+  const std::map<LostFile, Lost> lost = lost_files();
+  if (lost.empty()) return false;
+  OpenFiles open;
+  for (const pid_t process : all_processes()) {
+    pid_t at = process;
+    while (at > 0 && at != supervisor) at = parent_of(at);
+    if (at > 0) add_open_files(process, open);
+  }
+  return std::ranges::any_of(lost, [&](const auto& one) { return open.contains(one.first); });
+}
+
 void HeldLocks::note_ancestors(Ino file, pid_t taker) {
   constexpr size_t kManyAncestors = 256;
   std::set<pid_t> ancestors;

@@ -49,6 +49,8 @@ class HeldLocks {
   std::vector<StreamId> guards_of(pid_t thread, Ino but_for = Ino::none) const;
   // The same for a job, with the locks that its own processes have taken on the mount.
   std::vector<StreamId> guards_of_job(pid_t supervisor) const;
+  // Whether a process of that job has a file open whose lock was lost with an earlier daemon.
+  bool has_lost_lock_below(pid_t supervisor) const;
   // After add(), while jobs are running.
   void note_ancestors(Ino file, pid_t taker);
   // Whether the thread's process, or one of its ancestors, can be seen to have it open.

@@ -214,6 +214,9 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   Leases& leases = engine_.leases();
   job->guards = engine_.held_locks().guards_of(job->status.pid);
   std::erase(job->guards, hello.former_stream);  // the holders of its locks have been killed
+  // As when `flock FILE ahead run` has ended, and has left its lock to a background process.
+  if (hello.former_stream && engine_.held_locks().has_lost_lock_below(job->status.pid))
+    job->guards.push_back(HeldLocks::kLost);
   // A read under a lease would not tell it that one of those locks has been lost.
   if (may_map && job->guards.empty() && leases.uses_fd() >= 0 &&
       job->socket->send_descriptor(leases.uses_fd())) {
