@@ -46,6 +46,15 @@ Giving them `EIO`, as the mount does, was not built: every call that changes som
 - A change that was sent before the silence was noticed, or a write to an open file, cannot be taken back. If its process then ends, its shell's prompt waits for the link.
 - An upgrade that changes the layout of the index ends running jobs. Later versions with the same layout are let in, which no test can show yet.
 - No simulator has a daemon that restarts. The recorder's trial `restarted` has, with the planted bug `saved-batch-sent-to-the-next-daemon`, which showed in 5 trials of 6.
-- The need to compare the two indexes was found by reading. `test_an_open_file_does_not_go_back_with_the_cache` passes without that step too, as did four variants of it, and we did not find what else refreshes the file.
+
+## What a second reading found
+
+- **A background process wrote under a lost lock.** `flock FILE ahead run` had ended and left it the descriptor. A new daemon looked for lost locks only in the supervisor and its ancestors.
+  For a job that rejoins, it now looks at the job's processes too.
+- **`--patience` never ran out with a frozen daemon**, since only the daemon told of trouble. With that option, an unanswered `AskLink` now counts as trouble, and the greeting has the same limit.
+- **The test of comparing the indexes passed without that step.** A descriptor that finds another version than it last read, or has met the file's end, guesses again. The test now reads through
+  descriptors that last saw the older version, in a subfolder and over a slow link, and fails without the step.
+- The tests that now remove the socket or give `--patience` are as strict as before.
+- Nothing came of five restarts each under 20 MiB writes and under changes to two volumes, with the same, an older and an emptied cache, or of losing a lock during forks and rollbacks.
 
 **Tests.** `tests/system/test_daemon_restarts.py` and `test_outages_in_a_shell.py`. Five tests that ended a job by ending its daemon now also remove its socket, and two that ended it by `patience` give `--patience`.

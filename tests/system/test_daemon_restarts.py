@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from file_rig import script_file
-from harness import BIN, PYTHON, ahead, eventually
+from harness import BIN, PYTHON, Job, ahead, eventually
 from test_ended_jobs import has_no_batches
 from test_shared_host import ALICE, Login
 
@@ -71,17 +71,19 @@ def test_changes_that_were_on_their_way_are_saved_once(lab, cut, folder):
 
 
 def test_an_open_file_does_not_go_back_with_the_cache(lab):
-    office = lab.client("office")
-    office.plain("echo old >file"), restart(office, "stop")  # which saves the cache
-    program = script_file(lab, """import os
-file = os.open("file", os.O_RDWR)
-os.pwrite(file, b"new", 0), os.fsync(file), os.pread(file, 9, 0), print("ready", flush=True), input()
-os.write(1, os.pread(file, 9, 0))""")
+    """A read is no guess only if its descriptor has read that version before, and has not met the file's end."""
+    office = lab.client("office", rtt="300ms")
+    office.plain("mkdir folder; echo old >folder/file"), restart(office, "stop")  # which saves the cache
+    program = script_file(lab, """import os, time
+file, *earlier = [os.open("folder/file", os.O_RDWR) for _ in range(100)]
+for one in earlier: os.pread(one, 3, 0)
+os.pwrite(file, b"new", 0), os.fsync(file), print("ready", flush=True), input()
+print({time.sleep(0.02) or os.pread(one, 3, 0) for one in earlier + [file]})""")
     job = start(office, f"exec {PYTHON} {program}")
     restart(office)
     eventually(lambda: str(program) in ahead(f"status {office.mount}").output)
     job.tell()
-    assert job.finish().output == "new\n"
+    assert job.finish().output == "{b'new'}\n"
 
 
 @pytest.mark.parametrize("chaos", ["0", "10"])
@@ -209,3 +211,27 @@ def test_a_job_ends_if_the_servers_have_gone_back_in_time_while_its_daemon_was_d
     lab.server("all", "start"), office.daemon("start")
     job.process.wait(60)
     assert "history" in job.finish(125).errors
+
+
+@ENDINGS
+def test_a_background_process_changes_nothing_under_an_inherited_lock_that_is_lost(lab, ending):
+    office, centre = lab.client("office"), lab.client("centre")
+    script = "exec 7<&0; (read <&7; echo late >data) &"
+    job = office.start_plain(f"{{ flock lock {BIN}/ahead run -- bash -c '{script}'; echo ready; }} | cat", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    centre.plain("flock -n lock true", 1)
+    restart(office, ending), centre.plain("echo next >data"), job.tell(), job.finish()
+    assert centre.plain("cat data").output == "next\n"
+
+
+def test_patience_runs_out_while_the_daemon_is_frozen(lab):
+    office = lab.client("office")
+    job, patient = (start(office, "echo ready; read; echo new >file; echo saved", "--patience", time) for time in ("5s", "1h"))
+    office.daemon("pause")
+    try:
+        job.tell(), patient.tell()
+        for hasty in job, lab.adopt(Job(f"{BIN}/ahead run --patience 1s -- echo ran", lab.scratch)):
+            assert hasty.finish(125, 30).output == "" and "does not answer" in hasty.errors
+    finally:
+        office.daemon("resume")
+    assert patient.finish().output == "saved\n"

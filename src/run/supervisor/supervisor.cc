@@ -195,6 +195,9 @@ void Supervisor::keep_house(Time now) {
   temp_.keep_fresh();
   interrupts_.cancel_killed(now);
   pipeline_.advance();
+  // A daemon that is frozen cannot tell of that trouble itself.
+  if (options_.patience_nanoseconds && awaits_link_report_ && !trouble_since_)
+    note_trouble(kSilentDaemon);
   const bool is_waiting =
       trouble_since_ && (pipeline_.is_waiting_since(now) || questions_.open() > 0 ||
                          is_in_call_on_mount() || hand_overs_.is_busy());
@@ -206,7 +209,7 @@ void Supervisor::keep_house(Time now) {
     give_up_if_told_to(now);
     if (options_.is_shell && waiting_since_ != now) interrupts_.make_guessers_wait();
   }
-  if (status_ == kRunning) send(AskLink{});
+  if (status_ == kRunning) awaits_link_report_ = true, send(AskLink{});
   if (options_.is_shell && front_ && !trouble_since_) tell_folder_to(front_.get());
   if (std::optional<OpenFiles> files = open_files_.take()) send(std::move(*files));
   send([&] {
@@ -292,6 +295,8 @@ void Supervisor::resume() {
 }
 
 void Supervisor::hear(const ToJob& message) {
+  awaits_link_report_ = false;
+  if (trouble_ == kSilentDaemon) note_trouble("");
   if (const auto* verdict = std::get_if<Verdict>(&message)) {
     if (verdict->outcome != Verdict::Outcome::passed) cuts_.note_failure(read_clock());
     waiting_since_ = 0;  // the trouble may be with a volume that only another job uses

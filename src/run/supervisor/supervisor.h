@@ -88,8 +88,9 @@ class Supervisor {
   Time next_reminder_ = 0;
   bool asked_for_inos_ = true;
   std::string trouble_;
-  Time trouble_since_ = 0;  // 0 while the servers answer
-  Time waiting_since_ = 0;  // in that trouble
+  Time trouble_since_ = 0;           // 0 while the servers answer
+  Time waiting_since_ = 0;           // in that trouble
+  bool awaits_link_report_ = false;  // and has heard nothing else since it asked
   Notice notice_;
   int plain_programs_loss_ = 0;  // see LinkReport::loss
   bool awaits_front_ = false;    // see NewExitFile

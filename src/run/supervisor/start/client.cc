@@ -1,6 +1,7 @@
 #include "run/supervisor/start/client.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -8,6 +9,8 @@
 #include <climits>
 #include <filesystem>
 #include <map>
+
+#include "run/state/job.h"
 
 namespace ahead::run {
 namespace {
@@ -29,6 +32,17 @@ Result<MountEntry> choose_mount(const std::vector<MountEntry>& mounts, const std
   const auto& nearest = by_nearness.rbegin()->second;
   if (nearest.size() > 1) return Error{ENOENT, problem + "several: start in the one that you mean"};
   return nearest.begin()->second;
+}
+
+// A daemon that is frozen still has its socket.
+Status await_first_word(const DaemonSocket& socket, const JobOptions& options) {
+  constexpr Time kPatienceOfLogin = 10'000 * kMillisecond;
+  const Time patience = options.is_login_shell ? kPatienceOfLogin : options.patience_nanoseconds;
+  const timespec timeout = to_span(patience);
+  pollfd answer{socket.fd(), POLLIN};
+  if (patience != 0 && ::ppoll(&answer, 1, &timeout, nullptr) == 0)
+    return Error{ETIMEDOUT, kSilentDaemon};
+  return {};
 }
 
 }  // namespace
@@ -67,6 +81,7 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   hello.command.resize(std::min(hello.command.size(), kMaxPath));
   hello.is_patient = true;
   AHEAD_TRY(socket->send(hello));
+  AHEAD_TRY(await_first_word(*socket, options));
   auto answer = socket->receive();
   AHEAD_TRY(answer);
   auto* welcome = std::get_if<JobWelcome>(&*answer);

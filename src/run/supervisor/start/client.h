@@ -7,6 +7,8 @@
 
 namespace ahead::run {
 
+inline constexpr char kSilentDaemon[] = "the client daemon does not answer";
+
 // A job's connection to the daemon whose mount holds the current folder, or is nearest to it.
 struct JobClient {
   static Result<JobClient> connect(const JobOptions& options);
