@@ -16,6 +16,12 @@ A farm job inherits the variable, and `mktemp` failed once the empty folder had 
 would let the old farm job's `rm -r $TMPDIR` take the new job's files. So it stays only when the environment has had a way out: a shell, a network connection, a plain program, or the path in bytes that go to the share.
 That misses an environment that is saved to a local file, and a job that is killed.
 
+## What a second reading found
+
+- `su - USER -c COMMAND` failed with tcsh, which refuses `-l` beside any other word. The shell now gets a dash before its name, by one more `execve` inside the job.
+- A frozen daemon locked its user out. The link now waits 10 s for its first word.
+- A signal for `ahead run --explain` inside a job ended that wrapper alone, and its command ran on. It now passes signals on, and its command dies with it.
+
 ## Figures
 
 One run each, on a busy machine.

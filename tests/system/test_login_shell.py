@@ -112,3 +112,18 @@ def test_a_shell_keeps_nothing_of_the_commands_that_it_has_run(lab):
     (early_kib, early_files), (late_kib, late_files) = use_after("1 100"), use_after("101 400")
     assert late_kib < early_kib + 2048 and late_files < early_files + 100
     job.finish()
+
+
+def test_tcsh_is_a_login_shell_with_a_command_too(lab):
+    """As under `su - USER -c COMMAND`."""
+    lab.client("office"), (lab.scratch / "ahead-shell-tcsh").symlink_to(BIN / "ahead")
+    assert local("exec -a -ahead-shell-tcsh ./ahead-shell-tcsh -c 'echo $0'", lab.scratch).output == "-tcsh\n"
+
+
+def test_a_frozen_daemon_locks_nobody_out(lab, shell):
+    office = lab.client("office")
+    office.daemon("pause")
+    try:
+        assert local(f"timeout -s KILL 40 {shell} -c 'echo in'", lab.scratch).output == "in\n"
+    finally:
+        office.daemon("resume")

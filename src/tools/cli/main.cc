@@ -32,6 +32,7 @@ int main(int argc, char** argv) {
   }
   const std::string_view command = argc > 1 ? argv[1] : "";
   const std::string_view next = argc > 2 ? argv[2] : "";
+  if (command == ahead::tools::kLogInCommand && argc > 2) return ahead::tools::log_in(argv + 2);
   if (next == "--help" || next == "-h") return ahead::tools::become("ahead-admin", argv);
   if (command == "run" || command == "shell") {
     return ahead::tools::run_command(command, {argv + 2, argv + argc});

@@ -109,11 +109,21 @@ int run_command(std::string_view command, std::span<char*> words) {
   return run_and_report(*options);
 }
 
+int log_in(char** words) {
+  const std::filesystem::path shell = words[0];
+  std::string name = "-" + shell.filename().string();
+  words[0] = name.data();
+  ::execv(shell.c_str(), words);
+  std::fprintf(stderr, "ahead: %s\n", system_error(shell.string()).message.c_str());
+  return 127;
+}
+
 int run_login_shell(std::string_view name, bool is_login, std::span<char*> words) {
   JobOptions options{
       .command = {"/bin/" + std::string(name)}, .is_shell = true, .is_login_shell = true};
   ::setenv("SHELL", options.command[0].c_str(), 1);
-  if (is_login) options.command.emplace_back("-l");
+  if (is_login)
+    options.command.insert(options.command.begin(), {sibling_program("ahead"), kLogInCommand});
   options.command.insert(options.command.end(), words.begin(), words.end());
   return run_and_report(options);
 }
