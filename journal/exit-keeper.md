@@ -38,6 +38,13 @@ If the keeper is killed in the same instant as the daemon, no process is left to
 If the keeper is frozen too, as with the daemon's whole control group, jobs cannot end until it is thawed: FLUSH is the only wait in a dying process that an ordinary user can control, and no signal ends it.
 If the keeper alone dies, the daemon stops with an error, so that its service manager starts both again.
 
-It has run only under a daemon of root's, since `/dev/fuse` was closed to users. An ordinary user's mounts it through `fusermount3`, as it does the gate.
+An ordinary user's daemon mounts it through `fusermount3`, as it does the gate.
 
 **Tests.** `tests/system/test_ended_jobs.py` and `test_mount_spool.py`. The three that were expected to fail passed unchanged. A job now [outlasts its daemon](outlasting-outages.md), so the test of tdesc1 kills both.
+
+## A second reading
+
+It accepted the proof for a keeper that is killed or frozen. But tdesc1 had a third part, which is open again with a test: a background process that is killed alone leaves its supervisor alive, which reaps it at once
+and sends its changes when the link is back. Reaping it late would not do, since its pipes close and its pidfd wakes all the same.
+
+The tests of ended jobs, restarts, outages and the login shell also pass under an ordinary user's daemon, in a mount namespace with an open `/dev/fuse`. No keeper outlived its lab.

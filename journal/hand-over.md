@@ -73,6 +73,8 @@ The mount takes over a lock in a round trip, and frees it in another. After the 
 - **A `splice` from an outsider's pipe took bytes that it then failed to write** (tdesc2). Peeking by `tee` would double or drop bytes silently when the pipe has a second reader.
   To a local file the kernel now makes the call, which is exactly what happens outside a job. To the share it is still a read and a write, since the kernel's own would leave
   the offset unlocked for a round trip. But a read-only mount and `ulimit -f` are asked first. A full share is then reported after the bytes have left the pipe, as on NFS, which takes them into its page cache.
+  **A second reading rejected that last step**, so tdesc2 is listed again. On NFS the call that takes the bytes succeeds. Ours fails, so a program that makes room and tries again leaves a gap.
+  At a quota, 40,000 bytes stayed in the pipe on the plain mount, and none in a job.
 - **`fdinfo` told of the placeholder** (proc1). We had thought that one `peek` could not give another process's offset. It gives the table's entry, whose description is in the job's memory.
 
 ## What remains

@@ -194,3 +194,20 @@ def test_a_job_that_ends_as_it_starts_leaves_no_supervisor_to_hold_its_output(la
     office.plain(f"{traced} {BIN}/ahead run -- true")
     number = calls.read_text().rpartition('"/proc/self/fd/')[0].count("openat(")
     assert office.plain(f"{traced} -e inject=openat:{mishap}:when={number} {BIN}/ahead run -- echo ran | cat", None, timeout=30).output == ""
+
+
+@pytest.mark.known_bug("tdesc1")
+def test_a_process_that_outlives_ahead_run_and_is_killed_alone_outlasts_its_changes(lab):
+    office, centre = lab.client("office"), lab.client("centre")
+    centre.plain("echo start >result")
+    os.mkfifo(lab.scratch / "go")
+    script = f"exec 3>>result; (exec <{lab.scratch}/go; while read; do echo old >&3; done) &>/dev/null & echo $!"
+    pid = int(office.run(script).output)
+    with open(lab.scratch / "go", "w", buffering=1) as go:
+        go.write("\n")
+        eventually(lambda: centre.plain("cat result").output == "start\nold\n" and has_no_batches(office))
+        office.link("--cut"), go.write("\n")
+        eventually(lambda: not has_no_batches(office))
+        os.kill(pid, signal.SIGKILL)
+    eventually(lambda: not Path(f"/proc/{pid}").exists())
+    check_that_a_later_save_stands(office, centre)

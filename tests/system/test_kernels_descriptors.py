@@ -3,7 +3,7 @@ import subprocess
 
 import pytest
 from file_rig import RUN, in_own_mounts, script_file
-from harness import PYTHON
+from harness import PYTHON, ahead
 
 
 def warm_client(lab, rtt):
@@ -245,3 +245,16 @@ except OSError as error: print(error.strerror, os.read(0, 6))""")
     job = in_own_mounts(lab.client("office"), f"""mkdir {small}; mount -t tmpfs -o size=4k none {small}; echo >{small}/full; : >{small}/out
         printf abcdef | {RUN * (how == 'run')} {PYTHON} {program}""")
     assert job.output == "No space left on device b'abcdef'\n"
+
+
+@pytest.mark.parametrize("how", ["plain", pytest.param("run", marks=pytest.mark.known_bug("tdesc2"))])
+def test_a_splice_to_a_full_share_leaves_its_bytes_in_an_outsiders_pipe(lab, how):
+    office = lab.client("office")
+    office.plain("head -c 2M /dev/urandom >full; : >out"), ahead(f"quota set {lab.folder} / 1MiB")
+    program = script_file(lab, """import os
+out = os.open("out", os.O_WRONLY | os.O_SYNC)
+os.fork() or os._exit(0), os.wait()
+try: os.splice(0, out, 40000)
+except OSError as error: print(error.strerror, len(os.read(0, 40000)))""")
+    source = "dd if=full bs=40000 count=1 status=none"
+    assert office.plain(f"{source} | {RUN * (how == 'run')} {PYTHON} {program}").output == "Disk quota exceeded 40000\n"
