@@ -198,6 +198,15 @@ def test_a_job_can_let_another_user_into_its_tmpdir(lab, centre, how):
     job.tell(), job.finish()
 
 
+@pytest.mark.parametrize("chaos", ["0", "30"])
+@pytest.mark.parametrize("mask, mode", [("222", "444"), ("577", "200"), ("777", "0")])
+def test_a_user_can_write_a_temporary_file_that_is_created_without_that_right(lab, centre, mask, mode, chaos):
+    job = Login(lab.shared_host("farm", "20ms"), ALICE).plain(f"""ahead run --chaos {chaos} -- bash -ec '
+        : >guess; cd $TMPDIR; umask {mask}; exec 3<>file; echo early >&3; sync -f /; echo late >&3
+        stat -c %a file; chmod 600 file; cat file; rm file'""")
+    assert job.output == f"{mode}\nearly\nlate\n"
+
+
 @pytest.mark.known_bug("gate1")
 def test_a_user_can_measure_the_folder_that_holds_a_running_jobs_tmpdir(lab, centre):
     alice = Login(lab.shared_host("farm"), ALICE)
