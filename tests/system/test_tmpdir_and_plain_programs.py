@@ -44,7 +44,10 @@ def test_the_folder_is_guarded_after_a_plain_program(lab, env, program, chaos):
         until [[ $(ls -l ${{TMPDIR%/job/tmp}}/way 2>&1) != *hidden ]]; do :; done
         {IS_GUARDED}; cat $TMPDIR/kept n; rm $TMPDIR/kept""", "--chaos", chaos, env=env)
     assert job.output == "kept\n20\n"
-    eventually(lambda: os.listdir(env["TMPDIR"]) == [])
+    # The empty folder stays, since the program may have passed its path on. Nothing of the guard does.
+    [place] = Path(env["TMPDIR"]).glob("ahead-??????")
+    eventually(lambda: os.listdir(place) == ["job"] and os.listdir(place.parent) == [place.name])
+    assert os.listdir(place / "job/tmp") == []
 
 
 @pytest.mark.parametrize("program", [TRACER, SUDO], ids=["tracer", "privileged"])
