@@ -29,10 +29,13 @@ No function of the runtime has more than 3. A call costs about twice in a build 
 | A fork does not copy the memory of `vfork` children | 14.6 faults a process became 5.0 |
 | An ordinary local link takes one extra call, not four | `stat("/usr/bin/cc")`, with four links: 28 µs became 16. Local disk takes 2 |
 | No batch is closed for its checkpoints while the cap is far | 4,205 forks became 3,581, and those of `cc1` 519 became 195. The peak of undo memory rose from 0.7 to 0.9 GB |
-| Listing a local folder asks the table, and not only its filter, before it waits | Five of six warm builds on 32 cores waited 2.2 s there, and had 220 batches for 97. The cause was found by reading, and the gain is not measured |
+| Listing a local folder asks the table, and not only its filter, before it waits | Five of six warm builds on 32 cores waited 2.2 s there, and had 220 batches for 97. None of six does now |
 | Fields that every call reads have cache lines of their own | Not measured: it cannot show on four cores |
 
 The first three together, in six warm builds of each on 32 quiet cores: 4.97 to 5.71 s became 4.75 to 5.33, and the median ratio 1.31 became 1.28. That is within the noise.
+
+The last three together, measured likewise: 7,566 to 8,381 forks became 6,253 to 7,257, and 106 to 162 batches 48 to 62. **The time did not fall:** 4.71 to 5.38 s became 4.80 to 5.69,
+and the median ratio 1.25 became 1.28, also within the noise. We had expected 2%.
 
 **Batches closed each other.** A batch was closed once its checkpoints took a twelfth of the cap. After a boundary, 32 `make`s and a third of the compilers each need a new one of 4.5 MB, which is most of that twelfth. We saw it only by logging
 why each batch closed, with `-j32` on four cores and all timers ten times slower. The figures above are from that, with 50 blocks.
