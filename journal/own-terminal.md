@@ -63,3 +63,11 @@ The recorder's trial `copied` held in two short runs with 48 faults. With a plan
 - The session's leader was to give the screen its modes back after a `SIGKILL`. In half of the runs on a busy machine it had ended first, with its child. A process now waits for nothing else.
 - Ctrl-Z was first passed to the user's whole process group at once. A script around `ahead shell` then stopped first, and the user's shell took a terminal that was still raw.
 - After a hang-up, the kernel's `SIGHUP` to the session's leader merged with the one that was to be passed on, and with `--wait` the command lived on.
+
+## A second reading
+
+- **A dead reader lost the original.** In `cat original && rm original`, relayed into a reader that left, `cat` had succeeded for up to 4 MiB, the dropped backlog counted as written, and `rm` went ahead. The job now ends before a batch
+  that destroys is sent, even one that rests on a wrong guess, or before a plain program starts. Ending it at the loss would spoil every `| head`. Failing the `rm` needs a checkpoint, which it may not have.
+- `test_a_wrong_guess_is_never_shown_and_a_notice_is` once counted wrong guesses. With 5 s more between the cut and the read there are none, since the shell undoes its guessers first. It counts processes that were rolled back,
+  which held with pauses of up to 12 s, and in 60 runs on a busy machine.
+- A full disk, Ctrl-C and Ctrl-S on a stalled screen, and writers that do not block lost and doubled nothing. Once, Ctrl-C in a flood of eight writers left a piece of a mark on the screen, which is only control characters.

@@ -65,6 +65,23 @@ def test_a_writer_learns_that_its_reader_has_gone(lab):
     assert lab.client("client", "20ms").plain(script, timeout=60).output == "line\n141\n"
 
 
+@pytest.mark.parametrize("destroy", ["rm original", "sleep 1; : >original", "setpriv rm original >/dev/null 2>&1",
+                                     "setpriv rm original"])
+def test_the_original_outlasts_a_reader_that_leaves_without_its_copy(lab, destroy):
+    client = lab.client("client", "20ms")
+    client.run("seq 100000 >original; cat original; ls -l")
+    result = client.plain(f"""set +e; {BIN}/ahead run {RELAY} sh -ec ': >first; cat original; : >made; {destroy}' |
+                              until [ -e made ]; do sleep 0.1; done; echo ${{PIPESTATUS[0]}}""", timeout=60)
+    lab.client("centre").plain("test -s original")
+    assert result.output == "125\n" and "has gone without taking" in result.errors
+
+
+def test_a_job_that_destroys_nothing_outlasts_its_reader(lab):
+    script = f"""{BIN}/ahead run {RELAY} sh -ec ': >first; seq 100000; : >made; sleep 1; echo more >last' |
+                 until [ -e made ]; do sleep 0.1; done; cat last"""
+    assert lab.client("client", "300ms").plain(script, timeout=60).output == "more\n"
+
+
 @pytest.mark.parametrize("step, errors, remedy", [("echo $i", "", RELAY), ("rm ~/$i", "", "--private"),
                                                   ("echo $i", "2>&1 | cat", None), (":", "", None)])
 def test_a_terminal_is_told_in_one_line_when_turns_have_taken_most_of_the_time(lab, step, errors, remedy):

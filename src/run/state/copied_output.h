@@ -12,6 +12,10 @@
 
 namespace ahead::run {
 
+inline constexpr char kRelayedOutputLost[] =
+    "the reader of the job's output has gone without taking all of it, and the job's next step "
+    "might destroy the original";
+
 struct CopiedOutput {
   bool is_own_terminal(FileId id) const { return id == terminal && id != FileId{}; }
   bool is_relayed(FileId id) const {
@@ -23,6 +27,10 @@ struct CopiedOutput {
   bool is_bypassed;
   Position last_relayed;  // to anything but a terminal
   uint64_t relayed_bits;  // of those that are pipes or sockets: see TroubledStreams::bit_of()
+  // The first that a reader has left without taking, once that is more than the kernel's buffer
+  // would have lost. Its writer believes in a copy, so the job ends before it destroys anything.
+  std::atomic<Position> first_lost;
+  uint64_t lost_bytes;
 
   uint64_t batches_in_step;  // with standard output that went through no copier
 

@@ -117,6 +117,7 @@ long become_real(PlainKind kind, const char* const* arguments, WorkingFolder& cw
     forget(fd, uncounted);
   }
   AHEAD_PASS(wait_until_files_committed(kReason));
+  if (job().copied.first_lost != 0) die(kRelayedOutputLost);
   if (cwd.ino != Ino::none) AHEAD_PASS(await_daemon());
   return redeliver_all_signals();
 }

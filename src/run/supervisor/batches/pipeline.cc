@@ -17,12 +17,16 @@ const Boundary& end_of(const BatchRange& range) { return *range.boundary->as<Bou
 // A backlog is known by the time that its batch is released.
 bool awaits_effects(const BatchRange& range) {
   if (end_of(range).barrier > job().journal.released) return true;
-  if (!job().streams.has_backlog()) return false;
+  if (!job().streams.has_backlog() && job().copied.first_lost == 0) return false;
   Streamed streamed;
   for_each_record(*range.after, *range.boundary, [&](Record& record) {
     if (const Change* change = record.as<Change>()) streamed.learn(change->streamed);
   });
   const JobLock lock;
+  const CopiedOutput& copied = job().copied;
+  if (copied.first_lost && streamed.last >= copied.first_lost &&
+      streamed.bits & copied.relayed_bits)
+    abandon_job(kRelayedOutputLost);
   return job().streams.holds_up(streamed);
 }
 

@@ -38,10 +38,22 @@ ssize_t write_without_blocking(const Sink& sink, std::string_view bytes) {
 }
 
 // What was on its way is lost, as it would have been in the kernel's buffer, and the next writer is
-// left to find out.
-void note_broken(FileId stream) {
+// left to find out. `lost` comes from the output at `from` or later.
+void note_broken(int fd, FileId stream, Position from, const std::deque<std::string>& lost) {
+  struct stat status {};
+  ::fstat(fd, &status);
+  const uint64_t room = StreamBuffer::of(fd, status.st_mode).room();
   const JobLock lock;
   if (TroubledStream* trouble = job().streams.find_or_add(stream)) trouble->is_broken = true;
+  CopiedOutput& copied = job().copied;
+  if (!copied.is_relayed(stream) || S_ISCHR(status.st_mode) || from > copied.last_relayed) return;
+  for (const std::string& piece : lost) copied.lost_bytes += piece.size();
+  if (copied.lost_bytes > room && copied.first_lost == 0) copied.first_lost = from;
+}
+
+void write_pieces(int fd, FileId stream, Position from, std::deque<std::string>& pieces) {
+  while (!pieces.empty() && write_all(fd, pieces.front())) pieces.pop_front();
+  if (!pieces.empty()) note_broken(fd, stream, from, pieces);
 }
 
 // Under the job's lock, so that a process which peeks can tell whether the bytes have moved.
@@ -186,7 +198,8 @@ int Streams::write_gathered(bool may_refuse) {
       const ssize_t written = write_without_blocking(*sink, pieces.front());
       const int error = written < 0 && errno != EOPNOTSUPP ? errno : 0;
       if (error && may_refuse) return error;
-      if (error && error != EAGAIN) return note_broken(sink->id), 0;
+      if (error && error != EAGAIN)
+        return note_broken(sink->fd, sink->id, first_gathered_, pieces), 0;
       if (!pieces.front().erase(0, std::max<ssize_t>(written, 0)).empty()) break;
     }
   }
@@ -229,17 +242,11 @@ void Streams::write_in_background(const Sink& sink, Pieces pieces) {
   }
   if (!writer->thread.try_to_start()) {
     lock.unlock();
-    for (const std::string& piece : task->pieces) {
-      if (!write_all(task->fd.get(), piece)) return note_broken(sink.id);
-    }
-    return;
+    return write_pieces(task->fd.get(), sink.id, first_gathered_, task->pieces);
   }
   writer->unfinished++;
-  writer->thread.post([this, task, writer, size, stream = sink.id] {
-    const auto is_taken = [&](const std::string& piece) {
-      return static_cast<bool>(write_all(task->fd.get(), piece));
-    };
-    if (!std::ranges::all_of(task->pieces, is_taken)) note_broken(stream);
+  writer->thread.post([this, task, writer, size, stream = sink.id, from = first_gathered_] {
+    write_pieces(task->fd.get(), stream, from, task->pieces);
     task->fd = Fd();
     const std::lock_guard done(mutex_);
     task->is_done = true;
