@@ -122,6 +122,18 @@ os.mkdir("first"), print(peer.recv(2), peer.recv(9)), peer.recv(1)"""), status=1
     assert job.output == "b'wo' b'rd'\n" and "ConnectionResetError" in job.errors
 
 
+def test_a_read_is_short_only_if_nothing_is_left(lab):
+    """An edge-triggered epoll would not report the rest. The first reads make the buffer grow."""
+    with outsider(lambda end: end.sendall(BYTES)) as connect:
+        job = lab.client("client", "300ms").run(python(f"""{connect}
+def await_bytes(count):
+    while struct.unpack("i", fcntl.ioctl(peer, termios.FIONREAD, bytes(4)))[0] < count: select.select([], [], [], 0.01)
+for step in range(10): await_bytes(50_000), os.mkdir(str(step)), peer.recv(40_000), peer.recv(10_000)
+await_bytes(1_500_000), os.mkdir("last"), print(len(peer.recv(1_500_000)))
+peer.makefile("rb").read()"""), timeout=60)
+    assert job.output == "1500000\n"
+
+
 CONNECTED = """listener = socket.create_server(("127.0.0.1", 0))
 near = socket.create_connection(listener.getsockname()); far = listener.accept()[0]"""
 

@@ -32,6 +32,7 @@ struct Input {
   FileId id;
   uint64_t read = 0;  // of what the kernel has
   uint64_t unread = 0;
+  uint64_t in_reach = 0;  // of those, for one call
   uint32_t reads = 0;
 };
 
@@ -80,8 +81,9 @@ long find_input(int fd, Input& input) {
         !std::exchange(descriptor(fd).shared->tcp.has_large_buffer, true))
       enlarge_buffer(fd);
     const uint64_t reach = std::min<uint64_t>(queued, kMostAhead);
-    input.unread = reach - std::min(reach, input.read);
-    return input.unread > 0 ? 0 : need_progress_or_pause("input from a socket");
+    input.unread = queued - std::min<uint64_t>(queued, input.read);
+    input.in_reach = std::min(reach - std::min(reach, input.read), kLargestWrite);
+    return input.in_reach > 0 ? 0 : need_progress_or_pause("input from a socket");
   });
 }
 
@@ -166,8 +168,9 @@ long read_early(const SyscallArgs& call) {
   while (result == kHasMoved) {
     Input input;
     AHEAD_PASS(find_input(fd, input));
-    const size_t size = reception.room(std::min(input.unread, kLargestWrite));
-    if (size == 0) return kMustWait;
+    // After a short read, a program with an edge-triggered epoll sleeps until more arrives.
+    const size_t size = reception.room(std::min(input.unread, input.in_reach + 1));
+    if (size == 0 || size > input.in_reach) return kMustWait;
     const std::span<const char> bytes = peek(fd, input.read, size);
     result = with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
       // The supervisor or a sibling has taken some, so these are not the bytes that we meant.
