@@ -184,3 +184,25 @@ print(far.getpeername() == near.getsockname()), os.utime("."), look(), near.send
 {ending}
 for _ in range(4): look()""")
     assert lab.client("client", "5ms").run(script, timeout=60).output == local(script, lab.scratch).output
+
+
+@pytest.mark.parametrize("ask", ["far.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)", "far.getpeername()",
+                                 "open(f'/dev/fd/{far.fileno()}')"], ids=["error", "peer", "open"])
+def test_a_connection_that_has_been_reset_answers_as_the_kernels_does(lab, ask):
+    script = python(f"""{CONNECTED}
+far.send(b"unread"), near.close()
+try: print({ask})
+except OSError as error: print(error.errno)""")
+    assert lab.client("client", "5ms").run(script).output == local(script, lab.scratch).output
+
+
+@pytest.mark.parametrize("wrong", ["near.send(b'bad'), near.close()", "far.recv(2), far.close(), listener.close()", "os._exit(0)",
+                                   "near.sendall(bytes(200_000))", "near.shutdown(socket.SHUT_WR)", "queued.close()",
+                                   "subprocess.run(['head', '-c1'], stdin=far, stdout=near)"])
+def test_a_connection_outlasts_what_a_wrong_guess_did_to_it(lab, wrong):
+    stale = Stale(lab, python(f"""{CONNECTED}
+near.send(b"one"); queued = socket.create_connection(listener.getsockname()); print("ready"), input()
+if "{OLD}" in open("header").read(): {wrong}, threading.Event().wait()
+near.send(b"two"), near.close(), queued.send(b"three"), queued.close()
+print(far.makefile().read(), listener.accept()[0].makefile().read())"""))
+    assert stale.heal().output == "onetwo three\n"

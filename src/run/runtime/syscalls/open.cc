@@ -161,7 +161,7 @@ long open_in_share(Target& target, int flags, mode_t mode) {
 bool is_as_good_as_new(const Target& target, int flags) {
   const Descriptor& open = descriptor(target.fd);
   if (open.kind != Kind::pipe && open.kind != Kind::inherited) return false;
-  if ((flags ^ open.flags()) & O_NONBLOCK) return false;
+  if ((flags ^ open.flags()) & O_NONBLOCK || S_ISSOCK(target.status.st_mode)) return false;
   if (open.kind == Kind::pipe && open.shared->pipe->kind == Pipe::Kind::fifo) return false;
   // A file gets a new offset, which matters unless both append, and `>/dev/stderr` truncates it.
   const bool only_appends =

@@ -18,6 +18,12 @@ using Kind = Pipe::Kind;
 
 bool is_own(int fd, Kind kind) { return own_pipe(fd) && own_pipe(fd)->kind == kind; }
 
+// Its peer may have closed, which the kernel does not know yet.
+bool is_leaving_connection(int fd) {
+  const Pipe* pipe = own_pipe(fd);
+  return pipe && pipe->is_connection() && pipe->nature == Pipe::Nature::turning_real;
+}
+
 int kernel_option(long fd, int level, int name) {
   int value = 0;
   socklen_t size = sizeof value;
@@ -183,6 +189,7 @@ long get_own_option(const SyscallArgs& call) {
     return give_option(call, ucred{pair->creator, static_cast<uid_t>(sys(SYS_geteuid)),
                                    static_cast<gid_t>(sys(SYS_getegid))});
   if (!own_socket(fd)) return own_pipe(fd) ? -ENOTSOCK : kUseMount;
+  if (is_leaving_connection(fd)) return make_pipe_real(fd) ?: kRestart;
   // The kernel knows all about a connection but how many bytes it has carried.
   if (own_pipe(fd)->is_connection())
     return level == SOL_TCP && name == TCP_INFO ? make_pipe_real(fd) ?: kRestart : kUseMount;
@@ -198,6 +205,8 @@ long get_own_option(const SyscallArgs& call) {
 
 long sys_get_address(const SyscallArgs& call) {
   const int fd = static_cast<int>(call.arguments[0]);
+  if (call.number == SYS_getpeername && is_leaving_connection(fd))
+    return make_pipe_real(fd) ?: kRestart;
   const bool is_no_socket =
       descriptor(fd).is_ours() && !own_socket(fd) && !(descriptor(fd).flags() & O_PATH);
   return is_no_socket ? -ENOTSOCK : call_now(call);
