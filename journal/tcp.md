@@ -52,3 +52,12 @@ Most of the rest is the JVM reading its cgroup's memory.
 A `poll` with a timeout of zero that met a channel as it turned real said that nothing was ready. That had been so for pipes too, but a peer's close now makes it common. The comparison with the kernel in `test_channels.py` found it.
 
 The recorder's trial `copied` first missed a planted bug, a rollback that leaves the count of bytes read. It looked up a name before each read, which evidently left no guess open. With a change there instead, it caught the bug three times in 21 trials.
+
+## A second reading
+
+Some 60 uses of a connection were compared with the kernel's answers, also under `--chaos`, and 16 were made under a wrong guess.
+
+- **A read was short though more had arrived**, at 1 MiB in one call or 8 MiB ahead. epoll(7) lets an edge-triggered reader take that for an empty socket, so it could sleep for good. Such a read now waits, and the kernel makes it.
+- Just after the peer's close, `SO_ERROR` and `getpeername` knew nothing of the reset. They now wait until the connection is the kernel's.
+- `/dev/fd/N` opened a connection, as it always had a socket pair. Linux gives `ENXIO`, and now so does a job.
+- Not fixed, and as old as checkpoints (tcp1): the kernel closes a socket when its last checkpoint ends, so two closes of one batch can change places. The supervisor would have to keep each socket, and close them in the journal's order.

@@ -206,3 +206,13 @@ if "{OLD}" in open("header").read(): {wrong}, threading.Event().wait()
 near.send(b"two"), near.close(), queued.send(b"three"), queued.close()
 print(far.makefile().read(), listener.accept()[0].makefile().read())"""))
     assert stale.heal().output == "onetwo three\n"
+
+
+@pytest.mark.known_bug("tcp1", controls=["heard"], race=True)
+@pytest.mark.parametrize("between", ["far.recv(1)", "None"], ids=["heard", "unheard"])
+def test_the_end_that_closes_first_is_the_one_that_keeps_its_port(lab, between):
+    lab.client("client", "20ms").run(python(f"""for _ in range(10):
+    (listener := socket.socket()).bind(("127.0.0.7", 0)), listener.listen()
+    near = socket.create_connection(address := listener.getsockname()); far = listener.accept()[0]
+    near.send(b"?"), far.recv(1), os.utime("."), near.close(), {between}, far.close(), listener.close()
+    subprocess.run(["setpriv", "true"]), socket.socket().bind(address)"""))
