@@ -54,6 +54,8 @@ Giving them `EIO`, as the mount does, was not built: every call that changes som
 - **`--patience` never ran out with a frozen daemon**, since only the daemon told of trouble. With that option, an unanswered `AskLink` now counts as trouble, and the greeting has the same limit.
 - **The test of comparing the indexes passed without that step.** A descriptor that finds another version than it last read, or has met the file's end, guesses again. The test now reads through
   descriptors that last saw the older version, in a subfolder and over a slow link, and fails without the step.
+- **A plain program that starts in a local folder writes beneath a stopped daemon's mount** (bare1), and its job ends with 0. Making it wait would also hold `sudo systemctl start`, and going by its arguments
+  would hold `fusermount3 -uz`. Those are how the user of a login shell gets the daemon back, so it stays listed.
 - The tests that now remove the socket or give `--patience` are as strict as before.
 - Nothing came of five restarts each under 20 MiB writes and under changes to two volumes, with the same, an older and an emptied cache, or of losing a lock during forks and rollbacks.
 

@@ -235,3 +235,14 @@ def test_patience_runs_out_while_the_daemon_is_frozen(lab):
     finally:
         office.daemon("resume")
     assert patient.finish().output == "saved\n"
+
+
+@pytest.mark.known_bug("bare1", controls=["."])
+@pytest.mark.parametrize("folder", [".", "/"])
+def test_a_plain_program_does_not_write_beneath_the_mount_of_a_stopped_daemon(lab, folder):
+    office = lab.client("office")
+    job = start(office, f"cd {folder}; echo ready; read; {BIN}/ahead run --wait -- touch {office.mount}/new")
+    office.daemon("stop"), job.tell()
+    eventually(lambda: "waiting" in job.errors or job.process.poll() is not None)
+    office.daemon("start")
+    assert job.finish(None).status != 0 or office.plain("ls").output == "new\n"
