@@ -50,7 +50,8 @@ Giving them `EIO`, as the mount does, was not built: every call that changes som
 ## What a second reading found
 
 - **A background process wrote under a lost lock.** `flock FILE ahead run` had ended and left it the descriptor. A new daemon looked for lost locks only in the supervisor and its ancestors.
-  For a job that rejoins, it now looks at the job's processes too.
+  Looking at the job's processes too was not enough: under load it missed, in 45 runs of 60, a holder that forked its checkpoint and ended at about that time.
+  So the daemon also tells a job while it counts on a lock of the mount's, and the job then ends with it.
 - **`--patience` never ran out with a frozen daemon**, since only the daemon told of trouble. With that option, an unanswered `AskLink` now counts as trouble, and the greeting has the same limit.
 - **The test of comparing the indexes passed without that step.** A descriptor that finds another version than it last read, or has met the file's end, guesses again. The test now reads through
   descriptors that last saw the older version, in a subfolder and over a slow link, and fails without the step.

@@ -214,13 +214,20 @@ def test_a_job_ends_if_the_servers_have_gone_back_in_time_while_its_daemon_was_d
 
 
 @ENDINGS
-def test_a_background_process_changes_nothing_under_an_inherited_lock_that_is_lost(lab, ending):
+@pytest.mark.parametrize("taken", ["before", "inside"])
+def test_a_background_process_changes_nothing_under_an_inherited_lock_that_is_lost(lab, ending, taken):
     office, centre = lab.client("office"), lab.client("centre")
-    script = "exec 7<&0; (read <&7; echo late >data) &"
-    job = office.start_plain(f"{{ flock lock {BIN}/ahead run -- bash -c '{script}'; echo ready; }} | cat", stdin=subprocess.PIPE)
+    before, inside = ("flock 3", ":") if taken == "before" else (":", "flock 3")
+    script = f"exec 7<&0; (read <&7; {inside}; echo locked; read <&7; echo late >data) &"
+    job = office.start_plain(f"{{ {{ {before}; {BIN}/ahead run -- bash -c '{script}'; }} 3>lock; echo ready; }} | cat",
+                             stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n"
-    centre.plain("flock -n lock true", 1)
-    restart(office, ending), centre.plain("echo next >data"), job.tell(), job.finish()
+    job.tell(), job.read_line(), centre.plain("flock -n lock true", 1), office.daemon(ending)
+    if taken == "before":
+        job.process.wait(60)  # it does not count on the next daemon to find the holder
+    office.daemon("start")
+    eventually(lambda: taken == "before" or "echo locked" in ahead(f"status {office.mount}").output)
+    centre.plain("echo next >data"), job.finish()
     assert centre.plain("cat data").output == "next\n"
 
 

@@ -292,6 +292,13 @@ std::vector<StreamId> HeldLocks::still_held(std::vector<StreamId> streams) const
   return streams;
 }
 
+bool HeldLocks::does_mount_hold_any(const std::vector<StreamId>& guards) const {
+  if (guards.empty()) return false;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(
+      streams_, [&](const auto& held) { return std::ranges::count(guards, held.second) > 0; });
+}
+
 uint64_t HeldLocks::note_jobs_batch(std::vector<StreamId> guards) {
   if (guards.empty()) return 0;
   const std::lock_guard lock(mutex_);

@@ -56,6 +56,7 @@ class HeldLocks {
   // Whether the thread's process, or one of its ancestors, can be seen to have it open.
   bool is_open_in_family(pid_t thread, Ino file) const;
   std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
+  bool does_mount_hold_any(const std::vector<StreamId>& guards) const;
 
   // A lock is released only after the batches of the jobs that run under it. The first of these
   // returns a number for the second. The third waits for those sent so far, up to that one.

@@ -265,7 +265,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     send(*job, InoRange{numbers->first + 1, numbers->count - 1});
     const auto pass_on = [this, job](const ToJob& warning) { send(*job, warning); };
     if (job->socket) engine_.warnings().begin(*job->stream, job->hello, pass_on);
-    if (!engine_.router().trouble().empty()) handle(job, AskLink{});
+    if (!engine_.router().trouble().empty() || !job->guards.empty()) handle(job, AskLink{});
   });
   link.measure_round_trip();
   refresh_space();
@@ -298,6 +298,7 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
     }
   }
   batch.guards = job->guards = locks.still_held(std::move(job->guards));
+  if (job->is_under_lock != locks.does_mount_hold_any(job->guards)) handle(job, AskLink{});
   Charge charged = charge(job, kQuestionBytes + batch.steps.size());
   UnsentBatch unsent{std::move(batch), std::move(charged), locks.note_jobs_batch(job->guards)};
   unsent.follows_writes = last_serial_;
@@ -474,6 +475,7 @@ void JobServer::handle(const JobPtr& job, AskLock ask) {
 void JobServer::handle(const JobPtr& job, AskLink ask) {
   if (ask.is_final && job->stream) engine_.job_deadlines().detach(*job->stream);
   const Link& link = engine_.link();
+  job->is_under_lock = engine_.held_locks().does_mount_hold_any(job->guards);
   send(*job, LinkReport{.round_trip = link.timing().round_trip(),
                         .bytes_sent = engine_.router().bytes_sent() - job->sent_before,
                         .bytes_received = engine_.router().bytes_received() - job->received_before,
@@ -484,7 +486,8 @@ void JobServer::handle(const JobPtr& job, AskLink ask) {
                         .groups_generation = engine_.groups_generation(),
                         .is_final = ask.is_final,
                         .loss = job->loss,
-                        .losers = {job->losers.begin(), job->losers.end()}});
+                        .losers = {job->losers.begin(), job->losers.end()},
+                        .is_under_lock = job->is_under_lock});
 }
 
 void JobServer::handle(const JobPtr& job, OpenFiles files) {

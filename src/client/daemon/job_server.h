@@ -94,6 +94,7 @@ class JobServer {
     std::optional<StreamId> stream;
     std::vector<StreamId> guards;               // the mount's locks, under which it has run
     std::optional<uint64_t> guards_generation;  // of the locks, when `guards` was last added to
+    bool is_under_lock = false;                 // as its last LinkReport said
     uint64_t sent_before = 0, received_before = 0;
     uint64_t undo_share = 0;
     uint64_t last_batch = 0;

@@ -69,13 +69,16 @@ std::optional<ToJob> DaemonLine::receive() {
   Result<ToJob> message = client_.socket.receive();
   if (message) {
     if (const auto* verdict = std::get_if<Verdict>(&*message)) note_verdict(*verdict);
+    if (const auto* link = std::get_if<LinkReport>(&*message)) is_under_lock_ = link->is_under_lock;
     return std::move(*message);
   }
   const Error& error = message.error();
   const bool has_gone = DaemonSocket::has_gone(error);
   if (has_gone) {
-    end_lock_holders("the client daemon has stopped, and the job's locks have gone with it",
-                     is_shell_);
+    constexpr char kWhy[] = "the client daemon has stopped, and the job's locks have gone with it";
+    // By the time the next daemon looks, the holder may have written and closed the locked file.
+    if (is_under_lock_) abandon_job(kWhy);
+    end_lock_holders(kWhy, is_shell_);
   } else if (error.code != ENOLCK || std::exchange(was_just_fenced_, true) ||
              !end_lock_holders(error.message, is_shell_)) {
     abandon_job(error.message);

@@ -61,6 +61,7 @@ class DaemonLine {
   Worker sender_;
   std::deque<Unanswered> unanswered_;
   bool is_down_ = false;
+  bool is_under_lock_ = false;    // see LinkReport
   bool is_same_daemon_ = false;   // which has given the job a new stream in place of a fenced one
   bool was_just_fenced_ = false;  // nothing has passed since
   std::future<Result<Rejoined>> search_;

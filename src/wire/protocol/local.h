@@ -174,9 +174,11 @@ struct LinkReport {
   // processes that closed, with their ancestors below the job. Each is as it numbers itself.
   int32_t loss = 0;
   std::vector<uint32_t> losers;
+  // The job counts on a lock of the mount's, which would end with this daemon.
+  bool is_under_lock = false;
 
   AHEAD_FIELDS(round_trip, bytes_sent, bytes_received, trouble, space, clock_offset, user)
-  AHEAD_ADDED_FIELDS(is_final, loss, losers, groups_generation)
+  AHEAD_ADDED_FIELDS(is_final, loss, losers, groups_generation, is_under_lock)
 };
 
 // The job cannot go on, as when no server has answered for too long.
