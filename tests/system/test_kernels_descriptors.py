@@ -242,7 +242,8 @@ out = os.open("{small}/out", os.O_WRONLY)
 os.fork() or os._exit(0), os.wait()
 try: os.splice(0, out, 6)
 except OSError as error: print(error.strerror, os.read(0, 6))""")
-    job = in_own_mounts(lab.client("office"), f"""mkdir {small}; mount -t tmpfs -o size=4k none {small}; echo >{small}/full; : >{small}/out
+    job = in_own_mounts(lab.client("office"), f"""mkdir {small}; mount -t tmpfs -o size=4k none {small}
+        echo >{small}/full; : >{small}/out
         printf abcdef | {RUN * (how == 'run')} {PYTHON} {program}""")
     assert job.output == "No space left on device b'abcdef'\n"
 

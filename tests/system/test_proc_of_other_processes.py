@@ -139,5 +139,6 @@ for fd in fds:
     assert int(told["pos"]) == (0 if fd in fds[:2] else fd), (fd, told)
     assert int(told["flags"], 8) == fcntl.fcntl(fd, fcntl.F_GETFL) | os.O_CLOEXEC * (not os.get_inheritable(fd)), (fd, told)
     assert int(told["ino"]) == os.fstat(fd).st_ino, (fd, told)
-    if fd == fds[3]: assert any(line.split()[0] == told["mnt_id"].strip() and "fuse" in line for line in open("/proc/self/mountinfo"))""")
+    if fd == fds[3]:
+        assert any(line.split()[0] == told["mnt_id"].strip() and "fuse" in line for line in open("/proc/self/mountinfo"))""")
     (client.run if how == "job" else client.plain)(f"exec >{lab.scratch}/out; {script}")
