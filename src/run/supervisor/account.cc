@@ -201,6 +201,7 @@ void Account::read_counters() {
   batches_with_output = job().copied.batches_in_step;
   checkpoints = job().statistics.checkpoints;
   checkpoint_forks = checkpoints - job().statistics.forks_spared;
+  peak_undo_bytes = job().statistics.peak_undo_bytes;
   for (const Waits::Reason& reason : job().statistics.waits.reasons) {
     if (reason.total) waits[reason.name] = {reason.total, reason.program, reason.file};
   }
