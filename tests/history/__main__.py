@@ -1,6 +1,7 @@
 """Records what clients send and get back while nodes fail under load, and checks the record against docs/promises.md.
 
 Run it as root. It exits with 1 if a promise was broken, and ends with a line that sums up.
+Some of its clients take read leases, unless AHEAD_LEASES is off.
 """
 import argparse
 import shutil

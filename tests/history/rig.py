@@ -215,6 +215,7 @@ class Rig:
                 time.sleep(2)
 
     def add_client(self, name, rtt, leases, *options):
+        leases = "off" if os.environ.get("AHEAD_LEASES") == "off" else leases
         self.command("client", name, f"--rtt={rtt}", *options, env={"AHEAD_LEASES": leases})
 
     def mount(self, client):
