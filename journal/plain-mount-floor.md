@@ -42,7 +42,10 @@ On a busy machine, with no delay, three runs of each.
   The second request could go only if the kernel kept attributes for a tick. But it ignores a look-up's answer when another has just come, and would then show the older. Not built.
 - **A create** beside the servers is two commits, and they used 10 ms of the servers' processors for each file, where the daemon used 2.6.
 
-## What the recorder has not shown
+## The recorder's trial
 
-The trial `kept` held for a minute with 32 faults. But it also held with each of two planted bugs: a giving back that drops the programs' locks, and a kept lock that the servers never record.
-So it probably never brings a mount to keep a lock, and is no evidence yet. We have not found why. `test_kept_locks.py` does check that the lock is kept before it begins.
+The first form of `kept` held for a minute with 32 faults. But it also held with each of two planted bugs: a giving back that drops the programs' locks, and a kept lock that the servers never record.
+A count in the daemon showed that no lock was ever kept. Two programs on the mount took turns, so one was always waiting, and the servers let nobody keep a lock that has a waiter.
+
+With one program, half of the calls came under a kept lock. The first bug was still missed, since a lock was seldom held at the end of a term. The program now holds every other lock for a second.
+That bug then shows in 5 trials of 5. The second was not planted again.

@@ -103,6 +103,9 @@ BUGS = {
     "lock-dropped-at-hand-over": Bug([
         ("server/sequencer/transaction.cc", "take_over_locks(mutation, locks)) return error;", "take_over_locks(mutation, locks)) return error;\n    locks.clear();")],
         ("p129",), "history --trials handover --faults"),
+    "kept-lock-given-back-empty": Bug([
+        ("client/fuse/kept_lock.cc", "for (const Lock& lock : granted_) steps.add(request_for(file, lock));", "")],
+        ("p42",), "history --trials kept --faults"),
     "foretold-time-always-true": Bug([
         ("server/sequencer/warnings.cc", "row && row->inode == folder.second.inode;", "row != nullptr;")],
         ("p171",), "history --trials foretold --faults"),

@@ -21,12 +21,14 @@ HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["lea
 
 
 def lanes_for(trials, harsh):
-    """A lane with none of the chosen trials takes those of them that can run side by side."""
+    """A lane with none of the chosen trials takes those of them that can run side by side.
+
+    Many lanes of `kept` can slow the servers until no lock is granted within its term."""
     lanes = LANES + HARSH_LANES * harsh
     if trials is None:
         return lanes
     spare = [kind for kind in trials
-             if kind not in ("walls", "lists", "archive", "quota", "revoke", "overtaken", "ended", "spool", "restarted")]
+             if kind not in ("walls", "lists", "archive", "quota", "revoke", "overtaken", "ended", "spool", "restarted", "kept")]
     return [kinds for lane in lanes if (kinds := [kind for kind in lane if kind in trials] or spare)]
 
 

@@ -515,15 +515,17 @@ class Wal(Trial):
 
 
 class Kept(Trial):
-    """Programs on one mount take a lock again and again, so that it keeps the lock. Other machines then come for it, one by one."""
+    """A program takes a lock again and again, so that its mount keeps the lock. A colleague then comes for it."""
 
     def plan(self):
         lock = self.thing("lock", self.dice.choice(SHARE), "quiet/lock")
         log = self.thing("log", self.dice.choice(SHARE), lock=lock, locking="fcntl")
-        seats = [seat for seat in self.seats(len(SEATS) + 1) if seat.client in LEASING][:3]
+        seats = [seat for seat in self.seats(len(SEATS) + 1) if seat.client in LEASING][:2]
         for turn, seat in enumerate(seats):
-            steps = [("bump", log, round(2.5 * turn + 0.05 * index, 4)) for index in range(8 if turn else 50)]
-            self.add(seat, self.mode() if turn else "plain", *(self.actor(steps, habits=["keep the lock open"]) for _ in range(2)))
+            # The first is alone for a while: the servers let no mount keep a lock that anybody has just waited for.
+            steps = [("bump", log, round(2.5 * turn + 0.2 * index, 4)) for index in range(2 if turn else 8)]
+            habits = ["keep the lock open"] + ["dawdle"] * (not turn)
+            self.add(seat, self.mode() if turn else "plain", self.actor(steps, habits=habits))
 
 
 class Leased(Trial):
