@@ -27,7 +27,8 @@ A mount that sees a file locked again within a second of its last release takes 
 | The kept lock is given back in a batch of its own | Two readers who both want to write would otherwise each wait for the other's |
 | A write under no lock gives it back first | The two share a stream, and a long outage would fence that |
 
-A keeper that is cut off may have granted any range. So after 3 s colleagues are refused the whole file, until `lock_lease` ends.
+A keeper that is cut off may have granted any range. At first colleagues were refused the whole file after 3 s. But a keeper that can be reached takes longer too:
+behind a write of 4 MB at 4 Mbit/s, a colleague got `EAGAIN` for a free byte and `ENOLCK` from `F_GETLK`. So did one after the keeper's daemon was killed. They now wait, for up to two minutes.
 
 The first version waited for two releases, and forgot them after a pause of 0.4 s. It took 4.05 s.
 

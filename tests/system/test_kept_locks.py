@@ -60,6 +60,32 @@ def test_a_colleague_meets_just_the_locks_that_programs_hold(lab, farm, way, cal
     assert other(call) == answer
 
 
+@pytest.mark.parametrize("way", ["start_plain", "start"])
+@pytest.mark.parametrize("call, answer", [(TAKE.format(5), "None"), (TEST, "[1, 7, 2]")], ids=["free", "test"])
+def test_a_colleague_waits_for_a_keeper_whose_link_is_busy(lab, farm, way, call, answer):
+    other = colleague(getattr(farm, way))
+    *_, ask = keeper(lab, mbit=4)
+    ask("(holds := fcntl.lockf(file, fcntl.LOCK_EX, 2, 7), os.pwrite(file, os.urandom(4 << 20), 100))")
+    assert other(call) == answer
+
+
+@pytest.mark.lab(leases=True, settings=['lock_lease = "8s"'])
+@pytest.mark.parametrize("way", ["start_plain", "start"])
+@pytest.mark.parametrize("call, answer", [(TAKE.format(5), "None"), (TEST, "[2, 1, 0]")], ids=["free", "test"])
+def test_a_killed_keeper_leaves_no_lock_that_no_program_held(lab, farm, way, call, answer):
+    other = colleague(getattr(farm, way))
+    office, *_ = keeper(lab)
+    office.daemon("kill")
+    assert other(call) == answer
+
+
+def test_a_job_on_the_keepers_machine_meets_just_the_locks_that_programs_hold(lab, farm):
+    office, _, ask = keeper(lab)
+    other = colleague(office.start)
+    ask("(holds := fcntl.lockf(file, fcntl.LOCK_EX, 2, 7))")
+    assert [other(TEST), other(TAKE.format(7)), other(TAKE.format(5))] == ["[1, 7, 2]", "EAGAIN", "None"]
+
+
 def test_programs_on_the_keepers_mount_exclude_each_other(lab, farm):
     office, _, ask = keeper(lab)
     other = colleague(office.start_plain)

@@ -10,7 +10,9 @@ constexpr Time kWaitThatEarnsATurn = kSecond;
 // A job asks again after half a second and a round trip.
 constexpr Time kPatienceForWaiter = 2 * kSecond;
 constexpr Time kLongestClose = 3 * kSecond;
-constexpr Time kLongestRecall = 3 * kSecond, kRestAfterRecall = 10 * kSecond;
+// A keeper's answer may be queued behind a large write on a slow link, and one that has died keeps
+// the lock until `lock_lease` is over. A refusal before then would name a lock that nobody holds.
+constexpr Time kLongestRecall = 120 * kSecond, kRestAfterRecall = 10 * kSecond;
 
 bool is_same_owner(const Lock& a, const Lock& b) {
   return a.stream == b.stream && a.owner == b.owner && a.flock == b.flock;
