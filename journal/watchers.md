@@ -21,7 +21,19 @@ besides. With some thousand processes that took about 80 ms of a processor, so i
   in one run of 20 starts under load, a look-up passed between our answer and the kernel's acting on it. Such an open now walks again. A caller whose system call cannot be read still has that window, and so does an `O_PATH` descriptor.
 - **New content.** `utimensat` gives `IN_MODIFY`, but the kernel takes the size from its answer whatever it has heard since, which could cut a mapping short. An open for writing with an empty `fallocate` is safe and gives `IN_CLOSE_WRITE` too,
   but would give `ETXTBSY` to somebody who starts the file. So executable files get the first.
-- **On a shared host** every watcher of a folder hears every echo. So none is made while a user who may not list it has a watch there. One who hides the descriptor from `/proc` is not found, which widens host1.
+
+## Shared hosts get no echoes
+
+Every watcher of a folder there hears every echo, whichever user it was made for.
+
+| Option | Verdict |
+|---|---|
+| No echo while `/proc` shows a watch of a user who may not list the folder | Built first. A user who has been shut out parks the descriptor in a socket, and hears a colleague's new names. That widened host1 |
+| No echo unless every user who has looked the folder up may list it | A watch on the root, or on an inherited working folder, needs no look-up |
+| Echoes only in folders that everybody may list | It leaves out every team's folder, silently. And `rm secret; chmod 755 .` would be judged by the later mode |
+| None at all, and a job is refused a watch, as in the last release | Chosen. The job asks the mount by looking up one name |
+
+A second reading accepted the change to `test_rare_file_calls.py`. The test of refused watches in `test_local_files.py` had been left failing, and now checks that the watch hears. The refusal is tested on a shared host.
 
 ## Wrong guesses
 

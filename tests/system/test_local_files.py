@@ -264,13 +264,14 @@ os.remove(sys.argv[1])"""
     assert client.run(f"{PYTHON} -c '{program}' {place.format(folder=folder)}/log").output == f"{[5] * 8}\n"
 
 
-def test_watches_and_leases_on_the_share_are_refused_rather_than_silent(lab, folder):
+def test_watches_and_leases_on_the_share_work_or_are_refused_but_are_never_silent(lab, folder):
     program = f"""import ctypes, fcntl, os
 libc = ctypes.CDLL(None)
-print([libc.inotify_add_watch(libc.inotify_init(), path, 0x100) > 0 for path in (b".", b"{folder}")])
+for path in b".", b"{folder}":
+    assert libc.inotify_add_watch(watcher := libc.inotify_init(), path, 0x100) > 0
+    os.mkdir(path + b"/made"), print(b"made" in os.read(watcher, 999))
 print(libc.fcntl(os.open("f", os.O_RDWR | os.O_CREAT), fcntl.F_SETLEASE, fcntl.F_WRLCK), libc.fcntl(os.open(".", 0), fcntl.F_NOTIFY, fcntl.DN_CREATE))"""
-    job = lab.client("client").run(f"{PYTHON} -c '{program}'")
-    assert job.output == "[False, True]\n-1 -1\n" and "cannot be watched" in job.errors
+    assert lab.client("client").run(f"{PYTHON} -c '{program}'").output == "True\nTrue\n-1 -1\n"
 
 
 @pytest.mark.parametrize("place", [".", "$TMPDIR", "{folder}"], ids=["share", "private", "outside"])

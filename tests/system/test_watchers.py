@@ -2,7 +2,6 @@
 import os
 
 import pytest
-from harness import eventually
 from harness.stale import NEW, PAUSE, Stale
 from test_shared_host import ALICE, EVE, Login
 from test_shared_host_kernel import host, session  # noqa: F401
@@ -101,17 +100,26 @@ def test_node_hears_a_colleague_and_itself(lab, way):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
 @pytest.mark.parametrize("closing", ["chmod 711 top/rtl", "chmod 700 top"])
-def test_a_user_who_has_been_shut_out_hears_no_colleague_through_another_users_watch(lab, host, closing):  # noqa: F811
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_a_user_who_has_been_shut_out_hears_no_colleague_through_another_users_watch(lab, host, closing, is_hidden):  # noqa: F811
     farm = lab.client("desk", user=f"{ALICE}:{ALICE}")
-    farm.plain("umask 022; mkdir -p top/rtl marks")
+    farm.plain("umask 022; mkdir -p top/rtl")
     eve = session(host, EVE)
-    eve("(watcher := watch('top/rtl'))")
-    alice = Watch(Login(host, ALICE).start, "top/rtl marks")
-    farm.plain("mkdir top/rtl/public")
-    eventually(lambda: "public" in eve("os.read(watcher, 9999)"))
-    farm.plain(f"{closing}; mkdir top/rtl/secret")
-    for mark in "first", "second":
-        farm.plain(f"mkdir marks/{mark}"), alice.hears(f"CREATE,ISDIR {mark}")
-    assert "secret" not in eve("os.read(watcher, 9999)")
-    eve("os.close(watcher)")
-    farm.plain("mkdir top/rtl/later"), alice.hears("CREATE,ISDIR later")
+    eve("(watcher := watch('top/rtl')), (ends := socket.socketpair())")
+    if is_hidden:  # from /proc
+        eve("socket.send_fds(ends[0], [b'.'], [watcher]), os.close(watcher)")
+    alice = Watch(Login(host, ALICE).start, "top/rtl")
+    at_home = Watch(lab.client("home", rtt="200ms", user=f"{ALICE}:{ALICE}").start_plain, "top/rtl")
+    farm.plain(closing)
+    for number in range(5):
+        farm.plain(f"mkdir top/rtl/secret{number}"), at_home.hears(f"CREATE,ISDIR secret{number}")
+    Login(host, ALICE).plain("chmod 755 top top/rtl; mkdir top/rtl/public"), alice.hears("CREATE,ISDIR public")
+    heard = eve(f"os.read({'socket.recv_fds(ends[1], 1, 1)[1][0]' if is_hidden else 'watcher'}, 9999)")
+    assert "public" in heard and "secret" not in heard
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host needs root")
+@pytest.mark.parametrize("user", [0, ALICE])
+def test_a_watch_in_a_job_on_a_shared_host_is_refused_rather_than_silent(host, user):  # noqa: F811
+    errors = Login(host, user).run("timeout 20 inotifywait -e create .", status=1).errors
+    assert "cannot be watched" in errors and "Operation not supported" in errors

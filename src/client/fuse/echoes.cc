@@ -98,9 +98,6 @@ Status Echoes::change(const Folder& folder, const std::string& name, bool is_wri
   const Ino ino = folder.ino == kByInodeIno
                       ? Ino{std::stoull(name)}
                       : mount_.share.cache().find_name(folder.ino, name).value_or(Ino::none);
-  // There the daemon's look-up would take the name from a running program: see user_nodes.h.
-  const auto runs_it = [&](MountState* user) { return user->handles.is_running(ino); };
-  if (mount_.host && std::ranges::any_of(mount_.all_users(), runs_it)) return Error{ETXTBSY};
   const bool may_be_mapped = mount_.handles.open_inode(ino) != nullptr;
   return play(folder, {}, [&](int at) {
     const Fd file(openat(at, name.c_str(), kOnlyAPlace));
@@ -146,8 +143,7 @@ Status Echoes::admit() {
 
 bool Echoes::is_working_folder(const Place& place) {
   const std::optional<Ino> ino = mount_.share.cache().find_name(place.folder, place.name);
-  const auto knows_it = [&](MountState* user) { return user->dentries.knows(*ino); };
-  return ino && std::ranges::any_of(mount_.all_users(), knows_it) &&
+  return ino && mount_.dentries.knows(*ino) &&
          working_folders(mount_.self_access.device()).contains(*ino);
 }
 
@@ -155,10 +151,8 @@ bool Echoes::is_open(Ino file) {
   const auto opens_it = [&](const auto& opening) {
     return opening.second.first == file && Clock::now() < opening.second.second;
   };
-  return std::ranges::any_of(mount_.all_users(), [&](MountState* user) {
-    const std::lock_guard lock(user->echoes.openings_mutex_);
-    return std::ranges::any_of(user->echoes.openings_, opens_it) || user->handles.open_inode(file);
-  });
+  const std::lock_guard lock(openings_mutex_);
+  return std::ranges::any_of(openings_, opens_it) || mount_.handles.open_inode(file);
 }
 
 bool Echoes::await_displacement(Ino file) {
@@ -178,8 +172,7 @@ bool Echoes::note_opening(Ino file, pid_t thread) {
   if (openings_.size() % kOpeningsKept == 0)
     std::erase_if(openings_, [&](const auto& opening) { return opening.second.second < now; });
   lock.unlock();
-  return std::ranges::none_of(
-      mount_.all_users(), [&](MountState* user) { return user->echoes.await_displacement(file); });
+  return !await_displacement(file);
 }
 
 void Echoes::note_opened(pid_t thread) {

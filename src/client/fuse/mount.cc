@@ -126,7 +126,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   });
   mount->state_.self_access.look_up_private_folder();
   mount->state_.sync_barriers.probe();
-  mount->state_.watchers.begin(geteuid());
+  mount->state_.watchers.begin();
   mount->refresher_ = refresh_idle_readers(mount->state_);
   return mount;
 }
@@ -143,7 +143,7 @@ Mount::~Mount() {
   }
   state_.sync_barriers.end();
   for (MountState* user : state_.all_users()) user->self_access.end();
-  for (MountState* user : state_.all_users()) user->watchers.end();
+  state_.watchers.end();
   refresher_ = {};
   if (workers_) workers_->stop();
   if (loop_.joinable()) loop_.join();

@@ -3,6 +3,7 @@
 
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
+#include "wire/local/watch_probe.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -101,6 +102,7 @@ Status look_up_at_once(Request& request, Ino ino) {
 }
 
 Status look_up_by_number(Request& request, const char* name) {
+  if (request.mount.host && strcmp(name, kWatchProbe) == 0) return Error{EOPNOTSUPP};
   if (request.is_self_access() && std::string_view(name).starts_with(SelfAccess::kAtOnce))
     return look_up_at_once(request, Ino{strtoull(name + SelfAccess::kAtOnce.size(), nullptr, 10)});
   uint64_t number = 0;

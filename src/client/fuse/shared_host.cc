@@ -252,7 +252,6 @@ Result<MountState*> SharedHost::try_to_start(User& user, uid_t uid, pid_t caller
   user.mount->number = arrived_.size();
   user.mount->self_access.begin(mount_path_, arrived_.front()->self_access.device());
   user.client->held_locks().begin(user.mount->self_access.device());
-  user.mount->watchers.begin(uid);
   return arrived_.emplace_back(user.mount.get());
 }
 

@@ -23,20 +23,10 @@ std::chrono::nanoseconds processor_time() {
   return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
 }
 
-// By the modes in another user's cache, which says nothing of what an access list grants this one.
-bool may_plainly_list(const Identity& user, const CacheView& cache, Ino ino) {
-  Inode folder;
-  for (size_t depth = 0; depth < kMaxPath && cache.find_inode(ino, folder); depth++) {
-    if (folder.has_list() || !user.may(depth == 0 ? R_OK | X_OK : X_OK, folder)) return false;
-    if (std::exchange(ino, folder.parent) == Ino::root) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
-void Watchers::begin(uid_t user) {
-  user_ = user;
+void Watchers::begin() {
+  if (mount_.host) return;
   latest_look_ = Clock::now() + kLeastIdleRest;
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   mount_.share.client().hear_of_changes(std::bind_front(&Watchers::hear, this));
@@ -73,6 +63,7 @@ Result<Watchers::Watch> Watchers::watch_on(const Inode& inode) {
 }
 
 void Watchers::note_watch(const Inode& inode) {
+  if (mount_.host) return;
   Result<Watch> watch = watch_on(inode);
   const std::lock_guard lock(mutex_);
   // If not, it is tried again once it has been found in /proc.
@@ -101,7 +92,6 @@ void Watchers::run(const std::stop_token& stop) {
     has_watches_ = !watches_.empty();
     lock.unlock();
 
-    overheard_.clear();
     if (Clock::now() >= next_try) {
       for (News& news : std::exchange(postponed_, {})) announce_name(std::move(news));
       next_try = Clock::now() + kPauseForFileInUse;
@@ -135,7 +125,7 @@ void Watchers::run(const std::stop_token& stop) {
 std::set<Ino> Watchers::look_for_watches() {
   const std::chrono::nanoseconds before = processor_time();
   const Clock::time_point start = Clock::now();
-  std::set<Ino> found = watched_inodes(mount_.self_access.device(), user_);
+  std::set<Ino> found = watched_inodes(mount_.self_access.device(), geteuid());
   const std::chrono::nanoseconds cost = processor_time() - before;
   earliest_look_ = start + kLeastRest * cost;
   latest_look_ = start + kLeastIdleRest + kLongestRest * cost;
@@ -289,10 +279,6 @@ void Watchers::compare(const Watch& told, const Watch& now) {
 }
 
 Status Watchers::echo_in(Ino folder, const std::function<Status(const Echoes::Folder&)>& echo) {
-  if (mount_.host) {
-    if (!overheard_.contains(folder)) overheard_[folder] = is_overheard(folder);
-    if (overheard_[folder]) return Error{EACCES};
-  }
   std::optional<std::string> unkept;
   std::optional<std::string>& path = watches_.contains(folder) ? watches_.at(folder).path : unkept;
   if (Status told = path ? echo({folder, *path}) : Error{ESTALE};
@@ -301,20 +287,6 @@ Status Watchers::echo_in(Ino folder, const std::function<Status(const Echoes::Fo
   const Result<std::string> found = mount_.dentries.path_of(folder);
   AHEAD_TRY(found);
   return echo({folder, path.emplace(*found)});
-}
-
-// All users of a host have one node for a folder, so each of its watchers hears every echo. That
-// includes one who has been shut out since.
-bool Watchers::is_overheard(Ino folder) {
-  return std::ranges::any_of(mount_.all_users(), [&](MountState* other) {
-    const Identity& user = other->share.user();
-    if (other == &mount_ || !other->dentries.knows(folder) ||
-        may_plainly_list(user, mount_.share.cache(), folder) ||
-        !watched_inodes(mount_.self_access.device(), other->watchers.user_).contains(folder))
-      return false;
-    const Result<Inode> now = other->share.inode(folder, true);
-    return !now || !user.may(R_OK, *now);
-  });
 }
 
 }  // namespace ahead::client::mount

@@ -7,6 +7,9 @@
 //
 // The kernel does not say what is watched. Most watches show in the look-up of their path. One on
 // "." or on the mount's root makes no request, and is found in /proc/PID/fdinfo.
+//
+// A shared host makes no echoes. Its users have one node for a folder, so an echo would also reach
+// one who may not list it, and there is no sure way to learn that such a user has a watch.
 #pragma once
 
 #include <set>
@@ -15,15 +18,13 @@
 
 namespace ahead::client::mount {
 
-// For one user.
 class Watchers {
  public:
   explicit Watchers(MountState& mount) : mount_(mount) {}
   ~Watchers();
 
-  // Once SelfAccess has begun. `user` is the uid on this machine.
-  void begin(uid_t user);
-  // Before any user of the host has gone.
+  // Once SelfAccess has begun.
+  void begin();
   void end() { thread_ = {}; }
   // From any thread, before the look-up of a watch's last name is answered.
   void note_watch(const Inode& inode);
@@ -64,10 +65,8 @@ class Watchers {
   void catch_up();
   void compare(const Watch& told, const Watch& now);
   Status echo_in(Ino folder, const std::function<Status(const Echoes::Folder&)>& echo);
-  bool is_overheard(Ino folder);
 
   MountState& mount_;
-  uid_t user_ = 0;
 
   std::mutex mutex_;  // for the next four
   std::condition_variable_any has_news_;
@@ -77,9 +76,8 @@ class Watchers {
 
   // These are the thread's alone.
   std::map<Ino, Watch> watches_;
-  std::vector<News> unclaimed_;    // until the next look_for_watches()
-  std::vector<News> postponed_;    // while their files are in use
-  std::map<Ino, bool> overheard_;  // as found since the latest news was taken
+  std::vector<News> unclaimed_;  // until the next look_for_watches()
+  std::vector<News> postponed_;  // while their files are in use
   Clock::time_point earliest_look_, latest_look_;
   std::jthread thread_;
 };

@@ -16,6 +16,8 @@
 #include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/running_programs.h"
 #include "run/runtime/vfs/xattrs.h"
+#include "wire/local/watch_probe.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
 namespace {
@@ -336,6 +338,20 @@ long sys_change_xattr(const SyscallArgs& call) {
   return pass(call, by_descriptor ? "f" : follows ? "p" : "l", "extended attributes");
 }
 
+bool would_watch_stay_silent(Path& probe) {
+  probe.assign(job().settings.mount.text());
+  for (const char* part : {"/", kByInodeFolder, "/", kWatchProbe}) probe.append(part);
+  return sys(SYS_access, probe.c_str(), F_OK) == -EOPNOTSUPP;
+}
+
+// Programs that are refused one fall back to looking.
+long refuse_watch() {
+  static std::atomic<bool> has_told;
+  if (!has_told.exchange(true))
+    complain("on a shared host, the share cannot be watched in a job; use `ahead run --wait`");
+  return -EOPNOTSUPP;
+}
+
 // A watch on the share is the mount's, which hears of the job's changes once they are saved. A
 // folder must be reached by its path, since by its number it is another inode to the kernel.
 long sys_watch(const SyscallArgs& call) {
@@ -365,7 +381,7 @@ long sys_watch(const SyscallArgs& call) {
   SyscallArgs on_mount = call;
   on_mount.arguments[is_inotify ? 1 : 4] = as_word(path.c_str());
   const MayWaitOnMount waiting;
-  return call_on_files(on_mount);
+  return would_watch_stay_silent(target.buffers[1]) ? refuse_watch() : call_on_files(on_mount);
 }
 
 long sys_statfs(const SyscallArgs& call) {
