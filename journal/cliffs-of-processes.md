@@ -9,14 +9,15 @@ LMDB maps as much as it may ever need. A mapping of over 32 MiB had no lease, so
 | 30 transactions in a map of 100 GB | Local | Before | Now |
 |---|---|---|---|
 | A read-only map, and `pwrite` | 0.14 to 0.26 | over 25 | 0.36 |
-| `MDB_WRITEMAP`, in a sparse file | 0.08 to 0.23 | 5.4 | 0.35 |
+| `MDB_WRITEMAP`, in a sparse file | 0.08 to 0.23 | 5.4 | As before |
 
-Such a mapping now has a lease of its first 24 MiB. The rest has no access, and touching it breaks the lease, as touching beyond a file's end always did. Stores are found by comparing pages with a shadow
+A read-only one now has a lease of its first 24 MiB. The rest has no access, and touching it breaks the lease, as touching beyond a file's end always did. Stores are found by comparing pages with a shadow
 before each call, so the lease is filled and compared only as far as faults have reached, in powers of two. One that has never been writable is not compared at all.
 
 When the kernel itself may touch the pages, no fault can extend the lease, so it is broken. Two things looked like that and are not: holding a robust mutex, which LMDB does in every transaction, and `madvise` with a mere hint, which bbolt calls.
 
-**The price.** If the servers refuse stores to a lease, the job ends (B6), where the mount gives an error at `fsync`. That now holds for writable mappings of 256 MiB and more too. Smaller ones, such as a linker's output, are used whole and stay on the mount.
+**Writable mappings stay on the mount.** Those of 256 MiB and more had such a lease at first, and `MDB_WRITEMAP` took 0.35 s. But if the servers refuse stores to a lease, the job ends (B6), where the mount gives an error at `fsync`.
+Speed may not widen a known bug, so that was taken back. A second reading found the same through `mprotect`, which now breaks a partial lease before it allows stores. `tests/system/test_errors_without_a_call.py` has both.
 
 **Not cured:** a database that has grown past 24 MiB, and a map of 128 GiB or more, which does not fit where the filter watches pointers. Both need pages that are kept one by one, with stores found by faults.
 

@@ -52,6 +52,25 @@ def test_msync_says_that_stores_cannot_be_saved(lab, case):
     assert job.finish(timeout=60).output == "refused\n"
 
 
+@pytest.mark.parametrize("protection", [3, 1], ids=["writable", "made writable"])
+def test_msync_says_that_stores_to_a_huge_mapping_cannot_be_saved(lab, protection):
+    office, centre = lab.client("office", "20ms", user="4201:4201"), lab.client("centre", user="0:0")
+    centre.plain("mkdir -m 777 top")
+    office.plain("head -c 4096 /dev/zero >top/table")
+    job = start(lab, office.start, f"""from ctypes import CDLL, c_size_t, c_void_p, memset
+libc, fd, size = CDLL(None), os.open("top/table", os.O_RDWR), c_size_t(1 << 30)
+libc.mmap.restype = c_void_p
+pages = c_void_p(libc.mmap(None, size, {protection}, mmap.MAP_SHARED, fd, c_size_t(0)))
+assert {protection} == 3 or libc.mprotect(pages, size, 3) == 0
+def store(value):
+    memset(pages, value, 1)
+    if libc.msync(pages, 4096, 4) < 0:
+        raise OSError
+store(1)""", "store(2)")
+    centre.plain("chmod 700 top"), job.tell()
+    assert job.read_line() == "refused\n", job.errors
+
+
 @pytest.mark.known_bug("B6", controls=["small"], race=True)
 @pytest.mark.parametrize("megabytes", [1, 300], ids=["small", "large"])
 def test_a_process_hears_that_a_colleague_has_just_used_up_the_quota(lab, megabytes):

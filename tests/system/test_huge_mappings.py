@@ -1,4 +1,4 @@
-"""A mapping of gigabytes has a lease of its first part (Region::reach in run/state/regions.h)."""
+"""A read-only mapping of gigabytes has a lease of its first part (Region::reach in run/state/regions.h)."""
 import pytest
 from harness import PYTHON, local
 from harness.stale import NEW, OLD, Stale, proc_file, processes
@@ -15,18 +15,16 @@ def test_it_agrees_with_calls_and_with_other_processes(lab, how, mebibytes, chao
     assert lab.client("client", "4ms").run(script, "--chaos", chaos).output + lab.client("centre").plain(saved).output == expected
 
 
-@pytest.mark.parametrize("access, change", [("READ", "os.pwrite(fd, value, at)"), ("WRITE", "pages[at:at + len(value)] = value")],
-                         ids=["read", "write"])
-def test_it_runs_ahead_and_goes_back(lab, access, change):
-    stale = Stale(lab, python(f"""import ctypes, mmap, os
+def test_it_runs_ahead_and_goes_back(lab):
+    stale = Stale(lab, python("""import ctypes, mmap, os
 print("ready"), input()
 value, fd = open("header", "rb").read().strip() + b"!", os.open("db", os.O_RDWR | os.O_CREAT)
 os.ftruncate(fd, 1 << 30)
-pages, places = mmap.mmap(fd, 0, access=mmap.ACCESS_{access}), (0, 1 << 20, 5 << 20)
+pages, places = mmap.mmap(fd, 0, access=mmap.ACCESS_READ), (0, 1 << 20, 5 << 20)
 pages.madvise(mmap.MADV_RANDOM)
 for at in places:
     assert pages[at] == 0
-    {change}
+    os.pwrite(fd, value, at)
     os.fsync(fd)
 print(*(pages[at:at + len(value)].decode() for at in places))
 ctypes.CDLL(None).prctl(15, b"finished"), input()"""))

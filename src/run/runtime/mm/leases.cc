@@ -20,10 +20,10 @@ constexpr size_t kFirstReach = 256 * kKiB;
 // How much of it may have a lease. Two first parts leave the job room for their lock files.
 size_t leasable_bytes(const Mapping& wanted) {
   constexpr size_t kFirstPart = kMaxLeasedBytes / 4 * 3;
-  // One that is written and merely large is likely to be used whole, as a linker's output is.
-  const bool may_be_sparse = !(wanted.protection & PROT_WRITE) || wanted.length >= 256 * kMiB;
+  // Stores that the servers refuse end the job if they were to a lease. On the mount, fsync fails.
+  const bool may_be_partial = !(wanted.protection & PROT_WRITE) && !wanted.must_stay_open;
   size_t bytes = wanted.length;
-  if (bytes > kMaxLeasedBytes) bytes = may_be_sparse && !wanted.must_stay_open ? kFirstPart : 0;
+  if (bytes > kMaxLeasedBytes) bytes = may_be_partial ? kFirstPart : 0;
   return bytes <= job().settings.max_undo / 8 ? bytes : 0;
 }
 

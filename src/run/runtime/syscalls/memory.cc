@@ -476,6 +476,9 @@ long sys_mprotect(const SyscallArgs& call) {
   const int protection = static_cast<int>(call.arguments[2]) & (kReadWrite | PROT_EXEC);
   if (as_word(start) % kPage != 0 || mappings_in(start, length).empty()) return call_now(call);
   if (!MappingTable::with_room()) return -ENOMEM;
+  if (protection & PROT_WRITE &&
+      std::ranges::any_of(mappings_in(start, length), &Mapping::is_partly_leased))
+    AHEAD_PASS(make_real(start, length));  // see leasable_bytes()
   bool is_real = false;
   for (const Mapping& mapping : mappings_in(start, length)) {
     if (mapping.is_shared && !mapping.may_write && protection & PROT_WRITE) return -EACCES;
