@@ -46,6 +46,13 @@ found 215 bugs, some of which lose saved writes or give stale data. So a run bel
 | `--harsh --seed 212` | `c8972aff` | 8 | 65,054 | 465 | 11,089 | 1 |
 | `--harsh --seed 202` | `476e61ec` | 10 | 116,506 | 697 | 17,002 | 3 |
 | `--harsh --seed 231` | `6c694e84` | 6 | 94,117 | 487 | | 2 |
+| `--harsh --seed 301`: see [below](#the-checks-of-format-10) | `6577d3b2` | 4 | 31,616 | 194 | 7,867 | 0 |
+| `--seed 302`, a rolling upgrade; stopped unchecked | `6577d3b2` | | | | | |
+| `--harsh --seed 303`, without leases | `962a1e98` | 4 | 36,490 | 183 | 9,524 | 0 |
+| `--seed 304`, a rolling upgrade, in eight lanes | `962a1e98` | 2.5 | 17,261 | 115 | 3,968 | 0 |
+| `--harsh --seed 306` | `e54ac4c9` | 4 | 25,382 | 166 | 6,613 | 1 |
+| `--seed 307 --trials kept` | `e54ac4c9` | 2 | 56 | 55 | 79 | 0 |
+| `--seed 394 --trials kept --faults` | `e54ac4c9` | 0.6 | 70 | 0 | 14 | 0 |
 
 All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
 A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
@@ -206,6 +213,30 @@ An outsider of a `$TMPDIR` is excused only `ENOTCONN`, `ECONNABORTED` and `ELOOP
 The search puts a walk to the folder `e` after a sibling's rename of it, and then cannot explain an `unlink` there. The walk had begun earlier, which by reading explains that. No whole order has been found.
 
 No trial covers the waits after a start or a new founding, backups on several disks, the RPM, or the spool after a power cut. Only system tests do, and the last only with a renamed spool.
+
+## The checks of format 10
+
+Somebody who wrote none of the code compared the list of promises with that of `ca719e0c`. None was reworded or dropped. P142 to P148 were added from the documents.
+Each run had four cores, at a load of up to 430, so each met only a few faults of servers.
+
+**Seed 306 broke P47, and that is open.** A daemon got `SIGTERM` six seconds after its start and just after a cut of its link, and had not ended 30 s later. Its engine had stopped, and its mount went on answering `EIO`.
+So `~Mount` had probably not reached its workers, and waited for the daemon's own calls on the mount, the watchers' thread or the refresher. It did not recur in 236 stops under plain writers, half of them after a cut.
+
+**The rolling upgrade** began with six servers of `ca719e0c`, and replaced them one by one under load and moves. Two clients stayed old. Seed 302 shared its cores with seed 390, and both starved: `cluster status` got no answer in time from either group.
+By hand, clients of `ca719e0c` and `a00d642e` and a new one edited the same sparse files before and after their server's upgrade. Contents, quotas, `fsck` and restores were right, though an old client's `du` counts holes.
+Old clients also met kept locks rightly, and changed a folder of which a new job was warned. The tests that need `AHEAD_EARLIER_BIN` passed.
+
+**Two faults of the recorder.** It ignored `AHEAD_LEASES=off`. And `kept` [never kept a lock](plain-mount-floor.md#the-recorders-trial). With `kept-lock-given-back-empty` planted, seed 390 was stopped unchecked, 391 and 392 missed it,
+and 393, with the mended trial, had 5 findings in 5 trials. Seed 394 is its control.
+
+**An `ahead export` that once sat for 160 s** in a closing very likely came from mixed programs. Its tree was rebased during that run, across the change that made a cached inode 8 bytes larger under the same local version.
+The `ahead-admin` from before that rebase spins in silence against a later daemon. That of `ca719e0c` is refused with a message.
+
+**The storm** of 300 readers and 5,000 others missed its bounds on time in all four runs on this busy machine, with 3,772 (with leases), 4,433, 3,288 and 415 others late. So did `ca719e0c` in both of its runs, once with 598 late and once by the readers' spread.
+The last run of each counted the processes that were rolled back: 301, which is right. It needs a quiet machine. The six other black-box checks held without leases. Two of them, which force guesses, had first been run with leases by mistake, and failed.
+
+**No trial covers** watchers, sparse files, 32-bit inode numbers, a new file's late times, huge mappings, `$TMPDIR` after `sudo`, the login shell, or a shell's lost lock.
+The bugs that `copied` caught were planted by hand, and are not in `tests/audit/plant.py`.
 
 ## Results with volumes, leases and private objects
 
