@@ -1,4 +1,8 @@
 """A build is warned of a colleague's changes to its headers, and so need not be rolled back for them."""
+import os
+import subprocess
+import time
+
 import pytest
 from harness import PYTHON, eventually
 from order_rig import metric
@@ -55,3 +59,28 @@ def test_a_build_that_is_warned_sees_only_what_has_begun_under_chaos(lab):
     for _ in range(6):
         eventually(lambda: build.save()[0] > 0)
     build.finish()
+
+
+# It asks for the folder's status, and then how much input has come. Its children make it ask for warnings.
+INPUT_AFTER_STATUS = """import fcntl, os, termios, time
+seen = set()
+print(flush=True)
+while not os.path.exists("done"):
+    os.waitpid(os.fork() or os._exit(not os.stat("include")), 0), time.sleep(0.02)
+    seen.add("%d,%d" % (os.stat("include").st_nlink, int.from_bytes(fcntl.ioctl(0, termios.FIONREAD, bytes(4)), "little")))
+print(*seen)"""
+
+
+def test_a_job_that_sees_a_new_folder_has_the_input_that_was_sent_before_an_outsider_saw_the_old(lab):
+    office, centre, outsider = lab.client("office", "250ms"), lab.client("centre"), lab.client("outsider")
+    centre.plain("mkdir include")
+    job = office.start(f"{PYTHON} -c '{INPUT_AFTER_STATUS}'", stdin=subprocess.PIPE)
+    job.read_line()
+    editor = centre.start_plain("until [ -e done ]; do mktemp -d include/XXXXXX; sleep 0.4; done")
+    eventually(lambda: metric(lab, "warnings_sent_total"))
+    after_each_byte = []
+    while len(set(after_each_byte)) < 8:
+        job.tell(), after_each_byte.append(os.stat(outsider.mount / "include").st_nlink), time.sleep(0.01)
+    centre.plain("touch done"), editor.finish()
+    seen = [tuple(map(int, pair.split(","))) for pair in job.finish().output.split()]
+    assert seen and [(links, sent) for links, sent in seen if sent < sum(old < links for old in after_each_byte)] == []

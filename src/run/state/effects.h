@@ -105,8 +105,8 @@ struct Antecedents {
   Position undated_write = 0;
   // Until these are confirmed, reads are guessed though they are leased:
   // runtime/vfs/leased_reads.h.
-  Position change = 0;         // to the share, or anything else that an outsider can see
-  Position doubtful_name = 0;  // or a folder's foretold times
+  Position change = 0;  // to the share, even a foretold one, or anything that an outsider can see
+  Position doubtful_name = 0;
   Streamed streamed;
 };
 

@@ -78,7 +78,8 @@ long guess_attributes_locked(Ino ino, Inode& inode) REQUIRES_JOB_LOCK {
   thread().leases.are_allowed = false;
   AHEAD_PASS(
       guess_locked({Aspect::attributes, ino, {}, version_of(inode, Aspect::attributes)}, nullptr));
-  actor().antecedents.doubtful_name = actor().horizon;
+  // Like a change of its own, this is one that an outsider may still find missing.
+  actor().antecedents.change = actor().horizon;
   if (foretold->first_use == 0) foretold->first_use = job().journal.tail();
   return 0;
 }

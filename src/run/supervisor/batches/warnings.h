@@ -14,7 +14,8 @@
 //  - Its batch is not sent before the end. If the foretelling has not come true the guess is undone
 //    here, since the sequencer checks only the version, which another change may have taken.
 //  - Looks at local disk that may have followed it are repeated after the end.
-//  - Nothing that follows it is read under a lease: see runtime/vfs/facts.cc.
+//  - What follows it is not read under a lease, and a look for input from outside waits: see
+//    runtime/vfs/facts.cc.
 #pragma once
 
 #include <functional>
