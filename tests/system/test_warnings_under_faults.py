@@ -85,6 +85,21 @@ def test_a_job_that_writes_in_one_group_is_warned_by_another(lab):
     Stage(lab).finish()
 
 
+@TWO_SINGLE_SERVERS
+def test_a_job_that_is_cut_off_only_from_the_group_that_it_writes_in_holds_up_one_change(lab):
+    """Its marks still come, but the batches ahead of them get no verdicts."""
+    lab.volume("create", "out", group=2)
+    stage = Stage(lab)
+    lab.server(2, "pause"), stage.edit()  # On a busy machine, its first mark may be late with no batch ahead.
+    before = stage.count("warnings_unanswered_total")
+    for _ in range(4):
+        stage.edit()
+    unanswered = stage.count("warnings_unanswered_total") - before
+    lab.server(2, "resume")
+    assert unanswered <= 1
+    stage.finish()
+
+
 # Opens each new header, and keeps it open. Its children make the name one that the job asks about.
 KEEP_HEADERS = """import os, time
 kept = {}

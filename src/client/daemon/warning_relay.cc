@@ -94,7 +94,7 @@ void WarningRelay::mark(const Mark& mark) {
   if (warning.marked_after) return;
   warning.marked_after = after;
   driver_.tell(warning.volume, Mark{mark.stream, warning.id, after});
-  if (warning.has_ended) job->second.warnings.erase(found);
+  if (warning.has_ended && after == 0) job->second.warnings.erase(found);
 }
 
 // The warning's sequencer may never hear of a batch that went to another volume.
@@ -102,11 +102,16 @@ void WarningRelay::note_verdict(const Verdict& verdict) {
   const auto job = jobs_.find(verdict.stream);
   if (job == jobs_.end()) return;
   job->second.last_verdict = verdict.id;
-  for (const auto& [id, warning] : job->second.warnings) {
+  for (auto& [id, warning] : job->second.warnings) {
+    const uint64_t after = warning.marked_after.value_or(0);
+    if (after == 0 || after > verdict.id) continue;
+    warning.marked_after = 0;
     const bool was_judged_there = verdict.clock && verdict.clock->volume == warning.volume;
-    if (warning.marked_after == verdict.id && !was_judged_there)
-      driver_.tell(warning.volume, Mark{verdict.stream, warning.id});
+    if (!was_judged_there) driver_.tell(warning.volume, Mark{verdict.stream, warning.id});
   }
+  std::erase_if(job->second.warnings, [](const auto& one) {
+    return one.second.has_ended && one.second.marked_after == 0;
+  });
 }
 
 void WarningRelay::receive(VolumeId volume, Warning warning) {
@@ -135,7 +140,7 @@ void WarningRelay::end(WarningEnd outcome) {
   if (job == jobs_.end()) return;
   const auto found = job->second.warnings.find(outcome.warning);
   if (found == job->second.warnings.end() || std::exchange(found->second.has_ended, true)) return;
-  if (found->second.marked_after) job->second.warnings.erase(found);
+  if (found->second.marked_after == 0) job->second.warnings.erase(found);
   job->second.deliver(std::move(outcome));
 }
 

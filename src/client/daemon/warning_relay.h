@@ -46,12 +46,12 @@ class WarningRelay {
   void welcomed(VolumeId volume);
 
  private:
-  // A warning, until it has both ended and been marked.
+  // A warning, until it has ended, and its mark and the batches ahead of that have gone through.
   struct Relayed {
     VolumeId volume{};
     uint64_t id = 0;  // its sequencer's
     bool has_ended = false;
-    std::optional<uint64_t> marked_after;
+    std::optional<uint64_t> marked_after;  // 0 once that batch has its verdict
   };
   struct Job {
     Deliver deliver;

@@ -85,7 +85,7 @@ bool Warnings::may_know(Reach& reach, const Subject& fact) {
 void Warnings::mark(const Caller& caller, const Mark& mark) {
   Listener* const listener = find(caller, mark.stream);
   if (!listener) return;
-  if (mark.warning == listener->overdue) listener->overdue = 0;
+  if (mark.warning == listener->overdue) listener->overdue_after = mark.after;
   if (listener->owed.contains(mark.warning)) listener->owed[mark.warning] = mark.after;
   settle(*listener, false);
 }
@@ -107,6 +107,8 @@ void Warnings::excuse(WaiterId job) {
 
 // A mark can overtake the batches before it, which may be in the bulk lane or in another volume.
 void Warnings::settle(Listener& listener, bool all) {
+  if (listener.overdue_after && *listener.overdue_after <= listener.last_judged)
+    listener.overdue = 0;
   std::erase_if(listener.owed, [&](const auto& debt) {
     const auto& [warning, after] = debt;
     const bool is_paid = all || (after && *after <= listener.last_judged);
@@ -241,7 +243,10 @@ void Warnings::stop_waiting(const Notice& notice, bool is_overdue) {
     if (listener == listeners_.end()) continue;
     const auto debt = listener->second.owed.extract(notice.id);
     if (debt.empty()) continue;
-    if (is_overdue && !debt.mapped()) listener->second.overdue = notice.id;
+    if (is_overdue) {
+      listener->second.overdue = notice.id;
+      listener->second.overdue_after = debt.mapped();
+    }
     reservations_.release(kMark, FactKey{notice.id});
     add_alone(counters_.warnings_unanswered, is_overdue);
   }

@@ -7,7 +7,7 @@
 //
 // What a writer can be made to pay is bounded:
 //  - A batch is warned of once, and waits for kLongestWarning at most. A job that has missed that
-//    is passed over until its mark does come, so one that is cut off delays one batch.
+//    is passed over until it has caught up, so one that is cut off delays one batch.
 //  - A job whose own batch waits for marks is not waited for, or two could wait for each other.
 //  - A connection that would spend over half of its time waiting, as in a `cp -r` into a folder
 //    that a build uses, makes its changes unannounced.
@@ -67,7 +67,9 @@ class Warnings {
     absl::flat_hash_map<FactKey, Subject> facts;
     // By warning: the Mark::after, once that has come. Each is a reservation.
     std::map<uint64_t, std::optional<uint64_t>> owed;
-    uint64_t overdue = 0;  // a warning for which no mark came in time
+    // A warning whose mark, or a batch ahead of that, did not come in time, and its Mark::after.
+    uint64_t overdue = 0;
+    std::optional<uint64_t> overdue_after;
     uint64_t last_judged = 0;
     bool is_set_aside = false;
     Position last_end = 0;  // the entry that its latest WarningEnd waits for
