@@ -66,3 +66,17 @@ for a moment for her leases, and each wait let a change through. Now only a batc
 5, 5, 6, 2 and 4 rollbacks before that, and 2, 0, 0, 0 and 0 after. The table is from before, and has not been measured again.
 
 Another cost is known and was not worked on: after the failover, that build's processes waited 26 s in all for "the time of a file that others watch".
+
+## A second reading
+
+**A foretold time overtook input from outside.** An outsider wrote to a job's standard input, and then still saw the old folder. The job saw the foretold folder, and then
+found no input. No order of those four steps explains that, and with 250 ms to the servers it happened over 25 times in seven changes. The rules covered the looks that can be repeated, and
+leases, but not `poll` or `FIONREAD`. The job's own unconfirmed changes have the same problem and already wait there, so a foretold guess now counts as one of those.
+
+**A job that was cut off from one group held up every change in another.** Its marks came at once, but named a batch that waited for the silent group. Only a missing mark
+made a job overdue, so each change waited the full 350 ms until the daemon noticed the outage: three or four in a row. A job is now overdue until the batches ahead of its mark
+have been judged too. For that the daemon remembers a warning beyond its end, and repeats the mark with the verdict.
+
+The hostile tests passed as they were, and have four new cases for these messages, which found nothing. Nor did killing, stopping or pausing the daemon during a warning.
+Two jobs that each change the folder which the other asks about did not hang, in one volume or two, with or without effects on local disk. But they gain nothing: in 12 s
+each made 38 to 133 rounds with 7 to 20 rollbacks, against 62 to 76 with 5 to 8 before there were warnings (four pairs, one run each, on a busy machine).
