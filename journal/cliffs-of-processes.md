@@ -29,6 +29,7 @@ Of nine ways to run short commands in groups of their own, with and without igno
 
 **The parent repeats its child's `setpgid`,** as shells with job control do. After a `vfork` the parent has guessed since the birth, so it waited. But a call that finds the child in that group already changes nothing, and is now only a look.
 The flow `expect` waited 2.2 s there, and now none: 1.5 times local became 1.06.
+A second reading found that such a call succeeds after the child's `execve`, as it did before, where Linux gives `EACCES` (group1). Refusing it without a wait would need the `execve` to be a fact that a rollback undoes, which was not tried.
 
 **`setsid` after a guess,** as in `setsid(1)`, or Python's `preexec_fn=os.setsid` with `cwd`, still takes a round trip each (40 commands: 3.1 s for 0.16). A checkpoint stays in the old session, so the step could be undone inside the job.
 But the first real process stays as the [relay](process-identity.md), and a session's leader cannot leave its group. If the true run made no session, an outsider's `kill -- -PID` would then reach a process that leads no group. That is not exact, so it was not built.

@@ -45,6 +45,10 @@ why each batch closed, with `-j32` on four cores and all timers ten times slower
 libc's `read` for programs with threads was not patched, since some bytes nearby looked like a jump into the middle of the site. No code jumps into the middle of an instruction, so only its `cmp` counts now. `syscall()` is patched too:
 `npm ls` took 7,000 traps and takes 800. With those the stubs no longer fitted in libc's padding, and `mmap` silently began to trap. They now share their long jump, and take 1,690 of 2,036 bytes. **Another build of libc may have less room.**
 
+**A cancelled thread ran no destructors.** A second reading found that `pthread_cancel` now met a thread blocked in `read` inside a stub, which no unwinding table covers, so a `lock_guard` stayed locked. For the calls that were patched already
+the fault was old: a signal that is put off during a call comes in the runtime's last instructions. Of 40 threads cancelled in `pread`, `write` or `open`, 20 to 29 were not unwound. The thread is now moved to its own site before any
+handler starts (`kernel/unwinding.cc`), since one may take a backtrace or call `pthread_exit`. Looking costs a handled signal one system call.
+
 ## The floor
 
 | µs, the best of 30 on a busy machine | Local | A job |

@@ -278,3 +278,23 @@ int main() {
 }""")
     local("cc -w generic.c", lab.scratch)
     assert lab.client("client", "5ms").run(f"{lab.scratch}/a.out", "--chaos", chaos, timeout=60).output == "0"
+
+
+@pytest.mark.parametrize("chaos", ["0", "25"])
+@pytest.mark.parametrize("call", ["pipe", "pipe-with-handler", "read", "pread", "write", "open"])
+def test_a_cancelled_thread_runs_its_destructors(lab, call, chaos):
+    local(f"cc -O1 -pthread -fexceptions -o cancelled {PROGRAMS}/process_cancelled.c", lab.scratch)
+    assert lab.client("client", "4ms").run(f"{lab.scratch}/cancelled {call}", "--chaos", chaos).output == f"{call} 0\n"
+
+
+@pytest.mark.known_bug("group1", controls=["mount"])
+@pytest.mark.parametrize("where", ["mount", "job"])
+def test_the_group_of_a_child_that_has_started_a_program_cannot_be_set(lab, where):
+    client = lab.client("client")
+    assert (client.run if where == "job" else client.plain)(python("""import os, subprocess
+with subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, process_group=0) as child:
+    child.stdin.write(b"x"), child.stdout.read(1)
+    try:
+        os.setpgid(child.pid, child.pid)
+    except PermissionError:
+        print("refused")""")).output == "refused\n"

@@ -28,16 +28,7 @@ FUNCTION(relay_entry):
   lea first_memory + STACK_GUARD_BYTES + STACK_BYTES(%rip), %rsp
   call start_relay
 
-// enter_program(entry, stack, const uint64_t* mask)
-FUNCTION(enter_program):
-  mov %rdi, %r12
-  mov %rsi, %rsp
-  mov %rdx, %rsi
-  call leave_with_mask
-  xor %edx, %edx
-  jmp *%r12
-
-leave_with_mask:
+.macro leave_with_mask
   movl $0, %gs:THREAD_INSIDE
   movb $0, %gs:THREAD_MASKED
   mov $2, %edi  // SIG_SETMASK
@@ -45,7 +36,16 @@ leave_with_mask:
   mov $8, %r10d
   mov $__NR_rt_sigprocmask, %eax
   syscall
-  ret
+.endm
+
+// enter_program(entry, stack, const uint64_t* mask)
+FUNCTION(enter_program):
+  mov %rdi, %r12
+  mov %rsi, %rsp
+  mov %rdx, %rsi
+  leave_with_mask
+  xor %edx, %edx
+  jmp *%r12
 
 // SIGSYS, with every signal blocked: the filter has trapped a system call. Like every signal, it
 // comes on the runtime's own stack (kernel/handler_frame.h).
@@ -131,8 +131,10 @@ FUNCTION(fast_entry):
   add $2, %rcx
 1:
   movl $0, %gs:THREAD_INSIDE
+FUNCTION(fast_exit):  // kernel/unwinding.cc knows what follows
   cmpb $0, %gs:THREAD_MASKED
   jne 3f
+FUNCTION(fast_exit_jump):
   jmp *%rcx
 3:
   lea -RED_ZONE(%rsp), %rsp
@@ -141,11 +143,16 @@ FUNCTION(fast_entry):
   .endr
   mov %gs:THREAD_FRAME, %rsi
   add $FRAME_MASK, %rsi
-  call leave_with_mask
-  .irp register, r10, rdx, rsi, rdi, rcx, rax
-  pop %\register
-  .endr
-  lea RED_ZONE(%rsp), %rsp
+  leave_with_mask
+FUNCTION(fast_exit_unmasked):
+  mov (%rsp), %r10
+  mov 8(%rsp), %rdx
+  mov 16(%rsp), %rsi
+  mov 24(%rsp), %rdi
+  mov 32(%rsp), %rcx
+  mov 40(%rsp), %rax
+  lea 48 + RED_ZONE(%rsp), %rsp
+FUNCTION(fast_exit_restored):
   jmp *%rcx
 
 // try_touch(address, to_write): false if it faults, or if signals are blocked and it cannot tell.

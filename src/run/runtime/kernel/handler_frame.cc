@@ -2,6 +2,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/unwinding.h"
 #include "run/runtime/kernel/upcalls.h"
 
 namespace ahead::run {
@@ -60,6 +61,7 @@ stack_t describe_alternate_stack() {
 bool start_handler(const SignalAction& action, const siginfo_t& info, uint64_t mask,
                    uint64_t mask_after) {
   Frame& frame = *thread().frame;
+  move_to_own_code(frame);
   const stack_t alternate = thread().alternate_stack;
   const bool is_nested = is_on_alternate_stack();
   const bool switches = action.flags & SA_ONSTACK && alternate.ss_size > 0 && !is_nested;
