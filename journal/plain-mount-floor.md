@@ -29,6 +29,9 @@ A mount that sees a file locked again within a second of its last release takes 
 
 A keeper that is cut off may have granted any range. At first colleagues were refused the whole file after 3 s. But a keeper that can be reached takes longer too:
 behind a write of 4 MB at 4 Mbit/s, a colleague got `EAGAIN` for a free byte and `ENOLCK` from `F_GETLK`. So did one after the keeper's daemon was killed. They now wait, for up to two minutes.
+That wait cannot be withdrawn, so it outlasts Ctrl-C and holds up the file on the waiter's mount (kept1). We preferred that to a wrong answer.
+
+An unlock waits for the batches of jobs that run under the lock. If such a job asked for another range, its batch waited for the kept lock, which that unlock kept from being given back. The unlock now gives it back first.
 
 The first version waited for two releases, and forgot them after a pause of 0.4 s. It took 4.05 s.
 
@@ -50,3 +53,4 @@ A count in the daemon showed that no lock was ever kept. Two programs on the mou
 
 With one program, half of the calls came under a kept lock. The first bug was still missed, since a lock was seldom held at the end of a term. The program now holds every other lock for a second.
 That bug then shows in 5 trials of 5. The second was not planted again.
+A second reader planted the first anew, and got 11 findings in 12 trials.

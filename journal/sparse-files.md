@@ -32,3 +32,5 @@ The kernel would keep that number, and show it in `/proc`, where the daemon look
 
 We ran about 90 combinations of calls and flags on local disk, the mount and a job. Jobs lacked `FIGETBSZ` and `FIOQSIZE`, and gave `ENOTTY` for `FS_IOC_FIEMAP`, which are mended. Both refuse to collapse or insert a range,
 `RENAME_WHITEOUT`, `RWF_NOWAIT`, `RWF_DONTCACHE` and the flags of `chattr`, and tell no time of birth. A job still has no `name_to_handle_at`, and lets a descriptor of access mode 3 read.
+
+A second reading accepted `fallocate` as the quota tests' ballast, and the tests of pages1 and tclient6. `fallocate` over the holes of a sparse file is not charged, so its `EDQUOT` comes only with the writes.

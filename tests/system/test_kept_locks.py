@@ -2,6 +2,7 @@
 import subprocess
 
 import pytest
+from file_rig import RUN
 from harness import PYTHON, eventually
 from order_rig import metric
 from outsider_rig import python
@@ -130,3 +131,21 @@ for name in range(6):
     for program in [lab.client(name, rtt="2ms").start_plain(counter) for name in ("one", "two")]:
         program.finish()
     assert farm.plain("cat d/*/count").output == "80" * 6
+
+
+def test_a_keeper_and_a_job_that_it_has_started_do_not_wait_for_each_other(lab, farm):
+    """The job runs under the keeper's lock on byte 7, so each of the keeper's unlocks comes after the job's batches."""
+    *_, ask = keeper(lab)
+    ask("(holds := fcntl.lockf(file, fcntl.LOCK_EX, 2, 7))")
+    job = f'timeout -s KILL 20 {RUN} {PYTHON} -c "import fcntl, os; {TAKE.format(5)}"'
+    ask(f"(job := __import__('subprocess').Popen({job!r}, shell=True, stdin=-3, stderr=-1))")
+    eventually(lambda: ask("job.poll()") != "None")
+    assert ask("job.poll(), job.stderr.read()") == "(0, b'')"
+
+
+@pytest.mark.known_bug("kept1")
+@pytest.mark.parametrize("way", ["start_plain", "start"])
+def test_a_signal_ends_a_colleague_who_waits_for_a_keeper_that_is_cut_off(lab, farm, way):
+    office, *_ = keeper(lab)
+    office.link("--cut")
+    getattr(farm, way)(f'timeout 3 {PYTHON} -c "import fcntl, os; {TAKE.format(5)}"').finish(None, timeout=12)

@@ -328,6 +328,11 @@ void HeldLocks::await_jobs_batches(StreamId guard, uint64_t last_batch) {
       lock, [&, last = std::min(last_batch, last_batch_)] { return !has_unjudged(guard, last); });
 }
 
+bool HeldLocks::must_await_jobs_batches(StreamId guard, uint64_t last_batch) const {
+  const std::lock_guard lock(mutex_);
+  return has_unjudged(guard, last_batch);
+}
+
 void HeldLocks::add_job(pid_t supervisor, StreamId stream) {
   const std::lock_guard lock(mutex_);
   generation_ += jobs_.emplace(stream, supervisor).second;

@@ -63,6 +63,7 @@ class HeldLocks {
   uint64_t note_jobs_batch(std::vector<StreamId> guards);
   void note_verdict(uint64_t batch);
   void await_jobs_batches(StreamId guard, uint64_t last_batch);
+  bool must_await_jobs_batches(StreamId guard, uint64_t last_batch) const;
 
   // From the job's first lock on, its stream guards the supervisor and all that descends from it.
   void add_job(pid_t supervisor, StreamId stream);

@@ -99,12 +99,16 @@ Status show_other_users_stores(MountState& mount) {
 // A mapping that is shared under locks on its parts is an index of other files, as a rule. So such
 // a lock stands for all that is open: the writes and then the pages are saved. If the pages cannot
 // be, the lock is lost, since SQLite ignores an error from its unlock.
-void save_guarded(MountState& mount, Handle& handle, bool is_mapped,
-                  uint64_t last_jobs_batch = UINT64_MAX) {
+void save_guarded(MountState& mount, const OpenInode::LockTurn* turn, Handle& handle,
+                  bool is_mapped, uint64_t last_jobs_batch = UINT64_MAX) {
   OpenInode& inode = *handle.inode;
   if (const std::optional<StreamId> guard = inode.guard()) {
     mount.handles.drain_guarded_by(*guard);
-    mount.share.client().held_locks().await_jobs_batches(*guard, last_jobs_batch);
+    HeldLocks& held = mount.share.client().held_locks();
+    const uint64_t last = std::min(last_jobs_batch, held.last_batch());
+    // Such a batch may itself be waiting for the kept lock, which only this turn can give back.
+    if (turn && held.must_await_jobs_batches(*guard, last)) inode.stop_keeping_lock(*turn);
+    held.await_jobs_batches(*guard, last);
   }
   if (!is_mapped) return;
   drain_for_mapping(mount, handle);
@@ -128,7 +132,7 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   // close.
   const bool is_first = !inode.holds_locks(owner);
   AHEAD_TRY(request.set_interruptible(is_first ? Interruptible::yes : Interruptible::if_killed));
-  if (!is_first && lock.mode != F_WRLCK) save_guarded(mount, handle, is_mapped && !takes);
+  if (!is_first && lock.mode != F_WRLCK) save_guarded(mount, &turn, handle, is_mapped && !takes);
   Status taken = inode.lock(turn, lock, handle.id, guards);
   if (takes && is_mapped) inode.mapping_may_be_stale = !taken;
   if (taken && takes)
@@ -278,7 +282,7 @@ Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner>
   for (const LockOwner one : owner ? std::vector{*owner} : inode.lock_owners(handle.id)) {
     if (!inode.holds_locks(one)) continue;
     // A job's batch that came after the last close may be waiting for this very lock.
-    save_guarded(mount, handle, inode.locked_while_mapped && !one.flock,
+    save_guarded(mount, &turn, handle, inode.locked_while_mapped && !one.flock,
                  owner ? UINT64_MAX : handle.jobs_batch_at_close.load());
     if (Status outcome = inode.release_locks(turn, one); !outcome) released = outcome;
   }
@@ -296,7 +300,7 @@ void warn_of_last_close(Request& request, Handle& handle) {
       mount.share.client().held_locks().is_open_in_family(request.thread, inode.ino()))
     return;
   if (mount.share.client().is_cut_off()) return;
-  save_guarded(mount, handle, false);  // or the release would come late
+  save_guarded(mount, nullptr, handle, false);  // or the release would come late
   inode.warn_of_release(2 * mount.share.client().round_trip() + kSecond / 2);
 }
 

@@ -166,6 +166,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // Ends that stream, so that the server takes the locks for lost and not for released.
   void lose_locks();
   bool has_locks();
+  void stop_keeping_lock(const LockTurn&) { give_back_kept_lock(); }
   // For F_GETLK: which process an owner of fcntl locks is, or 0 if it is not known.
   void note_process(uint64_t owner, pid_t process);
   pid_t process_of(uint64_t owner);
