@@ -56,8 +56,19 @@ Giving them `EIO`, as the mount does, was not built: every call that changes som
 - **The test of comparing the indexes passed without that step.** A descriptor that finds another version than it last read, or has met the file's end, guesses again. The test now reads through
   descriptors that last saw the older version, in a subfolder and over a slow link, and fails without the step.
 - **A plain program that starts in a local folder writes beneath a stopped daemon's mount** (bare1), and its job ends with 0. Making it wait would also hold `sudo systemctl start`, and going by its arguments
-  would hold `fusermount3 -uz`. Those are how the user of a login shell gets the daemon back, so it stays listed.
+  would hold `fusermount3 -uz`. Those are how the user of a login shell gets the daemon back. See below.
 - The tests that now remove the socket or give `--patience` are as strict as before.
 - Nothing came of five restarts each under 20 MiB writes and under changes to two volumes, with the same, an older and an emptied cache, or of losing a lock during forks and rollbacks.
+
+## The bare folder
+
+Closes bare1. A daemon that stops with jobs running now leaves its mount dead, as a killed one does. That holds no program up, and also covers one that was started earlier, which no wait could.
+With no jobs it unmounts as before. So it does if a trial shows that the next daemon could not swap the mount, since a plain restart would then fail.
+
+Not built: `chattr +i` on root's bare folder, which not every disk has, and which stops the swap and `rm -r`; and a read-only `tmpfs` beneath, which nobody would unmount.
+
+**Our wrong guess** was that the trial does not touch the mount. Following the path's links does, so with the workers gone and `/dev/fuse` still open, the daemon hung. The session now ends first.
+
+A job that has yet to rejoin, which it tries every 100 ms, is not counted. That and the failed trial stay listed.
 
 **Tests.** `tests/system/test_daemon_restarts.py` and `test_outages_in_a_shell.py`. Five tests that ended a job by ending its daemon now also remove its socket, and two that ended it by `patience` give `--patience`.

@@ -244,7 +244,6 @@ def test_patience_runs_out_while_the_daemon_is_frozen(lab):
     assert patient.finish().output == "saved\n"
 
 
-@pytest.mark.known_bug("bare1", controls=["."])
 @pytest.mark.parametrize("folder", [".", "/"])
 def test_a_plain_program_does_not_write_beneath_the_mount_of_a_stopped_daemon(lab, folder):
     office = lab.client("office")
@@ -253,3 +252,15 @@ def test_a_plain_program_does_not_write_beneath_the_mount_of_a_stopped_daemon(la
     eventually(lambda: "waiting" in job.errors or job.process.poll() is not None)
     office.daemon("start")
     assert job.finish(None).status != 0 or office.plain("ls").output == "new\n"
+
+
+def test_nor_does_one_that_was_running_when_the_daemon_stopped(lab):
+    office = lab.client("office")
+    script = f"echo ready; while read; do touch {office.mount}/new; echo $?; done"
+    job = start(office, f"cd /; {BIN}/ahead run --wait -- bash -c '{script}'")
+    office.daemon("stop"), job.tell()
+    assert job.read_line() == "1\n"
+    office.daemon("start"), job.tell()
+    assert job.read_line() == "0\n" and office.plain("ls").output == "new\n"
+    job.finish(None), eventually(lambda: "touch" not in ahead(f"status {office.mount}").output), office.daemon("stop")
+    assert os.listdir(office.mount) == []  # with no job left, it has unmounted

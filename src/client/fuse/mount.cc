@@ -137,7 +137,9 @@ Mount::~Mount() {
   const Clock::time_point deadline = Clock::now() + 5s;
   for (MountState* user : state_.all_users())
     user->handles.drain_all(std::chrono::ceil<std::chrono::seconds>(deadline - Clock::now()));
+  bool has_jobs = false;
   for (MountState* user : state_.all_users()) {
+    has_jobs |= user->share.client().has_jobs();
     user->handles.spool().keep_all();
     user->share.client().stop();
   }
@@ -147,8 +149,8 @@ Mount::~Mount() {
   refresher_ = {};
   if (workers_) workers_->stop();
   if (loop_.joinable()) loop_.join();
-  unmount_session(state_.session, path_, state_.self_access.device());
-  fuse_session_destroy(state_.session);
+  // Jobs outlast us, and what their plain programs wrote to the bare folder would be lost.
+  end_session(state_.session, path_, state_.self_access.device(), has_jobs);
 }
 
 }  // namespace ahead::client::mount

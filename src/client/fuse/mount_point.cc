@@ -115,6 +115,16 @@ std::filesystem::path without_last_symlinks(const std::string& path) {
   return whole;
 }
 
+// A trial on two plain folders beside the mount point.
+bool can_swap_beside(const std::filesystem::path& point) {
+  const std::filesystem::path folder = point.parent_path();
+  const std::string one = concat(".", point.filename().string(), ".next-trial"), other = one + "2";
+  for (const std::string& name : {one, other}) mkdir((folder / name).c_str(), 0755);
+  const bool can_swap = swap_mount_points(folder, one, other);
+  for (const std::string& name : {one, other}) rmdir((folder / name).c_str());
+  return can_swap;
+}
+
 // Mounts on a new folder beside the dead mount, and swaps the two. That takes root or a user
 // namespace, and the right to write to the folder above. Without them the dead mount stays, since
 // only its user can know that no program is about to use the bare folder.
@@ -133,13 +143,8 @@ Status mount_beside(fuse_session* session, const std::string& path) {
       log_warning("the local files that the mount hid are in ", spare);
   };
   clear_spare();
-  // A trial on two plain folders, since a session cannot be mounted a second time.
-  const std::string trial_name = spare_name + "-trial", trial = folder + "/" + trial_name;
-  if (mkdir(spare.c_str(), 0755) != 0) return refusal;
-  mkdir(trial.c_str(), 0755);
-  const bool can_swap = swap_mount_points(folder, spare_name, trial_name);
-  rmdir(trial.c_str());
-  if (!can_swap) return clear_spare(), refusal;
+  // The trial comes first, since a session cannot be mounted a second time.
+  if (!can_swap_beside(whole) || mkdir(spare.c_str(), 0755) != 0) return refusal;
   Status mounted = mount_on_bare_folder(session, spare);
   if (mounted && !swap_mount_points(folder, name, spare_name)) {
     fuse_session_unmount(session);
@@ -172,11 +177,15 @@ Status mount_session(fuse_session* session, const std::string& path, const std::
   return {};
 }
 
-void unmount_session(fuse_session* session, const std::string& path, dev_t device) {
-  fuse_session_unmount(session);
+void end_session(fuse_session* session, const std::string& path, dev_t device, bool should_stay) {
+  if (!should_stay) fuse_session_unmount(session);
+  fuse_session_destroy(session);  // until then, a look at `path` would wait for ever
   // libfuse unmounts only what it has mounted itself, and only if that has not moved.
   const std::optional<KernelInode> root = kernel_inode(path);
-  if (root && root->device == device && umount2(path.c_str(), MNT_DETACH) != 0) {
+  if (!root || root->device != device) return;
+  if (should_stay && can_swap_beside(without_last_symlinks(path))) {
+    log_info("jobs are running, so a dead mount stays at ", path, " for the next daemon");
+  } else if (umount2(path.c_str(), MNT_DETACH) != 0) {
     if (const Status detached = detach_mount(path); !detached)
       log_warning(detached.error().message);
   }

@@ -19,6 +19,7 @@ Status prepare_mount_point(const std::string& path);
 Status mount_session(fuse_session* session, const std::string& path, const std::string& source,
                      bool is_shared);
 // `device` is the mount's. Somebody else may have unmounted it already.
-void unmount_session(fuse_session* session, const std::string& path, dev_t device);
+// With `should_stay` it is left as a dead mount, if the next daemon will be able to replace that.
+void end_session(fuse_session* session, const std::string& path, dev_t device, bool should_stay);
 
 }  // namespace ahead::client::mount
