@@ -68,6 +68,9 @@ The recorder's trial `copied` held in two short runs with 48 faults. With a plan
 
 - **A dead reader lost the original.** In `cat original && rm original`, relayed into a reader that left, `cat` had succeeded for up to 4 MiB, the dropped backlog counted as written, and `rm` went ahead. The job now ends before a batch
   that destroys is sent, even one that rests on a wrong guess, or before a plain program starts. Ending it at the loss would spoil every `| head`. Failing the `rm` needs a checkpoint, which it may not have.
+- **That left out whatever is in no batch:** changes that are left to the mount, and all changes to local files. Five ways to destroy, on each of three routes, failed the test in all 15 cases.
+  Once output is lost, [a call for the kernel](../src/run/runtime/kernel/originals.h) and a held local change are now looked at first. Ending the job at every wait for the mount would have been shorter,
+  but would end one that only appends. Unlike a batch, these do not know a file's age, so removing a newer file ends the job too.
 - `test_a_wrong_guess_is_never_shown_and_a_notice_is` once counted wrong guesses. With 5 s more between the cut and the read there are none, since the shell undoes its guessers first. It counts processes that were rolled back,
   which held with pauses of up to 12 s, and in 60 runs on a busy machine.
 - A full disk, Ctrl-C and Ctrl-S on a stalled screen, and writers that do not block lost and doubled nothing. Once, Ctrl-C in a flood of eight writers left a piece of a mark on the screen, which is only control characters.

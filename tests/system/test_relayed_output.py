@@ -2,6 +2,7 @@
 import subprocess
 
 import pytest
+from file_rig import script_file
 from harness import BIN, PYTHON, eventually
 from harness.stale import NEW, PAUSE, Stale, await_rest
 from harness.terminal import Terminal
@@ -74,6 +75,27 @@ def test_the_original_outlasts_a_reader_that_leaves_without_its_copy(lab, destro
                               until [ -e made ]; do sleep 0.1; done; echo ${{PIPESTATUS[0]}}""", timeout=60)
     lab.client("centre").plain("test -s original")
     assert result.output == "125\n" and "has gone without taking" in result.errors
+
+
+@pytest.mark.parametrize("step, destroys", [("os.unlink(path)", True), ("os.rename(path + '2', path)", True),
+                                            ("open(path, 'w')", True), ("os.truncate(path, 1)", True),
+                                            ("os.write(os.open(path, os.O_WRONLY), b'x')", True),
+                                            ("open(path + '3', 'w').write('x'), open(path + '2', 'a').write('x')", False)])
+@pytest.mark.parametrize("way", ["by the mount", "local", "local under a lock"])
+def test_so_does_one_that_is_local_or_left_to_the_mount(lab, way, step, destroys):
+    """The holder of a lock on local disk does not run ahead of its changes."""
+    client = lab.client("client", "20ms")
+    path = (client.mount if way == "by the mount" else lab.scratch) / "original"
+    client.run(f"seq 100000 >{path}; echo other >{path}2; cat {path}; ls -l")
+    program = script_file(lab, f"""import fcntl, os
+path = "{path}"
+if {way != "local"}: fcntl.lockf(9, fcntl.LOCK_EX)
+{step}""")
+    script = f": >first; cat {path}; : >made; {PYTHON} {program}"
+    result = client.plain(f"""set +e; {BIN}/ahead run {RELAY} sh -ec '{script}' 9>{lab.scratch}/lock |
+                              until [ -e made ]; do sleep 0.1; done; echo ${{PIPESTATUS[0]}}""", timeout=60)
+    client.plain(f"seq 100000 | cmp - {path}")
+    assert result.output == ("125\n" if destroys else "0\n") and ("has gone without taking" in result.errors) == destroys
 
 
 def test_a_job_that_destroys_nothing_outlasts_its_reader(lab):

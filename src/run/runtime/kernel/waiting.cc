@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 
 #include "run/runtime/kernel/job_control.h"
+#include "run/runtime/kernel/originals.h"
 #include "run/runtime/kernel/sent_signals.h"
 #include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
@@ -342,6 +343,7 @@ long sleep_with_mask(const SyscallArgs& call, uint64_t& mask_slot, const uint64_
 }
 
 long call_outside(const SyscallArgs& call) {
+  spare_original(call);
   // The signal that recalls shared memory would cut a blocked write short.
   if (program().shares_memory &&
       (call.number == SYS_write || call.number == SYS_writev || call.number == SYS_sendto))

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 
 #include <linux/magic.h>
+#include "run/runtime/kernel/originals.h"
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
@@ -172,6 +173,7 @@ bool is_only_on_files(const SyscallArgs& call, std::string_view roles) {
 
 // A StandIn takes the offset before the call and gives it back after, so no other thread may run.
 long call_alone(const SyscallArgs& call) {
+  spare_original(call);
   block_signals();
   return call_now(call);
 }

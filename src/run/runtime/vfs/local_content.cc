@@ -4,6 +4,7 @@
 #include <unistd.h>
 #include <tuple>
 
+#include "run/runtime/kernel/originals.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/vfs/direct_write.h"
@@ -221,6 +222,8 @@ long append_now(int fd, Descriptor& file, std::span<const char> bytes) {
 long write_at(int fd, const Descriptor& file, std::span<const char> bytes, uint64_t offset) {
   DirectChange change;
   AHEAD_PASS(change.begin(file.id));
+  if (!(file.flags() & O_APPEND))
+    spare_original(syscall_args(SYS_pwrite64, fd, bytes.data(), bytes.size(), offset));
   return write_with_all_room(fd, bytes, static_cast<off_t>(offset),
                              file.flags() & O_APPEND ? RWF_APPEND : 0);
 }
@@ -434,6 +437,7 @@ long resize_local(int fd, const Descriptor& file, uint64_t size) {
   AHEAD_PASS(replace_stand_in(fd));
   DirectChange change;
   AHEAD_PASS(change.begin(file.id));
+  spare_original(syscall_args(SYS_ftruncate, fd, size));
   return sys(SYS_ftruncate, fd, size);
 }
 

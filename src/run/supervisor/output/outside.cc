@@ -9,6 +9,19 @@ bool is_for_stream(const Output* output) {
   return output->sink && output->sink->kind == Sink::Kind::stream;
 }
 
+// See CopiedOutput::first_lost.
+bool may_destroy_only_copy(const LocalChange& change) {
+  const Position lost = job().copied.first_lost;
+  if (lost == 0 || change.at < lost || change.action != Output::Action::change_local) return false;
+  const Mutation& mutation = change.mutation;
+  if (mutation.verb == Verb::remove) return !mutation.has(Mutation::kFolder);
+  if (mutation.verb == Verb::rename) return change.replaced != FileId{};
+  struct stat status {};
+  return mutation.changes_bytes() && !mutation.is_append() && change.sink &&
+         ::fstat(change.sink->fd, &status) == 0 &&
+         static_cast<uint64_t>(status.st_size) > mutation.offset;
+}
+
 }  // namespace
 
 std::string describe_target(Output& output) {
@@ -39,6 +52,7 @@ int Outside::make(Output& output) {
     if (output.group == output.at && job().streams.has_backlog()) {
       if (const JobLock lock; job().streams.holds_up(output.streamed)) return EAGAIN;
     }
+    if (may_destroy_only_copy(*as_local_change(output))) abandon_job(kRelayedOutputLost);
     streams_.save_to_share();
   } else if (output.risk != Risk::none) {
     streams_.flush();

@@ -1,0 +1,13 @@
+// After `cat original`, a job believes in a copy that the reader of its relayed output may never
+// have taken: see CopiedOutput::first_lost.
+#pragma once
+
+#include "run/runtime/kernel/waiting.h"
+
+namespace ahead::run {
+
+// Before a call that is left to the kernel, with its real paths and descriptors. Ends the job if
+// such output has been lost, and the call would remove, replace or overwrite a file.
+void spare_original(const SyscallArgs& call);
+
+}  // namespace ahead::run
