@@ -88,7 +88,7 @@ RING = """import errno, fcntl, os, sys, time
 own, wanted = (open(name, "a") for name in sys.argv[1:])
 fcntl.lockf(own, fcntl.LOCK_EX), os.write(1, b"held\\n")  # print would write twice, and several share the pipe
 while not os.access(sys.argv[1][:-1] + "go", 0): time.sleep(0.05)
-try: fcntl.lockf(wanted, fcntl.LOCK_EX), print("both")
+try: fcntl.lockf(wanted, fcntl.LOCK_EX), print(end="both\\n")
 except OSError as error: print(errno.errorcode[error.errno])"""
 
 

@@ -43,9 +43,9 @@ def welcome(daemon, command=b"x"):
 
 
 def lease_reader(daemon):
-    """It comes just before the daemon's reading of the clock."""
+    """It comes just before the daemon's reading of the clock. The sequencer's, which follows an epoch, can be as recent."""
     before, numbers, after = time.clock_gettime_ns(time.CLOCK_BOOTTIME), welcome(daemon), time.clock_gettime_ns(time.CLOCK_BOOTTIME)
-    return next(reader for reader, clock in zip(numbers, numbers[1:]) if before <= clock <= after)
+    return next(reader for reader, clock in zip(numbers, numbers[1:]) if reader < 2**16 and before <= clock <= after)
 
 
 def greet(daemon, command=b"x"):
