@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 #include <set>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -113,7 +114,7 @@ std::string link_to_start(pid_t thread, int start);
 std::set<Ino> working_folders(dev_t device);
 
 // What that user's processes watch on this device, with inotify or fanotify. It is slow.
-std::set<Ino> watched_inodes(dev_t device, uid_t user);
+std::set<Ino> watched_inodes(dev_t device, uid_t user, const std::stop_token& stop);
 
 // The st_ino of kByInodeFolder.
 inline constexpr Ino kByInodeIno{uint64_t{1} << 63};

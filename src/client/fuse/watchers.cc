@@ -106,7 +106,7 @@ void Watchers::run(const std::stop_token& stop) {
     if (stop.stop_requested() ||
         Clock::now() < (unclaimed_.empty() ? latest_look_ : earliest_look_))
       continue;
-    const std::set<Ino> found = look_for_watches();
+    const std::set<Ino> found = look_for_watches(stop);
     for (const News& news : std::exchange(unclaimed_, {})) {
       if (found.contains(news.change.folder) || found.contains(news.change.ino)) pass_on(news);
       if (news.change.kind != Kind::gap) continue;
@@ -122,10 +122,10 @@ void Watchers::run(const std::stop_token& stop) {
   }
 }
 
-std::set<Ino> Watchers::look_for_watches() {
+std::set<Ino> Watchers::look_for_watches(const std::stop_token& stop) {
   const std::chrono::nanoseconds before = processor_time();
   const Clock::time_point start = Clock::now();
-  std::set<Ino> found = watched_inodes(mount_.self_access.device(), geteuid());
+  std::set<Ino> found = watched_inodes(mount_.self_access.device(), geteuid(), stop);
   const std::chrono::nanoseconds cost = processor_time() - before;
   earliest_look_ = start + kLeastRest * cost;
   latest_look_ = start + kLeastIdleRest + kLongestRest * cost;

@@ -55,7 +55,7 @@ class Watchers {
   void hear(std::vector<SavedChange> changes);
   void run(const std::stop_token& stop);
   // Returns those that were not known.
-  std::set<Ino> look_for_watches();
+  std::set<Ino> look_for_watches(const std::stop_token& stop);
   Watch* watch_for(const News& news, Ino ino);
   // False if nobody is known to watch its folder.
   bool pass_on(const News& news);
