@@ -1,11 +1,12 @@
 """Parallel commands share their turns: see journal/turns.md."""
+import select
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from harness import eventually, local
-from harness.stale import await_rest, proc_file, processes
+from harness import Job, eventually, local
+from harness.stale import await_rest, proc_file, processes, supervisor_of
 
 FLOOR = Path(__file__).parents[2] / "bench/turn_floor.py"
 NO_HOLDS = ["clock_keeps_running = false"]
@@ -48,3 +49,22 @@ def test_short_lines_run_ahead_as_far_as_an_unread_pipe_is_sure_to_take_them(lab
     eventually(lambda: any(proc_file(pid, "cmdline").startswith("past") for pid in processes(job)))
     client.link("--heal"), eventually((client.mount / "flag").exists), job.process.terminate()
     assert job.finish(None).output == " " * size * lines
+
+
+def test_a_look_after_a_line_is_not_passed_on_an_answer_from_before_it(lab):
+    """strace holds the supervisor in its repeat of the first look, while an outsider who has seen no line raises the flag."""
+    client, place, trace = lab.client("client"), lab.scratch / "place", lab.scratch / "trace"
+    place.mkdir(), client.run("ls -l")
+    job = client.start(f"echo; read; : >mine; : >{place}/other; if [ -e {place}/flag ]; then :; fi; echo ready; "
+                       f"[ -e {place}/flag ] && echo found || echo missed", stdin=subprocess.PIPE)
+    job.read_line(), await_rest(job)
+    supervisor = supervisor_of(job)
+    tracer = lab.adopt(Job(f"exec strace -f -o {trace} -p {supervisor} -P {place}/flag -e trace=newfstatat "
+                           "-e inject=newfstatat:delay_exit=100s 2>&1", place))
+    assert "attached" in tracer.read_line()
+    client.link("--cut"), job.tell(), await_rest(job), client.link("--heal")
+    eventually(lambda: "ENOENT" in trace.read_text())
+    (place / "flag").touch()
+    assert not select.select([job.process.stdout], [], [], 0)[0]
+    tracer.process.kill()
+    assert job.finish().output == "ready\nfound\n"
