@@ -88,6 +88,7 @@ three entries below are the place to start.
 |---|---|
 | [server-validation](server-validation.md) | How are guesses checked, on more data than fits in memory? |
 | [reservations](reservations.md) | How does a batch wait in the sequencer, and what does a writer pay for warning others' jobs? |
+| [facts-that-keep-changing](facts-that-keep-changing.md) | How does a build keep its speed while colleagues save its headers? |
 | [read-leases](read-leases.md) | Leases or guesses for reads, and what do leases cost writers, builds and servers? |
 | [times](times.md) | How is an edit that is saved late kept newer than what was built meanwhile? |
 | [server-storage](server-storage.md) | Where does content live, and how is it collected and backed up? |
