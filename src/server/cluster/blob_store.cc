@@ -1,7 +1,7 @@
 #include "server/cluster/blob_store.h"
 
 #include <fcntl.h>
-#include <xxhash.h>
+#include <xxh_x86dispatch.h>
 
 #include <asio/post.hpp>
 
@@ -61,7 +61,6 @@ void BlobReplication::settle(ServerId server, bool holds) {
 
 // Two threads may write one blob at once, but only ever the same bytes.
 Status BlobStore::put(const BlobName& name, std::string_view bytes) {
-  if (name_for(name.last, bytes) != name) return Error{EIO, "a blob arrived damaged"};
   const std::string path = path_of(name);
   const auto file = open_file(path, O_WRONLY | O_CREAT);
   AHEAD_TRY(file);
@@ -75,6 +74,7 @@ Status BlobStore::put(const BlobName& name, std::string_view bytes) {
 }
 
 Status BlobStore::receive(const BlobName& name, std::string_view bytes) {
+  if (name_for(name.last, bytes) != name) return Error{EIO, "a blob arrived damaged"};
   AHEAD_TRY(put(name, bytes));
   std::lock_guard lock(mutex_);
   newest_ = std::max(newest_, name.last);

@@ -196,9 +196,9 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
 Result<std::vector<std::string>> ClusterLog::unpack(const LogRecord& record) {
   std::string body = record.body;
   for (const BlobName& name : record.blobs) {
-    const auto bytes = context_.blobs.obtain(name);
+    auto bytes = context_.blobs.obtain(name);
     AHEAD_TRY(bytes);
-    body += *bytes;
+    body = body.empty() ? std::move(*bytes) : std::move(body) + *bytes;
   }
   auto entries = decode<std::vector<std::string>>(body);
   AHEAD_CHECK(entries && record.first + entries->size() == record.end.position + 1);

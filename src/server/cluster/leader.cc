@@ -195,9 +195,10 @@ Leader::Group Leader::pack(Entries entries, Head after, size_t most_inline) {
     return group;
   }
   const auto stir = [shared = shared_] { shared->stir(); };
-  for (size_t at = 0; at < body.size(); at += kBlobBytes) {
+  for (size_t at = 0, size = body.size(); at < size; at += kBlobBytes) {
+    std::string bytes = size <= kBlobBytes ? std::exchange(body, {}) : body.substr(at, kBlobBytes);
     const auto replication =
-        std::make_shared<BlobReplication>(end.position, body.substr(at, kBlobBytes), stir);
+        std::make_shared<BlobReplication>(end.position, std::move(bytes), stir);
     group.record.blobs.push_back(replication->name());
     group.replications.push_back(replication);
   }
