@@ -147,13 +147,8 @@ void TlsConnection::opened(Principal peer) {
   last_heard_ = Clock::now();
   close_at(Clock::time_point::max());
   // Servers are a millisecond apart and lose nothing, and BBR's probing would only delay commits.
-  // It may be the machine's default. Reno is the one that Linux lets every user choose.
-  if (peer_.is_server() && tls_->self().is_server()) {
-    constexpr std::string_view kReno = "reno";
-    ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
-  } else {
+  if (!peer_.is_server() || !tls_->self().is_server())
     choose_congestion_control(socket_.native_handle());
-  }
 
   if (on_accept_) {
     handlers_ = std::exchange(on_accept_, {})(shared_from_this());
