@@ -97,7 +97,7 @@ void BlobStore::ship(const std::shared_ptr<BlobReplication>& replication, const 
     // A slow peer must not keep the bytes alive once the others have them.
     const std::weak_ptr<BlobReplication> awaited = replication;
     for (const ServerId id : targets) {
-      const auto link = peers_.bulk_link(id);
+      const auto link = peers_.link(id);
       if (!link) continue;
       link->call(question, [awaited, id](const Result<std::string>& answer) {
         if (const auto replication = awaited.lock()) replication->settle(id, bool(answer));

@@ -1,6 +1,5 @@
 #include "server/cluster/peers.h"
 
-#include <asio/executor_work_guard.hpp>
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
@@ -75,9 +74,6 @@ std::string PeerView::silent_servers() const {
 
 struct Peers::Threads {
   asio::io_context io;
-  // Encrypting and sending a gigabyte takes a second, so each of two followers has a thread.
-  std::array<asio::io_context, 2> bulk;
-  std::vector<std::jthread> shippers;
   asio::steady_timer timer{io};
   std::unique_ptr<Listener> listener;
   asio::thread_pool workers{kServiceThreads};
@@ -120,14 +116,6 @@ Status Peers::start(Service service) {
     pthread_setname_np(pthread_self(), "peers");
     threads_->io.run();
   });
-  for (asio::io_context& io : threads_->bulk) {
-    threads_->shippers.emplace_back([&io](const std::stop_token& stop) {
-      pthread_setname_np(pthread_self(), "shipper");
-      const auto busy = asio::make_work_guard(io);
-      const std::stop_callback on_stop(stop, [&io] { io.stop(); });
-      io.run();
-    });
-  }
   return {};
 }
 
@@ -135,7 +123,6 @@ void Peers::stop() {
   threads_->listener.reset();
   threads_->io.stop();
   if (threads_->poller.joinable()) threads_->poller.join();
-  threads_->shippers.clear();
   threads_->workers.stop();
   threads_->workers.join();
 }
@@ -223,11 +210,6 @@ std::shared_ptr<PeerLink> Peers::link(ServerId id) const {
   return peers_.contains(id) ? peers_.at(id).link : nullptr;
 }
 
-std::shared_ptr<PeerLink> Peers::bulk_link(ServerId id) const {
-  std::lock_guard lock(mutex_);
-  return peers_.contains(id) ? peers_.at(id).bulk_link : nullptr;
-}
-
 void Peers::tick() {
   std::lock_guard lock(mutex_);
   for (auto& [id, peer] : peers_) {
@@ -259,8 +241,7 @@ void Peers::on_report(ServerId id, const Result<std::string>& body) {
   auto report = body ? decode<Report>(*body) : std::nullopt;
   if (report && report->id != id) report.reset();
   if (peer.report && !body) log_warning("lost server ", id, ": ", body.error().message);
-  if (!body) peer.bulk_link->hang_up();  // nothing else would find out that it is dead
-  peer = {.link = peer.link, .bulk_link = peer.bulk_link, .stranger = report, .tried = true};
+  peer = {.link = peer.link, .stranger = report, .tried = true};
   if (report) consider_joining(*report);
   if (report && !report->has_no_past &&
       (self_.has_no_past || report->founding_id != self_.founding_id)) {
@@ -331,19 +312,13 @@ void Peers::on_call(const std::shared_ptr<Connection>& connection, std::string m
 void Peers::adopt(const Membership& membership) {
   self_.membership = membership;
   std::erase_if(peers_, [&](const auto& entry) {
-    if (membership.find(entry.first)) return false;
-    entry.second.link->hang_up();
-    entry.second.bulk_link->hang_up();
-    return true;
+    if (!membership.find(entry.first)) entry.second.link->hang_up();
+    return !membership.find(entry.first);
   });
   for (const Member& member : membership.members) {
     if (member.id == self_.id || peers_.contains(member.id)) continue;
     peers_[member.id].link =
         std::make_shared<PeerLink>(threads_->io, tls_, config_.routed(member.address));
-    const size_t place =
-        (&member - membership.members.data()) - (member.id > self_.id);  // among the others
-    peers_[member.id].bulk_link = std::make_shared<PeerLink>(
-        threads_->bulk[place % threads_->bulk.size()], tls_, config_.routed(member.address));
   }
 }
 

@@ -66,8 +66,6 @@ class Peers {
 
   // Null if there is no such member.
   std::shared_ptr<PeerLink> link(ServerId id) const;
-  // A second connection, for blobs, so that no confirmation waits in a socket behind megabytes.
-  std::shared_ptr<PeerLink> bulk_link(ServerId id) const;
 
   // Waits for the answer for as long as the server is heard, up to `timeout`.
   template <class R>
@@ -90,7 +88,7 @@ class Peers {
  private:
   struct Threads;
   struct Peer {
-    std::shared_ptr<PeerLink> link, bulk_link;
+    std::shared_ptr<PeerLink> link;
     std::optional<Report> report;    // dropped when it falls silent
     std::optional<Report> stranger;  // in its place, if it is of another founding
     bool asked = false;
