@@ -48,7 +48,8 @@ With four users, the sequencer's one thread for its peers was nearly 90% busy. A
 | Reno between servers, where the machine's default is BBR | 247 (232 to 279) | 345 (332 to 376) |
 | Both | 264 (218 to 285) | 405 (368 to 412) |
 
-The second connection is kept. It won in all six pairs of runs with four users, though the ranges overlap, and a record's shipping went from 32 to 23 ms. Reno gained nothing, and is removed.
+The second connection won in all six pairs of runs with four users, though the ranges overlap, and a record's shipping went from 32 to 23 ms. **It is removed all the same:** it takes ten more descriptors
+for each volume, and two tests of `test_server_descriptors.py` then saw servers stop. Without it both pass, though the one with 24 volumes first ran out of time on a very busy machine, and took 72 of its 115 s alone. Reno gained nothing, and is removed too.
 A window of 3 MiB for each client, in place of 8, left the bystander's 33 ms as they were and cut the writer to 133 MB/s, on half as much data.
 
 ## Checks
@@ -70,6 +71,8 @@ A window of 3 MiB for each client, in place of 8, left the bystander's 33 ms as 
 The recorder has a new trial, *bulk*. Its first run, with twenty lanes of it on four busy cores, broke P58: a server was still copying one volume after 150 s. Nothing was lost. The log does not say why. Each round of copying fetched again
 every pack that had grown, and the rounds may never have become short. Now a round fetches only the new end, and is logged. The same run then held, as did one with two lanes, losses of power, failed syncs, corrupt reads, wipes and 28 moves. **The cause is not proved.**
 
+With the first of those bugs planted, the trial and losses of power did lose chunks on every server, by their logs. But the recorder had given no verdict when we stopped it after seven minutes.
+
 Tests that damaged `.blob` files now damage packs. `test_packs.py` has upgraded a cluster from the programs of a00d642e and of ca719e0c, one server at a time.
 
 ## Left to do
@@ -77,15 +80,16 @@ Tests that damaged `.blob` files now damage packs. `test_packs.py` has upgraded 
 Before it is released:
 
 1. Somebody else tries to lose a saved byte. Press on a failed sync of a shared pack, the log's sweep against the store's link, and a store that returns to the server whose log wrote its packs.
-2. The whole suite, with the sanitizers. The tests that build a next release have not been run.
+2. The whole suite, with the sanitizers and clang-tidy. The tests that build a next release have not been run.
 3. Explain the slow copy above, close the simulator's gap, and give the simulator a single server's log.
 4. A store of 100 GB, and its migration. Each round of that compacts the whole table of chunks.
-5. The load of 200,000 operations a second, with the second connection.
+5. The load of 200,000 operations a second.
 
 For the targets:
 
 1. Take hashing and TLS off the client's engine thread. That limits both a write and a read.
 2. Write packs directly, and hand a follower's blob to its store in memory. It is now read back and hashed again.
 3. Send the later pieces of a long write outside the order, for the bystander.
-4. Fill a new server from several peers, by hash. A lost pack is also mended one chunk at a time.
-5. A sweep still reads every inode and place, and a collection every place. Only content is spared.
+4. Bring the second connection back, on threads that all volumes share.
+5. Fill a new server from several peers, by hash. A lost pack is also mended one chunk at a time.
+6. A sweep still reads every inode and place, and a collection every place. Only content is spared.
