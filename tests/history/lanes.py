@@ -3,7 +3,6 @@ import contextlib
 import itertools
 import shutil
 
-from .bulk import Bulk
 from .foretold import Foretold
 from .outages import Ended, Overtaken, Restarted, Spool
 from .rig import Failed
@@ -12,7 +11,7 @@ from .trials import (Archive, Bystander, Copied, Crowd, Handover, Kept, Killed, 
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
                                                    Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased, Kept,
-                                                   Foretold, Overtaken, Ended, Spool, Copied, Restarted, Bulk)}
+                                                   Foretold, Overtaken, Ended, Spool, Copied, Restarted)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
 
 

@@ -10,7 +10,6 @@
 #include <set>
 
 #include "base/clock.h"
-#include "server/cluster/blob_files.h"
 #include "server/cluster/peers.h"
 
 namespace ahead::server::cluster {
@@ -43,11 +42,14 @@ class BlobReplication {
 
 class BlobStore {
  public:
-  BlobStore(std::string folder, Peers& peers) : files_(std::move(folder)), peers_(peers) {}
+  BlobStore(std::string folder, Peers& peers) : folder_(std::move(folder)), peers_(peers) {}
 
-  BlobFiles& files() { return files_; }
-  // Makes one that the sequencer has sent durable.
+  // On this server's disk. get() never returns damaged bytes.
+  Status put(const BlobName& name, std::string_view bytes);
+  Result<std::string> get(const BlobName& name) const;
+  // As put(), for one that the sequencer has sent.
   Status receive(const BlobName& name, std::string_view bytes);
+  void sweep(Position trimmed);
 
   // Sends it to every server that is heard and lacks it. Call again until it has arrived.
   void ship(const std::shared_ptr<BlobReplication>& replication, const PeerView& view);
@@ -63,8 +65,9 @@ class BlobStore {
 
  private:
   Result<std::string> get_or_await(const BlobName& name);
+  std::string path_of(const BlobName& name) const;
 
-  BlobFiles files_;
+  const std::string folder_;
   Peers& peers_;
   mutable std::mutex mutex_;
   std::condition_variable received_;

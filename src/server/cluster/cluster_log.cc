@@ -184,9 +184,8 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
         if (why.code == ENOENT && in_a_store) return Error{ESTALE, why.message};
         return why.code == ENOENT || why.code == EAGAIN ? wait_for(why) : why;
       }
-      auto stretches = context_.blobs.files().note_committed(record.blobs, record.first, *entries);
       entries->erase(entries->begin(), entries->begin() + (applied_ + 1 - record.first));
-      deliver({std::move(*entries), std::move(stretches)});
+      deliver(std::move(*entries));
     }
   }
   obstacle_.clear();
@@ -197,20 +196,20 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
 Result<std::vector<std::string>> ClusterLog::unpack(const LogRecord& record) {
   std::string body = record.body;
   for (const BlobName& name : record.blobs) {
-    auto bytes = context_.blobs.obtain(name);
+    const auto bytes = context_.blobs.obtain(name);
     AHEAD_TRY(bytes);
-    body = body.empty() ? std::move(*bytes) : std::move(body) + *bytes;
+    body += *bytes;
   }
   auto entries = decode<std::vector<std::string>>(body);
   AHEAD_CHECK(entries && record.first + entries->size() == record.end.position + 1);
   return std::move(*entries);
 }
 
-void ClusterLog::deliver(Leader::Committed committed) {
+void ClusterLog::deliver(std::vector<std::string> entries) {
   const Position first = applied_ + 1;
-  applied_ += committed.entries.size();
+  applied_ += entries.size();
   context_.peers.learn_head(applied_);  // before a client can be shown them: see catch_up()
-  listener_->committed_in_packs(first, std::move(committed.entries), committed.stretches);
+  listener_->committed(first, std::move(entries));
   readers_.reached(applied_);
   context_.peers.publish([this](Report& self) { self.applied = applied_; });
 }

@@ -3,10 +3,10 @@
 // writes.
 #pragma once
 
-#include <rocksdb/file_system.h>
+#include <rocksdb/env.h>
 
 namespace ahead::server {
 
-std::shared_ptr<rocksdb::FileSystem> patient_files();
+rocksdb::Env* patient_env();
 
 }  // namespace ahead::server
