@@ -1,5 +1,6 @@
 // Cancels threads that keep making one call, and prints how many were not unwound.
-// With -fexceptions a cleanup runs only if unwinding gets as far as its frame, as a destructor does.
+// With -fexceptions a cleanup runs only if unwinding gets as far as its frame, as a destructor
+// does.
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
