@@ -282,3 +282,19 @@ The same again on a quiet host, where no run waited over 12 s for it. These are 
 | incremental | 1.67, 1.81, 1.77 | 1.79, 1.60, 1.65 |
 | no-op | 1.22, 1.23, 1.13 | 1.22, 1.14, 1.16 |
 | while a colleague edits | 14.8, 14.6, 14.6 | 12.3, 11.2, 10.6 |
+
+## With the shell's own terminal, and warnings
+
+`./dev bench main-job --runs 1`, three times for each commit in turn, on a virtual machine of 32 cores that ran nothing else. Times local disk's, in the order of the runs.
+The host was short of processors during the newer commit's third run.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `ca719e0c`, `ahead shell` | 2.79, 2.81, 2.88 | 2.79, 2.85, 2.88 | 1.79, 1.66, 1.78 | 1.16, 1.06, 1.20 | 11.9, 12.8, 11.1 |
+| `9fb9fcc4`, `ahead shell` | 1.34, 1.27, 1.33 | 1.25, 1.34, 1.31 | 1.38, 1.24, 1.32 | 1.25, 1.12, 1.10 | 1.37, 1.36, 1.37 |
+| `ca719e0c`, `ahead run` | 2.82, 2.91, 2.68 | 2.63, 2.79, 2.80 | 1.50, 1.73, 1.84 | 1.07, 1.08, 1.22 | 12.1, 11.8, 12.5 |
+| `9fb9fcc4`, `ahead run` | 2.64, 2.78, 2.70 | 2.60, 2.75, 2.59 | 1.85, 1.87, 1.83 | 1.04, 1.11, 1.21 | 8.88, 10.5, 13.8 |
+
+The shell's bars are 1.15, 1.05, 1.05, 0.9 and 1.3, each plus two round trips. Only the no-op build comes near its bar, on either side of it. What is left in the shell is
+[the cost of a process](cost-of-a-process.md). Under `ahead run` no gain is clear but a small one in the full build, the incremental build may have become slower,
+and the contended one is hardly helped by warnings. We have not traced why.

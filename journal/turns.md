@@ -44,7 +44,7 @@ The *flight* is a batch's median time to its verdict, and the *gap* that from a 
 ## A wrong answer on the way
 
 The supervisor remembered a path's status from one check to the next, and a plain line of output did not make it forget. So a look that followed that line could pass on an answer from just before it.
-Any effect now does. This was found by reading; the window is microseconds, and it has no test.
+Any effect now does. This was found by reading; the window is microseconds, so its test holds the supervisor there.
 
 ## What is left
 
