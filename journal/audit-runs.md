@@ -53,6 +53,7 @@ found 215 bugs, some of which lose saved writes or give stale data. So a run bel
 | `--harsh --seed 306` | `e54ac4c9` | 4 | 25,382 | 166 | 6,613 | 1 |
 | `--seed 307 --trials kept` | `e54ac4c9` | 2 | 56 | 55 | 79 | 0 |
 | `--seed 394 --trials kept --faults` | `e54ac4c9` | 0.6 | 70 | 0 | 14 | 0 |
+| `--harsh --seed 331` | `367e2120` | 5 | 89,891 | 363 | 16,215 | 0 |
 
 All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
 A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
