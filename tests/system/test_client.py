@@ -207,11 +207,13 @@ def test_a_command_gets_what_it_used_before_with_its_first_miss(lab):
     eventually(all_cached, 20)
 
 
-def test_large_files_bring_their_neighbours_but_not_all(lab):
+@pytest.mark.parametrize("two_reads", ["cksum objects/1[01]", "exec 3<objects/10 4<objects/11; sync .; cksum <&3; cksum <&4"],
+                         ids=["at once", "after their opens are confirmed"])
+def test_large_files_bring_their_neighbours_but_not_all(lab, two_reads):
     local("mkdir objects; for n in {10..49}; do head -c 500k /dev/urandom >objects/$n; done", lab.scratch)
     lab.client("centre").run(f"cp -r {lab.scratch}/objects .")
     office = lab.client("office")
-    office.run("ls objects; cksum objects/1[01]")
+    office.run(f"ls objects; {two_reads}")
     office.run("cksum objects/20")
 
     def is_cached(name):

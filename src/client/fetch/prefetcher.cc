@@ -200,8 +200,13 @@ void Prefetcher::missed_large(const Want& want) {
   episode_.misses += episode_.misses == 0;  // so that uses count
   const Ino folder = index_.home_of(want.ino);
   auto& asked = episode_.trails[folder].large;
-  const bool begins = asked.insert(want.ino).second || want.offset == 0;
+  const bool is_first_miss = asked.insert(want.ino).second;
+  const bool begins = is_first_miss || want.offset == 0;
   uint64_t room = std::min(episode_.large_credit, fetcher_.cache().segments().capacity() / 8);
+  // A job relies on a file from its open, so the use can be heard of before the read that misses.
+  if (is_first_miss && episode_.read.contains(want.ino)) {
+    if (const auto file = index_.last_known(want.ino)) credit_large(*file);
+  }
   if (!begins || room == 0) return;
   std::map<std::string_view, Inode> found;
   std::string_view missed;
@@ -221,15 +226,18 @@ void Prefetcher::missed_large(const Want& want) {
   }
 }
 
+void Prefetcher::credit_large(const Inode& file) {
+  if (!LargeFiles::suits(file)) return;
+  const auto& asked = episode_.trails[index_.home_of(file.ino)].large;
+  if (asked.size() > 1 && asked.contains(file.ino)) episode_.large_credit += 2 * file.size;
+}
+
 void Prefetcher::used(const Inode& inode, Aspect aspect) {
   if (episode_.misses == 0 || aspect == Aspect::name) return;
   auto& counted = aspect == Aspect::content ? episode_.read : episode_.looked_at;
   if (!counted.insert(inode.ino).second) return;
   const bool read = aspect == Aspect::content && !inode.is_folder();
-  if (read && LargeFiles::suits(inode)) {
-    const auto& asked = episode_.trails[index_.home_of(inode.ino)].large;
-    if (asked.size() > 1 && asked.contains(inode.ino)) episode_.large_credit += 2 * inode.size;
-  }
+  if (read) credit_large(inode);
   if (read && inode.size > kPrefetchedFileBytes) return;
   if (read) episode_.read_bytes += inode.size;
   // A use speaks for the scopes around it, out to the first in which most content goes unread.

@@ -81,6 +81,7 @@ class Prefetcher {
   void missed_names(const Inode& folder, const Miss& miss);
   void missed_content(Ino file, Ino folder, const Miss& miss);
   void missed_large(const Want& want);
+  void credit_large(const Inode& file);
   void pump();
   bool has_room() const;
   bool expects_new_content() const;
