@@ -374,6 +374,14 @@ Status EtcdLog::erase_records() {
 
 Status EtcdLog::barrier() { return run(empty_write()); }
 
+// A member lists what it has applied, so it is first made to apply a write.
+Result<api::MemberListResponse> EtcdLog::members() {
+  return client_.any([&](etcd::Endpoint& member) -> Result<api::MemberListResponse> {
+    AHEAD_TRY(member.txn(empty_write(), kUnhurried));
+    return member.members(kUnhurried);
+  });
+}
+
 Result<Membership> EtcdLog::change_membership(const std::function<Status(Membership&)>& change) {
   for (;;) {
     const auto before = control(kUnhurried);

@@ -111,6 +111,8 @@ class EtcdLog {
 
   // Commits a write that changes nothing.
   Status barrier();
+  // etcd's members, as they were at some moment during the call.
+  Result<etcd::api::MemberListResponse> members();
 
   // Calls `change` on the true membership, again if somebody else gets in first.
   Result<Membership> change_membership(const std::function<Status(Membership&)>& change);

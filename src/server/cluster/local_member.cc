@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "base/durable.h"
 #include "base/log.h"
+#include "server/cluster/etcd/output.h"
 #include "server/cluster/reconfiguration.h"
 
 namespace ahead::server::cluster {
@@ -21,6 +22,7 @@ constexpr int kGoodLooksToHandOver = 3;
 constexpr int kFailuresToRebuild = 2;
 constexpr int kSilencesToRestart = 20;
 constexpr auto kFirstStartWithin = 8s;
+constexpr auto kExplainCrashWithin = 30s;
 constexpr int kMostDoublings = 10;
 constexpr int64_t kDefragmentAbove = 256 * kMiB;
 constexpr char kLeftBehind[] = "its disk is from before the cluster was founded again";
@@ -40,7 +42,11 @@ FoundingId new_founding_id(const PeerView& view) {
 
 Status LocalMember::run(std::stop_token stop) {
   AHEAD_TRY(admit(stop));
-  if (context_.config.runs_member()) return keep_member(stop);
+  if (context_.config.runs_member()) {
+    Status kept = keep_member(stop);
+    report_crash();
+    return kept;
+  }
   context_.peers.publish([](Report& self) { self.admitted = true; });
   while (rest(stop, context_.peers.view().self.votes ? 500ms : 20ms)) {
     const auto control = context_.etcd_log.recent_control(kCallTimeout);
@@ -117,7 +123,8 @@ Status LocalMember::consult_peers(std::stop_token stop) {
 }
 
 Status LocalMember::keep_member(std::stop_token stop) {
-  while (!stop.stop_requested()) {
+  while (!stop.stop_requested() && !was_removed()) {
+    if (Clock::now() > crashed_at_ + kExplainCrashWithin) report_crash();
     AHEAD_TRY(check_founding());
     std::string members;
     for (const Member& member : context_.config.membership().members) {
@@ -129,6 +136,8 @@ Status LocalMember::keep_member(std::stop_token stop) {
         std::ignore = context_.peers.take_left_behind();  // it may only just have happened
         AHEAD_TRY(remove_tree(places_.member));
         context_.etcd.set_damaged(context_.config.own_member(), false);
+      } else if (was_removed()) {
+        break;
       } else if (!doubt_.empty()) {
         if (context_.peers.view().settled) {
           say(doubt_ +
@@ -144,21 +153,48 @@ Status LocalMember::keep_member(std::stop_token stop) {
       self.tip_term = self.tip_index = 0;  // so that nobody waits for a member that keeps failing
     });
     const auto began = starting_since_ = Clock::now();
-    auto process = start_member(member_options(members), stop);
-    AHEAD_TRY(process);
-    const Status watched = watch(**process, stop);
-    context_.peers.publish([](Report& self) { self.member = 0, self.votes = false; });
-    context_.etcd.set_bytes_used(0);
-    AHEAD_TRY(watched);
+    AHEAD_TRY(run_member(members, stop));
     failures_ = Clock::now() - began > kSteadyAfter ? 1 : failures_ + 1;
-    process->reset();
     rest(stop, std::min(failures_ * failures_ * 20ms, 3000ms));
   }
   return {};
 }
 
+Status LocalMember::run_member(const std::string& members, std::stop_token stop) {
+  const auto output = etcd::Output::open();
+  AHEAD_TRY(output);
+  etcd::Process::Options options = member_options(members);
+  options.errors = (*output)->descriptor();
+  auto process = start_member(options, stop);
+  AHEAD_TRY(process);
+  Status watched = watch(**process, stop);
+  context_.peers.publish([](Report& self) { self.member = 0, self.votes = false; });
+  context_.etcd.set_bytes_used(0);
+  process->reset();
+  if (crash_.empty()) crashed_at_ = Clock::now();
+  crash_ += (*output)->finish();
+  return watched;
+}
+
+bool LocalMember::was_removed() const {
+  return context_.peers.view().membership().was_removed(context_.config.id);
+}
+
+void LocalMember::report_crash() {
+  const std::string trace = std::exchange(crash_, {});
+  if (trace.empty()) return;
+  if (was_removed()) return log_info("its etcd member ended because it was removed");
+  std::ignore = write_all(STDERR_FILENO, trace);
+}
+
 Result<std::string> LocalMember::rejoin() {
   const PeerView view = context_.peers.view();
+  // Its disk is in doubt from before it removes its own member until the next one works.
+  if (doubt_.empty() && std::ranges::any_of(view.heard, &Report::votes)) {
+    AHEAD_TRY(finish_own_removal(context_, had_member_));
+    report_crash();
+    if (was_removed()) return Error{ENOENT, "it has been removed"};
+  }
   if (!others_work(view)) {
     const std::string silent = view.silent_servers();
     return Error{EAGAIN,
@@ -169,10 +205,11 @@ Result<std::string> LocalMember::rejoin() {
   AHEAD_TRY(incarnation_.distrust());
 
   const std::string url = etcd_peer_url({.address = context_.config.address()});
-  AHEAD_TRY(remove_members(context_, [&](const std::string& other) { return other == url; }));
+  had_member_ = false;
+  AHEAD_TRY(remove_member_at(context_, url));
   const auto added =
       context_.etcd.any([&](auto& member) { return member.add_learner(url, kCallTimeout); });
-  if (!added) std::ignore = remove_stray_learners(context_);  // for the next try
+  if (!added) std::ignore = remove_stray_members(context_);  // for the next try
   AHEAD_TRY(added);
   log_warning(doubt_, ", so it joins as a new member");
   std::string members;
@@ -236,6 +273,7 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
       log_error("its etcd member ", *ending);
       return {};
     }
+    if (Clock::now() > crashed_at_ + kExplainCrashWithin) report_crash();
     // The operator's word must not linger until some later start.
     AHEAD_TRY(remove_tree(in_data(kVouchFile)));
     if (context_.peers.take_left_behind()) {
@@ -264,6 +302,8 @@ Status LocalMember::watch(etcd::Process& process, std::stop_token stop) {
       return {};
     }
     silences = overdue_starts_ = 0;
+    had_member_ = true;
+    report_crash();  // one that has been removed never answers again
     context_.etcd.set_bytes_used(status->db_size_in_use());
     if (!std::exchange(doubt_, {}).empty()) AHEAD_TRY(incarnation_.trust());
     const uint64_t id = status->header().member_id();
@@ -332,7 +372,8 @@ Status LocalMember::start_voting(uint64_t learner, bool etcd_works) {
   if (is_voter) return {};
   if (!goal_) {
     const auto control = context_.etcd_log.control(kCallTimeout);
-    if (!control) return {};
+    // Whoever removes this server after this look will find its learner, and remove that too.
+    if (!control || !control->membership.find(view.self.id)) return {};
     goal_ = control->head.position;
     context_.peers.publish([&](Report& self) { self.head = std::max(self.head, *goal_); });
   }

@@ -36,6 +36,10 @@ class LocalMember {
   Status check_founding();
   Status consult_peers(std::stop_token stop);
   Status keep_member(std::stop_token stop);
+  // Runs the member until it must be started again.
+  Status run_member(const std::string& members, std::stop_token stop);
+  bool was_removed() const;
+  void report_crash();
   // Swaps this server's member for a learner. Returns etcd's members, as "name=url,...".
   Result<std::string> rejoin();
   etcd::Process::Options member_options(std::string members) const;
@@ -64,6 +68,9 @@ class LocalMember {
   int overdue_starts_ = 0;  // in a row
   std::optional<Position> goal_;
   std::string said_;
+  bool had_member_ = false;  // see finish_own_removal()
+  std::string crash_;        // the member's trace, until it is known whether it had been removed
+  Clock::time_point crashed_at_;
 };
 
 }  // namespace ahead::server::cluster

@@ -19,6 +19,15 @@ Result<Membership> change_membership(const Context& context,
   return membership;
 }
 
+Status unseat(ServerId id, Membership& membership) {
+  std::erase_if(membership.members, [&](const Member& member) { return member.id == id; });
+  return {};
+}
+
+Status remove_member(const Context& context, uint64_t id) {
+  return context.etcd.any([&](auto& endpoint) { return endpoint.remove(id, kCallTimeout); });
+}
+
 PeerView view_with(const Context& context, const Membership& membership) {
   PeerView view = context.peers.view();
   view.self.membership = membership;
@@ -63,20 +72,15 @@ Result<Membership> add_server(const Context& context, const std::string& address
 
 Result<Membership> remove_server(const Context& context, std::span<const Context* const> volumes,
                                  ServerId id) {
-  const auto unseat = [&](Membership& membership) -> Status {
-    std::erase_if(membership.members, [&](const Member& member) { return member.id == id; });
-    return {};
-  };
   auto control = context.etcd_log.control(kCallTimeout);
   AHEAD_TRY(control);
   if (id == 0 || id >= control->membership.next_id)
     return Error{EINVAL, concat("there is no server ", id)};
   const Member* member = control->membership.find(id);
-  const std::string url = member ? etcd_peer_url(*member) : "";
   // This is asked only now: without the member, the others may have to hold an election, and
   // refusing then would leave the removal half done.
   Membership staying = control->membership;
-  AHEAD_TRY(unseat(staying));
+  AHEAD_TRY(unseat(id, staying));
   const PeerView after = view_with(context, staying);
   if (!after.hears_majority())
     return Error{EINVAL, concat("without server ", id, ", those that are up are no majority")};
@@ -87,14 +91,11 @@ Result<Membership> remove_server(const Context& context, std::span<const Context
     for (const Context* const volume : volumes) AHEAD_TRY(await_full_copies(*volume, staying));
   }
   // The member goes first, while its server still helps to make the majority that this needs.
-  const auto drop_member = [&]() -> Status {
-    if (!context.config.runs_member()) return {};
-    return remove_members(context, [&](const std::string& other) { return other == url; });
-  };
-  AHEAD_TRY(drop_member());
-  auto membership = change_membership(context, unseat);
+  const bool has_members = context.config.runs_member();
+  if (has_members && member) AHEAD_TRY(remove_member_at(context, etcd_peer_url(*member)));
+  auto membership = change_membership(context, std::bind_front(unseat, id));
   AHEAD_TRY(membership);
-  AHEAD_TRY(drop_member());  // in case it rejoined in between
+  if (has_members) AHEAD_TRY(remove_stray_members(context));
   return membership;
 }
 
@@ -119,33 +120,43 @@ Status set_votes(const Context& context, bool votes) {
   return {};
 }
 
-Status remove_members(const Context& context,
-                      const std::function<bool(const std::string&)>& which) {
-  return context.etcd.any([&](etcd::Endpoint& endpoint) -> Status {
-    const auto list = endpoint.members(kCallTimeout);
-    AHEAD_TRY(list);
-    for (const etcd::api::Member& member : list->members()) {
-      if (which(member.peer_urls(0))) AHEAD_TRY(endpoint.remove(member.id(), kCallTimeout));
-    }
-    return {};
-  });
+Status remove_member_at(const Context& context, const std::string& peer_url) {
+  const auto list = context.etcd_log.members();
+  AHEAD_TRY(list);
+  for (const etcd::api::Member& member : list->members()) {
+    if (member.peer_urls(0) == peer_url) AHEAD_TRY(remove_member(context, member.id()));
+  }
+  return {};
 }
 
-Status remove_stray_learners(const Context& context) {
-  // In this order, since a server is in the membership before its learner is made.
-  const auto list = context.etcd.any([](auto& endpoint) { return endpoint.members(kCallTimeout); });
+Status remove_stray_members(const Context& context) {
+  // In this order, since a server is in the membership before its member is made.
+  const auto list = context.etcd_log.members();
   AHEAD_TRY(list);
   const auto control = context.etcd_log.control(kCallTimeout);
   AHEAD_TRY(control);
-  for (const etcd::api::Member& learner : list->members()) {
-    const auto owns_it = [&](const Member& server) {
-      return etcd_peer_url(server) == learner.peer_urls(0);
-    };
-    if (!learner.is_learner() || std::ranges::any_of(control->membership.members, owns_it))
-      continue;
-    AHEAD_TRY(context.etcd.any(
-        [&](auto& endpoint) { return endpoint.remove(learner.id(), kCallTimeout); }));
+  for (const etcd::api::Member& member : list->members()) {
+    if (!std::ranges::count(control->membership.members, member.peer_urls(0), etcd_peer_url))
+      AHEAD_TRY(remove_member(context, member.id()));
   }
+  return {};
+}
+
+Status finish_own_removal(const Context& context, bool had_member) {
+  const auto control = context.etcd_log.control(kCallTimeout);
+  AHEAD_TRY(control);
+  if (control->founding.id != context.peers.view().self.founding_id) return {};
+  context.peers.learn(control->membership);
+  const Member* const self = control->membership.find(context.config.id);
+  if (!self || self->address != context.config.address()) return {};
+  // A server gives up its vote before it removes its own member.
+  if (!self->votes && !had_member) return {};
+  const auto list = context.etcd_log.members();
+  AHEAD_TRY(list);
+  for (const etcd::api::Member& member : list->members()) {
+    if (member.peer_urls(0) == etcd_peer_url(*self)) return {};
+  }
+  AHEAD_TRY(change_membership(context, std::bind_front(unseat, self->id)));
   return {};
 }
 

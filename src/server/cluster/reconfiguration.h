@@ -20,9 +20,14 @@ Result<Membership> remove_server(const Context& context, std::span<const Context
 // This server's own.
 Status set_votes(const Context& context, bool votes);
 
-// Removes the etcd members with these peer URLs.
-Status remove_members(const Context& context, const std::function<bool(const std::string&)>& which);
-// A server that rejoins just as it is removed leaves its learner behind, and etcd allows only one.
-Status remove_stray_learners(const Context& context);
+Status remove_member_at(const Context& context, const std::string& peer_url);
+// A server that rejoins just as it is removed leaves its new member behind. That would count among
+// those who must make a majority, or take the one place that etcd has for a learner.
+Status remove_stray_members(const Context& context);
+
+// A removal takes a server's etcd member first. If that has happened to this server, it takes
+// itself out of the membership, since whoever began may have died. `had_member` says that it has
+// seen its member work, and has not tried to remove it since.
+Status finish_own_removal(const Context& context, bool had_member);
 
 }  // namespace ahead::server::cluster

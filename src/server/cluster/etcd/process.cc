@@ -120,6 +120,7 @@ Result<std::unique_ptr<Process>> Process::start(const Options& options) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
     ::sigprocmask(SIG_SETMASK, &none, nullptr);
+    ::dup2(options.errors, STDERR_FILENO);
     ::close_range(3, ~0u, 0);
     if (::getppid() == parent) ::execve(program->c_str(), argv.data(), envp.data());
     ::_exit(127);

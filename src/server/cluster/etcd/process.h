@@ -26,6 +26,7 @@ class Process {
     // These two matter only while `folder` is empty.
     std::string initial_members;  // "name=url,..."
     bool founding = false;
+    int errors = 2;  // its standard error
   };
 
   // The member is killed when the calling thread ends, however that happens.

@@ -1,0 +1,27 @@
+# A removed server's etcd member
+
+**The problem.** `test_a_server_is_added_and_others_are_removed` failed about once in a hundred runs: the member of the server that had just been removed
+panicked. etcd 3.4 closes its database when it applies its own removal, but goes on serving gRPC, and a `Txn` that is under way then follows a null pointer.
+
+The same log showed something worse. A removal takes the member first and the roster's entry second, and an election can put a second between them. The server
+saw its member exit twice, took it for damaged, and joined again as a new one, with a vote. The removal then dropped that member too, but only on its first try. A
+repeated one no longer knew the address. So etcd could be left with a dead voter that `cluster status` did not count.
+
+| Option | |
+|---|---|
+| Stop the member, or stop using it, before it is removed | Not built. Of two servers, the one that goes is needed to commit its own removal. The others read from it too, and one that is cut off learns of its removal only from etcd, with its own server's polls under way |
+| Take the roster's entry first | Not built. That revokes the member's certificate, so a crash between the halves leaves a group of two without a majority for good |
+| A mark in the roster that says "leaving" | Not built. It needs a new format, and a removal that failed would leave it to act months later |
+| **etcd's own list is the mark** | Built. A server gives up its vote and distrusts its disk before it removes its own member. So if neither is so and its member is gone, somebody has begun to remove it, and it finishes that instead of joining again |
+
+`MemberList` answers from what one member has applied, so that member is first made to apply a write. A server that was already joining when the removal began may
+still get a learner. It is promoted only if the roster named it after the learner was made, and every removal, repeated or not, ends by dropping all members that the roster lacks.
+
+**The panic stays possible**, and is harmless. The server now copies its member's output, and keeps back a trace until it knows whether it was removed. If so it
+says that in one line. Otherwise, or after 30 s without knowing, the whole trace goes to the log, where the tests' check for defects finds it as before.
+
+## A paused group that was not healthy after 150 s
+
+That was seen once, at a load of 300 ([audit-runs](audit-runs.md)). Reading found no state that outlasts the load. The group went on confirming batches, so it had a
+sequencer and etcd had a majority. What failed was `cluster status`, which gives a new process 2 s to connect, shake hands and be answered, when single steps took up to 4.8 s.
+The servers count silence in their own ticks, and each wait for etcd doubles. It was not reproduced, so it stays among the known issues.
