@@ -9,10 +9,6 @@ namespace {
 
 using Held = LocalLocks::Held;
 
-uint64_t end_of(const Mutation& lock) {
-  return lock.length == 0 ? LocalLocks::kEndless : lock.offset + lock.length;
-}
-
 bool is_close(const LocalChange& change) { return change.action == Output::Action::close_local; }
 
 void push(List<Held>& locks, const Held& like) REQUIRES_JOB_LOCK {
@@ -32,10 +28,9 @@ const Held* LocalLocks::in_way_of(const Mutation& lock) const {
   const Held* found = nullptr;
   if (!file || lock.mode == F_UNLCK) return found;
   for (const Held& held : file->now) {
-    const bool conflicts = held.owner != lock.owner && held.start < end_of(lock) &&
-                           lock.offset < held.end && held.is_flock == lock.has(Mutation::kFlock) &&
-                           (held.exclusive || lock.mode == F_WRLCK);
-    if (conflicts && (!found || (held.owner == found->owner && held.start < found->start)))
+    const bool conflicts = held.owner != lock.owner && held.claim.excludes(LockClaim::of(lock));
+    if (conflicts && (!found || (held.owner == found->owner &&
+                                 held.claim.bytes.start < found->claim.bytes.start)))
       found = &held;
   }
   return found;
@@ -78,35 +73,27 @@ LocalLocks::Freed LocalLocks::apply(const LocalChange& change, List<Held>& locks
   const Mutation& lock = change.mutation;
   Freed freed;
   if (change.awaits_answer) return freed;
-  Held added{.owner = lock.owner,
-             .pid = static_cast<pid_t>(lock.author),
-             .start = lock.offset,
-             .end = end_of(lock),
-             .is_flock = lock.has(Mutation::kFlock),
-             .exclusive = lock.mode == F_WRLCK};
-  const uint64_t start = added.start, end = added.end;
+  const LockClaim claim = LockClaim::of(lock);
+  Held added{.owner = lock.owner, .pid = static_cast<pid_t>(lock.author), .claim = claim};
   for (Held& held : locks) {
-    if (held.owner != lock.owner || (held.is_flock != added.is_flock && !is_close(change)))
+    if (held.owner != lock.owner || (held.claim.is_flock != claim.is_flock && !is_close(change)))
       continue;
-    if (held.start > end || held.end < start) continue;
-    if (lock.mode != F_UNLCK && held.exclusive == added.exclusive) {
-      added.start = std::min(added.start, held.start), added.end = std::max(added.end, held.end);
+    LockedBytes& had = held.claim.bytes;
+    if (lock.mode != F_UNLCK && held.claim.exclusive == claim.exclusive &&
+        had.touches(claim.bytes)) {
+      added.claim.bytes = added.claim.bytes.joined(had);
       drop(locks, held);
       continue;
     }
-    if (held.start == end || held.end == start) continue;
-    (held.exclusive ? freed.exclusive : freed.shared) |= !added.exclusive;
-    if (held.start < start && end < held.end) {
+    if (!had.overlaps(claim.bytes)) continue;
+    (held.claim.exclusive ? freed.exclusive : freed.shared) |= !claim.exclusive;
+    const LockedBytes below = had.below(claim.bytes), above = had.above(claim.bytes);
+    if (!below.is_empty() && !above.is_empty()) {
       push(locks, held);
-      locks.last()->start = end;
+      locks.last()->claim.bytes = above;
     }
-    if (held.start < start) {
-      held.end = start;
-    } else if (end < held.end) {
-      held.start = end;
-    } else {
-      drop(locks, held);
-    }
+    had = below.is_empty() ? above : below;
+    if (had.is_empty()) drop(locks, held);
   }
   if (lock.mode != F_UNLCK) push(locks, added);
   return freed;

@@ -15,7 +15,7 @@
 // Everything here is guarded by the job's lock.
 #pragma once
 
-#include "fs/mutation.h"
+#include "fs/lock_rules.h"
 #include "run/state/writer_stamp.h"
 
 namespace ahead::run {
@@ -28,11 +28,8 @@ class LocalLocks {
     Link<Held> link;
     uint64_t owner = 0;  // Description::opened_at
     pid_t pid = 0;       // as F_GETLK gives it: -1 unless its owner is a process
-    uint64_t start = 0, end = 0;
-    bool is_flock = false;
-    bool exclusive = false;
+    LockClaim claim;
   };
-  static constexpr uint64_t kEndless = UINT64_MAX;
   static constexpr int kLongestCycle = 10;  // that Linux looks for
 
   bool empty() const { return files_.empty(); }

@@ -7,19 +7,9 @@
 namespace ahead::run {
 namespace {
 
-uint64_t end_of(const Mutation& lock) {
-  const bool endless = lock.length == 0 || lock.length > OwnLocks::kEndless - lock.offset;
-  return endless ? OwnLocks::kEndless : lock.offset + lock.length;
-}
-
-bool overlaps(const OwnLocks::Held& held, const Mutation& lock) {
-  return held.ino == lock.ino && held.is_flock == lock.has(Mutation::kFlock) &&
-         held.start < end_of(lock) && lock.offset < held.end;
-}
-
 bool conflicts(const OwnLocks::Held& held, const Mutation& lock) {
-  return held.owner != lock.owner && overlaps(held, lock) &&
-         (held.exclusive || lock.mode == F_WRLCK);
+  return held.ino == lock.ino && held.owner != lock.owner &&
+         held.claim.excludes(LockClaim::of(lock));
 }
 
 }  // namespace
@@ -36,7 +26,8 @@ OwnLocks::Held* OwnLocks::lowest_in_way_of(const Mutation& lock) {
   Held* lowest = in_way_of(lock);
   if (!lowest || has_forgotten(lowest->owner)) return nullptr;
   for (Held& held : all_) {
-    if (held.owner == lowest->owner && held.start < lowest->start && conflicts(held, lock))
+    if (held.owner == lowest->owner && held.claim.bytes.start < lowest->claim.bytes.start &&
+        conflicts(held, lock))
       lowest = &held;
   }
   return lowest->is_whole ? lowest : nullptr;
@@ -45,22 +36,20 @@ OwnLocks::Held* OwnLocks::lowest_in_way_of(const Mutation& lock) {
 void OwnLocks::apply(Change& change) {
   const Mutation& lock = change.mutation;
   if (lock.has(Mutation::kOnlyTests)) return;
+  const LockClaim claim = LockClaim::of(lock);
   bool touches = false;
   for (Held& held : all_) {
-    if (held.owner != lock.owner || held.start > end_of(lock) || held.end < lock.offset) continue;
-    const bool joins = lock.mode == (held.exclusive ? F_WRLCK : F_RDLCK);
-    const bool is_covered = lock.offset <= held.start && held.end <= end_of(lock);
-    touches |= joins && !is_covered;
-    held.is_whole &= !joins && !overlaps(held, lock);
-    if (!overlaps(held, lock)) continue;
-    if (held.start < lock.offset) {
-      if (end_of(lock) < held.end) is_unsure_ = has_forgotten(lock.owner) = true;
-      held.end = lock.offset;
-    } else if (end_of(lock) < held.end) {
-      held.start = end_of(lock);
-    } else {
-      drop(held);
-    }
+    LockedBytes& had = held.claim.bytes;
+    if (held.owner != lock.owner || !had.touches(claim.bytes)) continue;
+    const bool joins = lock.mode == (held.claim.exclusive ? F_WRLCK : F_RDLCK);
+    const bool overlaps = held.ino == lock.ino && held.claim.overlaps(claim);
+    touches |= joins && !claim.bytes.covers(had);
+    held.is_whole &= !joins && !overlaps;
+    if (!overlaps) continue;
+    const LockedBytes below = had.below(claim.bytes), above = had.above(claim.bytes);
+    if (!below.is_empty() && !above.is_empty()) is_unsure_ = has_forgotten(lock.owner) = true;
+    had = below.is_empty() ? above : below;
+    if (had.is_empty()) drop(held);
   }
   freed.notify();
   if (lock.mode == F_UNLCK) return;
@@ -70,10 +59,7 @@ void OwnLocks::apply(Change& change) {
   }
   Held& held = job().heap.make<Held>() = {.ino = lock.ino,
                                           .owner = lock.owner,
-                                          .start = lock.offset,
-                                          .end = end_of(lock),
-                                          .is_flock = lock.has(Mutation::kFlock),
-                                          .exclusive = lock.mode == F_WRLCK,
+                                          .claim = claim,
                                           .is_whole = !touches && !has_forgotten(lock.owner)};
   held.stamp.affect(change);
   all_.push(held);

@@ -3,7 +3,7 @@
 // way of one of these, so it is always safe to forget some.
 #pragma once
 
-#include "fs/mutation.h"
+#include "fs/lock_rules.h"
 #include "run/state/containers.h"
 #include "run/state/lock.h"
 #include "run/state/writer_stamp.h"
@@ -18,13 +18,10 @@ class OwnLocks {
     Link<Held> link;
     Ino ino{};
     uint64_t owner = 0;
-    uint64_t start = 0, end = 0;
-    bool is_flock = false;
-    bool exclusive = false;
+    LockClaim claim;
     bool is_whole = false;  // it is just as the server has it, which joins those that touch
     WriterStamp stamp;
   };
-  static constexpr uint64_t kEndless = UINT64_MAX;
 
   Held* in_way_of(const Mutation& lock) const;
   // What F_GETLK reports, which is the lowest of its owner's. Null unless that is known for sure.

@@ -4,25 +4,24 @@
 
 #include <algorithm>
 
+#include "fs/lock_rules.h"
+
 namespace ahead::inline wire {
 namespace {
 
-uint64_t end_of(const Lock& lock) {
-  const bool endless = lock.length == 0 || lock.length > UINT64_MAX - lock.offset;
-  return endless ? UINT64_MAX : lock.offset + lock.length;
-}
+LockedBytes bytes_of(const Lock& lock) { return LockedBytes::at(lock.offset, lock.length); }
 
-Lock between(Lock lock, uint64_t start, uint64_t end) {
-  lock.offset = start;
-  lock.length = end == UINT64_MAX ? 0 : end - start;
+LockClaim claim_of(const Lock& lock) { return {bytes_of(lock), lock.flock, lock.exclusive}; }
+
+Lock moved_to(Lock lock, LockedBytes bytes) {
+  lock.offset = bytes.start;
+  lock.length = bytes.length();
   return lock;
 }
 
 bool same_owner(const Lock& a, const Lock& b) {
   return a.stream == b.stream && a.owner == b.owner && a.flock == b.flock;
 }
-
-bool overlap(const Lock& a, const Lock& b) { return a.offset < end_of(b) && b.offset < end_of(a); }
 
 // Mappings are saved in whole pages, and agree only on one machine. So their users cannot share a
 // file between machines by locking parts of it, as SQLite's WAL mode does.
@@ -32,8 +31,7 @@ bool mapped_apart(const Lock& a, const Lock& b) {
 
 bool conflicts(const Lock& held, const Lock& wanted) {
   return mapped_apart(held, wanted) ||
-         (held.flock == wanted.flock && !same_owner(held, wanted) && overlap(held, wanted) &&
-          (held.exclusive || wanted.exclusive));
+         (!same_owner(held, wanted) && claim_of(held).excludes(claim_of(wanted)));
 }
 
 }  // namespace
@@ -82,10 +80,11 @@ bool holds_any(const std::vector<Lock>& locks, StreamId stream) {
 void unlock(std::vector<Lock>& locks, const Lock& range) {
   std::vector<Lock> remnants;  // one owner's locks do not overlap, so there are two at most
   std::erase_if(locks, [&](const Lock& held) {
-    if (!same_owner(held, range) || !overlap(held, range)) return false;
-    if (held.offset < range.offset) remnants.push_back(between(held, held.offset, range.offset));
-    if (end_of(range) < end_of(held))
-      remnants.push_back(between(held, end_of(range), end_of(held)));
+    const LockedBytes had = bytes_of(held), cut = bytes_of(range);
+    if (!same_owner(held, range) || !had.overlaps(cut)) return false;
+    for (const LockedBytes rest : {had.below(cut), had.above(cut)}) {
+      if (!rest.is_empty()) remnants.push_back(moved_to(held, rest));
+    }
     return true;
   });
   locks.insert(locks.end(), remnants.begin(), remnants.end());
@@ -94,11 +93,9 @@ void unlock(std::vector<Lock>& locks, const Lock& range) {
 void add_lock(std::vector<Lock>& locks, Lock lock) {
   for (Lock& held : locks) {
     if (same_owner(held, lock)) held.mapped_on = lock.mapped_on;
-    if (same_owner(held, lock) && held.exclusive == lock.exclusive && held.offset <= end_of(lock) &&
-        lock.offset <= end_of(held)) {
-      lock =
-          between(lock, std::min(held.offset, lock.offset), std::max(end_of(held), end_of(lock)));
-    }
+    if (same_owner(held, lock) && held.exclusive == lock.exclusive &&
+        bytes_of(held).touches(bytes_of(lock)))
+      lock = moved_to(lock, bytes_of(held).joined(bytes_of(lock)));
   }
   unlock(locks, lock);
   locks.push_back(lock);

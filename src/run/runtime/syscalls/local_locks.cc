@@ -79,11 +79,10 @@ long wait_for_holder(Request& request, const LocalLocks::Held& held) REQUIRES_JO
 long refuse(Request& request, const LocalLocks::Held& held) REQUIRES_JOB_LOCK {
   if (request.waits) return wait_for_holder(request, held);
   if (!job().local_locks.observe(request.lock, actor())) return need_checkpoint();
-  request.conflict = {
-      .l_type = static_cast<short>(held.exclusive ? F_WRLCK : F_RDLCK),
-      .l_start = static_cast<off_t>(held.start),
-      .l_len = held.end == LocalLocks::kEndless ? 0 : static_cast<off_t>(held.end - held.start),
-      .l_pid = held.pid};
+  request.conflict = {.l_type = static_cast<short>(held.claim.exclusive ? F_WRLCK : F_RDLCK),
+                      .l_start = static_cast<off_t>(held.claim.bytes.start),
+                      .l_len = static_cast<off_t>(held.claim.bytes.length()),
+                      .l_pid = held.pid};
   return -EAGAIN;
 }
 

@@ -195,9 +195,9 @@ long find_own_conflict(const Mutation& lock, LockRange& conflict) REQUIRES_JOB_L
   OwnLocks::Held* held = job().locks.lowest_in_way_of(lock);
   if (!held) return 0;
   conflict = {.owner = held->owner,
-              .type = static_cast<uint32_t>(held->exclusive ? F_WRLCK : F_RDLCK),
-              .offset = held->start,
-              .length = held->end == OwnLocks::kEndless ? 0 : held->end - held->start};
+              .type = static_cast<uint32_t>(held->claim.exclusive ? F_WRLCK : F_RDLCK),
+              .offset = held->claim.bytes.start,
+              .length = held->claim.bytes.length()};
   return held->stamp.observe(actor()) ? 0 : need_checkpoint();
 }
 
