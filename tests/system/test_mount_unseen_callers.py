@@ -67,6 +67,26 @@ def test_no_unseen_append_is_refused_while_its_log_is_read_and_emptied(unprivile
     [program.finish() for program in others]
 
 
+@pytest.mark.parametrize("empty", ["os.close(os.open('log', os.O_WRONLY | os.O_TRUNC))", "os.truncate('log', 1)"], ids=["open", "truncate"])
+def test_no_unseen_append_is_refused_whose_open_crosses_the_emptying_of_a_log_that_nobody_had_open(unprivileged, empty):
+    client = unprivileged.client("client")
+    client.plain("echo first >log")
+    for program in [client.start_plain(python(unprivileged, f"""
+            {UNDUMPABLE}
+            import random
+            for _ in range(300):
+                time.sleep(random.random() / 200)
+                {step}""")) for step in [empty, "os.write(log := os.open('log', os.O_WRONLY | os.O_APPEND), b'record'), os.close(log)"] * 2]:
+        program.finish()
+
+
+def test_an_unseen_pwritev2_that_sets_o_append_aside_is_refused_as_the_first_write_too(unprivileged):
+    unprivileged.client("colleague").plain("printf old >log")
+    assert "Operation not supported" in unprivileged.client("client").plain(python(unprivileged, f"""
+        {UNDUMPABLE}
+        os.pwritev(os.open("log", os.O_RDWR | os.O_APPEND), [b"new"], 0, 0x20)"""), status=1).errors
+
+
 def test_unseen_writers_fill_their_own_parts_of_a_file_and_overwrite_what_they_have_seen(unprivileged):
     clients = unprivileged.client("near"), unprivileged.client("far")
     writers = [client.start_plain(python(unprivileged, f"""

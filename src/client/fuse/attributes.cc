@@ -17,11 +17,15 @@ constexpr int kTries = 20;
 
 // The kernel ignores a reply if it has taken another meanwhile, even an older one.
 void tell_size_of_at_least(MountState& mount, Ino file, uint64_t least) {
+  const auto open = mount.handles.open_inode(file);
+  const uint64_t pending = mount.pending_sizes.least_of(file);
   for (int tries = 0; tries < kTries; tries++) {
     const Result<uint64_t> size = mount.self_access.look_up(file);
     const Result<Inode> saved = mount.share.inode(file);
     if (!saved || !size) return;
-    if (*size >= std::min(least, saved->size)) return mount.handles.note_size_taken(file, *size);
+    if (*size < std::min(least, saved->size)) continue;
+    if (open) open->size_floor.note_seen(std::min(*size, pending));
+    return mount.handles.note_size_taken(file, *size);
   }
 }
 
@@ -32,12 +36,14 @@ bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
   // This fails only once the mount has gone.
   std::ignore = mount.self_access.drop_pages(open.ino());
   open.kernel_size.allow(size);
+  const uint64_t pending = mount.pending_sizes.least_of(open.ino());
   // Each write that ends meanwhile makes the kernel ignore the reply, so that must come quickly.
   for (int tries = 0; tries < kTries; tries++) {
     const Result<uint64_t> taken = mount.self_access.look_up_at_once(open.ino());
     if (!taken) break;
     if (*taken < std::min(size, open.kernel_size.allowed())) continue;
     mount.handles.note_size_taken(open.ino(), *taken);
+    open.size_floor.note_seen(std::min(*taken, pending));
     open.kernel_size.note_known(size);
     break;
   }
@@ -53,6 +59,21 @@ bool fit_to_caller(Request& request, struct stat& status) {
     return true;
   status.st_ino = request.mount.narrow_numbers.of(Ino{status.st_ino});
   return false;
+}
+
+// On a shared host, a descriptor that has been handed on leads to another user's node.
+MountState& owner_of(Request& request, fuse_ino_t node) {
+  const std::optional<uint32_t> user = node_at(node).user;
+  return user && user != request.mount.number ? *request.mount.host->users().at(*user)
+                                              : request.mount;
+}
+
+void reply_attributes(Request& request, fuse_ino_t node, const struct stat& status) {
+  if (MountState& owner = owner_of(request, node); &owner != &request.mount) {
+    if (const auto open = owner.handles.open_inode(ino_of(node)))
+      open->size_floor.note_given(status.st_size);
+  }
+  request.reply(fuse_reply_attr, &status, 0.0);
 }
 
 Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
@@ -72,7 +93,7 @@ Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
     if (open && !tell_of_growth(request.mount, *open, status.st_size) && is_kept)
       open->kernel_size.note_known(status.st_size, rises);
   }
-  request.reply(fuse_reply_attr, &status, 0.0);
+  reply_attributes(request, node, status);
   return {};
 }
 
@@ -194,7 +215,9 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
   auto status = status_of(request, *inode);
   AHEAD_TRY(status);
   withhold_growth(request.mount, node, *status);
-  request.reply(fuse_reply_attr, &*status, 0.0);
+  if (inode->is_file())
+    owner_of(request, node).pending_sizes.note(request.thread, ino, status->st_size);
+  reply_attributes(request, node, *status);
   return {};
 }
 

@@ -91,6 +91,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   handle->writer = handle->opener = request.thread;
   handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks && may_open_by_number(request);
   handle->inode->note_size_given(inode.size);
+  if (file.flags & O_TRUNC) handle->inode->size_floor.note_given_at_open(handle->id, 0);
   file.fh = static_cast<uint64_t>(handle->id);
   // The page cache would keep an append where the kernel takes the end to be, though a colleague's
   // may be there, and fcntl can set O_APPEND at any time. Where a file that passes by the page
@@ -192,8 +193,10 @@ Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t
   AHEAD_TRY(entry);
   const Result<HandleId> id = open_handle(request, entry->ino, *inode, *file);
   AHEAD_TRY(id);
-  if (const auto handle = request.mount.handles.find(file->fh))
+  if (const auto handle = request.mount.handles.find(file->fh)) {
     (*handle)->is_new = inode->content_version == 0;
+    (*handle)->inode->size_floor.note_given_at_open(*id, entry->attr.st_size);
+  }
   if (*name) note_place(request, inode->ino, {ino_of(folder), name});
   if (!request.reply(fuse_reply_create, &*entry, file))
     undo_open(request.mount.handles, *id, inode->ino);
@@ -226,9 +229,8 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
     pages.has(offset, {buffer.get(), *length}, may_miss_change);
     pages.has_zeros({offset + *length, offset + size});
   }
-  if (*length < size && file->lock_owner == 0 &&
-      offset + *length < (*handle)->inode->kernel_size.allowed())
-    (*handle)->inode->possible_sizes.note_shrink(offset + *length);
+  if (*length < size && file->lock_owner == 0)
+    (*handle)->inode->size_floor.note_given(offset + *length);
   request.reply(fuse_reply_buf, buffer.get(), *length);
   return {};
 }
@@ -324,6 +326,10 @@ Status take_write(Request& request, Handle& handle, Write write,
   return {};
 }
 
+bool is_on_own_node(const MountState& mount, const Handle& handle) {
+  return node_at(handle.node) == own_node(mount, handle.inode->ino());
+}
+
 Status write_part(Request& request, Handle& handle, const char* bytes, size_t size, off_t offset,
                   fuse_file_info* file, StalePages::Guard* guard, SpoolReceipt& receipt) {
   if (file->flags & O_DSYNC) handle.writes_synchronously = true;
@@ -338,7 +344,8 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
     const bool opened_to_append = (file->flags & O_APPEND) && !file->writepage;
     // It is RWF_NOAPPEND, which Linux itself refuses so before 6.9. To take it at its word would
     // put an ordinary append over a colleague's bytes, were we ever wrong about the kernel's size.
-    if (!call && opened_to_append && handle.inode->possible_sizes.is_before_any_end(offset))
+    if (!call && opened_to_append && is_on_own_node(request.mount, handle) &&
+        handle.inode->size_floor.is_above(offset))
       return Error{EOPNOTSUPP};
     const bool may_be_append = !call && !file->writepage && !opened_to_append &&
                                handle.inode->possible_sizes.contains(offset);
@@ -416,6 +423,9 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   if (taken && !receipt.note_answer()) taken = save(**handle);
   // Only now has the page gone that a follower of the file has read, with its padding of zeros.
   if (taken && (*handle)->direct) inode.kernel_size.allow(offset + size);
+  if (taken && !file->writepage && is_on_own_node(mount, **handle) && (file->flags & O_APPEND) &&
+      request.set_interruptible(Interruptible::no))
+    inode.size_floor.note_write((*handle)->id, offset + size);
   taken ? request.reply(fuse_reply_write, size) : request.reply(fuse_reply_err, taken.error().code);
   if (guard) dropping.valid() ? dropping.get() : drop();
   guard.reset();
@@ -521,7 +531,6 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
   if (!open) return {};
   // The kernel sees to the pages itself.
   open->pages.has_zeros(zeroed);
-  if (resizes) open->possible_sizes.note_shrink(new_size);
   if (resizes) open->note_resize(new_size, writes);
   open->possible_sizes.note_write(least_size);
   const uint64_t rises = open->kernel_size.rises();

@@ -27,6 +27,7 @@ void Handles::close(HandleId id) {
   const std::lock_guard lock(mutex_);
   if (const auto closed = handles_.extract(id)) {
     const Handle& handle = *closed.mapped();
+    handle.inode->size_floor.note_awake(id);
     if (handle.drop) finish_drop(*handle.drop);
     if (handle.writes) written_.erase(written_.find(handle.inode->ino()));
   }

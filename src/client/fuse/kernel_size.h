@@ -80,23 +80,12 @@ class PossibleSizes {
   // A size below the `present` one may be from before a write, and the kernel would ignore it.
   void note_given(uint64_t size, uint64_t present) {
     const std::lock_guard lock(mutex_);
-    if (!sizes_.empty() && size < *sizes_.begin()) least_shrink_ = std::min(least_shrink_, size);
     sizes_.insert(updated(size, present));
     if (sizes_.size() > kMost) sizes_.erase(std::next(sizes_.begin()));
   }
   void note_taken(uint64_t size, uint64_t present) {
     const std::lock_guard lock(mutex_);
     if (updated(size, present) == size) sizes_ = {size};
-  }
-  // The kernel may take this size at any later time, as after an open with O_TRUNC or a short read.
-  void note_shrink(uint64_t size) {
-    const std::lock_guard lock(mutex_);
-    least_shrink_ = std::min(least_shrink_, size);
-  }
-  // Whether the kernel cannot have taken that offset for the end of the file.
-  bool is_before_any_end(uint64_t offset) {
-    const std::lock_guard lock(mutex_);
-    return !sizes_.empty() && offset < std::min(*sizes_.begin(), least_shrink_);
   }
   void note_write(uint64_t end) {
     const std::lock_guard lock(mutex_);
@@ -118,7 +107,6 @@ class PossibleSizes {
 
   std::mutex mutex_;
   std::set<uint64_t> sizes_;
-  uint64_t least_shrink_ = UINT64_MAX;
 };
 
 }  // namespace ahead::client::mount

@@ -84,6 +84,7 @@ std::optional<Inode> OpenInode::rough_attributes() { return rough_attributes(Loc
 
 // No write may be taken between the look at the file and the note.
 void OpenInode::note_size_given(uint64_t size) {
+  size_floor.note_given(size);
   const Lock lock(mutex_);
   possible_sizes.note_given(size, rough_attributes(lock).value_or(Inode{}).size);
 }

@@ -68,6 +68,7 @@ struct MountState {
   Handles handles;
   Interrupts interrupts;
   NarrowNumbers narrow_numbers;
+  PendingSizes pending_sizes;
   ReaderThrottle reader_throttle;
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
