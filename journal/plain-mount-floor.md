@@ -29,7 +29,7 @@ A mount that sees a file locked again within a second of its last release takes 
 
 A keeper that is cut off may have granted any range. At first colleagues were refused the whole file after 3 s. But a keeper that can be reached takes longer too:
 behind a write of 4 MB at 4 Mbit/s, a colleague got `EAGAIN` for a free byte and `ENOLCK` from `F_GETLK`. So did one after the keeper's daemon was killed. They now wait, for up to two minutes.
-That wait cannot be withdrawn, so it outlasts Ctrl-C and holds up the file on the waiter's mount (kept1). We preferred that to a wrong answer.
+That wait cannot be withdrawn, so it outlasts Ctrl-C and holds up the file on the waiter's mount (kept1). We preferred that to a wrong answer. It has [since been cured](silent-keepers.md).
 
 An unlock waits for the batches of jobs that run under the lock. If such a job asked for another range, its batch waited for the kept lock, which that unlock kept from being given back. The unlock now gives it back first.
 

@@ -1,4 +1,7 @@
 """A mount keeps a lock that its programs take again and again, and no colleague can tell."""
+import contextlib
+import os
+import signal
 import subprocess
 
 import pytest
@@ -6,6 +9,7 @@ from file_rig import RUN
 from harness import PYTHON, eventually
 from order_rig import metric
 from outsider_rig import python
+from test_mount_killed_callers import ends
 from test_shared_host_kernel import ANSWER
 
 pytestmark = pytest.mark.lab(leases=True)
@@ -143,9 +147,35 @@ def test_a_keeper_and_a_job_that_it_has_started_do_not_wait_for_each_other(lab, 
     assert ask("job.poll(), job.stderr.read()") == "(0, b'')"
 
 
-@pytest.mark.known_bug("kept1")
 @pytest.mark.parametrize("way", ["start_plain", "start"])
 def test_a_signal_ends_a_colleague_who_waits_for_a_keeper_that_is_cut_off(lab, farm, way):
     office, *_ = keeper(lab)
     office.link("--cut")
     getattr(farm, way)(f'timeout 3 {PYTHON} -c "import fcntl, os; {TAKE.format(5)}"').finish(None, timeout=12)
+
+
+@pytest.mark.lab(leases=True, settings=['lock_lease = "300s"'])
+@pytest.mark.parametrize("way", ["start_plain", "start", "start --chaos 20"])
+@pytest.mark.parametrize("call", [TAKE.format(5), TAKE.format(5).replace(" | fcntl.LOCK_NB", ""), TEST], ids=["try", "wait", "test"])
+def test_a_caught_ctrl_c_ends_the_wait_for_a_keeper_that_is_cut_off_and_the_file_can_then_be_written(lab, farm, way, call):
+    office, *_ = keeper(lab)
+    office.link("--cut")
+    call = call.replace("'", '"')
+    waiter = getattr(farm, way.split()[0])("exec " + python(f"""import ctypes, fcntl, os, signal
+def interrupt(*_):
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    raise KeyboardInterrupt
+signal.signal(signal.SIGINT, interrupt)
+try: print(os.getpid()), {call}, signal.signal(signal.SIGINT, signal.SIG_IGN)
+except KeyboardInterrupt: pass
+os.write(file := os.open("d/db", os.O_WRONLY), b"new"), os.fsync(file)"""), *way.split()[1:])
+    pid = int(waiter.read_line())
+
+    def has_ended():
+        if ends(waiter, 2):
+            return True
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGINT)
+    eventually(has_ended)
+    waiter.finish()
+    assert farm.plain("cat d/db").output == "new\n"

@@ -6,6 +6,7 @@
 #include "client/fuse/system_call.h"
 #include "wire/local/listing_order.h"
 #include "wire/protocol/by_inode.h"
+#include "wire/protocol/silent_keeper.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -157,8 +158,11 @@ Status take(Request& request, const fuse_file_info& file, const Mutation& lock, 
   bool second_chance = inode.has_locks();
   for (auto pause = 2ms;; pause = std::min(2 * pause, 100ms)) {
     const Status taken = try_to_take(request, **handle, lock);
-    if (taken || taken.error().code != EAGAIN) return taken;
-    if (!waits && !std::exchange(second_chance, false)) return taken;
+    const bool awaits_keeper = !taken && taken.error().code == kKeeperIsSilent;
+    if (taken || (taken.error().code != EAGAIN && !awaits_keeper)) return taken;
+    // Between two tries nothing is on its way, even for an owner that has other locks.
+    if (awaits_keeper) AHEAD_TRY(request.set_interruptible(Interruptible::yes));
+    if (!waits && !awaits_keeper && !std::exchange(second_chance, false)) return taken;
     if (!waits || !request.interrupted()) inode.wait_for_unlock(pause);
     if (waits && request.interrupted()) return Error{EINTR};
     if (waits && pause == 100ms && request.give_way()) return Error{EINTR};
@@ -178,6 +182,7 @@ Status set_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file, s
     (*handle)->inode->locked_while_mapped = true;
   }
   if (waits) lock.flags |= Mutation::kWaits;
+  if (lock.mode != F_UNLCK) lock.flags |= kAsksAgainForKeeper;
   AHEAD_TRY(take(request, *file, lock, waits));
   if (lock.mode == F_UNLCK) return {};
   // A lock of an open file belongs to no process.

@@ -176,7 +176,7 @@ void OpenInode::give_back_kept_lock() {
 }
 
 Result<std::optional<HeldLock>> OpenInode::test_lock(const Mutation& request) {
-  const Lock locking(locking_);
+  Lock locking(locking_);
   const bool is_kept = [this] {
     const Lock lock(mutex_);
     return kept_.is_held();
@@ -186,11 +186,14 @@ Result<std::optional<HeldLock>> OpenInode::test_lock(const Mutation& request) {
     const auto held = kept_.conflict_with(request);
     return held ? std::optional(HeldLock::of(*held, held->stream)) : std::nullopt;
   }
-  const Lock turn(turn_);
+  Lock turn(turn_);
   Lock lock(mutex_);
   AHEAD_TRY(need_stream(lock));
   const StreamId stream = stream_->id;
+  // The answer may have to wait for a keeper that is cut off, and writes to the file must not.
   lock.unlock();
+  turn.unlock();
+  locking.unlock();
   return share_.client().test_lock(stream, request);
 }
 

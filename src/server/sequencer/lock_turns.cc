@@ -1,6 +1,7 @@
 #include "server/sequencer/lock_turns.h"
 
 #include "server/sequencer/long_writes.h"
+#include "wire/protocol/silent_keeper.h"
 
 namespace ahead::server {
 namespace {
@@ -13,6 +14,7 @@ constexpr Time kLongestClose = 3 * kSecond;
 // A keeper's answer may be queued behind a large write on a slow link, and one that has died keeps
 // the lock until `lock_lease` is over. A refusal before then would name a lock that nobody holds.
 constexpr Time kLongestRecall = 120 * kSecond, kRestAfterRecall = 10 * kSecond;
+constexpr Time kLongestDeferralForKeeper = kSecond;
 
 bool is_same_owner(const Lock& a, const Lock& b) {
   return a.stream == b.stream && a.owner == b.owner && a.flock == b.flock;
@@ -52,7 +54,10 @@ bool LockTurns::may_be_kept(Ino file) const {
 
 int LockTurns::refuse(const Mutation& request, const Lock& wanted, const Lock& held) {
   if (is_kept(wanted)) return EAGAIN;  // two keepers must not wait for each other
-  if (is_kept(held) && recall(request.ino)) return LongWrites::kDeferred;
+  if (is_kept(held) && recall(request.ino)) {
+    const bool is_silent = now_ > files_.at(request.ino).recalled_at + kLongestDeferralForKeeper;
+    return is_silent && request.has(kAsksAgainForKeeper) ? kKeeperIsSilent : LongWrites::kDeferred;
+  }
   if (request.has(Mutation::kWaits)) return note_waiter(request.ino, wanted), EAGAIN;
   const auto found = files_.find(request.ino);
   if (found == files_.end() || held.stream == wanted.stream) return EAGAIN;

@@ -19,6 +19,7 @@
 #include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
 #include "wire/protocol/by_inode.h"
+#include "wire/protocol/silent_keeper.h"
 
 namespace ahead::run {
 namespace {
@@ -99,24 +100,34 @@ long refresh_inherited(Ino file) {
   return guessed == kRestart ? guessed : 0;
 }
 
+// A lock that is often taken is not worth running ahead of.
+long be_cautious_if_contended(const Mutation& lock) {
+  thread().cautious = lock.mode != F_UNLCK && job().contended.has(key_of_locks(lock.ino));
+  return thread().cautious ? wait_until_committed("a lock that is taken") : 0;
+}
+
+long pause_between_tries(Time& pause) {
+  timespec left = to_span(pause);
+  pause = std::min(2 * pause, 500 * kMillisecond);
+  const long slept = sleep_in(syscall_args(SYS_nanosleep, &left, &left));
+  return slept < 0 && thread().restarts ? kRestart : slept;
+}
+
 long keep_trying_on_share(int fd, Mutation lock, bool waits) {
   if (lock.mode != F_WRLCK) AHEAD_PASS(save_real_mappings());
-  for (Time pause = kMillisecond;; pause = std::min(2 * pause, 500 * kMillisecond)) {
+  if (lock.mode != F_UNLCK) lock.flags |= kAsksAgainForKeeper;
+  for (Time pause = kMillisecond;;) {
     if (waits)
       AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK {
         return job().locks.in_way_of(lock) ? need_event(job().locks.freed) : 0;
       }));
-    // A lock that is often taken is not worth running ahead of.
-    thread().cautious = lock.mode != F_UNLCK && job().contended.has(key_of_locks(lock.ino));
-    if (thread().cautious) AHEAD_PASS(wait_until_committed("a lock that is taken"));
+    AHEAD_PASS(be_cautious_if_contended(lock));
     const long result = try_on_share(fd, lock);
     if (result == kLocksAreKernels) return kRestart;
     if (result == 0 && lock.mode != F_UNLCK)
       return retry_on_restart([&] { return refresh_mappings() ?: refresh_inherited(lock.ino); });
-    if (result != -EAGAIN || !waits) return result;
-    timespec left = to_span(pause);
-    const long slept = sleep_in(syscall_args(SYS_nanosleep, &left, &left));
-    if (slept < 0) return thread().restarts ? kRestart : slept;
+    if (result != -kKeeperIsSilent && (result != -EAGAIN || !waits)) return result;
+    AHEAD_PASS(pause_between_tries(pause));
   }
 }
 
@@ -204,16 +215,19 @@ long find_own_conflict(const Mutation& lock, LockRange& conflict) REQUIRES_JOB_L
 long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& range) {
   const Ino ino = ino_on_share(file);
   const Description* owner = by_process ? find_process_locks(ino) : file.shared;
-  lock.flags = Mutation::kOnlyTests;
+  lock.flags = Mutation::kOnlyTests | kAsksAgainForKeeper;
   lock.ino = ino;
   lock.owner = owner ? owner->opened_at : 0;
   LockRange own{.type = F_UNLCK};
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return find_own_conflict(lock, own); }));
   if (own.type != F_UNLCK) return await_verdict() ?: describe(own, by_process, range);
-  if (!job().contended.has(key_of_locks(ino))) {
+  for (Time pause = kMillisecond;;) {
+    AHEAD_PASS(be_cautious_if_contended(lock));
     const long guessed = mutate(lock, true);
     if (guessed == 0) return await_verdict() ?: (range.l_type = F_UNLCK, 0);
     if (guessed == kRestart) return guessed;
+    if (guessed != -kKeeperIsSilent) break;
+    AHEAD_PASS(pause_between_tries(pause));
   }
   AHEAD_PASS(wait_until_files_committed("testing a lock"));
   const LockRange wanted{ino, owner ? owner->opened_at : 0, lock.mode, lock.offset, lock.length};
