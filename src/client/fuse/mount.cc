@@ -1,6 +1,7 @@
 #include "client/fuse/mount.h"
 
 #include <linux/fuse.h>
+#include <signal.h>
 
 #include "base/log.h"
 #include "client/fuse/idle_readers.h"
@@ -75,6 +76,12 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
   return written;
 }
 
+void fail_request(MountState& mount, uint64_t request, int error) {
+  fuse_out_header answer{.len = sizeof answer, .error = -error, .unique = request};
+  iovec piece{&answer, sizeof answer};
+  write_reply(fuse_session_fd(mount.session), &piece, 1, &mount);  // fails if nobody waits any more
+}
+
 void note_offer(const fuse_init_in& offer) {
   MountState::can_map_direct_files =
       (offer.flags & FUSE_INIT_EXT) && (offer.flags2 & kDirectIoAllowMmap);
@@ -98,6 +105,18 @@ ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   return length;
 }
 
+// The threads of the mount read /proc, and so can wait for any process that hangs on another file
+// system. Once the clients have stopped, nothing more will be saved, and an end like that of a
+// killed daemon loses nothing.
+void end_within(std::chrono::seconds time) {
+  signal(SIGALRM, [](int) {
+    constexpr std::string_view kMessage = "a thread is stuck, so the daemon leaves a dead mount\n";
+    std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+    _exit(1);
+  });
+  alarm(time.count());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& config,
@@ -116,10 +135,12 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   if (host) AHEAD_TRY(host->serve(mount->state_, path));
   const fuse_custom_io transport = {.writev = write_reply, .read = read_request};
   fuse_session_custom_io(session, &transport, fuse_session_fd(session));
-  Workers& workers = mount->workers_.emplace(session, [&state = mount->state_](pid_t thread) {
+  const auto is_own = [&state = mount->state_](pid_t thread) {
     return std::ranges::any_of(state.all_users(),
                                [&](MountState* user) { return user->self_access.is(thread); });
-  });
+  };
+  Workers& workers = mount->workers_.emplace(
+      session, is_own, std::bind_front(fail_request, std::ref(mount->state_)));
   mount->loop_ = std::thread([&workers, on_unmount] {
     workers.run();
     on_unmount();
@@ -143,12 +164,14 @@ Mount::~Mount() {
     user->handles.spool().keep_all();
     user->share.client().stop();
   }
+  end_within(15s);
   state_.sync_barriers.end();
   for (MountState* user : state_.all_users()) user->self_access.end();
   state_.watchers.end();
   refresher_ = {};
   if (workers_) workers_->stop();
   if (loop_.joinable()) loop_.join();
+  alarm(0);
   // Jobs outlast us, and what their plain programs wrote to the bare folder would be lost.
   end_session(state_.session, path_, state_.self_access.device(), has_jobs);
 }

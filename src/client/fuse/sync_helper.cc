@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <atomic>
 #include <climits>
+#include <csignal>
 #include <functional>
 #include <thread>
 
@@ -92,6 +93,8 @@ void run_sync_helper() {
   close_other_descriptors();
   prctl(PR_SET_NAME, kSyncHelperName);
   prctl(PR_SET_TIMERSLACK, 1);
+  // If it was stopped along with the daemon, it must still find out that the daemon has gone.
+  prctl(PR_SET_PDEATHSIG, SIGCONT);
   char path[PATH_MAX];
   for (ssize_t length; (length = read(STDIN_FILENO, path, sizeof path)) > 0;) {
     try {

@@ -35,14 +35,15 @@ bool may_give_eintr(const RequestQueue::Entry& queued) {
 
 void Workers::run() {
   Lock lock(mutex_);
-  while (!is_stopped_) {
+  while (!is_stopped_ && !(is_stopping_ && threads_.size() == idle_)) {
     if (idle_ == 0) start_thread(lock, nullptr);
     start_queued(lock);
     release_interrupted(lock);
     for (std::thread& ended : std::exchange(ended_threads_, {})) ended.join();
     // The kernel reports only a caller's first signal, so the later ones have to be looked for.
-    changed_.wait_for(lock, queue_.is_empty() && idle_ > 0 ? 1000ms : 50ms);
+    changed_.wait_for(lock, queue_.is_empty() && idle_ > 0 && !is_stopping_ ? 1000ms : 50ms);
   }
+  is_stopped_ = true;
   for (std::thread& thread : threads_) pthread_cancel(thread.native_handle());
   lock.unlock();
   threads_.splice(threads_.end(), ended_threads_);
@@ -50,6 +51,13 @@ void Workers::run() {
 }
 
 void Workers::stop() {
+  const Lock lock(mutex_);
+  is_stopping_ = true;
+  changed_.notify_all();
+}
+
+void Workers::note_unmount() {
+  fuse_session_exit(session_);
   const Lock lock(mutex_);
   is_stopped_ = true;
   changed_.notify_all();
@@ -102,7 +110,7 @@ void Workers::work(Thread self, Entry* next) {
       pthread_setcancelstate(PTHREAD_CANCEL_ENABLE, nullptr);
       const int length = fuse_session_receive_buf(session_, &message);
       pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
-      if (length <= 0 && length != -EINTR) return stop();
+      if (length <= 0 && length != -EINTR) return note_unmount();
       if (length > 0) next = admit(message);
     } while (!next);
   }
@@ -127,6 +135,7 @@ Workers::Entry* Workers::admit(const fuse_buf& message) {
     return nullptr;
   }
   const Lock lock(mutex_);
+  if (is_stopping_) return fail_(header->unique, EIO), nullptr;
   const bool was_empty = queue_.is_empty();
   Entry& entry = queue_.add(bytes);
   if (!entry.is_running) {
@@ -163,9 +172,7 @@ Workers::Entry* Workers::serve(Entry& entry, const fuse_buf& message) {
 void Workers::release_interrupted(const Lock&) {
   queue_.withdraw_interrupted([this](const Entry& queued) {
     if (!may_give_eintr(queued)) return false;
-    const fuse_out_header answer{.len = sizeof answer, .error = -EINTR, .unique = queued.id};
-    // It fails only if nobody waits any more.
-    std::ignore = write(fuse_session_fd(session_), &answer, sizeof answer);
+    fail_(queued.id, EINTR);
     return true;
   });
 }

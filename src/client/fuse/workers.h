@@ -15,12 +15,15 @@ namespace ahead::client::mount {
 
 class Workers {
  public:
-  // `is_own` says whether a thread is the daemon's.
-  Workers(fuse_session* session, std::function<bool(pid_t)> is_own)
-      : session_(session), queue_(std::move(is_own)) {}
+  // `is_own` says whether a thread is the daemon's. `fail` answers a request with an error.
+  Workers(fuse_session* session, std::function<bool(pid_t)> is_own,
+          std::function<void(uint64_t request, int error)> fail)
+      : session_(session), fail_(std::move(fail)), queue_(std::move(is_own)) {}
 
   // Serves requests until the mount has gone or stop() is called, and waits for those in hand.
   void run();
+  // Later requests fail. They are still read until those in hand have ended, since one of these may
+  // be waiting for the kernel: a WRITE for the answer to its question about the cached pages.
   void stop();
 
   // For the handler of a wait for a lock. Whether others of its user's are waiting for a thread.
@@ -43,14 +46,16 @@ class Workers {
   // Returns the next for this thread, if one was queued.
   Entry* serve(Entry& entry, const fuse_buf& message);
   void release_interrupted(const Lock& lock);
+  void note_unmount();
 
   fuse_session* const session_;
+  const std::function<void(uint64_t, int)> fail_;
   std::mutex mutex_;
   std::condition_variable changed_;
   RequestQueue queue_;
   std::list<std::thread> threads_, ended_threads_;
   size_t idle_ = 0;  // threads that read, or wait their turn to
-  bool is_stopped_ = false;
+  bool is_stopping_ = false, is_stopped_ = false;
 };
 
 }  // namespace ahead::client::mount

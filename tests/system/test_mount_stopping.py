@@ -1,0 +1,82 @@
+"""A daemon that is told to stop ends, whatever its mount is doing, and leaves no process behind."""
+import os
+import select
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import eventually, local
+from test_mount_killed_callers import python
+from test_mount_syncfs import helpers_of
+
+STUCK = "a thread is stuck"
+# The kernel keeps the readers' pages, so each write asks it what they hold.
+BUSY = """
+    file = os.open("log%d", os.O_RDWR | os.O_CREAT)
+    os.pwrite(file, b"x" * 9000, 0)
+    def repeat(call):
+        while True:
+            try: call()
+            except OSError as error:
+                if error.errno in (103, 107): os._exit(0)
+    for call in [lambda: os.pwrite(file, b"record", 5000), lambda: open(f"/proc/self/fd/{file}").read()]:
+        threading.Thread(target=repeat, args=[call]).start()
+    print()"""
+
+
+@pytest.mark.parametrize("kind", ["client", "shared_host"])
+def test_a_daemon_stops_under_programs_that_write_and_read_on_through_errors(lab, kind):
+    if kind == "shared_host" and os.geteuid() != 0:
+        pytest.skip("a shared host's daemon needs root")
+    lab.client("centre", user="0:0").plain("chmod 1777 .")
+    client = getattr(lab, kind)("farm")
+    for _ in range(4):
+        programs = [client.start_plain(python(lab, BUSY % number)) for number in range(3)]
+        for program in programs:
+            program.read_line()
+        client.daemon("stop")
+        for program in programs:
+            program.finish()
+        client.daemon("start")
+    assert STUCK not in lab.logs()["farm"]
+
+
+def stop_during_a_write(lab, seconds):
+    """The write's thread is held up for so long, just before it asks the kernel about the cached pages."""
+    local(f"cc -shared -fPIC -DSECONDS={seconds} -o late.so {Path(__file__).parent}/programs/late_retrieve.c", lab.scratch)
+    lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/late.so"]
+    client = lab.client("client")
+    writer = client.start_plain(python(lab, BUSY % 0))
+    eventually(lambda: "held up" in lab.logs()["client"])
+    client.daemon("stop")
+    writer.finish()
+    return client
+
+
+def test_a_write_that_is_in_hand_at_the_stop_still_gets_its_answer_from_the_kernel(lab):
+    client = stop_during_a_write(lab, 2)
+    assert STUCK not in lab.logs()["client"] and os.listdir(client.mount) == []
+
+
+def test_a_thread_that_is_stuck_does_not_keep_the_daemon_from_ending_or_the_next_from_starting(lab):
+    client = stop_during_a_write(lab, 1000)
+    assert STUCK in lab.logs()["client"]
+    client.daemon("start")
+    assert os.listdir(client.mount) == ["log0"]
+
+
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL], ids=lambda ending: ending.name)
+def test_a_helper_that_was_stopped_ends_with_its_daemon(lab, ending):
+    client = lab.client("client")
+    helper, = eventually(lambda: helpers_of(client))
+    with open(os.pidfd_open(helper)) as ended:
+        os.kill(helper, signal.SIGSTOP)
+        status = Path(f"/proc/{helper}/stat")
+        eventually(lambda: status.read_text().split()[2] == "T")
+        os.kill(int(status.read_text().split()[3]), ending)
+        try:
+            eventually(lambda: select.select([ended], [], [], 0)[0])
+        finally:
+            if not select.select([ended], [], [], 0)[0]:
+                signal.pidfd_send_signal(ended.fileno(), signal.SIGKILL)
