@@ -14,4 +14,8 @@ and status 1, and leaves a dead mount for the next. An alarm does that, since a 
 **Stopped helpers.** An `ahead-syncfs` that had been stopped, as by a lab's pause, stayed for ever if its daemon then ended alone, since it never read the end of its socket. It now gets `SIGCONT` when its parent dies. `SIGKILL` would be wrong:
 the signal also comes when the thread that started the helper ends.
 
+**The next daemon's search for lost locks** listed the processes once, and forgot a lock that none of them had open. A holder that forks and ends every 2 ms was missed in 3 runs of 3, and wrote on unfenced. The search now goes on
+until a listing shows nobody new. If 32 rounds do not get there, the lock stays noted, and is looked for again after 5 s. Keeping it for as long as the old mount is in use would need no search, but one shell that stands in
+the dead mount would then cost every change a walk through `/proc`. A job that rejoins gets the same rounds, but is not ended if they run out.
+
 **Tests.** `tests/system/test_mount_stopping.py`.

@@ -80,3 +80,25 @@ def test_a_helper_that_was_stopped_ends_with_its_daemon(lab, ending):
         finally:
             if not select.select([ended], [], [], 0)[0]:
                 signal.pidfd_send_signal(ended.fileno(), signal.SIGKILL)
+
+
+def test_a_holder_that_keeps_moving_to_a_new_process_is_fenced_after_a_restart(lab):
+    client = lab.client("client")
+    holder = client.start_plain(python(lab, f"""
+        import select
+        ctypes.CDLL(None).prctl(36, 1)  # PR_SET_CHILD_SUBREAPER
+        if os.fork():
+            try:
+                while True: os.wait()
+            except ChildProcessError: sys.exit()
+        fcntl.flock(os.open("lock", os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+        os.chdir("/"), print()
+        while not select.select([0], [], [], 0.002)[0]:
+            if os.fork(): os._exit(0)
+        try: os.mkdir("{client.mount}/late")
+        except OSError as error: print(error.strerror)"""), stdin=subprocess.PIPE)
+    holder.read_line()
+    client.daemon("kill"), client.daemon("start")
+    client.plain("mkdir {1..30}")
+    holder.tell()
+    assert holder.finish().output == "Input/output error\n"

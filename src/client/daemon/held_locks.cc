@@ -56,10 +56,19 @@ std::vector<pid_t> all_processes() {
   return processes;
 }
 
-OpenFiles everybodys_open_files() {
-  OpenFiles files;
-  for (const pid_t process : all_processes()) add_open_files(process, files);
-  return files;
+// A daemon that detaches hands its descriptors to a child and ends, perhaps before its turn in the
+// search. So that goes on until it finds no new process. False if there were always more.
+bool add_open_files_of_all(OpenFiles& files, const std::function<bool(pid_t)>& is_wanted) {
+  constexpr int kMostRounds = 32;
+  std::set<pid_t> searched;
+  for (int round = 0; round < kMostRounds; round++) {
+    const size_t before = searched.size();
+    for (const pid_t process : all_processes()) {
+      if (searched.insert(process).second && is_wanted(process)) add_open_files(process, files);
+    }
+    if (searched.size() == before) return before > 0;
+  }
+  return false;
 }
 
 // What /proc shows of any thread.
@@ -154,14 +163,16 @@ bool HeldLocks::family_may_hide(pid_t thread, LostFile file, const Lost& lost) c
 
 std::map<HeldLocks::LostFile, HeldLocks::Lost> HeldLocks::lost_files() const {
   const std::lock_guard lock(lost_mutex_);
+  if (lost_.empty() || Clock::now() < next_search_) return lost_;
   std::optional<OpenFiles> all;
+  bool is_search_whole = false;
   for (auto at = lost_.begin(); at != lost_.end();) {
     const LostFile file = at->first;
     Lost& lost = at->second;
     const auto is_suspect = [&](pid_t process) { return may_hide(process, file, lost); };
     bool is_open = file_at(lost.descriptor) == file || is_suspect(lost.suspect);
     if (!is_open) {
-      if (!all) all = everybodys_open_files();
+      if (!all) is_search_whole = add_open_files_of_all(all.emplace(), [](pid_t) { return true; });
       is_open = all->contains(file);
       if (is_open) lost.descriptor = all->at(file);
     }
@@ -170,6 +181,11 @@ std::map<HeldLocks::LostFile, HeldLocks::Lost> HeldLocks::lost_files() const {
       const auto suspect = std::ranges::find_if(processes, is_suspect);
       is_open = suspect != processes.end();
       if (is_open) lost.suspect = *suspect;
+    }
+    // A note that stays too long costs time, but fences only those who have the file open.
+    if (!is_open && !is_search_whole) {
+      is_open = true;
+      next_search_ = Clock::now() + std::chrono::seconds(5);
     }
     if (!is_open) ::unlink(note_of(file).c_str());
     at = is_open ? std::next(at) : lost_.erase(at);
@@ -255,11 +271,10 @@ bool HeldLocks::has_lost_lock_below(pid_t supervisor) const {
   const std::map<LostFile, Lost> lost = lost_files();
   if (lost.empty()) return false;
   OpenFiles open;
-  for (const pid_t process : all_processes()) {
-    pid_t at = process;
+  add_open_files_of_all(open, [&](pid_t at) {
     while (at > 0 && at != supervisor) at = parent_of(at);
-    if (at > 0) add_open_files(process, open);
-  }
+    return at > 0;
+  });
   return std::ranges::any_of(lost, [&](const auto& one) { return open.contains(one.first); });
 }
 

@@ -20,6 +20,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/result.h"
 #include "wire/protocol/batch.h"
 
@@ -98,6 +99,7 @@ class HeldLocks {
   uint64_t started_ = 0;  // this daemon, in clock ticks
   mutable std::mutex lost_mutex_;
   mutable std::map<LostFile, Lost> lost_;  // for as long as anybody may have them open
+  mutable Clock::time_point next_search_;
   mutable std::mutex mutex_;
   std::map<Ino, StreamId> streams_;
   std::map<Ino, std::set<pid_t>> takers_ancestors_;
