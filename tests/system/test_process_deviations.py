@@ -287,7 +287,6 @@ def test_a_cancelled_thread_runs_its_destructors(lab, call, chaos):
     assert lab.client("client", "4ms").run(f"{lab.scratch}/cancelled {call}", "--chaos", chaos).output == f"{call} 0\n"
 
 
-@pytest.mark.known_bug("group1", controls=["mount"])
 @pytest.mark.parametrize("where", ["mount", "job"])
 def test_the_group_of_a_child_that_has_started_a_program_cannot_be_set(lab, where):
     client = lab.client("client")
@@ -298,3 +297,21 @@ with subprocess.Popen("cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufs
         os.setpgid(child.pid, child.pid)
     except PermissionError:
         print("refused")""")).output == "refused\n"
+
+
+@pytest.mark.parametrize("chaos", ["0", "25"])
+def test_setpgid_is_refused_just_if_the_child_has_started_a_program(lab, chaos):
+    script = python("""import itertools, os
+for starts, moves_itself, ends in itertools.product([0, 1], repeat=3):
+    (heard, said), (stays, goes) = os.pipe(), os.pipe()
+    if not (child := os.fork()):
+        os.close(goes), os.dup2(stays, 0), os.path.exists("absent"), moves_itself and os.setpgid(0, 0)
+        starts and os.execlp("cat", "cat")
+        os.close(said), os.read(0, 1), os._exit(0)
+    os.close(said), os.read(heard, 1)
+    if ends: os.close(goes), os.waitid(os.P_PID, child, os.WEXITED | os.WNOWAIT)
+    try: os.setpgid(child, child), print("set")
+    except PermissionError: print("refused")
+    ends or os.close(goes), os.wait()""")
+    assert local(script, lab.scratch).output == "set\n" * 4 + "refused\n" * 4
+    assert lab.client("client", "4ms").run(script, "--chaos", chaos).output == "set\n" * 4 + "refused\n" * 4

@@ -92,6 +92,7 @@ Process& Processes::create_child(Process& parent, Process& actor) {
 
   std::ranges::copy(parent.name, child.name);
   child.runs = parent.runs;
+  child.runs.is_inherited = true;
   child.limits = parent.limits;
   child.horizon = child.horizon_at_birth = actor.horizon;
   child.antecedents = actor.antecedents;

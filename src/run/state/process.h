@@ -35,6 +35,7 @@ struct RunningProgram {
   // For other processes' looks at /proc/PID/exe. A file of the share has these three.
   Ino ino{}, folder{};
   ShareMount::Id mount{};
+  bool is_inherited = false;  // from its parent: it has not called execve
 };
 
 // The limits that a program has set, where the kernel has others that the runtime needs: see

@@ -4,6 +4,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/process_ids.h"
 #include "run/runtime/syscalls/sessions.h"
+#include "run/runtime/vfs/other_processes.h"
 
 namespace ahead::run {
 namespace {
@@ -44,8 +45,17 @@ long answer_if_in_group(pid_t pid, pid_t group) REQUIRES_JOB_LOCK {
   if (!child || child->parent != &process() || child->state == Process::State::reaped ||
       child->group != group || child->session != process().session)
     return kUseMount;
-  if (!child->regrouping.observe(actor())) return need_checkpoint();
-  return child->session && child->real_pid && !child->is_copy_of_parent ? -EACCES : 0;
+  return child->regrouping.observe(actor()) ? 0 : need_checkpoint();
+}
+
+// The child may have found its program on a guess, so a refusal depends on all that it has done.
+long refuse_after_execve(pid_t pid) REQUIRES_JOB_LOCK {
+  Process* child = job().processes.find(pid);
+  if (!child || child->parent != &process() || child->state == Process::State::reaped ||
+      child->session != process().session || child->runs.is_inherited)
+    return 0;
+  if (child->state == Process::State::running) return depend_on_steps_of(*child) ?: -EACCES;
+  return child->life.observe(actor()) ? -EACCES : need_checkpoint();
 }
 
 }  // namespace
@@ -67,6 +77,7 @@ long sys_setpgid(pid_t pid, pid_t group) {
     return await_verdict() ?: change_group(process().pid);
   if (own) return wait_unless_newborn("changing the process group") ?: change_group(group);
   AHEAD_PASS(await_verdict());
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return refuse_after_execve(pid); }));
   if (!dies_if_undone(pid)) {
     const long answer =
         with_job_lock([&]() REQUIRES_JOB_LOCK { return answer_if_in_group(pid, group ?: pid); });

@@ -95,16 +95,20 @@ long find_started_path(const ProcName& owner, Path& text) {
 
 }  // namespace
 
+long depend_on_steps_of(Process& other) {
+  Process& doer = other.lender ? *other.lender : other;
+  if (&doer == &actor()) return 0;
+  if (doer.horizon <= job().journal.released) return doer.expire_checkpoint(), 0;
+  doer.shown.supersede(job().journal.append<Remark>(&doer));
+  return doer.shown.observe(actor()) ? 0 : need_checkpoint();
+}
+
 long depend_on_process(pid_t pid, pid_t real_pid) {
   if (pid == process().pid) return 0;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Process* shown = job().processes.find(pid);
     if (!shown || shown->real_pid != real_pid) return kRestart;
-    Process& doer = shown->lender ? *shown->lender : *shown;
-    if (&doer == &actor()) return 0;
-    if (doer.horizon <= job().journal.released) return doer.expire_checkpoint(), 0;
-    doer.shown.supersede(job().journal.append<Remark>(&doer));
-    return doer.shown.observe(actor()) ? 0 : need_checkpoint();
+    return depend_on_steps_of(*shown);
   });
 }
 

@@ -10,6 +10,8 @@
 
 namespace ahead::run {
 
+// An attempt, for with_job_lock(). The other process must be running.
+long depend_on_steps_of(Process& other) REQUIRES_JOB_LOCK;
 // After a look at `real_pid`, which stood for the job's process `pid`. kRestart if it no longer
 // does. It does nothing for the caller's own process.
 long depend_on_process(pid_t pid, pid_t real_pid);
