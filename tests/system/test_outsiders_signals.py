@@ -368,6 +368,31 @@ print(len(heard), sum(bool(signal.sigtimedwait([64], 5)) for _ in range(32)))"""
     assert stale.heal().output == "1 32\n"
 
 
+def test_more_held_signals_than_the_log_has_room_for_come_once_if_a_wrong_guess_unblocks_them(lab):
+    stale = Stale(lab, "exec " + python(f"""import os, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [64]), signal.signal(64, lambda *_: 0)
+os.fork() or ([os.kill(os.getppid(), 64) for _ in range(100)], os._exit(0))
+os.wait(), print("ready"), input()
+if "{OLD}" in open("header").read(): signal.pthread_sigmask(signal.SIG_UNBLOCK, [64]), time.sleep(600)
+print(sum(1 for _ in iter(lambda: signal.sigtimedwait([64], 0.5), None)))"""))
+    assert stale.heal().output == "100\n"
+
+
+@pytest.mark.parametrize("number", [41, 63])
+@pytest.mark.parametrize("then", ["signal.sigwait([41])", "time.sleep(600)"])
+def test_signals_that_find_the_log_full_outlast_a_rollback(lab, number, then):
+    stale = Stale(lab, "exec " + python(f"""import os, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [41, 63, 64])
+os.fork() or ([os.kill(os.getppid(), 64) for _ in range(100)], os._exit(0))
+os.wait(), open(os.environ["PID"], "w").write(str(os.getpid())), print("ready"), input()
+if "{OLD}" in open("header").read():
+    while True: {then}
+print(sum(1 for _ in iter(lambda: signal.sigtimedwait([{number}], 0.5), None)))"""), env={"PID": str(lab.scratch / "pid")})
+    for _ in range(3):
+        os.kill(int((lab.scratch / "pid").read_text()), number), await_rest(stale.job)
+    assert stale.heal().output == "3\n"
+
+
 def test_a_signal_is_not_lost_with_a_thread_that_blocks_it_and_ends(lab):
     local(f"cc -pthread -o program {PROGRAMS}/counting_short_threads.c", lab.scratch)
     job = lab.client("client").start(f"exec {lab.scratch}/program 20000")

@@ -211,6 +211,7 @@ struct Job {
   std::atomic<bool> has_runtime_code;  // at kRuntimeCodeOffset
   Process* first_process;
   std::array<uintptr_t, 3> signal_entries;  // where a thread of the runtime is as it gets a signal
+  uintptr_t signal_is_back;                 // and where it is once it has put that back
   uintptr_t relay_entry;                    // see state/relay.h
   OpenFilePlaces open_file_places;          // zeros until the first process has started
   List<Checkpoint> checkpoints;

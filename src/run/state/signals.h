@@ -64,12 +64,15 @@ inline bool from_outside(const siginfo_t& info, pid_t real_pid) {
   return is_serial(info.si_errno) || info.si_code > 0 || info.si_pid != real_pid;
 }
 
+inline bool is_unlogged(const siginfo_t& info, pid_t real_pid) {
+  return !is_serial(info.si_errno) && from_outside(info, real_pid);
+}
+
 // Signals 63 and 64 that a thread has taken while it could not act on them. A rollback reads them
 // from its memory, since the log may have had no room for them.
 struct PutOffSignals {
   siginfo_t* first;  // null until there is one
   size_t count;
-  pid_t real_pid;  // which took them
 };
 
 // One from outside that the kernel has handed over.

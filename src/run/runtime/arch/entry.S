@@ -73,6 +73,16 @@ FUNCTION(signal_entry):
   mov %rbx, %rdi
   jmp return_through
 
+// put_back_signal(pid, tid, signal, info): gives the kernel the one that the thread has in hand. A
+// rollback that finds the thread at the label knows not to count it twice.
+FUNCTION(put_back_signal):
+  mov %rcx, %r10
+  mov $__NR_rt_tgsigqueueinfo, %eax
+  syscall
+FUNCTION(signal_is_back):
+  movq $0, %gs:THREAD_IN_HAND
+  ret
+
 // See kernel/shared_signals.h.
 .macro leave_if_for_program
   .irp register, rdi, rsi, rdx

@@ -8,6 +8,7 @@
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/relay.h"
+#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
@@ -75,8 +76,10 @@ bool clone_into(Checkpoint& checkpoint) {
   const long pid =
       freeze_other_threads() && could_revive_threads() ? clone_for(checkpoint.pid) : -EAGAIN;
   if (pid == 0) {
+    const pid_t before = program().real_pid;
     park();
     forget_grants();
+    resume_shared_signals(before);
     revive_threads();
     state.restore();
     thaw_other_threads();

@@ -12,7 +12,7 @@ namespace ahead::run {
 namespace {
 
 // A rollback sends SIGCHLD afresh.
-constexpr uint64_t kSaved = ~(kReservedSignals | bit_of(SIGCHLD));
+constexpr uint64_t kSaved = ~(bit_of(SIGSYS) | bit_of(SIGCHLD));
 
 uint64_t pending_for_thread() {
   const OwnedFd file(open_own("/proc/thread-self/status", O_RDONLY));
@@ -53,6 +53,7 @@ void PendingSignals::save(bool with_shared) {
 
 void PendingSignals::restore() {
   for (Saved& saved : std::span(saved_, count_)) {
+    if (is_runtime_signal(saved.info)) continue;
     if (from_outside(saved.info, saved_as_)) continue;  // see signal_log.h
     if (names_sender(saved.info)) saved.info.si_pid = program().real_pid;
     queue_signal(saved.info, saved.for_thread);

@@ -22,6 +22,16 @@ siginfo_t* map_room(siginfo_t*& room) {
 
 std::span<siginfo_t> held() { return {program().held_signals, program().held_signal_count}; }
 
+// A rollback keeps an unlogged signal that is in the kernel or put off, and brings back one that
+// was held at the checkpoint. One that had moved from either place to the other would be lost or
+// doubled.
+void wait_before_moving(std::span<const siginfo_t> signals, uint64_t set) {
+  const auto needs_care = [&](const siginfo_t& info) {
+    return set & bit_of(info.si_signo) && is_unlogged(info, program().real_pid);
+  };
+  if (std::ranges::any_of(signals, needs_care)) free_taken_slots();
+}
+
 // Gives it to a thread that does not block it, or that waits for it. False if there is none.
 bool pass_to_other_thread(siginfo_t info) {
   for (const Thread& other : program().threads) {
@@ -70,7 +80,6 @@ extern "C" [[gnu::used]] bool is_for_program(int signal, siginfo_t* info, Frame*
   if (put_off.count < kMaxHeldSignals) {
     // A rollback may come between any two of these stores, and must find it once.
     siginfo_t& copy = map_room(put_off.first)[put_off.count] = *info;
-    put_off.real_pid = program().real_pid;
     std::atomic_signal_fence(std::memory_order_release);
     thread().in_hand = &copy;
     std::atomic_signal_fence(std::memory_order_release);
@@ -91,16 +100,26 @@ void queue_put_off_signals() {
 
 void hold_put_off_signals() {
   PutOffSignals& put_off = thread().put_off;
+  wait_before_moving({put_off.first, put_off.count}, kSharedSignals);
   for (const siginfo_t& info : std::span(put_off.first, std::exchange(put_off.count, 0)))
     hold(info, false);
 }
 
-void forget_unlogged_signals(PutOffSignals& put_off) {
-  const auto is_unlogged = [&](const siginfo_t& info) {
-    return !is_serial(info.si_errno) && from_outside(info, put_off.real_pid);
+void resume_shared_signals(pid_t before) {
+  // What the process has sent itself must not pass for an outsider's under its new pid.
+  const auto claim_own = [&](std::span<siginfo_t> signals) {
+    for (siginfo_t& info : signals) {
+      if (names_sender(info) && !from_outside(info, before)) info.si_pid = program().real_pid;
+    }
   };
-  put_off.count -=
-      std::ranges::remove_if(std::span(put_off.first, put_off.count), is_unlogged).size();
+  claim_own(held());
+  // The rollback has found these wherever they had got to since.
+  const auto was_found = [&](const siginfo_t& info) { return is_unlogged(info, before); };
+  for (Thread& one : program().threads) {
+    auto& [first, count] = one.put_off;
+    count -= std::ranges::remove_if(std::span(first, count), was_found).size();
+    claim_own({first, count});
+  }
 }
 
 bool hold_if_blocked(const siginfo_t& info, const Frame& frame) {
@@ -126,6 +145,7 @@ std::optional<siginfo_t> take_held_signal(uint64_t set) {
 }
 
 void release_held_signals(uint64_t set) {
+  wait_before_moving(held(), set);
   while (const std::optional<siginfo_t> info = take_held_signal(set)) queue_signal(*info, true);
 }
 

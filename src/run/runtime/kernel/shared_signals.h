@@ -25,7 +25,7 @@ siginfo_t* room_for_held_signals();
 void queue_put_off_signals();
 // Those that it blocks, and that came while it slept in a call. It has the lock again.
 void hold_put_off_signals();
-// In a revived thread. The rollback has found an outsider's wherever they had got to since.
-void forget_unlogged_signals(PutOffSignals& put_off);
+// In a checkpoint of the real process `before` that has been resumed, and has no threads yet.
+void resume_shared_signals(pid_t before);
 
 }  // namespace ahead::run

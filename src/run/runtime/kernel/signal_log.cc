@@ -63,7 +63,7 @@ void queue_signal(const siginfo_t& info, bool for_thread) {
 // A rollback may come between any two of these stores, and goes by the serial in the log.
 bool try_to_log_signal(siginfo_t& info, LoggedSignal::Met met) {
   process().count_if_sent_child_signal(info);
-  const bool is_new = !is_serial(info.si_errno) && from_outside(info, program().real_pid);
+  const bool is_new = is_unlogged(info, program().real_pid);
   const uint32_t arrival = is_new ? ++process().signals_logged : 0;
   if (const int serial = is_new ? claim_slot(arrival) : 0) {
     LoggedSignal& logged = process().signal_log[slot_of(serial)];
@@ -86,8 +86,13 @@ bool try_to_log_signal(siginfo_t& info, LoggedSignal::Met met) {
   return true;
 }
 
-void log_signal(siginfo_t& info, LoggedSignal::Met met) {
-  if (!try_to_log_signal(info, met)) thread().in_hand = nullptr;
+void log_awaited_signal() {
+  siginfo_t* info = thread().awaited;
+  if (!info || !info->si_signo || try_to_log_signal(*info, LoggedSignal::Met::by_waiting)) return;
+  job().lock.acquire(program().real_pid);  // or a rollback could find it in both places
+  queue_signal(*info, true);
+  info->si_signo = 0;
+  unlock_job();
 }
 
 void free_taken_slots() {

@@ -17,10 +17,11 @@ void queue_signal(const siginfo_t& info, bool for_thread);
 // Whether the kernel would drop this one, because it has one like it already.
 bool merges_with_pending(int signal);
 
-// Needs no lock.
-void log_signal(siginfo_t& info, LoggedSignal::Met met);
-// The same, but false if there is no slot for it. It then stays Thread::in_hand.
+// Needs no lock. False if there is no slot for it. It then stays Thread::in_hand.
 bool try_to_log_signal(siginfo_t& info, LoggedSignal::Met met);
+// For what sigtimedwait may have left in Thread::awaited. If there is no slot, it goes back to the
+// kernel, and its number there becomes 0.
+void log_awaited_signal();
 // Waits until no rollback can go back to before they were taken.
 void free_taken_slots();
 // False if it has been taken already.

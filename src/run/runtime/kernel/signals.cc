@@ -22,6 +22,8 @@ void signal_entry();
 void wake_entry();
 void freeze_entry();
 void return_from_signal();
+void put_back_signal(pid_t pid, pid_t tid, int signal, const siginfo_t* info);
+extern const char signal_is_back[];
 extern const char guarded_syscall_start[], guarded_syscall_instruction[], guarded_syscall_cancel[];
 }
 
@@ -117,8 +119,11 @@ void discard_pending(int signal) {
   if (!merges_with_pending(signal)) return;
   const JobLock lock;
   for (siginfo_t info; sys(SYS_rt_sigtimedwait, &set, &info, &at_once, sizeof set) > 0;) {
-    log_signal(info, LoggedSignal::Met::by_waiting);
-    drop_logged_signal(info);
+    if (try_to_log_signal(info, LoggedSignal::Met::by_waiting)) {
+      drop_logged_signal(info);
+    } else if (process().checkpoint) {
+      process().checkpoint->signals_due |= set;
+    }
   }
 }
 
@@ -214,12 +219,13 @@ extern "C" [[gnu::used]] void defer_signal(int signal, siginfo_t* info, Frame* f
     me.in_hand = nullptr;
     return;
   }
-  log_signal(*info, how_met(signal));
-  if (bit_of(signal) & program().ignored_on_a_guess & ~kIgnoredOnlyForSure && !is_fault(*info)) {
+  const bool is_kept = try_to_log_signal(*info, how_met(signal));
+  if (is_kept && bit_of(signal) & program().ignored_on_a_guess & ~kIgnoredOnlyForSure &&
+      !is_fault(*info)) {
     drop_logged_signal(*info);
     return cut_sleep_short(*frame);
   }
-  sys(SYS_rt_tgsigqueueinfo, me.program->real_pid, me.real_tid, signal, info);
+  put_back_signal(me.program->real_pid, me.real_tid, signal, info);
   note_ending(signal);
   me.interrupted = me.may_have_deferred = true;
   me.got_control_c = signal == SIGINT && is_from_key(*info);
@@ -405,6 +411,7 @@ void begin_signals() {
   job().signal_entries = {reinterpret_cast<uintptr_t>(signal_entry),
                           reinterpret_cast<uintptr_t>(wake_entry),
                           reinterpret_cast<uintptr_t>(freeze_entry)};
+  job().signal_is_back = as_word(signal_is_back);
   job().relay_entry = as_word(relay_entry);
   for (int signal = 1; signal <= 64; signal++) {
     SignalAction action{};

@@ -11,7 +11,6 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/program.h"
 #include "run/runtime/kernel/sent_signals.h"
-#include "run/runtime/kernel/shared_signals.h"
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/upcalls.h"
@@ -152,7 +151,7 @@ extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
   if (!me.inside) hide_interruption(*frame);
 
   // Or the clone would log it a second time.
-  if (me.awaited && me.awaited->si_signo) log_signal(*me.awaited, LoggedSignal::Met::by_waiting);
+  log_awaited_signal();
   me.frozen.frame = frame;
   save_kernel_state(me);
   me.frozen.signals.save(false);
@@ -348,7 +347,6 @@ void revive_threads() {
   restore_kernel_state(thread());
   for (Thread& other : program().threads) {
     if (&other == &thread()) continue;
-    forget_unlogged_signals(other.put_off);
     char* stack = reinterpret_cast<char*>(other.frozen.frame) - 128;
     if (clone_thread(kFlags, stack, &other.real_tid, nullptr, other.frozen.tls, &other) < 0) {
       die("cannot restart a thread after a rollback");

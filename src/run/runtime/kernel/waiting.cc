@@ -299,9 +299,10 @@ long sleep_in(const SyscallArgs& call, siginfo_t* taken, timespec* timeout) {
         (thread().is_on_files ? program().caught & ~kInterrupts & ~kReservedSignals : 0));
     const long result = guarded_syscall(&call);
     set_signal_mask(kAllSignals);
-    if (taken && result > 0) log_signal(*taken, LoggedSignal::Met::by_waiting);
+    log_awaited_signal();
     thread().awaited = nullptr;
     const Summons summons = std::exchange(thread().summons, Summons::none);
+    if (taken && result > 0 && taken->si_signo == 0) return kRestart;
     if (thread().interrupted) {
       // For the program, the signal has come in the middle of the earlier sleep.
       const bool fails = earlier == -EINTR || (earlier == kRestart && !thread().restarts);

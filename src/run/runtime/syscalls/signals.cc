@@ -72,10 +72,16 @@ long signal_self(pid_t real_tid, int signal) {
 // Under the job's lock, so that a rollback finds it either pending or logged.
 long take_pending(uint64_t wanted, siginfo_t& got) {
   const timespec at_once{};
-  const JobLock lock;
-  const long signal = sys(SYS_rt_sigtimedwait, &wanted, &got, &at_once, sizeof wanted);
-  if (signal > 0) log_signal(got, LoggedSignal::Met::by_waiting);
-  return signal;
+  for (bool has_waited = false;; has_waited = true) {
+    {
+      const JobLock lock;
+      const long signal = sys(SYS_rt_sigtimedwait, &wanted, &got, &at_once, sizeof wanted);
+      if (signal <= 0 || try_to_log_signal(got, LoggedSignal::Met::by_waiting) || has_waited)
+        return signal;
+      queue_signal(got, true);
+    }
+    free_taken_slots();
+  }
 }
 
 uint64_t kernel_mask_of(int signalfd) {

@@ -223,6 +223,7 @@ void SignalHarvest::keep_in_hand(pid_t tid) {
     peek(tid, registers.gs_base + field, address);
     if (field == THREAD_IN_HAND && std::ranges::count(job().signal_entries, registers.rip) > 0)
       address = registers.rsi;
+    if (field == THREAD_IN_HAND && registers.rip == job().signal_is_back) continue;
     if (siginfo_t info; address && address - first >= bytes && peek(tid, address, info)) keep(info);
   }
 }
