@@ -40,6 +40,7 @@ three entries below are the place to start.
 | [tcp](tcp.md) | How does a job read a socket under a guess, and talk to itself over TCP, with nothing to put back? |
 | [channels-with-addresses](channels-with-addresses.md) | Why are connections and most FIFOs the kernel's from the start? |
 | [what-a-new-process-lacks](what-a-new-process-lacks.md) | What happens to ignored signals, priorities and mutexes when a rollback replaces the process? |
+| [unlogged-signals](unlogged-signals.md) | Why did a burst of signals come twice, and what would it cost to order an outsider's signal with a job's changes? |
 | [private-channels](private-channels.md) | How are signals, FIFOs, sockets and terminals between a job's processes undone, and what if an outsider turns up? |
 | [local-locks](local-locks.md) | Who holds a lock on local disk, and how many round trips do effects and changes that alternate need? |
 | [rollback-bugs](rollback-bugs.md) | What did real programs find wrong with rollback? |

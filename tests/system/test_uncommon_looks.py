@@ -38,6 +38,8 @@ TEMPORARY_LOOKS = {
 }
 OWN_LOOKS = {
     "signal": ("signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])", "len(signal.sigpending())", "kill -USR1 $PID"),
+    "handler": ("heard = []; signal.signal(signal.SIGUSR1, lambda *_: heard.append(1))", "len(heard)", "kill -USR1 $PID"),
+    "limit": ("import resource", "resource.getrlimit(resource.RLIMIT_CPU)", "prlimit --cpu=999 --pid $PID"),
 }
 
 
