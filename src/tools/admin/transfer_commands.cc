@@ -4,12 +4,14 @@
 #include <iostream>
 #include <ranges>
 
+#include "base/log.h"
 #include "base/units.h"
 #include "tools/admin/commands.h"
 #include "tools/transfer/clone.h"
 #include "tools/transfer/local_tree.h"
 #include "tools/transfer/share_tree.h"
 #include "tools/transfer/transfer.h"
+#include "tools/transfer/untouched_tree.h"
 
 namespace ahead::tools {
 namespace {
@@ -33,9 +35,37 @@ Status make_destination(const std::string& path) {
   return stdfs::is_directory(path, error) ? Status() : Error{ENOTDIR, path + " is not a folder"};
 }
 
+Result<TransferOptions> options_in(const Arguments& arguments, Direction direction) {
+  TransferOptions options = {.overwrite = arguments.has("--overwrite") || arguments.has("--mirror"),
+                             .verify_only = arguments.has("--verify-only"),
+                             .mirror = arguments.has("--mirror"),
+                             .dry_run = arguments.has("--dry-run"),
+                             .leaves_out_snapshots = direction == Direction::into_share};
+  if (options.dry_run && options.verify_only)
+    return Error{EINVAL, "give --dry-run or --verify-only, not both"};
+  if (arguments.has("--max-delete")) {
+    if (!options.mirror) return Error{EINVAL, "--max-delete needs --mirror"};
+    AHEAD_TRY(
+        assign(options.max_delete.emplace(), arguments.number("--max-delete", 0, UINT64_MAX)));
+  }
+  AHEAD_TRY(assign(options.excluded, Exclusions::parse(arguments.list("--exclude"))));
+  return options;
+}
+
+// Such a pattern would match nothing, and so protect nothing.
+Status refuse_whole_paths(const Arguments& arguments, const std::string& top) {
+  for (const std::string& pattern : arguments.list("--exclude")) {
+    if (top.size() > 1 && top.starts_with('/') && is_within(pattern, top)) {
+      return Error{EINVAL, concat("the pattern '", pattern, "' would be looked for inside ", top,
+                                  ": leave that part out or, if it is meant, put a dot in front")};
+    }
+  }
+  return {};
+}
+
 Status copy_tree(const Arguments& arguments, Direction direction) {
-  const TransferOptions options = {.overwrite = arguments.has("--overwrite"),
-                                   .verify_only = arguments.has("--verify-only")};
+  TransferOptions options;
+  AHEAD_TRY(assign(options, options_in(arguments, direction)));
   const Result<std::string> from = resolved(arguments.text("FROM"));
   const Result<std::string> to = resolved(arguments.text("TO"));
   AHEAD_TRY(from);
@@ -46,15 +76,21 @@ Status copy_tree(const Arguments& arguments, Direction direction) {
     return Error{EINVAL, "one of the two folders holds the other"};
   }
 
+  for (const std::string& top : {*from, *to, arguments.text("FROM"), arguments.text("TO")})
+    AHEAD_TRY(refuse_whole_paths(arguments, top));
+
   const bool inward = direction == Direction::into_share;
   const auto share =
       ShareTree::open(inward ? *to : *from, inward ? "ahead import" : "ahead export");
   AHEAD_TRY(share);
   LocalTree local(inward ? *from : *to, inward);
-  if (!options.verify_only) AHEAD_TRY(make_destination(*to));
+  if (!options.verify_only && !options.dry_run) AHEAD_TRY(make_destination(*to));
 
+  Tree *source = &local, *destination = share->get();
+  if (!inward) std::swap(source, destination);
+  UntouchedTree untouched(*destination, *to);
   const Result<TransferReport> report =
-      inward ? transfer(local, **share, options) : transfer(**share, local, options);
+      transfer(*source, options.dry_run ? untouched : *destination, options);
   AHEAD_TRY(report);
   for (const auto& [what, omitted] : report->left_out) {
     std::cerr << "Left out " << what << ", which " << (inward ? "the share" : "the copy")
@@ -65,10 +101,16 @@ Status copy_tree(const Arguments& arguments, Direction direction) {
     std::cerr << "Narrowed " << format_count(report->narrowed, "NFSv4 access list")
               << ", as shown above, where a POSIX list cannot say the same.\n";
   }
+  if (options.dry_run) {
+    std::cout << "Would copy " << format_size(report->bytes_copied) << " and delete "
+              << report->deleted << " entries. Nothing was changed.\n";
+    return {};
+  }
   std::cout << "Verified " << report->total.entries << " entries, "
             << format_size(report->total.bytes)
             << (report->left_out.empty() ? "" : ", but for what was left out") << "; copied "
-            << format_size(report->bytes_copied) << ".\n";
+            << format_size(report->bytes_copied)
+            << (options.mirror ? concat("; deleted ", report->deleted, " entries") : "") << ".\n";
   if (report->owners_changed > 0) {
     std::cout << report->owners_changed << " are now yours: only root can keep other owners.\n";
   }
@@ -105,6 +147,14 @@ Command command(std::string name, std::string summary, Direction direction) {
            {"--overwrite",
             "Replace files that differ, and owners and modes inside TO even if that lets more "
             "people in"},
+           // Off for the same reason. Give it while a filer is still the master copy. See
+           // journal/cut-over.md.
+           {"--mirror", "As --overwrite, and delete what FROM lacks; verify both ways"},
+           {"--exclude PATTERN",
+            "Neither copy nor delete what matches, as '*.o' or /scratch; repeatable"},
+           {"--max-delete N",
+            "Let --mirror delete up to N entries; by default it refuses if FROM looks unmounted"},
+           {"--dry-run", "Only list what it would add, replace, update and delete"},
            {"--verify-only", "Only compare"}},
           [direction](const Arguments& arguments) { return copy_tree(arguments, direction); }};
 }

@@ -99,6 +99,8 @@ Result<TreeEntry> entry_of(const Result<Fd>& file, std::string path, bool is_sou
                        .mtime = to_time(status.st_mtim),
                        .has_xattrs = names > 0};
   TreeEntry entry{std::move(path), inode, status.st_dev};
+  if ((inode.mtime - status.st_mtim.tv_nsec) / kSecond != status.st_mtim.tv_sec)
+    entry.left_out.emplace_back("times before 1678 or after 2261");
   if (inode.has_xattrs) AHEAD_TRY(note_xattrs(entry, route_to(*file), is_source));
   return entry;
 }
@@ -307,7 +309,8 @@ Status LocalTree::link(const TreeEntry& folder, std::string_view name, const Tre
 Status LocalTree::remove(const TreeEntry& folder, const TreeEntry& file) {
   const Result<Fd> parent = open(folder, O_PATH);
   AHEAD_TRY(parent);
-  return checked(unlinkat(parent->get(), std::string(file.name()).c_str(), 0), file.path);
+  const int flags = file.inode.is_folder() ? AT_REMOVEDIR : 0;
+  return checked(unlinkat(parent->get(), std::string(file.name()).c_str(), flags), file.path);
 }
 
 Status LocalTree::open_for_writing(const TreeEntry& file) {
@@ -334,6 +337,12 @@ Status LocalTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
   const Result<Fd> opened = open(entry, O_PATH);
   AHEAD_TRY(opened);
   const std::string route = route_to(*opened);
+  const Result<Xattrs> old = entry.inode.has_xattrs ? read_xattrs(entry, route) : Xattrs{};
+  AHEAD_TRY(old);
+  for (const Xattr& one : *old) {
+    if (std::ranges::count(xattrs, one.name, &Xattr::name) == 0)
+      AHEAD_TRY(checked(removexattr(route.c_str(), one.name.c_str()), entry.path));
+  }
   for (const auto& [name, value] : xattrs) {
     AHEAD_TRY(
         checked(setxattr(route.c_str(), name.c_str(), value.data(), value.size(), 0), entry.path));

@@ -62,7 +62,10 @@ Result<TreeEntry> ShareTree::entry_of(Ino ino, std::string path) {
       AHEAD_TRY(fetch({.kind = Want::Kind::inode, .ino = ino}, path));
     }
     if (std::optional<AccessLists> lists = cached_lists(inode))
-      return TreeEntry{.path = std::move(path), .inode = inode, .lists = std::move(*lists)};
+      return TreeEntry{.path = std::move(path),
+                       .inode = inode,
+                       .device = static_cast<dev_t>(volume_of(ino)),
+                       .lists = std::move(*lists)};
     AHEAD_TRY(fetch({.kind = Want::Kind::inode, .fresh = true, .ino = ino}, path));
   }
   return Error{ENOSPC, path + ": the cache has no room for its access list"};
@@ -189,7 +192,8 @@ Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view na
   const Result<Ino> ino = conveyor_->new_ino(folder.inode.ino);
   AHEAD_TRY(ino);
   const TreeEntry entry = {folder.path_of(name),
-                           {.ino = *ino, .mode = mode, .uid = user().uid, .gid = user().gid}};
+                           {.ino = *ino, .mode = mode, .uid = user().uid, .gid = user().gid},
+                           folder.device};
   AHEAD_TRY(conveyor_->add({.verb = Verb::create,
                             .flags = Mutation::kInheritsNoList,
                             .ino = *ino,
@@ -208,7 +212,10 @@ Status ShareTree::link(const TreeEntry& folder, std::string_view name, const Tre
 }
 
 Status ShareTree::remove(const TreeEntry& folder, const TreeEntry& file) {
-  return conveyor_->add({.verb = Verb::remove, .folder = folder.inode.ino, .name = file.name()},
+  return conveyor_->add({.verb = Verb::remove,
+                         .flags = file.inode.is_folder() ? Mutation::kFolder : 0U,
+                         .folder = folder.inode.ino,
+                         .name = file.name()},
                         file.path);
 }
 

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <deque>
+#include <iostream>
 #include <map>
 #include <set>
 
 #include "base/log.h"
 #include "base/units.h"
 #include "tools/transfer/lists.h"
+#include "tools/transfer/surplus.h"
 
 namespace ahead::tools {
 namespace {
@@ -21,6 +23,13 @@ std::vector<T> take_group(std::deque<T>& queue) {
   std::vector<T> group(queue.begin(), end);
   queue.erase(queue.begin(), end);
   return group;
+}
+
+Xattrs those_in(const Xattrs& wanted, Xattrs old) {
+  std::erase_if(old, [&](const Xattr& one) {
+    return std::ranges::count(wanted, one.name, &Xattr::name) == 0;
+  });
+  return old;
 }
 
 // What only `old` has is kept. Also says whether one of its values has been replaced.
@@ -37,28 +46,76 @@ std::pair<Xattrs, bool> lay_over(const Xattrs& wanted, Xattrs old) {
   return {std::move(old), replaces};
 }
 
-// Leaves errors to the pass that follows.
-Result<Amount> measure(Tree& tree, Progress& progress) {
-  const Result<TreeEntry> top = tree.top();
-  AHEAD_TRY(top);
-  progress.begin("counting", {});
-  for (std::deque folders = {*top}; !folders.empty();) {
-    for (const Result<TreeEntries>& listing : tree.list(take_group(folders))) {
-      if (!listing) continue;
-      for (const TreeEntry& entry : *listing) {
-        if (entry.inode.is_folder()) folders.push_back(entry);
-        progress.advance({1, bytes_in(entry.inode)});
-      }
-    }
+struct Pair {
+  TreeEntry source;
+  TreeEntry copy;
+  bool is_new = false;  // the copy was not there before
+};
+
+// Gives `visit` each pair of folders, with the listings of its source and of its copy.
+Status list_both(Tree& from, Tree& to, const std::vector<Pair>& group, const auto& visit) {
+  TreeEntries sources, copies;
+  for (const Pair& folder : group) {
+    sources.push_back(folder.source);
+    if (!folder.is_new) copies.push_back(folder.copy);
   }
-  return progress.end();
+  const auto wanted = from.list(sources), present = to.list(copies);
+  const Result<TreeEntries> nothing = TreeEntries{};
+  for (size_t i = 0, listed = 0; i < group.size(); i++)
+    AHEAD_TRY(visit(group[i].copy, wanted[i], group[i].is_new ? nothing : present[listed++]));
+  return {};
+}
+
+std::map<std::string_view, const TreeEntry*> by_name(const TreeEntries& entries) {
+  std::map<std::string_view, const TreeEntry*> named;
+  for (const TreeEntry& entry : entries) named[entry.name()] = &entry;
+  return named;
+}
+
+// What the walks of one transfer share.
+struct Task {
+  bool is_snapshots(const TreeEntry& source) const {
+    return options.leaves_out_snapshots && is_filers_snapshots(source);
+  }
+  bool is_excluded(const TreeEntry& source) const {
+    return options.excluded.cover(source, tops.source.path);
+  }
+
+  Tree& from;
+  Tree& to;
+  const TransferOptions& options;
+  const Pair tops;
+  Progress progress;
+  Surplus surplus{to, tops.copy, options.excluded};
+};
+
+// Also finds a mirror's surplus. It leaves errors to the pass that follows, if that will meet them.
+Result<Amount> measure(Task& task) {
+  std::deque<Pair> folders = {{task.tops.source, task.tops.copy, !task.options.mirror}};
+  const auto visit = [&](const TreeEntry& folder, const Result<TreeEntries>& wanted,
+                         const Result<TreeEntries>& present) -> Status {
+    if (!wanted || !present) return {};
+    auto copies = by_name(*present);
+    for (const TreeEntry& entry : *wanted) {
+      if (task.is_excluded(entry) || task.is_snapshots(entry)) continue;
+      task.progress.advance({1, bytes_in(entry.inode)});
+      if (!entry.inode.is_folder()) continue;
+      const TreeEntry* const copy = copies[entry.name()];
+      folders.push_back(copy && copy->inode.is_folder() ? Pair{entry, *copy}
+                                                        : Pair{entry, {}, true});
+    }
+    if (present->empty()) return {};
+    return task.progress.absorb(task.surplus.compare(folder, *wanted, *present));
+  };
+  task.progress.begin("counting", {});
+  while (!folders.empty()) AHEAD_TRY(list_both(task.from, task.to, take_group(folders), visit));
+  return task.progress.end();
 }
 
 // Goes through both trees once, breadth first, and mends or reports each difference.
 class Pass {
  public:
-  Pass(Tree& from, Tree& to, TransferOptions options, Progress& progress)
-      : from_(from), to_(to), user_(to.user()), options_(options), progress_(progress) {}
+  Pass(Task& task, TransferOptions options) : task_(task), options_(std::move(options)) {}
 
   Result<TransferReport> run() {
     const Result<TreeEntry> source = from_.top(), copy = to_.top();
@@ -68,6 +125,8 @@ class Pass {
     folders_.push_back({*source, *copy});
     if (is_unfinished(copy->inode)) unfinished_folders_.push_back(folders_.back());
     while (!folders_.empty()) AHEAD_TRY(visit_folders(take_group(folders_)));
+    AHEAD_TRY(delete_surplus());
+    AHEAD_TRY(make_read_only_again());
     // Last, and deepest first: filling a folder changes its time, and its mode may forbid it.
     for (auto folder = unfinished_folders_.rbegin(); folder != unfinished_folders_.rend();
          ++folder) {
@@ -78,24 +137,20 @@ class Pass {
   }
 
  private:
-  struct Pair {
+  // A file whose name a folder has in the copy.
+  struct Blocked {
     TreeEntry source;
-    TreeEntry copy;
-    bool is_new = false;  // this pass made the copy
+    TreeEntry folder;  // that is to hold its copy
   };
 
   Status visit_folders(const std::vector<Pair>& group) {
-    TreeEntries sources, copies;
-    for (const Pair& folder : group) {
-      sources.push_back(folder.source);
-      if (!folder.is_new) copies.push_back(folder.copy);
-    }
-    const auto wanted = from_.list(sources), present = to_.list(copies);
-    const Result<TreeEntries> nothing = TreeEntries{};
-    for (size_t i = 0, listed = 0; i < group.size(); i++) {
-      const Result<TreeEntries>& there = group[i].is_new ? nothing : present[listed++];
-      AHEAD_TRY(progress_.absorb(visit_folder(group[i].copy, wanted[i], there)));
-    }
+    AHEAD_TRY(list_both(from_, to_, group, [this](const auto&... listed) {
+      return progress_.absorb(this->visit_folder(listed...));
+    }));
+    return fill_files();
+  }
+
+  Status fill_files() {
     for (const Pair& file : std::exchange(unfilled_, {})) AHEAD_TRY(progress_.absorb(fill(file)));
     return {};
   }
@@ -104,19 +159,91 @@ class Pass {
                       const Result<TreeEntries>& present) {
     AHEAD_TRY(wanted);
     AHEAD_TRY(present);
-    std::map<std::string_view, const TreeEntry*> copies;
-    for (const TreeEntry& copy : *present) copies[copy.name()] = &copy;
+    auto copies = by_name(*present);
     for (const TreeEntry& source : *wanted) {
-      AHEAD_TRY(progress_.absorb(visit(source, folder, copies[source.name()])));
+      const auto copy = copies.extract(source.name());
+      if (!task_.is_excluded(source))
+        AHEAD_TRY(progress_.absorb(visit(source, folder, copy ? copy.mapped() : nullptr)));
+    }
+    for (const auto& [name, extra] : copies) AHEAD_TRY(progress_.absorb(visit_extra(*extra)));
+    return {};
+  }
+
+  Status visit_extra(const TreeEntry& copy) {
+    if (!options_.mirror || task_.surplus.stays(copy.path) ||
+        task_.options.excluded.cover(copy, task_.tops.copy.path))
+      return {};
+    if (options_.verify_only) return Error{EEXIST, copy.path + ": it has no source"};
+    extras_.push_back(copy.path);
+    return {};
+  }
+
+  // What the source seems to have lost may have been renamed. So this comes once everything else is
+  // saved, and not at all if something could not be copied.
+  Status delete_surplus() {
+    if (extras_.empty()) return {};
+    if (progress_.problems() > 0) {
+      progress_.warn("Nothing is deleted until all of the source can be copied.");
+      return {};
+    }
+    AHEAD_TRY(to_.save());
+    progress_.begin("deleting", {task_.surplus.entries()});
+    const auto remove = [this](const TreeEntry& folder, const TreeEntry& entry) -> Status {
+      announce("delete", entry);
+      report_.deleted++;
+      progress_.advance({1});
+      AHEAD_TRY(make_writable(folder));
+      read_only_folders_.erase(entry.path);
+      return to_.remove(folder, entry);
+    };
+    for (const std::string& path : extras_)
+      AHEAD_TRY(progress_.absorb(task_.surplus.remove(path, remove)));
+    progress_.begin("copying", {});
+    for (const auto& [source, folder] : blocked_)
+      AHEAD_TRY(progress_.absorb(visit(source, folder, nullptr)));
+    return fill_files();
+  }
+
+  void announce(std::string_view change, const TreeEntry& copy) const {
+    if (!options_.dry_run) return;
+    // As `ls` shows them, so that no name passes for a further line.
+    std::string path = copy.path;
+    std::ranges::replace_if(
+        path, [](unsigned char c) { return std::iscntrl(c); }, '?');
+    std::cout << change << ' ' << path << (copy.inode.is_folder() ? "/\n" : "\n");
+  }
+
+  // Released libraries often lie in folders that not even their owner may write to.
+  Status make_writable(const TreeEntry& folder) {
+    Inode opened = folder.inode;
+    opened.mode |= S_IWUSR;
+    if (opened.mode == folder.inode.mode || user_.is_root() || !user_.owns(opened) ||
+        !options_.overwrite || !read_only_folders_.emplace(folder.path, folder).second)
+      return {};
+    return to_.set_attributes(folder, opened);
+  }
+
+  Status make_read_only_again() {
+    for (auto& [path, folder] : read_only_folders_) {
+      const Inode before = folder.inode;
+      folder.inode.mode |= S_IWUSR;
+      AHEAD_TRY(progress_.absorb(to_.set_attributes(folder, before)));
     }
     return {};
   }
 
   Status visit(const TreeEntry& source, const TreeEntry& folder, const TreeEntry* present) {
-    if (is_device(source.inode)) {
-      leave_out("devices", source);
+    if (is_device(source.inode) || task_.is_snapshots(source)) {
+      leave_out(is_device(source.inode) ? "devices" : "a filer's snapshots", source);
       return {};
     }
+    if (present && present->inode.is_folder() && !source.inode.is_folder() &&
+        !options_.verify_only && task_.surplus.goes_whole(present->path)) {
+      extras_.push_back(present->path);
+      blocked_.push_back({source, folder});
+      return {};
+    }
+    const bool was_there = present != nullptr;
     const auto linked = first_links_.find({source.device, source.inode.ino});
     const TreeEntry* first_link = linked == first_links_.end() ? nullptr : &linked->second;
     if (present) {
@@ -127,10 +254,14 @@ class Pass {
       AHEAD_TRY(fits);
       // An older copy is better than none.
       if (!*fits && options_.overwrite && !first_link && source.inode.is_file())
-        AHEAD_TRY(from_.root_of(source, 0));
+        AHEAD_TRY(from_.root_of(source, options_.dry_run ? 0 : source.inode.size));
       if (!*fits) AHEAD_TRY(make_way(folder, *std::exchange(present, nullptr)));
     } else if (options_.verify_only) {
       return Error{ENOENT, source.path + ": it has no copy"};
+    }
+    if (!present) {
+      announce(was_there ? "replace" : "add", {folder.path_of(source.name()), source.inode});
+      AHEAD_TRY(make_writable(folder));
     }
     if (first_link) {
       progress_.advance({1, bytes_in(source.inode)});
@@ -146,7 +277,7 @@ class Pass {
     if (copy->inode.links > 1 && !copy->inode.is_folder())
       linked_copies_.emplace(copy->device, copy->inode.ino);
     if (bytes_in(copy->inode) < bytes_in(source.inode)) {
-      from_.expect(source, copy->inode.size);
+      if (!options_.dry_run) from_.expect(source, copy->inode.size);
       unfilled_.push_back(pair);
       return {};
     }
@@ -174,8 +305,10 @@ class Pass {
   Status make_way(const TreeEntry& folder, const TreeEntry& copy) {
     if (options_.verify_only) return Error{EIO, copy.path + ": it differs from its source"};
     if (copy.inode.is_folder()) return Error{EISDIR, copy.path + ": a folder is in the way"};
-    if (options_.overwrite) return to_.remove(folder, copy);
-    return Error{EEXIST, copy.path + ": it exists and differs; --overwrite would replace it"};
+    if (!options_.overwrite)
+      return Error{EEXIST, copy.path + ": it exists and differs; --overwrite would replace it"};
+    AHEAD_TRY(make_writable(folder));
+    return to_.remove(folder, copy);
   }
 
   // Closed to others until it is complete.
@@ -192,6 +325,11 @@ class Pass {
   Status fill(Pair file) {
     const uint64_t size = file.source.inode.size;
     uint64_t end = file.copy.inode.size;
+    if (options_.dry_run) {
+      report_.bytes_copied += size - end;
+      progress_.advance({1, size});
+      return match_attributes(file, true);
+    }
     progress_.advance({0, end});
     AHEAD_TRY(from_.read(file.source, end, [&](uint64_t offset, std::string_view bytes) {
       progress_.advance({0, offset + bytes.size() - end});
@@ -346,7 +484,8 @@ class Pass {
     const Result<Xattrs> xattrs = xattrs_of(from_, pair.source), old = xattrs_of(to_, pair.copy);
     AHEAD_TRY(xattrs);
     AHEAD_TRY(old);
-    const auto [merged, replaces_a_value] = lay_over(*xattrs, *old);
+    const auto [merged, replaces_a_value] =
+        lay_over(*xattrs, options_.mirror ? those_in(*xattrs, *old) : *old);
     const bool same_xattrs = encode(merged) == encode(*old);
     const bool same = same_xattrs && has.mode == wanted.mode && has.uid == wanted.uid &&
                       has.gid == wanted.gid && has.mtime == wanted.mtime &&
@@ -365,41 +504,52 @@ class Pass {
       return Error{
           EEXIST, pair.copy.path + ": an extended attribute differs; --overwrite would replace it"};
     }
+    if (!same && !pair.is_new) announce("update", pair.copy);
     if (!same_xattrs) AHEAD_TRY(to_.set_xattrs(pair.copy, merged));
     return give_rights(pair.copy, attained);
   }
 
-  Tree& from_;
-  Tree& to_;
-  const Identity user_;
+  Task& task_;
+  Tree& from_ = task_.from;
+  Tree& to_ = task_.to;
+  const Identity user_ = to_.user();
   const TransferOptions options_;
-  Progress& progress_;
+  Progress& progress_ = task_.progress;
   TransferReport report_;
   std::deque<Pair> folders_;
   std::vector<Pair> unfinished_folders_;
   std::vector<Pair> unfilled_;
+  std::vector<std::string> extras_;  // paths that this pass, too, has found only in the copy
+  std::vector<Blocked> blocked_;
+  std::map<std::string, TreeEntry> read_only_folders_;  // as they were, by path
   std::map<std::pair<dev_t, Ino>, TreeEntry> first_links_;
   std::set<std::pair<dev_t, Ino>> linked_copies_;  // each stands for one source only
 };
 
 }  // namespace
 
-Result<TransferReport> transfer(Tree& from, Tree& to, TransferOptions options) {
-  Progress progress;
-  const Result<Amount> total = measure(from, progress);
+Result<TransferReport> transfer(Tree& from, Tree& to, const TransferOptions& options) {
+  const Result<TreeEntry> source = from.top(), copy = to.top();
+  AHEAD_TRY(source);
+  AHEAD_TRY(copy);
+  Task task{from, to, options, {*source, *copy}};
+  Progress& progress = task.progress;
+  const Result<Amount> total = measure(task);
   AHEAD_TRY(total);
-  const auto run = [&](const char* phase, TransferOptions how) -> Result<TransferReport> {
+  if (!options.verify_only) AHEAD_TRY(task.surplus.check_amount(options.max_delete));
+  const auto run = [&](const char* phase, const TransferOptions& how) -> Result<TransferReport> {
     progress.begin(phase, *total);
-    Result<TransferReport> report = Pass(from, to, how, progress).run();
+    Result<TransferReport> report = Pass(task, how).run();
     progress.end();
     if (!report || progress.problems() == 0) return report;
     return Error{EIO, concat(phase, " met ", format_count(progress.problems(), "problem"),
                              ", listed above")};
   };
   Result<TransferReport> report = TransferReport{};
-  if (!options.verify_only) report = run("copying", options);
+  if (!options.verify_only) report = run(options.dry_run ? "comparing" : "copying", options);
   AHEAD_TRY(report);
-  AHEAD_TRY(run("verifying", {.verify_only = true}));
+  if (!options.dry_run)
+    AHEAD_TRY(run("verifying", {.verify_only = true, .mirror = options.mirror}));
   report->total = *total;
   return report;
 }

@@ -17,7 +17,7 @@ namespace ahead::tools {
 struct TreeEntry {
   std::string path;  // absolute
   Inode inode;       // on local disk, only what stat shows, and `has_xattrs`
-  dev_t device = 0;
+  dev_t device = 0;  // on the share, its volume
   // What the share cannot hold, such as "the attribute security.selinux", in words for the user.
   std::vector<std::string> left_out;
   // If it has an access list, a copy gets that one's rights, whatever its mode says.
@@ -66,10 +66,11 @@ class Tree {
   virtual Result<TreeEntry> create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                                    std::string_view target) = 0;
   virtual Status link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) = 0;
+  // A folder must be empty.
   virtual Status remove(const TreeEntry& folder, const TreeEntry& file) = 0;
   virtual Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) = 0;
   virtual Status resize(const TreeEntry& file, uint64_t size) = 0;
-  // `xattrs` has every name that xattrs_of() gave.
+  // In place of those that xattrs_of() gives.
   virtual Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) = 0;
   // False if the entry's file system has turned out to have no access lists.
   virtual bool keeps_lists(const TreeEntry& entry) = 0;

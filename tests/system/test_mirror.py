@@ -1,0 +1,165 @@
+"""`ahead import --mirror` and `ahead export --mirror`, with which a firm follows its filer until the cut-over."""
+import os
+import random
+import shutil
+
+import pytest
+from harness import BIN, ahead, local
+
+PICTURE = """find . -mindepth 1 -printf '%p %y %m %T@ %l' ! -type d -printf ' %n %s' , -printf '\\n' | sort
+    find . -type f | sort | xargs -r cksum; find . -mindepth 1 | sort | xargs -r getfattr -hd"""
+NAMES = "find . -mindepth 1 -printf '%P\\n' | LC_ALL=C sort"
+BALLAST = "mkdir ballast; touch ballast/{1..20}"
+
+
+def names_in(folder):
+    return [name for name in local(NAMES, folder).output.split() if not name.startswith("ballast")]
+
+
+@pytest.fixture(params=["import", "export"])
+def trees(request, lab):
+    """The source, its copy, and a function that mirrors the one to the other."""
+    source, copy = lab.scratch / "tree", lab.client("client").mount / "tree"
+    if request.param == "export":
+        source, copy = copy, source
+    source.mkdir()
+    return source, copy, lambda words="", status=0: ahead(f"{request.param} {source} {copy} --mirror {words}", status=status)
+
+
+def change_at_random(top, dice):
+    paths = sorted(top.rglob("*"))
+    files = [path for path in paths if path.is_file() and not path.is_symlink()]
+    place = dice.choice([top, *(path for path in paths if path.is_dir())]) / dice.choice("abc")
+    other = dice.choice(paths or [place])
+    kind = dice.choice(["folder"] * 4 + ["file"] * 3 + ["symlink", "link", "rename", "attribute", "nothing"])
+    if kind == "attribute" and files:
+        file = dice.choice(files)
+        return os.removexattr(file, "user.k") if "user.k" in os.listxattr(file) else os.setxattr(file, "user.k", b"v")
+    shutil.rmtree(place) if place.is_dir() else place.unlink(missing_ok=True)
+    if kind == "folder":
+        place.mkdir()
+    elif kind == "file":
+        place.write_bytes(dice.randbytes(dice.choice([0, 5, 70_000])))
+    elif kind == "symlink":
+        place.symlink_to("nowhere")
+    elif kind == "link" and other.is_file():
+        place.hardlink_to(other)
+    elif kind == "rename" and os.path.lexists(other) and other not in place.parents:
+        other.rename(place)
+
+
+def test_a_mirror_follows_any_change_and_a_dry_run_makes_none(trees):
+    source, copy, mirror = trees
+    dice = random.Random(1)
+    for _ in range(12):
+        for _ in range(10):
+            change_at_random(source, dice)
+        before = copy.exists() and local(PICTURE, copy).output
+        foretold = mirror("--max-delete 999 --dry-run").output
+        assert (copy.exists() and local(PICTURE, copy).output) == before
+        deletions = sum(line.startswith("delete ") for line in foretold.splitlines())
+        assert f"deleted {deletions} entries" in mirror("--max-delete 999").output
+        assert local(PICTURE, copy).output == local(PICTURE, source).output
+        assert mirror("--dry-run").output.startswith("Would copy 0 B and delete 0")
+
+
+def test_a_dry_run_names_each_change_and_verifying_looks_both_ways(trees):
+    source, copy, mirror = trees
+    local(f"{BALLAST}; mkdir old; touch old/f mode; echo 1 >text", source)
+    mirror()
+    local("rm -r old", source)
+    assert f"{copy}/old: it has no source" in mirror("--verify-only", 1).errors
+    local("chmod 600 mode; echo 2 >text; echo new >$'new\\nline'", source)
+    assert sorted(mirror("--dry-run").output.replace(f"{copy}/", "").splitlines()[:-1]) == \
+        ["add new?line", "delete old/", "delete old/f", "replace text", "update mode"]
+
+
+def test_what_is_excluded_is_neither_copied_nor_deleted(trees):
+    source, copy, mirror = trees
+    local(f"{BALLAST}; mkdir -p scratch a/scratch a/run/logs; touch x.o a/y.o a/scratch/f a/run/logs/1 a/cache", source)
+    patterns = "--exclude '*.o' --exclude /scratch --exclude run/logs --exclude cache/"
+    mirror(patterns)
+    assert names_in(copy) == ["a", "a/cache", "a/run", "a/scratch", "a/scratch/f"]
+    local("mkdir -p scratch gone/deep/cache; touch scratch/mine own.o gone/f gone/deep/{f,cache/f}", copy)
+    mirror(patterns)
+    assert names_in(copy) == ["a", "a/cache", "a/run", "a/scratch", "a/scratch/f", "gone", "gone/deep", "gone/deep/cache",
+                              "gone/deep/cache/f", "own.o", "scratch", "scratch/mine"]
+    (source / "gone").touch()
+    assert "a folder is in the way" in mirror(patterns, 1).errors
+    for useless in "'**/cache'", f"{copy}/scratch", f"{source}/scratch", "''", "../x":
+        assert "the pattern" in mirror(f"--exclude {useless}", 1).errors
+    assert (copy / "gone/deep/cache/f").exists() and (copy / "scratch/mine").exists()
+
+
+@pytest.mark.parametrize("loss, count", [("rm -r *", 222), ("rm -r *; touch not-mounted", 222), ("rm inner/*", 100)])
+def test_a_source_that_looks_unmounted_changes_nothing_unasked(lab, loss, count):
+    source, copy = lab.scratch, lab.client("client").mount / "tree"
+    local("mkdir inner other; touch inner/{1..100} other/{1..120}", source)
+    words = f"import {source} {copy} --mirror"
+    ahead(words)
+    before = local(PICTURE, copy).output
+    local(loss, source)
+    for limit in "", f"--max-delete {count - 1}":
+        assert f"--max-delete {count} " in ahead(f"{words} {limit}", status=1).errors
+    assert local(PICTURE, copy).output == before
+    ahead(f"{words} --max-delete {count}")
+    assert local(PICTURE, copy).output == local(PICTURE, source).output
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("call, path, when", [("getdents64", "kept", "1+"), ("getdents64", "new", "3+"),
+                                              ("getdents64", ".", "2+"), ("pread64", "new/moved", "1+"),
+                                              ("pread64", "kept/f", "1+")])
+def test_nothing_is_deleted_or_replaced_because_the_source_cannot_be_read(lab, call, path, when):
+    source, copy = lab.scratch, lab.client("client").mount / "tree"
+    local(f"{BALLAST}; mkdir kept new; echo old >kept/f; echo only >moved", source)
+    words = f"import {source} {copy} --mirror"
+    ahead(words)
+    local("mv moved new; echo more >>kept/f", source)
+    failed = local(f"strace -o /dev/null -P {source / path} -e inject={call}:error=EIO:when={when} {BIN}/ahead {words}", status=1)
+    assert "Input/output error" in failed.errors
+    assert (copy / "kept/f").read_text().startswith("old\n") and (copy / "moved").read_text() == "only\n"
+
+
+def test_a_filers_snapshots_stay_behind_and_the_shares_are_kept(lab):
+    client = lab.client("client")
+    local("mkdir -p {.,a}/.snapshot/nightly; touch a/f gone {.,a}/.snapshot/nightly/f", lab.scratch)
+    assert "a filer's snapshots" in ahead(f"import . {client.mount}", lab.scratch).errors
+    ahead(f"snapshot create {lab.folder} / before")
+    (lab.scratch / "gone").unlink()
+    ahead(f"import . {client.mount} --mirror", lab.scratch)
+    assert names_in(client.mount) == ["a", "a/f"]
+    assert names_in(client.mount / ".snapshot/before") == ["a", "a/f", "gone"]
+
+
+def test_a_volume_inside_the_copy_is_neither_deleted_nor_emptied_unasked(lab):
+    client = lab.client("client")
+    local(BALLAST, lab.scratch)
+    words = f"import {lab.scratch} {client.mount} --mirror"
+    ahead(words)
+    client.plain("mkdir projects; touch projects/stray")
+    lab.volume("create", "projects/chip")
+    client.plain("echo design >projects/chip/f")
+    ahead(words)
+    assert names_in(client.mount) == ["projects", "projects/chip", "projects/chip/f"]
+    (lab.scratch / "projects/chip").mkdir(parents=True)
+    assert "projects/chip, as if it were wrong or not mounted" in ahead(words, status=1).errors
+    assert client.plain("cat projects/chip/f").output == "design\n"
+
+
+def test_a_user_mirrors_folders_that_are_read_only(lab):
+    lab.client("root", user="0:0").plain("chmod 777 .")
+    copy = lab.client("ann", user="7001:7001").mount / "tree"
+    for change in f"{BALLAST}; mkdir -p lib/v1; touch lib/v1/f lib/f", "rm -r lib/v1; echo new | tee lib/f >lib/g":
+        local(f"{change}; chmod -R a-w lib", lab.scratch)
+        ahead(f"import {lab.scratch} {copy} --mirror")
+        assert local(PICTURE, copy).output == local(PICTURE, lab.scratch).output
+        local("chmod -R u+w lib", lab.scratch)
+
+
+def test_a_time_that_the_share_cannot_hold_is_reported(lab):
+    local("touch -d 2302-01-01 late", lab.scratch)
+    if (lab.scratch / "late").stat().st_mtime < 1e10:
+        pytest.skip("this disk cannot hold that time either")
+    done = ahead(f"import {lab.scratch} {lab.client('client').mount}")
+    assert "after 2261" in done.errors and "but for what was left out" in done.output
