@@ -185,7 +185,7 @@ def test_a_share_that_fstab_mounts_read_only_is_not_written(lab):
         local(f"umount {host.mount}", status=None)
 
 
-@pytest.mark.parametrize("words, status", [("-o rw,noexec", 32), ("-o remount,ro", 32), ("-s -o ro", 32), ("-o typo", 32),
+@pytest.mark.parametrize("words, status", [("-o rw,noexec", 32), ("-o remount,ro", 32), ("-s -o sync", 32), ("-o typo", 32),
                                            ("-sf -o typo", 0), ("-fn -o rw,nosuid,nodev,_netdev,nofail,x-systemd.automount", 0)])
 def test_no_option_of_an_fstab_line_is_dropped_without_a_word(tmp_path, words, status):
     done = local(f"AHEAD=/bin/false {ROOT}/packaging/mount.aheadfs client.toml {tmp_path} {words}", status=status)

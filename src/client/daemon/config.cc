@@ -44,6 +44,7 @@ Result<ClientConfig> ClientConfig::load(const std::string& path) {
   config.clock_keeps_running = !may_be_virtual_machine();
   file->read("clock_keeps_running", config.clock_keeps_running);
   file->read("syncfs_may_miss_writes", config.syncfs_may_miss_writes);
+  file->read("read_only", config.read_only);
   file->read("patience", config.patience);
   file->read("private_folders", config.private_folders);
   for (const std::string& path : config.private_folders) {

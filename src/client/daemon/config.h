@@ -50,6 +50,7 @@ struct ClientConfig {
   // None by default. JobOptions::private_folders, in run/supervisor/start/options.h, says why, what
   // they gain and when to name one. See journal/backdating.md.
   std::vector<std::string> private_folders;
+  bool read_only = false;         // neither the mount nor a job may change the share
   std::string mount;              // where the share appears
   uint64_t user_cache_bytes = 0;  // on a shared host, what each user has besides `cache_bytes`
 

@@ -95,4 +95,12 @@ std::optional<ToDaemon> decode_job_message(std::string_view bytes) {
   return std::nullopt;
 }
 
+bool changes_share(const Batch& batch) {
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const auto* mutation = std::get_if<Mutation>(step);
+    if (mutation && mutation->verb != Verb::lock) return true;
+  }
+  return false;
+}
+
 }  // namespace ahead::client

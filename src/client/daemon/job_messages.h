@@ -9,4 +9,7 @@ namespace ahead::client {
 // Empty if it is malformed or beyond a limit. Texts that are only ever shown are cut short.
 std::optional<ToDaemon> decode_job_message(std::string_view bytes);
 
+// Taking a lock is no change.
+bool changes_share(const Batch& batch);
+
 }  // namespace ahead::client

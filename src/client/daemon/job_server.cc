@@ -284,6 +284,8 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   if (batch.stream == job->hello.former_stream) return repeat_verdict(job, std::move(batch));
   if (batch.stream != job->stream) return send(*job, JobRefused{"not the job's stream"});
   if (batch.id <= job->last_batch) return send(*job, JobRefused{"a batch is out of order"});
+  if (is_read_only_ && changes_share(batch))
+    return send(*job, JobRefused{"the share is mounted read-only"});
   job->last_batch = batch.id;
   job->status.open_batches++;
   // The job could not tell when a hold had ended. Without one, it has those guesses checked again.

@@ -34,6 +34,7 @@ class JobServer {
         temp_recovery_(temp_recovery),
         max_undo_(config.max_undo),
         clock_keeps_running_(config.clock_keeps_running),
+        is_read_only_(config.read_only),
         private_folders_(config.private_folders),
         plain_programs_(config.plain_programs),
         history_(config.folder + "/history"),
@@ -163,7 +164,7 @@ class JobServer {
   Engine& engine_;
   TempRecovery& temp_recovery_;
   const uint64_t max_undo_;
-  const bool clock_keeps_running_;
+  const bool clock_keeps_running_, is_read_only_;
   const std::vector<std::string> private_folders_, plain_programs_;
   AccessHistory history_;
   asio::local::stream_protocol::acceptor acceptor_;

@@ -18,6 +18,7 @@ Status run(const Arguments& arguments) {
   auto config = ClientConfig::load(arguments.text("--config"));
   if (!config) return Error{EINVAL, config.error().message + "; try `ahead doctor`"};
   if (arguments.has("--mount")) config->mount = arguments.text("--mount");
+  config->read_only |= arguments.has("--read-only");
   allow_many_descriptors();
   signal(SIGPIPE, SIG_IGN);
   AHEAD_TRY(prepare_mount_point(config->mount));
@@ -76,7 +77,8 @@ int main(int argc, char** argv) {
       "client",
       "Run your client daemon, or a shared host's, and mount the share",
       {{"--config FILE", "Its TOML file", ahead::client::ClientConfig::kUsualFile},
-       {"--mount FOLDER", "Where to mount it, if not where the file says"}},
+       {"--mount FOLDER", "Where to mount it, if not where the file says"},
+       {"--read-only", "Let neither the mount nor a job change the share"}},
       ahead::client::mount::run};
   std::vector<char*> words(argv, argv + argc);
   std::string name = command.name;

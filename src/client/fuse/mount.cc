@@ -41,10 +41,12 @@ fuse_lowlevel_ops all_operations() {
   return operations;
 }
 
-fuse_session* new_session(MountState& state, const std::string& source, bool is_shared) {
+fuse_session* new_session(MountState& state, const std::string& source, bool is_shared,
+                          bool is_read_only) {
   const std::string_view type = kMountType;
-  std::string options = concat("-onoatime,", is_shared ? "allow_other," : "",
-                               "subtype=", type.substr(type.find('.') + 1), ",fsname=");
+  std::string options =
+      concat("-onoatime,", is_shared ? "allow_other," : "", is_read_only ? "ro," : "",
+             "subtype=", type.substr(type.find('.') + 1), ",fsname=");
   for (const char c : source)
     options += c == ',' || c == '\\' ? std::string{'\\', c} : std::string{c};
   char program[] = "ahead-client";
@@ -126,11 +128,13 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   std::unique_ptr<Mount> mount(new Mount(client, path));
   mount->replay_.emplace(client, config.folder);
   mount->state_.handles.spool().begin(config.folder, client.user().uid);
-  fuse_session* session = mount->state_.session = new_session(mount->state_, source, host);
+  fuse_session* session = mount->state_.session =
+      new_session(mount->state_, source, host, config.read_only);
   if (!session) return Error{EIO, "cannot mount on " + path};
-  AHEAD_TRY(mount_session(session, path, source, host));
+  AHEAD_TRY(mount_session(session, path, source, host, config.read_only));
   AHEAD_TRY(mount->state_.self_access.begin(path));
-  mount->state_.sync_barriers.begin(fuse_session_fd(session), path, config.syncfs_may_miss_writes);
+  mount->state_.sync_barriers.begin(fuse_session_fd(session), path,
+                                    config.syncfs_may_miss_writes || config.read_only);
   client.held_locks().begin(mount->state_.self_access.device());
   if (host) AHEAD_TRY(host->serve(mount->state_, path));
   const fuse_custom_io transport = {.writev = write_reply, .read = read_request};

@@ -17,7 +17,7 @@ Status prepare_mount_point(const std::string& path);
 // Mounts the session there, in place of a mount whose daemon has died. EBUSY if that cannot be done
 // in one step. The other arguments are those of the session's options.
 Status mount_session(fuse_session* session, const std::string& path, const std::string& source,
-                     bool is_shared);
+                     bool is_shared, bool is_read_only);
 // `device` is the mount's. Somebody else may have unmounted it already.
 // With `should_stay` it is left as a dead mount, if the next daemon will be able to replace that.
 void end_session(fuse_session* session, const std::string& path, dev_t device, bool should_stay);

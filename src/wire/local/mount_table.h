@@ -19,8 +19,9 @@ struct MountEntry {
   // For a bind mount of one file or folder of the share, its path there. Otherwise "/".
   std::string root;
   bool is_read_only = false;
-  bool follows_links = true;  // false with the option nosymfollow
-  std::string inner_mount;    // where something else is mounted inside it, if anywhere
+  bool follows_links = true;       // false with the option nosymfollow
+  std::string inner_mount;         // where something else is mounted inside it, if anywhere
+  bool are_all_read_only = false;  // every mount of this client is
 };
 
 // Every AheadFS mount that this process sees, oldest first.

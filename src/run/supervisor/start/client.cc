@@ -58,7 +58,9 @@ Result<JobClient> JobClient::connect(const JobOptions& options) {
   const bool starts_on_share = is_within(cwd, here.point);
   std::erase_if(*mounts, [&](const MountEntry& one) { return one.device != here.device; });
   // What must wait goes through a mount of the whole share, where files can be named by number.
-  const auto is_whole = [](const MountEntry& one) { return one.root == "/" && !one.is_read_only; };
+  const auto is_whole = [](const MountEntry& one) {
+    return one.root == "/" && (!one.is_read_only || one.are_all_read_only);
+  };
   const auto whole = is_whole(here) ? std::ranges::find(*mounts, here.point, &MountEntry::point)
                                     : std::ranges::find_if(*mounts, is_whole);
   if (whole == mounts->end()) {

@@ -86,7 +86,7 @@ void add_mounts(const JobClient& client) {
            device_number(top.stx_dev_major, top.stx_dev_minor) == mount.device;
   };
   job().mounts.add(client.mount.point, Ino::root, look_at(client.mount) ? top.stx_mnt_id : 0,
-                   false);
+                   client.mount.are_all_read_only);
   char cwd[PATH_MAX] = "";
   std::ignore = ::getcwd(cwd, sizeof cwd);
   for (const MountEntry& alias : client.aliases) {
