@@ -82,6 +82,7 @@ three entries below are the place to start.
 | [mount-kernel-answers](mount-kernel-answers.md) | Which stale answers does NFS give too, and who frees the kernel's lock for moves? |
 | [mount-gambles](mount-gambles.md) | What does the daemon do about a dead mount that it cannot swap, and a call that it cannot read? |
 | [import-export](import-export.md) | How does a copy resume and verify itself without a state file? |
+| [cut-over](cut-over.md) | When may a mirror delete, and how does a read-only mount hold for jobs? |
 
 ## The servers
 
