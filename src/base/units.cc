@@ -1,5 +1,6 @@
 #include "base/units.h"
 
+#include <cctype>
 #include <cerrno>
 #include <charconv>
 #include <cmath>
@@ -30,9 +31,10 @@ std::optional<int64_t> parse_quantity(std::string_view text, std::span<const Uni
   const char* end = text.data() + text.size();
   const auto [rest, error] = std::from_chars(text.data(), end, number, std::chars_format::fixed);
   if (error != std::errc{} || !(number >= 0)) return std::nullopt;
+  const std::string_view name(rest + (end - rest > 1 && *rest == ' '), end);
   for (const Unit& unit : units) {
     const double total = number * unit.worth;
-    if (unit.name == std::string_view(rest, end) && total < 0x1p62) return std::llround(total);
+    if (unit.name == name && total < 0x1p62) return std::llround(total);
   }
   return std::nullopt;
 }
@@ -46,7 +48,11 @@ std::string format(const char* pattern, double number) {
 }  // namespace
 
 Result<uint64_t> parse_size(std::string_view text) {
-  if (auto bytes = parse_quantity(text, kSizes)) return static_cast<uint64_t>(*bytes);
+  // "10gb" can mean only one thing. Not so for durations, where "1M" might be a month.
+  std::string spelt(text);
+  for (char& c : spelt)
+    c = c == 'i' || c == 'I' ? 'i' : static_cast<char>(std::toupper(static_cast<unsigned char>(c)));
+  if (auto bytes = parse_quantity(spelt, kSizes)) return static_cast<uint64_t>(*bytes);
   return Error{EINVAL, "'" + std::string(text) + "' is not a size such as 32MiB"};
 }
 

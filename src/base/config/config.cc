@@ -19,6 +19,30 @@ std::string with_home(const std::string& path) {
   return home && path.starts_with("~/") ? home + path.substr(1) : path;
 }
 
+// The parser says what it expected, which is no help where the cause cannot be seen in an editor.
+std::string explain(const toml::parse_error& error, const std::string& text) {
+  if (text.find('\0') != std::string::npos)
+    return "it is not UTF-8 text, and may have been saved as UTF-16 or \"Unicode\": save it as "
+           "UTF-8";
+  std::istringstream lines(text);
+  std::string line;
+  for (size_t number = 0; number < error.source().begin.line; number++) std::getline(lines, line);
+  if (line.ends_with('\r')) line.pop_back();
+  constexpr const char* kCurly = "a curly quotation mark: type a straight one";
+  constexpr std::pair<const char*, const char*> kLookalikes[] = {
+      {"\r", "a carriage return without a line feed: save the file with Unix or Windows line ends"},
+      {"\u00a0", "a no-break space: type a plain one"},
+      {"\u200b", "a zero-width space: type the line again"},
+      {"\u2018", kCurly},
+      {"\u2019", kCurly},
+      {"\u201c", kCurly},
+      {"\u201d", kCurly}};
+  for (const auto& [character, what] : kLookalikes) {
+    if (line.find(character) != std::string::npos) return concat("this line has ", what);
+  }
+  return concat(error.description(), ", in `", line, "`");
+}
+
 }  // namespace
 
 struct ConfigFile::State {
@@ -63,7 +87,7 @@ Result<ConfigFile> ConfigFile::open(const std::string& given) {
   try {
     file.state_ = std::make_shared<State>(State{.path = path, .root = toml::parse(*text)});
   } catch (const toml::parse_error& error) {
-    return Error{EINVAL, concat(path, ":", error.source().begin.line, ": ", error.description())};
+    return Error{EINVAL, concat(path, ":", error.source().begin.line, ": ", explain(error, *text))};
   }
   return file;
 }

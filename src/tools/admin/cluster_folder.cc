@@ -8,10 +8,12 @@
 #include "base/config/config.h"
 #include "base/durable.h"
 #include "base/fd.h"
+#include "base/log.h"
 #include "client/daemon/config.h"
 #include "fs/content/chunk.h"
 #include "tools/admin/survey.h"
 #include "tools/admin/volumes.h"
+#include "wire/net/address.h"
 #include "wire/trust/authority.h"
 
 namespace ahead::tools {
@@ -62,6 +64,17 @@ std::string authority_of(const Arguments& arguments) {
   return arguments.text("DIR") + "/authority";
 }
 
+Result<std::string> listed_address(const Arguments& arguments, const std::string& number) {
+  const std::string path = concat(arguments.text("DIR"), "/addresses/", number);
+  const auto text = read_file(path);
+  AHEAD_TRY(text);
+  std::string address;
+  std::istringstream(*text) >> address;
+  if (const auto parsed = Address::parse(address); !parsed)
+    return Error{EINVAL, path + ": " + parsed.error().message};
+  return address;
+}
+
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
   if (!is_cluster_folder(arguments)) {
     const auto config = backup_config(arguments);
@@ -73,12 +86,12 @@ Result<std::vector<std::string>> client_addresses(const Arguments& arguments) {
   if (!servers && ::access((arguments.text("DIR") + "/server.toml").c_str(), F_OK) == 0)
     return addresses_known_to_server(arguments.text("DIR"));
   AHEAD_TRY(servers);
+  // An editor's backup is no server.
+  std::erase_if(*servers, [](const std::string& name) {
+    return name.find_first_not_of("0123456789") != std::string::npos;
+  });
   std::ranges::sort(*servers);
-  for (std::string& server : *servers) {
-    const auto address = read_file(folder + server);
-    AHEAD_TRY(address);
-    server = address->substr(0, address->find('\n'));
-  }
+  for (std::string& server : *servers) AHEAD_TRY(assign(server, listed_address(arguments, server)));
   return servers;
 }
 

@@ -15,6 +15,8 @@ Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_fold
 Result<std::shared_ptr<Tls>> strongest_tls(const std::string& folder);
 // Tells this cluster's authority from any other, also with a backup's credentials.
 Result<Hash> authority_fingerprint(const Arguments& arguments);
+// Where clients reach that server, as the folder has it.
+Result<std::string> listed_address(const Arguments& arguments, const std::string& number);
 Result<std::vector<std::string>> client_addresses(const Arguments& arguments);
 
 // With a server's credentials, and so as root, or else with a backup's. The command must have

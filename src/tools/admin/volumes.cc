@@ -73,18 +73,12 @@ VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::strin
   return row;
 }
 
-std::optional<std::string> listed_address(const Arguments& arguments, ServerId id) {
-  const auto text = read_file(concat(arguments.text("DIR"), "/addresses/", id));
-  if (!text) return std::nullopt;
-  return text->substr(0, text->find('\n'));
-}
-
 // Whether most servers of that group have lost their tables too, or all have been removed.
 Result<bool> have_nothing_to_tell(const Arguments& arguments, GroupId group,
                                   const std::set<ServerId>& ids) {
   std::vector<std::string> servers;
   for (const ServerId id : ids) {
-    if (const auto address = listed_address(arguments, id)) servers.push_back(*address);
+    if (const auto address = listed_address(arguments, concat(id))) servers.push_back(*address);
   }
   if (servers.empty()) return true;
   const auto tls = strongest_tls(arguments.text("DIR"));
@@ -105,8 +99,8 @@ void list_first_group(const Arguments& arguments, GroupEntry& group) {
   if (!survey || survey->membership().members.empty()) return;
   group.servers.clear();
   for (const Member& member : survey->membership().members) {
-    group.servers.push_back(
-        listed_address(arguments, member.id).value_or(client_address_for(member.address)));
+    const auto listed = listed_address(arguments, concat(member.id));
+    group.servers.push_back(listed ? *listed : client_address_for(member.address));
   }
 }
 
@@ -117,7 +111,8 @@ void leave_out_later_groups(const Arguments& arguments, std::vector<std::string>
   for (const auto& [group, ids] : *groups) {
     if (group == kFirstGroup) continue;
     for (const ServerId id : ids) {
-      const auto listed = std::ranges::find(servers, listed_address(arguments, id).value_or(""));
+      const auto address = listed_address(arguments, concat(id));
+      const auto listed = address ? std::ranges::find(servers, *address) : servers.end();
       if (listed != servers.end()) servers.erase(listed);
     }
   }

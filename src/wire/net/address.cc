@@ -1,7 +1,9 @@
 #include "wire/net/address.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <charconv>
+#include <cstring>
 
 #include "base/log.h"
 
@@ -13,7 +15,11 @@ Result<Address> Address::parse(std::string_view text) {
   if (colon == std::string_view::npos) return malformed;
   std::string_view host = text.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  if (host.empty() || host.find_first_of("[]") != std::string_view::npos) return malformed;
+  // As in "fs1:7440, fs2:7440" or "https://fs1:7440", which would only never answer.
+  const auto is_stray = [](unsigned char c) {
+    return c <= ' ' || c > '~' || std::strchr("[],;/", c);
+  };
+  if (host.empty() || std::ranges::any_of(host, is_stray)) return malformed;
 
   Address address{.host = std::string(host)};
   const char* end = text.data() + text.size();

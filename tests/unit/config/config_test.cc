@@ -48,6 +48,18 @@ TEST(Config, ReadsEachKindOfValue) {
   EXPECT_THAT(settings->peers, testing::ElementsAre("a"));
 }
 
+TEST(Config, ReadsWhatWindowsSavesOrSaysWhatItHasDone) {
+  const auto settings = load("\ufeffdata = 'd' \r\n\r\n\tcache=\"1.5 kib\"\r\nport = 7");
+  ASSERT_TRUE(settings);
+  EXPECT_EQ(settings->cache, 1536);
+  EXPECT_EQ(settings->port, 7);
+  EXPECT_THAT(mistake({"\xff\xfep\0=\0", 6}), HasSubstr("UTF-16"));
+  EXPECT_THAT(mistake("port=1\ndata = \u201cd\u201d"), HasSubstr(":2: this line has a curly"));
+  EXPECT_THAT(mistake("data\u00a0= 'd'"), HasSubstr(":1: this line has a no-break space"));
+  EXPECT_THAT(mistake("data='d'\rport=1\r"), HasSubstr("a carriage return"));
+  EXPECT_THAT(mistake("port=1\r\ndata = /var/lib\r\n"), EndsWith("in `data = /var/lib`"));
+}
+
 TEST(Config, NamesTheLineOfAMistake) {
   EXPECT_THAT(mistake("\ndta='d'"), EndsWith(":2: unknown key 'dta'"));
   EXPECT_THAT(mistake("data='d'\n[cluster]\npears=[]"),

@@ -12,7 +12,8 @@ TEST(Address, ReadsWhatItWrites) {
 }
 
 TEST(Address, NeedsAHostAndAPort) {
-  for (const char* text : {"host", ":1", "[]:1", "[[]]:1", "[host:1", "host:", "host:65536"}) {
+  for (const char* text : {"host", ":1", "[]:1", "[[]]:1", "[host:1", "host:", "host:65536",
+                           " host:1", "a:1,b:1", "https://host:1"}) {
     EXPECT_FALSE(Address::parse(text)) << text;
   }
 }
