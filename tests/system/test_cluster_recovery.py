@@ -171,7 +171,7 @@ def test_a_server_that_was_away_rejoins_though_its_disk_is_half_full(lab):
 def wrap_etcd(lab, numbers, before):
     """Those servers start their members through a script, which runs `before` first."""
     program = lab.scratch / "etcd"
-    program.write_text(f'#!/bin/sh\n{before}\nexec {shutil.which("etcd")} "$@"\n')
+    program.write_text(f'#!/bin/sh\nif [ "$1" != --version ]; then\n{before}\nfi\nexec {shutil.which("etcd")} "$@"\n')
     program.chmod(0o755)
     for number in numbers:
         with open(lab.folder / f"server-{number}/server.toml", "a") as config:

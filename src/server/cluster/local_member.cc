@@ -40,7 +40,18 @@ FoundingId new_founding_id(const PeerView& view) {
 
 }  // namespace
 
+Status LocalMember::check_etcd(const std::stop_token& stop) {
+  do {
+    Status checked =
+        assign(release_, etcd::Process::check_release(context_.config.etcd_program, stop));
+    if (checked || checked.error().code != EAGAIN) return checked;
+    if (!stop.stop_requested()) say(checked.error().message);
+  } while (rest(stop, 200ms));
+  return {};
+}
+
 Status LocalMember::run(std::stop_token stop) {
+  if (context_.config.runs_member()) AHEAD_TRY(check_etcd(stop));
   AHEAD_TRY(admit(stop));
   if (context_.config.runs_member()) {
     Status kept = keep_member(stop);
@@ -228,6 +239,7 @@ etcd::Process::Options LocalMember::member_options(std::string members) const {
   const Address peer = etcd_peer_address(config.address());
   const Address client = etcd_client_address(config.address());
   return {.program = config.etcd_program,
+          .release = release_,
           .name = name_of(config.id),
           .folder = places_.member,
           .credentials = places_.credentials,

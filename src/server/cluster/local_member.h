@@ -31,6 +31,7 @@ class LocalMember {
 
  private:
   // Decides whether this disk is to be trusted: by its own signs, or else by what the peers know.
+  Status check_etcd(const std::stop_token& stop);
   Status admit(std::stop_token stop);
   // Distrusts the disk if the others have turned out to be of another founding.
   Status check_founding();
@@ -67,6 +68,7 @@ class LocalMember {
   Clock::time_point starting_since_, next_disarming_;
   int overdue_starts_ = 0;  // in a row
   std::optional<Position> goal_;
+  etcd::Release release_;
   std::string said_;
   bool had_member_ = false;  // see finish_own_removal()
   std::string crash_;        // the member's trace, until it is known whether it had been removed

@@ -37,6 +37,11 @@ std::vector<std::string> live_members(const ClusterConfig& config, const PeerVie
   return members;
 }
 
+etcd::Client::Alias alias_of_own_member(const ClusterConfig& config) {
+  if (config.bind.empty() || !config.runs_member()) return {};
+  return {config.own_member(), Address::parse(config.address())->host};
+}
+
 // As clients on other machines can use it.
 std::string public_address(const Node::Options& options) {
   auto address = Address::parse(options.client_address);
@@ -68,7 +73,8 @@ struct Node::Parts {
   const bool is_founder = ::access((folder + kFounderFile).c_str(), F_OK) == 0;
   Peers peers{config, peer_tls, recalled};
   Parts& host = options.host ? *options.host->parts_ : *this;
-  etcd::Client own_etcd{etcd_credentials, [this] { return live_members(config, peers.view()); }};
+  etcd::Client own_etcd{etcd_credentials, [this] { return live_members(config, peers.view()); },
+                        alias_of_own_member(config)};
   etcd::Client& etcd = host.own_etcd;
   EtcdLog etcd_log{etcd, config.etcd_prefix, config.runs_member() ? config.own_member() : "",
                    config.guest ? config.guest->name : ""};

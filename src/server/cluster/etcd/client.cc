@@ -15,8 +15,10 @@ constexpr auto kAvoidFor = 2s;
 constexpr auto kConnectFor = 5ms;
 constexpr auto kReconnectEvery = 100ms;
 
-std::shared_ptr<grpc::Channel> open_channel(const std::string& address, const Credentials& own) {
+std::shared_ptr<grpc::Channel> open_channel(const std::string& address, const Credentials& own,
+                                            const std::string& host) {
   grpc::ChannelArguments arguments;
+  if (!host.empty()) arguments.SetSslTargetNameOverride(host);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, kReconnectEvery.count());
@@ -46,7 +48,8 @@ bool has_event(grpc::CompletionQueue& queue, Timeout within) {
 // back they stand still for as long. So we end calls and start reconnections ourselves.
 class Line {
  public:
-  Line(const std::string& address, const Credentials& own) : channel(open_channel(address, own)) {}
+  Line(const std::string& address, const Credentials& own, const std::string& host)
+      : channel(open_channel(address, own, host)) {}
 
   // Only a thread that waits on some queue drives a connection.
   void connect(grpc::CompletionQueue& idle) {
@@ -112,8 +115,9 @@ struct Endpoint::Stubs {
   api::Maintenance::Stub maintenance{line.channel};
 };
 
-Endpoint::Endpoint(const std::string& address, const Credentials& credentials)
-    : address_(address), stubs_(new Stubs{{address, credentials}}) {}
+Endpoint::Endpoint(const std::string& address, const Credentials& credentials,
+                   const std::string& host)
+    : address_(address), stubs_(new Stubs{{address, credentials, host}}) {}
 
 Result<api::TxnResponse> Endpoint::txn(const api::TxnRequest& request, Timeout timeout) {
   return call(stubs_->line, stubs_->kv, &api::KV::Stub::AsyncTxn, request, timeout);
@@ -182,7 +186,9 @@ void Client::prepare() { ::setenv("GRPC_DNS_RESOLVER", "native", 0); }
 
 Endpoint& Client::at(const std::string& address) {
   std::lock_guard lock(mutex_);
-  return endpoints_.try_emplace(address, address, credentials_).first->second;
+  return endpoints_
+      .try_emplace(address, address, credentials_, address == alias_.address ? alias_.host : "")
+      .first->second;
 }
 
 std::vector<std::string> Client::addresses() {

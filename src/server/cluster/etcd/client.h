@@ -24,7 +24,9 @@ using Timeout = std::chrono::milliseconds;
 // silent. In both cases a change may still have been made.
 class Endpoint {
  public:
-  Endpoint(const std::string& address, const Credentials& credentials);
+  // Its certificate must name `host` or, if that is empty, the host in `address`.
+  Endpoint(const std::string& address, const Credentials& credentials,
+           const std::string& host = "");
 
   const std::string& address() const { return address_; }
 
@@ -59,8 +61,16 @@ class Client {
   // Call this before the process starts any thread.
   static void prepare();
 
-  Client(Credentials credentials, Candidates candidates)
-      : credentials_(std::move(credentials)), candidates_(std::move(candidates)) {}
+  // A server reaches its own member where that listens, which its certificate may not name.
+  struct Alias {
+    std::string address;
+    std::string host;  // in the certificate
+  };
+
+  Client(Credentials credentials, Candidates candidates, Alias alias = {})
+      : credentials_(std::move(credentials)),
+        candidates_(std::move(candidates)),
+        alias_(std::move(alias)) {}
 
   Endpoint& at(const std::string& address);
   // With those that lately timed out last, but for a damaged one.
@@ -101,6 +111,7 @@ class Client {
 
   const Credentials credentials_;
   const Candidates candidates_;
+  const Alias alias_;
 
   std::atomic<uint64_t> bytes_used_ = 0, bytes_put_since_ = 0;
   std::mutex mutex_;

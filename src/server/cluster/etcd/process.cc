@@ -1,5 +1,6 @@
 #include "server/cluster/etcd/process.h"
 
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -12,7 +13,9 @@
 #include <thread>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/durable.h"
+#include "base/fd.h"
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/program.h"
@@ -68,7 +71,8 @@ std::vector<std::string> arguments_for(const Process::Options& o) {
       // It would refuse a change for 5 s after any start. We count the voters ourselves.
       "--strict-reconfig-check=false",
       // The authority's signature is what admits a peer, whichever address it calls from.
-      "--experimental-peer-skip-client-san-verification",
+      concat(o.release < Release{3, 6} ? "--experimental-" : "--",
+             "peer-skip-client-san-verification"),
       "--client-crl-file=" + o.revoked,
       "--peer-crl-file=" + o.revoked,
       "--enable-grpc-gateway=false",
@@ -103,10 +107,41 @@ bool has_file(const std::string& folder, std::string_view ending) {
 
 }  // namespace
 
+// Earlier ones have no learners. Later ones may keep their files otherwise, and we read those.
+Result<Release> Process::check_release(const std::string& program, const std::stop_token& stop) {
+  const Error silent{EAGAIN, "`" + program + " --version` names no version of etcd"};
+  const Fd output(::memfd_create("etcd-version", MFD_CLOEXEC));
+  if (!output) return silent;
+  const auto process = spawn({program, "--version"}, output.get(), STDERR_FILENO);
+  AHEAD_TRY(process);
+  for (const auto end = Clock::now() + 30s; !(*process)->ending();
+       std::this_thread::sleep_for(2ms)) {
+    if (stop.stop_requested() || Clock::now() > end) return silent;
+  }
+  char text[4 * kKiB] = {};
+  std::ignore = ::pread(output.get(), text, sizeof text - 1, 0);
+  Release release;
+  auto& [major, minor, patch] = release;
+  if (std::sscanf(std::strstr(text, "etcd Version") ?: "", "etcd Version: %d.%d.%d", &major, &minor,
+                  &patch) != 3)
+    return silent;
+  const std::string found = concat("'", program, "' is etcd ", major, ".", minor, ".", patch);
+  if (release < Release{3, 4} || release >= Release{3, 7})
+    return Error{EINVAL, found + ": install 3.4, 3.5 or 3.6, or set cluster.etcd_program"};
+  if (release >= Release{3, 5} && release < Release{3, 5, 3})
+    log_warning(found, ", which can lose writes when it is killed: upgrade it");
+  return release;
+}
+
 Result<std::unique_ptr<Process>> Process::start(const Options& options) {
-  const auto program = find_program(options.program);
+  return spawn(arguments_for(options), STDOUT_FILENO, options.errors);
+}
+
+Result<std::unique_ptr<Process>> Process::spawn(std::vector<std::string> words, int output,
+                                                int errors) {
+  const auto program = find_program(words.front());
   AHEAD_TRY(program);
-  std::vector<std::string> words = arguments_for(options), settings = environment();
+  std::vector<std::string> settings = environment();
   const std::vector<char*> argv = pointers_to(words), envp = pointers_to(settings);
   sigset_t none;
   sigemptyset(&none);
@@ -120,7 +155,8 @@ Result<std::unique_ptr<Process>> Process::start(const Options& options) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     ::prctl(PR_SET_TIMERSLACK, kTimerSlackNanoseconds);
     ::sigprocmask(SIG_SETMASK, &none, nullptr);
-    ::dup2(options.errors, STDERR_FILENO);
+    ::dup2(output, STDOUT_FILENO);
+    ::dup2(errors, STDERR_FILENO);
     ::close_range(3, ~0u, 0);
     if (::getppid() == parent) ::execve(program->c_str(), argv.data(), envp.data());
     ::_exit(127);

@@ -6,16 +6,25 @@
 #include <chrono>
 #include <memory>
 #include <optional>
+#include <stop_token>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 
 namespace ahead::server::etcd {
 
+struct Release {
+  int major = 0, minor = 0, patch = 0;
+
+  auto operator<=>(const Release&) const = default;
+};
+
 class Process {
  public:
   struct Options {
     std::string program;
+    Release release;  // of that program
     std::string name;
     std::string folder;
     std::string credentials;  // a folder
@@ -28,6 +37,10 @@ class Process {
     bool founding = false;
     int errors = 2;  // its standard error
   };
+
+  // EAGAIN if the program has not said, as on a machine that is short of threads. Any other error
+  // means that no member can be run with it.
+  static Result<Release> check_release(const std::string& program, const std::stop_token& stop);
 
   // The member is killed when the calling thread ends, however that happens.
   static Result<std::unique_ptr<Process>> start(const Options& options);
@@ -44,6 +57,9 @@ class Process {
 
  private:
   explicit Process(pid_t pid) : pid_(pid) {}
+
+  static Result<std::unique_ptr<Process>> spawn(std::vector<std::string> words, int output,
+                                                int errors);
 
   const pid_t pid_;
   std::optional<std::string> ending_;
