@@ -1,7 +1,7 @@
 """Follows docs/operate/install.md, line by line, as the unprivileged users that it names.
 
-All the machines are one set of namespaces, in which LDAP knows the users. There is no systemd and no package, so each line for
-root, and each that starts a service, has a stand-in here. Every other line is run as it is written.
+All the machines are one set of namespaces, in which LDAP knows the users. There is no systemd and no package, so `apt`, `scp`,
+`systemctl` and `loginctl` have stand-ins here, and a service is started once `systemctl` has been asked for it.
 """
 import os
 import re
@@ -37,18 +37,25 @@ class Site:
                                [*self.enter, "unshare", "--net", "--mount"]))
         world.read_line()
         self.enter = ["nsenter", "--target", str(world.process.pid), "--mount", "--net"]
-        self.run("root", f"""cd {self.scratch}; mkdir bin share etc; mount --bind {BIN} bin; install -d -o tape backups
-                             for user in {' '.join(USERS)}; do install -d -o $user $user; done""")
+        self.run("root", f"""cd {self.scratch}; mkdir bin share stand-ins; mount --bind {BIN} bin; install -d -o tape backups
+                             for user in {' '.join(USERS)}; do install -d -o $user $user; done
+                             install -d -o admin sent; install -d -o bob filer; install -m 666 /dev/null services
+                             ln -s /bin/true stand-ins/apt; ln -s /bin/true stand-ins/loginctl""")
+        stand_ins = {"scp": f"cp $1 $2 {self.scratch}/sent/$3", "systemctl": f'echo "$*" >{self.scratch}/services'}
+        for name, script in stand_ins.items():
+            (self.scratch / "stand-ins" / name).write_text(f"#!/bin/sh\n{script}\n")
+            (self.scratch / "stand-ins" / name).chmod(0o755)
 
     def server(self, *_):
         self.enter = self.launcher
 
     def start(self, user, script):
-        script = re.sub(r"(?<= )/(share|backups)\b|/etc/aheadfs", lambda found: f"{self.scratch}/{found[1] or 'etc'}", script)
+        script = re.sub(r"(?<= )/(share|backups|filer)\b", lambda found: f"{self.scratch}/{found[1]}", script)
         script = re.sub(r"~(\w+)", lambda found: f"{self.scratch}/{found[1]}", script)
         script = re.sub(r"\bfs\d$|\bfs\d(?= )", lambda found: f"127.0.0.1:{SERVERS[found[0]]}", script)
         become = ["setpriv", f"--reuid={USERS[user]}", f"--regid={USERS[user]}", "--init-groups"] if user != "root" else []
-        env = {"HOME": f"{self.scratch}/{user}", "PATH": f"{self.scratch}/bin:/usr/bin:/usr/sbin", "TMPDIR": "/tmp"}
+        env = {"HOME": f"{self.scratch}/{user}", "TMPDIR": "/tmp",
+               "PATH": f"{self.scratch}/bin:{self.scratch}/stand-ins:/usr/bin:/usr/sbin"}
         return self.adopt(Job(script, "/", [*self.enter, *become], env=env))
 
     def run(self, user, script, status=0):
@@ -58,20 +65,34 @@ class Site:
         eventually(lambda: daemon.process.poll() is not None or self.run(user, f"mountpoint {point}", None).status == 0)
         assert daemon.process.poll() is None, daemon.errors
 
-    def start_servers(self):
-        for number in range(1, 4):
-            self.run("root", f"cp -rp ~admin/site/server-{number} ~aheadfs; chown -R aheadfs ~aheadfs")
-            self.start("aheadfs", f"exec ahead server --config ~/server-{number}/server.toml")
+    def set_up(self, sent_to, command, service, own_folder=None):
+        """`sent_to` is as scp was given it. The machine has `own_folder` to itself, under its name in the scratch folder."""
+        user, machine, name = re.split("[@:]", sent_to)
+        self.run("root", f"mkdir -p ~{user} ~{machine}/; mv ~sent/{sent_to} ~{user}/{name}; chown -R {user} ~{user}/{name}")
+        if own_folder:
+            command = f"unshare --mount sh -ec 'mount --bind ~{machine}/ {own_folder}; {command}'"
+        self.run(user, command)
+        assert (self.scratch / "services").read_text().endswith(f"enable --now {service}\n")
+
+    def start_servers(self, command):
+        for machine in SERVERS:
+            self.set_up(f"root@{machine}:server", command, "ahead-server", "/var/lib")
+            self.start("aheadfs", f"exec ahead server --config ~{machine}/aheadfs/server.toml")
         eventually(lambda: "1 more may fail" in self.run("admin", "ahead cluster status ~/site", None).output)
 
-    def start_client(self):
+    def start_client(self, command):
+        self.set_up("alice@desk:keys", command, "ahead-client")
         if USERS_MAY_MOUNT:
             return self.await_mount(self.start("alice", "exec ahead client"), "alice", "~/share")
-        warnings.warn("/dev/fuse is closed to users here, so Alice's own mount and doctor are not tried: she uses the shared one")
-        self.run("alice", "ln -s /share ~/share")
+        warnings.warn("/dev/fuse is closed to users here, so Alice's own mount and doctor are not tried: root mounts for her")
+        self.run("admin", "ahead host add ~/site desk --out ~/desk")
+        config = self.scratch / "admin/desk/client.toml"
+        config.write_text(config.read_text().replace("/var/cache", f"{self.scratch}/desk"))
+        self.await_mount(self.start("root", f"exec ahead client --config {config} --mount ~alice/share"), "alice", "~/share")
 
-    def start_host(self):
-        config = self.scratch / "etc/host/client.toml"
+    def start_host(self, command):
+        self.set_up("root@farm7:host", command, "ahead-host", "/etc")
+        config = self.scratch / "farm7/aheadfs/host/client.toml"
         config.write_text(re.sub(r"'/(share|var/cache/aheadfs-host)'", lambda found: f"'{self.scratch}/{found[1].split('/')[-1]}'",
                                  config.read_text()))
         self.await_mount(self.start("root", f"exec ahead client --config {config}"), "root", " /share")
@@ -80,20 +101,23 @@ class Site:
 def test_a_new_administrator_gets_from_nothing_to_a_restored_backup(lab):
     site = Site(lab)
     site.run("alice", "mkdir ~/cpu; cd ~/cpu; echo adder >alu.v; echo 'alu.out: alu.v; cp $< $@' >Makefile")
-    services = {"systemctl enable --now ahead-server": site.start_servers, "systemctl enable --now ahead-host": site.start_host,
-                "systemctl --user enable --now ahead-client": site.start_client}
-    of_the_machine = "apt ", "scp ", "loginctl ", "systemctl disable ", "chown -R aheadfs: "
+    site.run("bob", """mkdir -p /filer/pcb/{scratch,.snapshot/nightly,notes}; cd /filer/pcb; setfacl -dm g:chip:rx notes
+                       echo secret | tee draft costs >scratch/f; chmod 600 draft costs""")
+    services = {"~/server": site.start_servers, "~/host": site.start_host, "~/keys": site.start_client}
     for prompt, command, remark in re.findall(r"^    (\w+\$|#) (.*?)(?:   +(.*))?$", (ROOT / "docs/operate/install.md").read_text(), re.M):
-        if command in services:
-            services.pop(command)()
-        elif not command.startswith(of_the_machine) and (USERS_MAY_MOUNT or command != "ahead doctor"):
+        if command.startswith("ahead setup "):
+            services.pop(command.split()[2])(command)
+        elif USERS_MAY_MOUNT or command != "ahead doctor":
             fails = remark.startswith("fails: ")
             done = site.run(prompt[:-1] or "root", command, None if fails else 0)
             assert not fails or (done.status != 0 and remark.removeprefix("fails: ") in done.errors), command
     assert not services
 
     assert site.run("alice", "cd ~/share/chip; cat {cpu,cpu.monday,experiment}/alu.{v,out}; make -q -C experiment >&2").output == "adder\n" * 6
-    assert site.run("alice", "cat /share/chip/cpu/alu.v; ! cat /share/board/layout").output == "adder\n"
+    assert site.run("alice", "cat /share/chip/cpu/alu.v; ! ls /share/board").output == "adder\n"
     assert site.run("bob", "stat -c %U:%G /share/board/layout; df -h --output=size /share/board").output.split() == ["bob:board", "Size", "100M"]
+    lists = "getfacl costs notes pins"
+    assert site.run("bob", f"cd /share/board/pcb; ls -A; {lists}").output == \
+        "costs\nnotes\npins\n" + site.run("bob", f"cd /filer/pcb; {lists}").output
     site.run("admin", "ahead fsck ~/site")
     site.run("tape", "ahead backup ~/credentials /backups/tuesday --since /backups/monday")

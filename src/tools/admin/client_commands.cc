@@ -40,13 +40,6 @@ Result<T> receive(DaemonSocket& daemon) {
   return Error{EPROTO, "the client daemon is of another version: restart it"};
 }
 
-Result<ClientStatus> ask_status(const MountEntry& mount) {
-  auto daemon = DaemonSocket::connect(mount.client_folder);
-  AHEAD_TRY(daemon);
-  AHEAD_TRY(daemon->send(AskStatus{}));
-  return receive<ClientStatus>(*daemon);
-}
-
 Status status(const Arguments& arguments) {
   const auto mount = choose_mount(arguments);
   AHEAD_TRY(mount);
@@ -134,6 +127,13 @@ Status warm(const Arguments& arguments) {
 }
 
 }  // namespace
+
+Result<ClientStatus> ask_status(const MountEntry& mount) {
+  auto daemon = DaemonSocket::connect(mount.client_folder);
+  AHEAD_TRY(daemon);
+  AHEAD_TRY(daemon->send(AskStatus{}));
+  return receive<ClientStatus>(*daemon);
+}
 
 std::vector<Command> client_commands() {
   const Parameter mount = {"[PATH]", "On the mount, if there are several"};

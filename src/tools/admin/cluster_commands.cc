@@ -34,7 +34,7 @@ using server::Position;
 
 constexpr uint16_t kDefaultClientPort = 7440;
 constexpr std::string_view kHowToStart =
-    "There, run `chown -R aheadfs: /var/lib/aheadfs` and `systemctl enable --now ahead-server`.\n"
+    "There, run `ahead setup` on it as root, which puts it in /var/lib/aheadfs and starts it.\n"
     "Or keep the folder anywhere, and run `ahead server --config server.toml` in it.\n";
 
 // From "host" or "host:port", with the port for clients. The one for peers comes next.
@@ -100,8 +100,8 @@ Status write_server(const std::string& cluster, const Authority& authority, Serv
 
 void say_where_to_copy(const std::string& cluster, ServerId id,
                        const std::vector<std::string>& addresses) {
-  std::cout << "Copy what is in " << cluster << "/server-" << id << " to "
-            << Address::parse(addresses[id - 1])->host << ":/var/lib/aheadfs.\n";
+  std::cout << "Copy " << cluster << "/server-" << id << " to "
+            << Address::parse(addresses[id - 1])->host << ".\n";
 }
 
 Status init(const Arguments& arguments) {

@@ -13,6 +13,7 @@ std::vector<Command> transfer_commands();
 std::vector<Command> office_commands();
 std::vector<Command> doctor_commands();
 std::vector<Command> quota_commands();
+std::vector<Command> setup_commands();
 std::vector<Command> share_commands();
 std::vector<Command> snapshot_commands();
 std::vector<Command> user_commands();

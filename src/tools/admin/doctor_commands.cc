@@ -15,6 +15,7 @@
 #include "run/supervisor/start/kernel_needs.h"
 #include "tools/admin/commands.h"
 #include "tools/admin/probe.h"
+#include "tools/admin/status_text.h"
 #include "wire/local/daemon_socket.h"
 #include "wire/net/congestion.h"
 #include "wire/trust/identity.h"
@@ -206,11 +207,37 @@ std::string remedy_for_settings(const Error& error) {
   return "An administrator's `ahead user add` makes the folder for ~/.config/ahead.";
 }
 
+// Its users have no settings or credentials of their own, and need no FUSE.
+std::optional<MountEntry> find_shared_hosts_mount() {
+  std::error_code ignored;
+  if (const auto here = find_mount(stdfs::current_path(ignored)); here && here->is_shared)
+    return *here;
+  const auto mounts = list_mounts();
+  if (!mounts) return std::nullopt;
+  const auto found = std::ranges::find_if(*mounts, &MountEntry::is_shared);
+  return found == mounts->end() ? std::nullopt : std::optional(*found);
+}
+
+void check_shared_host(Findings& findings, const MountEntry& mount) {
+  const Result<ClientStatus> status = ask_status(mount);
+  const std::string trouble = status ? status->trouble : status.error().message;
+  if (trouble.empty())
+    return findings.fine("client", "this is a shared host, which serves you at " + mount.point);
+  findings.fault("client", "this is a shared host, but " + trouble,
+                 "Tell an administrator, who can run `journalctl -u ahead-host`.");
+}
+
 Status doctor(const Arguments& arguments) {
   Findings findings;
   check_kernel(findings);
-  check_fuse(findings);
   const auto config = client::ClientConfig::load(arguments.text("--config"));
+  const bool has_none = !config && config.error().code == ENOENT &&
+                        arguments.text("--config") == client::ClientConfig::kUsualFile;
+  if (const auto shared = has_none ? find_shared_hosts_mount() : std::nullopt) {
+    check_shared_host(findings, *shared);
+    return findings.verdict();
+  }
+  check_fuse(findings);
   if (!config) {
     findings.fault("settings", config.error().message, remedy_for_settings(config.error()));
     return findings.verdict();

@@ -36,6 +36,7 @@ int main(int argc, char** argv) {
   program.add(transfer_commands());
   program.add(client_commands());
   program.add(office_commands());
+  program.add(setup_commands());
   program.add(doctor_commands());
   program.add(cluster_commands());
   program.add(volume_commands());

@@ -113,8 +113,8 @@ Status issue(const Arguments& arguments, const Grant& grant) {
   }
   std::cout << "The folder " << out << " lets its holder act as " << name << " (" << grant.format()
             << "). Give it to "
-            << (grant.host ? "root on that machine alone, as /etc/aheadfs/host.\n"
-                           : "them alone, as ~/.config/ahead.\n");
+            << (grant.host ? "root on that machine alone, for `ahead setup`.\n"
+                           : "them alone, for `ahead setup`.\n");
   warn_of_other_identities(*issued, revoked, name, grant);
   return {};
 }

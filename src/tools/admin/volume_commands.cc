@@ -1,5 +1,6 @@
 // `ahead volume ...`, and the draining of a group. Each can be interrupted and run again.
 #include <dirent.h>
+#include <grp.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -39,6 +40,26 @@ GroupId emptiest_group(const VolumeTable& table, GroupId shunned = 0) {
   return best.second;
 }
 
+Result<Identity> parse_owner(const std::string& text) {
+  const size_t colon = text.find(':');
+  if (colon == std::string::npos) return Error{EINVAL, "--owner must be USER:GROUP"};
+  std::string user = text.substr(0, colon), group = text.substr(colon + 1);
+  const auto is_name = [](const std::string& word) {
+    return word.find_first_not_of("0123456789:") != std::string::npos;
+  };
+  if (is_name(user)) {
+    const auto known = look_up_identity(user);
+    AHEAD_TRY(known);
+    user = concat(known->uid);
+  }
+  if (is_name(group)) {
+    const struct group* const known = ::getgrnam(group.c_str());
+    if (!known) return Error{ENOENT, "this machine knows no group " + group};
+    group = concat(known->gr_gid);
+  }
+  return parse_identity(user + ":" + group);
+}
+
 Result<Inode> new_root(const Arguments& arguments) {
   const bool is_lab = ::access((arguments.text("DIR") + "/lab.toml").c_str(), F_OK) == 0;
   const std::string text = arguments.has("--mode") ? arguments.text("--mode")
@@ -49,7 +70,7 @@ Result<Inode> new_root(const Arguments& arguments) {
   if (error != std::errc() || *end || mode > 07777) {
     return Error{EINVAL, "--mode must be octal, such as 2770"};
   }
-  const auto owner = arguments.has("--owner") ? parse_identity(arguments.text("--owner"))
+  const auto owner = arguments.has("--owner") ? parse_owner(arguments.text("--owner"))
                      : is_lab                 ? own_identity()
                                               : Result(Identity{});
   AHEAD_TRY(owner);
@@ -540,7 +561,8 @@ std::vector<Command> volume_commands() {
        {folder,
         path,
         {"--group G", "The group of servers to hold it; by default, the one with the fewest"},
-        {"--owner IDS", "Of its root, as UID:GID; by default root, or in a lab you"},
+        {"--owner IDS",
+         "Of its root, as USER:GROUP, by name or number; by default root, or in a lab you"},
         {"--mode MODE", "Of its root, in octal; by default 755, or in a lab 777"},
         // Off, since it gives files up for good. Give it to use the path again when the volume is
         // in no backup. There is no gain to measure. See

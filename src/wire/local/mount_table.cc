@@ -54,6 +54,7 @@ Result<std::vector<MountEntry>> list_mounts_and_parts() {
                       unescaped(fields[3]), fields[5].starts_with("ro"),
                       fields[5].find(",nosymfollow") == std::string_view::npos});
     mounts.back().are_all_read_only = after.starts_with("ro,");
+    mounts.back().is_shared = after.find(",allow_other") != std::string_view::npos;
     ids.push_back(fields[0]);
   }
   for (size_t i = 0; i < mounts.size(); i++) {

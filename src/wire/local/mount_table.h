@@ -22,6 +22,7 @@ struct MountEntry {
   bool follows_links = true;       // false with the option nosymfollow
   std::string inner_mount;         // where something else is mounted inside it, if anywhere
   bool are_all_read_only = false;  // every mount of this client is
+  bool is_shared = false;          // it is a shared host's
 };
 
 // Every AheadFS mount that this process sees, oldest first.

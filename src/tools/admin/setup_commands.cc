@@ -1,0 +1,151 @@
+// `ahead setup`: puts a folder that the administrator has made in its place on this machine.
+#include <pwd.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <iostream>
+
+#include "base/durable.h"
+#include "base/fd.h"
+#include "base/log.h"
+#include "base/program.h"
+#include "server/cluster/peers/config.h"
+#include "tools/admin/commands.h"
+#include "wire/trust/credentials.h"
+
+namespace ahead::tools {
+namespace {
+
+// As the package's services and scripts have them.
+constexpr char kServersAccount[] = "aheadfs", kServersPlace[] = "/var/lib/aheadfs";
+
+bool exists(const std::string& path) { return ::access(path.c_str(), F_OK) == 0; }
+
+std::string found_file_in(const std::string& folder) {
+  return concat(folder, "/data/", server::cluster::kFoundFile);
+}
+
+Status check_has_no_data(const std::string& folder) {
+  const auto names = list_folder(folder + "/data");
+  if (!names) return names.error().code == ENOENT ? Status() : names.error();
+  for (const std::string& name : *names) {
+    if (name != server::cluster::kFoundFile && name != "lost+found" && !name.ends_with(".new"))
+      return Error{EEXIST, folder + "/data has been used by a server, so nothing was changed"};
+  }
+  return {};
+}
+
+// All that `ahead cluster init`, `user add` or `host add` writes for one machine.
+struct Kit {
+  static Result<Kit> read(const std::string& folder) {
+    if (exists(folder + "/authority"))
+      return Error{EINVAL, folder + " is the whole cluster's folder: name a server's, inside it"};
+    Kit kit{.founds = exists(found_file_in(folder))};
+    AHEAD_TRY(assign(kit.credentials, Credentials::load(folder + "/credentials")));
+    AHEAD_TRY(assign(kit.holder, kit.credentials.holder()));
+    AHEAD_TRY(assign(kit.settings, read_file(kit.settings_in(folder))));
+    AHEAD_TRY(check_has_no_data(folder));
+    return kit;
+  }
+
+  std::string settings_in(const std::string& folder) const {
+    return folder + (holder.is_server() ? "/server.toml" : "/client.toml");
+  }
+
+  // The settings come last, and so show that an earlier run has finished.
+  Status put_in(const std::string& place) const {
+    if (exists(settings_in(place))) {
+      const auto present = Credentials::load(place + "/credentials");
+      if (present && present->certificate == credentials.certificate) return {};
+      return Error{EEXIST, place + " is set up with other credentials, and was left as it is"};
+    }
+    AHEAD_TRY(check_has_no_data(place));
+    AHEAD_TRY(make_folder(place));
+    AHEAD_TRY(credentials.save(place + "/credentials"));
+    if (holder.is_server()) AHEAD_TRY(make_folder(place + "/data"));
+    if (founds) AHEAD_TRY(replace_file(found_file_in(place), ""));
+    return replace_file(settings_in(place), settings);
+  }
+
+  Credentials credentials;
+  Principal holder;
+  std::string settings;
+  bool founds = false;
+};
+
+Status run_program(std::vector<std::string> words) {
+  const std::vector<char*> argv = pointers_to(words);
+  pid_t child = 0;
+  int status = -1;
+  if (::posix_spawnp(&child, argv[0], nullptr, nullptr, argv.data(), environ) == 0)
+    ::waitpid(child, &status, 0);
+  if (status == 0) return {};
+  std::string line;
+  for (const std::string& word : words) line += line.empty() ? word : " " + word;
+  return Error{EIO, "`" + line + "` failed"};
+}
+
+Status start_service(const Kit& kit, const std::string& place, std::vector<std::string> command) {
+  if (const Status started = run_program(std::move(command)); !started) {
+    return Error{
+        EIO, concat(place, " is ready, but ", started.error().message,
+                    ". Without systemd, run `ahead ", kit.holder.is_server() ? "server" : "client",
+                    " --config ", kit.settings_in(place), "` as its owner")};
+  }
+  std::cout << kit.holder.name << " is set up in " << place << ", and its service has started.\n";
+  return {};
+}
+
+Status set_up_server(const Kit& kit) {
+  const passwd* const account = ::getpwnam(kServersAccount);
+  if (!account)
+    return Error{ENOENT, concat("there is no user ", kServersAccount, ": install the package")};
+  AHEAD_TRY(make_folder(kServersPlace));
+  // A disk that has just been mounted there is root's.
+  if (::chown(kServersPlace, account->pw_uid, account->pw_gid) != 0 ||
+      ::setegid(account->pw_gid) != 0 || ::seteuid(account->pw_uid) != 0)
+    return system_error(kServersPlace);
+  AHEAD_TRY(kit.put_in(kServersPlace));
+  if (::seteuid(0) != 0 || ::setegid(::getgid()) != 0) return system_error("becoming root again");
+  return start_service(kit, kServersPlace, {"systemctl", "enable", "--now", "ahead-server"});
+}
+
+Status set_up_host(const Kit& kit) {
+  const std::string place = "/etc/aheadfs/host";
+  AHEAD_TRY(kit.put_in(place));
+  return start_service(kit, place, {"systemctl", "enable", "--now", "ahead-host"});
+}
+
+Status set_up_user(const Kit& kit) {
+  if (kit.holder.backs_up)
+    return Error{EINVAL, "a backup's credentials need no setting up: give them to `ahead backup`"};
+  if (::geteuid() == 0 && !kit.holder.user.is_root())
+    return Error{EPERM, "this folder is " + kit.holder.name + "'s: run this as that user"};
+  const char* const home = std::getenv("HOME");
+  if (!home || *home != '/') return Error{EINVAL, "$HOME is not set"};
+  const std::string place = concat(home, "/.config/ahead");
+  AHEAD_TRY(kit.put_in(place));
+  if (const Status lingers = run_program({"loginctl", "enable-linger"}); !lingers)
+    std::cerr << lingers.error().message << ", so your mount and jobs end when you log out.\n";
+  return start_service(kit, place, {"systemctl", "--user", "enable", "--now", "ahead-client"});
+}
+
+Status set_up(const Arguments& arguments) {
+  const Result<Kit> kit = Kit::read(arguments.text("FOLDER"));
+  AHEAD_TRY(kit);
+  if (!kit->holder.is_server() && !kit->holder.host) return set_up_user(*kit);
+  if (::geteuid() != 0) return Error{EPERM, "only root can set up a server or a shared host"};
+  return kit->holder.is_server() ? set_up_server(*kit) : set_up_host(*kit);
+}
+
+}  // namespace
+
+std::vector<Command> setup_commands() {
+  return {{"setup",
+           "Copy a server's, a shared host's or your own folder into place, and start its service",
+           {{"FOLDER", "As `ahead cluster init`, `cluster add`, `host add` or `user add` made it"}},
+           set_up}};
+}
+
+}  // namespace ahead::tools
