@@ -214,3 +214,15 @@ def test_a_user_can_measure_the_folder_that_holds_a_running_jobs_tmpdir(lab, cen
     measure = alice.plain(f"du {job.read_line()}", status=None)
     job.tell(), job.finish()
     assert measure.errors == ""
+
+
+def test_a_restart_never_closes_a_users_cache_to_the_jobs_that_are_reading_it(lab, centre):
+    host = lab.shared_host("farm")
+    alice = Login(host, ALICE)
+    watcher = alice.start(f"""cd /; echo; until [ -e {lab.scratch}/done ]; do
+        [ -x {host.folder}/state/users/{ALICE}/cache ] || exit 1; done""")
+    watcher.read_line()
+    for _ in range(5):
+        host.daemon("stop"), host.daemon("start"), alice.plain("ls")
+    (lab.scratch / "done").touch()
+    watcher.finish()

@@ -57,12 +57,14 @@ std::optional<Snapshot> parse_snapshot(std::string_view file) {
 }  // namespace
 
 Result<std::unique_ptr<Cache>> Cache::open(const std::string& folder, uint64_t capacity,
-                                           uint64_t index_bytes) {
+                                           uint64_t index_bytes, std::optional<uid_t> reader) {
   AHEAD_TRY(open_private_folder(folder));
-  if (chmod(folder.c_str(), 0700) < 0) return system_error(folder);
+  if (!reader && chmod(folder.c_str(), 0700) < 0) return system_error(folder);
   auto index = Index::create(index_bytes);
   AHEAD_TRY(index);
-  return std::unique_ptr<Cache>(new Cache(folder, capacity, std::move(*index)));
+  std::unique_ptr<Cache> cache(new Cache(folder, capacity, std::move(*index)));
+  if (reader) AHEAD_TRY(cache->segments_.admit_reader(*reader));
+  return cache;
 }
 
 Cache::Cache(const std::string& folder, uint64_t capacity, std::unique_ptr<Index> index)

@@ -12,9 +12,11 @@ namespace ahead::client {
 
 class Cache {
  public:
-  // Empty until restore(). `capacity` bounds the content on disk.
+  // Empty until restore(). `capacity` bounds the content on disk. `reader` is one other user whose
+  // jobs may read the content, as on a shared host. They may be running already.
   static Result<std::unique_ptr<Cache>> open(const std::string& folder, uint64_t capacity,
-                                             uint64_t index_bytes = kMaxIndexLiveBytes);
+                                             uint64_t index_bytes = kMaxIndexLiveBytes,
+                                             std::optional<uid_t> reader = {});
 
   // Which points of each volume's history the saved cache was filled from. Whoever restores it must
   // ask the servers whether they still have those, before any of it is used.
@@ -25,8 +27,6 @@ class Cache {
   // once, before any other use.
   void restore(std::string owner);
   void set_owner(std::string owner) { owner_ = std::move(owner); }
-  // Lets one other user's jobs read the content, as on a shared host.
-  Status admit_reader(uid_t reader) { return segments_.admit_reader(reader); }
 
   // Gives the segments' folder a second name, which only this run has, and takes away those of
   // earlier runs. Numbers come round again after a restart, and a job that was suspended meanwhile

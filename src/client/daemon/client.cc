@@ -437,10 +437,11 @@ Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
     return Error{EBUSY, "another client is using " + config.folder};
   }
   AHEAD_TRY((*tls)->keep_retired_servers_in(std::filesystem::absolute(config.folder)));
-  auto cache = Cache::open(std::filesystem::absolute(config.folder) / "cache", config.cache_bytes);
+  auto cache = Cache::open(std::filesystem::absolute(config.folder) / "cache", config.cache_bytes,
+                           kMaxIndexLiveBytes,
+                           config.guest ? std::optional(config.guest->uid) : std::nullopt);
   AHEAD_TRY(cache);
   AHEAD_TRY((*cache)->name_this_run());
-  if (config.guest) AHEAD_TRY((*cache)->admit_reader(config.guest->uid));
   auto daemon = std::make_unique<Daemon>(config, std::move(*folder), *tls, std::move(*cache));
   AHEAD_TRY(daemon->connect());
   return std::unique_ptr<Client>(std::move(daemon));
