@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import Job, ahead, eventually, local
+from test_shared_host_kernel import session
 
 ALICE, PROJECT, MANY = 4101, 7000, 100
 BASE = "dc=example,dc=com"
@@ -114,3 +115,13 @@ def test_a_volume_that_is_first_used_while_the_directory_is_down_is_waited_for(l
     eventually(lambda: "was cut off" in lab.logs()["server-2"])
     os.kill(directory.slapd.process.pid, signal.SIGCONT)
     assert reader.finish().output == "compiler\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
+def test_a_user_of_a_shared_host_can_give_her_files_and_folders_to_groups_that_her_login_lacks(lab, directory):
+    """As `cp -a` and `tar` do. The kernel's own checks would refuse the last of these without asking."""
+    lab.client("centre", user="0:0").plain("mkdir -m 777 desk")
+    alice = session(lab.shared_host("farm"), ALICE)
+    alice("os.chdir('desk'), os.mkdir('folder'), (file := os.open('file', os.O_CREAT)), (folder := os.open('folder', 0))")
+    assert [alice(f"os.chown({which}, -1, {PROJECT - 1}), os.chown({which}, -1, {PROJECT - 2}), os.stat({which}).st_gid")
+            for which in ["'file'", "'folder'", "file", "folder"]] == [f"(None, None, {PROJECT - 2})"] * 4
