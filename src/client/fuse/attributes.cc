@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "client/fuse/kernel_checks.h"
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
 
@@ -78,21 +77,6 @@ void reply_attributes(Request& request, fuse_ino_t node, const struct stat& stat
 }
 
 Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
-  if (request.mount.host && !file && node != kByInodeNode) {
-    if (!is_stat(request)) {
-      const Result<Inode> inode = request.mount.share.inode(ino_of(node));
-      AHEAD_TRY(inode);
-      const std::optional<SystemCall> call = Caller(request.thread).system_call();
-      if (call && call->watches && !request.mount.share.user().may(R_OK, *inode))
-        return Error{EACCES};
-      auto open = status_of(request, *inode);
-      AHEAD_TRY(open);
-      withhold_growth(request.mount, node, *open);
-      open_to_kernel(request, *open);
-      return reply_attributes(request, node, *open), Status();
-    }
-    fuse_lowlevel_notify_inval_inode(request.mount.session, node, -1, 0);
-  }
   // The sequencer may yet give an unsaved write a later time, so `stat` waits for it, as on NFS.
   // The kernel names a file when it asks only on behalf of a read or a seek.
   if (!file && node != kByInodeNode) request.mount.handles.drain(ino_of(node));

@@ -45,7 +45,7 @@ fuse_session* new_session(MountState& state, const std::string& source, bool is_
                           bool is_read_only) {
   const std::string_view type = kMountType;
   std::string options =
-      concat("-onoatime,", is_shared ? "allow_other,default_permissions," : "", is_read_only ? "ro," : "",
+      concat("-onoatime,", is_shared ? "allow_other," : "", is_read_only ? "ro," : "",
              "subtype=", type.substr(type.find('.') + 1), ",fsname=");
   for (const char c : source)
     options += c == ',' || c == '\\' ? std::string{'\\', c} : std::string{c};

@@ -1,7 +1,6 @@
 #include <charconv>
 #include <cstdio>
 
-#include "client/fuse/kernel_checks.h"
 #include "client/fuse/operations.h"
 #include "client/fuse/shared_host.h"
 #include "wire/local/watch_probe.h"
@@ -292,7 +291,6 @@ Result<fuse_entry_param> entry_of(Request& request, fuse_ino_t folder, const cha
   AHEAD_TRY(snapshot_id);
   const fuse_ino_t number = number_of(*node, *snapshot_id);
   withhold_growth(request.mount, number, *status);
-  open_to_kernel(request, *status);
   return fuse_entry_param{.ino = number, .attr = *status};
 }
 

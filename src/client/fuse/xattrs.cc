@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "client/fuse/kernel_checks.h"
 #include "client/fuse/operations.h"
 #include "fs/foreign_xattrs.h"
 
@@ -42,11 +41,6 @@ Status get_list(Request& request, Ino ino, ListKind kind, size_t room) {
 Status get_one(Request& request, fuse_ino_t node, const char* name, size_t room) {
   if (const auto kind = list_kind_of(name); kind && node != kByInodeNode)
     return get_list(request, ino_of(node), *kind, room);
-  // It asks for security.capability before it judges the fchown of anything but a folder.
-  if (const auto group = request.mount.host ? wanted_group(request) : std::nullopt) {
-    group_for_own_look_up = *group;
-    std::ignore = request.mount.self_access.look_up(ino_of(node));
-  }
   // The kernel asks for security.capability before each write.
   if (!is_stored(name)) return Error{error_for_foreign_xattr(name)};
   const Result<Inode> inode = request.walk().confirmed(ino_of(node));
