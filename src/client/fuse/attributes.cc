@@ -6,9 +6,6 @@
 #include "wire/protocol/space.h"
 
 namespace ahead::client::mount {
-
-void retire_common_nodes(MountState& mount);
-
 namespace {
 
 Time to_time(const timespec& time) {
@@ -211,7 +208,6 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
     } else {
       request.mount.handles.drain(ino);
       AHEAD_TRY(share.change_access(change, [&] { return request.change({change}); }));
-      if (request.mount.host && change.has(Mutation::kSetMode)) retire_common_nodes(request.mount);
     }
   }
   const Result<Inode> inode = share.inode(ino);

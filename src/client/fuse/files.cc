@@ -149,7 +149,7 @@ Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
   // The kernel would let such a descriptor store to pages that other users read, for ever.
   if (const Node through = node_at(node); request.mount.host && MountState::can_map_direct_files &&
                                           (file->flags & O_ACCMODE) == O_RDWR &&
-                                          through != own_node(request.mount, through.ino)) {
+                                          through.user != request.mount.number) {
     if (!request.walk().call() || !request.walk().may_be_last())
       return request.walk().start_again();
     return Error{through.program ? ETXTBSY : EACCES};

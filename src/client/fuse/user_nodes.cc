@@ -64,24 +64,7 @@ bool Programs::retire(const Node& node) {
   return true;
 }
 
-namespace {
-std::mutex retired_mutex;
-std::set<Ino> retired_files;
-}  // namespace
-
-// A trial's shortcut: any change of mode counts as shutting somebody out of every open file.
-void retire_common_nodes(MountState& mount) {
-  for (MountState* user : mount.all_users()) {
-    for (const auto& open : user->handles.open_inodes()) {
-      std::ignore = user->self_access.drop_pages(open->ino());
-      const std::lock_guard lock(retired_mutex);
-      retired_files.insert(open->ino());
-    }
-  }
-}
-
 Node own_node(const MountState& mount, Ino file) {
-  if (const std::lock_guard lock(retired_mutex); !retired_files.contains(file)) return {file};
   return {.ino = file, .user = mount.host ? std::optional(mount.number) : std::nullopt};
 }
 
