@@ -67,6 +67,7 @@ three entries below are the place to start.
 |---|---|
 | [client-cache](client-cache.md) | How can thousands of short processes read one cache without a lock? |
 | [client-prefetch](client-prefetch.md) | How is a cold cache filled without downloading the whole share? |
+| [followers-zeros](followers-zeros.md) | Why did the follower of a log read zeros on Linux 6.1? |
 | [page-keeper](page-keeper.md) | How do a rename, a job and `sendfile` come to agree with the kernel's pages? |
 | [write-spool](write-spool.md) | How does a plain `sync` keep writes that the servers do not have yet, and what can the mount not wait for? |
 | [client-link](client-link.md) | How does a client tell a dead sequencer from a slow link? |

@@ -37,7 +37,7 @@ The failures:
 
 | Kernel | Tests | Cause |
 |---|---|---|
-| Both | Two cases of `test_a_follower_reads_no_zeros_while_another_program_looks_at_the_log`, run apart on 6.1 | **An open bug**: see below |
+| Both | Two cases of `test_a_follower_reads_no_zeros_while_another_program_looks_at_the_log`, run apart on 6.1 | A bug: see below, and [its causes](followers-zeros.md) |
 | 6.1 | `mapping in $TMPDIR` of `test_uncommon_looks.py`, which read an old byte, and one of `test_guarded_tmpdir.py`, whose outsider was never seen waiting | Not known. Each failed once, and passed once on newer code |
 | 6.1 | The large folder of `test_mount.py`, and the racing clients of `test_mount_sharing.py` | Probably time: the run was stopped before it printed why, and run by themselves they passed in 148 and 167 s |
 | 6.1 | Five tests | They reached the 100 s |

@@ -6,7 +6,6 @@ import time
 
 import pytest
 from harness import PYTHON, eventually
-from harness.lab import KERNEL
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -91,7 +90,7 @@ def test_a_log_can_be_read_while_a_colleague_appends_to_it(lab, way):
 
 
 @pytest.mark.parametrize("look", ["os.stat('log')", "os.close(os.open('log', os.O_RDONLY))", "os.lseek(log, 0, os.SEEK_END)"])
-@pytest.mark.parametrize("writer", ["near", pytest.param("far", marks=[pytest.mark.known_bug("pages2", race=True)] * (KERNEL < (6, 6)))])
+@pytest.mark.parametrize("writer", ["near", "far"])
 def test_a_follower_reads_no_zeros_while_another_program_looks_at_the_log(lab, look, writer):
     clients = {name: lab.client(name) for name in ("near", "far")}
     clients["near"].plain("touch log")

@@ -35,11 +35,13 @@ bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
   if (!open.kernel_size.is_growth(size)) return false;
   // This fails only once the mount has gone.
   std::ignore = mount.self_access.drop_pages(open.ino());
+  open.followers.await(size, mount.session);
+  const auto turn = open.kernel_size.turn_to_grow();
   open.kernel_size.allow(size);
   const uint64_t pending = mount.pending_sizes.least_of(open.ino());
   // Each write that ends meanwhile makes the kernel ignore the reply, so that must come quickly.
   for (int tries = 0; tries < kTries; tries++) {
-    const Result<uint64_t> taken = mount.self_access.look_up_at_once(open.ino());
+    const Result<uint64_t> taken = mount.self_access.look_up(open.ino(), SelfAccess::kToGrow);
     if (!taken) break;
     if (*taken < std::min(size, open.kernel_size.allowed())) continue;
     mount.handles.note_size_taken(open.ino(), *taken);
@@ -85,6 +87,7 @@ Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
     const Result<Inode> inode = inode_to_show(request, ino_of(node));
     AHEAD_TRY(inode);
     const auto open = inode->is_file() ? request.mount.handles.open_inode(inode->ino) : nullptr;
+    if (open && file) open->followers.note_reader(request.thread);
     if (open && !request.is_self_access())
       drop_old_pages(request.mount, *open, inode->content_version);
     const uint64_t rises = open ? open->kernel_size.rises() : 0;
@@ -280,6 +283,9 @@ void withhold_growth(MountState& mount, fuse_ino_t number, struct stat& status) 
   if (const auto open = mount.handles.open_inode(node.ino)) {
     status.st_size = static_cast<off_t>(open->kernel_size.limit(status.st_size));
     mount.handles.note_size_given(node.ino, status.st_size);
+    // The kernel may not have that much yet. This has it ignore the attributes in the reply.
+    if (open->kernel_size.is_growth(status.st_size))
+      fuse_lowlevel_notify_inval_inode(mount.session, number, -1, 0);
   }
 }
 

@@ -86,7 +86,7 @@ Status Echoes::removed_name(const Folder& folder, const std::string& name, bool 
     victim.attr.st_ino = static_cast<ino_t>(ended);
     // The kernel tells of an inode's end only once it has no entry left, and drops those that fail.
     std::ignore = mount_.self_access.look_up(ended);
-    std::ignore = mount_.self_access.look_up_at_once(ended);
+    std::ignore = mount_.self_access.look_up(ended, SelfAccess::kAtOnce);
     std::ignore = mount_.self_access.look_up(concat("/", kByInodeFolder, "/", victim.attr.st_ino));
   }
   return play(folder, {{name, victim}}, [&](int at) {

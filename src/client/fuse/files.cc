@@ -231,6 +231,8 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
   }
   if (*length < size && file->lock_owner == 0)
     (*handle)->inode->size_floor.note_given(offset + *length);
+  if (fill) (*handle)->inode->followers.note_reader(request.thread);
+  if (fill && *length < size) (*handle)->inode->followers.note_padding(offset + *length);
   request.reply(fuse_reply_buf, buffer.get(), *length);
   return {};
 }
@@ -386,6 +388,15 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
   return taken;
 }
 
+// Before the answer to a write that ends there.
+void allow_size(const Handle& handle, uint64_t end, fuse_session* session) {
+  KernelSize& size = handle.inode->kernel_size;
+  handle.inode->followers.await(end, session);
+  if (!handle.direct) return;
+  const auto turn = end > size.allowed() ? size.turn_to_grow() : std::unique_lock<std::mutex>();
+  size.allow(end);
+}
+
 Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t size, off_t offset,
                    fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
@@ -422,7 +433,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   }
   if (taken && !receipt.note_answer()) taken = save(**handle);
   // Only now has the page gone that a follower of the file has read, with its padding of zeros.
-  if (taken && (*handle)->direct) inode.kernel_size.allow(offset + size);
+  if (taken && !file->writepage) allow_size(**handle, offset + size, first.session);
   if (taken && !file->writepage && is_on_own_node(mount, **handle) && (file->flags & O_APPEND) &&
       request.set_interruptible(Interruptible::no))
     inode.size_floor.note_write((*handle)->id, offset + size);

@@ -4,6 +4,11 @@
 // the page afterwards, and a reader in between gets the zeros. So the pages are dropped before it
 // hears of growth, and a reply that cannot wait for that gives the old size. That must never be
 // less than the kernel has heard already, or it would cut off mappings with their stores.
+//
+// A thread that is given a larger size by a look-up or a `stat` also zeroes the cached bytes beyond
+// it, under no lock and whenever it next runs. By then a log may have grown again, and its follower
+// would read zeros for the new line. So growth comes only from a write's own answer, or from one of
+// the daemon's look-ups, and nothing more is allowed until that has returned.
 #pragma once
 
 #include <algorithm>
@@ -38,6 +43,8 @@ class KernelSize {
     const std::lock_guard lock(mutex_);
     return allowed_;
   }
+  // For allowing growth. Its holder may wait for pages to be read or written, so those must not.
+  std::unique_lock<std::mutex> turn_to_grow() { return std::unique_lock(growing_); }
   // The kernel may hear of this size.
   void allow(uint64_t size) {
     const std::lock_guard lock(mutex_);
@@ -67,6 +74,7 @@ class KernelSize {
     rises_++;
   }
 
+  std::mutex growing_;  // taken before the next
   std::mutex mutex_;
   bool is_read_ = false;
   uint64_t allowed_ = 0, known_ = 0;

@@ -89,14 +89,16 @@ bool is_removed_and_closed(Request& request, const Inode& inode) {
 }
 
 // The size leaves out nothing that the kernel has heard of.
-Status look_up_at_once(Request& request, Ino ino) {
+Status look_up_at_once(Request& request, std::string_view name) {
   MountState& mount = request.mount;
+  const Ino ino{strtoull(&name[name.rfind('-') + 1], nullptr, 10)};
   const auto open = mount.handles.open_inode(ino);
   std::optional<Inode> inode = open ? open->rough_attributes() : std::nullopt;
   if (!inode) return Error{ENOENT};
   inode->size = std::min(inode->size, open->kernel_size.allowed());
   mount.handles.note_size_given(ino, inode->size);
-  const fuse_entry_param entry{.ino = number_of(own_node(mount, ino)), .attr = to_stat(*inode, 0)};
+  fuse_entry_param entry{.ino = number_of(own_node(mount, ino)), .attr = to_stat(*inode, 0)};
+  if (!name.starts_with(SelfAccess::kToGrow)) withhold_growth(mount, entry.ino, entry.attr);
   request.reply(fuse_reply_entry, &entry);
   return {};
 }
@@ -104,7 +106,7 @@ Status look_up_at_once(Request& request, Ino ino) {
 Status look_up_by_number(Request& request, const char* name) {
   if (request.mount.host && strcmp(name, kWatchProbe) == 0) return Error{EOPNOTSUPP};
   if (request.is_self_access() && std::string_view(name).starts_with(SelfAccess::kAtOnce))
-    return look_up_at_once(request, Ino{strtoull(name + SelfAccess::kAtOnce.size(), nullptr, 10)});
+    return look_up_at_once(request, name);
   uint64_t number = 0;
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
   // Others' look-ups in this folder can have to wait for this one.

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "client/fuse/dentry_tracker.h"
+#include "client/fuse/followers.h"
 #include "client/fuse/kept_lock.h"
 #include "client/fuse/kernel_size.h"
 #include "client/fuse/share.h"
@@ -173,6 +174,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   pid_t process_of(uint64_t owner);
 
   KernelSize kernel_size;
+  Followers followers;
   PossibleSizes possible_sizes;
   SizeFloor size_floor;
   std::atomic<Version> size_told_at = UINT64_MAX;  // the content's, at the latest lock

@@ -97,15 +97,9 @@ Result<Ino> SelfAccess::look_up(const std::string& path) {
   return found->ino;
 }
 
-Result<uint64_t> SelfAccess::look_up(Ino file) {
+Result<uint64_t> SelfAccess::look_up(Ino file, std::string_view prefix) {
   std::optional<KernelInode> found;
-  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file))).has_value(); }));
-  return found->size;
-}
-
-Result<uint64_t> SelfAccess::look_up_at_once(Ino file) {
-  std::optional<KernelInode> found;
-  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file, kAtOnce))).has_value(); }));
+  AHEAD_TRY(visit([&] { return (found = kernel_inode(path_of(file, prefix))).has_value(); }));
   return found->size;
 }
 

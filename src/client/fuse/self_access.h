@@ -52,19 +52,18 @@ class SelfAccess {
   // Walks the path, which starts with a slash at the share's root. The cache answers.
   Result<Ino> look_up(const std::string& path);
   // Returns the size that the kernel then has.
-  Result<uint64_t> look_up(Ino file);
-  // Mapped ones too. `prefix` may be kAtOnce.
+  Result<uint64_t> look_up(Ino file, std::string_view prefix = {});
+  // Mapped ones too.
   Status drop_pages(Ino file, std::string_view prefix = {});
   // From Linux 5.16 on. Before, a close takes the file's lock, which lseek holds during a GETATTR.
   static inline std::atomic<bool> can_skip_flush = false;
   // Has the kernel send a REMOVEXATTR. It holds the file's lock meanwhile, as it does throughout a
   // write(), so that request never comes between the parts of one. False if it was not sent.
   bool ask_between_writes(Ino file);
-  // As look_up(), for an open file. It waits for no unsaved write.
-  Result<uint64_t> look_up_at_once(Ino file);
-  // Those two look the file up by this and its number.
-  static constexpr std::string_view kAtOnce = "at-once-";
-  // Opens it likewise, for reading. The descriptor can be used only in the calls below. One that
+  // Prefixes to the number of an open file. Its look-up then waits for no unsaved write, and with
+  // the second it may tell the kernel of growth: see KernelSize.
+  static constexpr std::string_view kAtOnce = "at-once-", kToGrow = "at-once-to-grow-";
+  // Opens it at once, for reading. The descriptor can be used only in the calls below. One that
   // `is_kept` gives EMFILE before the table is full, so that there is always room for brief ones.
   std::shared_future<Result<int>> open_later(Ino file, int flags, bool is_kept);
   void close_later(std::shared_future<Result<int>> descriptor);

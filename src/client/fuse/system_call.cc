@@ -177,9 +177,31 @@ bool used_syscall_instruction(pid_t thread, const std::string& registers) {
 
 constexpr uint64_t bit(int signal) { return uint64_t{1} << (signal - 1); }
 
-uint64_t signal_set(const std::string& status, const char* key) {
+uint64_t number_after(const std::string& status, const char* key, int base) {
   const size_t at = status.find(key);
-  return at == std::string::npos ? 0 : strtoull(&status[at + strlen(key)], nullptr, 16);
+  return at == std::string::npos ? 0 : strtoull(&status[at + strlen(key)], nullptr, base);
+}
+
+uint64_t signal_set(const std::string& status, const char* key) {
+  return number_after(status, key, 16);
+}
+
+// A thread seems to run while its virtual machine has lost the processor. Only the clock's ticks in
+// the program's own code show that it has got anywhere.
+struct Progress {
+  uint64_t sleeps = 0;
+  std::chrono::nanoseconds run{};
+  std::chrono::nanoseconds in_program{};  // of its whole process
+};
+
+Progress progress_in(const std::string& status, const std::string& schedstat) {
+  constexpr clockid_t kUserTime = 1;  // the kernel's CPUCLOCK_VIRT
+  const auto process = static_cast<uint32_t>(number_after(status, "\nTgid:", 10));
+  timespec time{};
+  clock_gettime(static_cast<clockid_t>(~process << 3) | kUserTime, &time);
+  return {number_after(status, "\nvoluntary_ctxt_switches:", 10),
+          std::chrono::nanoseconds(std::strtoll(schedstat.c_str(), nullptr, 10)),
+          std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)};
 }
 
 // A process may end at any time.
@@ -432,7 +454,7 @@ bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up) {
   using namespace std::chrono_literals;
   if (thread == 0) return false;
   const std::string folder = "/proc/" + std::to_string(thread);
-  std::optional<std::chrono::nanoseconds> first;
+  std::optional<Progress> first;
   for (auto pause = 50us; !gives_up(); pause = std::min(2 * pause, 2000us)) {
     const auto times = read_file(folder + "/schedstat");
     // Not `stat`, which waits for an execve, and so perhaps for the mount.
@@ -440,9 +462,10 @@ bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up) {
     if (!status) return ::kill(thread, 0) != 0 && errno == ESRCH;
     if (status->find("\nState:\tR") == std::string::npos) return true;
     if (!times || times->starts_with("0 0 0")) return false;
-    const std::chrono::nanoseconds run(std::strtoll(times->c_str(), nullptr, 10));
-    if (!first) first = run;
-    if (run - *first > 1ms) return true;
+    const Progress now = progress_in(*status, *times);
+    if (!first) first = now;
+    if (now.sleeps != first->sleeps) return true;
+    if (now.run - first->run > (now.in_program != first->in_program ? 1ms : 1s)) return true;
     std::this_thread::sleep_for(pause);
   }
   return false;

@@ -139,7 +139,7 @@ uint64_t pending_signals(pid_t thread);
 bool ends_wait(uint64_t signals, bool may_stop);
 
 // For a thread that has been woken. Returns once it has had time to act on that: it sleeps again,
-// or has ended, or has run for a millisecond. False if that cannot be seen, or after `gives_up`.
+// or has ended, or is back in its program. False if that cannot be seen, or after `gives_up`.
 bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up);
 
 }  // namespace ahead::client::mount

@@ -1,0 +1,48 @@
+# A follower of a log read zeros
+
+Closes pages2.
+
+## The problem
+
+On Linux 6.1 and 5.10 under QEMU, a program that followed a log on the plain mount now and then [read NULs for the newest lines](older-kernels.md#runs-on-real-kernels). Two holes
+[had been closed](page-keeper.md#a-second-reading), and one run in six still failed. The test passed when we tried it again, so we read 6.1.197's source and found two races.
+Neither has to do with the kernel's age. Each needs a thread to stand still within a few instructions, as an emulated processor on a busy machine often does.
+
+| | In the kernel | What goes wrong |
+|---|---|---|
+| The reader's | `filemap_read` takes hold of the page, and then reads the file's size | In between, the daemon drops that page and lets the file grow. The reader still holds it, and copies its padding |
+| The looker's | `fuse_change_attributes` takes a larger size, and then, under no lock, zeroes the cached bytes beyond it | In between, the file grows again and its page is read. The new line is zeroed in the cache |
+
+## Showing them
+
+30,000 mappings beyond the file's end, which `truncate_pagecache` must go through, showed nothing on 7.3 or 6.1. What worked was a kernel module in the guest, with a `kretprobe` that spins for 400 ms:
+after one `filemap_get_pages` in four, or before and after one `truncate_pagecache` in twelve. One program appended for 20 s, two read the page, and one called `stat`.
+
+| Reads with zeros | Reader stalled; writer on that mount | ... on another client | Looker stalled; writer on that mount | ... on another client |
+|---|---|---|---|---|
+| Before | 13 and 6 | 15 and 14 | 0 | 1 |
+| With only the looker's fix | 50 | 51 | | |
+| With both | 0 | 0 | 0 | 0 |
+
+The earlier guess, and our own first, was the looker's race. The reader's is by far the easier to meet.
+
+## The fixes
+
+**The reader's.** Every read begins with a GETATTR, so the daemon knows which threads [follow](../src/client/fuse/followers.h) a file. If it has given out a padded page, growth now waits after the drop
+until each of them has slept or got back to its program. A reader never sleeps between the two steps.
+
+`await_turn_of` took a millisecond of running for that. But a guest counts the time in which its processor is stolen as the thread's. It now also wants a sleep, or a tick of the process's user time. That is exact for a
+process with one thread. With several, a sibling's tick counts too. A thread that stays busy in the kernel for a whole second is not waited for further.
+
+The cost is that an append to a file whose last page has just been read waits for its readers to be scheduled. Other files pay nothing.
+
+| Not built | Why |
+|---|---|
+| Store the new bytes into the page | `FUSE_NOTIFY_STORE` raises the size before it copies, and cannot reach a page that has been dropped |
+| Direct reads | Before Linux 6.6 such a file cannot be mapped, and on any kernel every read would be a request |
+
+**The looker's.** The kernel now hears of growth only from a write's own answer, which zeroes nothing, or from one look-up of the daemon's at a time. No further growth is allowed until that has returned. Any
+other reply that might bring growth follows an invalidation, so the kernel (from 5.8 on) ignores its attributes.
+
+Our first version let a page's write-back wait for that turn too, while the look-up waited for the page. `test_look_ups_cut_off_no_store_to_a_mapping_of_a_growing_file` hung every time.
+For the same reason neither `ftruncate` nor a write through the page cache can wait for the turn. So by reading, a look-up of the daemon's that stands still throughout one of those can still zero what it has added.
