@@ -44,7 +44,31 @@ An ordinary user's daemon mounts it through `fusermount3`, as it does the gate.
 
 ## A second reading
 
-It accepted the proof for a keeper that is killed or frozen. But tdesc1 had a third part, which is open again with a test: a background process that is killed alone leaves its supervisor alive, which reaps it at once
+It accepted the proof for a keeper that is killed or frozen. But tdesc1 had a third part, which the last section closes: a background process that is killed alone leaves its supervisor alive, which reaps it at once
 and sends its changes when the link is back. Reaping it late would not do, since its pipes close and its pidfd wakes all the same.
 
 The tests of ended jobs, restarts, outages and the login shell also pass under an ordinary user's daemon, in a mount namespace with an open `/dev/fuse`. No keeper outlived its lab.
+
+## Processes that outlive `ahead run`
+
+Once the command has ended, each other process [holds the keeper's file](../src/run/supervisor/dying_processes.h) before it next adds to the journal, and so does its relay. At a death the keeper asks the supervisor.
+The process stays until its changes are saved. If nothing is confirmed for 2 s and four round trips, the job is *fenced*: its batches expire and are not sent again, and the process goes. Once the verdicts have come,
+the job goes back to its first open guesses, and the killed process dies there.
+
+| Option | Outcome |
+|---|---|
+| After the command, leave every change to the mount | Not built. A build in a `tmux` that was left behind would lose all its speed |
+| Any such death ends the job, as that of `ahead run` does | Not built. Ctrl-C in that `tmux` would end all its windows |
+| The process stays until its changes are saved, however long | It could not be killed in an outage |
+| The supervisor looks for the dead before it sends | Not exact. The daemon may keep a batch for hours |
+| Fence at every death | A round trip for each, and a killed process would lose its last writes on a good link |
+| Stay while there is progress, and else fence | Chosen |
+
+- **An exit in good order had the same hole,** where it left no relay: after a write with no checkpoint, or with shared memory. It now waits, and can be killed meanwhile.
+- **All processes go back, not only the killed one.** A `cp` that has ended on a guess has left its group, and would otherwise miss a signal to the group.
+- **A rollback keeps the job's lock while it waits for deaths,** so the supervisor cannot ask what those had left unsaved. It fences, and lifts the fence before it sends again.
+- **Our wrong guess** was that an expired verdict reaches the job. The daemon dropped it, since only an ending job could get one. Our first tests hid that: they cut the link before the script had opened its file.
+
+A job that leaves nothing behind pays for one idle thread. A process that is left behind makes four calls on the keeper, and each of its checkpoints one.
+While the command runs, `ahead run` still answers for all: an outsider who kills one process sees it go at once, as [the manual](../docs/use/jobs.md#interrupts) says.
+The holds die with their keeper, so a job that rejoins a daemon is fenced first, and its processes take new holds as they run again. The job simulator has no keeper, and covers none of this.

@@ -196,7 +196,6 @@ def test_a_job_that_ends_as_it_starts_leaves_no_supervisor_to_hold_its_output(la
     assert office.plain(f"{traced} -e inject=openat:{mishap}:when={number} {BIN}/ahead run -- echo ran | cat", None, timeout=30).output == ""
 
 
-@pytest.mark.known_bug("tdesc1")
 def test_a_process_that_outlives_ahead_run_and_is_killed_alone_outlasts_its_changes(lab):
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("echo start >result")
@@ -211,3 +210,88 @@ def test_a_process_that_outlives_ahead_run_and_is_killed_alone_outlasts_its_chan
         os.kill(pid, signal.SIGKILL)
     eventually(lambda: not Path(f"/proc/{pid}").exists())
     check_that_a_later_save_stands(office, centre)
+
+
+def is_gone(pid):
+    return not Path(f"/proc/{pid}").exists()
+
+
+class LeftBehind:
+    """A script in a process group of its own that outlives its `ahead run`, and waits for a line. A bystander in the same job
+    waits for another."""
+
+    def __init__(self, lab, script, options=""):
+        self.office, self.centre = lab.client("office"), lab.client("centre")
+        self.centre.plain("echo start >result; echo old >old")
+        self.office.run("cat result old; ls -l")
+        self.lines = {}
+        for name in "script", "bystander":
+            os.mkfifo(lab.scratch / name)
+            self.lines[name] = open(lab.scratch / name, "r+b", buffering=0)
+        self.pid = int(self.office.run(f"""set -m
+            (read; echo lived >bystander) <{lab.scratch}/bystander &>/dev/null &
+            (exec 3>>result; : >ready; read; {script}) <{lab.scratch}/script &>/dev/null & echo $!""", *options.split()).output)
+        eventually(lambda: (self.centre.mount / "ready").exists() and has_no_batches(self.office))
+
+    def go(self, name="script"):
+        self.lines[name].write(b"\n")
+
+    def go_in_a_cut(self):
+        self.office.link("--cut"), self.go()
+        eventually(lambda: not has_no_batches(self.office))
+
+    def check_that_the_bystander_lives(self):
+        """Its change is saved behind all that the job had left to send."""
+        self.go("bystander")
+        eventually(lambda: self.centre.plain("cat bystander", None).output == "lived\n")
+
+    def check_that_a_later_save_stands(self):
+        self.centre.plain("echo new >result; sync result")
+        self.office.link("--heal")
+        self.check_that_the_bystander_lives()
+        assert self.centre.plain("cat result").output == "new\n"
+
+
+KILLINGS = {"asleep": ("echo old >&3; read", os.kill, signal.SIGTERM, ""),
+            "after rollbacks": ("echo old >&3; read", os.kill, signal.SIGKILL, "--chaos 50"),
+            "ended on a guess": ("echo old >&3", os.kill, signal.SIGKILL, ""),
+            "its group": ("cp old result; read", os.killpg, signal.SIGTERM, ""),
+            "its group by SIGKILL": ("cp old result; read", os.killpg, signal.SIGKILL, "")}
+
+
+@pytest.mark.parametrize("script, kill, ending, options", KILLINGS.values(), ids=KILLINGS)
+def test_a_process_that_is_killed_in_a_cut_changes_nothing_once_it_has_gone_and_its_job_goes_on(lab, script, kill, ending, options):
+    left = LeftBehind(lab, script, options)
+    left.go_in_a_cut(), kill(left.pid, ending)
+    eventually(lambda: is_gone(left.pid))
+    left.check_that_a_later_save_stands()
+
+
+def test_nor_does_one_that_is_killed_while_its_daemon_is_down(lab):
+    left = LeftBehind(lab, "echo old >&3; read")
+    left.go_in_a_cut(), left.office.daemon("stop"), os.kill(left.pid, signal.SIGKILL)
+    eventually(lambda: is_gone(left.pid))
+    left.centre.plain("echo new >result; sync result")
+    left.office.link("--heal"), left.office.daemon("start")
+    left.check_that_the_bystander_lives()
+    assert left.centre.plain("cat result").output == "new\n"
+
+
+@pytest.mark.parametrize("script", ["echo old >&3", f"""exec {PYTHON} -c 'import mmap, os
+shared = mmap.mmap(-1, 1); os.write(3, b"old\\n"); os._exit(0)'"""], ids=["by its relay", "by waiting"])
+def test_a_process_that_ends_in_good_order_in_a_cut_stays_until_its_changes_are_saved(lab, script):
+    left = LeftBehind(lab, script)
+    left.go_in_a_cut()
+    eventually(lambda: "no answer" in ahead(f"status {left.office.mount}", status=None).output)
+    assert not is_gone(left.pid)
+    left.office.link("--heal")
+    eventually(lambda: is_gone(left.pid))
+    assert left.centre.plain("cat result").output == "start\nold\n"
+
+
+@pytest.mark.parametrize("options", ["", "--chaos 30"], ids=["", "chaos"])
+def test_processes_that_outlive_ahead_run_go_on_starting_and_killing_others(lab, options):
+    left = LeftBehind(lab, "for i in $(seq 20); do sleep 100 & echo $i | cat >&3; kill -9 $!; done", options)
+    left.go()
+    eventually(lambda: is_gone(left.pid))
+    assert left.centre.plain("cat result").output.split() == ["start", *map(str, range(1, 21))]

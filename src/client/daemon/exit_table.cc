@@ -48,10 +48,10 @@ std::shared_ptr<ExitTable::Sender> ExitTable::add_sender() {
   const uint64_t place = vacant.back();
   vacant.pop_back();
   std::random_device random;
-  std::uniform_int_distribution<uint64_t> secrets(1, kUnlessDetached / kSenders - 2);
+  std::uniform_int_distribution<uint64_t> secrets(1, kForRequests / kSenders - 2);
   Sender& sender = table.senders[place];
   sender.quiet_at = Clock::time_point();
-  sender.has_ended = sender.is_detached = false;
+  sender.has_ended = sender.is_fenced = sender.is_detached = false;
   sender.ticket = secrets(random) * kSenders + place;
   return {&sender, [place](Sender* gone) {
             const std::lock_guard freeing(mutex);

@@ -16,10 +16,15 @@ struct ExitTable {
   static constexpr uint64_t kSenders = 1 << 21;
 
   struct Sender {
-    // A change may be sent only if `has_ended` is still false after this has been raised for it.
+    bool may_send() const { return !has_ended && !is_fenced; }
+
+    // A change may be sent only if may_send() is still true after this has been raised for it.
     // The keeper does the two in the other order, so one of them sees the other.
     std::atomic<Clock::time_point> quiet_at;
     std::atomic<bool> has_ended;
+    // One of the job's processes has died, and its supervisor has yet to take out that one's
+    // changes.
+    std::atomic<bool> is_fenced;
     // The job's command has ended in good order, so its other processes may outlive `ahead run`.
     std::atomic<bool> is_detached;
     // See wire/local/exit_hold.h. Its upper bits are random, or on a shared host one user could

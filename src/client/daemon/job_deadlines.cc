@@ -47,8 +47,9 @@ void JobDeadlines::detach(StreamId job) { jobs_.at(job).sender->is_detached = tr
 
 std::optional<Expiry> JobDeadlines::expiry_for(const Batch& batch, std::optional<Date> clock,
                                                Time round_trip, size_t queued_bytes) {
-  if (!batch.expires || !is_alive(batch.stream)) return batch.expires;
+  if (!batch.expires || !jobs_.contains(batch.stream)) return batch.expires;
   Job& job = jobs_.at(batch.stream);
+  if (!job.sender->may_send()) return batch.expires;
   const Clock::duration queueing = time_per_kib_ * static_cast<int64_t>(queued_bytes / kKiB);
   const std::chrono::nanoseconds life =
       first_life(round_trip) + 2 * std::max(queueing, job.last_wait);
@@ -57,7 +58,7 @@ std::optional<Expiry> JobDeadlines::expiry_for(const Batch& batch, std::optional
   sending = {Clock::now(), std::max(sending.expired_by, surely_after(life)), queued_bytes,
              std::chrono::nanoseconds(round_trip)};
   job.publish();
-  if (job.sender->has_ended) return batch.expires;
+  if (!job.sender->may_send()) return batch.expires;
   if (!clock) return std::nullopt;
   clock->time += life.count();
   return Expiry{*clock};
@@ -86,7 +87,7 @@ bool JobDeadlines::note_verdict(const Verdict& verdict) {
   if (verdict.outcome != Verdict::Outcome::passed)
     job.unjudged.erase(job.unjudged.upper_bound(verdict.id), job.unjudged.end());
   job.publish();
-  return verdict.has_expired() && !job.sender->has_ended;
+  return verdict.has_expired() && job.sender->may_send();
 }
 
 }  // namespace ahead::client

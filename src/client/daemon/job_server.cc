@@ -427,7 +427,9 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
           return send(*job, JobRefused{verdict.error().message, may_go_on});
         }
         // `ahead run` is ending, and the job with it. Its later batches are skipped.
-        if (job->has_expired |= verdict->has_expired()) return;
+        job->has_expired |=
+            verdict->has_expired() && !engine_.job_deadlines().is_alive(*job->stream);
+        if (job->has_expired) return;
         send_to_mount(*verdict, spoiled);
         send(*job, std::move(*verdict));
       },

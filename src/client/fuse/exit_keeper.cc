@@ -17,6 +17,7 @@
 #include "base/private_folder.h"
 #include "base/program.h"
 #include "client/daemon/exit_table.h"
+#include "client/fuse/process_exits.h"
 #include "client/fuse/self_access.h"
 #include "wire/local/exit_hold.h"
 #include "wire/local/mount_table.h"
@@ -37,11 +38,21 @@ class Exits {
  public:
   static Exits& of(fuse_req_t request) { return *static_cast<Exits*>(fuse_req_userdata(request)); }
 
-  // The kernel knows a process by its table of descriptors, which it calls the owner of locks.
-  void hold(uint64_t owner, uint64_t ticket) { tickets_[owner] = ticket; }
+  void open(fuse_file_info& file) { file.fh = ++last_file_; }
+  void release(const fuse_file_info& file) { request_files_.erase(file.fh); }
 
-  void close(fuse_req_t request, uint64_t owner) {
-    const auto held = tickets_.extract(owner);
+  // The kernel knows a process by its table of descriptors, which it calls the owner of locks.
+  void read(fuse_req_t request, const fuse_file_info& file, off_t offset) {
+    if (const auto known = request_files_.find(file.fh); known != request_files_.end())
+      return processes_.ask(request, file.lock_owner, known->second, ExitRequest::at(offset));
+    (offset & kForRequests ? request_files_[file.fh] : tickets_[file.lock_owner]) =
+        offset & ~kForRequests;
+    fuse_reply_buf(request, nullptr, 0);
+  }
+
+  void close(fuse_req_t request, const fuse_file_info& file) {
+    if (request_files_.contains(file.fh)) return processes_.close(request, file.lock_owner);
+    const auto held = tickets_.extract(file.lock_owner);
     const uint64_t ticket = held ? held.mapped() & ~kUnlessDetached : 0;
     ExitTable::Sender* const sender = table_.find(ticket);
     if (!sender || (held.mapped() != ticket && sender->is_detached && !sender->has_ended))
@@ -55,7 +66,7 @@ class Exits {
     waiting_.remove_if([this](const Closing& closing) {
       return is_quiet(closing.ticket) && (fuse_reply_err(closing.request, 0), true);
     });
-    return !waiting_.empty();
+    return processes_.advance() || !waiting_.empty();
   }
 
  private:
@@ -73,33 +84,38 @@ class Exits {
   ExitTable& table_ = ExitTable::map(STDOUT_FILENO);
   std::map<uint64_t, uint64_t> tickets_;  // by owner
   std::list<Closing> waiting_;
+  ProcessExits processes_{table_};
+  uint64_t last_file_ = 0;
+  std::map<uint64_t, uint64_t> request_files_;  // their tickets: see kForRequests
 };
 
 fuse_lowlevel_ops exit_operations() {
-  return {
-      .lookup =
-          [](fuse_req_t request, fuse_ino_t, const char*) {
-            const fuse_entry_param entry{
-                .ino = kFileNode, .attr = status_of(kFileNode), .attr_timeout = kForEver};
-            fuse_reply_entry(request, &entry);
-          },
-      .getattr =
-          [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-            const struct stat status = status_of(node);
-            fuse_reply_attr(request, &status, kForEver);
-          },
-      .open =
-          [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-            file->direct_io = true;
-            fuse_reply_open(request, file);
-          },
-      .read =
-          [](fuse_req_t request, fuse_ino_t, size_t, off_t ticket, fuse_file_info* file) {
-            Exits::of(request).hold(file->lock_owner, ticket);
-            fuse_reply_buf(request, nullptr, 0);
-          },
-      .flush = [](fuse_req_t request, fuse_ino_t,
-                  fuse_file_info* file) { Exits::of(request).close(request, file->lock_owner); }};
+  return {.lookup =
+              [](fuse_req_t request, fuse_ino_t, const char*) {
+                const fuse_entry_param entry{
+                    .ino = kFileNode, .attr = status_of(kFileNode), .attr_timeout = kForEver};
+                fuse_reply_entry(request, &entry);
+              },
+          .getattr =
+              [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
+                const struct stat status = status_of(node);
+                fuse_reply_attr(request, &status, kForEver);
+              },
+          .open =
+              [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+                file->direct_io = true;
+                Exits::of(request).open(*file);
+                fuse_reply_open(request, file);
+              },
+          .read = [](fuse_req_t request, fuse_ino_t, size_t, off_t offset,
+                     fuse_file_info* file) { Exits::of(request).read(request, *file, offset); },
+          .flush = [](fuse_req_t request, fuse_ino_t,
+                      fuse_file_info* file) { Exits::of(request).close(request, *file); },
+          .release =
+              [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+                Exits::of(request).release(*file);
+                fuse_reply_err(request, 0);
+              }};
 }
 
 Status spawn_keeper(const Fd& socket, const std::string& mount_point) {

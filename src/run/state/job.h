@@ -41,10 +41,11 @@ inline constexpr size_t kHeapsEnd = kJobBytes - StoreLog::kFarBytes;
 inline constexpr uintptr_t kIndexAddress = kJobAddress + kJobBytes;
 
 // Descriptors that every process has and the program cannot touch.
-inline constexpr int kFirstHiddenFd = 1013;
+inline constexpr int kFirstHiddenFd = 1012;
+inline constexpr int kSinksFd = 1012;
 inline constexpr int kLeaseUsesFd = 1013;
 inline constexpr int kJobFd = 1014, kIndexFd = 1015, kNotesFd = 1016, kRuntimeFd = 1017;
-inline constexpr int kSinksFd = 1018;
+inline constexpr int kExitHoldFd = 1018;     // see run/runtime/kernel/exit_hold.h
 inline constexpr int kPlaceholderFd = 1019;  // duplicated for each open file of the share
 
 inline constexpr int kMountNewsFd = 1020;  // see run/runtime/vfs/mounts.h
@@ -193,7 +194,9 @@ struct Job {
   struct {
     std::atomic<uint32_t> restarts;
     std::atomic<bool> is_away;
+    std::atomic<uint64_t> exit_ticket;  // 0 if it has no exit keeper
   } daemon;
+  std::atomic<bool> has_exit_holds;  // see run/supervisor/dying_processes.h
   Failure failure;
   std::atomic<uint64_t> locks_taken;        // on any file: see notice_locks()
   std::atomic<uint64_t> real_pipes;         // how many have turned real

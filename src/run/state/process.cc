@@ -34,6 +34,19 @@ void Checkpoint::meter(uint64_t faults_now, uint64_t bytes_now) {
   set_cost(std::max(cost, own + page_table_bytes(metered_bytes) + kProcessCost));
 }
 
+Position Process::last_change_in_life() const {
+  const Position last = std::min(antecedents.change, job().journal.last_change);
+  return last > born_at ? last : 0;
+}
+
+Checkpoint* Process::first_in_doubt() const {
+  Checkpoint* found = nullptr;
+  for (Checkpoint* one = checkpoint; one; one = one->earlier) {
+    if (one->last_dependency > job().journal.confirmed && !one->is_being_made()) found = one;
+  }
+  return found;
+}
+
 bool Process::has_metered_checkpoint() const {
   for (const Checkpoint* one = checkpoint; one; one = one->earlier) {
     if (one->metered_bytes) return true;

@@ -144,6 +144,10 @@ struct Process {
   Position check_of_next_guess() const;
   // What it has done since this position is sent, and undone, exactly when a new effect would be.
   Position merges_after() const;
+  // No change that it has made to the share, or has heard of since its birth, is later than this.
+  Position last_change_in_life() const;
+  // The checkpoint from before its first open guess, or null if it has none of its own.
+  Checkpoint* first_in_doubt() const REQUIRES_JOB_LOCK;
   bool has_metered_checkpoint() const REQUIRES_JOB_LOCK;
   // True if it can be rolled back only when `other` is.
   bool shares_fate_of(const Process& other) const;
@@ -204,6 +208,12 @@ struct Process {
   // That relay is the real leader of its session: see runtime/syscalls/sessions.h.
   bool has_session_keeper = false;
   pid_t relay_pid = 0;  // the real process that it had when it left the job
+  // The last that it has taken, and the ticket of its first real process, which may be its relay by
+  // now: see runtime/kernel/exit_hold.h.
+  struct {
+    uint64_t ticket = 0, first_ticket = 0;
+    pid_t real_pid = 0;
+  } exit_hold;
   pid_t group = 0;
   bool is_in_own_group = false;  // the job has made that group, so no outsider is in it
   pid_t session = 0;             // 0 for the one that the job was started in

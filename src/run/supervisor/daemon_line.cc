@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include "fs/advisory_locks.h"
+#include "run/supervisor/dying_processes.h"
 #include "run/supervisor/lost_locks.h"
 
 namespace ahead::run {
@@ -146,6 +147,7 @@ void DaemonLine::move_job_over() {
   const JobWelcome& welcome = client_.welcome;
   Settings& settings = job().settings;
   if (!is_same_daemon_) move_to_new_cache();
+  offer_exit_file(client_);
   client_.socket.close_passed();
   settings.stream = static_cast<uint64_t>(welcome.stream);
   if (settings.lease_reader != LeaseReader{})
@@ -162,7 +164,7 @@ void DaemonLine::move_job_over() {
   job().journal.progress.notify();
 }
 
-std::vector<ToJob> DaemonLine::resume() {
+std::vector<ToJob> DaemonLine::resume(const std::function<void()>& before_sending) {
   {
     const JobLock lock;
     move_job_over();
@@ -171,6 +173,7 @@ std::vector<ToJob> DaemonLine::resume() {
   last_passed_before_ = last_passed_;
   if (redo_log_) redo_log_->change_stream(client_.welcome.stream, last_saved_);
   is_down_ = false;
+  before_sending();
   for (Unanswered& one : std::exchange(unanswered_, {})) send(std::move(*one.message));
   std::vector<ToJob> news = std::exchange(news_, {});
   for (Verdict& verdict : std::exchange(passed_, {})) news.emplace_back(std::move(verdict));

@@ -39,7 +39,7 @@ class DaemonLine {
   // True once, when that has ended. client() is then the successor's.
   bool has_found_successor();
   // After that. Returns what is to be heard before the next receive().
-  std::vector<ToJob> resume();
+  std::vector<ToJob> resume(const std::function<void()>& before_sending);
 
  private:
   struct Unanswered {

@@ -15,15 +15,6 @@ constexpr Time kOverdue = 400 * kMillisecond;
 // A call that starts over, as for a signal, uses up one more.
 constexpr int kFactsToAskFor = 4;
 
-// The checkpoint from before its first open guess, or null if it has none of its own.
-Checkpoint* first_in_doubt(const Process& process) REQUIRES_JOB_LOCK {
-  Checkpoint* found = nullptr;
-  for (Checkpoint* one = process.checkpoint; one; one = one->earlier) {
-    if (one->last_dependency > job().journal.confirmed && !one->is_being_made()) found = one;
-  }
-  return found;
-}
-
 void add_to(Blame& blame, const Checkpoint& checkpoint, int signal) REQUIRES_JOB_LOCK {
   Process& process = *checkpoint.process;
   process.cancelled_by = signal;
@@ -56,7 +47,7 @@ void Interrupts::advance(Time now) {
     }
     Blame blame;
     for (const auto& [process, signal] : interrupted) {
-      const Checkpoint* target = first_in_doubt(*process);
+      const Checkpoint* target = process->first_in_doubt();
       if (target && target->at <= pressed_at_) add_to(blame, *target, signal);
     }
     pipeline_.cancel(std::move(blame));
@@ -74,7 +65,7 @@ void Interrupts::cancel_killed(Time now) {
     // Once is enough: a process that has a handler there may well guess again, and then end again.
     if (!due || process.state == Process::State::running || process.was_cancelled_after_end)
       continue;
-    const Checkpoint* target = first_in_doubt(process);
+    const Checkpoint* target = process.first_in_doubt();
     if (target) add_to(blame, *target, std::countr_zero(due) + 1);
     process.was_cancelled_after_end = target != nullptr;
   }
@@ -88,7 +79,7 @@ void Interrupts::make_guessers_wait() {
   for (const Checkpoint& checkpoint : job().checkpoints) {
     Process& process = *checkpoint.process;
     // One that guesses all the same, as a write to an open file may, is left alone.
-    const Checkpoint* target = process.back_off_for == 0 ? first_in_doubt(process) : nullptr;
+    const Checkpoint* target = process.back_off_for == 0 ? process.first_in_doubt() : nullptr;
     if (!target) continue;
     process.back_off_for = kFactsToAskFor;
     blame.wrong.push_back({.at = target->at, .process = &process});

@@ -69,7 +69,7 @@ Supervisor::Supervisor(const JobOptions& options, JobClient client, Launched lau
                  .job_ended = [this] { ended_ = true, ::eventfd_write(wake_.get(), 1); },
                  .progressed = [this] { ::eventfd_write(wake_.get(), 1); }}),
       pipeline_({daemon_.client().welcome.stream, options.chaos, launched.cache, checkpoints_,
-                 releaser_, outside_.names(), account_, Redo(temp.redo_log()),
+                 dying_, releaser_, outside_.names(), account_, Redo(temp.redo_log()),
                  [this](ToDaemon message) { send(std::move(message)); },
                  [this] { receive_sinks(); }, daemon_.client().welcome.round_trip},
                 *launched.first_boundary),
@@ -112,6 +112,7 @@ void Supervisor::run() {
     outside_.reserves().grow_as_wanted();
     declared_.advance(now);
     interrupts_.advance(now);
+    dying_.advance();
     pipeline_.advance();
     hand_overs_.advance();
     if ((regions_need_watching() || job().has_metered_checkpoints) && now >= next_reminder_) {
@@ -283,7 +284,7 @@ void Supervisor::look_for_daemon() {
 void Supervisor::resume() {
   awaits_front_ = false;
   asked_for_inos_ = true;  // some follow the welcome
-  const std::vector<ToJob> news = daemon_.resume();
+  const std::vector<ToJob> news = daemon_.resume([this] { dying_.fence_after_restart(); });
   if (temp_.redo_log() && temp_.place()) send(GuardedFolder{temp_.place()->path});
   open_files_ = {};
   questions_.ask_new_daemon();

@@ -74,6 +74,7 @@ class Supervisor {
   OpenFileSurvey open_files_;
   Checkpoints checkpoints_;
   Worker killer_;
+  DyingProcesses dying_;
   HugePages huge_pages_{Fd(kIndexFd)};
   DeclaredFolders declared_{options_.private_folders};
   Outside outside_;

@@ -5,6 +5,7 @@
 #include <fcntl.h>
 
 #include "base/fd.h"
+#include "wire/local/exit_requests.h"
 
 namespace ahead::inline wire {
 

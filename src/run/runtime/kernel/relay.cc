@@ -8,6 +8,7 @@
 #include <sys/signalfd.h>
 #include <sys/time.h>
 
+#include "run/runtime/kernel/exit_hold.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/stall.h"
 
@@ -72,6 +73,8 @@ void unlock_if_asked(const siginfo_t& marker) {
     if (sys(SYS_rt_sigtimedwait, &kAllSignals, &info, 0, sizeof kAllSignals) < 0) continue;
     if (info.si_code == SI_TIMER) continue;  // the program's old one; its successor has its own
     unlock_if_asked(info);
+    if (info.si_code == kRuntimeCode && info.si_pid == 0 && info.si_utime != 0)
+      hold_exit_of_relay(supervisor, info.si_utime);
     // If it has had to stay in the group, the successor gets time to log a copy of its own.
     constexpr timespec kTimeForCopy = to_span(20 * kMillisecond);
     if (info.si_code != kRuntimeCode && sys(SYS_getpgid, 0) != supervisor)
@@ -84,9 +87,9 @@ void unlock_if_asked(const siginfo_t& marker) {
 }  // namespace
 
 extern "C" [[gnu::used, noreturn]] void start_relay(RelayStart how, pid_t supervisor) {
-  static_assert(kRuntimeFd == kNotesFd + 1);
+  static_assert(kRuntimeFd == kNotesFd + 1 && kExitHoldFd == kRuntimeFd + 1);
   sys(SYS_close_range, 0, kNotesFd - 1, 0);
-  sys(SYS_close_range, kRuntimeFd + 1, ~0u, 0);
+  sys(SYS_close_range, kExitHoldFd + 1, ~0u, 0);
   // Or its execve would tell of a mutex that its successor, under the same id, has taken since.
   if (how == RelayStart::rolled_back) sys(SYS_set_robust_list, 0, 3 * sizeof(void*));
   // A process that was stopped in execve has no Program yet to say whether it has any.
@@ -129,6 +132,12 @@ void have_relay_unlock(int fd, uint64_t offset) {
   marker.si_pid = program().real_pid;
   marker.si_uid = fd;
   marker.si_utime = static_cast<clock_t>(offset);
+  send_through_relay(marker);
+}
+
+void have_relay_hold_exit(uint64_t ticket) {
+  siginfo_t marker{};
+  marker.si_utime = static_cast<clock_t>(ticket);
   send_through_relay(marker);
 }
 

@@ -25,6 +25,9 @@ void await_relayed_signals();
 // first pid in it, so only the relay can hand that on to a waiter. `fd` is the file that it is in.
 void have_relay_unlock(int fd, uint64_t offset);
 
+// See exit_hold.h.
+void have_relay_hold_exit(uint64_t ticket);
+
 // For a process that has left the job (loader/plain_program.h), and whose relay keeps its locks and
 // may have to stand in for it on a terminal. Passes signals straight on to `successor`, of which
 // `handle` is a pidfd, and exits when that has ended.

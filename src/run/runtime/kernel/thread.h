@@ -55,7 +55,7 @@ struct Frame {
 
 // Why an attempt could not go on.
 struct Need {
-  enum class Kind : uint8_t { nothing, checkpoint, cache, event, recall, progress };
+  enum class Kind : uint8_t { nothing, checkpoint, cache, event, recall, progress, exit_hold };
 
   Kind kind{};
   const char* reason = nullptr;

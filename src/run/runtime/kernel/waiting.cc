@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 
+#include "run/runtime/kernel/exit_hold.h"
 #include "run/runtime/kernel/job_control.h"
 #include "run/runtime/kernel/originals.h"
 #include "run/runtime/kernel/sent_signals.h"
@@ -179,12 +180,16 @@ long satisfy_need() {
       return await_recall(ticket, needed.reason);
     case Need::Kind::progress:
       return stall(ticket, needed.reason, needed.is_brief);
+    case Need::Kind::exit_hold:
+      take_exit_hold();
+      break;
   }
   return 0;
 }
 
 long admit_attempt() {
   if (thread().waits_at_end && actor().call_failed) return kRestart;
+  if (lacks_exit_hold()) return need(Need::Kind::exit_hold);
   Journal& journal = job().journal;
   if (journal.batch_is_full()) {
     journal.close_batch();

@@ -15,6 +15,7 @@
 
 #include "run/runtime/checkpoint/child_checkpoint.h"
 #include "run/runtime/checkpoint/usage.h"
+#include "run/runtime/kernel/exit_hold.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/relay.h"
 #include "run/runtime/kernel/signals.h"
@@ -331,7 +332,7 @@ void end_process(int status) {
 }
 
 long sys_exit_group(int status) {
-  AHEAD_PASS(await_saving_before_exit());
+  AHEAD_PASS(await_saving_before_exit() ?: outlast_own_changes());
   // It may leave no relay, and so no folder in /proc.
   if (program().shares_memory && process().looked_in_own_proc > job().journal.confirmed)
     AHEAD_PASS(wait_until_committed("a look at its cgroup or mounts"));

@@ -58,6 +58,7 @@ void Pipeline::admit(Position boundary) {
 
 void Pipeline::advance() {
   do {
+    while (parts_.dying.is_fenced() && may_cancel()) undo_changes_of_the_dead();
     send_ready();
   } while (!pending_.empty() && advance_oldest());
   send_marks();
@@ -73,6 +74,8 @@ void Pipeline::send_marks() {
 bool Pipeline::advance_oldest() {
   Pending& batch = pending_.front();
   if (batch.state == Pending::State::failed) {
+    // The daemon sends an expired batch again by itself, unless the job is fenced.
+    if (batch.verdict.has_expired() && parts_.dying.is_fenced()) return unsend(), true;
     is_late(batch.verdict) ? redate_late_batch(batch) : undo_failed_batch(batch);
     return true;
   }
@@ -154,7 +157,7 @@ void Pipeline::judge_recheck(const Verdict& verdict) {
 }
 
 void Pipeline::send_ready() {
-  if (recheck_ || last_close_ > job().journal.released) return;
+  if (recheck_ || last_close_ > job().journal.released || parts_.dying.is_fenced()) return;
   for (; sent_ < pending_.size() && !has_failed_batch_ && !failed_effect_; sent_++) {
     if (warnings_.holds_back(pending_[sent_].range)) return;
     if (awaits_effects(pending_[sent_].range) || is_found_wrong(pending_[sent_])) return;
@@ -431,6 +434,12 @@ bool Pipeline::undo_unsent_batch(const Pending& batch) {
   return true;
 }
 
+void Pipeline::undo_changes_of_the_dead() {
+  parts_.dying.lift_fence();
+  const JobLock lock;
+  cancel(parts_.dying.blame_the_dead(steps_in(close_unconfirmed())));
+}
+
 // A rollback lays the unsaved changes over the cache again, which has these already.
 void Pipeline::save_passed_changes() {
   for (Pending& batch : pending_) {
@@ -450,6 +459,7 @@ BatchRange Pipeline::close_unconfirmed() {
 }
 
 void Pipeline::undo(const BatchRange& unconfirmed, Blame blame, Time start) {
+  const DyingProcesses::Undoing undoing(parts_.dying);
   const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints);
   parts_.redo.note_rollback();
   parts_.account.add({start, read_clock(), processes, std::move(blame.causes)});

@@ -21,6 +21,7 @@
 #include "run/supervisor/batches/rechecks.h"
 #include "run/supervisor/batches/redo.h"
 #include "run/supervisor/batches/warnings.h"
+#include "run/supervisor/dying_processes.h"
 #include "run/supervisor/output/releaser.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/undo/checkpoints.h"
@@ -36,6 +37,7 @@ class Pipeline {
     double chaos;
     CacheView cache;
     Checkpoints& checkpoints;
+    DyingProcesses& dying;
     Releaser& releaser;
     NameWatch& names;
     Account& account;
@@ -112,6 +114,7 @@ class Pipeline {
   bool undo_changes_behind_backlog(const Pending& batch);
   bool is_found_wrong(Pending& batch);
   bool undo_unsent_batch(const Pending& batch);
+  void undo_changes_of_the_dead();
   void save_passed_changes() REQUIRES_JOB_LOCK;
   BatchRange close_unconfirmed() REQUIRES_JOB_LOCK;
   // Rolls back, and has every batch that the server has not passed sent again.

@@ -22,12 +22,13 @@ bool lies_in(const void* place, const auto&... parts) {
 bool stays(const void* place) {
   const Job& all = job();
   if (lies_in(place, all.local.name_changer)) return false;
-  return lies_in(place, all.settings, all.failure, all.locks_taken, all.real_pipes,
-                 all.handed_over_files, all.has_guessed_foreground, all.has_changed_signalfd,
-                 all.has_run_out_of_signals, all.questions, all.untracked_state_tags,
-                 all.unseen_writes, all.lost_stores, all.statistics.waits, all.leases_paused_until,
-                 all.has_output_on_share, all.patched_code, all.contended, all.has_shared_copies,
-                 all.overlay.counts(), all.local, all.looks.last_look, all.mounts);
+  return lies_in(place, all.settings, all.failure, all.has_exit_holds, all.locks_taken,
+                 all.real_pipes, all.handed_over_files, all.has_guessed_foreground,
+                 all.has_changed_signalfd, all.has_run_out_of_signals, all.questions,
+                 all.untracked_state_tags, all.unseen_writes, all.lost_stores, all.statistics.waits,
+                 all.leases_paused_until, all.has_output_on_share, all.patched_code, all.contended,
+                 all.has_shared_copies, all.overlay.counts(), all.local, all.looks.last_look,
+                 all.mounts);
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 
 #include "base/program.h"
 #include "run/state/probes.h"
+#include "run/supervisor/dying_processes.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/terminal/own_terminal.h"
 #include "wire/protocol/space.h"
@@ -238,6 +239,7 @@ Result<Launched> launch(const JobOptions& options, JobClient& client, const Temp
   // numbers too are taken from the start, so that the program never gets them.
   const std::string unopenable = "/proc/self/fd/" + std::to_string(kNotesFd);
   AHEAD_TRY(hide(open_file(unopenable, O_PATH), kPlaceholderFd));
+  AHEAD_TRY(hide(open_file(unopenable, O_PATH), kExitHoldFd));
   for (int fd = kFirstSegmentFd; fd < kHiddenFdEnd; fd++)
     AHEAD_TRY(hide(open_file(unopenable, O_PATH), fd));
   auto mounts = watch_mounts();
@@ -261,11 +263,12 @@ Result<Launched> launch(const JobOptions& options, JobClient& client, const Temp
   job().processes.name(first);
 
   std::set<int> kept(keep.begin(), keep.end());
-  kept.insert(
-      {STDERR_FILENO, kNotesFd, kSinksFd, kIndexFd, kRuntimeFd, notes->get(), sinks->get()});
+  kept.insert({STDERR_FILENO, kNotesFd, kSinksFd, kIndexFd, kRuntimeFd, kExitHoldFd, notes->get(),
+               sinks->get()});
   kept.insert(mounts->release());
   // Until we have ended, nobody can reap the processes that outlive `ahead run` either.
   AHEAD_TRY(client.attach_supervisor());
+  offer_exit_file(client);
   if (client.exit_hold) kept.insert({client.exit_hold.get(), client.mount_root.get()});
   client.socket.close_passed();
   for (const int fd : own_terminal().descriptors()) kept.insert(fd);

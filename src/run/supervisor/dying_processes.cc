@@ -1,0 +1,162 @@
+#include "run/supervisor/dying_processes.h"
+
+#include <sys/wait.h>
+
+#include <thread>
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr Time kLookAgain = 2 * kMillisecond;
+
+// As long as a change lives at its first try.
+Time patience() { return 2 * kSecond + 4 * job().round_trip; }
+
+// If this fails the keeper has gone, and holds nobody any more.
+void tell(const Fd& keeper, ExitRequest::Verb verb, ExitRequest request = {}) {
+  request.verb = verb;
+  std::ignore = ::pread(keeper.get(), &request, sizeof request, request.offset());
+}
+
+// From the moment that the kernel begins to end it, until it has been reaped.
+bool is_exiting(const std::string& folder) {
+  constexpr unsigned kExitingFlag = 4;  // PF_EXITING
+  const Result<std::string> status = read_file(folder + "/stat");
+  unsigned flags = 0;
+  if (status && !status->empty())
+    std::sscanf(status->c_str() + status->rfind(')'), ") %*c %*d %*d %*d %*d %*d %u", &flags);
+  return flags & kExitingFlag;
+}
+
+std::string folder_of(uint64_t pid) { return "/proc/" + std::to_string(pid); }
+
+bool was_ended_by_signal(const Process& process) REQUIRES_JOB_LOCK {
+  if (process.state == Process::State::running) return false;
+  return WIFSIGNALED(process.status) || (process.checkpoint && process.checkpoint->signals_due);
+}
+
+}  // namespace
+
+void offer_exit_file(const JobClient& client) {
+  if (client.welcome.exit_ticket == 0) return;
+  AHEAD_CHECK(::dup3(client.socket.exit_file().get(), kExitHoldFd, O_CLOEXEC) >= 0);
+  job().daemon.exit_ticket = client.welcome.exit_ticket;
+}
+
+void DyingProcesses::advance() {
+  if (!job().has_exit_holds || ticket_ == job().daemon.exit_ticket) return;
+  ticket_ = job().daemon.exit_ticket;
+  Fd offered(kExitHoldFd);
+  Result<Fd> keeper = hold_exit(offered, ticket_ | kForRequests);
+  offered.release();
+  if (!keeper && keeper.error().code != ENOTCONN && keeper.error().code != ECONNABORTED)
+    abandon_job(keeper.error().message);
+  keeper_ = std::make_shared<const Fd>(keeper ? std::move(*keeper) : Fd());
+  listener_.post([this, keeper = keeper_] { listen(*keeper); });
+}
+
+void DyingProcesses::fence_after_restart() {
+  advance();
+  if (!keeper_) return;
+  const std::lock_guard lock(mutex_);
+  is_fenced_ = has_restarted_ = true;
+  tell(*keeper_, ExitRequest::fence);
+}
+
+void DyingProcesses::listen(const Fd& keeper) {
+  std::vector<Dying> held;
+  Position confirmed = 0;
+  for (Time progressed_at = 0;;) {
+    ExitRequest news{.verb = held.empty() ? ExitRequest::await_death : ExitRequest::take_death};
+    const ssize_t got = ::pread(keeper.get(), &news, sizeof news, news.offset());
+    if (got < 0 && errno != EINTR) return;
+    if (const Position before = std::exchange(confirmed, job().journal.confirmed.load());
+        before != confirmed || held.empty())
+      progressed_at = read_clock();
+    if (got > 0) held.push_back({news, find_last_change(news)});
+    for (Dying& one : std::exchange(held, {})) {
+      if (one.last_change && *one.last_change <= confirmed) {
+        tell(keeper, ExitRequest::let_go, one.process);
+      } else if (!one.last_change || is_undoing_ || read_clock() - progressed_at > patience()) {
+        fence(keeper, std::move(one));
+      } else {
+        held.push_back(std::move(one));
+      }
+    }
+    if (got == 0) std::this_thread::sleep_for(std::chrono::nanoseconds(kLookAgain));
+  }
+}
+
+std::optional<Position> DyingProcesses::find_last_change(ExitRequest dying) const NO_LOCK_ANALYSIS {
+  Mutex& lock = job().lock;
+  while (!lock.acquire(job().settings.supervisor, kLookAgain / 8)) {
+    // Whoever was killed with the lock keeps it until we let it go.
+    const pid_t holder = lock.holder();
+    if (is_undoing_ || (is_exiting(folder_of(holder)) && lock.holder() == holder))
+      return std::nullopt;
+  }
+  const Process* const process = job().processes.find(static_cast<pid_t>(dying.pid));
+  const Position last = process ? process->last_change_in_life() : 0;
+  unlock_job();
+  return last;
+}
+
+void DyingProcesses::fence(const Fd& keeper, Dying dying) {
+  if (const Status opened =
+          assign(dying.folder, open_file(folder_of(dying.process.real_pid), O_PATH));
+      !opened && opened.error().code != ENOENT)
+    abandon_job(opened.error().message);
+  const std::lock_guard lock(mutex_);
+  is_fenced_ = true;
+  tell(keeper, ExitRequest::fence, dying.process);
+  fenced_.push_back(std::move(dying));
+}
+
+void DyingProcesses::lift_fence() {
+  {
+    const std::lock_guard lock(mutex_);
+    dead_ = std::exchange(fenced_, {});
+    tell(*keeper_, ExitRequest::lift_fence);
+    is_fenced_ = false;
+  }
+  for (const Dying& one : dead_) {
+    while (is_exiting("/proc/self/fd/" + std::to_string(one.folder.get())))
+      std::this_thread::sleep_for(std::chrono::nanoseconds(kLookAgain / 8));
+  }
+}
+
+// A command that has ended on a guess would still have been there to get a signal for its whole
+// group, and after a restart nobody has a hold. So all processes go back, and not only the killed.
+Blame DyingProcesses::blame_the_dead(const std::vector<JournalStep>& unconfirmed) {
+  const std::vector<Dying> dead = std::exchange(dead_, {});
+  const bool has_restarted = std::exchange(has_restarted_, false);
+  std::unordered_set<const Process*> killed;
+  job().processes.for_each([&](const Process& process) REQUIRES_JOB_LOCK {
+    const auto is_its_end = [&](const Dying& one) REQUIRES_JOB_LOCK {
+      return static_cast<pid_t>(one.process.pid) == process.pid &&
+             (one.last_change > job().journal.last_rollback || was_ended_by_signal(process));
+    };
+    if (process.last_change_in_life() > job().journal.confirmed &&
+        ((has_restarted && was_ended_by_signal(process)) || std::ranges::any_of(dead, is_its_end)))
+      killed.insert(&process);
+  });
+  bool has_changes = false;
+  for (const JournalStep& step : unconfirmed) {
+    if (!step.change || step.change->mutation.verb == Verb::lock) continue;
+    has_changes = true;
+    if (step.change->is_undated && killed.contains(step.process))
+      abandon_job("a killed process's last writes could be neither saved nor undone");
+  }
+  if (!has_changes || (killed.empty() && !has_restarted)) return {};
+  Blame blame{
+      .causes = {{"a background process", has_restarted ? "lost its daemon" : "was killed"}}};
+  job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {
+    if (const Checkpoint* target = process.first_in_doubt())
+      blame.wrong.push_back({.at = target->at, .process = &process});
+  });
+  return blame;
+}
+
+}  // namespace ahead::run

@@ -1,0 +1,75 @@
+// Nobody sees a background process end while its changes can still reach the share.
+//
+// `ahead run` answers for its job for as long as the command runs: see client/fuse/exit_keeper.h.
+// But a user may kill a simulator that she has left behind with nohup, see it gone, and start it
+// again elsewhere. Its last writes must not land on the new results when the link comes back.
+//
+// So once the command has ended, each process holds the exit keeper's file open, and the kernel
+// does not finish killing it until the keeper has answered that close. The keeper asks us:
+//  - While the job's batches are being confirmed, the process stays until its changes are saved.
+//  - If none is for a while, the job is *fenced*: the daemon lets its changes expire, and the
+//  process
+//    goes once they have. When the verdicts say what was saved, the job goes back to its first open
+//    guesses, where the killed process dies, and the fence is lifted.
+// An exit in good order loses nothing: see outlast_own_changes().
+#pragma once
+
+#include <mutex>
+
+#include "run/supervisor/batches/blame.h"
+#include "run/supervisor/output/worker.h"
+#include "run/supervisor/start/client.h"
+
+namespace ahead::run {
+
+// Lets the job's processes reach this daemon's keeper.
+void offer_exit_file(const JobClient& client);
+
+class DyingProcesses {
+ public:
+  // A rollback keeps the job's lock until those that it kills have gone. So while this lives nobody
+  // is held up, and the job is fenced instead.
+  class Undoing {
+   public:
+    explicit Undoing(DyingProcesses& all) : flag_(all.is_undoing_) { flag_ = true; }
+    Undoing(const Undoing&) = delete;
+    ~Undoing() { flag_ = false; }
+
+   private:
+    std::atomic<bool>& flag_;
+  };
+
+  // Begins to listen to the keeper, once a process holds its file.
+  void advance();
+  // Before anything is sent to a new daemon. No hold has worked since the last one went.
+  void fence_after_restart();
+
+  // Nothing may then be sent until the next two have been called.
+  bool is_fenced() const { return is_fenced_; }
+  // No change may be on its way. Returns once the dead have been reaped.
+  void lift_fence();
+  Blame blame_the_dead(const std::vector<JournalStep>& unconfirmed) REQUIRES_JOB_LOCK;
+
+ private:
+  struct Dying {
+    ExitRequest process;
+    std::optional<Position> last_change;  // empty if the job's lock could not be had
+    Fd folder;                            // in /proc, which no later process can take
+  };
+
+  void listen(const Fd& keeper);
+  std::optional<Position> find_last_change(ExitRequest process) const;
+  void fence(const Fd& keeper, Dying dying);
+
+  Worker listener_;
+  uint64_t ticket_ = 0;
+  std::shared_ptr<const Fd> keeper_;
+  std::atomic<bool> is_undoing_ = false, is_fenced_ = false;
+  bool has_restarted_ = false;
+  std::vector<Dying> dead_;
+
+  std::mutex mutex_;  // so that a fence and its cause come and go together
+  std::vector<Dying> fenced_;
+};
+
+}  // namespace ahead::run
