@@ -40,10 +40,13 @@ The job then pauses instead of using such times, for 10 s.
 
 ## The end of a growing log (files6)
 
-**This was built, but is not in the programs:** nobody else has tried to break it yet, so files6 stays open.
-
 Each `read` and `fstat` of such a file asked the server, and the log grew meanwhile. Now a descriptor that has asked goes by the client's cache for a second and two round trips, much as one on the mount does.
 A lock, a read at the end or an unsaved write ends that.
 
 That cured only small logs. A large file's pushes come without bytes, so each read still took a round trip. Keeping the pinned version through `fstat` failed too, probably since Python maps
 memory for each large read. So the daemon leaves out pushes of a large file for as long after a job has asked about it. They are only hints.
+
+A second reading checked that a lock by any process of the job, a read at the end and a sibling's write each end the use of the cache. It made one change: a read that moves on to a file's successor now raises
+the version that the cache must have, so that the next read cannot go back. A push that is left out costs the next job one wrong guess at most.
+Repeating the test at a load of 150 to 300 found two things. A process that asks for every fact, after several rollbacks, did not go by the cache, and now does. And the `stat("/")` that the test made between its reads took 100 to 300 ms,
+probably in reading a table of mounts that other labs kept changing. It now makes another call, and counts only the tries in which it has slept. The plain mount missed the end of a *large* growing log in the one run that we made.

@@ -14,18 +14,26 @@ LAUNCHERS = {"job": RUN, "mount": ""}
 in_a_job_and_on_the_mount = pytest.mark.parametrize("where", LAUNCHERS)
 
 
-@pytest.mark.known_bug("files6", controls=["mount"], race=True)
-@in_a_job_and_on_the_mount
-def test_a_reader_reaches_the_end_of_a_log_that_grows_faster_than_the_round_trip(lab, where):
+@pytest.mark.parametrize("between", ["os.fstat(log)", "os.getppid()"])
+@pytest.mark.parametrize("where, size", [("job", 0), ("job", 3_000_000), ("mount", 0)])
+def test_a_reader_reaches_the_end_of_a_log_that_grows_faster_than_the_round_trip(lab, where, size, between):
+    """Only a try in which it has waited counts. One that a busy machine has put off would miss the end on local disk too."""
     office, centre = lab.client("office", "100ms"), lab.client("centre")
+    centre.plain(f"head -c {size} /dev/urandom >log")
     centre.start_plain(python("""import os, time
 log = os.open("log", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
 while True: os.write(log, b"line\\n"), os.fsync(log), time.sleep(0.005)"""))
-    eventually((centre.mount / "log").exists)
-    reader = script_file(lab, """import os
+    eventually(lambda: (centre.mount / "log").stat().st_size > size)
+    reader = script_file(lab, f"""import os, resource
+room = bytearray({size} + (1 << 16))
+def sleeps(): return resource.getrusage(resource.RUSAGE_SELF).ru_nvcsw
 for _ in range(4):
-    log = os.open("log", os.O_RDONLY)
-    print(any(not os.read(log, 1 << 20) or not os.fstat(log) for _ in range(8)))""")
+    log, tries = os.open("log", os.O_RDONLY), 0
+    while tries < 8:
+        before = sleeps()
+        if not os.readv(log, [room]) or not {between}: break
+        tries += sleeps() != before
+    print(tries < 8)""")
     assert office.plain(f"{LAUNCHERS[where]} {PYTHON} {reader}").output == "True\n" * 4
 
 

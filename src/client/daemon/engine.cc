@@ -108,6 +108,11 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
                                 job == StreamId{} ? Reader::daemon : Reader::job);
   }
 
+  if (job != StreamId{} && want.kind == Want::Kind::inode) {
+    const std::chrono::nanoseconds reading(kOpenFileRefreshSeconds * kSecond +
+                                           3 * link_.timing().round_trip());
+    cache_filler_.note_follower(want.ino, Clock::now() + reading);
+  }
   struct Both {
     Want want;
     DemandFetcher::Done done;

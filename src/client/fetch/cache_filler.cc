@@ -10,7 +10,7 @@
 namespace ahead::client {
 namespace {
 
-constexpr size_t kMaxRecentNames = 20'000;
+constexpr size_t kMaxRecentNames = 20'000, kMaxFollowed = 256;
 
 std::vector<NameFact> facts_of(const Names& names) {
   std::vector<NameFact> facts;
@@ -35,7 +35,19 @@ void CacheFiller::take_hint(Facts& facts) {
   std::erase_if(facts.inodes, [this](const Inode& inode) {
     return inode.is_folder() && inode.size == 0 && !index_.last_known(inode.ino);
   });
+  std::erase_if(followed_, [now = Clock::now()](const auto& file) { return file.second < now; });
+  const auto unwanted = std::ranges::stable_partition(facts.inodes, [this](const Inode& inode) {
+    return inode.size <= kSmallContentBytes || !inode.is_file() || !followed_.contains(inode.ino);
+  });
+  const std::vector<Inode> left_out(unwanted.begin(), unwanted.end());
+  facts.inodes.erase(unwanted.begin(), unwanted.end());
   std::ignore = take(facts);  // a full cache loses only a hint
+  facts.inodes.insert(facts.inodes.end(), left_out.begin(), left_out.end());  // for watchers
+}
+
+void CacheFiller::note_follower(Ino file, Clock::time_point until) {
+  if (followed_.size() == kMaxFollowed) followed_.erase(followed_.begin());
+  followed_[file] = until;
 }
 
 // A reader that finds a name goes on to its inode and then its content, so those come first.

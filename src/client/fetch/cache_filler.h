@@ -3,8 +3,10 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <unordered_map>
 
+#include "base/clock.h"
 #include "client/cache/cache.h"
 #include "fs/content/block_hashes.h"
 #include "fs/guess.h"
@@ -32,6 +34,9 @@ class CacheFiller {
   void take_xattrs(Ino ino, Version access_version, std::string_view bytes);
   // For what the change stream tells.
   void take_hint(Facts& facts);
+  // A job is reading a file that keeps changing. A hint of a large file comes without its bytes, so
+  // each would cost the reader a round trip, in which the next would come. They are left out.
+  void note_follower(Ino file, Clock::time_point until);
 
   // Leaves the cache as a job may expect it on hearing the verdict.
   void take(const Batch& batch, BlockHashes& hashes, Judgement& judgement);
@@ -52,6 +57,7 @@ class CacheFiller {
   void forget(const Guess& wrong);
 
   Cache& cache_;
+  std::map<Ino, Clock::time_point> followed_;
   Index& index_;
   // The latest changes to folders without an exact listing, for listings that they overtook.
   std::deque<Names> recent_changes_;

@@ -17,6 +17,7 @@ namespace ahead::run {
 struct ValidatedVersion {
   std::optional<Version> version;
   bool in_overlay = false;
+  Time asked_at = 0;  // if the file keeps changing: when the server was last asked about it
 
   bool operator==(const ValidatedVersion&) const = default;
 };

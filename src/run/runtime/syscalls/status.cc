@@ -42,11 +42,10 @@ long find_status(Target& target, unsigned wanted) {
     const MayWaitOnMount waiting;
     return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);
   }
-  AHEAD_PASS(read_and_guess(target.inode.ino, Aspect::attributes, target.inode));
+  const Ino ino = target.inode.ino;
+  AHEAD_PASS(target.fd < 0 ? read_and_guess(ino, Aspect::attributes, target.inode)
+                           : read_status(ino, descriptor(target.fd).validated, target.inode));
   target.status = job().settings.status_of(target.inode);
-  if (target.fd < 0) return 0;
-  AHEAD_PASS(await_verdict());
-  descriptor(target.fd).validated = {target.inode.content_version};
   return 0;
 }
 

@@ -189,14 +189,33 @@ long read_saved(const Tree& tree, std::span<char> bytes, uint64_t offset, Progre
   return size;
 }
 
+bool keeps_changing(Ino ino, Aspect aspect) {
+  return actor().back_off_for > 0 || job().contended.has(key_of(ino, aspect));
+}
+
+// A log can grow while the server is being asked about it, so a reader who asked at each call would
+// never reach its end. For a second after asking, a descriptor therefore goes by the client's
+// cache, as one on the mount does. That has all that this client has saved or seen.
+bool find_lately_asked(Ino ino, const ValidatedVersion& validated, Inode& inode) {
+  return validated.asked_at != 0 &&
+         read_clock() - validated.asked_at <
+             kOpenFileRefreshSeconds * kSecond + 2 * job().round_trip &&
+         !job().locks.may_hold_any() && !job().overlay.might_have(ino) &&
+         !lease_table().unsaved.might_have(ino) && program().cache.find_inode(ino, inode) &&
+         inode.content_version >= validated.version;
+}
+
 // See Program::pinned. Having waited until all is committed, we may count any change that the
 // overlay has as later than this look. kAgain if the bytes cannot be had this way.
-long read_pinned(Ino ino, std::span<char> bytes, uint64_t offset) {
+long read_pinned(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uint64_t offset) {
   auto& pinned = program().pinned;
   if (pinned.ino != ino) {
     Inode inode;
-    AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
-    if (!program().cache.find_inode(ino, inode)) return kAgain;
+    if (!find_lately_asked(ino, validated, inode)) {
+      AHEAD_PASS(fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}));
+      if (!program().cache.find_inode(ino, inode)) return kAgain;
+      validated = {.version = inode.content_version, .asked_at = read_clock()};
+    }
     pinned = {ino, inode.content, inode.size, inode.content_version};
   }
   Progress done;
@@ -214,10 +233,12 @@ long read_pinned(Ino ino, std::span<char> bytes, uint64_t offset) {
       break;
     pinned = {ino, next.root, next.size, next.version};
     is_successor = true;
+    // The cache may still have an older version, and a reader must never go back to that.
+    if (validated.asked_at != 0) validated.version = next.version;
     got = read();
   }
   // The sequencer must hear of a read that is no guess, and this version is later than it knows.
-  if (is_successor && got >= 0) {
+  if (Inode cached; is_successor && got >= 0 && !find_lately_asked(ino, validated, cached)) {
     if (const long told = fetch_fresh({.kind = Miss::Kind::inode, .ino = ino}); told < 0)
       got = told;
   }
@@ -236,6 +257,7 @@ long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, u
   Progress done;
   std::optional<Version> version = validated.version;
   bool in_overlay = validated.in_overlay;
+  Time asked_at = 0;
   // Only a guess makes the job come after those writes.
   const bool is_unsaved = lease_table().unsaved.might_have(ino);
   if (is_unsaved) version.reset(), in_overlay = false;
@@ -252,7 +274,9 @@ long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, u
     Inode inode;
     AHEAD_PASS(read_unguessed(ino, inode));
     if (version != inode.content_version) {
+      const bool asks = keeps_changing(ino, Aspect::content);
       AHEAD_PASS(read_and_guess(ino, Aspect::content, inode));
+      asked_at = asks ? read_clock() : 0;
       version = inode.content_version;
       in_overlay = false;
     }
@@ -280,7 +304,7 @@ long with_content(Ino ino, ValidatedVersion& validated, std::span<char> bytes, u
   AHEAD_PASS(result);
   // A path of forty links must not take forty verdicts, of which any could start it over.
   if (is_unsaved || validated != ValidatedVersion{version, in_overlay}) AHEAD_PASS(await_verdict());
-  validated = {version, in_overlay};
+  validated = {version, in_overlay, asked_at};
   return result;
 }
 
@@ -290,10 +314,22 @@ long read_share(Ino ino, ValidatedVersion& validated, std::span<char> bytes, uin
   const auto read = [&](const Tree& tree, Progress& done) {
     return read_saved(tree, bytes, offset, done);
   };
-  if (program().pinned.ino == ino || job().contended.has(key_of(ino, Aspect::content))) {
-    if (const long got = read_pinned(ino, bytes, offset); got != kAgain) return got;
+  if (Inode cached; program().pinned.ino == ino ||
+                    job().contended.has(key_of(ino, Aspect::content)) ||
+                    find_lately_asked(ino, validated, cached)) {
+    if (const long got = read_pinned(ino, validated, bytes, offset); got != kAgain) return got;
   }
   return with_content(ino, validated, bytes, offset, read);
+}
+
+long read_status(Ino ino, ValidatedVersion& validated, Inode& inode) {
+  if (find_lately_asked(ino, validated, inode)) return 0;
+  const bool asks = keeps_changing(ino, Aspect::attributes);
+  AHEAD_PASS(read_and_guess(ino, Aspect::attributes, inode));
+  AHEAD_PASS(await_verdict());
+  validated = {.version = inode.content_version,
+               .asked_at = asks && inode.is_file() ? read_clock() : 0};
+  return 0;
 }
 
 long read_cached_chunk(const Hash& name, std::span<char> room) {
