@@ -71,6 +71,9 @@ The recorder's trial `copied` held in two short runs with 48 faults. With a plan
 - **That left out whatever is in no batch:** changes that are left to the mount, and all changes to local files. Five ways to destroy, on each of three routes, failed the test in all 15 cases.
   Once output is lost, [a call for the kernel](../src/run/runtime/kernel/originals.h) and a held local change are now looked at first. Ending the job at every wait for the mount would have been shorter,
   but would end one that only appends. Unlike a batch, these do not know a file's age, so removing a newer file ends the job too.
+- **And that left out what makes no call of ours:** a store to a mapping, an asynchronous write, and a write to an inherited file, which waited only for its own stream. All of those overwrote a local original in the test.
+  The first two cannot be held up when they happen, so a shared mapping that can write, or an `io_submit` that does, now ends the relaying as a plain program does. The third waits if it would overwrite.
+  Faulting on stores while a backlog lasts was not built: a mapping on the mount has no guard. The price is that a relayed job with an SQLite database takes turns again, unless only a terminal is relayed.
 - `test_a_wrong_guess_is_never_shown_and_a_notice_is` once counted wrong guesses. With 5 s more between the cut and the read there are none, since the shell undoes its guessers first. It counts processes that were rolled back,
   which held with pauses of up to 12 s, and in 60 runs on a busy machine.
 - A full disk, Ctrl-C and Ctrl-S on a stalled screen, and writers that do not block lost and doubled nothing. Once, Ctrl-C in a flood of eight writers left a piece of a mark on the screen, which is only control characters.

@@ -98,6 +98,31 @@ if {way != "local"}: fcntl.lockf(9, fcntl.LOCK_EX)
     assert result.output == ("125\n" if destroys else "0\n") and ("has gone without taking" in result.errors) == destroys
 
 
+ASYNCHRONOUS_WRITE = """libc, context, byte = ctypes.CDLL(None), ctypes.c_long(), ctypes.create_string_buffer(b"x")
+request = ctypes.create_string_buffer(struct.pack("16xHxxIQQ24x", 1, file, ctypes.addressof(byte), 1))
+libc.syscall(206, 1, ctypes.byref(context)), libc.syscall(209, context, 1, ctypes.byref(ctypes.pointer(request)))
+libc.syscall(208, context, 1, 1, ctypes.create_string_buffer(32), None)"""
+
+
+@pytest.mark.parametrize("step", ["mmap.mmap(file, 0)[:1] = b'x'", ASYNCHRONOUS_WRITE, "os.write(9, b'x')",
+                                  "os.mkdir('folder'), os.write(9, b'x')"],
+                         ids=["store", "asynchronous write", "inherited file", "held for an inherited file"])
+@pytest.mark.parametrize("place", ["share", "local"])
+def test_so_does_one_that_would_be_overwritten_by_no_change_of_the_jobs(lab, place, step):
+    client = lab.client("client", "20ms")
+    path = (client.mount if place == "share" else lab.scratch) / "original"
+    client.run(f"seq 100000 >{path}; cat {path}; ls -l")
+    program = script_file(lab, f"""import ctypes, mmap, os, struct
+file = os.open("{path}", os.O_RDWR)
+copy = os.read(file, 1 << 20)
+os.mkdir("first"), os.write(1, copy), os.mkdir("made")
+{step}""")
+    result = client.plain(f"""set +e; {BIN}/ahead run {RELAY} {PYTHON} {program} 9<>{path} |
+                              until [ -e made ]; do sleep 0.1; done; echo ${{PIPESTATUS[0]}}""", timeout=60)
+    client.plain(f"seq 100000 | cmp - {path}")
+    assert result.output == "125\n" and "has gone without taking" in result.errors
+
+
 def test_a_job_that_destroys_nothing_outlasts_its_reader(lab):
     script = f"""{BIN}/ahead run {RELAY} sh -ec ': >first; seq 100000; : >made; sleep 1; echo more >last' |
                  until [ -e made ]; do sleep 0.1; done; cat last"""

@@ -23,7 +23,9 @@ struct CopiedOutput {
   }
 
   FileId relayed[2];
-  // A plain program has been given one of those. It cannot queue, so from then on nothing does.
+  bool relays_copies;  // one of those is no terminal, and so may be getting the only copy of a file
+  // A plain program has been given one of those. It cannot queue, so from then on nothing does. See
+  // also stop_relaying_before_unseen_writes().
   bool is_bypassed;
   Position last_relayed;  // to anything but a terminal
   uint64_t relayed_bits;  // of those that are pipes or sockets: see TroubledStreams::bit_of()

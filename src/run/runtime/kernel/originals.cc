@@ -21,6 +21,8 @@ bool overwrites(long fd, long offset) {
          is_longer_than(offset == kOwnOffset ? sys(SYS_lseek, fd, 0, SEEK_CUR) : offset, fd);
 }
 
+}  // namespace
+
 bool may_destroy(const SyscallArgs& call) {
   const auto& given = call.arguments;
   switch (call.number) {
@@ -51,8 +53,6 @@ bool may_destroy(const SyscallArgs& call) {
       return false;
   }
 }
-
-}  // namespace
 
 void spare_original(const SyscallArgs& call) {
   if (job().copied.first_lost != 0 && may_destroy(call)) die(kRelayedOutputLost);

@@ -6,8 +6,11 @@
 
 namespace ahead::run {
 
+// Whether the call would remove, replace or overwrite a file.
+bool may_destroy(const SyscallArgs& call);
+
 // Before a call that is left to the kernel, with its real paths and descriptors. Ends the job if
-// such output has been lost, and the call would remove, replace or overwrite a file.
+// such output has been lost, and the call may destroy.
 void spare_original(const SyscallArgs& call);
 
 }  // namespace ahead::run

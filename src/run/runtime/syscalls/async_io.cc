@@ -4,6 +4,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/hand_over.h"
+#include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/inherited.h"
 
 namespace ahead::run {
@@ -17,6 +18,7 @@ long prepare(const iocb& request) {
   AHEAD_PASS(hand_over_descriptor(fd, Recipient::plain_program));
   const bool writes =
       request.aio_lio_opcode == IOCB_CMD_PWRITE || request.aio_lio_opcode == IOCB_CMD_PWRITEV;
+  if (writes) AHEAD_PASS(stop_relaying_before_unseen_writes(fd));
   return writes && is_inherited_from_share(descriptor(fd));
 }
 

@@ -347,6 +347,7 @@ long FileOps::read(const SyscallArgs& call) const {
 
 long FileOps::write(const SyscallArgs& call) const {
   const int fd = static_cast<int>(call.arguments[0]);
+  AHEAD_PASS(spare_inherited_original(call));
   const Descriptor& to = descriptor(fd);
   const bool is_handed_over = is_inherited_from_share(to) && to.may_write() && !to.holds_output;
   if (is_handed_over && !may_hold_for_handed_over(fd)) return write_stream_now(call, to);

@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/table.h"
 #include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/copied_output.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mounts.h"
@@ -380,6 +381,7 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
   if (file.is_ours() &&
       (!file.may_read() || (is_shared && protection & PROT_WRITE && !file.may_write())))
     return -EACCES;
+  if (is_shared && file.may_write()) AHEAD_PASS(stop_relaying_before_unseen_writes(fd));
   if (file.kind == Kind::inherited && S_ISREG(file.stream_type)) {
     if (is_shared && is_inherited_from_share(file))
       AHEAD_PASS(keep_inherited_on_mount(Ino{file.id.inode}, mapping));

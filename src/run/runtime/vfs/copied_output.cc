@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "run/runtime/kernel/line_discipline.h"
+#include "run/runtime/kernel/originals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/runtime/vfs/held.h"
@@ -59,6 +60,13 @@ long await_relayed_output(FileId stream) {
   return wait_until_committed("output that is being relayed", last);
 }
 
+long await_relayed_copies() {
+  AHEAD_PASS(wait_until_committed("output that is being relayed", job().copied.last_relayed));
+  AHEAD_PASS(wait_until_streams_drained());
+  if (job().copied.first_lost != 0) die(kRelayedOutputLost);
+  return 0;
+}
+
 }  // namespace
 
 void hold_for_copier(Sink& sink, std::span<const char> bytes, bool adds_returns) {
@@ -110,6 +118,25 @@ long stop_relaying_if_handed_over(int fd) {
     job().copied.is_bypassed = true;
   }
   return await_relayed_output(stream) ?: wait_until_streams_drained();
+}
+
+long stop_relaying_before_unseen_writes(int fd) {
+  if (!job().copied.relays_copies) return 0;
+  if (struct stat status; !is_file(fd) && (stat_without_asking(fd, status) < 0 ||
+                                           !S_ISREG(status.st_mode) || status.st_nlink == 0))
+    return 0;
+  {
+    const JobLock lock;
+    job().copied.is_bypassed = true;
+  }
+  return await_relayed_copies();
+}
+
+long spare_inherited_original(const SyscallArgs& write) {
+  const Descriptor& file = descriptor(static_cast<int>(write.arguments[0]));
+  return job().copied.last_relayed != 0 && S_ISREG(file.stream_type) && may_destroy(write)
+             ? await_relayed_copies()
+             : 0;
 }
 
 long await_screen(int fd) {

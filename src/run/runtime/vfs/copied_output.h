@@ -24,6 +24,14 @@ long follow_copied_output(int fd);
 // Before a descriptor goes to a program that has no runtime, or to a splice of the kernel's.
 long stop_relaying_if_handed_over(int fd);
 
+// Before a file is left open to stores or asynchronous writes, which no call announces. They could
+// overwrite what relayed output is a copy of, so from then on output is in step again.
+long stop_relaying_before_unseen_writes(int fd);
+
+// Before a write to an inherited descriptor. One that overwrites a file waits for a slow reader of
+// relayed output, and ends the job if that has gone.
+long spare_inherited_original(const SyscallArgs& write);
+
 // The rest of tcdrain: if it is the job's own terminal, waits until the screen has taken it all.
 long await_screen(int fd);
 

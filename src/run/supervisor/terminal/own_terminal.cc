@@ -175,6 +175,7 @@ void OwnTerminal::describe_to_job(const JobOptions& options) const {
   for (size_t count = 0; const int fd : {STDOUT_FILENO, STDERR_FILENO}) {
     const bool is_wanted = options.relays_output || (options.is_shell && ::isatty(fd));
     if (is_wanted && id_of(fd) != copied.terminal) copied.relayed[count++] = id_of(fd);
+    copied.relays_copies |= is_wanted && !::isatty(fd);
   }
 }
 
