@@ -36,6 +36,7 @@ bool reaches(RawClient& user, Ino ino) {
       FetchListing{ino, kMiB},  FetchPath{ino, {"any"}},
       FetchXattrs{ino},         TestLock{ino}};
   bool reached = !user.ask(FetchTree{{ino}, kMiB, kMiB}).facts.inodes.empty();
+  reached |= user.ask(FetchOutline{ino}).outline.has_value();
   for (const Request::Question& question : questions) {
     const Reply reply = user.ask(question);
     reached |= reply.error != ESTALE || !reply.facts.inodes.empty();

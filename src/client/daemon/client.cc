@@ -301,6 +301,13 @@ class Daemon final : public Client {
     return reply->space.value_or(Space{});
   }
 
+  Result<Inode> outline(Ino ino) override {
+    const auto reply = ask(FetchOutline{ino});
+    AHEAD_TRY(reply);
+    if (!reply->outline) return Error{EIO};
+    return *reply->outline;
+  }
+
   void hold(Ino ino) override {
     asio::post(io_, [this, ino] { engine_.hold(ino); });
   }

@@ -133,6 +133,8 @@ class Client {
   // A lock that stands in the way of `lock`, a Verb::lock, were `stream` to ask for it.
   virtual Result<std::optional<HeldLock>> test_lock(StreamId stream, const Mutation& lock) = 0;
   virtual Result<Space> space(Ino in) = 0;
+  // So does this, which is only for a gateway: see FetchOutline.
+  virtual Result<Inode> outline(Ino ino) = 0;
   // What the quotas of the inode's volume allowed at the last verdict. Nothing if none applied.
   virtual std::optional<uint64_t> room_in(Ino ino) const = 0;
 

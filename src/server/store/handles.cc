@@ -105,7 +105,7 @@ bool Handles::holds(Ino ino, Version since) const {
     const auto found = versions.find(ino);
     return found != versions.end() && found->second >= since;
   };
-  return is_in(newer_) || is_in(older_);
+  return are_a_gateways_ || is_in(newer_) || is_in(older_);
 }
 
 }  // namespace ahead::server

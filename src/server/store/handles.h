@@ -35,6 +35,10 @@ class Handles {
   // The user has just given a name of the inode, which is at this version.
   void add(Ino ino, Version version);
 
+  // A gateway's users hold NFS handles instead, on other machines, and so count as having all.
+  void make_a_gateways() { are_a_gateways_ = true; }
+  bool are_a_gateways() const { return are_a_gateways_; }
+
   // Whether the user has been shown the inode at that version or a later one.
   bool holds(Ino ino, Version since) const;
   // For that volume's sequencer, which takes our word for them.
@@ -45,6 +49,7 @@ class Handles {
 
   Hash secret() const;
 
+  bool are_a_gateways_ = false;  // set before any other thread has them
   mutable std::mutex mutex_;
   Hash secret_;
   bool saw_forgery_ = false;

@@ -134,7 +134,10 @@ Status add_user(const Arguments& arguments) {
 
 Status add_host(const Arguments& arguments) {
   HostPolicy policy{.has_root = arguments.has("--root"),
-                    .has_local_users = arguments.has("--local-users")};
+                    .has_local_users = arguments.has("--local-users"),
+                    .is_gateway = arguments.has("--gateway")};
+  if (policy.is_gateway && policy.has_root)
+    return Error{EINVAL, "give --root or --gateway, not both"};
   AHEAD_TRY(assign(policy.users, NumberList::parse(arguments.text("--users"))));
   AHEAD_TRY(assign(policy.volumes, NumberList::parse(arguments.text("--volumes"))));
   return issue(arguments, {.host = policy});
@@ -333,6 +336,7 @@ std::vector<Command> user_commands() {
         {"--volumes NUMBERS", "Which it may use besides the root volume; by default, all"},
         {"--root", "Let its root be root on the share, and not nobody"},
         {"--local-users", "Take its word for the groups of users whom the servers do not know"},
+        {"--gateway", "It serves the share to other machines over NFS, with ahead-gateway"},
         {"--days N", "How long they are valid", "730"},
         {"--out FOLDER", "Where to write them; by default, ./NAME"},
         briefly},

@@ -118,6 +118,14 @@ struct FetchXattrs {
   AHEAD_FIELDS(ino)
 };
 
+// Only for a gateway, which must make sense of an NFS handle before it learns who has sent it.
+// Answered with Reply::outline: the inode's status and parent, even if it is out of reach.
+struct FetchOutline {
+  Ino ino{};
+
+  AHEAD_FIELDS(ino)
+};
+
 struct Lock {
   StreamId stream{};
   uint64_t owner = 0;
@@ -252,7 +260,7 @@ struct Request {
                    TestLock, FetchSpace, LeaseInos, Revoke, FetchBackup, CheckShare, RenewLeases,
                    ListRevocations, ReportReads, ManageVolumes, ListQuotas, SetQuota, CountUsage,
                    CorrectUsage, ListSnapshots, CreateSnapshot, DeleteSnapshot, ScheduleSnapshots,
-                   FetchVersions, FenceStream>;
+                   FetchVersions, FenceStream, FetchOutline>;
 
   uint64_t id = 0;
   Question question;
@@ -297,11 +305,12 @@ struct Reply {
   std::optional<LogPoint> point;
   bool awaits_revocations = false;  // see AdmitUsers
   uint64_t applied = 0;             // the id of the stream's last batch that changed anything
+  std::optional<Inode> outline;
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
   AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
-                     point, awaits_revocations, applied)
+                     point, awaits_revocations, applied, outline)
 };
 
 }  // namespace ahead::inline wire

@@ -58,6 +58,8 @@ Result<HostPolicy> HostPolicy::parse(std::string_view text) {
       AHEAD_TRY(assign(key == "users" ? policy.users : policy.volumes, NumberList::parse(value)));
     } else if (key == "root" || key == "local-users") {
       (key == "root" ? policy.has_root : policy.has_local_users) = true;
+    } else if (key == "gateway") {
+      policy.is_gateway = true;
     } else {
       // A later release's limit must not be ignored.
       return Error{EINVAL, concat("the host's certificate has an unknown setting, ", key)};
@@ -69,7 +71,7 @@ Result<HostPolicy> HostPolicy::parse(std::string_view text) {
 std::string HostPolicy::format() const {
   return concat("host", users.allows_all() ? "" : ";users=" + users.format(),
                 volumes.allows_all() ? "" : ";volumes=" + volumes.format(), has_root ? ";root" : "",
-                has_local_users ? ";local-users" : "");
+                has_local_users ? ";local-users" : "", is_gateway ? ";gateway" : "");
 }
 
 }  // namespace ahead::inline wire

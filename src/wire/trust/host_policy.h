@@ -48,6 +48,9 @@ struct HostPolicy {
   // gain to measure. It is off since, while the directory is down, the host is believed about
   // everybody. Turn it on only at a site without LDAP. See journal/shared-hosts.md.
   bool has_local_users = false;
+  // `host add --gateway`: it serves NFS, whose clients name files by number. So it may have any
+  // inode's outline, and its users are taken to know every name: see journal/nfs-gateway.md.
+  bool is_gateway = false;
 };
 
 }  // namespace ahead::inline wire

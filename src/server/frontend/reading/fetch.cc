@@ -108,6 +108,14 @@ void Fetch::begin(const FetchXattrs& question) {
   if (auto xattrs = state_.get(xattrs_key(question.ino))) reply_.xattrs = std::move(xattrs->bytes);
 }
 
+void Fetch::begin(const FetchOutline& question) {
+  if (!handles_.are_a_gateways()) return refuse(EACCES);
+  const auto row = state_.get(inode_key(question.ino));
+  if (!row || slot_of(question.ino) == SnapshotSlot::remains) return refuse(ESTALE);
+  reply_.outline = row->inode;
+  reply_.outline->content = {};
+}
+
 void Fetch::begin(const FetchBackup& question) {
   if (!user_.is_root()) return refuse(EACCES);
   const Ino top = question.top == Ino::none ? state_.root() : question.top;

@@ -40,6 +40,7 @@ class Fetch {
   void begin(const FetchTree& question);
   void begin(const FetchContent& question);
   void begin(const FetchXattrs& question);
+  void begin(const FetchOutline& question);
   void begin(const FetchBackup& question);
   void begin(const ListRevocations& question);
   void begin(const FetchVersions& question);
