@@ -4,6 +4,7 @@ import itertools
 import shutil
 
 from .foretold import Foretold
+from .gateway import Gateway
 from .outages import Ended, Overtaken, Restarted, Spool
 from .rig import Failed
 from .trials import (Archive, Bystander, Copied, Crowd, Handover, Kept, Killed, Leased, Lists, Litmus, Mapped, Order, Quota,
@@ -11,7 +12,7 @@ from .trials import (Archive, Bystander, Copied, Crowd, Handover, Kept, Killed, 
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
                                                    Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased, Kept,
-                                                   Foretold, Overtaken, Ended, Spool, Copied, Restarted)}
+                                                   Foretold, Overtaken, Ended, Spool, Copied, Restarted, Gateway)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
 
 

@@ -14,7 +14,7 @@ from .rig import BIN, Failed, Record, Rig, Seat, now, run
 from .worker import is_sound
 
 LANES = (["order"], ["order", "copied"], ["crowd"], ["crowd"],
-         ["sigkill", "order"], ["litmus"], ["litmus"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
+         ["sigkill", "order"], ["litmus"], ["litmus", "gateway"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
          ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["handover"], ["quota", "order", "revoke", "order"],
          ["temporary"], ["foretold"], ["overtaken", "ended"], ["spool", "restarted"])
 HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased", "kept"])

@@ -141,6 +141,7 @@ class Rig:
                 leases, options = "on", [*options, "--set=clock_keeps_running = false"]
             self.add_client(seat.client, rtt, leases, f"--user={seat.uid}:{seat.uid}+directory", *(option.format(office) for option in options))
         self.add_client("farm", ROUND_TRIPS["farm"], "on", "--shared", "--user=host;users=4200-4299")
+        self.add_client("gateway", "2ms", "on", "--shared", "--user=host;users=4200-4299;gateway")
         for seat in CRASHING, CUT_OFF:
             self.add_client(seat.client, "60ms", "on", f"--user={seat.uid}:{EVERYBODY}")
         for client in ROUND_TRIPS if self.harsh else ():

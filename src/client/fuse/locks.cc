@@ -23,15 +23,6 @@ uint64_t range_owner(const Request& request, Handle& handle, const fuse_file_inf
   return owner->second;
 }
 
-Mutation lock_request(fuse_ino_t node, uint64_t owner, const struct flock& range) {
-  return {.verb = Verb::lock,
-          .ino = ino_of(node),
-          .mode = static_cast<uint32_t>(range.l_type),
-          .offset = static_cast<uint64_t>(range.l_start),
-          .length = static_cast<uint64_t>(range.l_len),
-          .owner = owner};
-}
-
 // A drop of the pages breaks an F_SETLEASE, whose holder is the file's only opener on this machine.
 // It is spared that if nothing but its own saved writes has changed the file.
 bool would_break_lease_needlessly(MountState& mount, const Inode& file, pid_t taker) {
@@ -261,15 +252,28 @@ Status test_range_lock(Request& request, fuse_ino_t node, fuse_file_info* file,
       lock_request(node, range_owner(request, **handle, *file), *range));
   AHEAD_TRY(held);
   const HeldLock lock = held->value_or(HeldLock{.type = F_UNLCK});
-  const struct flock answer = {.l_type = static_cast<short>(lock.type),
-                               .l_start = static_cast<off_t>(lock.offset),
-                               .l_len = static_cast<off_t>(lock.length),
-                               .l_pid = lock.owner ? (*handle)->inode->process_of(*lock.owner) : 0};
+  struct flock answer = range_of(lock);
+  answer.l_pid = lock.owner ? (*handle)->inode->process_of(*lock.owner) : 0;
   request.reply(fuse_reply_lock, &answer);
   return {};
 }
 
 }  // namespace
+
+Mutation lock_request(fuse_ino_t node, uint64_t owner, const struct flock& range) {
+  return {.verb = Verb::lock,
+          .ino = ino_of(node),
+          .mode = static_cast<uint32_t>(range.l_type),
+          .offset = static_cast<uint64_t>(range.l_start),
+          .length = static_cast<uint64_t>(range.l_len),
+          .owner = owner};
+}
+
+struct flock range_of(const HeldLock& lock) {
+  return {.l_type = static_cast<short>(lock.type),
+          .l_start = static_cast<off_t>(lock.offset),
+          .l_len = static_cast<off_t>(lock.length)};
+}
 
 // A volume that is down must not stop every database for a stranger's writes to it. Those that were
 // made under the lock are waited for in any case: see save_guarded().

@@ -6,6 +6,7 @@
 #include "base/program.h"
 #include "client/fuse/exit_keeper.h"
 #include "client/fuse/gate.h"
+#include "client/fuse/gateway/export.h"
 #include "client/fuse/mount.h"
 #include "client/fuse/mount_point.h"
 #include "client/fuse/shared_host.h"
@@ -31,6 +32,10 @@ Status run(const Arguments& arguments) {
   const auto credentials = Credentials::load(config->credentials);
   AHEAD_TRY(credentials);
   const auto holder = credentials->holder();
+  const bool is_gateway = holder && holder->host && holder->host->is_gateway;
+  if (is_device_of_mount(config->mount) && !is_gateway)
+    return Error{EINVAL, "a gateway needs credentials from `ahead host add --gateway`"};
+  if (is_gateway && config->read_only) return Error{EINVAL, "a gateway cannot be read-only"};
   const auto keeper = ExitKeeper::start(config->folder);
   AHEAD_TRY(keeper);
   std::unique_ptr<SharedHost> host;
@@ -43,6 +48,20 @@ Status run(const Arguments& arguments) {
   AHEAD_TRY(std::async(std::launch::async, connect).get());
 
   pthread_sigmask(SIG_BLOCK, &ending, nullptr);
+  const auto stop = [] { kill(getpid(), SIGTERM); };
+  const auto await_end = [&]() -> Status {
+    log_info("mounted at ", config->mount);
+    announce_ready();
+    while (sigwaitinfo(&ending, nullptr) < 0) continue;
+    log_info("stopping");
+    if (keeper->has_died()) return Error{EIO, concat("its process ", kExitKeeperName, " has died")};
+    return {};
+  };
+  if (is_gateway) {
+    const auto exported = Export::start(*host, *holder->host, config->mount, stop);
+    AHEAD_TRY(exported);
+    return await_end();
+  }
   // Before the mount, so that the first job finds it. It is gone first, too.
   auto gate = Gate::start(
       config->folder, host != nullptr, [&](uid_t user, pid_t caller) -> Result<Client*> {
@@ -53,16 +72,11 @@ Status run(const Arguments& arguments) {
       });
   if (!gate)
     log_warning(gate.error().message, ", so builds will wait for changes to their $TMPDIR");
-  const auto mount = Mount::start(
-      host ? host->roots_client() : *client, *config, [] { kill(getpid(), SIGTERM); }, host.get());
+  const auto mount = Mount::start(host ? host->roots_client() : *client, *config, stop, host.get());
   AHEAD_TRY(mount);
-  log_info("mounted at ", config->mount);
-  announce_ready();
-  while (sigwaitinfo(&ending, nullptr) < 0) continue;
-  log_info("stopping");
+  Status outcome = await_end();
   if (gate) gate->reset();
-  if (keeper->has_died()) return Error{EIO, concat("its process ", kExitKeeperName, " has died")};
-  return {};
+  return outcome;
 }
 
 }  // namespace

@@ -20,12 +20,6 @@
 namespace ahead::client::mount {
 namespace {
 
-bool is_dead_mount(const std::string& path) {
-  struct statfs found;
-  // The second is for a call that has waited while a killed daemon was ending.
-  return statfs(path.c_str(), &found) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
-}
-
 // Puts a new mount beneath the one at `path`, and returns its /dev/fuse. That takes root, and
 // Linux 6.5. Otherwise it returns none, and has changed nothing.
 Fd mount_beneath(const std::string& path, const std::string& source, bool is_shared,
@@ -158,8 +152,14 @@ Status mount_beside(fuse_session* session, const std::string& path) {
 
 }  // namespace
 
+bool is_dead_mount(const std::string& path) {
+  struct statfs found;
+  // The second is for a call that has waited while a killed daemon was ending.
+  return statfs(path.c_str(), &found) != 0 && (errno == ENOTCONN || errno == ECONNABORTED);
+}
+
 Status prepare_mount_point(const std::string& path) {
-  if (is_dead_mount(path)) return {};
+  if (is_device_of_mount(path) || is_dead_mount(path)) return {};
   std::error_code error;
   std::filesystem::create_directories(path, error);
   if (error) return system_error("cannot mount on " + path, error);

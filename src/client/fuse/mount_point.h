@@ -11,6 +11,10 @@
 
 namespace ahead::client::mount {
 
+bool is_dead_mount(const std::string& path);
+// libfuse takes such a path for the device of a mount that has been made already.
+inline bool is_device_of_mount(const std::string& path) { return path.starts_with("/dev/fd/"); }
+
 // Creates the folder if need be.
 Status prepare_mount_point(const std::string& path);
 

@@ -63,6 +63,8 @@ Result<Inode> create_inode(Request& request, fuse_ino_t folder, const char* name
                            std::string_view target = {});
 // Comes after the file's unsaved writes, and like them fails if its locks have been lost.
 Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations);
+Mutation lock_request(fuse_ino_t node, uint64_t owner, const struct flock& range);
+struct flock range_of(const HeldLock& lock);
 // Waits for the writes to all the files that a mapping of this one may be an index of.
 void drain_for_mapping(MountState& mount, const Handle& handle);
 // Those of one owner, or else all that were taken through the handle. See announce_release().

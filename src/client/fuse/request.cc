@@ -78,7 +78,8 @@ Request::~Request() {
 
 Walk& Request::walk() {
   if (!walk_) {
-    walk_ = mount.walks.take(thread);
+    // An NFS server's thread makes no system call, and its requests are unrelated.
+    walk_ = mount.walks.take(MountState::is_exported ? 0 : thread);
     walk_->resume();
   }
   return *walk_;

@@ -73,6 +73,7 @@ struct MountState {
   fuse_session* session = nullptr;
   std::atomic_flag negotiated;
   static inline std::atomic<bool> can_map_direct_files = false;  // from Linux 6.6 on
+  static inline std::atomic<bool> is_exported = false;           // see gateway/export.h
   SharedHost* host = nullptr;
   uint32_t number = 0;  // its place among the host's users
   Echoes echoes{*this};
@@ -124,7 +125,7 @@ class Request {
     if (!request) return false;
     fuse_req_interrupt_func(request, nullptr, nullptr);
     // The thread's next request may come at once.
-    if (walk_) mount.walks.keep(thread, std::move(walk_));
+    if (walk_ && !MountState::is_exported) mount.walks.keep(thread, std::move(walk_));
     if (is_in_deleted_snapshot()) return fuse_reply_err(request, ESTALE), false;
     return function(request, arguments...) == 0;
   }

@@ -65,6 +65,7 @@ Status make_passable_folder(const std::string& path) {
 Identity local_identity(uid_t uid, pid_t caller) {
   if (const auto account = look_up_account(uid)) return account->user;
   Identity user{uid, kNobody.gid};
+  if (MountState::is_exported) return user;  // /proc gives the NFS server's threads root's groups
   const Result<std::string> text = read_file(concat("/proc/", caller, "/status"));
   std::istringstream status(text ? *text : "");
   for (std::string line, label; std::getline(status, line);) {
@@ -175,6 +176,7 @@ Status SharedHost::serve(MountState& own, const std::string& path) {
   mount_path_ = path;
   own.host = this;
   arrived_ = {&own};
+  if (MountState::is_exported) return {};  // a job could name any inode: see HostPolicy::is_gateway
   AHEAD_TRY(listen_at(job_acceptor_, address_in(folder_, kSocketName), 0666));
   asio::post(io_, [this] { accept_jobs(); });
   return {};

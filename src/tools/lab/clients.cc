@@ -17,8 +17,13 @@ namespace ahead::tools::lab {
 namespace {
 
 bool is_mounted(const std::string& path) {
-  const auto mounts = list_mounts();
-  return mounts && std::ranges::count(*mounts, path, &MountEntry::point) > 0;
+  return std::ranges::any_of(
+      std::array<std::string_view, 2>{kMountType, kGatewayMountType}, [&](auto type) {
+        const auto mounts = list_mounts_of_type(type);
+        return mounts && std::ranges::any_of(*mounts, [&](const MountEntry& mount) {
+                 return mount.point == path && mount.root == "/";
+               });
+      });
 }
 
 Status unmount(const std::string& path) {
@@ -54,10 +59,12 @@ Status start(const Lab& lab, const std::string& name) {
   const auto link = change_link(lab, {.name = name});
   AHEAD_TRY(link);
   const std::string folder = lab.path(name), mount = folder + "/mnt";
-  // A dead mount stays until the daemon replaces it. The daemon answers this by itself.
+  // A dead mount stays until the daemon replaces it. The daemon answers this by itself, and a
+  // gateway's with EPERM.
   const auto is_alive = [&, had_mount = is_mounted(mount)] {
     struct stat status;
-    return !had_mount || ::stat(concat(mount, "/", kByInodeFolder).c_str(), &status) == 0;
+    return !had_mount || ::stat(concat(mount, "/", kByInodeFolder).c_str(), &status) == 0 ||
+           errno == EPERM;
   };
 
   AHEAD_TRY(part.start({"ahead-client", "--config", folder + "/client.toml"}));

@@ -32,7 +32,9 @@ std::string unescaped(std::string_view field) {
 
 }  // namespace
 
-Result<std::vector<MountEntry>> list_mounts_and_parts() {
+Result<std::vector<MountEntry>> list_mounts_and_parts() { return list_mounts_of_type(kMountType); }
+
+Result<std::vector<MountEntry>> list_mounts_of_type(std::string_view type) {
   const Result<std::string> table = read_file("/proc/self/mountinfo");
   AHEAD_TRY(table);
   const std::string ours = ",user_id=" + std::to_string(::getuid()) + ",";
@@ -45,7 +47,7 @@ Result<std::vector<MountEntry>> list_mounts_and_parts() {
     std::string_view fields[6];
     for (std::string_view& field : fields) field = take_until(before, " ");
     points_by_parent.emplace(fields[1], fields[4]);
-    if (take_until(after, " ") != kMountType) continue;
+    if (take_until(after, " ") != type) continue;
     unsigned major = 0, minor = 0;
     if (sscanf(fields[2].data(), "%u:%u", &major, &minor) != 2) continue;
     const std::string_view source = take_until(after, " ");

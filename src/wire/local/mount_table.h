@@ -29,6 +29,9 @@ struct MountEntry {
 Result<std::vector<MountEntry>> list_mounts();
 // The same, with those that show only a part of a share.
 Result<std::vector<MountEntry>> list_mounts_and_parts();
+// Those leave out a gateway's mount, on which no job can run.
+inline constexpr char kGatewayMountType[] = "fuse.aheadfs-gateway";
+Result<std::vector<MountEntry>> list_mounts_of_type(std::string_view type);
 
 // `path` is absolute and has no symlinks.
 Result<MountEntry> find_mount(const std::string& path);

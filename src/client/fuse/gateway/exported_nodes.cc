@@ -1,0 +1,49 @@
+#include "client/fuse/gateway/exported_nodes.h"
+
+#include <algorithm>
+
+#include "fs/snapshot.h"
+
+namespace ahead::client::mount {
+
+fuse_entry_param ExportedNodes::entry_for(const Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  Known& known = known_[inode.ino];
+  known.look_ups++;
+  known.generation = snapshot_id_of(inode);
+  return {.ino = fuse_ino_t(inode.ino), .generation = known.generation, .attr = to_stat(inode, 0)};
+}
+
+void ExportedNodes::forget(Ino ino, uint64_t look_ups) {
+  const std::lock_guard lock(mutex_);
+  uint64_t& left = known_[ino].look_ups;
+  if ((left -= std::min(look_ups, left)) == 0) known_.erase(ino);
+}
+
+Status ExportedNodes::check_generation(const Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  if (known_[inode.ino].generation != snapshot_id_of(inode)) return Error{ESTALE};
+  return {};
+}
+
+void ExportedNodes::note_change(Ino folder, pid_t thread, bool was_made) {
+  const std::lock_guard lock(mutex_);
+  Known& known = known_[folder];
+  known.changer = thread;
+  if (known.expected && was_made) ++*known.expected;
+}
+
+struct stat ExportedNodes::status_for(const Inode& inode, pid_t thread) {
+  Inode shown = inode;
+  const std::lock_guard lock(mutex_);
+  Known& known = known_[inode.ino];
+  if (known.changer != 0 && known.changer == thread) {
+    if (known.expected != inode.content_version) shown.ctime--;
+    known.changer = 0;
+    known.expected.reset();
+  }
+  if (!known.expected) known.expected = inode.content_version;
+  return to_stat(shown, 0);
+}
+
+}  // namespace ahead::client::mount

@@ -1,0 +1,64 @@
+// The files that a gateway's NFS server has open, and its clients' locks on them.
+//
+// That server opens a file once for all its clients and users. So a lock goes by its owner, and by
+// the user who asked for it, and not by the open file through which it came.
+#pragma once
+
+#include <unordered_map>
+
+#include "client/fuse/share.h"
+
+namespace ahead::client::mount {
+
+// One user's locks on one file. They end with it, if not before.
+class UsersLocks {
+ public:
+  UsersLocks(Share& user, Stream stream) : user_(user), stream_(stream) {}
+  UsersLocks(const UsersLocks&) = delete;
+  ~UsersLocks() { user_.client().close_stream(stream_.id); }
+
+  Share& user() const { return user_; }
+  StreamId stream() const { return stream_.id; }
+  // A batch with these fails if the locks have been lost, as in a long outage.
+  Guards guards() const { return has_had_any_ ? Guards{stream()} : Guards{}; }
+  // Never waits for another's lock: NFS clients ask again.
+  Status change(const Mutation& lock);
+
+ private:
+  Share& user_;
+  std::mutex turn_;
+  Stream stream_;
+  std::atomic<bool> has_had_any_ = false;
+};
+
+// For any thread.
+class OpenFiles {
+ public:
+  void open(Share& opener, Ino file);
+  void close(Ino file);
+  void close_all();
+  bool is_open(Ino file);
+
+  // Null if the user has none.
+  std::shared_ptr<UsersLocks> locks_of(Share& user, Ino file);
+  // `lock` is a Verb::lock. An unlock needs no `asker`.
+  Status lock(Share* asker, const Mutation& lock);
+  Result<std::optional<HeldLock>> test_lock(Share& asker, const Mutation& lock);
+
+ private:
+  struct File {
+    Share* holder = nullptr;  // whose client keeps it, should it be removed
+    size_t opens = 0;
+    std::map<uint64_t, std::shared_ptr<UsersLocks>> owners;
+  };
+
+  std::shared_ptr<UsersLocks> locks_of_owner(const Mutation& lock);
+  // To the user's locks, which are begun if there are none.
+  Result<std::shared_ptr<UsersLocks>> add_owner(Share& user, const Mutation& lock);
+  void remove_owner(const Mutation& lock);
+
+  std::recursive_mutex mutex_;
+  std::unordered_map<Ino, File> files_;
+};
+
+}  // namespace ahead::client::mount
