@@ -141,6 +141,7 @@ three entries below are the place to start.
 | [audit-runs](audit-runs.md), [exceptions-to-the-promises](exceptions-to-the-promises.md) | What did each run of the promise checks find, and what did the documents once excuse? |
 | [speed-runs](speed-runs.md), [scale-runs](scale-runs.md), [conformance](conformance.md) | What did the benchmarks, the load and the standard test suites show for 0.1 and 0.2? |
 | [deployment](deployment.md) | What went wrong when we installed it from the guide? |
+| [nfs-gateway](nfs-gateway.md) | Ganesha or the kernel's NFS server, and over what kind of mount? |
 | [older-kernels](older-kernels.md) | What happens on the kernels that our users have? |
 | [client-for-rhel](client-for-rhel.md) | How does a client that is built on Debian 12 run on RHEL 8, and when do its jobs wait? |
 | [outlasting-outages](outlasting-outages.md) | How does a job wait for ever, and move to a new daemon? |

@@ -29,6 +29,7 @@ fi || true
 %files
 %defattr(-,root,root)
 /usr/bin/ahead
+/usr/sbin/ahead-gateway
 /usr/sbin/mount.aheadfs
 /usr/libexec/aheadfs
 /usr/lib/modules-load.d/*

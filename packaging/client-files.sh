@@ -22,6 +22,8 @@ put_client() {
   put_compressed usr/share/man/man5/ahead.toml.5 <"$here/ahead.toml.5"
   put "$1/lib/systemd/system/ahead-host.service" <"$here/ahead-host.service"
   install -D -t "$root/$1/sbin" "$here/mount.aheadfs"
+  install -D -t "$root/usr/sbin" "$here/ahead-gateway"
+  put "$1/lib/systemd/system/ahead-gateway.service" <"$here/ahead-gateway.service"
   put usr/lib/systemd/user/ahead-client.service <"$here/ahead-client.service"
   put usr/lib/sysctl.d/30-aheadfs.conf <"$here/sysctl.conf"
   echo tcp_bbr | put usr/lib/modules-load.d/aheadfs.conf
