@@ -248,14 +248,28 @@ except OSError as error: print(error.strerror, os.read(0, 6))""")
     assert job.output == "No space left on device b'abcdef'\n"
 
 
-@pytest.mark.parametrize("how", ["plain", pytest.param("run", marks=pytest.mark.known_bug("tdesc2"))])
-def test_a_splice_to_a_full_share_leaves_its_bytes_in_an_outsiders_pipe(lab, how):
+SPLICE_TARGETS = {"shared": 'os.open("out", os.O_WRONLY | os.O_SYNC); os.fork() or os._exit(0), os.wait()',
+                  "shared, not synced": 'os.open("out", os.O_WRONLY); os.fork() or os._exit(0), os.wait()',
+                  "its own": 'os.open("out", os.O_WRONLY)', "inherited": "3"}
+
+
+@pytest.mark.parametrize("how, target", [("plain", "shared")] + [("run", target) for target in SPLICE_TARGETS])
+def test_a_splice_to_a_full_share_leaves_its_bytes_in_an_outsiders_pipe(lab, how, target):
     office = lab.client("office")
     office.plain("head -c 2M /dev/urandom >full; : >out"), ahead(f"quota set {lab.folder} / 1MiB")
-    program = script_file(lab, """import os
-out = os.open("out", os.O_WRONLY | os.O_SYNC)
-os.fork() or os._exit(0), os.wait()
+    program = script_file(lab, f"""import os
+out = {SPLICE_TARGETS[target]}
 try: os.splice(0, out, 40000)
-except OSError as error: print(error.strerror, len(os.read(0, 40000)))""")
+except OSError as error: print(error.strerror, len(os.read(0, 40000)), os.lseek(out, 0, os.SEEK_CUR))""")
     source = "dd if=full bs=40000 count=1 status=none"
-    assert office.plain(f"{source} | {RUN * (how == 'run')} {PYTHON} {program}").output == "Disk quota exceeded 40000\n"
+    assert office.plain(f"{source} | {RUN * (how == 'run')} {PYTHON} {program} 3<>out").output == "Disk quota exceeded 40000 0\n"
+
+
+def test_splices_of_two_readers_of_an_outsiders_pipe_take_each_byte_once(lab):
+    office = lab.client("office", "4ms")
+    program = script_file(lab, """import os
+out, child = os.open("out", os.O_WRONLY | os.O_CREAT), os.fork()
+while os.splice(0, out, 4): pass
+child and os.wait()""")
+    job = office.plain(f"seq 100 139 | {RUN} {PYTHON} {program}; sort out")
+    assert job.output.split() == [str(number) for number in range(100, 140)]

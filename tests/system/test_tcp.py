@@ -208,7 +208,6 @@ print(far.makefile().read(), listener.accept()[0].makefile().read())"""))
     assert stale.heal().output == "onetwo three\n"
 
 
-@pytest.mark.known_bug("tcp1", controls=["heard"], race=True)
 @pytest.mark.parametrize("between", ["far.recv(1)", "None"], ids=["heard", "unheard"])
 def test_the_end_that_closes_first_is_the_one_that_keeps_its_port(lab, between):
     lab.client("client", "20ms").run(python(f"""for _ in range(10):
@@ -216,3 +215,13 @@ def test_the_end_that_closes_first_is_the_one_that_keeps_its_port(lab, between):
     near = socket.create_connection(address := listener.getsockname()); far = listener.accept()[0]
     near.send(b"?"), far.recv(1), os.utime("."), near.close(), {between}, far.close(), listener.close()
     subprocess.run(["setpriv", "true"]), socket.socket().bind(address)"""))
+
+
+def test_an_end_that_is_closed_by_an_exit_comes_after_one_that_was_closed_before(lab):
+    lab.client("client", "20ms").run(python("""for _ in range(10):
+    (listener := socket.socket()).bind(("127.0.0.8", 0)), listener.listen()
+    address = listener.getsockname()
+    if os.fork() == 0:
+        near = socket.create_connection(address); far = listener.accept()[0]
+        near.send(b"?"), far.recv(1), os.utime("."), near.close(), os._exit(0)
+    os.wait(), listener.close(), subprocess.run(["setpriv", "true"]), socket.socket().bind(address)"""))

@@ -471,17 +471,22 @@ long is_appending_file(int fd) {
   return flags < 0 ? flags : (flags & O_APPEND) != 0;
 }
 
+long prepare_copy_to(int fd, bool may_block) {
+  if (is_inherited_from_share(descriptor(fd)))
+    job().has_output_on_share = program().has_held_output = true;
+  // The kernel may wait for its source, and would then write whatever has been held meanwhile.
+  if (may_block) AHEAD_PASS(stop_relaying_if_handed_over(fd));
+  return follow_copied_output(fd) ?: await_backlog(fd);
+}
+
 long copy_in_kernel(const SyscallArgs& call, int to, std::string_view roles, const char* reason) {
   if (const Descriptor& file = descriptor(to);
       file.kind == Kind::share && file.may_write() && is_read_only(file.mount))
     return -EROFS;
   const bool is_on_share = is_inherited_from_share(descriptor(to));
-  if (is_on_share) job().has_output_on_share = program().has_held_output = true;
   if (call.number == SYS_sendfile || !call.arguments[3]) AHEAD_PASS(give_offset_to_kernel(to));
-  // The kernel may wait for its source, and would then write whatever has been held meanwhile.
-  if (call.number != SYS_copy_file_range) AHEAD_PASS(stop_relaying_if_handed_over(to));
   AHEAD_PASS(prepare_to_splice_from(static_cast<int>(call.arguments[call.number == SYS_sendfile])));
-  AHEAD_PASS(follow_copied_output(to) ?: await_backlog(to));
+  AHEAD_PASS(prepare_copy_to(to, call.number != SYS_copy_file_range));
   const long copied = pass(call, roles, reason);
   // See write_stream_now().
   if (copied > 0 && is_on_share) AHEAD_PASS(save_on_mount(to));

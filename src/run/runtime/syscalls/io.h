@@ -39,4 +39,7 @@ bool has_shared_offset(int fd);
 // Cuts the size of a write down to what `ulimit -f` allows, and fails if that is nothing.
 long keep_to_size_limit(int fd, size_t& size, std::optional<uint64_t> offset);
 
+// Before the kernel copies to one of its own descriptors: waits for the output held for that.
+long prepare_copy_to(int fd, bool may_block = true);
+
 }  // namespace ahead::run

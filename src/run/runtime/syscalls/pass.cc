@@ -31,6 +31,8 @@ namespace {
 
 using Kind = Descriptor::Kind;
 
+constexpr char kVisibleClose[] = "a close that outsiders can see";
+
 // A file that is open on the mount for both reading and writing may be mapped there. One call's
 // descriptor must not keep up that suspicion, and so send the next call to the mount too.
 int narrowed(int flags, long call) {
@@ -171,13 +173,6 @@ bool is_only_on_files(const SyscallArgs& call, std::string_view roles) {
   return roles.find_first_of("fpl") != roles.npos;
 }
 
-// A StandIn takes the offset before the call and gives it back after, so no other thread may run.
-long call_alone(const SyscallArgs& call) {
-  spare_original(call);
-  block_signals();
-  return call_now(call);
-}
-
 bool may_move_offset(long number) {
   constexpr long kCalls[] = {SYS_write,    SYS_preadv2, SYS_pwritev2,
                              SYS_sendfile, SYS_splice,  SYS_copy_file_range};
@@ -282,7 +277,40 @@ long pass_to_process(const SyscallArgs& call, size_t which, Translation& transla
   return target && target->real_pid && target->real_pid != real_pid ? kRestart : result;
 }
 
+long await_unguarded_writes() {
+  const Position unguarded = actor().antecedents.undated_write;
+  const bool must_wait =
+      unguarded > job().journal.released || (program().took_local_locks && !is_committed());
+  return must_wait ? wait_until_committed(kVisibleClose, unguarded) : 0;
+}
+
+bool may_follow_held_close() {
+  return std::min(job().journal.last_close, actor().horizon) > job().journal.released;
+}
+
+// The kernel closes a socket when the last checkpoint that has it ends, so two closes of one batch
+// could change places. Of a connection's two ends, the one that is closed first keeps its port.
+long await_earlier_closes(int fd) {
+  const Descriptor& file = descriptor(fd);
+  if (!file.shared || !file.shared->has_outside_peer) return 0;
+  // Its other end has been closed, but the supervisor still has copies of both.
+  if (const Pipe* pipe = own_pipe(fd);
+      pipe && pipe->is_connection() && pipe->nature == Pipe::Nature::turning_real)
+    AHEAD_PASS(make_pipe_real(fd));
+  struct stat status;
+  return may_follow_held_close() && stat_without_asking(fd, status) == 0 && S_ISSOCK(status.st_mode)
+             ? wait_until_committed(kVisibleClose)
+             : 0;
+}
+
 }  // namespace
+
+long call_at_offset(const SyscallArgs& call) {
+  if (!program().is_threaded()) return call_on_files(call);
+  spare_original(call);
+  block_signals();
+  return call_now(call);
+}
 
 long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
   if (roles.empty()) {
@@ -295,8 +323,7 @@ long pass(const SyscallArgs& call, std::string_view roles, const char* reason) {
                                                       : wait_until_files_committed(reason));
   if (is_only_on_files(call, roles)) {
     const MayWaitOnMount waiting;
-    return translation.run(program().is_threaded() && may_move_offset(call.number) ? call_alone
-                                                                                   : call_on_files);
+    return translation.run(may_move_offset(call.number) ? call_at_offset : call_on_files);
   }
   const size_t which = roles.find('i');
   return which == roles.npos ? translation.run(call_outside)
@@ -311,14 +338,13 @@ long pass_at_once(const SyscallArgs& call, std::string_view roles) {
 
 long await_saving_before_exit() {
   if (!touches_outside() || program().borrows_memory) return 0;
-  const Position unguarded = actor().antecedents.undated_write;
-  const bool must_wait =
-      unguarded > job().journal.released || (program().took_local_locks && !is_committed());
-  return must_wait ? wait_until_committed("a close that outsiders can see", unguarded) : 0;
+  for (int fd = 0; fd < program().descriptor_end; fd++) AHEAD_PASS(await_earlier_closes(fd));
+  return await_unguarded_writes();
 }
 
 long await_saving_before_close(int fd) {
-  if (!touches_outside()) return 0;
+  if (!touches_outside() || program().borrows_memory) return 0;
+  AHEAD_PASS(await_earlier_closes(fd));
   const Descriptor& file = descriptor(fd);
   const auto is_locked_by_kernel = [&](const Descriptor& other) {
     return other.locked_below > 0 && other.id == file.id;
@@ -332,7 +358,7 @@ long await_saving_before_close(int fd) {
         (program().took_local_locks &&
          std::ranges::any_of(std::span(program().descriptors, program().descriptor_end),
                              is_locked_by_kernel))));
-  return is_seen ? await_saving_before_exit() : 0;
+  return is_seen ? await_unguarded_writes() : 0;
 }
 
 long await_real_pipe(int fd, short events) {

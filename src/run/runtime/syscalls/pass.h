@@ -11,6 +11,10 @@ inline long call_now(const SyscallArgs& call) {
   return raw_syscall(call.number, a[0], a[1], a[2], a[3], a[4], a[5]);
 }
 
+// call_on_files() for a call whose offset we take before it and give back after. No other thread
+// runs meanwhile.
+long call_at_offset(const SyscallArgs& call);
+
 // `roles` has a letter for each argument, up to the last that the kernel cannot take as it is:
 //
 //   f  a descriptor          p  a path             i  a process or thread id

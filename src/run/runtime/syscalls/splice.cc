@@ -1,17 +1,22 @@
 #include "run/runtime/syscalls/splice.h"
 
+#include <asm/ioctls.h>
 #include <poll.h>
 
 #include <climits>
 
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/io.h"
+#include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/pipes.h"
 #include "run/runtime/syscalls/transfers.h"
+#include "run/runtime/vfs/direct_write.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/mounts.h"
 #include "run/runtime/vfs/path.h"
+#include "wire/protocol/by_inode.h"
 
 namespace ahead::run {
 namespace {
@@ -95,16 +100,49 @@ bool is_real_pipe(int fd, int access) {
   return !(flags & O_PATH) && ((flags & O_ACCMODE) == access || (flags & O_ACCMODE) == O_RDWR);
 }
 
-// The kernel's own splice takes the offset at its start and sets it at its end. On the mount those
-// are a round trip apart, and what a sibling wrote in between would be overwritten. Bytes that have
-// left the pipe cannot go back, so whatever could refuse the write at once is asked first.
-long read_and_write(int pipe, int file, size_t count) {
-  if (is_read_only(descriptor(file).mount)) return -EROFS;
-  if (program().size_limit) AHEAD_PASS(keep_to_size_limit(file, count, std::nullopt));
-  AHEAD_PASS(wait_until_committed("splice"));
-  const std::span<char> buffer = scratch<char>(std::min(count, kLargestWrite / 4));
-  const long got = take_input(syscall_args(SYS_read, pipe, buffer.data(), buffer.size()), "splice");
-  return got <= 0 ? got : retry_on_restart([&] { return write_bytes(file, buffer.first(got)); });
+// A splice from a pipe of the kernel's to a file of the share. Bytes that have left the pipe cannot
+// go back, so the kernel writes through a descriptor on which the mount saves before it answers.
+// What a quota refuses then stays in the pipe.
+long splice_and_save(int pipe, int fd, int64_t* offset, size_t count) {
+  AHEAD_PASS(wait_until_files_committed("splice"));
+  Descriptor& file = descriptor(fd);
+  Path path;
+  set_path_by_inode(path, ino_on_share(file));
+  const MayWaitOnMount waiting;
+  const OwnedFd real(open_own(path.c_str(), O_WRONLY | O_DSYNC | kKeepsLocks));
+  AHEAD_PASS(real.get());
+  int unread = 0;
+  AHEAD_PASS(sys(SYS_ioctl, pipe, FIONREAD, &unread));
+  count = std::min<size_t>(count, std::max(unread, 1));
+  const auto splice_at = [&](int64_t at) {
+    const long moved = call_at_offset(
+        syscall_args(SYS_splice, pipe, 0, real.get(), &at, count, SPLICE_F_NONBLOCK));
+    return job().unseen_writes++, moved;
+  };
+  if (!offset && is_file(fd)) return write_at_offset(file, count, splice_at);
+  const long start = offset ? *offset : sys(SYS_lseek, fd, 0, SEEK_CUR);
+  AHEAD_PASS(start);
+  const long moved = splice_at(start);
+  if (moved > 0 && offset) *offset += moved;
+  if (moved > 0 && !offset) sys(SYS_lseek, fd, start + moved, SEEK_SET);
+  return moved;
+}
+
+long splice_to_share(int pipe, int fd, int64_t* offset, size_t count) {
+  if (offset && !writable(offset)) return -EFAULT;
+  if (!is_file(fd)) return prepare_copy_to(fd) ?: splice_and_save(pipe, fd, offset, count);
+  if (is_read_only(descriptor(fd).mount)) return -EROFS;
+  Description* const shared = descriptor(fd).shared;
+  if (offset || !shared) return splice_and_save(pipe, fd, offset, count);
+  // Siblings are kept from the offset while their writes are saved, or that might never end.
+  AHEAD_PASS(prepare_offset_for_write(fd) ?: wait_until_committed("splice"));
+  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
+    AHEAD_PASS(require_offset(*shared));
+    if (shared->state.offset == Description::kAtEnd) return kRestart;
+    return shared->writer = process().pid, 0;
+  }));
+  const long moved = splice_and_save(pipe, fd, nullptr, count);
+  return end_direct_write(*shared), moved;
 }
 
 // Between a file and a pipe of the kernel's, the wait for the pipe comes first and by itself. What
@@ -135,12 +173,10 @@ long splice_in_kernel(int from, int64_t* from_offset, int to, int64_t* to_offset
     AHEAD_PASS(wait_until_committed("splice"));
     AHEAD_PASS(await_real_pipe(pipe, reads_pipe ? POLLIN : POLLOUT));
   }
-  if (is_pipe && is_valid && reads_pipe && !to_offset && has_shared_offset(to) &&
-      file.kind == Descriptor::Kind::share) {
-    pollfd input{.fd = from, .events = POLLIN};
-    return blocks || sys(SYS_poll, &input, 1, 0) != 0 ? read_and_write(from, to, count) : -EAGAIN;
-  }
-  const long moved = splice(flags | SPLICE_F_NONBLOCK);
+  const bool is_to_share = is_pipe && is_valid && reads_pipe && ino_on_share(file) != Ino::none;
+  long moved = is_to_share ? splice_to_share(from, to, to_offset, count) : 0;
+  // An inherited descriptor may have a right that the file's mode does not give.
+  if (!is_to_share || (moved == -EACCES && !is_file(to))) moved = splice(flags | SPLICE_F_NONBLOCK);
   return moved == -EAGAIN && blocks ? kRestart : moved;
 }
 

@@ -6,7 +6,7 @@
 
 namespace ahead::run {
 
-// Moves the offset past `size` bytes, and gives where it was. Description::end_write() must follow.
+// Moves the offset past `size` bytes, and gives where it was. end_direct_write() must follow.
 inline long claim_offset(Descriptor& file, size_t size, uint64_t& at) {
   if (!file.shared) return at = file.own.offset, set_offset(file, at + size);
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
@@ -20,6 +20,16 @@ inline long claim_offset(Descriptor& file, size_t size, uint64_t& at) {
   });
 }
 
+inline void end_direct_write(Description& description) {
+  const bool was_stopped = [&] {
+    const JobLock lock;
+    const bool is_writer = description.writer == process().pid;
+    description.end_write(process());
+    return is_writer && process().stops_again;
+  }();
+  if (was_stopped) sys(SYS_kill, program().real_pid, SIGSTOP);  // see require_offset()
+}
+
 // Calls `write_at(offset)`, which must not start over. The process must be committed.
 long write_at_offset(Descriptor& file, size_t size, auto write_at) {
   if (!is_committed()) return kRestart;
@@ -28,13 +38,7 @@ long write_at_offset(Descriptor& file, size_t size, auto write_at) {
   const long written = write_at(at);
   if (static_cast<size_t>(written) != size)
     retry_on_restart([&] { return set_offset(file, at + std::max(written, 0L), at + size); });
-  if (!file.shared) return written;
-  const bool was_stopped = [&] {
-    const JobLock lock;
-    file.shared->end_write(process());
-    return process().stops_again;
-  }();
-  if (was_stopped) sys(SYS_kill, program().real_pid, SIGSTOP);  // see require_offset()
+  if (file.shared) end_direct_write(*file.shared);
   return written;
 }
 
