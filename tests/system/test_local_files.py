@@ -367,14 +367,34 @@ REMOVED = {
     "folder of the share": REMOVED_FOLDER,
     "folder of the share and its parent": "mkdir -p top/a; cd top/a; rm -r ../../top; readlink /proc/self/cwd",
     "temporary file": "exec 5>$TMPDIR/a; rm $TMPDIR/a; readlink /proc/self/fd/5",
+    "local file": "exec 5>$LOCAL/a; rm $LOCAL/a; readlink /proc/self/fd/5",
+    "private file": "exec 5>$LOCAL/private/a; rm $LOCAL/private/a; readlink /proc/self/fd/5",
+    "private file, opened again": ": >$LOCAL/private/a; exec 5<$LOCAL/private/a; rm $LOCAL/private/a; readlink /proc/self/fd/5",
+    "local file, opened again": ": >$LOCAL/a; exec 5<$LOCAL/a; rm $LOCAL/a; readlink /proc/self/fd/5",
+    "renamed temporary file": "exec 5>$TMPDIR/b; mv $TMPDIR/{b,a}; rm $TMPDIR/a; readlink /proc/self/fd/5",
+    "folder entered through a link": "mkdir a; ln -s a link; cd link; rmdir ../a; readlink /proc/self/cwd",
+    "renamed folder": "mkdir b; cd b; mv ../b ../a; rmdir ../a; readlink /proc/self/cwd",
+    "folder entered by a descriptor": f"""mkdir -p top/a; {PYTHON} -c 'import os
+os.fchdir(os.open("top/a", 0)), os.system("rm -r ../../top"), print(os.readlink("/proc/self/cwd"))'""",
 }
 
 
-@pytest.mark.known_bug("alast3", controls=["temporary folder", "local folder", "folder of the share", "folder of the share and its parent"], race=True)
 @pytest.mark.parametrize("what", REMOVED)
 def test_a_link_in_proc_tells_the_name_of_what_has_been_removed(lab, what):
-    job = lab.client("client", rtt="200ms").run(f": >guess; {REMOVED[what]}", env={"LOCAL": lab.scratch})
+    (private := lab.scratch / "private").mkdir()
+    job = lab.client("client", rtt="200ms").run(f": >guess; {REMOVED[what]}", "--private", str(private), env={"LOCAL": lab.scratch})
     assert job.output.endswith("/a (deleted)\n")
+
+
+@pytest.mark.parametrize("entry", ['os.chdir("link")', 'os.fchdir(os.open("b/c", 0))'], ids=["link", "descriptor"])
+def test_a_link_in_proc_tells_where_the_folders_were_that_a_colleague_has_removed(lab, entry):
+    client, centre = lab.client("client", rtt="4ms"), lab.client("centre")
+    centre.plain("mkdir -p top/a/b/c; ln -s b/c top/a/link")
+    job = client.start(f"""{PYTHON} -c 'import os
+{entry}, print(flush=True), input(), print(os.readlink("/proc/self/cwd"))'""", cwd="top/a", stdin=subprocess.PIPE)
+    assert job.read_line() == "\n", job.errors
+    centre.plain("rm -r top"), job.tell()
+    assert job.finish().output.strip() == f"{client.mount}/top/a/b/c (deleted)"
 
 
 REMADE = """

@@ -287,6 +287,9 @@ struct Job {
   CopiedOutput copied;
   DiskReserves reserves;
   UnlistedNames unlisted_names;
+  UnlistedNames last_folder_names;  // see note_folder_name() in runtime/vfs/cwd.h
+  Ino first_cwd;
+  Path first_cwd_path;
   alignas(64) ShareMounts mounts;
 };
 

@@ -6,8 +6,7 @@ namespace ahead::run {
 
 void UnlistedNames::note(Ino folder, std::string_view text) {
   const Key key = key_of(folder, text), of_folder = key_of(folder, Aspect::access);
-  const auto is_it = [&](const Name& one) { return one.folder == folder && one.text() == text; };
-  if (bytes_ <= kMaxUnlistedNameBytes && !names_.find(of_folder, is_it)) {
+  if (bytes_ <= kMaxUnlistedNameBytes && recall(folder, 0) != text) {
     Name& name = job().heap.make<Name>(text.size());
     name.folder = folder;
     name.length = text.copy(reinterpret_cast<char*>(&name + 1), text.size());

@@ -58,7 +58,6 @@ struct ExecPersistentState {
   mode_t umask = 0;
   bool took_local_locks = false;
   bool has_interval_timers = false;
-  bool cwd_path_is_stale = false;  // the folder was entered by a descriptor
   bool leads_session = false;
   bool needs_real_process = false;  // the kernel keeps something for it that no clone would have
   bool shows_cwd = false;           // see vfs/cwd.h

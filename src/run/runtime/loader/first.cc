@@ -57,7 +57,8 @@ void adopt_cwd() {
   }
   if (device_number(status.stx_dev_major, status.stx_dev_minor) != job().settings.device) return;
   get_cwd(program().cwd_path);
-  program().cwd = Ino{status.stx_ino};
+  job().first_cwd = program().cwd = Ino{status.stx_ino};
+  job().first_cwd_path.assign(program().cwd_path.text());
   std::string_view path = program().cwd_path.text();
   if (!strip_mount(path, {})) program().cwd_mount = mount_holding(path, status.stx_mnt_id);
   if (is_frozen(program().cwd)) {

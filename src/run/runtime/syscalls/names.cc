@@ -5,6 +5,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/syscalls/change.h"
+#include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/facts.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
@@ -205,6 +206,7 @@ long sys_unlinkat(int base, const char* path, int flags) {
   if (target.in_share && !target.has_plain_name()) {
     return target.name == "." ? -EINVAL : target.name == ".." ? -ENOTEMPTY : -EBUSY;
   }
+  note_folder_name(target);
   return change({.verb = Verb::remove,
                  .flags = flags ? Mutation::kFolder : 0u,
                  .folder = target.folder,
@@ -263,6 +265,7 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
                         .name = old.name,
                         .to_folder = fresh.folder,
                         .to_name = fresh.name};
+  note_folder_name(fresh);
   return change(rename, {&old, &fresh}, "rename on local disk", by_kernel);
 }
 

@@ -234,7 +234,14 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   const Follow follow = flags & O_NOFOLLOW || exclusive ? Follow::no
                         : flags & O_CREAT               ? Follow::to_create
                                                         : Follow::yes;
+  target.notes_folder_names = flags & O_DIRECTORY;
   AHEAD_PASS(resolve(base, path, follow, target));
+  // It has turned out to be a folder, which the program may enter.
+  if (target.in_share && target.present && target.is_folder() &&
+      !(flags & (O_TMPFILE | O_DIRECTORY | O_CREAT))) {
+    const long fd = sys_openat(base, path, flags | O_DIRECTORY, mode);
+    return fd == -ENOTDIR ? kRestart : fd;
+  }
   if (flags & O_CREAT && target.ends_in_slash) return -EISDIR;
   if (target.present && exclusive) return -EEXIST;
   if (!target.present && !(flags & O_CREAT)) return -ENOENT;

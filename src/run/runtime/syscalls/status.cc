@@ -283,6 +283,7 @@ long sys_getcwd(char* buffer, size_t size) {
 
 long sys_chdir(const char* path) {
   Target target;
+  target.notes_folder_names = true;
   AHEAD_PASS(find(AT_FDCWD, path, 0, target));
   return enter_folder(target, path);
 }

@@ -46,7 +46,43 @@ void show_cwd() {
   });
 }
 
+long find_last_name(Ino folder, std::string_view& name) {
+  if (const JobLock lock; !(name = job().last_folder_names.recall(folder, 0)).empty()) return 0;
+  // The job has not walked to the folder in which it began.
+  std::string_view rest = job().first_cwd_path.text();
+  for (Ino at = job().first_cwd; at != Ino::root && !(name = plain_last_name(rest)).empty();) {
+    if (at == folder) return 0;
+    Inode inode;
+    AHEAD_PASS(read_unguessed(at, inode));
+    at = inode.parent;
+    rest.remove_suffix(std::min(rest.size(), name.size() + 1));
+  }
+  return -ENOENT;
+}
+
+long append_last_path(Ino folder, Path& path, size_t depth = 0) {
+  constexpr size_t kMaxDepth = 256;  // for the stack's sake
+  Inode inode;
+  AHEAD_PASS(read_and_guess(folder, Aspect::access, inode));
+  if (inode.links > 0)
+    return depth ? append_path_of({.ino = folder, .mount = program().cwd_mount}, path) : -ENOENT;
+  if (depth == kMaxDepth) return -ENOENT;
+  AHEAD_PASS(append_last_path(inode.parent, path, depth + 1));
+  std::string_view name;
+  AHEAD_PASS(find_last_name(folder, name));
+  return path.append("/") && path.append(name) ? 0 : -ENAMETOOLONG;
+}
+
 }  // namespace
+
+void note_folder_name(const Target& folder) {
+  if (!folder.in_share || !folder.present || !folder.is_folder() || !folder.has_plain_name())
+    return;
+  if (folder.notes_folder_names && job().last_folder_names.has(folder.inode.ino, folder.name))
+    return;
+  const JobLock lock;
+  job().last_folder_names.note(folder.inode.ino, folder.name);
+}
 
 long enter_folder(Target& folder, const char* path) {
   Program& mine = program();
@@ -65,13 +101,13 @@ long enter_folder(Target& folder, const char* path) {
   }
 
   AHEAD_PASS(require(X_OK, folder));
+  note_folder_name(folder);
   uint32_t snapshot_id;
   AHEAD_PASS(guess_snapshot_id(folder.inode.ino, snapshot_id));
   AHEAD_PASS(await_verdict());
   if (mine.cwd == Ino::none && path && *path != '/' && get_cwd(mine.cwd_path) == kRestart)
     return kRestart;
   if (path) follow_by_text(mine.cwd_path, path);
-  mine.cwd_path_is_stale = !path || (*path != '/' && mine.cwd_path_is_stale);
   mine.cwd = folder.inode.ino;
   mine.cwd_snapshot_id = snapshot_id;
   mine.cwd_mount = folder.mount;
@@ -107,38 +143,12 @@ long get_cwd(Path& path) {
   path.assign(still_right ? mine.cwd_path.text() : "");
   if (!still_right) AHEAD_PASS(append_path_of({.ino = mine.cwd, .mount = mine.cwd_mount}, path));
   mine.cwd_path.assign(path.text());
-  mine.cwd_path_is_stale = false;
   return 0;
 }
 
 long get_removed_cwd(Path& path) {
-  const Program& mine = program();
-  const std::string_view hint = mine.cwd_path.text();
-  std::string_view rest = hint, name = plain_last_name(rest);
-  Inode folder;
-  AHEAD_PASS(read_and_guess(mine.cwd, Aspect::access, folder));
-  if (folder.links > 0 || name.empty()) return -ENOENT;
-  // Go up to the highest of the folders that have been removed.
-  for (Inode above;; folder = above) {
-    rest.remove_suffix(name.size());
-    AHEAD_PASS(read_and_guess(folder.parent, Aspect::access, above));
-    if (above.links > 0) break;
-    if (rest.ends_with('/')) rest.remove_suffix(1);
-    if ((name = plain_last_name(rest)).empty()) return -ENOENT;
-  }
-  const long was_there = leads_straight_to(rest, folder.parent, mine.cwd_mount);
-  if (was_there <= 0) return was_there ?: -ENOENT;
-  // If something has that name, it may be a link by which the process came, or its earlier folder.
-  Inode parent;
-  AHEAD_PASS(read_unguessed(folder.parent, parent));
-  if (!job().settings.user.may(X_OK, parent)) return -ENOENT;
-  Ino present;
-  AHEAD_PASS(look_up_and_guess(folder.parent, name, name, present));
-  if (Inode other; present != Ino::none) {
-    AHEAD_PASS(read_unguessed(present, other));
-    if (other.is_symlink() || mine.cwd_path_is_stale) return -ENOENT;
-  }
-  return path.assign(hint) && path.append(" (deleted)") ? 0 : -ENOENT;
+  path.cut_to(0);
+  return append_last_path(program().cwd, path) ?: path.append(" (deleted)") ? 0 : -ENAMETOOLONG;
 }
 
 long enter_real_cwd() {

@@ -10,7 +10,10 @@ namespace ahead::run {
 // `path` is how the program named it, if it did.
 long enter_folder(Target& folder, const char* path);
 long get_cwd(Path& path);
-// As /proc shows a folder of the share that has been removed, going by how the process entered it.
+// The servers keep no name for a removed folder. So the job remembers the one by which it last
+// opened, entered or removed each, as the kernel does.
+void note_folder_name(const Target& folder);
+// As /proc shows a folder of the share that has been removed.
 long get_removed_cwd(Path& path);
 
 // Enters it by its name if that still leads there, since the kernel's getcwd and /proc go by the

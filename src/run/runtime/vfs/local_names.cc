@@ -227,7 +227,7 @@ class Staged {
     opened_.reset(sys(SYS_open, path_.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
     struct stat status;
     if (sys(SYS_fstat, opened_.get(), &status) < 0) return kMustWait;
-    return view.add_new(static_cast<int>(opened_.get()), status, false, file);
+    return view.add_new(static_cast<int>(opened_.get()), status, file);
   }
 
   Sink::Staged keep() { return std::exchange(place_, {}); }
@@ -377,7 +377,7 @@ long try_to_open(Target& target, int flags) {
   const FileId id = FileId::of(target.status);
   // It could be reached only under a number, which /proc would show and a later watcher would hear.
   const bool is_nameless =
-      target.held && target.zone == Zone::temporary && S_ISREG(target.status.st_mode);
+      target.held && is_own_or_declared(target.zone) && S_ISREG(target.status.st_mode);
   if (is_nameless && flags & O_PATH) return kMustWait;
   if (flags & O_PATH || S_ISLNK(target.status.st_mode)) return open_at_once(target, flags);
   const bool reads = (flags & O_ACCMODE) != O_WRONLY, changes = writes(flags) || flags & O_TRUNC;
@@ -428,8 +428,6 @@ long reopen_for_reading(const OwnedFd& file, int flags) {
 
 long hold_creation(Target& target, int flags, mode_t mode) {
   const bool is_own = is_private(target.zone);
-  // A watcher may come to $TMPDIR while the file is still open, and must hear of it by its name.
-  const bool is_deferred = !is_own || target.zone == Zone::temporary;
   const Identity user = local_user();
   // The supervisor opens it by name, which unlike creating it takes the right to do so.
   const mode_t needed = (writes(flags) ? S_IWUSR : 0) | S_IRUSR;
@@ -437,10 +435,8 @@ long hold_creation(Target& target, int flags, mode_t mode) {
     return kMustWait;
   Path path;
   folder_path_of(target, path);
-  // Otherwise this is the program's description, which a plain program may inherit.
-  const int access = !is_deferred && writes(flags) ? flags & O_ACCMODE : O_RDWR;
   OwnedFd unnamed(open_unnamed(target, path.c_str(),
-                               O_TMPFILE | access | (flags & (O_CLOEXEC | O_SYNC)), mode, true));
+                               O_TMPFILE | O_RDWR | (flags & (O_CLOEXEC | O_SYNC)), mode, true));
   struct stat status;
   if (unnamed.get() < 0 || sys(SYS_fstat, unnamed.get(), &status) < 0)
     return unnamed.get() == kRestart ? kRestart : kMustWait;
@@ -448,12 +444,11 @@ long hold_creation(Target& target, int flags, mode_t mode) {
 
   // Checkpoints and the supervisor keep this descriptor for a while, and nobody can run a program
   // that is open for writing.
-  const bool is_writable = !is_deferred && writes(flags);
-  if (!is_writable) AHEAD_PASS(reopen_for_reading(unnamed, flags & O_CLOEXEC));
+  AHEAD_PASS(reopen_for_reading(unnamed, flags & O_CLOEXEC));
 
   LocalView view;
   File *file, *folder;
-  AHEAD_PASS(view.add_new(static_cast<int>(unnamed.get()), status, is_writable, file));
+  AHEAD_PASS(view.add_new(static_cast<int>(unnamed.get()), status, file));
   AHEAD_PASS(view.add_folder_of(target, folder));
   AHEAD_PASS(note_look_at_folder_of(target, folder->id));
   Mutation creation{.verb = Verb::create, .folder = folder->ino, .name = target.name};
@@ -461,10 +456,11 @@ long hold_creation(Target& target, int flags, mode_t mode) {
   Description* description = nullptr;
   AHEAD_PASS(view.run([&]() REQUIRES_JOB_LOCK -> long {
     const Risk risk = is_own ? Risk::none : Risk::decisive;
-    if (is_deferred) AHEAD_PASS(require_room_to_defer());
+    AHEAD_PASS(require_room_to_defer());
     AHEAD_PASS(view.prepare(&creation, user, risk));
     LocalChange& change = view.record(Action::change_local, creation, file, risk);
-    if (is_deferred) description = defer_open(change, flags);
+    // Even in a private folder, since /proc and a later watcher go by the name that was opened.
+    description = defer_open(change, flags);
     job().overlay.apply(change);
     return 0;
   }));

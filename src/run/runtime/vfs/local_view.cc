@@ -85,9 +85,9 @@ long LocalView::add_descriptor(int fd, FileId id, Zone zone, bool is_writable, F
   return job().overlay.might_have(file->ino) ? 0 : ask_kernel(*file);
 }
 
-long LocalView::add_new(int fd, const struct stat& status, bool is_writable, File*& file) {
+long LocalView::add_new(int fd, const struct stat& status, File*& file) {
   AHEAD_PASS(add(FileId::of(status), file));
-  file->fd = fd, file->is_writable = is_writable, file->is_new = true;
+  file->fd = fd, file->is_new = true;
   file->status = status, file->has_status = true, file->asked_at = UINT64_MAX;
   return 0;
 }

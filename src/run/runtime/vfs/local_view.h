@@ -47,7 +47,7 @@ class LocalView final : public View {
   // Each of these fills in a File that lives as long as the view, or gives kMustWait.
   long add_descriptor(int fd, FileId id, Zone zone, bool is_writable, File*& file);
   // One that has been made without a name, for the change to create.
-  long add_new(int fd, const struct stat& status, bool is_writable, File*& file);
+  long add_new(int fd, const struct stat& status, File*& file);
   long add_target(const Target& target, File*& file);
   // The folder that holds the target's last name, which plan() may then ask about.
   long add_folder_of(const Target& target, File*& folder);

@@ -20,6 +20,7 @@ struct Target {
   // Before the kernel is asked about a local file.
   void start_looking();
 
+  bool notes_folder_names = false;  // asked of the walk: see note_folder_name()
   bool in_share = false;
   bool present = false;
   bool ends_in_slash = false;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "run/runtime/vfs/content.h"
+#include "run/runtime/vfs/cwd.h"
 #include "run/runtime/vfs/listing.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/memo.h"
@@ -108,6 +109,7 @@ long Walk::in_share() {
   // The memo does not know the mount, on which depends where ".." leads, nor what covers a name.
   const bool may_meet_mount = !job().mounts.inner().empty();
   const bool may_recall = !may_meet_mount && thread().stale_tries == 0 &&
+                          !target_.notes_folder_names &&
                           (target_.mount == ShareMount::Id{} || rest_.find("..") == rest_.npos);
   const Ino recalled = last.empty() || !may_recall ? Ino::none : memo.recall();
   if (recalled == Ino::none) {
@@ -133,6 +135,7 @@ long Walk::in_share() {
     AHEAD_PASS(look_up(folder, name));
     if (is_unlisted && target_.present && target_.inode.is_folder() && target_.has_plain_name())
       note_unlisted_name(target_.inode.ino, name);
+    if (target_.notes_folder_names) note_folder_name(target_);
     if (name.data() == last.data() && guesses_all && !is_unlisted) memo.note(folder);
     target_.ends_in_slash = !rest_.empty();
     if (target_.present && target_.inode.is_symlink() && (follow_ || !rest_.empty())) {
