@@ -174,10 +174,6 @@ bool SyncBarriers::intercept(std::span<const char> request) {
   const bool looks_one_up = header.opcode == FUSE_LOOKUP && header.nodeid == kByInodeNode &&
                             std::string_view(arguments).starts_with(prefix_);
   if (looks_one_up) header.nodeid = strtoull(arguments + prefix_.size(), nullptr, 10);
-  if (header.opcode == FUSE_LOOKUP && std::string_view(arguments) == ".ahead-writer") {
-    const std::lock_guard lock(mutex_);
-    states_[header.nodeid = ~uint64_t{0}];
-  }
   if (!is_barrier(header.nodeid)) return false;
   answer(header, arguments);
   return true;
@@ -192,10 +188,8 @@ void SyncBarriers::answer(const fuse_in_header& header, const char* arguments) {
     case FUSE_LOOKUP:
       if (!state) return reply(request, ENOENT);
       return reply(request, 0,
-                   bytes_of(fuse_entry_out{.nodeid = node,
-                                           .entry_valid = node == ~uint64_t{0} ? kForEver : 0,
-                                           .attr_valid = kForEver,
-                                           .attr = attributes_of(node)}));
+                   bytes_of(fuse_entry_out{
+                       .nodeid = node, .attr_valid = kForEver, .attr = attributes_of(node)}));
     case FUSE_GETATTR:
       return reply(request, 0,
                    bytes_of(fuse_attr_out{.attr_valid = kForEver, .attr = attributes_of(node)}));

@@ -32,10 +32,7 @@ bool is_scratch(int flags, mode_t mode) {
   return (flags & O_ACCMODE) == O_RDWR && flags & O_EXCL && mode == (S_IRUSR | S_IWUSR);
 }
 
-long make_placeholder(int flags, ShareMount::Id mount) {
-  // A real writer keeps its mount from being made read-only. The daemon answers for this name.
-  if (Path path; writes(flags) && path.assign(point_of(mount)) && path.append("/.ahead-writer"))
-    return sys(SYS_open, path.c_str(), O_WRONLY | (flags & O_CLOEXEC));
+long make_placeholder(int flags) {
   return sys(SYS_fcntl, kPlaceholderFd, flags & O_CLOEXEC ? F_DUPFD_CLOEXEC : F_DUPFD, 0);
 }
 
@@ -106,7 +103,7 @@ long create_on_mount(OwnedFd& placeholder, Target& target, int flags, mode_t mod
 
 long create_shared(Target& target, int flags, mode_t mode) {
   if (is_read_only(target.mount)) return -EROFS;
-  OwnedFd placeholder(make_placeholder(flags, target.mount));
+  OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());
   if (holds_local_locks() && !is_unnamed(flags))
     return create_on_mount(placeholder, target, flags, mode);
@@ -150,7 +147,7 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   if (job().overlay.is_mapped(inode.ino)) job().has_output_on_share = true;
   if (!(flags & O_TRUNC)) return open_shared(target, flags);
 
-  OwnedFd placeholder(make_placeholder(flags, target.mount));
+  OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());
   Mutation truncate{.verb = Verb::resize, .ino = inode.ino};
   AHEAD_PASS(job().overlay.is_paged(inode.ino) || holds_local_locks()
@@ -221,7 +218,7 @@ Kind kind_of(const struct stat& status) {
 }
 
 long open_shared(const Target& target, int flags) {
-  OwnedFd placeholder(make_placeholder(flags, target.mount));
+  OwnedFd placeholder(make_placeholder(flags));
   return install_shared(placeholder, {target.inode.ino, target.folder, target.mount},
                         target.inode.is_folder(), flags);
 }
