@@ -1,0 +1,43 @@
+# Four remainders about open files
+
+Closes tdesc2, tcp1 and alast3. files3 stays open.
+
+## A splice lost bytes at a quota (tdesc2)
+
+The entry named a descriptor that a job's processes share, for which the runtime [read the pipe and then wrote](hand-over.md#three-remainders-and-how-they-went).
+Trying the other kinds showed that a process's own descriptor and an inherited one lost the 40,000 bytes too. There the kernel made the call, the mount took the bytes at once,
+and the runtime's own close or `fsync` then failed the call.
+
+| Option | Outcome |
+|---|---|
+| Look with `tee`, write, and then take what was written | Not built. A second reader can take the same bytes in between |
+| Give the offset to the kernel, and let it splice | Not built. It sets the offset a round trip after it has read it, over a sibling's write |
+| The kernel splices at a given offset, through a descriptor of the mount with `O_DSYNC` | Chosen, for all three kinds. The kernel holds the pipe until the servers have answered, and takes only what was saved |
+
+A shared offset is claimed first, as for a direct write to a local file. Siblings are kept from it from before the wait for their earlier writes, or one that writes every 3 ms would never let the splice begin.
+Each call costs a round trip, as it did. An inherited file whose mode no longer lets the user write cannot be opened again, and goes the old way.
+
+## Two closes changed places (tcp1)
+
+The kernel closes a socket when the last checkpoint that has it ends. [We had thought](tcp.md) that the supervisor must keep every socket to order that.
+It is enough that a close or an exit waits if the process has a socket and an earlier visible close is still held. The first close of a batch is free, and after one wait the process is committed, so the rest cost no round trip.
+
+## Names of removed files (alast3)
+
+**Local files.** `$TMPDIR` and public folders were right already, since the supervisor opens a new file by its name. Only a folder that is declared private gave the program the nameless description. That special case is gone.
+
+**Folders of the share.** The path was inferred from the text of the last `chdir`. Now the job remembers the name of each folder that it passes on the way to one that it opens or enters, and of each that it removes.
+We had feared the cost for every removal. It is one entry in a table, for folders only. The table holds about a million names, and the link of a later folder gives `ENOENT`.
+
+## A mount is made read-only under a job (files3)
+
+Only a real open file refuses a remount. So we gave each writable file a placeholder that is open for writing on its mount, under a name for which the daemon answers without the servers. The bug's test then passed.
+
+| | Before | With real writers |
+|---|---|---|
+| Making and closing a file, three runs of 3,000 on a busy machine | 15, 21 and 53 µs | 72, 85 and 121 µs |
+| An `open` while the daemon restarts, and a `close` after it | Work | `ENOTCONN` |
+| An outsider reads the file through `/proc` | Refused | Zeros |
+
+The last two could be mended. What cannot is that an `open` under a wrong guess would refuse the remount too, which shows a guess to an outsider. If the supervisor opened the writer once the guess is confirmed,
+a remount within that round trip would still succeed under an open file. Only a wait at every such `open` is exact. The attempt was removed, and the mark stays.
