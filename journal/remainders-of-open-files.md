@@ -15,6 +15,7 @@ and the runtime's own close or `fsync` then failed the call.
 | The kernel splices at a given offset, through a descriptor of the mount with `O_DSYNC` | Chosen, for all three kinds. The kernel holds the pipe until the servers have answered, and takes only what was saved |
 
 A shared offset is claimed first, as for a direct write to a local file. Siblings are kept from it from before the wait for their earlier writes, or one that writes every 3 ms would never let the splice begin.
+At first that also stopped a sibling between the pieces of a long write, for whose end the servers then kept the splice waiting 15 s. Now that write ends first.
 Each call costs a round trip, as it did. An inherited file whose mode no longer lets the user write cannot be opened again, and goes the old way.
 
 ## Two closes changed places (tcp1)

@@ -208,18 +208,22 @@ print(far.makefile().read(), listener.accept()[0].makefile().read())"""))
     assert stale.heal().output == "onetwo three\n"
 
 
+# On loopback. A test that runs beside this one cannot take a port that has just become free there.
+OWN_ADDRESS = ".".join(map(str, (127 << 24 | os.getpid()).to_bytes(4, "big")))
+
+
 @pytest.mark.parametrize("between", ["far.recv(1)", "None"], ids=["heard", "unheard"])
 def test_the_end_that_closes_first_is_the_one_that_keeps_its_port(lab, between):
     lab.client("client", "20ms").run(python(f"""for _ in range(10):
-    (listener := socket.socket()).bind(("127.0.0.7", 0)), listener.listen()
+    (listener := socket.socket()).bind(("{OWN_ADDRESS}", 0)), listener.listen()
     near = socket.create_connection(address := listener.getsockname()); far = listener.accept()[0]
     near.send(b"?"), far.recv(1), os.utime("."), near.close(), {between}, far.close(), listener.close()
     subprocess.run(["setpriv", "true"]), socket.socket().bind(address)"""))
 
 
 def test_an_end_that_is_closed_by_an_exit_comes_after_one_that_was_closed_before(lab):
-    lab.client("client", "20ms").run(python("""for _ in range(10):
-    (listener := socket.socket()).bind(("127.0.0.8", 0)), listener.listen()
+    lab.client("client", "20ms").run(python(f"""for _ in range(10):
+    (listener := socket.socket()).bind(("{OWN_ADDRESS}", 0)), listener.listen()
     address = listener.getsockname()
     if os.fork() == 0:
         near = socket.create_connection(address); far = listener.accept()[0]

@@ -15,6 +15,7 @@
 #include "run/runtime/vfs/direct_write.h"
 #include "run/runtime/vfs/inherited.h"
 #include "run/runtime/vfs/mounts.h"
+#include "run/runtime/vfs/mutate.h"
 #include "run/runtime/vfs/path.h"
 #include "wire/protocol/by_inode.h"
 
@@ -137,7 +138,7 @@ long splice_to_share(int pipe, int fd, int64_t* offset, size_t count) {
   // Siblings are kept from the offset while their writes are saved, or that might never end.
   AHEAD_PASS(prepare_offset_for_write(fd) ?: wait_until_committed("splice"));
   AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    AHEAD_PASS(require_offset(*shared));
+    AHEAD_PASS(require_offset(*shared) ?: await_long_write(descriptor(fd).ino));
     if (shared->state.offset == Description::kAtEnd) return kRestart;
     return shared->writer = process().pid, 0;
   }));
