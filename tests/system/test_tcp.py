@@ -1,4 +1,5 @@
 """A job reads its TCP sockets ahead, and its processes talk over TCP without waiting."""
+import os
 import contextlib
 import hashlib
 import random
