@@ -12,7 +12,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from measure import Times
-from real_flows import FLOWS, run_once
+from real_flows import FLOWS, home_of, run_once
 
 from harness import Lab
 
@@ -22,6 +22,8 @@ LONGEST_FIRST = "gradle bazel ant go npm scons sqlite verilator autotools cargo 
 def run_here(flow, options):
     rows, trouble = [Times("cold"), Times("edited")], None
     with Lab() as lab:
+        if options.private_home:
+            options.flags = ["--private", str(home_of(lab, flow, "share"))]
         try:
             run_once(lab, options, flow, flow, lab.client("centre", mbit=0), *rows)
         except AssertionError as why:
@@ -37,6 +39,7 @@ def run_here(flow, options):
 def run_apart(flow, options):
     """Even the clearing up has a limit, since a build server that is stuck does not stop when asked."""
     command = [sys.executable, __file__, "--only", flow, "--launcher", options.launcher, "--patience", str(options.patience)]
+    command += ["--private-home"] * options.private_home
     done = subprocess.run(["timeout", "-s", "KILL", str(4 * options.patience), *command], stdout=subprocess.PIPE, text=True)
     return done.stdout.strip() or f"{flow} FAILED -"
 
@@ -46,6 +49,7 @@ def main():
     parser.add_argument("--at-once", type=int, default=6)
     parser.add_argument("--patience", type=float, default=30, help="seconds after which a step on the share is given up")
     parser.add_argument("--launcher", choices=["shell", "run"], default="shell")
+    parser.add_argument("--private-home", action="store_true", help="declare the home folder private, with the tool's cache")
     parser.add_argument("--only", choices=FLOWS, metavar="FLOW")
     options = parser.parse_args(namespace=argparse.Namespace(flags=[]))
     if options.only:

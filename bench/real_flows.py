@@ -38,8 +38,12 @@ class Side:
         return self._preamble + command
 
 
+def home_of(lab, name, side):
+    return lab.scratch / f"{name}-{side}-home"
+
+
 def run_once(lab, options, flow, name, centre, cold, edited):
-    here, there = (Side(flow, lab.scratch / f"{name}-{side}-home") for side in ("local", "share"))
+    here, there = (Side(flow, home_of(lab, name, side)) for side in ("local", "share"))
     twin = Twin(lab, name, lambda folder: local(here("create"), folder), centre)
     office = lab.client(f"office-{name}", milliseconds(RTT))
     try:

@@ -1,7 +1,7 @@
 """A job reads its TCP sockets ahead, and its processes talk over TCP without waiting."""
-import os
 import contextlib
 import hashlib
+import os
 import random
 import shlex
 import socket
