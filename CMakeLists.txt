@@ -12,6 +12,7 @@ include(cmake/parts.cmake)
 
 # Off by default, since the tests need a server. Turn it on to build a client on a machine that has
 # neither RocksDB nor gRPC. See journal/client-for-rhel.md.
+option(SHAKE "Make the programs stall at random. Only for finding races: see journal/chance-failures.md" OFF)
 option(CLIENT_ONLY "Build only the client's programs and the administrator's commands" OFF)
 
 # Each of these folders is a library or a program. tools/check-layout says which may include which.
@@ -29,7 +30,7 @@ set(other_folders
 foreach(folder ${client_folders})
   add_subdirectory(src/${folder})
 endforeach()
-if(NOT CMAKE_CXX_FLAGS MATCHES "sanitize")
+if(NOT CMAKE_CXX_FLAGS MATCHES "sanitize" AND NOT SHAKE)
   add_subdirectory(packaging/portable)
 endif()
 if(CLIENT_ONLY)
@@ -42,3 +43,6 @@ endforeach()
 add_subdirectory(tests/fuzz)
 add_subdirectory(tests/sim)
 add_subdirectory(tests/hostile)
+if(SHAKE)
+  include(tests/shake/shake.cmake)
+endif()

@@ -1,0 +1,7 @@
+# Only the links differ, so the objects of an ordinary build come from the compiler's cache.
+target_sources(ahead-runtime PRIVATE ${CMAKE_CURRENT_LIST_DIR}/calls.cc)
+target_link_options(ahead-runtime PRIVATE LINKER:--wrap=handle_trap,--wrap=handle_fast_call)
+foreach(program ahead ahead-client ahead-server)
+  target_sources(${program} PRIVATE ${CMAKE_CURRENT_LIST_DIR}/wakeups.cc)
+  target_link_options(${program} PRIVATE LINKER:--wrap=epoll_wait,--wrap=ppoll)
+endforeach()
