@@ -29,3 +29,13 @@ print("ready"), input(), os.utime("old"), print("looking"), {look}, os.wait()"""
     job.read_line(), await_rest(job), client.link("--cut"), job.tell(), await_rest(job)
     fifo.write_text("x"), await_rest(job), client.link("--heal")
     assert job.finish().output == "looking\n" and job.stats["processes_rolled_back"] == 0 and (cache / "new").exists()
+
+
+def test_a_read_of_a_file_whose_writes_have_been_made_while_its_new_name_is_held(lab):
+    """The change to the share waits for the writes alone. With some of these pauses, the rename is in a later batch."""
+    script = """ls; for pause in 0.1 0.15 0.2 0.25; do
+                  : >first$pause; echo text >$LOCAL/draft$pause; sleep $pause
+                  [ -e absent$pause ] || mv $LOCAL/draft$pause $LOCAL/final$pause; cat $LOCAL/final$pause >copy$pause; sync .
+                done; cat copy*"""
+    job = lab.client("client", "300ms").run(script, env={"LOCAL": str(lab.scratch)})
+    assert job.output == "text\n" * 4 and job.stats["processes_rolled_back"] == 0

@@ -33,6 +33,10 @@ class Overlay {
   };
 
   struct Node {
+    bool has_new_time() const {
+      return now.content_version != saved.content_version || now.mtime != saved.mtime;
+    }
+
     Entry<Node> entry;
     Link<Node> link;
     Inode saved;  // no inode number if its creation is unconfirmed

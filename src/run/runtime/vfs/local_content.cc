@@ -281,6 +281,8 @@ long add_held_changes(Target& target) {
     lay_over(*node, target.held, status);
     if (is_private(target)) node->time_shown_at = node->last_change;
     target.has_held_changes = true;
+    // A held name's status comes from the node alone, even after the file's writes have been made.
+    target.has_predicted_time |= node->has_new_time() || (target.held && node->saved.version > 0);
     return 0;
   });
   if (result < 0 || output_until == 0) return result;

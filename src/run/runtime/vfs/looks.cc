@@ -150,13 +150,11 @@ bool is_own_output(FileId id) {
 
 // The time that a held write leaves would hide an outsider's write just before it. A new file has
 // no name until then, so it can have had none.
-uint8_t parts_of_held_file(FileId id) {
+uint8_t parts_of_held_file(const Target& target) {
   const JobLock lock;
-  const Overlay::Node* node = job().overlay.find(local_ino(id));
-  if (!node) return Look::kContent;
-  if (node->saved.ino == Ino::none) return Look::kSize;
-  const bool is_stamped = node->now.content_version != node->saved.content_version ||
-                          node->now.mtime != node->saved.mtime;
+  const Overlay::Node* node = job().overlay.find(local_ino(FileId::of(target.status)));
+  if (node && node->saved.ino == Ino::none) return Look::kSize;
+  const bool is_stamped = target.has_predicted_time || (node && node->has_new_time());
   return is_stamped ? Look::kUnrepeatable : Look::kContent;
 }
 
@@ -165,8 +163,8 @@ uint8_t parts_of_content(const Target& target) {
   const struct stat& status = target.status;
   const FileId id = FileId::of(status);
   // A held change moves the change time, and a folder's other time, once more when it is made.
-  if (target.held || might_have_held_changes(id))
-    return S_ISREG(status.st_mode) ? parts_of_held_file(id) : 0;
+  if (target.held || target.has_held_changes || might_have_held_changes(id))
+    return S_ISREG(status.st_mode) ? parts_of_held_file(target) : 0;
   // The job's own output moves a log's size and times, unseen by the overlay.
   if (is_own_output(id)) return Look::kAccess;
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode) && !S_ISLNK(status.st_mode))

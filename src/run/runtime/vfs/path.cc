@@ -53,7 +53,7 @@ void set_path_by_descriptor(Path& path, int fd) {
 }
 
 void Target::start_looking() {
-  held = has_held_changes = false;
+  held = has_held_changes = has_predicted_time = false;
   zone = Zone::kernel;
   logged_at = 0;
   redatings = job().looks.redatings;

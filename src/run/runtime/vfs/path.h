@@ -37,9 +37,10 @@ struct Target {
   struct stat status;
   std::string_view given;  // the path from `base` as the job would spell it
   OwnedFd anchor{-1};  // a held folder, through which `path` leads where the kernel knows no way
-  Zone zone = Zone::kernel;       // of the folder that holds its name
-  bool held = false;              // its last name comes from the overlay, not the kernel
-  bool has_held_changes = false;  // `status` has been brought up to date with some
+  Zone zone = Zone::kernel;         // of the folder that holds its name
+  bool held = false;                // its last name comes from the overlay, not the kernel
+  bool has_predicted_time = false;  // of a held change, which the kernel stamps when it is made
+  bool has_held_changes = false;    // `status` has been brought up to date with some
   // From before the kernel was asked. See ChangeClock, Sinks and LocalDisk.
   uint64_t asked_at = 0, streams_dropped = 0, folders_changed = 0;
   uint32_t found_at = 0;   // likewise: see Exposures
