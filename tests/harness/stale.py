@@ -8,6 +8,7 @@ from .job import eventually
 
 OLD, NEW = "stale-value", "fresh-value"
 PAUSE = "echo ready; read"
+HALT = "echo halted >&2; read _"  # for run_ahead(), which leaves standard output alone
 
 
 def proc_file(pid, name):
@@ -50,6 +51,16 @@ def await_rest(job, spinning=0):
         return looks[-4:] == [looks[-1]] * 4 and sum(not is_asleep(*one) for one in looks[-1].items()) == spinning
 
     eventually(at_rest)
+
+
+def run_ahead(client, job):
+    """Lets a job go from HALT as far as it can with nothing confirmed, however slowly it runs. It needs stdin=subprocess.PIPE."""
+    eventually(lambda: "halted" in job.errors)
+    client.link("--cut")
+    job.tell()
+    await_rest(job)
+    client.link("--heal")
+    return job
 
 
 class Stale:

@@ -252,9 +252,10 @@ def test_a_guarded_file_is_not_called_absent_while_the_daemon_is_down(lab, paren
     client = lab.client("client")
     temp = kill_after(lab, client, parent, "daemon", arrives=True)
     local(f"fusermount3 -uzq {client.folder}/state/gate || :")
-    with pytest.raises(OSError) as refusal:
-        os.stat(temp / "log")
-    assert refusal.value.errno == errno.ELOOP
+    try:  # If the last batch in doubt has no change there, the supervisor opens the folder itself.
+        assert (temp / "log").read_text() == "one\ntwo\n"
+    except OSError as refusal:
+        assert refusal.errno == errno.ELOOP
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from harness import BIN, eventually, local
-from harness.stale import PAUSE, Stale
+from harness.stale import HALT, PAUSE, Stale, run_ahead
 
 
 def test_a_stalled_job_says_why_and_shows_in_status_and_top(lab):
@@ -66,7 +66,9 @@ def test_one_command_of_a_job_is_explained_without_what_came_before_it(lab):
 
 
 def test_a_wait_is_explained_by_its_program_its_file_and_a_remedy(lab):
-    errors = lab.client("office", "50ms").run(f": >new; mkfifo '{lab.scratch}/two\nlines'", "--explain").errors
+    office = lab.client("office", "50ms")
+    job = office.start(f"ls; {HALT}; : >new; mkfifo '{lab.scratch}/two\nlines'", "--explain", stdin=subprocess.PIPE)
+    errors = run_ahead(office, job).finish().errors
     assert f'for mknod on local disk\nahead: (longest in "mkfifo" at "{lab.scratch}/two\\nlines"; keep it on the share' in errors, errors
 
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, eventually, local
-from harness.stale import PAUSE, await_rest, proc_file, processes, supervisor_of
+from harness.stale import PAUSE, await_rest, proc_file, processes, run_ahead, supervisor_of
 from test_outside_effects import fail_local_writes
 
 RUN = f"{BIN}/ahead run --"
@@ -76,16 +76,15 @@ def test_a_file_in_a_jobs_own_folder_is_not_removed_before_the_output_that_copie
     flags = f"--private {place}" if folder == "declared" else ""
     program = python(lab, """
 import os, sys
-print("ready", file=sys.stderr, flush=True), os.read(0, 1)
+print("halted", file=sys.stderr, flush=True), os.read(0, 1)
 os.stat("."), os.write(1, open(sys.argv[1], "rb").read()), os.unlink(sys.argv[1])
 """)
     script = f"sleep 1; mv original {place}; exec {program} {place}/original"
     job = office.start_plain(f"exec {BIN}/ahead run {flags} -- bash -ec '{script}' >{lab.scratch}/backup", stdin=subprocess.PIPE,
                              env={"TMPDIR": str(lab.scratch)})
-    eventually(lambda: "ready" in job.errors)
+    eventually(lambda: "halted" in job.errors)
     fail_local_writes(job)
-    job.tell()
-    assert job.finish(status=None).status != 0
+    assert run_ahead(office, job).finish(status=None).status != 0
     assert places_with(PRECIOUS, centre.mount, lab.scratch), job.errors
 
 

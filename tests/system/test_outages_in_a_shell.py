@@ -59,8 +59,10 @@ tty.setraw(0), os.write(1, b'[['), os.read(0, 1), os.stat('file'), os.write(1, b
     terminal.type("x", "\a\a")
     office.daemon("start")
     terminal.expect("]]")
-    title = "ahead: waiting: the client daemon has stopped"
-    assert terminal.transcript.partition("[[")[2] == f"\33[22;2t\33]2;{title}\a\a\33]2;\a\33[23;2t]]"
+    if "\33[23;2t" not in terminal.transcript:  # The editor may go on before its title is back.
+        terminal.expect("\33[23;2t")
+    told, restored = "\33[22;2t\33]2;ahead: waiting: the client daemon has stopped\a\a", "\33]2;\a\33[23;2t"
+    assert terminal.transcript.partition("[[")[2] in (f"{told}{restored}]]", f"{told}]]{restored}")
     terminal.type("q")
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, eventually, local
+from harness.stale import HALT, run_ahead
 from outsider_rig import python
 
 pytestmark = pytest.mark.lab(leases=True)
@@ -65,7 +66,8 @@ def test_such_a_machine_has_a_guess_checked_again_after_the_local_change_before_
     """It could not tell by its clock whether the servers still held the guess true."""
     office = lab.client("office", "60ms", settings=["clock_keeps_running = false"])
     office.run(": >old; ls")
-    job = office.run(f"[ -e old ]; : >{lab.scratch}/mine; [ -e theirs ] || echo first")
+    job = office.start(f"{HALT}; [ -e old ]; : >{lab.scratch}/mine; [ -e theirs ] || echo first", stdin=subprocess.PIPE)
+    run_ahead(office, job).finish()
     assert job.output == "first\n" and job.stats["rechecks"] > 0, job.stats
 
 

@@ -4,12 +4,19 @@ import subprocess
 import pytest
 from file_rig import script_file
 from harness import BIN, PYTHON, eventually
-from harness.stale import NEW, PAUSE, Stale, await_rest
+from harness.stale import HALT, NEW, PAUSE, Stale, await_rest, run_ahead
 from harness.terminal import Terminal
 
 RELAY = "--relay-output"
 TURNS = "for i in $(seq 40); do echo $i; touch $i; : >$TMPDIR/$i; done"
 NUMBERS = [str(i) for i in range(1, 41)]
+
+
+def until_made(client, script, redirection="", then="echo ${PIPESTATUS[0]}"):
+    """Its reader takes nothing, and leaves once `made` exists. Only a writer that is ahead of the servers gets past a full pipe."""
+    job = client.start_plain(f"""set +e; {BIN}/ahead run {RELAY} sh -ec 'ls >/dev/null; {HALT}; : >first; {script}' {redirection} |
+                                 until [ -e made ]; do sleep 0.1; done; {then}""", stdin=subprocess.PIPE)
+    return run_ahead(client, job).finish(timeout=60)
 
 
 @pytest.mark.parametrize("chaos", [0, 30])
@@ -38,9 +45,9 @@ def test_the_job_finds_its_own_lines_in_its_log(lab):
 def test_only_what_destroys_waits_for_a_slow_reader(lab, destroy, then):
     office, centre = lab.client("office", "20ms"), lab.client("centre")
     office.run("seq 100000 >original; cat original; ls -l")
-    job = office.start(f""": >first; cat original {then} : >made; until [ -e go ]; do sleep 0.1; done
-                           : >going; wait; {destroy}""", RELAY)
-    eventually((centre.mount / "made").exists), (centre.mount / "go").touch()
+    job = office.start(f"""{HALT}; : >first; cat original {then} : >made; read
+                           : >going; wait; {destroy}""", RELAY, stdin=subprocess.PIPE)
+    run_ahead(office, job), eventually((centre.mount / "made").exists), job.tell()
     eventually((centre.mount / "going").exists), await_rest(job)
     centre.plain("sleep 0.5; test -s original")
     assert job.finish().output.split() == [str(i) for i in range(1, 100001)]
@@ -71,8 +78,7 @@ def test_a_writer_learns_that_its_reader_has_gone(lab):
 def test_the_original_outlasts_a_reader_that_leaves_without_its_copy(lab, destroy):
     client = lab.client("client", "20ms")
     client.run("seq 100000 >original; cat original; ls -l")
-    result = client.plain(f"""set +e; {BIN}/ahead run {RELAY} sh -ec ': >first; cat original; : >made; {destroy}' |
-                              until [ -e made ]; do sleep 0.1; done; echo ${{PIPESTATUS[0]}}""", timeout=60)
+    result = until_made(client, f"cat original; : >made; {destroy}")
     lab.client("centre").plain("test -s original")
     assert result.output == "125\n" and "has gone without taking" in result.errors
 
@@ -91,9 +97,7 @@ def test_so_does_one_that_is_local_or_left_to_the_mount(lab, way, step, destroys
 path = "{path}"
 if {way != "local"}: fcntl.lockf(9, fcntl.LOCK_EX)
 {step}""")
-    script = f": >first; cat {path}; : >made; {PYTHON} {program}"
-    result = client.plain(f"""set +e; {BIN}/ahead run {RELAY} sh -ec '{script}' 9>{lab.scratch}/lock |
-                              until [ -e made ]; do sleep 0.1; done; echo ${{PIPESTATUS[0]}}""", timeout=60)
+    result = until_made(client, f"cat {path}; : >made; {PYTHON} {program}", f"9>{lab.scratch}/lock")
     client.plain(f"seq 100000 | cmp - {path}")
     assert result.output == ("125\n" if destroys else "0\n") and ("has gone without taking" in result.errors) == destroys
 
@@ -124,9 +128,8 @@ os.mkdir("first"), os.write(1, copy), os.mkdir("made")
 
 
 def test_a_job_that_destroys_nothing_outlasts_its_reader(lab):
-    script = f"""{BIN}/ahead run {RELAY} sh -ec ': >first; seq 100000; : >made; sleep 1; echo more >last' |
-                 until [ -e made ]; do sleep 0.1; done; cat last"""
-    assert lab.client("client", "300ms").plain(script, timeout=60).output == "more\n"
+    script = "seq 100000; : >made; sleep 1; echo more >last"
+    assert until_made(lab.client("client", "300ms"), script, then="echo $?; cat last").output == "0\nmore\n"
 
 
 @pytest.mark.parametrize("step, errors, remedy", [("echo $i", "", RELAY), ("rm ~/$i", "", "--private"),
@@ -142,10 +145,10 @@ def test_a_terminal_is_told_in_one_line_when_turns_have_taken_most_of_the_time(l
 def test_a_copy_is_awaited_by_one_who_hears_of_it_only_after_it_is_confirmed(lab):
     office, centre = lab.client("office", "20ms"), lab.client("centre")
     office.run("seq 100000 >original; cat original; ls -l")
-    job = office.start(f"""exec {PYTHON} -c 'import os, subprocess
+    job = office.start(f"""{HALT}; exec {PYTHON} -c 'import os, subprocess
 copier = subprocess.Popen(": >first; cat original; : >made", shell=True)
 input(), copier.wait(), os.mkdir("going"), os.unlink("original")'""", RELAY, stdin=subprocess.PIPE)
-    eventually((centre.mount / "made").exists), office.run("sleep 0.5"), job.tell()
+    run_ahead(office, job), eventually((centre.mount / "made").exists), office.run("sleep 0.5"), job.tell()
     eventually((centre.mount / "going").exists), await_rest(job)
     centre.plain("sleep 0.5; test -s original")
     assert len(job.finish().output.split()) == 100000
