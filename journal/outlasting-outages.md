@@ -69,6 +69,6 @@ Not built: `chattr +i` on root's bare folder, which not every disk has, and whic
 
 **Our wrong guess** was that the trial does not touch the mount. Following the path's links does, so with the workers gone and `/dev/fuse` still open, the daemon hung. The session now ends first.
 
-A job that has yet to rejoin, which it tries every 100 ms, is not counted. That and the failed trial stay listed.
+A job that had yet to rejoin, as a suspended one, was at first not counted. Each job now has a [note](../src/client/daemon/job_notes.h) in the client's folder. The failed trial stays listed.
 
 **Tests.** `tests/system/test_daemon_restarts.py` and `test_outages_in_a_shell.py`. Five tests that ended a job by ending its daemon now also remove its socket, and two that ended it by `patience` give `--patience`.

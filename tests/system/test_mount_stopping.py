@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from harness import eventually, local
+from harness import BIN, eventually, local
 from test_mount_killed_callers import python
 from test_mount_syncfs import helpers_of
 
@@ -102,3 +102,19 @@ def test_a_holder_that_keeps_moving_to_a_new_process_is_fenced_after_a_restart(l
     client.plain("mkdir {1..30}")
     holder.tell()
     assert holder.finish().output == "Input/output error\n"
+
+
+def test_the_bare_folder_does_not_show_to_a_job_that_has_yet_to_rejoin(lab):
+    client = lab.client("client")
+    script = f"echo; read; touch {client.mount}/new; echo $? >{lab.scratch}/status"
+    job = client.start(f"cd /; {BIN}/ahead run --wait -- bash -c '{script}'", stdin=subprocess.PIPE)
+    job.read_line()
+    supervisor, = [int(note.split("-")[0]) for note in os.listdir(client.folder / "state/jobs")]
+    os.kill(supervisor, signal.SIGSTOP)
+    try:
+        client.daemon("stop"), client.daemon("start"), client.daemon("stop"), job.tell()
+        assert eventually(lambda: (lab.scratch / "status").exists() and (lab.scratch / "status").read_text()) == "1\n"
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+    client.daemon("start")
+    job.finish(None)

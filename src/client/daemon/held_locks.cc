@@ -112,6 +112,11 @@ bool may_be_in_use(dev_t device) {
 
 }  // namespace
 
+std::optional<uint64_t> start_of_living(pid_t process) {
+  const Origin origin = origin_of(process);
+  return origin.state == 'X' || origin.state == 'Z' ? std::nullopt : std::optional(origin.started);
+}
+
 std::string HeldLocks::note_of(LostFile file) const {
   return concat(notes_folder_, "/", uint64_t(file.first), "-", file.second);
 }

@@ -26,6 +26,9 @@
 
 namespace ahead::client {
 
+// In clock ticks since the boot.
+std::optional<uint64_t> start_of_living(pid_t process);
+
 // For any thread.
 class HeldLocks {
  public:

@@ -242,6 +242,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     const uint64_t ticket =
         engine_.job_deadlines().add(StreamId{numbers->first}, job->hello.is_patient);
     job->stream = StreamId{numbers->first};
+    notes_.add(job->status.pid);
     send(*job, JobWelcome{.stream = *job->stream,
                           .user = engine_.user(),
                           .segments_folder = engine_.cache().folder_for_jobs(),

@@ -11,6 +11,7 @@
 
 #include "base/clock.h"
 #include "client/daemon/engine.h"
+#include "client/daemon/job_notes.h"
 #include "client/daemon/lossy_files.h"
 #include "client/daemon/mapped_files.h"
 #include "client/daemon/temp_recovery.h"
@@ -38,6 +39,7 @@ class JobServer {
         private_folders_(config.private_folders),
         plain_programs_(config.plain_programs),
         history_(config.folder + "/history"),
+        notes_(config.folder),
         acceptor_(io),
         retry_(io) {}
 
@@ -167,6 +169,7 @@ class JobServer {
   const bool clock_keeps_running_, is_read_only_;
   const std::vector<std::string> private_folders_, plain_programs_;
   AccessHistory history_;
+  JobNotes notes_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;

@@ -3,7 +3,9 @@
 #include <linux/fuse.h>
 #include <signal.h>
 
+#include "base/durable.h"
 #include "base/log.h"
+#include "client/daemon/job_notes.h"
 #include "client/fuse/idle_readers.h"
 #include "client/fuse/mount_point.h"
 #include "client/fuse/operations.h"
@@ -107,6 +109,15 @@ ssize_t read_request(int device, void* buffer, size_t size, void* state) {
   return length;
 }
 
+// On a shared host, such a job's user may have no client yet.
+bool awaits_earlier_jobs(const std::string& folder) {
+  const auto users = list_folder(folder + "/users");
+  return JobNotes(folder).awaits_any() ||
+         (users && std::ranges::any_of(*users, [&](const std::string& uid) {
+            return JobNotes(concat(folder, "/users/", uid)).awaits_any();
+          }));
+}
+
 // The threads of the mount read /proc, and so can wait for any process that hangs on another file
 // system. Once the clients have stopped, nothing more will be saved, and an end like that of a
 // killed daemon loses nothing.
@@ -125,7 +136,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
                                             std::function<void()> on_unmount, SharedHost* host) {
   const std::string& path = config.mount;
   const std::string& source = config.folder;  // by which jobs find the daemon in mountinfo
-  std::unique_ptr<Mount> mount(new Mount(client, path));
+  std::unique_ptr<Mount> mount(new Mount(client, config));
   mount->replay_.emplace(client, config.folder);
   mount->state_.handles.spool().begin(config.folder, client.user().uid);
   fuse_session* session = mount->state_.session =
@@ -175,6 +186,7 @@ Mount::~Mount() {
   refresher_ = {};
   if (workers_) workers_->stop();
   if (loop_.joinable()) loop_.join();
+  has_jobs = has_jobs || awaits_earlier_jobs(folder_);
   alarm(0);
   // Jobs outlast us, and what their plain programs wrote to the bare folder would be lost.
   end_session(state_.session, path_, state_.self_access.device(), has_jobs);

@@ -22,9 +22,10 @@ class Mount {
   ~Mount();
 
  private:
-  Mount(Client& client, std::string path) : path_(std::move(path)), state_(client) {}
+  Mount(Client& client, const ClientConfig& config)
+      : path_(config.mount), folder_(config.folder), state_(client) {}
 
-  const std::string path_;
+  const std::string path_, folder_;
   MountState state_;
   std::optional<Workers> workers_;
   std::thread loop_;
