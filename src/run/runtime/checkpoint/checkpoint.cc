@@ -5,6 +5,7 @@
 
 #include "run/policy/checkpoints.h"
 #include "run/runtime/checkpoint/child_checkpoint.h"
+#include "run/runtime/checkpoint/terminal_owner.h"
 #include "run/runtime/checkpoint/timers.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/relay.h"
@@ -49,6 +50,7 @@ class Uninherited {
     process().raised = raised_;
     process().reaps_automatically = reaps_automatically_;
     publish_actions();
+    own_terminal_if_no_relay();
   }
 
  private:

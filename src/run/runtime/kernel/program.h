@@ -59,9 +59,10 @@ struct ExecPersistentState {
   bool took_local_locks = false;
   bool has_interval_timers = false;
   bool leads_session = false;
-  bool needs_real_process = false;  // the kernel keeps something for it that no clone would have
-  bool shows_cwd = false;           // see vfs/cwd.h
-  bool stops_itself = false;        // see kernel/job_control.h
+  bool needs_real_process = false;    // the kernel keeps something for it that no clone would have
+  std::optional<int> owned_terminal;  // see checkpoint/terminal_owner.h
+  bool shows_cwd = false;             // see vfs/cwd.h
+  bool stops_itself = false;          // see kernel/job_control.h
   bool asked_for_no_new_privileges = false;  // the kernel cannot tell: the filter needs that too
   bool traps_all_memory_calls = false;       // see mm/table.h
   bool touches_outside = false;              // outsiders can tell when its descriptors close

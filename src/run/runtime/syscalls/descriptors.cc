@@ -183,6 +183,7 @@ long sys_fcntl(int fd, int command, long argument) {
     case F_GETOWN_EX:
     case F_SETOWN:
     case F_SETOWN_EX:
+    case F_SETSIG:
       return signal_owner(fd, command, argument);
     default:
       return pass(call, "f", "fcntl");

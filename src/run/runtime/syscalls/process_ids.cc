@@ -4,6 +4,7 @@
 #include <sys/sem.h>
 #include <sys/socket.h>
 
+#include "run/runtime/checkpoint/terminal_owner.h"
 #include "run/runtime/checkpoint/usage.h"
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/syscalls/groups.h"
@@ -146,6 +147,10 @@ long signal_owner(int fd, int command, long argument) {
     if (command == F_GETOWN_EX) return give(extended, owner);
     return is_group ? sys(SYS_fcntl, fd, F_GETOWN) : owner.pid;  // libc asks in the other way
   }
+  if (command == F_SETSIG) {
+    AHEAD_PASS(pass(syscall_args(SYS_fcntl, fd, command, argument), "f", "fcntl"));
+    return own_terminal_by_real_pid(), 0;
+  }
   if (command == F_SETOWN_EX && !readable(extended)) return -EFAULT;
   const auto id = static_cast<pid_t>(argument);
   if (command == F_SETOWN && id == INT32_MIN) return -EINVAL;
@@ -159,7 +164,9 @@ long signal_owner(int fd, int command, long argument) {
   }
   const bool is_self = owner.type != F_OWNER_PGRP && owner.pid && find_thread(known_pid(owner.pid));
   const long result = pass(syscall_args(SYS_fcntl, fd, F_SETOWN_EX, &owner), "f", "fcntl");
-  program().needs_real_process |= is_self && result >= 0;
+  AHEAD_PASS(result);
+  if (fd == program().owned_terminal) program().owned_terminal.reset();
+  program().needs_real_process |= is_self && !own_terminal_by_first_pid(fd, owner);
   return result;
 }
 

@@ -1,0 +1,20 @@
+// Emacs has its terminal send it SIGIO for each key. F_SETOWN names a real process, which a
+// rollback replaces, so such a process could take no checkpoint and paid a round trip for every
+// `stat`.
+//
+// A terminal is therefore given the process's first pid. After a rollback that is its relay
+// (state/relay.h), which passes SIGIO on. Keys come from outside, so the delay cannot be told.
+#pragma once
+
+#include <fcntl.h>
+
+namespace ahead::run {
+
+// After F_SETOWN has given `fd` to this real process. False if the process must then stay real.
+bool own_terminal_by_first_pid(int fd, const f_owner_ex& owner);
+// For what a relay cannot pass on: the descriptor that comes with a signal chosen by F_SETSIG.
+void own_terminal_by_real_pid();
+// In a checkpoint that has just been resumed. A rollback leaves no relay where ptrace is forbidden.
+void own_terminal_if_no_relay();
+
+}  // namespace ahead::run
