@@ -165,6 +165,7 @@ three entries below are the place to start.
 | [stopping-the-daemon](stopping-the-daemon.md) | What kept a stopped daemon from ending, and how could the next miss a lock's holder? |
 | [what-one-inode-forces](what-one-inode-forces.md) | Why can a shared host neither refuse every watch nor join two users' mappings? |
 | [terminal-owner](terminal-owner.md) | How can a program that takes its keys by `SIGIO` be checkpointed? |
+| [asking-the-mount](asking-the-mount.md) | How does a user find out why a program is slow on the plain mount? |
 | [size-floor](size-floor.md) | Which offsets can the mount be sure are not the kernel's end of a file? |
 | [plain-mount-floor](plain-mount-floor.md) | Which round trips of `tar` and SQLite on the plain mount can go, with no answer changed? |
 | [cost-of-a-process](cost-of-a-process.md) | Why does a build with no turns still take 1.25 times local, and what is the floor? |

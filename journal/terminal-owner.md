@@ -11,7 +11,7 @@ That names a real process, so [such a process was never cloned again](bugs/rollb
 
 It is only for a terminal, and one at a time. A socket's signal can follow from the process's own call, and must then be pending when that returns. `F_SETSIG` makes the process real again, since a relay cannot pass on `si_fd`.
 
-**The gain.** 3.0 s, on a busy machine, in one run of each with the rule simply switched off. The slow run had also had time to start Emacs's compiler in the background.
+**The gain.** 3.0 s, on a busy machine, in one run of each with the rule simply switched off. As built it took 4.6 s at a load of 260, where local disk took 2.5. Of that, 2 s are still waits without a checkpoint, which we have not traced. The slow run had also had time to start Emacs's compiler in the background.
 
 **The cost.** After a rollback, the signal's `si_code` is `SI_USER` and not `SI_KERNEL`. With no relay, input that was signalled before the checkpoint and is still unread is signalled once more.
 

@@ -262,5 +262,5 @@ def test_nor_does_one_that_was_running_when_the_daemon_stopped(lab):
     assert job.read_line() == "1\n"
     office.daemon("start"), job.tell()
     assert job.read_line() == "0\n" and office.plain("ls").output == "new\n"
-    job.finish(None), eventually(lambda: "touch" not in ahead(f"status {office.mount}").output), office.daemon("stop")
+    job.finish(None), eventually(lambda: "\njob " not in ahead(f"status {office.mount}").output), office.daemon("stop")
     assert os.listdir(office.mount) == []  # with no job left, it has unmounted

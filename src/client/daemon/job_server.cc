@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "client/daemon/job_messages.h"
+#include "client/daemon/mount_waits.h"
 #include "client/daemon/spoiled_steps.h"
 #include "wire/protocol/steps.h"
 
@@ -510,6 +511,8 @@ void JobServer::keep_open(Job& job, std::vector<Ino> inos) {
 
 void JobServer::handle(const JobPtr& tool, AskStatus) {
   ClientStatus status = engine_.status();
+  status.mount_waits = mount_waits_of(local_user_, engine_.cache().index());
+  status.distrusts_clock = !clock_keeps_running_;
   for (const JobPtr& job : jobs_) {
     if (!job->greeted) continue;
     JobStatus& shown = status.jobs.emplace_back(job->status);

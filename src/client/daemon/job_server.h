@@ -40,6 +40,7 @@ class JobServer {
         plain_programs_(config.plain_programs),
         history_(config.folder + "/history"),
         notes_(config.folder),
+        local_user_(config.guest ? config.guest->uid : ::geteuid()),
         acceptor_(io),
         retry_(io) {}
 
@@ -170,6 +171,7 @@ class JobServer {
   const std::vector<std::string> private_folders_, plain_programs_;
   AccessHistory history_;
   JobNotes notes_;
+  const uid_t local_user_;
   asio::local::stream_protocol::acceptor acceptor_;
   asio::steady_timer retry_;
   std::list<JobPtr> jobs_;

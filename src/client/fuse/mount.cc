@@ -73,6 +73,7 @@ ssize_t write_reply(int device, iovec* pieces, int count, void* state) {
       reply.flags2 |= kDirectIoAllowMmap;
     }
   }
+  Workers::note_answer(static_cast<fuse_out_header*>(pieces[0].iov_base)->unique);
   const ssize_t written = writev(device, pieces, count);
   const int error = errno;
   mount.page_keeper.note_reply(static_cast<fuse_out_header*>(pieces[0].iov_base)->unique);
@@ -156,6 +157,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   };
   Workers& workers = mount->workers_.emplace(
       session, is_own, std::bind_front(fail_request, std::ref(mount->state_)));
+  set_source_of_mount_waits(std::bind_front(&Workers::waits_of, &workers));
   mount->loop_ = std::thread([&workers, on_unmount] {
     workers.run();
     on_unmount();
@@ -169,6 +171,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
 
 Mount::~Mount() {
   if (!state_.session) return;
+  set_source_of_mount_waits({});
   if (state_.host) state_.host->stop();
   const Clock::time_point deadline = Clock::now() + 5s;
   for (MountState* user : state_.all_users())

@@ -54,6 +54,30 @@ Kind kind_of(const fuse_in_header& header, std::span<const char> request) {
   }
 }
 
+std::string name_in(const fuse_in_header& header, std::span<const char> request) {
+  const auto after = [&](size_t arguments) {
+    const auto rest = request.subspan(sizeof header + arguments);
+    return std::string(rest.data(), strnlen(rest.data(), rest.size()));
+  };
+  switch (header.opcode) {
+    case FUSE_LOOKUP:
+    case FUSE_UNLINK:
+    case FUSE_RMDIR:
+    case FUSE_SYMLINK:
+      return after(0);
+    case FUSE_CREATE:
+      return after(sizeof(fuse_create_in));
+    case FUSE_MKDIR:
+      return after(sizeof(fuse_mkdir_in));
+    case FUSE_RENAME:
+      return after(sizeof(fuse_rename_in));
+    case FUSE_RENAME2:
+      return after(sizeof(fuse_rename2_in));
+    default:
+      return {};
+  }
+}
+
 bool is_for_bytes(Kind kind) { return kind == Kind::bytes || kind == Kind::read; }
 
 size_t count_in(const auto& counts, const auto& key) {
@@ -81,7 +105,8 @@ RequestQueue::Entry& RequestQueue::add(std::span<const char> request) {
            .opcode = header.opcode,
            .thread = static_cast<pid_t>(header.pid),
            .lane = {header.uid, kind_of(header, request), volume_of(ino_of(header.nodeid))},
-           .arrived = Clock::now()};
+           .arrived = Clock::now(),
+           .name = name_in(header, request)};
   bool may_run = (has_room(entry.lane) && !queued_.contains(entry.lane)) || may_be_awaited(entry);
   if (!may_run && is_own_(entry.thread)) {
     entry.lane.kind = Kind::own;

@@ -58,7 +58,8 @@ class RequestQueue {
     pid_t thread = 0;
     Lane lane;
     Clock::time_point arrived;
-    bool is_running = false;
+    bool is_running = false, is_answered = false;
+    std::string name;       // within `node`, if it is about one
     std::string bytes;      // of the request, if it has had to wait
     std::string interrupt;  // the kernel's message that a signal has come for its caller
   };
@@ -76,6 +77,7 @@ class RequestQueue {
   // Takes out of the queue those that have been interrupted and for which `leaves` holds.
   void withdraw_interrupted(const std::function<bool(const Entry&)>& leaves);
 
+  const std::unordered_map<uint64_t, Entry>& entries() const { return entries_; }
   Entry* find(uint64_t id);
   bool has_queued(uid_t user, Kind kind) const;
   bool is_empty() const { return queued_.empty(); }

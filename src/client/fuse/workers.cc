@@ -63,6 +63,25 @@ void Workers::note_unmount() {
   changed_.notify_all();
 }
 
+std::vector<UnplacedWait> Workers::waits_of(uid_t user) {
+  std::vector<Entry> waiting;
+  Lock lock(mutex_);
+  for (const auto& [id, entry] : queue_.entries()) {
+    if (entry.lane.user != user || entry.is_answered || !SlowCalls::is_slow(entry)) continue;
+    waiting.emplace_back(entry).bytes = {};
+    if (waiting.size() == kMountThreadsOfUser) break;
+  }
+  lock.unlock();
+  return slow_calls_.report(user, waiting);
+}
+
+void Workers::note_answer(uint64_t request) {
+  if (!current.entry || current.entry->id != request) return;
+  if (SlowCalls::is_slow(*current.entry)) current.workers->slow_calls_.note_end(*current.entry);
+  const Lock lock(current.workers->mutex_);
+  current.entry->is_answered = true;
+}
+
 bool Workers::is_wanted_elsewhere() {
   const Lock lock(current.workers->mutex_);
   const RequestQueue::Lane& lane = current.entry->lane;
@@ -157,6 +176,7 @@ Workers::Entry* Workers::serve(Entry& entry, const fuse_buf& message) {
   }
   current = {this, &entry};
   fuse_session_process_buf(session_, &message);
+  current.entry = nullptr;
   const Lock lock(mutex_);
   if (current.is_put_back) {
     queue_.put_back(entry, {static_cast<const char*>(message.mem), message.size});

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "client/fuse/request_queue.h"
+#include "client/fuse/slow_calls.h"
 
 namespace ahead::client::mount {
 
@@ -25,6 +26,10 @@ class Workers {
   // Later requests fail. They are still read until those in hand have ended, since one of these may
   // be waiting for the kernel: a WRITE for the answer to its question about the cached pages.
   void stop();
+
+  std::vector<UnplacedWait> waits_of(uid_t user);
+  // Just before a request is answered, while its caller cannot have ended.
+  static void note_answer(uint64_t request);
 
   // For the handler of a wait for a lock. Whether others of its user's are waiting for a thread.
   // One of them may want a lock that is free, and hold the one for which everybody else waits.
@@ -53,6 +58,7 @@ class Workers {
   std::mutex mutex_;
   std::condition_variable changed_;
   RequestQueue queue_;
+  SlowCalls slow_calls_;
   std::list<std::thread> threads_, ended_threads_;
   size_t idle_ = 0;  // threads that read, or wait their turn to
   bool is_stopping_ = false, is_stopped_ = false;

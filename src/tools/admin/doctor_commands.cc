@@ -179,11 +179,12 @@ void check_servers(Findings& findings, const std::shared_ptr<Tls>& tls,
 
 void check_leases(Findings& findings, const client::ClientConfig& config) {
   if (config.clock_keeps_running) return;
-  findings.doubt("leases",
-                 "none are taken, since a virtual machine's clock may stand still while it is "
-                 "paused; reads take longer",
-                 "If this one is never paused, or its clock runs on, set `clock_keeps_running = "
-                 "true`.");
+  findings.doubt(
+      "leases",
+      "none are taken, since a virtual machine's clock may stand still while it is "
+      "paused. Over 60 ms, `ls -l` of 100 cached files on the mount then takes 13 s and not 0.1",
+      "If this one is never paused, or its clock runs on, set `clock_keeps_running = "
+      "true`.");
 }
 
 void check_daemon(Findings& findings, const client::ClientConfig& config) {

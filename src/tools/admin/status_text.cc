@@ -1,6 +1,7 @@
 #include "tools/admin/status_text.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/log.h"
 #include "base/units.h"
@@ -39,6 +40,34 @@ void describe(const JobStatus& job, std::vector<std::string>& lines) {
        concat("  waiting  ", waiting.empty() ? "nobody" : waiting)});
 }
 
+const char* remedy_for(const MountWait& wait, const ClientStatus& status) {
+  using Kind = MountWait::Kind;
+  if (!wait.is_over && !status.trouble.empty())
+    return "the servers do not answer; try `ahead doctor`";
+  if (wait.kind == Kind::lock)
+    return wait.time / Time(wait.calls) > kSecond / 2 + 4 * status.round_trip
+               ? "another program has or had the lock, perhaps on another machine; it must let go "
+                 "first"
+               : "each lock takes a round trip; start the program in `ahead shell`";
+  if (wait.kind == Kind::read)
+    return "the content was not cached; `ahead warm` fetches it beforehand";
+  if (wait.kind == Kind::change)
+    return "each change waits for the servers; start the program in `ahead shell`";
+  return status.distrusts_clock ? "without leases each look asks the servers; see `ahead doctor`, "
+                                  "or start the program in `ahead shell`"
+                                : "the folders were not leased yet, or keep changing; start the "
+                                  "program in `ahead shell`";
+}
+
+void describe(const MountWait& wait, const ClientStatus& status, std::vector<std::string>& lines) {
+  constexpr std::array kCalls = {"look", "read", "change", "lock", "call"};
+  const char* const call = kCalls[std::min(size_t(wait.kind), kCalls.size() - 1)];
+  lines.push_back(concat(wait.is_over ? "  waited   " : "  waiting  ", on_one_line(wait.program),
+                         ": ", format_time(wait.time), " for ", format_count(wait.calls, call),
+                         wait.calls > 1 ? ", longest at " : " at ", on_one_line(wait.file)));
+  lines.push_back(concat("           (", remedy_for(wait, status), ")"));
+}
+
 }  // namespace
 
 std::vector<std::string> describe(const std::string& mount_point, const ClientStatus& status,
@@ -73,6 +102,8 @@ std::vector<std::string> describe(const std::string& mount_point, const ClientSt
                            status.clock_offset > 0 ? " behind" : " ahead of", " the servers'"));
   }
   for (const JobStatus& job : status.jobs) describe(job, lines);
+  if (!status.mount_waits.empty()) lines.insert(lines.end(), {"", "slow calls on the plain mount"});
+  for (const MountWait& wait : status.mount_waits) describe(wait, status, lines);
   return lines;
 }
 

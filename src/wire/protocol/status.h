@@ -44,6 +44,20 @@ struct JobStatus {
   AHEAD_FIELDS(pid, folder, command, age, open_batches, misses, report)
 };
 
+// One program's slow calls of one kind on the plain mount.
+struct MountWait {
+  enum class Kind : uint8_t { look, read, change, lock };
+
+  std::string program;
+  Kind kind{};
+  bool is_over = false;  // otherwise they are all still waiting
+  uint64_t calls = 0;
+  Time time = 0;     // in all
+  std::string file;  // of the longest, from the share's root
+
+  AHEAD_FIELDS(program, kind, is_over, calls, time, file)
+};
+
 struct AskStatus {
   AHEAD_FIELDS()
 };
@@ -68,10 +82,13 @@ struct ClientStatus {
   uint64_t misses = 0;
   uint64_t open_misses = 0;
   std::vector<JobStatus> jobs;
+  std::vector<MountWait> mount_waits;
+  bool distrusts_clock = false;  // and so takes no leases
 
   AHEAD_FIELDS(uid, sequencer, trouble, round_trip, clock_offset, bytes_sent, bytes_received,
                office_cache, office_bytes, open_batches, open_requests, cached_inodes, index_bytes,
                content_bytes, content_capacity, misses, open_misses, jobs)
+  AHEAD_ADDED_FIELDS(mount_waits, distrusts_clock)
 };
 
 // Caches a file, or all below a folder. Closing the socket stops it.
