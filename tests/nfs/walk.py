@@ -22,9 +22,12 @@ class Gateway:
         self.host = lab.shared_host("gateway", policy="host;gateway")
         self.host.daemon("stop")  # the lab has made its credentials and its link
 
+    def launch(self, host):
+        return Job(f"exec {ROOT}/packaging/ahead-gateway --config {host.folder}/client.toml 127.0.0.0/8 10.9.0.2", "/",
+                   env={"PATH": f"{BIN}:/usr/bin"})
+
     def start(self):
-        self.job = Job(f"exec {ROOT}/packaging/ahead-gateway --config {self.host.folder}/client.toml 127.0.0.0/8", "/",
-                       env={"PATH": f"{BIN}:/usr/bin"})
+        self.job = self.launch(self.host)
         assert "serving" in self.job.read_line(), self.job.errors
 
     def stop(self):
@@ -173,3 +176,28 @@ def test_volumes_and_snapshots_are_one_tree(gateway, place):
     ahead(f"snapshot create {gateway.lab.folder} {volume} monday")
     place.by_client("echo now >volume/file")
     assert place.by_nfs(ALICE, "cat volume/.snapshot/monday/file volume/file").output == "then\nnow\n"
+
+
+@pytest.mark.parametrize("version", ["4"])
+def test_the_locks_of_a_machine_that_has_vanished_end(gateway, place):
+    place.by_client("umask 0; touch file")
+    local("""ip netns add away; ip link add here type veth peer there netns away
+             ip address add 10.9.0.1/24 dev here; ip link set here up
+             ip -n away address add 10.9.0.2/24 dev there; ip -n away link set there up""")
+    holder = Job(f"hostname away; mount -t nfs 10.9.0.1:/ /mnt; cd /mnt/{place.own.name}; {LOCK}", "/",
+                 ["ip", "netns", "exec", "away", "unshare", "--uts"], stdin=subprocess.PIPE)
+    assert holder.read_line() == "locked\n", holder.errors
+    local("ip link set here down")
+    place.by_client(LOCK, status=1)
+    eventually(lambda: place.by_client(LOCK, status=None).status == 0, seconds=300)
+    local("ip link set here up")
+    holder.tell("stale\n")
+    assert "Input/output error" in holder.finish(status=1).errors
+
+
+def test_a_start_that_is_refused_says_why_and_leaves_nothing_behind(gateway):
+    assert "running already" in gateway.launch(gateway.host).finish(status=1).errors
+    gateway.stop()
+    assert "host add --gateway" in gateway.launch(gateway.centre).finish(status=1).errors
+    local("grep /run/ahead-gateway /proc/mounts", status=1)
+    gateway.start()
