@@ -38,6 +38,11 @@ all its users. So [`gateway/`](../src/client/fuse/gateway/export.h) has its own 
 
 `subtree_check` would decode a handle as its true user, with no change to the servers. But a file's handle then includes its folder, so it goes stale when a colleague moves the file.
 
+## Checks
+
+`./dev nfs` uses Linux 6.1's server and client with versions 3, 4.0 and 4.1. It runs under emulation, so no speed has been measured. The recorder's trial `gateway` held for 33 trials with 25 faults. With a planted bug,
+look-ups and statuses taken from the cache unconfirmed, it had 8 findings in 24 trials.
+
 ## Left open, by reading
 
 - A client that asks the gateway for `..`, as Linux's does not, is given the old parent of a folder that a colleague has moved, until the new name is looked up.
