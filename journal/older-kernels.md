@@ -53,6 +53,9 @@ after an append has filled it. Whether the kernel's version or the emulator's ti
 
     CORES=2 tests/on-kernel /usr/bin/python3 -m pytest -n 2 tests/system/test_mount_reading.py -k 'no_zeros_while and far and not lseek'
 
+**The old byte in `$TMPDIR`.** Sixteen further runs of that case on 6.1, at a load of 200, did not show it: 15 passed, and in one a client took over 40 s to start. By reading, a process with such a mapping waits
+to be committed after every call, signal and fault once the folder is open (`settle_shared_memory`), and we found no way round that. The cause is still not known.
+
 Read only: before 5.8 `statx` does not say that a folder is the root of a mount. The mount may then guess a wrong parent for `..` in a bind mount of the share that lies inside the share.
 
 Programs that are linked with RHEL's glibc were also run inside jobs, on the usual kernel: 41 tests of processes and rollbacks passed with 2.34, and 40 with 2.28, where one needs `gettid` to compile.
