@@ -31,7 +31,7 @@ Link::Link(asio::io_context& io, Options options)
       timer_(io),
       replica_(io, {options_.tls, std::bind_front(&Link::addresses_for_reading, this), timing_,
                     std::bind_front(&Link::ask_sequencer, this), std::bind_front(&Link::tell, this),
-                    options_.on_changes, seen_}),
+                    options_.on_changes, seen_, options_.dialer}),
       seen_(options_.seen_earlier[options_.volume]),
       last_contact_(Clock::now()) {
   std::random_device random;
@@ -145,15 +145,16 @@ uint64_t Link::bytes_received() const {
 void Link::dial_server(Server& server) {
   Line& line = lines_.emplace_back(Line{.server = &server, .dialled = Clock::now()});
   line.silent_since = line.dialled;
-  line.connection = dial(io_, options_.tls, address_of(options_.volume, server.address),
-                         {.on_open =
-                              [this, &line] {
-                                line.open = true;
-                                ping(line);
-                              },
-                          .on_message = [this, &line](std::string bytes) { receive(line, bytes); },
-                          .on_drained = [] {},
-                          .on_close = [this, &line](Error why) { on_close(line, why); }});
+  line.connection =
+      options_.dialer(io_, options_.tls, address_of(options_.volume, server.address),
+                      {.on_open =
+                           [this, &line] {
+                             line.open = true;
+                             ping(line);
+                           },
+                       .on_message = [this, &line](std::string bytes) { receive(line, bytes); },
+                       .on_drained = [] {},
+                       .on_close = [this, &line](Error why) { on_close(line, why); }});
 }
 
 void Link::ping(Line& line) {

@@ -58,6 +58,7 @@ class Link {
     // Needed by those who send AskWarnings.
     std::function<void(VolumeId, Warning)> on_warning;
     std::function<void(VolumeId, WarningEnd)> on_warning_end;
+    Dialer dialer = dial;
   };
 
   Link(asio::io_context& io, Options options);

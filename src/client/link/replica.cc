@@ -94,11 +94,11 @@ void Replica::dial_one() {
     if (others.empty()) return;
     chosen_ = others[random_() % others.size()];
   }
-  connection_ = dial(io_, options_.tls, chosen_,
-                     {.on_open = [this] { opened(); },
-                      .on_message = [this](std::string bytes) { receive(bytes); },
-                      .on_drained = [] {},
-                      .on_close = [this](Error) { closed(); }});
+  connection_ = options_.dialer(io_, options_.tls, chosen_,
+                                {.on_open = [this] { opened(); },
+                                 .on_message = [this](std::string bytes) { receive(bytes); },
+                                 .on_drained = [] {},
+                                 .on_close = [this](Error) { closed(); }});
 }
 
 void Replica::opened() {

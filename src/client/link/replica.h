@@ -29,6 +29,7 @@ class Replica {
     std::function<void(const ToServer&)> tell_sequencer;
     std::function<void(Changes)> on_changes;
     LogPoints& seen;  // the link's
+    Dialer dialer = dial;
   };
 
   Replica(asio::io_context& io, Options options)

@@ -80,6 +80,7 @@ inline constexpr char kAnyRoute[] = "*";  // gets the connections for which ther
 // the cluster's servers is accepted, whatever the address. Gives up after kHandshakeSeconds.
 std::shared_ptr<Connection> dial(asio::io_context& io, std::shared_ptr<Tls> tls,
                                  const std::string& address, Connection::Handlers handlers);
+using Dialer = std::function<decltype(dial)>;
 
 // Accepts connections until destroyed. Those already accepted go on.
 class Listener {

@@ -11,9 +11,8 @@ class Builder final : public SimulatedClient {
  public:
   // Half its guesses are about `other`, as if its tools were there, and one batch in twenty writes
   // there, as to a shared cache. That may be its home too.
-  Builder(WorkerContext& context, std::vector<std::string> servers, const Sources& home,
-          const Sources& other)
-      : SimulatedClient(context, std::move(servers), home), other_(other) {}
+  Builder(WorkerContext& context, Dialer dialer, const Sources& home, const Sources& other)
+      : SimulatedClient(context, std::move(dialer), home), other_(other) {}
 
   // One more batch is due. Like a job at its cap, it waits while too many are unconfirmed.
   void offer(Clock::time_point due);

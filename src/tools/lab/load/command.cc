@@ -33,7 +33,8 @@ Status read_servers(const Arguments& arguments, LoadPlan& plan) {
 }
 
 Status load(const Arguments& arguments) {
-  LoadPlan plan{.one_folder = arguments.has("--one-folder")};
+  LoadPlan plan{.one_folder = arguments.has("--one-folder"),
+                .dials_at_once = arguments.has("--dial-at-once")};
   AHEAD_TRY(assign(plan.clients, arguments.number("--clients", 1, 100'000)));
   AHEAD_TRY(assign(plan.engineers, arguments.number("--engineers", 0, 100'000)));
   plan.takes_leases = !arguments.has("--no-leases");
@@ -81,6 +82,7 @@ Command load_command() {
        {"--begin SECONDS", "Since 1970: begin no sooner, so that several machines start together",
         "0"},
        {"--clients N", "Each has its own connections and emulated link", "2400"},
+       {"--dial-at-once", "All clients connect at the same moment, and not 64 at a time"},
        {"--engineers N", "Further clients, which give short commands and edit files", "0"},
        {"--no-leases", "The engineers guess all that they read"},
        {"--offices N", "The clients of each share 1 Gbit/s", "9"},

@@ -10,19 +10,18 @@ constexpr Time kRenewFor = 10 * kSecond, kRenewalMargin = 120 * kMillisecond;
 
 }  // namespace
 
-Engineer::Engineer(WorkerContext& context, Library& library, uint64_t number,
-                   std::vector<std::string> servers)
+Engineer::Engineer(WorkerContext& context, Library& library, uint64_t number, Dialer dialer)
     : context_(context),
       library_(library),
       own_folder_(Library::kSharedFolders + number),
       link_(context.io,
             {.tls = context.plan.users[number % context.plan.users.size()],
-             .servers = std::move(servers),
+             .servers = context.plan.servers,
              .patience = std::chrono::minutes(1),
              .on_welcome = [this](const Welcome& welcome) { return welcomed(welcome); },
              .on_changes = [this](const Changes& changes) { learn(changes.facts.inodes); },
              .on_leases = [this](VolumeId, const LeaseNews& news) { holder_.receive(news); },
-             .discover_servers = false}),
+             .dialer = std::move(dialer)}),
       renewal_(context.io) {
   while (shared_folders_.size() < kSharedFoldersEach) {
     const double draw = std::uniform_real_distribution()(context.random);

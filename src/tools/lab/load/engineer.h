@@ -22,8 +22,7 @@ struct Library {
 
 class Engineer final : client::LeaseHolder::Driver {
  public:
-  Engineer(WorkerContext& context, Library& library, uint64_t number,
-           std::vector<std::string> servers);
+  Engineer(WorkerContext& context, Library& library, uint64_t number, Dialer dialer);
 
   // One command, which looks at some files. Without a lease it guesses them, as a job does.
   void read(Clock::time_point due);

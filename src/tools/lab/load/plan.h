@@ -30,6 +30,7 @@ struct LoadPlan {
   uint64_t engineers = 0;  // besides the clients
   bool takes_leases = true;
   bool one_folder = false;
+  bool dials_at_once = false;
   std::chrono::system_clock::time_point begin;  // at the earliest
   std::chrono::nanoseconds time{};
   std::chrono::nanoseconds round_trip{};  // to emulate; 0 connects directly

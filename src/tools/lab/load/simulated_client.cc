@@ -4,12 +4,11 @@
 
 namespace ahead::tools::lab {
 
-SimulatedClient::SimulatedClient(WorkerContext& context, std::vector<std::string> servers,
-                                 const Sources& home)
+SimulatedClient::SimulatedClient(WorkerContext& context, Dialer dialer, const Sources& home)
     : context_(context),
       home_(home),
       link_(context.io, {.tls = context.plan.users[context.random() % context.plan.users.size()],
-                         .servers = std::move(servers),
+                         .servers = context.plan.servers,
                          .patience = std::chrono::minutes(1),
                          .on_welcome = [this](const Welcome& welcome) { return welcomed(welcome); },
                          .on_changes =
@@ -17,8 +16,8 @@ SimulatedClient::SimulatedClient(WorkerContext& context, std::vector<std::string
                                context_.statistics.header_changes_heard += std::ranges::count(
                                    changes.facts.inodes, home_.header(), &Inode::ino);
                              },
-                         .discover_servers = context.plan.round_trip.count() == 0,
-                         .volume = home.volume()}) {
+                         .volume = home.volume(),
+                         .dialer = std::move(dialer)}) {
   link_.ask(LeaseInos{}, Lane::urgent, [this](const Reply& reply) {
     if (!reply.lease) return context_.statistics.note_mistake(link_.failure().message);
     last_ino_ = static_cast<uint64_t>(*reply.lease);

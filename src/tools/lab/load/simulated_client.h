@@ -19,7 +19,7 @@ struct WorkerContext {
 // subclass.
 class SimulatedClient {
  public:
-  SimulatedClient(WorkerContext& context, std::vector<std::string> servers, const Sources& home);
+  SimulatedClient(WorkerContext& context, Dialer dialer, const Sources& home);
   virtual ~SimulatedClient() = default;
 
   void stop() { link_.stop({ECANCELED, "finished"}); }

@@ -5,41 +5,39 @@
 
 namespace ahead::tools::lab {
 
-using asio::ip::tcp;
 using namespace std::chrono_literals;
 
 WorkerThread::WorkerThread(const LoadPlan& plan, std::span<const Sources> volumes, Library* library,
                            LoadStatistics& statistics, uint64_t number,
                            const std::vector<std::shared_ptr<Line>>& offices)
     : context_{plan, volumes, statistics, io_} {
-  for (const auto& office : offices) addresses_.push_back(addresses_over(office));
+  for (const auto& line : offices) offices_.emplace_back(io_, line, plan.round_trip);
   add_builders(number);
   for (uint64_t engineer = number; engineer < plan.engineers; engineer += plan.threads) {
     statistics.started++;
-    engineers_.emplace_back(context_, *library, engineer, addresses_[engineer % addresses_.size()]);
+    engineers_.emplace_back(context_, *library, engineer,
+                            offices_[engineer % offices_.size()].dialer());
   }
   for (const Sources& volume : volumes.first(number == 0 ? volumes.size() : 0))
-    header_writers_.emplace_back(context_, addresses_.front(), volume);
+    header_writers_.emplace_back(context_, offices_.front().dialer(), volume);
   if (number == 0 && plan.stream_bytes > 0)
-    streamer_.emplace(context_, addresses_.back(), volumes.front());
+    streamer_.emplace(context_, offices_.back().dialer(), volumes.front());
   thread_ = std::thread([this] { io_.run(); });
 }
 
-// A firm's clients do not all start in the same second. Ten thousand that do keep dialling again
-// before the servers have got round to their handshakes.
 void WorkerThread::add_builders(uint64_t next) {
-  constexpr uint64_t kConnectingAtOnce = 64;
   const LoadPlan& plan = context_.plan;
+  const uint64_t at_once = plan.dials_at_once ? UINT32_MAX : 64;
   LoadStatistics& statistics = context_.statistics;
   const std::span<const Sources> volumes = context_.volumes;
-  for (; next < plan.clients && statistics.started < statistics.ready + kConnectingAtOnce;
+  for (; next < plan.clients && statistics.started < statistics.ready + at_once;
        next += plan.threads) {
     const size_t home = next % volumes.size();
     const bool spans = volumes.size() > 1 && context_.random() % 100 < plan.spanning_percent;
     const size_t other =
         spans ? (home + 1 + context_.random() % (volumes.size() - 1)) % volumes.size() : home;
     statistics.started++;
-    builders_.emplace_back(context_, addresses_[next % addresses_.size()], volumes[home],
+    builders_.emplace_back(context_, offices_[next % offices_.size()].dialer(), volumes[home],
                            volumes[other]);
   }
   if (next >= plan.clients) return;
@@ -56,28 +54,6 @@ WorkerThread::~WorkerThread() {
     asio::post(io_, [this] { io_.stop(); });
   });
   thread_.join();
-}
-
-std::vector<std::string> WorkerThread::addresses_over(const std::shared_ptr<Line>& line) {
-  if (context_.plan.round_trip == 0s) return context_.plan.servers;
-  Link& link = links_.emplace_back(io_, line);
-  link.set_round_trip(context_.plan.round_trip);
-  std::vector<std::string> addresses;
-  for (const std::string& server : context_.plan.servers) {
-    const tcp::endpoint anywhere(asio::ip::address_v4::loopback(), 0);
-    Door& door = doors_.emplace_back(Door{{io_, anywhere}, link, *Address::parse(server)});
-    addresses.push_back(Address{"127.0.0.1", door.acceptor.local_endpoint().port()}.text());
-    accept(door);
-  }
-  return addresses;
-}
-
-void WorkerThread::accept(Door& door) {
-  door.acceptor.async_accept([this, &door](std::error_code error, tcp::socket socket) {
-    if (error) return context_.statistics.note_mistake("the link emulator: " + error.message());
-    door.link.relay(Fd(socket.release()), door.server);
-    accept(door);
-  });
 }
 
 void WorkerThread::start(Clock::time_point start) {

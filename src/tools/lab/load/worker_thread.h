@@ -1,11 +1,10 @@
 #pragma once
 
-#include <asio/ip/tcp.hpp>
-#include <list>
 #include <thread>
 
 #include "tools/lab/load/builder.h"
 #include "tools/lab/load/engineer.h"
+#include "tools/lab/load/office.h"
 
 namespace ahead::tools::lab {
 
@@ -25,24 +24,13 @@ class WorkerThread {
   std::vector<uint64_t> progress();
 
  private:
-  // A local port that leads to a server over an emulated link.
-  struct Door {
-    asio::ip::tcp::acceptor acceptor;
-    Link& link;
-    Address server;
-  };
-
-  std::vector<std::string> addresses_over(const std::shared_ptr<Line>& line);
-  void accept(Door& door);
   void add_builders(uint64_t next);
   void offer_due();
   void offer_to_engineers(Clock::time_point now);
 
   asio::io_context io_{1};
   WorkerContext context_;
-  std::list<Link> links_;
-  std::list<Door> doors_;
-  std::vector<std::vector<std::string>> addresses_;  // of the servers, from each office
+  std::deque<Office> offices_;
   std::deque<Builder> builders_;
   std::deque<Engineer> engineers_;
   std::deque<HeaderWriter> header_writers_;
