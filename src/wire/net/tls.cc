@@ -59,6 +59,9 @@ Result<std::shared_ptr<Tls>> Tls::create(const Credentials& credentials) {
   SSL_CTX_set_app_data(context, tls.get());
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
+  // Some systems put P-384 first, which makes a handshake three times as dear and no stronger than
+  // the certificates' P-256. It is listed for older clients there, who would lose a round trip.
+  SSL_CTX_set1_groups_list(context, "X25519:P-256:P-384");
   SSL_CTX_set_cert_store(context, store->release());
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, refuse_revoked);
   SSL_CTX_set_verify_depth(context, 1);
