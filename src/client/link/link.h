@@ -149,6 +149,7 @@ class Link {
   void tick_in(Clock::duration delay);
   void tick();
   void search(Clock::time_point now, Clock::duration lost_for);
+  bool is_worth_waiting_for(const Line& line, Clock::time_point now) const;
   void report(Clock::time_point now);
   void set_trouble(std::string trouble);
   void give_up(Error why);

@@ -18,6 +18,8 @@ constexpr auto kRedialAfter = 3s;      // of silence: TCP's own retries back off
 constexpr auto kAbandonAfter = 45s;    // of silence: opening a connection takes three round trips
 constexpr auto kFollowHintAfter = 3s;  // a configured address of that server would answer sooner
 constexpr auto kShortPatience = 5s;    // once an outage has outlasted the full one
+// Once TCP has connected, a handshake only waits for its turn, and a second would wait behind it.
+constexpr auto kRedialFromQueueAfter = 20s;
 // A failover is over sooner, and should not send a firm's clients to the servers of every group.
 constexpr auto kAskEverybodyAfter = 1s;
 
@@ -101,11 +103,16 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
   for (Server& server : servers_) {
     if (is_elsewhere(server) && !may_have_moved_) continue;
     const bool has_hope = std::ranges::any_of(lines_, [&](const Line& line) {
-      return line.server == &server &&
-             now - line.silent_since.value_or(now) < kRedialAfter + 3 * round_trip();
+      return line.server == &server && is_worth_waiting_for(line, now);
     });
     if (!has_hope && now >= server.next_dial) dial_server(server);
   }
+}
+
+bool Link::is_worth_waiting_for(const Line& line, Clock::time_point now) const {
+  const bool is_queued = !line.open && line.connection->bytes_sent() > 0;
+  return now - line.silent_since.value_or(now) <
+         (is_queued ? kRedialFromQueueAfter : kRedialAfter) + 3 * round_trip();
 }
 
 void Link::report(Clock::time_point now) {
