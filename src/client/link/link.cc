@@ -14,6 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kAfterRefusal = 10s;  // each attempt is a line in the server's log
+// Over a longer time, the two machines' clocks could drift enough to spoil a measured round trip.
+constexpr Time kLongestTimedHold = 2 * kSecond;
 
 Time nanoseconds(auto moment) { return moment.time_since_epoch() / 1ns; }
 
@@ -160,7 +162,8 @@ void Link::dial_server(Server& server) {
 void Link::ping(Line& line) {
   line.last_ping = Clock::now();
   if (!line.silent_since) line.silent_since = line.last_ping;
-  line.connection->send(encode(ToServer(Ping{nanoseconds(line.last_ping)})));
+  line.connection->send(
+      encode(ToServer(Ping{.sent = nanoseconds(line.last_ping), .wants_news = true})));
 }
 
 void Link::close(Line& line) {
@@ -230,6 +233,7 @@ std::optional<bool> Link::is_volume_known() const {
 
 void Link::on_pong(Line& line, const Pong& pong) {
   options_.tls->retire_servers(pong.retired_servers);
+  line.will_tell = pong.will_tell;
   Server& server = *line.server;
   const bool held_volume = server.holds_volume.value_or(false);
   server = {
@@ -247,10 +251,11 @@ void Link::on_pong(Line& line, const Pong& pong) {
                       current_->connection->last_heard() < line.dialled;
   const bool greets = !line.said_hello && (!current_ || pong.epoch > epoch_ || outran);
   if (!line.said_hello && !greets) return;
+  if (pong.held > kLongestTimedHold) return ping(line);
   hint_.clear();
   const Time our_now = wall_time().count();  // first, so that it lies within the round trip
   const Time steady_now = nanoseconds(Clock::now());
-  timing_.add_sample(steady_now - pong.sent, our_now, pong.now);
+  timing_.add_sample(std::max<Time>(steady_now - pong.sent - pong.held, 1), our_now, pong.now);
   if (options_.on_timing) options_.on_timing();
   setback_.note(our_now + timing_.clock_offset() - steady_now, steady_now);
   if (greets) {

@@ -1,8 +1,9 @@
 // Keeps a Session connected to one volume's sequencer.
 //
 // A quiet connection may be a dead server, or a round trip that has just grown to ten seconds, so
-// silence alone never ends one. The link keeps a connection to every server, pings them all while
-// answers are late, and moves to whichever says that it is a later sequencer.
+// silence alone never ends one. The link keeps a connection to every server, and moves to whichever
+// says that it is a later sequencer. One that would not say so unasked is polled while answers are
+// late.
 //
 // It needs no table of where its volume is. It begins by asking every server, and forgets about
 // those that say that the volume is elsewhere, until there is a sign that the volume has moved.
@@ -111,7 +112,8 @@ class Link {
     Clock::time_point dialled, last_ping;
     std::optional<Clock::time_point> silent_since;  // a ping, until something arrives
     bool open = false, said_hello = false, closed = false;
-    LogPoints claimed;  // in its Hello
+    bool will_tell = false;  // as in its last Pong
+    LogPoints claimed;       // in its Hello
   };
 
   // A request, which is made again for any inodes with which handles could help.

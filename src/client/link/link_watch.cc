@@ -98,7 +98,8 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
   for (Line& line : lines_) {
     if (line.closed) continue;
     if (now - line.silent_since.value_or(now) > kAbandonAfter && &line != current_) close(line);
-    if (line.open && now - line.last_ping >= (&line == current_ ? 250ms : interval)) ping(line);
+    const auto every = &line == current_ ? 250ms : line.will_tell ? 1s : interval;
+    if (line.open && now - line.last_ping >= every) ping(line);
   }
   for (Server& server : servers_) {
     if (is_elsewhere(server) && !may_have_moved_) continue;

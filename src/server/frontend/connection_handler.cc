@@ -8,7 +8,6 @@
 #include "server/frontend/auditing.h"
 #include "server/log/stages.h"
 #include "server/sequencer/corrections.h"
-#include "wire/net/congestion.h"
 #include "wire/protocol/steps.h"
 
 namespace ahead::server {
@@ -307,31 +306,6 @@ void ConnectionHandler::greet(const Hello& hello, Ticket ticket) {
   if (!sequencer_) return refuse(why_not(standing.guidance));
   session_ = hello.session;
   to_sequencer(hello, std::move(ticket));
-}
-
-void ConnectionHandler::pong(const Ping& ping) {
-  const Standing standing = services_.standing();
-  Pong pong{.sent = ping.sent, .now = wall_time().count()};
-  pong.retired_servers = services_.tls->retired_servers();
-  static const std::string congestion_control = available_congestion_control();
-  if (!tolerates_loss(congestion_control)) pong.slow_congestion_control = congestion_control;
-  const std::string_view why_closed = services_.directory.why_closed(services_.config.volume);
-  if (standing.sequencer && !why_closed.empty() && !caller_->is_server) {
-    pong.reason = why_closed;
-  } else if (standing.sequencer) {
-    pong.epoch = epoch_for_clients(services_.config.generation, standing.sequencer->epoch());
-  } else if (standing.is_frozen) {
-    pong.reason = kVolumeIsMoving;
-    const auto table = services_.directory.table();
-    const VolumeEntry* const entry = table->find(services_.config.volume);
-    const GroupEntry* const next =
-        entry ? table->find_group(entry->moving_to ?: entry->group) : nullptr;
-    if (next) pong.elsewhere = next->servers;
-  } else {
-    pong.sequencer = standing.guidance.sequencer;
-    pong.reason = standing.guidance.trouble;
-  }
-  send(encode(ToClient{pong}));
 }
 
 void ConnectionHandler::pass_on(Batch batch, Ticket ticket) {

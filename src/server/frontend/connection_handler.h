@@ -21,6 +21,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   Connection::Handlers handlers(std::function<void()> on_close);
 
   // Safe on any thread.
+  void sequencer_started();
   void sequencer_stopped(const SequencerThread* sequencer);
   const Principal& peer() const { return connection_->peer(); }
   void close() { connection_->close(); }
@@ -41,6 +42,10 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
     size_t running = 0;
   };
   using JobRef = std::list<Job>::iterator;
+  struct KeptPing {
+    Ping ping;
+    Clock::time_point came;
+  };
 
   void on_identity(const Result<Identity>& user);
   void receive(std::string bytes);
@@ -48,7 +53,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void decode_and_dispatch(const std::string& bytes, Ticket ticket);
   void dispatch(ToServer message, Ticket ticket);
   void greet(const Hello& hello, Ticket ticket);
-  void pong(const Ping& ping);
+  void pong(const Ping& ping, Time held = 0);
   void pass_on(Batch batch, Ticket ticket);
   void await_clock(Batch batch, Ticket ticket, Clock::time_point arrived);
   void admit(Batch batch, Ticket ticket);
@@ -97,6 +102,7 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   bool welcomed_ = false;
   std::atomic<bool> closed_ = false;
   Clock::time_point vouched_;  // when the sequencer last heard from it
+  std::optional<KeptPing> awaiting_news_;
 
   AdmissionControl admission_;
   DuplicateRestorer duplicates_;

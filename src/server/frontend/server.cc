@@ -423,6 +423,7 @@ class RunningServer final : public Server, private LogListener {
     std::lock_guard lock(mutex_);
     volume_links_ = links;
     standing_ = {std::move(sequencer)};
+    for (const auto& handler : handlers_) handler->sequencer_started();
     log_info(
         config_.volume == VolumeId::root ? "ready" : concat("volume ", uint32_t(config_.volume)),
         ": the sequencer of epoch ", uint64_t(epoch), ", from entry ", last + 1);

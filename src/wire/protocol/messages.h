@@ -77,8 +77,10 @@ struct Refusal {
 // Answered at once, ahead of what waits for the log. Send one every few seconds.
 struct Ping {
   Time sent = 0;
+  bool wants_news = false;  // a follower is to answer it again if it becomes the sequencer
 
   AHEAD_FIELDS(sent)
+  AHEAD_ADDED_FIELDS(wants_news)
 };
 
 struct Pong {
@@ -94,9 +96,11 @@ struct Pong {
   std::vector<std::string> elsewhere;
   std::string slow_congestion_control;    // what the server sends with, if it may not use BBR
   std::vector<uint32_t> retired_servers;  // see Tls::retire_servers
+  bool will_tell = false;  // it grants the Ping's `wants_news`, and so need not be polled
+  Time held = 0;           // in that second answer: how long ago the Ping came
 
   AHEAD_FIELDS(sent, now, epoch, sequencer, reason)
-  AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control, retired_servers)
+  AHEAD_ADDED_FIELDS(elsewhere, slow_congestion_control, retired_servers, will_tell, held)
 };
 
 // Each Batch gets one Judgement, in its stream's order. Whenever it sends a batch, for the first
