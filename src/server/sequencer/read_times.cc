@@ -1,6 +1,7 @@
 #include "server/sequencer/read_times.h"
 
 #include <absl/hash/hash.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 
@@ -20,12 +21,15 @@ ReadTimes::Fact ReadTimes::fact_of(Ino ino, std::string_view name) {
   return Fact{absl::Hash<std::pair<Ino, std::string_view>>()({ino, name})};
 }
 
-// calloc leaves the pages untouched, so a small share never pays for most of the table.
-ReadTimes::ReadTimes(size_t buckets, Time start)
-    : start_(start),
-      mask_(buckets - 1),
-      buckets_(static_cast<Bucket*>(std::calloc(buckets, sizeof(Bucket))), &std::free) {
-  AHEAD_CHECK(buckets_ && (buckets & mask_) == 0);
+// The pages are left untouched, so a small share never pays for most of the table. A bucket is read
+// before it is written. In a private mapping that would first map the page of zeros, and replacing
+// that interrupts every core, which took most of a new sequencer's time for seconds.
+ReadTimes::ReadTimes(size_t buckets, Time start) : start_(start), mask_(buckets - 1) {
+  const size_t bytes = buckets * sizeof(Bucket);
+  void* const table =
+      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  AHEAD_CHECK(table != MAP_FAILED && (buckets & mask_) == 0);
+  buckets_.reset(static_cast<Bucket*>(table), [bytes](Bucket* all) { ::munmap(all, bytes); });
 }
 
 Time ReadTimes::Entry::last_read(StreamId except) const {

@@ -5,7 +5,6 @@
 // way: last_read() may answer with a later time than the true one, and never with an earlier one.
 #pragma once
 
-#include <cstdlib>
 #include <memory>
 #include <vector>
 
@@ -55,7 +54,7 @@ class ReadTimes {
 
   const Time start_;
   const size_t mask_;
-  std::unique_ptr<Bucket[], decltype(&std::free)> buckets_;
+  std::shared_ptr<Bucket[]> buckets_;
   std::vector<Note> notes_;
 };
 
