@@ -95,10 +95,15 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
   const auto interval =
       busy ? 1s
            : std::max<Clock::duration>(std::min<Clock::duration>(lost_for / 20, 500ms), quickest);
+  // A sequencer that is behind with a firm's batches would otherwise get as many pings on top.
+  const bool will_be_told = current_ && std::ranges::any_of(lines_, &Line::will_tell) &&
+                            std::ranges::all_of(lines_, [&](const Line& line) {
+                              return !line.open || line.will_tell || &line == current_;
+                            });
   for (Line& line : lines_) {
     if (line.closed) continue;
     if (now - line.silent_since.value_or(now) > kAbandonAfter && &line != current_) close(line);
-    const auto every = &line == current_ ? 250ms : line.will_tell ? 1s : interval;
+    const auto every = line.will_tell || will_be_told ? 1s : &line == current_ ? 250ms : interval;
     if (line.open && now - line.last_ping >= every) ping(line);
   }
   for (Server& server : servers_) {

@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 constexpr auto kRestAfterFailure = 5s;
 constexpr auto kIdlePing = 2s;
 // A crowd spreads its dials out, since a handshake costs a server a millisecond or two.
-constexpr auto kTimePerDial = 4ms;
+constexpr auto kTimePerDial = 1ms;
 constexpr size_t kFoldersPerWatch = 64 * 1024;
 
 }  // namespace
