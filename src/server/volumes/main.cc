@@ -8,8 +8,10 @@
 #include "server/volumes/host.h"
 
 // For jemalloc. Freed memory is soon wanted again, and taking it back from the kernel is slow.
+// Each thread keeps spare blocks as large as the buffer that TLS takes for every read.
 extern "C" const char* malloc_conf;
-const char* malloc_conf = "background_thread:true,dirty_decay_ms:30000,oversize_threshold:0";
+const char* malloc_conf =
+    "background_thread:true,dirty_decay_ms:30000,oversize_threshold:0,tcache_max:65536";
 
 namespace ahead::server {
 namespace {

@@ -171,6 +171,8 @@ void TlsConnection::read() {
     stalled_ = !wants_input();
     if (stalled_) return;
     if (!unread_.empty() || reader_.is_held_back()) break;
+    if (turn > 0 && session_.is_drained())
+      return when_ready(Socket::wait_read, &TlsConnection::read);
     const uint64_t before = session_.bytes_received;
     const auto got = session_.read(record);
     if (!got) return fail(got.error());

@@ -43,6 +43,7 @@ BIO_METHOD* TlsSession::transport() {
       auto& session = *static_cast<TlsSession*>(BIO_get_data(bio));
       BIO_clear_retry_flags(bio);
       const ssize_t got = ::recv(session.socket_, bytes, size, MSG_DONTWAIT);
+      session.has_emptied_socket_ = got < size;
       if (got > 0) {
         session.bytes_received += got;
       } else if (got == 0) {

@@ -29,6 +29,8 @@ class TlsSession {
   Result<std::optional<Principal>> handshake();
   // 0 when nothing has arrived.
   Result<size_t> read(std::span<char> bytes);
+  // Whether the last read() has left nothing, here or in the socket.
+  bool is_drained() const { return has_emptied_socket_ && !SSL_has_pending(ssl_.get()); }
   // Encrypts; flush() sends.
   void write(std::string_view bytes);
   // Sends as much as the socket takes.
@@ -47,6 +49,7 @@ class TlsSession {
 
   Owned<SSL, SSL_free> ssl_;
   int socket_ = -1;
+  bool has_emptied_socket_ = false;
   std::optional<Error> socket_error_;
   std::string outgoing_;
   uint64_t records_under_key_ = 0;
