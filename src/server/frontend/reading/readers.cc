@@ -15,7 +15,13 @@ void Readers::run(uint32_t uid, std::function<void()> task) {
   if (stopping_) return;
   User& user = users_.try_emplace(uid, User{.uid = uid, .last_turn = turns_}).first->second;
   user.waiting.push_back(std::move(task));
-  changed_.notify_one();
+  wake_one();
+}
+
+// Small fetches come in bursts, and waking a thread costs about as much as one of them. So one
+// thread is woken at a time, and it wakes the next only if some task is still waiting by then.
+void Readers::wake_one() {
+  if (asleep_ > 0 && !std::exchange(is_waking_, true)) changed_.notify_one();
 }
 
 void Readers::stop() {
@@ -45,13 +51,17 @@ void Readers::work() {
   while (!stopping_) {
     User* const user = next_user();
     if (!user) {
+      asleep_++;
       changed_.wait(lock);
+      asleep_--;
+      is_waking_ = false;
       continue;
     }
     std::function<void()> task = std::move(user->waiting.front());
     user->waiting.pop_front();
     user->running++;
     user->last_turn = ++turns_;
+    if (next_user()) wake_one();
     lock.unlock();
     std::exchange(task, nullptr)();
     lock.lock();

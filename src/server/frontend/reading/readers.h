@@ -32,6 +32,7 @@ class Readers {
 
   // Needs `mutex_`. Null if there is nothing that may begin.
   User* next_user();
+  void wake_one();
   void work();
 
   const size_t most_per_user_;
@@ -39,6 +40,8 @@ class Readers {
   std::condition_variable changed_;
   std::map<uint32_t, User> users_;  // that have a task
   uint64_t turns_ = 0;
+  size_t asleep_ = 0;
+  bool is_waking_ = false;
   bool stopping_ = false;
   std::vector<std::jthread> threads_;
 };
