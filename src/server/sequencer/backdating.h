@@ -30,6 +30,7 @@ class Backdating {
   // Reads may be made until then that this sequencer never hears of, under its predecessor's
   // leases.
   void distrust_until(Clock::time_point end);
+  void expect_crowd() { uses_->expect_crowd(); }  // after set_clock()
   std::optional<Date> now() const { return uses_ ? std::optional(now_) : std::nullopt; }
   // Outside any batch, somebody has tested the file's locks, or has lost one.
   void note_lock(Ino ino);

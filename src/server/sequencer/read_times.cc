@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/result.h"
 
@@ -21,15 +22,26 @@ ReadTimes::Fact ReadTimes::fact_of(Ino ino, std::string_view name) {
   return Fact{absl::Hash<std::pair<Ino, std::string_view>>()({ino, name})};
 }
 
-// The pages are left untouched, so a small share never pays for most of the table. A bucket is read
-// before it is written. In a private mapping that would first map the page of zeros, and replacing
-// that interrupts every core, which took most of a new sequencer's time for seconds.
+// The pages are left untouched, so a small share never pays for most of the table.
 ReadTimes::ReadTimes(size_t buckets, Time start) : start_(start), mask_(buckets - 1) {
   const size_t bytes = buckets * sizeof(Bucket);
   void* const table =
-      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   AHEAD_CHECK(table != MAP_FAILED && (buckets & mask_) == 0);
   buckets_.reset(static_cast<Bucket*>(table), [bytes](Bucket* all) { ::munmap(all, bytes); });
+}
+
+void ReadTimes::expect_crowd() {
+  ::madvise(buckets_.get(), (mask_ + 1) * sizeof(Bucket), MADV_HUGEPAGE);
+}
+
+// Reading an untouched page maps the kernel's page of zeros, and replacing that at the first write
+// interrupts every core. That would take most of a new sequencer's time for seconds.
+ReadTimes::Bucket& ReadTimes::touch(Fact fact) const {
+  Bucket& bucket = bucket_of(fact);
+  bucket.padding[0] = 0;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  return bucket;
 }
 
 Time ReadTimes::Entry::last_read(StreamId except) const {
@@ -55,7 +67,7 @@ void ReadTimes::note(Fact fact, StreamId reader, Time at) {
 
 void ReadTimes::flush() {
   for (const auto& [fact, reader, at] : notes_) {
-    Bucket& bucket = bucket_of(fact);
+    Bucket& bucket = touch(fact);
     Entry* entry = std::ranges::find(bucket.entries, tag_of(fact), &Entry::tag);
     if (entry == std::end(bucket.entries)) {
       entry = std::ranges::min_element(bucket.entries, {}, &Entry::latest);
@@ -72,7 +84,7 @@ void ReadTimes::flush() {
 }
 
 Time ReadTimes::last_read(Fact fact, StreamId except) const {
-  const Bucket& bucket = bucket_of(fact);
+  const Bucket& bucket = touch(fact);
   const Entry* entry = std::ranges::find(bucket.entries, tag_of(fact), &Entry::tag);
   const Entry& known = entry == std::end(bucket.entries) ? bucket.evicted : *entry;
   return std::max(start_, known.last_read(except));

@@ -20,6 +20,8 @@ class ReadTimes {
 
   // Everything counts as having been read at `start`. `buckets` is a power of two.
   ReadTimes(size_t buckets, Time start);
+  // All of the table is going to be used, so it may as well be in huge pages.
+  void expect_crowd();
 
   // The note takes effect at the next flush(), by which time its bucket has come from memory.
   void note(Fact fact, StreamId reader, Time at);
@@ -51,6 +53,7 @@ class ReadTimes {
   };
 
   Bucket& bucket_of(Fact fact) const { return buckets_[static_cast<uint64_t>(fact) & mask_]; }
+  Bucket& touch(Fact fact) const;
 
   const Time start_;
   const size_t mask_;

@@ -85,6 +85,8 @@ void Sequencer::found_share() {
 // A predecessor's reservations were in its memory, so each kind is taken to cover every fact.
 void Sequencer::take_office(Clock::time_point now) {
   set_clock(now);
+  constexpr size_t kCrowdStreams = 256;
+  if (sessions_.streams() >= kCrowdStreams) expect_crowd();
   read_locks_.inherit();
   const Clock::time_point leased_until = read_leases_.inherit();
   timestamps_.distrust_until(leased_until);

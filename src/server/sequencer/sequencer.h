@@ -136,6 +136,8 @@ class Sequencer {
   // Only a driver that passes on KeepLeases needs these. It gives the time after each arrival and
   // before handle(), and again by next_due().
   void take_office(Clock::time_point now);
+  // Takes 96 MiB at once, which many clients would otherwise fault in a page at a time.
+  void expect_crowd() { timestamps_.expect_crowd(), backdating_.expect_crowd(); }
   void set_clock(Clock::time_point now);
   // Just after set_clock(). Without it, mutations keep the times that their clients gave them.
   // Unless it `is_the_shares`, each client is judged by its own: see frontend/share_clock.h.

@@ -80,6 +80,7 @@ class Sessions {
 
   // Whether the stream has changed anything, and has not ended.
   bool is_live(StreamId stream) const { return live_.contains(stream); }
+  size_t streams() const { return live_.size(); }
   bool may_add_stream(const Caller& caller) const;
   // Notes that the stream has a row.
   void add_stream(const Caller& caller, StreamId stream);

@@ -52,6 +52,7 @@ class Timestamps {
 
   // Its predecessor's read leases may be in use until then.
   void distrust_until(Clock::time_point end);
+  void expect_crowd() { reads_->expect_crowd(), names_read_->expect_crowd(); }  // after set_clock()
   // Until the first call, every mutation keeps its time, as restoring a backup needs.
   void set_clock(Clock::time_point steady, Time time_of_day);
   // Goes by a clock that is this far ahead, until the opposite call. It is no step of its own.

@@ -102,7 +102,7 @@ class SequencerThread::Loop {
   size_t batches_since_tick_ = 0;
   Clock::duration worked_since_tick_{};
   Clock::duration work_per_tick_{};  // over about a second
-  bool crowded_ = false;
+  bool crowded_ = false, has_been_crowded_ = false;
 
   // These come last, so that their threads have ended before what they use is destroyed.
   Loader loader_;
@@ -168,6 +168,7 @@ void SequencerThread::Loop::tick() {
   sequencer_.raise_version(log_.common_version());
   crowded_ = std::exchange(batches_since_tick_, 0) >= kCrowdBatchesPerTick;
   scheduler_.set_crowded(crowded_);
+  if (crowded_ && !std::exchange(has_been_crowded_, true)) sequencer_.expect_crowd();
   work_per_tick_ += (std::min(std::exchange(worked_since_tick_, {}), kTick) - work_per_tick_) / 8;
 }
 
