@@ -377,7 +377,8 @@ void Link::note_elsewhere(Line& line, const Pong& pong, bool is_news) {
     servers_.push_back({address});
     options_.servers.push_back(address);
   }
-  if (current_ && !current_->silent_since && !may_have_moved_) close(line);
+  sent_on_at_ = Clock::now();
+  if (!may_have_moved_ && (current_ ? !current_->silent_since : epoch_ == 0)) close(line);
 }
 
 std::vector<std::string> Link::addresses_for_reading() const {

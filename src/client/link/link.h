@@ -107,6 +107,9 @@ class Link {
   };
 
   struct Line {
+    // TCP has connected, and the handshake waits for its turn.
+    bool is_queued() const { return !open && connection->bytes_sent() > 0; }
+
     Server* server = nullptr;
     std::shared_ptr<Connection> connection;
     Clock::time_point dialled, last_ping;
@@ -151,6 +154,7 @@ class Link {
   void tick_in(Clock::duration delay);
   void tick();
   void search(Clock::time_point now, Clock::duration lost_for);
+  bool is_time_to_ask_everybody(Clock::time_point now, Clock::duration lost_for) const;
   bool is_worth_waiting_for(const Line& line, Clock::time_point now) const;
   void report(Clock::time_point now);
   void set_trouble(std::string trouble);
@@ -182,6 +186,7 @@ class Link {
   Clock::duration idle_ping_{};      // how often the sequencer must hear from us
   std::string hint_;                 // where others say that the sequencer is
   Clock::time_point hinted_since_;
+  Clock::time_point sent_on_at_;  // by a server that does not hold the volume
   bool may_have_moved_ = false;
   std::string trouble_;
   bool trouble_held_up_work_ = false;  // when on_trouble was last called

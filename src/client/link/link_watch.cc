@@ -21,7 +21,7 @@ constexpr auto kShortPatience = 5s;    // once an outage has outlasted the full 
 // Once TCP has connected, a handshake only waits for its turn, and a second would wait behind it.
 constexpr auto kRedialFromQueueAfter = 20s;
 // A failover is over sooner, and should not send a firm's clients to the servers of every group.
-constexpr auto kAskEverybodyAfter = 1s;
+constexpr auto kAskEverybodyAfter = 1s, kAskEverybodyFromQueueAfter = 5s;
 
 }  // namespace
 
@@ -88,7 +88,7 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
   // and a firm's clients who all searched would keep every server busy for good.
   const bool busy =
       current_ && now - current_->silent_since.value_or(now) < round_trip() + kLateAfter;
-  may_have_moved_ |= !busy && (epoch_ == 0 || lost_for > round_trip() + kAskEverybodyAfter);
+  may_have_moved_ |= !busy && is_time_to_ask_everybody(now, lost_for);
   const auto is_elsewhere = [](const Server& server) { return server.holds_volume == false; };
   const size_t group = servers_.size() - std::ranges::count_if(servers_, is_elsewhere);
   const auto quickest = kBusyTick * std::max<int>(group / 2, 1);
@@ -115,10 +115,24 @@ void Link::search(Clock::time_point now, Clock::duration lost_for) {
   }
 }
 
+// A crowd that is on its way to other groups must not keep the first group's descriptors meanwhile.
+bool Link::is_time_to_ask_everybody(Clock::time_point now, Clock::duration lost_for) const {
+  if (epoch_ != 0) return lost_for > round_trip() + kAskEverybodyAfter;
+  if (sent_on_at_ == Clock::time_point()) return false;
+  const auto may_hold_it = [](const Server& server) { return server.holds_volume != false; };
+  const auto is_promising = [&](const Line& line) {
+    return may_hold_it(*line.server) && (line.is_queued() || line.said_hello) &&
+           is_worth_waiting_for(line, now);
+  };
+  if (std::ranges::none_of(servers_, may_hold_it)) return true;
+  return now - sent_on_at_ > (std::ranges::any_of(lines_, is_promising)
+                                  ? kAskEverybodyFromQueueAfter
+                                  : kAskEverybodyAfter);
+}
+
 bool Link::is_worth_waiting_for(const Line& line, Clock::time_point now) const {
-  const bool is_queued = !line.open && line.connection->bytes_sent() > 0;
   return now - line.silent_since.value_or(now) <
-         (is_queued ? kRedialFromQueueAfter : kRedialAfter) + 3 * round_trip();
+         (line.is_queued() ? kRedialFromQueueAfter : kRedialAfter) + 3 * round_trip();
 }
 
 void Link::report(Clock::time_point now) {

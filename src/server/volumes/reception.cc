@@ -13,14 +13,18 @@ Reception::~Reception() {
   listener_.reset();
   io_.stop();
   if (thread_.joinable()) thread_.join();
+  greeters_.stop();
+  greeters_.join();
   workers_.stop();
   workers_.join();
 }
 
 Status Reception::open() {
-  auto listener = Listener::open(io_, premises_.tls,
-                                 {.address = premises_.config.listen + "/" + kAnyRoute,
-                                  .on_accept = std::bind_front(&Reception::greet, this)});
+  auto listener = Listener::open(
+      io_, premises_.tls,
+      {.address = premises_.config.listen + "/" + kAnyRoute,
+       .on_accept = std::bind_front(&Reception::greet, this),
+       .offload = [this](std::function<void()> step) { asio::post(greeters_, std::move(step)); }});
   AHEAD_TRY(listener);
   listener_ = std::move(*listener);
   thread_ = std::thread([this, busy = asio::make_work_guard(io_)] {

@@ -39,6 +39,8 @@ class Reception {
   std::map<uint32_t, unsigned> connections_of_;  // by uid
   asio::io_context io_{1};
   asio::thread_pool workers_{8};
+  // Every client asks the first group where each of its volumes is.
+  asio::thread_pool greeters_{(premises_.config.threads + 1) / 2};
   std::unique_ptr<Listener> listener_;
   std::thread thread_;
 };

@@ -20,7 +20,7 @@ struct FakeConnection final : Connection {
   size_t queued_bytes() const override { return 0; }
   void pause_reading() override {}
   void resume_reading() override {}
-  void close() override {}
+  void close() override { is_closed = true; }
   void finish() override {}
   const Principal& peer() const override { return principal; }
   const std::string& peer_address() const override { return principal.name; }
@@ -36,7 +36,7 @@ struct FakeConnection final : Connection {
   Handlers handlers;
   Principal principal;
   std::vector<ToServer> sent;
-  bool has_connected = false;
+  bool has_connected = false, is_closed = false;
 };
 
 class LinkTest : public testing::Test {
@@ -99,6 +99,14 @@ TEST_F(LinkTest, DialsAgainOnlyWhereTcpHasNotConnected) {
   dialled["a:1"].front()->has_connected = true;
   run_until([&] { return dialled["b:1"].size() == 2; });
   EXPECT_EQ(dialled["a:1"].size(), 1u);
+}
+
+TEST_F(LinkTest, LeavesAGroupThatSendsItOnAtOnce) {
+  FakeConnection& server = *dialled["a:1"].front();
+  server.handlers.on_open();
+  server.answer({.elsewhere = {"c:1"}});
+  EXPECT_TRUE(server.is_closed);
+  run_until([&] { return dialled.contains("c:1"); });
 }
 
 }  // namespace
