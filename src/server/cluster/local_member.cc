@@ -19,6 +19,7 @@ constexpr auto kCallTimeout = 1s;
 constexpr auto kSteadyWatch = 300ms;
 constexpr auto kSteadyAfter = 10s;  // a member that ran this long did not fail for its disk
 constexpr int kGoodLooksToHandOver = 3;
+constexpr auto kHandOverAgainAfter = 60s;
 constexpr int kFailuresToRebuild = 2;
 constexpr int kSilencesToRestart = 20;
 constexpr auto kFirstStartWithin = 8s;
@@ -348,7 +349,12 @@ void LocalMember::tend(const etcd::api::StatusResponse& status) {
       std::exchange(sequencer_probes_, sequencer->disk_probes) != sequencer->disk_probes;
   good_looks_ = disk_works ? std::min(good_looks_ + 1, kGoodLooksToHandOver) : 0;
   if (status.leader() != view.self.member) good_looks_ = 0;
+  // This sequencer's member has lost it once already, and each loss stalls commits for an election.
+  if (view.self.epoch == handed_over_in_ && Clock::now() < handed_over_at_ + kHandOverAgainAfter)
+    good_looks_ = 0;
   if (good_looks_ == kGoodLooksToHandOver) {
+    handed_over_in_ = view.self.epoch;
+    handed_over_at_ = Clock::now();
     good_looks_ = 0;
     log_info("handing etcd's leadership to server ", sequencer->id, ", the sequencer");
     std::ignore = context_.own_member().move_leader(sequencer->member, kCallTimeout);

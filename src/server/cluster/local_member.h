@@ -64,7 +64,9 @@ class LocalMember {
   Founding proposed_;              // while it is founding
   uint64_t sequencer_probes_ = 0;  // at the last look
   int good_looks_ = 0;  // in a row, at which the sequencer's disk had finished another probe
-  int failures_ = 0;    // of the member, in a row
+  Epoch handed_over_in_{};
+  Clock::time_point handed_over_at_;
+  int failures_ = 0;  // of the member, in a row
   Clock::time_point starting_since_, next_disarming_;
   int overdue_starts_ = 0;  // in a row
   std::optional<Position> goal_;
