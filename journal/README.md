@@ -149,6 +149,7 @@ three entries below are the place to start.
 | [login-shell](login-shell.md) | What kept `ahead shell` from being a login shell or a farm job's wrapper? |
 | [exit-keeper](exit-keeper.md) | Who holds up the end of a killed job or daemon until its changes have expired? |
 | [tmpdir-after-sudo](tmpdir-after-sudo.md) | How does a shell's `$TMPDIR` stay guarded after `sudo` or `gdb`? |
+| [turns-and-colleagues](turns-and-colleagues.md) | Why did warnings not help a build that takes turns? |
 | [turns](turns.md) | What must the turns of a printing build cost, and what do they? |
 | [local-disk-cliffs](local-disk-cliffs.md) | Why did a JVM pay three round trips for each class, and what is left? |
 | [guarded-tmpdir](guarded-tmpdir.md) | How can changes to the share overtake a compiler's temporary files, and no outsider tell? |

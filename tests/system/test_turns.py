@@ -31,6 +31,21 @@ def test_without_holds_a_guess_still_follows_the_line_before_it(lab):
     assert job.finish().output == "ready\nfound\n"
 
 
+@pytest.mark.parametrize("look", ["[ -e flag ]", "/bin/test -e flag", "[ -e {local} ]", "/bin/test -e {local}"],
+                         ids=["guess", "a command's guess", "look", "a command's look"])
+def test_so_it_does_in_a_build_that_gives_way_to_a_colleague(lab, look):
+    """The wrong guess about the header makes it give way, and the writers make its commands wait for their turn as they start."""
+    client, centre, local_flag = lab.client("client", "0ms"), lab.client("centre"), lab.scratch / "flag"
+    client.run("echo old >header; cat header; ls -l")
+    job = client.start(f"""echo; read; : >first; cat header; read; touch a; touch b; echo ready
+                           {look.format(local=local_flag)} && echo found""", stdin=subprocess.PIPE)
+    job.read_line(), client.link("--cut"), centre.plain("echo new >header"), job.tell(), await_rest(job), client.link("--heal")
+    assert job.read_line().strip() == "new"
+    client.link("--cut-down"), job.tell(), await_rest(job)
+    centre.plain(f": >flag; : >{local_flag}"), client.link("--heal")
+    assert job.finish().output == "ready\nfound\n"
+
+
 @pytest.mark.parametrize("script, floor", [
     ("for n in 1 2 3; do echo $n; touch $n; done", "3 turns; longest chain 3; fewest 3"),
     ("touch 1 2 3; echo done", "0 turns; longest chain 0; fewest 0"),

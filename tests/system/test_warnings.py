@@ -12,8 +12,9 @@ BUILD = """import os, sys, time
 print(flush=True)
 while not os.path.exists("out/done"):
     if not (child := os.fork()):
-        os.mkdir(f"out/{time.time_ns()}")
+        if sys.argv[2] == "relayed": os.mkdir(f"out/{time.time_ns()}")
         folders, header = os.stat("include").st_nlink - 2, int(open("include/common.h").read())
+        if sys.argv[2] == "in-step": os.mkdir(f"out/{time.time_ns()}")
         flags = [os.path.exists(f"{sys.argv[1]}/began{step}") for step in (folders, header)]
         os.write(1, b"%d %d %d\\n" % (folders, header, all(flags)))
         os._exit(0)
@@ -21,11 +22,12 @@ while not os.path.exists("out/done"):
 
 
 class Build:
-    def __init__(self, lab, *flags, settings=()):
+    def __init__(self, lab, *flags, settings=(), output="relayed"):
         self.lab, self.saves, self.lines = lab, 0, [(0, 0, 1)]
         self.office, self.centre = lab.client("office", "40ms", settings=settings), lab.client("centre")
         self.centre.plain(f"mkdir include out; echo 0 >include/common.h; touch {lab.scratch}/began0")
-        self.job = self.office.start(f"{PYTHON} -c '{BUILD}' {lab.scratch}", "--relay-output", *flags)
+        relay = ["--relay-output"] * (output == "relayed")
+        self.job = self.office.start(f"{PYTHON} -c '{BUILD}' {lab.scratch} {output}", *relay, *flags)
         self.job.read_line()
 
     def save(self):
@@ -54,8 +56,16 @@ def test_a_save_that_the_build_is_warned_of_fails_none_of_its_batches(lab, clock
     build.finish()
 
 
-def test_a_build_that_is_warned_sees_only_what_has_begun_under_chaos(lab):
-    build = Build(lab, "--chaos", "0.05")
+def test_nor_those_of_a_build_that_takes_turns(lab):
+    build = Build(lab, output="in-step")
+    for _ in range(3):
+        eventually(lambda: build.save() == [3, 0])
+    build.finish()
+
+
+@pytest.mark.parametrize("output", ["relayed", "in-step"])
+def test_a_build_that_is_warned_sees_only_what_has_begun_under_chaos(lab, output):
+    build = Build(lab, "--chaos", "0.05", output=output)
     for _ in range(6):
         eventually(lambda: build.save()[0] > 0)
     build.finish()

@@ -38,7 +38,7 @@ def totals(output):
                   "writes merged", "signals taken", "writes to a broken pipe",
                   "writes that local disk had no room for", "writes that the servers refused",
                   "writes seen on local disk", "folders renamed", "requests for warnings", "marks",
-                  "foretellings that came true", "foretellings that did not"]),
+                  "foretellings that came true", "foretellings that did not", "holds", "narrow holds asked for"]),
 ])
 def test_hundreds_of_seeds(name, seeds, exercised):
     counts = totals(simulate(name, 1, seeds))

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bitset>
 
 #include "run/state/keys.h"
 #include "run/state/lock_annotations.h"
@@ -49,13 +50,26 @@ class WarnedFacts {
     filter_ = filter;
   }
 
+  // While colleagues are changing what the job uses, it keeps out of their way: it has at most one
+  // turn waiting, and asks for no hold on the *contested* facts.
+  bool is_giving_way() const REQUIRES_JOB_LOCK { return is_giving_way_; }
+  bool may_be_contested(Key key) const REQUIRES_JOB_LOCK {
+    return is_giving_way_ && contested_[key % contested_.size()];
+  }
+  void add_contested(Key key) REQUIRES_JOB_LOCK {
+    is_giving_way_ = contested_[key % contested_.size()] = true;
+  }
+  void stop_giving_way() REQUIRES_JOB_LOCK { is_giving_way_ = false, contested_.reset(); }
+
  private:
   static uint64_t filter_bit(Key key) { return uint64_t{1} << (key % 64); }
 
   alignas(64) std::atomic<uint64_t> filter_;
   size_t paused_count_;
+  bool is_giving_way_;
   std::array<Key, 256> paused_;
   std::array<Foretold, 16> foretold_;
+  std::bitset<1 << 17> contested_;
 };
 
 }  // namespace ahead::run

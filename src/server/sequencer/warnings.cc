@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Reservations::Kind kMark = Reservations::Kind::warning;
 // An editor's save is three or four changes in a row, each of which may wait for a round trip.
 constexpr Clock::duration kFreeBurst = 1s;
+// Or one long wait would end the warnings for good, of a colleague who saves four times a second.
+constexpr Clock::duration kMostForSparedChange = 100ms;
 // These bound the sequencer's work for one batch. Whoever is left out may be rolled back.
 constexpr size_t kMostJobsWarned = 1024, kMostFactsWarnedOf = 8192, kMostNamesTold = 16;
 constexpr size_t kMostMarksOwed = 64;
@@ -145,7 +147,8 @@ bool Warnings::is_spared(const Caller& writer) {
   const auto found = tolls_.find(&writer);
   if (found == tolls_.end() || found->second.paid_off <= now + kFreeBurst) return false;
   Toll& toll = found->second;
-  toll.paid_off = std::min(toll.paid_off + toll.last_wait, now + 2 * kFreeBurst);
+  toll.paid_off = std::min(toll.paid_off + std::min(toll.last_wait, kMostForSparedChange),
+                           now + 2 * kFreeBurst);
   add_alone(counters_.warnings_spared, 1);
   return true;
 }

@@ -24,7 +24,7 @@ Colleague::Colleague(Share& share, Daemon& daemon) : share_(share), daemon_(daem
     daemon_.hint(kIncludeFolder);
   }
   keep_doing(one_of({4 * kMillisecond, 20 * kMillisecond}) + daemon.round_trip(), [this] {
-    if (acts_left_ == 0 || is_set_aside_) return;
+    if (acts_left_ == 0 || is_set_aside_ || daemon_.has_hold()) return;
     acts_left_--;
     workload().warnings&& percent(80) ? act_after_warning() : act();
   });

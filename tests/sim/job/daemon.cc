@@ -162,6 +162,13 @@ Verdict Daemon::judge(const Batch& batch, LeftOut left_out, Facts& facts) {
   if (!passed) share_ = before;
   verdict.outcome = passed ? Outcome::passed : Outcome::failed;
   if (passed) last_passed_ = batch.id;
+  if (passed && batch.hold && !warned_change_ && percent(50)) {
+    verdict.held = std::min(batch.hold, one_of({latency_, 2 * round_trip()}));
+    held_until_ = std::max(held_until_, now() + verdict.held);
+    count("holds");
+  }
+  if (batch.after != 0 && history().batch_ends[batch.after] == history().batch_ends[batch.id])
+    count(passed ? "narrow holds asked for" : "narrow holds that failed");
   count(passed ? "batches passed" : "batches failed");
   trace("batch ", batch.id, passed ? " passes" : " fails");
 

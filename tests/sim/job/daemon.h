@@ -39,6 +39,8 @@ class Daemon {
   // `change` runs once the mark has come or is overdue, and says whether the folder is as foretold.
   void warn(const std::optional<Inode>& folder, std::function<bool()> change);
   uint64_t last_passed() const { return last_passed_; }
+  // The colleague must then change nothing.
+  bool has_hold() const { return now() < held_until_; }
 
   // The bytes of every write of the job that the servers have applied, and when they did.
   const std::multimap<std::string, Time>& saved_writes() const { return saved_writes_; }
@@ -72,6 +74,7 @@ class Daemon {
   const int late_percent_ = one_of({-1, 0, 0, 20, 90});  // -1: these servers cannot backdate
   Channel up_, down_, to_job_;
   uint64_t last_passed_ = 0;
+  Time held_until_ = 0;
   uint64_t next_ino_ = 1000;
   bool is_greeted_ = false;
   std::vector<Subject> asked_;

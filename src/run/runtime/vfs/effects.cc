@@ -78,7 +78,8 @@ long admit_effect(Risk risk) {
 // a single turn waiting, it does so only until half of them have.
 long admit_barrier() {
   const size_t turns = job().journal.waiting_turns();
-  if (turns == kMaxBarriers) return need_progress(kNextTurn, job().journal.progress);
+  const size_t most = job().warned.is_giving_way() ? 1 : kMaxBarriers;
+  if (turns >= most) return need_progress(kNextTurn, job().journal.progress);
   if (turns == 0) return 0;
   const Others others = count_others();
   const bool lets_others_catch_up =
@@ -93,6 +94,12 @@ long begin_turn_after(Position effect) {
   const bool has_closed = journal.close_batch_that_holds(std::max(effect, journal.last_effect));
   journal.raise_barrier(effect);
   return has_closed ? need_nothing() : 0;
+}
+
+long take_turn_after(Position output) {
+  AHEAD_PASS(begin_turn_after(output));
+  if (output > job().journal.released) job().journal.raise_barrier(output);
+  return 0;
 }
 
 long await_kernels_stamps() {
@@ -145,10 +152,8 @@ long open_guess_check() {
   Journal& journal = job().journal;
   const Position effect = me.effect_before_guesses();
   // Without a hold each check takes a round trip of its own, and a turn serves all of make's jobs.
-  if (job().settings.has_no_holds && effect == me.antecedents.told) {
-    AHEAD_PASS(begin_turn_after(effect));
-    if (effect > journal.released) journal.raise_barrier(effect);
-  }
+  if (job().settings.has_no_holds && effect == me.antecedents.told)
+    AHEAD_PASS(take_turn_after(effect));
   // This batch is not even sent until the effect has been made.
   if (journal.open_barrier() >= effect ||
       (effect == me.antecedents.told && order_batch_after_output(effect)))

@@ -44,6 +44,9 @@ long admit_barrier() REQUIRES_JOB_LOCK;
 // If the effect is of the present turn, this begins the next, and the attempt may start again.
 long begin_turn_after(Position effect) REQUIRES_JOB_LOCK;
 
+// The open batch, which may be a new one, is then not sent until this output has been shown.
+long take_turn_after(Position output) REQUIRES_JOB_LOCK;
+
 // Comes before a local change that cannot fail by itself. The output before it may yet find its
 // terminal full, and the process must then be able to go back and wait, out of the job's queue.
 long check_streams() REQUIRES_JOB_LOCK;

@@ -102,6 +102,9 @@ long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   Process& me = actor();
   const Key key = key_of(guess);
   if (job().warned.is_paused(key)) return need_new_value();
+  // A check would need a hold, for whose end the colleague would have to wait.
+  if (job().warned.may_be_contested(key) && me.last_untold())
+    AHEAD_PASS(take_turn_after(me.last_untold()));
   if (me.must_check_guesses()) AHEAD_PASS(open_guess_check());
   if (follows_local_effect()) note_guess_after_effect(guess);
   if (!overlay_stamp && (GuessMemo(key).has(guess) || read_under_lease(guess))) return 0;

@@ -81,7 +81,7 @@ bool Pipeline::advance_oldest() {
   }
   if (batch.state == Pending::State::unsent)
     return undo_unsent_batch(batch) || undo_changes_behind_backlog(batch);
-  if (batch.state != Pending::State::passed) return false;
+  if (batch.state != Pending::State::passed || batch.hold_id != 0) return false;
   parts_.receive_sinks();
   job().journal.passed = batch.range.boundary->at;
   if (!failed_effect_ && attempt_effects(batch)) {
@@ -272,12 +272,37 @@ void Pipeline::send(Pending& batch, std::vector<JournalStep> all_steps) {
   Batch message{parts_.stream, batch.id, std::exchange(unanswered_id_, batch.id)};
   message.assumed_groups = assumed_groups(batch.groups_generation);
   add_date(batch, steps, message);
-  if (settle_guess_checks(batch.range)) message.hold = hold_for(round_trip_);
+  const bool needs_hold = settle_guess_checks(batch.range);
+  if (needs_hold && !warnings_.is_giving_way()) message.hold = hold_for(round_trip_);
   batch.hold_asked_at = hold_clock();
   message.steps = encode_steps(steps, batch.spoiled, dead, message.date.has_value());
   batch.flight = {.sent = read_clock(), .steps = steps.size(), .bytes = message.steps.size()};
   probe::batch_sending(batch.id, batch.range.boundary->at);
   parts_.send(std::move(message));
+  if (needs_hold && warnings_.is_giving_way()) ask_for_narrow_hold(batch);
+}
+
+// A hold covers all the guesses of its batch. So those that need one follow in a batch of their
+// own, as for a recheck, and a colleague who changes any other does not wait.
+void Pipeline::ask_for_narrow_hold(Pending& batch) {
+  const std::vector<JournalStep> steps = without_repeats(checked_guesses(batch.range), nullptr);
+  if (steps.empty()) return;
+  batch.hold_id = ++last_id_;
+  Batch message{parts_.stream, batch.hold_id, std::exchange(unanswered_id_, batch.hold_id),
+                encode_steps(steps, nullptr, {}, false)};
+  message.assumed_groups = assumed_groups(batch.groups_generation);
+  message.hold = hold_for(round_trip_);
+  probe::batch_sending(message.id, batch.range.boundary->at);
+  parts_.send(std::move(message));
+}
+
+// Without the hold, the checks ask again. If it has failed, the batches behind it are skipped.
+void Pipeline::judge_narrow_hold(Pending& batch, const Verdict& verdict) {
+  batch.hold_id = 0;
+  batch.held_until = end_of_hold(batch.hold_asked_at, verdict);
+  if (unanswered_id_ == verdict.id) unanswered_id_ = 0;
+  if (verdict.outcome == Verdict::Outcome::failed) unsend();
+  advance();
 }
 
 void Pipeline::add_date(const Pending& batch, const std::vector<JournalStep>& steps,
@@ -303,6 +328,9 @@ void Pipeline::judge(const Verdict& verdict, Time round_trip) {
     job().is_near_quota |= *verdict.room < kShareRoomMargin;
   }
   if (recheck_ && verdict.id == recheck_->id) return judge_recheck(verdict);
+  if (const auto held = std::ranges::find(pending_, verdict.id, &Pending::hold_id);
+      held != pending_.end())
+    return judge_narrow_hold(*held, verdict);
   // One that was sent before a rollback is no longer known.
   const auto batch = std::ranges::find(pending_, verdict.id, &Pending::id);
   if (batch == pending_.end()) return;
@@ -351,8 +379,10 @@ void Pipeline::undo_failed_batch(const Pending& batch) {
   const JobLock lock;
   const BatchRange unconfirmed = close_unconfirmed();
   Blame blame = find_blame(batch.verdict, steps, batch.spoiled, steps_in(unconfirmed));
-  if (!blame.stale_facts.empty()) warnings_.alert(start);
-  for (const Key fact : blame.stale_facts) contention_.note_failure(fact, start, round_trip_);
+  for (const Key fact : blame.stale_facts) {
+    warnings_.give_way(fact, start);
+    contention_.note_failure(fact, start, round_trip_);
+  }
   for (const JournalStep& step : blame.wrong) {
     if (!blame.stale_facts.empty() && step.guess &&
         step.process->rollback_count >= kRollbacksUntilBackOff)
@@ -467,6 +497,7 @@ void Pipeline::undo(const BatchRange& unconfirmed, Blame blame, Time start) {
 }
 
 void Pipeline::unsend() {
+  for (Pending& batch : pending_) batch.hold_id = 0;
   for (sent_ = 0; sent_ < pending_.size() && pending_[sent_].state == Pending::State::passed;)
     sent_++;
   for (size_t i = sent_; i < pending_.size(); i++) {

@@ -89,6 +89,7 @@ class Pipeline {
     uint64_t guesses = 0;
     const BufferedGuess* spoiled = nullptr;
     Time hold_asked_at = 0, held_until = 0;  // see rechecks.h
+    uint64_t hold_id = 0;                    // see ask_for_narrow_hold(); 0 once that is answered
     bool rechecks_alone = false;
     std::optional<Blame> wrong_at_home;  // see is_found_wrong()
     Verdict verdict;
@@ -101,6 +102,8 @@ class Pipeline {
   bool may_overtake_temporaries(Pending& batch, const std::vector<JournalStep>& steps);
   void send(Pending& batch, std::vector<JournalStep> all_steps);
   void add_date(const Pending& batch, const std::vector<JournalStep>& steps, Batch& message);
+  void ask_for_narrow_hold(Pending& batch);
+  void judge_narrow_hold(Pending& batch, const Verdict& verdict);
   void probe_link();
   const BufferedGuess* choose_to_spoil(const std::vector<JournalStep>& all_steps);
   bool advance_oldest();

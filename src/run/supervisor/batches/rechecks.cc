@@ -18,19 +18,24 @@ bool settle_guess_checks(const BatchRange& range) {
   return any;
 }
 
-Recheck::Recheck(const BatchRange& own_batch, Record& last, Output& check)
-    : check_(check), covered_{own_batch.after, &last} {
+std::vector<JournalStep> checked_guesses(const BatchRange& range, Position from) {
   std::unordered_map<const Process*, Position> first_checks;
-  for_each_record(*covered_.after, *covered_.boundary, [&](Record& record) {
+  for_each_record(*range.after, *range.boundary, [&](Record& record) {
     const Output* const output = record.as<Output>();
-    if (output && output->guesses_follow && record.at >= check.at)
+    if (output && output->guesses_follow && record.at >= from)
       first_checks.emplace(record.process, record.at);
   });
-  std::vector<JournalStep> steps = steps_in(covered_);
+  std::vector<JournalStep> steps = steps_in(range);
   std::erase_if(steps, [&](const JournalStep& step) {
     const auto first = first_checks.find(step.process);
     return !step.guess || first == first_checks.end() || step.at < first->second;
   });
+  return steps;
+}
+
+Recheck::Recheck(const BatchRange& own_batch, Record& last, Output& check)
+    : check_(check), covered_{own_batch.after, &last} {
+  std::vector<JournalStep> steps = checked_guesses(covered_, check.at);
   const auto is_own = [&](const JournalStep& step) {
     return step.process == check.process && step.at < own_batch.boundary->at;
   };

@@ -30,6 +30,9 @@ inline Time end_of_hold(Time sent, const Verdict& verdict) {
 // Returns whether there are others.
 bool settle_guess_checks(const BatchRange& range);
 
+// The guesses that follow a check which is not done with, at `from` or later.
+std::vector<JournalStep> checked_guesses(const BatchRange& range, Position from = 0);
+
 // One check whose hold has run out.
 class Recheck {
  public:

@@ -22,6 +22,21 @@ void Warnings::alert(Time now) {
   alert_until_ = now + kAlertLasts;
 }
 
+void Warnings::give_way(Key fact, Time now) {
+  alert(now);
+  if (std::exchange(gives_way_until_, now + kAlertLasts) == 0) contest_asked_facts();
+  job().warned.add_contested(fact);
+}
+
+// Not names or modes. make guesses those on the way to each target, just after it has printed a
+// line.
+void Warnings::contest_asked_facts() {
+  for (const Subject& fact : asked_) {
+    if (fact.aspect == Aspect::attributes || fact.aspect == Aspect::content)
+      job().warned.add_contested(key_of(fact.ino, fact.aspect));
+  }
+}
+
 void Warnings::note_steps(const std::vector<JournalStep>& steps, uint64_t births) {
   if (births >= births_at_alert_ + kBirthsOfABuild) births_at_alert_ = births, alert(read_clock());
   if (alert_until_ == 0) return;
@@ -37,6 +52,9 @@ void Warnings::ask(std::vector<Subject> facts) {
   if (facts == asked_) return;
   asked_ = facts;
   send_(AskWarnings{stream(), std::move(facts)});
+  if (!is_giving_way()) return;
+  const JobLock lock;
+  contest_asked_facts();
 }
 
 void Warnings::start_over() {
@@ -47,6 +65,11 @@ void Warnings::start_over() {
 
 void Warnings::cool(Time now) {
   std::erase_if(ended_, [](const Foretelling& one) { return one.end < job().journal.confirmed; });
+  if (is_giving_way() && now >= gives_way_until_) {
+    gives_way_until_ = 0;
+    const JobLock lock;
+    job().warned.stop_giving_way();
+  }
   if (alert_until_ == 0) return;
   if (now >= alert_until_) {
     alert_until_ = 0;
@@ -66,13 +89,15 @@ void Warnings::hear(const Warning& warning) {
   Open& open = open_[warning.id] = {job().journal.tick()};
   unmarked_[warning.id] = open.at;
   for (const Subject& fact : warning.facts) {
+    const Key key = key_of(Guess{fact.aspect, fact.ino, fact.name});
+    give_way(key, now);
     const auto folder = std::ranges::find(warning.foretold, fact.ino, &Inode::ino);
     WarnedFacts::Foretold* const slot = warned.find_foretold(Ino::none);
     if (fact.aspect == Aspect::attributes && folder != warning.foretold.end() && slot &&
         !warned.find_foretold(fact.ino) && now >= foretells_from_) {
       *slot = {.warning = open.at, .folder = *folder};
     } else {
-      open.paused.push_back(key_of(Guess{fact.aspect, fact.ino, fact.name}));
+      open.paused.push_back(key);
     }
   }
   publish(now);

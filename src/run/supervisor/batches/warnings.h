@@ -16,6 +16,9 @@
 //  - Looks at local disk that may have followed it are repeated after the end.
 //  - What follows it is not read under a lease, and a look for input from outside waits: see
 //    runtime/vfs/facts.cc.
+//
+// A job that takes turns would keep the colleague waiting for several of them, and then for the end
+// of its holds. The sequencer would soon stop warning it. So it gives way: see WarnedFacts.
 #pragma once
 
 #include <functional>
@@ -33,6 +36,9 @@ class Warnings {
 
   // For a while, the job asks for warnings.
   void alert(Time now);
+  // A colleague has changed this fact, or is about to.
+  void give_way(Key fact, Time now) REQUIRES_JOB_LOCK;
+  bool is_giving_way() const { return gives_way_until_ != 0; }
   // These are about to be sent, and the job has started so many processes in all.
   void note_steps(const std::vector<JournalStep>& steps, uint64_t births);
   void cool(Time now);
@@ -62,6 +68,7 @@ class Warnings {
   };
 
   void publish(Time now) REQUIRES_JOB_LOCK;
+  void contest_asked_facts() REQUIRES_JOB_LOCK;
   void ask(std::vector<Subject> facts);
 
   const std::function<void(ToDaemon)> send_;
@@ -69,6 +76,7 @@ class Warnings {
   std::vector<Subject> asked_;
   Time alert_until_ = 0, next_ask_ = 0, ask_gap_ = 0, next_fade_ = 0;
   uint64_t births_at_alert_ = 0;
+  Time gives_way_until_ = 0;
   Time pausing_since_ = 0;
   Time foretells_from_ = 0;
   std::map<uint64_t, Open> open_;          // by id

@@ -1,0 +1,39 @@
+# A printing build, while a colleague edits
+
+**The problem.** Under `ahead run` the main job took 10.5 times local disk's time while a colleague edited, and 2.6 when nobody did. In `ahead shell` the colleague cost almost nothing.
+
+## The trace
+
+`ahead run --trace` of `make -j16` in 24 blocks over 80 ms, with a compiler that reads its headers, sleeps and writes. These are single runs **on a busy machine**, so go by the counts.
+
+| | Seconds | Turns | Warnings | Rollbacks; processes | Rechecks | Waits for "a file that keeps changing" |
+|---|---|---|---|---|---|---|
+| Undisturbed | 7.4 | 56 | | | | |
+| With the colleague, before | 27.7 | 163 | 6 | 67; 1,801 | 49 | 66 s |
+| After, with commands also waiting for their turn as they start ([turns](turns.md)) | 7.6 | 64 | 17 | 2; 67 | 0 | none |
+
+The colleague made about a hundred changes in the slow run, and the job was warned of six. Its trace has gaps of 350 ms in which nothing is on its way. We read three causes from that, each feeding the next:
+
+1. **The mark was behind every waiting turn.** With two or three of them, it took most of the 350 ms, or missed them.
+2. **The writer then waited for the job's own hold.** A compiler's first guesses follow a line that has not been shown, so their batch asks for a hold of 350 ms, on all its guesses. Meanwhile the job's next batch,
+   which had used the foretold time, waited for the writer.
+3. **One such wait ended the warnings.** A spared change was charged the writer's last wait. At 600 ms each and four a second, the debt was never paid, and no new wait was ever measured.
+   Then every change failed a batch, and the folders were asked of the server at each use.
+
+## The change
+
+For 10 s after a warning or a wrong guess the job [gives way](../docs/internals/warnings.md#a-job-that-takes-turns), which answers the first two. A spared change is charged 100 ms at most. They were not measured apart.
+
+| Other option | Why not |
+|---|---|
+| Let the writer wait longer | It is promised 350 ms |
+| Release the hold by a message | Not built. By our sums the writer waits another round trip and a half, and the job loses most of one, at each change |
+| No holds at all while colleagues edit | `make` looks at the next target after each line, so one `make` would start one command a turn. That took 145 turns for 83 ([turns](turns.md)) |
+| A list of the held steps in the batch | It needs a new field. A second small batch is what a recheck sends already, and so needs no new argument either |
+
+**Exactness.** A contested guess takes a barrier, which is the stronger order. The narrow hold checks the same guesses as a recheck would, after their batch, and if it fails or holds nothing, the recheck follows as before.
+The job simulator now grants holds: 2,500 seeds pass, and 600 of them ask for about 800 narrow ones.
+
+## After a failover
+
+The 26 s of waits for "the time of a file that others watch" are a sum over 32 processes. From reading the code: three restamped batches in a row make a job wait for its own files' times for one second. That was not changed.
