@@ -54,6 +54,19 @@ def test_only_what_destroys_waits_for_a_slow_reader(lab, destroy, then):
     centre.plain("test ! -s original")
 
 
+@pytest.mark.parametrize("destroy", ["rm $F", ": >$F", "mv $F.new $F", "echo x 1<>$F"])
+@pytest.mark.parametrize("is_private", [False, True], ids=["ordinary", "declared"])
+def test_so_does_what_destroys_on_local_disk(lab, destroy, is_private):
+    office, original = lab.client("office"), lab.scratch / "folder/original"
+    office.run("mkdir ${F%/*}; seq 100000 >$F; : >$F.new; ls", env={"F": original})
+    job = office.start(f"{HALT}; : >first; cat $F; : >made; {destroy}", RELAY, *[f"--private={original.parent}"] * is_private,
+                       stdin=subprocess.PIPE, env={"F": original})
+    run_ahead(office, job), eventually((office.mount / "made").exists), office.plain("sleep 1")
+    assert original.read_text().startswith("1\n2\n")
+    assert len(job.finish().output.split()) == 100000
+    assert not original.exists() or not original.read_text().startswith("1\n")
+
+
 @pytest.mark.parametrize("writer", ["sh -c 'echo ready; read x; echo after'", "setpriv sh -c 'echo ready; read x; echo after'",
                                     f"{PYTHON} -uc 'import os; print(\"ready\"); os.splice(0, 1, 6)'"],
                          ids=["committed", "plain program", "splice"])
@@ -119,10 +132,12 @@ def test_so_does_one_that_would_be_overwritten_by_no_change_of_the_jobs(lab, pla
     program = script_file(lab, f"""import ctypes, mmap, os, struct
 file = os.open("{path}", os.O_RDWR)
 copy = os.read(file, 1 << 20)
+os.listdir(), os.write(2, b"halted"), os.read(0, 1)
 os.mkdir("first"), os.write(1, copy), os.mkdir("made")
 {step}""")
-    result = client.plain(f"""set +e; {BIN}/ahead run {RELAY} {PYTHON} {program} 9<>{path} |
-                              until [ -e made ]; do sleep 0.1; done; echo ${{PIPESTATUS[0]}}""", timeout=60)
+    job = client.start_plain(f"""set +e; {BIN}/ahead run {RELAY} {PYTHON} {program} 9<>{path} |
+                                 until [ -e made ]; do sleep 0.1; done; echo ${{PIPESTATUS[0]}}""", stdin=subprocess.PIPE)
+    result = run_ahead(client, job).finish(timeout=60)
     client.plain(f"seq 100000 | cmp - {path}")
     assert result.output == "125\n" and "has gone without taking" in result.errors
 

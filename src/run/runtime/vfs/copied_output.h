@@ -35,7 +35,7 @@ long spare_inherited_original(const SyscallArgs& write);
 // The rest of tcdrain: if it is the job's own terminal, waits until the screen has taken it all.
 long await_screen(int fd);
 
-// Before a change to the share. In `tar --remove-files -cf - dir | ssh ...` the relayed output is
+// Before any held change. In `tar --remove-files -cf - dir | ssh ...` the relayed output is
 // about to be the only copy, so a process that destroys something waits for a slow reader too.
 void follow_relayed_copy(const Mutation& mutation, const Plan& plan) REQUIRES_JOB_LOCK;
 

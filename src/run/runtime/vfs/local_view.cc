@@ -1,6 +1,7 @@
 #include "run/runtime/vfs/local_view.h"
 
 #include <dirent.h>
+#include "run/runtime/vfs/copied_output.h"
 
 namespace ahead::run {
 namespace {
@@ -239,6 +240,7 @@ long LocalView::prepare(const Mutation* mutation, const Identity& user, Risk ris
     return is_ours || (is_about_names && risk == Risk::none) ? error : kMustWait;
   }
   if (mutation && plan_.touch_count == 0) return kMustWait;
+  if (mutation) follow_relayed_copy(*mutation, plan_);
   if (mutation) AHEAD_PASS(require_streams_drained());
   if (mutation && risk == Risk::none) AHEAD_PASS(await_kernels_stamps());
   const bool cannot_fail =
