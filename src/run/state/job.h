@@ -9,7 +9,6 @@
 
 #include "fs/volume.h"
 #include "run/policy/switches.h"
-#include "run/state/code_copies.h"
 #include "run/state/copied_output.h"
 #include "run/state/failure.h"
 #include "run/state/family.h"
@@ -39,7 +38,6 @@ inline constexpr size_t kJobBytes = 2 * kGiB;
 inline constexpr size_t kBulkStart = kGiB - 128 * kMiB;
 inline constexpr size_t kRuntimeCodeOffset = kBulkStart - kHugePage;
 inline constexpr size_t kHeapsEnd = kJobBytes - StoreLog::kFarBytes;
-inline constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1
 inline constexpr uintptr_t kIndexAddress = kJobAddress + kJobBytes;
 
 // Descriptors that every process has and the program cannot touch.
@@ -168,9 +166,18 @@ struct InoSupply {
 
 // See run/runtime/mm/patch.h.
 struct PatchedCode {
+  // A part of a file, as it was at one time.
+  struct Source {
+    FileId file;
+    Time changed;
+    uint64_t offset, length;
+
+    bool operator==(const Source&) const = default;
+  };
+
   std::atomic<Key> key;          // a hash of the source; whoever sets it fills in the rest
   std::atomic<uint64_t> offset;  // in the job's memory; 0 if there is no copy
-  CodeSource source;             // set before `offset`
+  Source source;                 // set before `offset`
 };
 
 // A member that is changed both with the lock and without, or a count that is compared without it,
@@ -261,8 +268,7 @@ struct Job {
   bool has_changed_volume[kMaxVolumes];  // and had the verdict, which tells of any quota there
   PatchedCode patched_code[256];
   uint64_t patched_bytes;
-  CodeCopies code_copies;
-  alignas(64) ContendedFacts contended;
+  ContendedFacts contended;
   WarnedFacts warned;
   // By the hash of a fact: the last effect or check after which some process has guessed it.
   Position effects_before_guesses[16384];

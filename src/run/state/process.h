@@ -7,7 +7,6 @@
 #include <optional>
 #include <utility>
 
-#include "run/state/code_copies.h"
 #include "run/state/guess_buffer.h"
 #include "run/state/last_settings.h"
 #include "run/state/local_disk.h"
@@ -36,8 +35,7 @@ struct RunningProgram {
   // For other processes' looks at /proc/PID/exe. A file of the share has these three.
   Ino ino{}, folder{};
   ShareMount::Id mount{};
-  bool is_inherited = false;        // from its parent: it has not called execve
-  CodeCopies::Set code_copies = 0;  // that it may have mapped
+  bool is_inherited = false;  // from its parent: it has not called execve
 };
 
 // The limits that a program has set, where the kernel has others that the runtime needs: see

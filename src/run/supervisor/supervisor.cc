@@ -217,7 +217,6 @@ void Supervisor::keep_house(Time now) {
     const JobLock lock;
     checkpoints_.collect(now);
     send_overdue_signals(now);
-    job().code_copies.drop_idle(now);
     look_for_outsiders_at_terminals();
     return report();
   }());

@@ -7,7 +7,6 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/loader/elf.h"
-#include "run/runtime/mm/code_copies.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/memory.h"
 #include "run/runtime/syscalls/open.h"
@@ -37,7 +36,6 @@ long map_segment(int fd, const ElfImage::Segment& segment, uint64_t bias) {
                       segment.protection, MAP_PRIVATE | MAP_FIXED | MAP_DENYWRITE, fd,
                       segment.file_offset / kPage * kPage);
     }));
-    put_code_copy_in_place(first_page, mapped_end - first_page, segment.protection, fd, segment.file_offset / kPage * kPage);
     if (end > file_end && segment.protection & PROT_WRITE)
       memset(reinterpret_cast<void*>(file_end), 0, mapped_end - file_end);
   }
@@ -55,14 +53,11 @@ long load(int fd, Loaded& loaded) {
   if (!image) return -ENOEXEC;
   loaded.image = *image;
   if (image->relocatable) {
-    const uint64_t span = image->end - image->start;
-    const uint64_t alignment =
-        std::max<uint64_t>(image->alignment, may_copy_code(fd, span) ? kHugePage : kPage);
-    const uint64_t bytes = span + alignment - kPage;
+    const uint64_t bytes = image->end - image->start + image->alignment - kPage;
     const long room =
         sys(SYS_mmap, 0, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     AHEAD_PASS(room);
-    loaded.bias = round_up(room, alignment) - image->start;
+    loaded.bias = round_up(room, image->alignment) - image->start;
   }
   // A file with held changes is loaded from a copy. /proc/PID/exe then finds its name by a page
   // that lies far beyond its end, so that no debugger takes it for the program's start.

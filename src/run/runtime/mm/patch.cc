@@ -56,7 +56,7 @@ long map_code(char* address, size_t length, int fd, uint64_t offset) {
   bool first = false;
   const Key key = mix(mix(FileId::of(file).key(), to_time(file.st_ctim)), mix(offset, length));
   PatchedCode* entry = find_entry(key, first);
-  const CodeSource source{FileId::of(file), to_time(file.st_ctim), offset, length};
+  const PatchedCode::Source source{FileId::of(file), to_time(file.st_ctim), offset, length};
   if (first) {
     entry->source = source;
     AHEAD_PASS(map_from(fd, offset, address, length));

@@ -1,7 +1,6 @@
 #include "run/runtime/vfs/other_processes.h"
 
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/mm/kernel_maps.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/running_programs.h"
 
@@ -43,8 +42,26 @@ long peek(const ProcName& owner, uintptr_t address, PeekedBytes& bytes) {
 }
 
 long find_mapped_program(pid_t real_pid, FileId id, Path& text) {
-  const std::string_view path = KernelMaps(real_pid).path_of(id);
-  return path.empty() ? -ENOENT : text.assign(path) ? 0 : -ENAMETOOLONG;
+  text.assign("/proc/"), text.append(Decimal(real_pid)), text.append("/maps");
+  const OwnedFd table(open_own(text.c_str(), O_RDONLY));
+  // The arguments of an execve may lie at the start of the scratch room.
+  const std::span<char> room = scratch<char>(Thread::kScratchBytes).last(kMiB);
+  size_t size = 0;
+  for (long got; (got = sys(SYS_read, table.get(), room.data() + size, room.size() - size)) > 0;)
+    size += got;
+  // Each line is "START-END r-xp OFFSET DEVICE INODE PATH". On btrfs and overlayfs, the device is
+  // not the one that stat gives.
+  const Decimal inode(id.inode);
+  for (std::string_view rest(room.data(), size); rest.find('\n') != rest.npos;) {
+    std::string_view line = rest.substr(0, rest.find('\n'));
+    rest.remove_prefix(line.size() + 1);
+    // Code that has been patched lies in the job's memory, so any private part will do.
+    if (line[line.find(' ') + 4] != 'p' || line.find(" /memfd:") != line.npos) continue;
+    for (int field = 0; field < 4; field++) line.remove_prefix(line.find(' ') + 1);
+    if (line.substr(0, line.find(' ')) == std::string_view(inode) && line.find('/') != line.npos)
+      return text.assign(line.substr(line.find('/'))) ? 0 : -ENAMETOOLONG;
+  }
+  return -ENOENT;
 }
 
 long canonical_local_path(const char* path, Path& canonical) {

@@ -4,7 +4,6 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/mm/code_copies.h"
 #include "run/runtime/vfs/other_processes.h"
 
 namespace ahead::run {
@@ -250,7 +249,6 @@ long locate_process(pid_t pid, std::string_view rest, Path& real, ProcName& name
     if (running) pid = running->pid, is_known = true;
   }
   is_own = pid == process().pid;
-  if (is_own) give_up_code_copies_before(rest);
   Standing who{.real_pid = pid};
   if (is_known) {
     const long found = find_standing(pid, who);
@@ -272,7 +270,6 @@ long locate_process(pid_t pid, std::string_view rest, Path& real, ProcName& name
 }
 
 ProcName name_in_own_folder(std::string_view rest, bool of_thread) {
-  give_up_code_copies_before(rest);
   ProcName name = name_below(process().pid, of_thread ? thread().tid : 0, rest);
   name.real_pid = program().real_pid;
   return name;

@@ -7,6 +7,7 @@
 namespace ahead::run {
 namespace {
 
+constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1
 constexpr uint64_t kMostCollapsed = 128 * kMiB;
 constexpr uint64_t kProcessesBetweenLooks = 24;
 
