@@ -153,6 +153,9 @@ void Supervisor::close_batch_if_due(Time now) {
       is_behind_barrier())
     return;
   const JobLock lock;
+  // A process has just closed the batch that was due. Sending that starts the timer afresh, so any
+  // spawns that were held up now would wait until the next batch is due.
+  if (journal.last_boundary() != pipeline_.last_boundary()) return;
   job().processes.boundary_waits = cuts_.puts_off(now, job().processes.holding_up_boundary > 0);
   if (!job().processes.boundary_waits) job().journal.close_batch();
 }
