@@ -315,6 +315,12 @@ def test_a_burst_of_the_last_signal_reaches_busy_threads_whole(lab, chaos):
     assert lab.client("client", "10ms").run(f"exec {lab.scratch}/program", "--chaos", chaos, timeout=150).output == "400\n"
 
 
+@pytest.mark.parametrize("way", ["64 child unblocked", "63 itself unblocked", "64 itself awaited", "63 child awaited"])
+def test_each_signal_of_a_blocked_burst_reaches_busy_threads_once(lab, way):
+    local(f"cc -pthread -o program {PROGRAMS}/numbered_signals.c", lab.scratch)
+    assert lab.client("client", "6ms").run(f"exec {lab.scratch}/program {way}", "--chaos", "25", timeout=200).output == "300\n"
+
+
 def test_threads_that_go_back_again_and_again_get_each_signal_once(lab):
     local(f"cc -pthread -o program {PROGRAMS}/counting_under_chaos.c", lab.scratch)
     job = lab.client("client", "10ms").start(f"exec {lab.scratch}/program {lab.scratch}/stop", "--chaos", "20")
