@@ -34,6 +34,7 @@ That wait cannot be withdrawn, so it outlasts Ctrl-C and holds up the file on th
 An unlock waits for the batches of jobs that run under the lock. If such a job asked for another range, its batch waited for the kept lock, which that unlock kept from being given back. The unlock now gives it back first.
 
 The first version waited for two releases, and forgot them after a pause of 0.4 s. It took 4.05 s.
+SQLite's first lock is known by its byte, so that is now kept at once. `svn status` paid five round trips before its lock was kept, and pays one.
 
 ## The cost of a call
 

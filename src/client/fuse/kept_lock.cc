@@ -31,8 +31,11 @@ bool KeptLock::covers(const Mutation& request, Time now) const {
          (*is_exclusive_ || request.mode != F_WRLCK);
 }
 
-bool KeptLock::is_worth_taking(Time now) const {
-  return now - last_release_ < kQuickSuccession && now >= rests_until_;
+bool KeptLock::is_worth_taking(const Mutation& request, Time now) const {
+  // SQLite begins each transaction with this byte, and at least three more calls follow.
+  constexpr uint64_t kSqlitePendingByte = 1 << 30;
+  const bool is_sqlite = request.offset == kSqlitePendingByte && request.length == 1;
+  return (is_sqlite || now - last_release_ < kQuickSuccession) && now >= rests_until_;
 }
 
 Mutation KeptLock::renewal(const Mutation& wanted) const {

@@ -28,7 +28,7 @@ class KeptLock {
 
   // The file's last lock on this client has been released.
   void note_release(Time now) { last_release_ = now; }
-  bool is_worth_taking(Time now) const;
+  bool is_worth_taking(const Mutation& request, Time now) const;
 
   // The request that takes or renews it, so that it covers `wanted`.
   Mutation renewal(const Mutation& wanted) const;

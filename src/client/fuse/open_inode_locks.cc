@@ -121,8 +121,9 @@ bool OpenInode::is_leased() {
 bool OpenInode::keep_lock_for(const Mutation& request, bool is_guarded) {
   Lock lock(mutex_);
   const Time now = boot_time();
-  const bool is_wanted = !is_guarded && kept_.suits(request) &&
-                         (kept_.is_held() || (lock_owners_.empty() && kept_.is_worth_taking(now)));
+  const bool is_wanted =
+      !is_guarded && kept_.suits(request) &&
+      (kept_.is_held() || (lock_owners_.empty() && kept_.is_worth_taking(request, now)));
   const bool is_covered = kept_.covers(request, now);
   lock.unlock();
   if (is_wanted && is_leased() && (is_covered || (renew_kept_lock(request) && is_leased())))
