@@ -85,6 +85,7 @@ three entries below are the place to start.
 | [mount-gambles](mount-gambles.md) | What does the daemon do about a dead mount that it cannot swap, and a call that it cannot read? |
 | [import-export](import-export.md) | How does a copy resume and verify itself without a state file? |
 | [cut-over](cut-over.md) | When may a mirror delete, and how does a read-only mount hold for jobs? |
+| [volume-names](volume-names.md) | How is a volume renamed at one moment, and why does a deleted one go on being served? |
 | [setting-up](setting-up.md) | What made a new administrator stumble, and how far were etcd 3.5 and 3.6 checked? |
 
 ## The servers

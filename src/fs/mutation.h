@@ -58,6 +58,9 @@ struct Mutation {
     // A write that fails with EEXIST if the file goes on past its offset. An older server ignores
     // it.
     kAtEnd = 1 << 28,
+    // A remove, or a rename within one folder, of the name of a volume's root. It is only for
+    // servers' credentials, from version 10 on.
+    kOfVolume = 1 << 29,
   };
 
   // A mode for Verb::lock, from version 9 on: the locks of the owner `length` in the same client's

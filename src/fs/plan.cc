@@ -42,9 +42,9 @@ class Planner {
       case Verb::link:
         return link();
       case Verb::remove:
-        return remove();
+        return mutation_.has(Mutation::kOfVolume) ? change_name_of_volume() : remove();
       case Verb::rename:
-        return rename();
+        return mutation_.has(Mutation::kOfVolume) ? change_name_of_volume() : rename();
       default:
         return change_subject();
     }
@@ -172,6 +172,22 @@ class Planner {
     if (!is_volume_root(mutation_.ino) || !S_ISDIR(mutation_.mode)) return EINVAL;
     count_name(place.folder, true, +1);
     set_name(mutation_.ino);
+    return 0;
+  }
+
+  int change_name_of_volume() {
+    Place from, to;
+    if (const int error = look_at(mutation_.folder, mutation_.name, from)) return error;
+    if (!from.taken() || !is_volume_root(from.inode.ino)) return ENOENT;
+    count_name(from.folder, true, -1);
+    set_name(Ino::none);
+    if (mutation_.verb == Verb::remove) return 0;
+    if (mutation_.to_folder != mutation_.folder) return EXDEV;
+    if (const int error = look_at(mutation_.folder, mutation_.to_name, to)) return error;
+    if (const int error = may_fill(to)) return error;
+    count_name(to.folder, true, +1);
+    plan_.sets_to_name = true;
+    plan_.to_name_leads_to = from.inode.ino;
     return 0;
   }
 

@@ -185,6 +185,7 @@ int Transaction::make(const Mutation& proposed) {
   if (proposed.verb == Verb::lock &&
       (proposed.mode == F_UNLCK || proposed.mode == Mutation::kTakeOver || was_kept(proposed)))
     return lock(proposed);
+  if (proposed.has(Mutation::kOfVolume) && !is_server_) return EPERM;
   const int refusal = plan(*this, user_, proposed, planned);
   // One who may not even search the folder learns nothing, and must not slow down those who may.
   if (refusal != ESTALE && refusal != EACCES) date_check_.note_attempt(proposed);
@@ -452,7 +453,7 @@ void Transaction::add_home(Ino ino, Ino folder) {
 
 void Transaction::set_name(Ino folder, std::string_view name, Ino ino) {
   auto& row = state_.change(name_key(folder, name));
-  if (row) {
+  if (row && !is_volume_root(row->ino)) {
     Homes& homes = state_.change(inode_key(row->ino))->homes;
     const auto home = std::ranges::find(homes, folder, &Home::folder);
     if (--home->names == 0 && homes.size() > 1) homes.erase(home);

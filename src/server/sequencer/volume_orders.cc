@@ -198,6 +198,31 @@ Reply obey(StateCache& state, const UpdateGhost& order) {
   return {};
 }
 
+Reply obey(StateCache& state, const NameGhost& order) {
+  const ShareRow& share = *state.find(share_key());
+  if (share.cluster_version() < kVolumeNamesVersion) return {.error = EPROTONOSUPPORT};
+  if (check_name(order.name) != 0) return {.error = EINVAL};
+  if (order.number < share.namings) return {.error = ECANCELED};
+  const InodeRow* const ghost = state.find(order.folder);
+  if (!ghost || !ghost->is_ghost) return {};  // the volume is lost
+  state.change(share_key())->namings = order.number;
+  state.change(name_key(order.folder, order.name)) =
+      order.leads_to == Ino::none ? std::nullopt : std::optional(NameRow{order.leads_to, DT_DIR});
+  state.keep();
+  return {};
+}
+
+Reply obey(StateCache& state, const UnpinFolder& order) {
+  const InodeRow* const row = in_snapshot(order.folder) ? nullptr : state.find(order.folder);
+  if (!row || row->newest_below == VolumeId::root || row->newest_below > order.last) return {};
+  if (const WallChange change = wall_change_in(state);
+      change.stage != Stage::over && change.folder == order.folder)
+    return {.error = EAGAIN};
+  state.change(inode_key(order.folder))->newest_below = VolumeId::root;
+  state.keep();
+  return {};
+}
+
 Reply obey(StateCache& state, const AdmitUsers&) {
   if (!state.find(share_key())->awaits_revocations) return {};
   state.change(share_key())->awaits_revocations = false;

@@ -70,10 +70,11 @@ struct ShareRow {
   // From version 9. Numbers of this lease and of those before it may have been used and collected
   // before version 8, which left no trace of that.
   uint64_t last_untraced_lease = 0;
+  uint64_t namings = 0;  // the number of the last NameGhost
 
   AHEAD_FIELDS(cluster, leases)
   AHEAD_ADDED_FIELDS(raised_to, secret, key_generation, volume, readers, may_be_leased,
-                     awaits_revocations, has_whole_past, last_untraced_lease)
+                     awaits_revocations, has_whole_past, last_untraced_lease, namings)
 };
 
 // The latest terms of office, oldest first: see wire/protocol/lineage.h.

@@ -7,7 +7,8 @@ constexpr char kFound[] = ".found-";
 
 // A group's word counts for the volumes that it holds.
 void salvage_entry(VolumeEntry& entry, const VolumeEntry& held) {
-  const bool is_same_volume = entry.path == held.path;
+  if (entry.is_deleted()) return;
+  const bool is_same_volume = entry.path == held.path || entry.namings > held.namings;
   entry.is_attached |= is_same_volume && held.is_attached;
   if (is_same_volume && held.generation > entry.generation) {
     const VolumeEntry outdated = std::exchange(entry, held);

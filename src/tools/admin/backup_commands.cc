@@ -21,27 +21,39 @@
 namespace ahead::tools {
 namespace {
 
-// The first volume that `old` holds and `head` does not.
-std::optional<std::string> volume_dropped(const BackupPiece& old, const BackupPiece& head) {
+// Those that `old` holds and `head` does not. A number is another volume's if group 1 has gone back
+// in time, so a different path must be explained by a renaming.
+std::vector<BackupVolume> volumes_dropped(const BackupPiece& old, const BackupPiece& head,
+                                          const VolumeTable& table) {
   const auto volumes_of = [](const BackupPiece& piece) {
     return piece.volumes.empty() ? std::vector<BackupVolume>(1) : piece.volumes;
   };
-  for (const BackupVolume& volume : volumes_of(old)) {
-    if (std::ranges::count(volumes_of(head), volume.path, &BackupVolume::path) == 0)
-      return volume.path;
-  }
-  return std::nullopt;
+  std::vector<BackupVolume> dropped = volumes_of(old);
+  std::erase_if(dropped, [&, kept = volumes_of(head)](const BackupVolume& volume) {
+    const auto same = std::ranges::find(kept, volume.root, &BackupVolume::root);
+    const VolumeEntry* const entry = table.find(volume_of(volume.root));
+    return same != kept.end() && (same->path == volume.path || (entry && entry->namings > 0));
+  });
+  return dropped;
+}
+
+Result<VolumeTable> present_table(const Arguments& arguments) {
+  const auto link = reach_as_administrator(arguments);
+  AHEAD_TRY(link);
+  return read_volume_table(arguments, **link);
 }
 
 struct Replaced {
   BackupReader file;
   Time moment = 0;
+  std::optional<std::string> deleted_volume;  // that it holds, and of which it may be the last copy
 };
 
 // `backup` and `restore` take the same arguments, and after a disaster it is easy to type the first
 // for the second. So only a backup of this same cluster is replaced, and of no other volumes.
-Result<std::optional<Replaced>> check_what_would_be_replaced(const std::string& path,
+Result<std::optional<Replaced>> check_what_would_be_replaced(const Arguments& arguments,
                                                              const BackupPiece& head) {
+  const std::string path = arguments.text("FILE");
   struct stat status;
   const bool exists = ::stat(path.c_str(), &status) == 0;
   if (!exists && errno != ENOENT) return system_error(path);
@@ -49,11 +61,21 @@ Result<std::optional<Replaced>> check_what_would_be_replaced(const std::string& 
   const auto old = BackupReader::open(path);
   const auto first = old ? old->first_piece() : old.error();
   if (first && first->cluster == head.cluster) {
-    const auto dropped = volume_dropped(*first, head);
-    if (!dropped) return std::optional(Replaced{*old, first->moment});
-    return Error{EEXIST, path + " holds the volume /" + *dropped +
-                             ", which the new backup would not, and was left as it is: choose "
-                             "another name"};
+    Replaced replaced{*old, first->moment};
+    const auto table = present_table(arguments);
+    AHEAD_TRY(table);
+    for (const BackupVolume& dropped : volumes_dropped(*first, head, *table)) {
+      const VolumeEntry* const entry = table->find(volume_of(dropped.root));
+      const bool has_successor =
+          std::ranges::count(head.volumes, dropped.path, &BackupVolume::path) > 0;
+      if (!has_successor && (!entry || !entry->is_deleted())) {
+        return Error{EEXIST, path + " holds the volume /" + dropped.path +
+                                 ", which the new backup would not, and was left as it is: choose "
+                                 "another name"};
+      }
+      replaced.deleted_volume = dropped.path;
+    }
+    return std::optional(replaced);
   }
   const std::string what = !first ? first.error().message
                            : first->cluster == ClusterId{}
@@ -231,14 +253,14 @@ Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, Backup
 
 // The table is read again, since volumes may have been made meanwhile.
 Status add_last_piece(const Arguments& arguments, BackupWriter& writer) {
-  const auto link = reach_as_administrator(arguments);
-  AHEAD_TRY(link);
-  const auto table = read_volume_table(arguments, **link);
+  const auto table = present_table(arguments);
   AHEAD_TRY(table);
   BackupPiece piece{.last = true};
   for (const VolumeEntry& volume : table->volumes) {
     if (!volume.above.empty() && !volume.path.ends_with(kAbandoned))
       piece.parents_of_volumes.push_back(volume.above.front());
+    // A snapshot may be from before the deletion.
+    if (volume.is_deleted()) piece.parents_of_volumes.push_back(volume.deleted_from);
   }
   return writer.add(piece);
 }
@@ -259,7 +281,7 @@ Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
   // The incremental backups of an earlier release know a padded base by another fingerprint.
   const bool is_padded =
       old && old->file.fingerprint() != old->file.fingerprint(BackupReader::Padding::counted);
-  const bool keeps_old = has_shrunk || is_earlier || is_padded;
+  const bool keeps_old = has_shrunk || is_earlier || is_padded || (old && old->deleted_volume);
   const std::string kept = !old        ? ""
                            : keeps_old ? name_for_good(old->file)
                                        : name_while_needed(old->file);
@@ -267,7 +289,10 @@ Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
   std::cout << "Wrote " << format_size(writer.bytes()) << " to " << path << ".\n";
   if (const Status cleared = clear_shelf(path); !cleared)
     std::cerr << "Replaced backups could not be cleared away: " << cleared.error().message << ".\n";
-  if (has_shrunk || is_earlier) {
+  if (old && old->deleted_volume) {
+    std::cerr << "The backup before it holds the former volume /" << *old->deleted_volume
+              << ", and has been kept as " << kept << ".\n";
+  } else if (has_shrunk || is_earlier) {
     std::cerr << "That is " << (has_shrunk ? "less than half of" : "of an earlier moment than")
               << " the backup before it, which has been kept as " << kept << ".\n";
   } else if (is_padded) {
@@ -279,16 +304,18 @@ Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
   return {};
 }
 
-// Files that have been moved into a new volume would be in none of the snapshots.
-Result<bool> has_new_volume(const Arguments& arguments, const std::vector<VolumeEntry>& known) {
+// Files that have been moved into a new volume would be in none of the snapshots, and a volume
+// that has been deleted is being emptied.
+Result<bool> have_volumes_changed(const Arguments& arguments,
+                                  const std::vector<VolumeEntry>& known) {
   if (arguments.has("--volume")) return false;
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
   const auto now = all_volumes(arguments, **link);
   AHEAD_TRY(now);
-  return std::ranges::any_of(*now, [&](const VolumeEntry& volume) {
-    return std::ranges::count(known, volume.id, &VolumeEntry::id) == 0;
-  });
+  return now->size() != known.size() || std::ranges::any_of(*now, [&](const VolumeEntry& volume) {
+           return std::ranges::count(known, volume.id, &VolumeEntry::id) == 0;
+         });
 }
 
 // False, with nothing written, if it must begin again.
@@ -305,7 +332,7 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   }
   auto writer = BackupWriter::create(path, base || !head.volumes.empty() ? 2 : 1);
   AHEAD_TRY(writer);
-  const auto old = check_what_would_be_replaced(path, head);
+  const auto old = check_what_would_be_replaced(arguments, head);
   AHEAD_TRY(old);
   auto maker = std::make_unique<BackupMaker>(*writer);
   if (base) AHEAD_TRY(maker->build_on(*base));
@@ -314,7 +341,7 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   std::list<BackupSource> sources;
   for (const VolumeEntry& volume : *volumes)
     AHEAD_TRY(sources.emplace_back(arguments, volume).choose());
-  const auto is_incomplete = has_new_volume(arguments, *volumes);
+  const auto is_incomplete = have_volumes_changed(arguments, *volumes);
   AHEAD_TRY(is_incomplete);
   if (*is_incomplete) return false;
   head.moment = std::ranges::min_element(sources, {}, &BackupSource::moment)->moment();
@@ -322,7 +349,8 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   const bool reads_live = std::ranges::any_of(sources, &BackupSource::is_live);
   for (; !sources.empty(); sources.pop_front()) AHEAD_TRY(sources.front().add_to(*maker));
   maker.reset();
-  const auto has_missed_one = reads_live ? has_new_volume(arguments, *volumes) : Result(false);
+  const auto has_missed_one =
+      reads_live ? have_volumes_changed(arguments, *volumes) : Result(false);
   AHEAD_TRY(has_missed_one);
   if (*has_missed_one) return false;
   AHEAD_TRY(add_last_piece(arguments, *writer));
@@ -336,7 +364,7 @@ Status backup(const Arguments& arguments) {
     const auto is_done = try_to_back_up(arguments);
     AHEAD_TRY(is_done);
     if (*is_done) return {};
-    std::cerr << "A volume has just been made, so the backup begins again." << std::endl;
+    std::cerr << "A volume has just been made or deleted, so the backup begins again." << std::endl;
   }
 }
 

@@ -3,9 +3,6 @@
 //   authority/   the keys that issue credentials; no server needs them
 //   addresses/N  where clients reach each server, for `ahead user`
 //   server-N/    server.toml, credentials/ and data/, to be copied to that server's machine
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <iomanip>
 #include <iostream>
 #include <nlohmann/json.hpp>
@@ -259,22 +256,6 @@ Result<ServerId> reserve_number(const Arguments& arguments, client::DirectLink& 
     return Status();
   }));
   return id;
-}
-
-// Each change is checked against the servers that it finds, and notes those that it leaves, so two
-// must not overlap. The turn lasts until the result is closed.
-Result<Fd> await_turn(const Arguments& arguments) {
-  const auto patience = arguments.duration("--patience");
-  AHEAD_TRY(patience);
-  Fd folder(::open(arguments.text("DIR").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  // A folder that cannot be opened is reported later, and one that cannot be locked goes without.
-  for (const auto end = Clock::now() + *patience;
-       ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
-       std::this_thread::sleep_for(100ms)) {
-    if (Clock::now() > end)
-      return Error{EBUSY, "another `ahead cluster add` or `remove` is still using this folder"};
-  }
-  return folder;
 }
 
 Status add(const Arguments& arguments) {

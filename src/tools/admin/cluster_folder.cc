@@ -1,5 +1,7 @@
 #include "tools/admin/cluster_folder.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -58,6 +60,21 @@ Result<std::vector<std::string>> addresses_known_to_server(const std::string& fo
 bool is_cluster_folder(const Arguments& arguments) {
   return ::access(authority_of(arguments).c_str(), F_OK) == 0 ||
          ::access((arguments.text("DIR") + "/client.toml").c_str(), F_OK) != 0;
+}
+
+Result<Fd> await_turn(const Arguments& arguments) {
+  const auto patience = arguments.duration("--patience");
+  AHEAD_TRY(patience);
+  Fd folder(::open(arguments.text("DIR").c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // A folder that cannot be opened is reported later, and one that cannot be locked goes without.
+  for (const auto end = Clock::now() + *patience;
+       ::flock(folder.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+       std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    if (Clock::now() > end)
+      return Error{EBUSY,
+                   "another command is still changing the servers or volumes through this folder"};
+  }
+  return folder;
 }
 
 std::string authority_of(const Arguments& arguments) {

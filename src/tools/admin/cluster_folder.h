@@ -2,12 +2,16 @@
 #pragma once
 
 #include "base/config/command_line.h"
+#include "base/fd.h"
 #include "client/link/direct_link.h"
 
 namespace ahead::tools {
 
 // If not, it may be one with the credentials of `ahead user add --backup`.
 bool is_cluster_folder(const Arguments& arguments);
+// A change of the servers, or of a volume's name, is checked against what it finds, so two must not
+// overlap. The turn lasts until the result is closed.
+Result<Fd> await_turn(const Arguments& arguments);
 std::string authority_of(const Arguments& arguments);
 Result<std::shared_ptr<Tls>> administrator_tls(const std::string& authority_folder);
 // An administrator's if the folder has the authority, and otherwise those of a server that it

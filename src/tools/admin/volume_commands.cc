@@ -1,9 +1,6 @@
 // `ahead volume ...`, and the draining of a group. Each can be interrupted and run again.
 #include <dirent.h>
-#include <grp.h>
-#include <unistd.h>
 
-#include <charconv>
 #include <iostream>
 #include <thread>
 
@@ -11,8 +8,8 @@
 #include "fs/snapshot.h"
 #include "tools/admin/commands.h"
 #include "tools/admin/restore.h"
-#include "tools/admin/volumes.h"
-#include "wire/trust/identity.h"
+#include "tools/admin/volume_names.h"
+#include "tools/admin/volume_root.h"
 
 namespace ahead::tools {
 namespace {
@@ -33,55 +30,11 @@ GroupId emptiest_group(const VolumeTable& table, GroupId shunned = 0) {
   std::pair<size_t, GroupId> best{SIZE_MAX, 0};
   for (const GroupEntry& group : table.groups) {
     const size_t count = std::ranges::count_if(table.volumes, [&](const VolumeEntry& volume) {
-      return (volume.moving_to ?: volume.group) == group.id;
+      return (volume.moving_to ?: volume.group) == group.id && !volume.is_deleted();
     });
     if (group.id != shunned) best = std::min(best, {count, group.id});
   }
   return best.second;
-}
-
-Result<Identity> parse_owner(const std::string& text) {
-  const size_t colon = text.find(':');
-  if (colon == std::string::npos) return Error{EINVAL, "--owner must be USER:GROUP"};
-  std::string user = text.substr(0, colon), group = text.substr(colon + 1);
-  const auto is_name = [](const std::string& word) {
-    return word.find_first_not_of("0123456789:") != std::string::npos;
-  };
-  if (is_name(user)) {
-    const auto known = look_up_identity(user);
-    AHEAD_TRY(known);
-    user = concat(known->uid);
-  }
-  if (is_name(group)) {
-    const struct group* const known = ::getgrnam(group.c_str());
-    if (!known) return Error{ENOENT, "this machine knows no group " + group};
-    group = concat(known->gr_gid);
-  }
-  return parse_identity(user + ":" + group);
-}
-
-Result<Inode> new_root(const Arguments& arguments) {
-  const bool is_lab = ::access((arguments.text("DIR") + "/lab.toml").c_str(), F_OK) == 0;
-  const std::string text = arguments.has("--mode") ? arguments.text("--mode")
-                           : is_lab                ? "777"
-                                                   : "755";
-  uint32_t mode = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), mode, 8);
-  if (error != std::errc() || *end || mode > 07777) {
-    return Error{EINVAL, "--mode must be octal, such as 2770"};
-  }
-  const auto owner = arguments.has("--owner") ? parse_owner(arguments.text("--owner"))
-                     : is_lab                 ? own_identity()
-                                              : Result(Identity{});
-  AHEAD_TRY(owner);
-  const Time now = wall_time().count();
-  return Inode{.mode = S_IFDIR | mode,
-               .uid = owner->uid,
-               .gid = owner->gid,
-               .links = 2,
-               .atime = now,
-               .mtime = now,
-               .ctime = now};
 }
 
 // Where a new volume is to be.
@@ -247,6 +200,13 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
   // A root volume that is made anew has another id and secret, but its root has the same number.
   const bool is_of_this_share = (*own)->welcome().cluster == (*link)->welcome().cluster;
   if (!is_lost && has_name && is_of_this_share && site->above == volume.above) return false;
+  if (!has_name) {
+    const auto other = name_of_volume(**link, site->above.front(), volume.id);
+    AHEAD_TRY(other);
+    if (!other->empty())
+      return Error{EEXIST, "/" + volume.path + " is now named " + *other +
+                               ": run `ahead volume rename` again"};
+  }
   if (is_lost && !root) {
     return Error{
         EEXIST, "/" + volume.path + " is " + kVolumeIsLost + "; to give its files up, add --empty"};
@@ -374,6 +334,7 @@ Status create(const Arguments& arguments, ParentTime parent_time, const Numberin
   bool has_turned_up = false;  // as when another group has just put it back in the table
   const auto entered = change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     if ((has_turned_up = bool(volume_at(table, path)))) return {};
+    AHEAD_TRY(check_no_name_is_changing(table));
     const auto group =
         arguments.has("--group") ? group_in(table, arguments, "--group") : emptiest_group(table);
     AHEAD_TRY(group);
@@ -575,6 +536,19 @@ std::vector<Command> volume_commands() {
        "interrupted; to give a move up, name the group that the volume is on",
        {folder, path, {"--group G", "Where to"}, patience},
        move},
+      {"volume rename",
+       "Give a volume another name in the same folder, while it is in use",
+       {folder, path, {"TO", "Its new path"}, patience},
+       rename_volume},
+      {"volume delete",
+       "Take a volume out of the share for good; its number is never used again",
+       {folder,
+        path,
+        // Off, so that a mistyped path loses nothing. There is no gain to measure. See
+        // journal/volume-names.md.
+        {"--destroy", "Delete it even if it has files or snapshots"},
+        patience},
+       delete_volume},
       {"volume list",
        "Show each volume's group, sequencer, size and load",
        {folder, {"--json", "Print it as JSON"}},

@@ -33,6 +33,10 @@ const VolumeStatus* find_status(const Result<std::vector<VolumeStatus>>& all, Vo
   return found == all->end() ? nullptr : &*found;
 }
 
+bool is_listed(const VolumeEntry& entry) {
+  return !entry.is_vacant() && (!entry.is_deleted() || entry.is_half_deleted());
+}
+
 std::string describe_move(const VolumeEntry& entry, const Statuses& statuses) {
   std::string text = concat("moving to group ", entry.moving_to);
   size_t arriving = 0;
@@ -63,12 +67,14 @@ VolumeSurvey::Row row_for(const VolumeEntry& entry, const std::vector<std::strin
     row.fetches_per_second += rate(&VolumeStatus::fetches);
     row.busy += rate(&VolumeStatus::busy_nanoseconds) / 1e9;
   }
-  row.state = !entry.is_attached           ? "half made: run `ahead volume create` again"
+  row.state = entry.is_deleted()           ? "half deleted: run `ahead volume delete` again"
+              : !entry.is_attached         ? "half made: run `ahead volume create` again"
               : row.is_lost                ? kVolumeIsLost
               : row.status.is_closed       ? "closed: " + row.status.trouble
               : !row.sequencer.empty()     ? "served"
               : row.status.trouble.empty() ? "down"
                                            : "down: " + row.status.trouble;
+  if (entry.is_changing_name) row.state += "; being renamed or deleted";
   if (entry.moving_to != 0) row.state += "; " + describe_move(entry, after);
   return row;
 }
@@ -399,7 +405,7 @@ void VolumeSurvey::print() const {
   };
   line("volume", "path", "group", "sequencer", "files", "size", "ops/s", "busy", "state");
   for (const Row& row : rows) {
-    if (row.entry.is_vacant()) continue;
+    if (!is_listed(row.entry)) continue;
     line(uint32_t(row.entry.id), "/" + row.entry.path, row.entry.group,
          row.sequencer.empty() ? "-" : row.sequencer, row.status.inodes,
          format_size(row.status.content_bytes), uint64_t(row.operations_per_second),
@@ -410,7 +416,7 @@ void VolumeSurvey::print() const {
 void VolumeSurvey::print_json() const {
   auto all = nlohmann::ordered_json::array();
   for (const Row& row : rows) {
-    if (row.entry.is_vacant()) continue;
+    if (!is_listed(row.entry)) continue;
     all.push_back(
         {{"volume", uint32_t(row.entry.id)},
          {"path", "/" + row.entry.path},

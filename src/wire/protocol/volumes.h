@@ -19,6 +19,7 @@ inline constexpr FormatVersion kVolumesVersion = 7;
 inline constexpr FormatVersion kServerNumbersVersion = 8;
 inline constexpr FormatVersion kGhostChecksVersion = 8;
 inline constexpr FormatVersion kGroupIdentityVersion = 9;
+inline constexpr FormatVersion kVolumeNamesVersion = 10;  // they can be renamed and deleted
 
 // Counts from 1, and is never used twice. The first group holds the root volume.
 using GroupId = uint32_t;
@@ -40,12 +41,16 @@ struct GroupEntry {
   AHEAD_ADDED_FIELDS(numbers, identity)
 };
 
-// Ends the path of a half-made volume that has given that path up, and will never have a name.
+// Ends the path of a half-made or deleted volume that has given that path up, and will never have a
+// name.
 inline constexpr std::string_view kAbandoned = "/(abandoned)";
 
 struct VolumeEntry {
   // No volume has this number. A restore leaves such gaps, so that each keeps its old one.
   bool is_vacant() const { return group == 0; }
+  bool is_deleted() const { return deleted_from != Ino::none; }
+  // It is out of the share, but may still have files, or folders pinned above it.
+  bool is_half_deleted() const { return is_deleted() && !above.empty(); }
 
   VolumeId id{};
   std::string path;        // of its root, from the share's, with no slash at either end
@@ -67,11 +72,15 @@ struct VolumeEntry {
   // Two histories have used its number or a generation, so an old copy may have writes that the
   // present one lacks: see volumes/salvage.h.
   bool is_disputed = false;
+  // A renaming or deletion has begun, so its root's name may no longer be the one in `path`.
+  bool is_changing_name = false;
+  uint64_t namings = 0;  // rises with each step of one, here or above: see NameGhost
+  Ino deleted_from{};    // the folder that held its name
 
   bool operator==(const VolumeEntry&) const = default;
   AHEAD_FIELDS(id, path, above, group, generation, first_position, moving_to, next_generation,
                freeze)
-  AHEAD_ADDED_FIELDS(seat, is_attached, is_disputed)
+  AHEAD_ADDED_FIELDS(seat, is_attached, is_disputed, is_changing_name, namings, deleted_from)
 };
 
 // One row of the root volume. It is empty until a second group or volume is added.
@@ -254,10 +263,30 @@ struct AdmitUsers {
   AHEAD_FIELDS()
 };
 
+// From version 10. Sets the volume's copy of a name in a folder above it, or with Ino::none erases
+// that. ECANCELED if it has obeyed one with a higher number.
+struct NameGhost {
+  uint64_t number = 0;
+  Ino folder{};
+  std::string name;
+  Ino leads_to{};
+
+  AHEAD_FIELDS(number, folder, name, leads_to)
+};
+
+// From version 10. Undoes PinFolders for a folder that has no volume below it in a table whose last
+// number is `last`, unless it has been pinned for a later one. EAGAIN during its WallChange.
+struct UnpinFolder {
+  Ino folder{};
+  VolumeId last{};
+
+  AHEAD_FIELDS(folder, last)
+};
+
 // Only with a server's credentials, or else EACCES. Each is safe to repeat.
 struct ManageVolumes {
   std::variant<ReadVolumeTable, WriteVolumeTable, PinFolders, AnchorVolume, AdvanceWallChange,
-               UpdateGhost, SettleAgain, AdmitUsers>
+               UpdateGhost, SettleAgain, AdmitUsers, NameGhost, UnpinFolder>
       order;
 
   AHEAD_FIELDS(order)

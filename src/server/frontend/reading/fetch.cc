@@ -59,8 +59,8 @@ void Fetch::begin(const FetchPath& question) {
   }
 }
 
-// The client goes on with the other volume's servers. A volume's root is never renamed, so a handle
-// of any version shows that its holder knows the name.
+// The client goes on with the other volume's servers. A volume's root never leaves its folder, so a
+// handle of any version shows that its holder has known its name there.
 void Fetch::stop_at_volume(Ino root) {
   Inode inode{.ino = root};
   handles_.sign({&inode, 1});

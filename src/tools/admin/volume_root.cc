@@ -1,0 +1,61 @@
+#include "tools/admin/volume_root.h"
+
+#include <grp.h>
+#include <unistd.h>
+
+#include <charconv>
+
+#include "base/clock.h"
+#include "base/log.h"
+#include "wire/trust/identity.h"
+
+namespace ahead::tools {
+namespace {
+
+Result<Identity> parse_owner(const std::string& text) {
+  const size_t colon = text.find(':');
+  if (colon == std::string::npos) return Error{EINVAL, "--owner must be USER:GROUP"};
+  std::string user = text.substr(0, colon), group = text.substr(colon + 1);
+  const auto is_name = [](const std::string& word) {
+    return word.find_first_not_of("0123456789:") != std::string::npos;
+  };
+  if (is_name(user)) {
+    const auto known = look_up_identity(user);
+    AHEAD_TRY(known);
+    user = concat(known->uid);
+  }
+  if (is_name(group)) {
+    const struct group* const known = ::getgrnam(group.c_str());
+    if (!known) return Error{ENOENT, "this machine knows no group " + group};
+    group = concat(known->gr_gid);
+  }
+  return parse_identity(user + ":" + group);
+}
+
+}  // namespace
+
+Result<Inode> new_root(const Arguments& arguments) {
+  const bool is_lab = ::access((arguments.text("DIR") + "/lab.toml").c_str(), F_OK) == 0;
+  const std::string text = arguments.has("--mode") ? arguments.text("--mode")
+                           : is_lab                ? "777"
+                                                   : "755";
+  uint32_t mode = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), mode, 8);
+  if (error != std::errc() || *end || mode > 07777) {
+    return Error{EINVAL, "--mode must be octal, such as 2770"};
+  }
+  const auto owner = arguments.has("--owner") ? parse_owner(arguments.text("--owner"))
+                     : is_lab                 ? own_identity()
+                                              : Result(Identity{});
+  AHEAD_TRY(owner);
+  const Time now = wall_time().count();
+  return Inode{.mode = S_IFDIR | mode,
+               .uid = owner->uid,
+               .gid = owner->gid,
+               .links = 2,
+               .atime = now,
+               .mtime = now,
+               .ctime = now};
+}
+
+}  // namespace ahead::tools
