@@ -124,6 +124,9 @@ BUGS = {
     "spool-sent-over-a-colleague": Bug([
         ("client/fuse/spool_replay.cc", "  return std::nullopt;\n}", "  return 0;\n}")],
         ("p127",), "history --trials spool --faults"),
+    "difference-begins-a-snapshot-late": Bug([
+        ("server/store/difference.cc", "Difference(state, *to, since.id)", "Difference(state, *to, since.id + 1)")],
+        ("p83",), "history --trials archive --faults"),
     "killed-job-ends-at-once": Bug([
         ("client/daemon/job_deadlines.cc", "sender->quiet_at = last;", "sender->quiet_at = std::min(last, Clock::now());")],
         ("p130",), "history --trials ended --faults"),

@@ -28,6 +28,18 @@ Snapshots::Snapshots(StateCache& state, Ino root, std::function<void(const Chang
     : state_(state), root_(root), on_change_(std::move(on_change)) {
   for (SnapshotRow& row : list_snapshots(state.store()).snapshots) all_.push_back({std::move(row)});
   state_.set_newest_snapshot(all_.empty() ? 0 : all_.back().row.id);
+  const SnapshotId last =
+      state.store().get(snapshot_plan_key()).value_or(SnapshotPlanRow{}).last_id;
+  if (last != 0 && state.store().get(snapshot_mark_key(last)))
+    state_.set_last_marked_snapshot(last);
+}
+
+void Snapshots::leave_mark(SnapshotRow& row) {
+  if (state_.find(share_key())->cluster_version() < kDifferencesVersion) return;
+  const LineageRow* const lineage = state_.find(lineage_key());
+  if (lineage && !lineage->terms.empty()) row.term = lineage->terms.back().id;
+  state_.change(snapshot_mark_key(row.id)) = row.mark();
+  state_.set_last_marked_snapshot(row.id);
 }
 
 bool Snapshots::is_supported() {
@@ -68,14 +80,15 @@ int Snapshots::create(const CreateSnapshot& order, const std::string& schedule) 
 
   SnapshotPlanRow& plan = change_plan();
   plan.last_slot = *slot;
-  const SnapshotRow row{.id = ++plan.last_id,
-                        .slot = *slot,
-                        .name = order.name,
-                        .taken = now_,
-                        .expires = order.lifetime == 0 ? 0 : now_ + order.lifetime,
-                        .schedule = schedule,
-                        .token = order.token,
-                        .time_left = order.lifetime};
+  SnapshotRow row{.id = ++plan.last_id,
+                  .slot = *slot,
+                  .name = order.name,
+                  .taken = now_,
+                  .expires = order.lifetime == 0 ? 0 : now_ + order.lifetime,
+                  .schedule = schedule,
+                  .token = order.token,
+                  .time_left = order.lifetime};
+  leave_mark(row);
   state_.change(snapshot_key(*slot)) = row;
   state_.share_content();
   state_.keep();

@@ -39,6 +39,7 @@ class Snapshots {
 
   bool is_supported();
   std::optional<SnapshotSlot> free_slot();
+  void leave_mark(SnapshotRow& row);
   int make_folder();
   void set_name(Ino folder, const std::string& name, Ino ino);
   void take_if_due(size_t schedule);

@@ -69,6 +69,8 @@ void Fsck::check_inode(const InodeRow& row) {
   findings_.inodes++;
   usage_.add(inode);
   check_xattrs(inode);
+  expect(row.changed_after == 0 || state_.read(changed_inode_key(row.changed_after, inode.ino)),
+         inode.ino, "has a change that an incremental backup would miss: make a full one");
   expect(has_sound_lists(row), inode.ino,
          "has access lists that are malformed, or differ from its mode");
   if (inode.is_symlink()) check_target(inode);

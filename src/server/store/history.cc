@@ -117,6 +117,7 @@ class View {
     // The rest is the sequencer's notes on the live file, which it would try to keep up to date.
     return encode(InodeRow{.inode = inode,
                            .changed_by = row.changed_by,
+                           .changed_after = row.changed_after,
                            .homes = std::move(row.homes),
                            .named_at = row.named_at,
                            .since = id_,

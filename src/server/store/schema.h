@@ -21,13 +21,15 @@ inline bool is_readable_format(uint8_t format) { return format == 2 || format ==
 
 // A key's first byte.
 enum class Table : char {
-  sharing = 'C',  // only in entries: see chunk_writer.h
+  sharing = 'C',         // only in entries: see chunk_writer.h
+  changed_inodes = 'G',  // this and snapshot_marks are explained in difference.h
   lineage = 'H',
   old_inodes = 'I',  // the old_ tables are explained in history.h
   old_names = 'N',
   snapshot_plan = 'P',
   numbers_taken = 'R',
   snapshots = 'S',
+  snapshot_marks = 'T',
   used_numbers = 'U',
   old_xattrs = 'X',
   changes = 'a',  // only in entries
@@ -128,8 +130,9 @@ struct InodeRow {
 
   Inode inode;
   uint32_t changed_by = 0;
-  Homes homes;              // once removed, its last, with no names
-  Position kept_since = 0;  // once removed, when its grace period began
+  SnapshotId changed_after = 0;  // see difference.h; 0 if it is not in the index
+  Homes homes;                   // once removed, its last, with no names
+  Position kept_since = 0;       // once removed, when its grace period began
   // Its version when it was last moved, linked, or lost one of several names. An older handle does
   // not show that its holder knows where it is now.
   Version named_at = 0;
@@ -153,7 +156,7 @@ struct InodeRow {
 
   AHEAD_FIELDS(inode, changed_by, homes, kept_since)
   AHEAD_ADDED_FIELDS(named_at, newest_below, is_ghost, writer, private_to, saved_late_at, since,
-                     has_history, wall_change, loosened, lists)
+                     has_history, wall_change, loosened, lists, changed_after)
 };
 
 struct NameRow {
@@ -341,6 +344,10 @@ inline Key<SnapshotRow> snapshot_key(SnapshotSlot slot) {
   return {Table::snapshots, uint64_t(slot)};
 }
 inline Key<SnapshotPlanRow> snapshot_plan_key() { return {Table::snapshot_plan, 0}; }
+inline Key<SnapshotMark> snapshot_mark_key(SnapshotId id) { return {Table::snapshot_marks, id}; }
+inline KeyBytes changed_inode_key(SnapshotId after, Ino ino) {
+  return {Table::changed_inodes, after, encode(ino)};
+}
 inline Key<UsageRow> usage_key(QuotaId id) { return {Table::usage, uint64_t(id)}; }
 inline Key<RevokedRow> revoked_key(const Revoke& order) {
   return {Table::revoked, order.name.empty() ? order.serial : 0, order.name};

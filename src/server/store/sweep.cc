@@ -64,6 +64,8 @@ class Pass {
           if (slot_of(row->inode.ino) == SnapshotSlot::remains)
             is_needed = snapshots.need_remains(*row);
           if (is_needed) visit(row->inode);
+          if (!is_needed && erases && table == Table::old_inodes && row->changed_after != 0)
+            dead.emplace_back(changed_inode_key(row->changed_after, row->inode.ino));
         }
         if (!is_needed && erases) dead.emplace_back(key);
         return !stop_ &&

@@ -17,6 +17,11 @@ void for_each_usage_row(const State& state, const auto& visit) {
   });
 }
 
+// The store's estimate goes by all its rows, of which snapshots add many. No usage counts the root.
+uint64_t count_inodes(const UsageRow& volume, uint64_t estimate) {
+  return volume.counts > 0 ? std::max<int64_t>(volume.files, 0) + 1 : estimate;
+}
+
 }  // namespace
 
 int64_t charge_for(const Inode& inode) {
@@ -47,6 +52,7 @@ Space space_for(const State& state, uint32_t uid, Space disk) {
   const auto volume = state.get(usage_key(QuotaId::volume));
   const auto allowance =
       allowance_of(uid, pointer_to(own), pointer_to(each_user), pointer_to(volume));
+  if (volume) disk.inodes = count_inodes(*volume, disk.inodes);
   if (!allowance || allowance->room > disk.free_bytes) return disk;
   return {.total_bytes = allowance->limit, .free_bytes = allowance->room, .inodes = disk.inodes};
 }
@@ -72,6 +78,7 @@ void describe_usage(const State& state, VolumeStatus& status) {
   for_each_usage_row(state, [&](QuotaId id, const UsageRow& row) {
     if (id == QuotaId::volume) {
       status.used_bytes = row.counts > 0 ? std::max<int64_t>(row.bytes, 0) : 0;
+      status.inodes = count_inodes(row, status.inodes);
       status.quota_bytes = row.limit.value_or(0);
     } else if (id < QuotaId::volume) {
       const auto own =

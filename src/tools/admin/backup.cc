@@ -19,6 +19,9 @@ bool is_left_out(Ino ino, Ino top) {
 
 Status BackupMaker::build_on(const BackupChain& base) {
   is_incremental_ = true;
+  const auto head = base.newest().first_piece();
+  AHEAD_TRY(head);
+  base_marks_ = head->marks;
   return base.skim([this](const BackupPiece& piece) {
     held_.insert(piece.hashes.begin(), piece.hashes.end());
     if (piece.hashes.empty()) {
@@ -43,19 +46,21 @@ Status BackupMaker::add_volume(client::DirectLink& servers, Ino top) {
 }
 
 Status BackupMaker::add_all_pieces() {
+  FetchBackup question{top_, fetches_content_later_, true};
+  const auto base = std::ranges::find(base_marks_, live_of(top_), &BackupMark::root);
+  if (base != base_marks_.end()) question.since = base->snapshot;
   bool has_top = false;
   const uint64_t start = writer_.bytes();
-  AHEAD_TRY(servers_->ask(FetchBackup{top_, fetches_content_later_, true},
-                          [&](Reply reply, bool restart) -> Status {
-                            if (restart) {
-                              AHEAD_TRY(writer_.rewind(start));
-                              progress_.begin("backing up again", {});
-                              small_ = large_ = {};
-                              has_top = false;
-                            }
-                            has_top |= !reply.facts.inodes.empty();
-                            return add_names(std::move(reply));
-                          }));
+  AHEAD_TRY(servers_->ask(question, [&](Reply reply, bool restart) -> Status {
+    if (restart) {
+      AHEAD_TRY(writer_.rewind(start));
+      progress_.begin("backing up again", {});
+      small_ = large_ = {};
+      has_top = false;
+    }
+    has_top |= reply.is_difference || !reply.facts.inodes.empty();
+    return add_names(std::move(reply), writer_.bytes() == start);
+  }));
   if (!has_top) return in_snapshot(top_) ? kSnapshotGone : Error{ENOENT, "the volume is lost"};
   for (std::span rest(small_); !rest.empty();) {
     const std::span part = rest.first(std::min(rest.size(), kSmallFilesAtOnce));
@@ -70,8 +75,11 @@ Status BackupMaker::add_all_pieces() {
 }
 
 // Inodes get their live numbers, so that a backup does not depend on which snapshot it came from.
-Status BackupMaker::add_names(Reply reply) {
+Status BackupMaker::add_names(Reply reply, bool is_first) {
   BackupPiece piece;
+  if (is_first && reply.is_difference) piece.begins_difference_of = live_of(top_);
+  // A snapshot's root counts the name `.snapshot` too, though it does not list it.
+  if (is_first && is_frozen(top_)) piece.roots_with_snapshots.push_back(live_of(top_));
   for (Inode& inode : reply.facts.inodes) {
     if (is_left_out(inode.ino, top_)) continue;
     if (fetches_content_later_ && inode.is_file()) want(inode);
@@ -80,9 +88,7 @@ Status BackupMaker::add_names(Reply reply) {
     piece.inodes.push_back(inode);
   }
   for (Names& page : piece.pages = std::move(reply.facts.names)) {
-    // A snapshot's root counts that name too, though it does not list it.
-    if (page.folder == top_ &&
-        (is_frozen(top_) || std::ranges::any_of(page.names, is_snapshots_folder, &Name::ino)))
+    if (page.folder == top_ && std::ranges::any_of(page.names, is_snapshots_folder, &Name::ino))
       piece.roots_with_snapshots.push_back(live_of(top_));
     std::erase_if(page.names, [this](const Name& name) { return is_left_out(name.ino, top_); });
     page.folder = live_of(page.folder);

@@ -14,9 +14,8 @@ class BackupMaker {
  public:
   explicit BackupMaker(BackupWriter& writer) : writer_(writer) {}
 
-  // The backup then has every name and inode, but only the chunks that the chain lacks. Only those
-  // are fetched, so it does not matter whether the chain's snapshots are still there, or what has
-  // been renamed since.
+  // The backup then has only the chunks that the chain lacks and, where the servers can tell, only
+  // the inodes and listings that have changed. The chain's snapshots need not be there any more.
   Status build_on(const BackupChain& base);
   // `top` is a snapshot's root, or the live one. That shows one moment only within one answer, so
   // all its content is fetched, and what the chain has is dropped here.
@@ -35,7 +34,7 @@ class BackupMaker {
   };
 
   Status add_all_pieces();
-  Status add_names(Reply reply);
+  Status add_names(Reply reply, bool is_first);
   void want(const Inode& file);
   void add_chunk(BackupPiece& piece, const Hash& hash, const Chunk& chunk);
   Status fetch_chunks(Request::Question question,
@@ -48,6 +47,7 @@ class BackupMaker {
   bool is_incremental_ = false;
   absl::flat_hash_set<Hash, std::hash<Hash>> held_;
   absl::flat_hash_set<Tree> whole_trees_;
+  std::vector<BackupMark> base_marks_;
   // Of the volume in hand.
   client::DirectLink* servers_ = nullptr;
   Ino top_{};

@@ -11,8 +11,6 @@
 namespace ahead::tools {
 namespace {
 
-const Error kInconsistent = {EIO, "the backup refers to something that it does not hold"};
-
 // What a folder's inode says that it holds, less what its pages have shown so far.
 struct Outstanding {
   int64_t names = 0, subfolders = 0;
@@ -50,6 +48,22 @@ Result<BackupChain> BackupChain::open(const std::string& path) {
   }
 }
 
+Status BackupChain::read_tree(const Take& take) const {
+  if (!merged_) {
+    bool has_difference = false;
+    const auto look = [&](const BackupPiece& piece) {
+      has_difference |= piece.begins_difference_of != Ino::none;
+      return Status();
+    };
+    if (files_.size() > 1) AHEAD_TRY(newest().each_piece(look, BackupReader::Check::nothing));
+    auto tree = has_difference ? std::make_unique<MergedTree>() : nullptr;
+    if (tree) AHEAD_TRY(assign(*tree, MergedTree::read(files_, volumes_)));
+    merged_ = std::move(tree);
+  }
+  return *merged_ ? (*merged_)->each_piece(take)
+                  : newest().each_piece(take, BackupReader::Check::nothing);
+}
+
 Status BackupChain::skim(const Take& take) const {
   for (const BackupReader& file : files_)
     AHEAD_TRY(file.each_piece(take, BackupReader::Check::nothing));
@@ -73,7 +87,7 @@ Status BackupChain::index_chunks(BackupReader::Check check) {
       chunks_.emplace(hashes.back(), chunk);
       progress.advance({.bytes = chunk.size()});
     }
-    return piece.hashes.empty() || piece.hashes == hashes ? Status() : kInconsistent;
+    return piece.hashes.empty() || piece.hashes == hashes ? Status() : kInconsistentBackup;
   };
   Status verified;
   for (const BackupReader& file : files_) {
@@ -88,39 +102,37 @@ Status BackupChain::verify_tree() {
   std::unordered_set<Ino> unlisted, listed;
   for (const BackupVolume& volume : volumes_) unlisted.insert(volume.root);
   bool counts_left_out = false;
-  AHEAD_TRY(newest().each_piece(
-      [&](const BackupPiece& piece) -> Status {
-        counts_left_out |= piece.counts_left_out;
-        std::unordered_map<Ino, const Inode*> inodes;
-        for (const Inode& inode : piece.inodes) {
-          inodes.emplace(inode.ino, &inode);
-          if (inode.is_folder())
-            folders.try_emplace(inode.ino,
-                                Outstanding{int64_t(inode.size), int64_t(inode.links) - 2});
-        }
-        for (const Names& page : piece.pages) {
-          if (unlisted.erase(page.folder)) listed.insert(page.folder);
-          if (!listed.contains(page.folder) || !folders.contains(page.folder)) return kInconsistent;
-          Outstanding& rest = folders.at(page.folder);
-          for (const Name& name : page.names) {
-            const auto found = inodes.find(name.ino);
-            if (found == inodes.end()) return kInconsistent;
-            if (found->second->is_folder()) unlisted.insert(name.ino), rest.subfolders--;
-            if (found->second->is_file()) content_bytes_ += found->second->size;
-            AHEAD_TRY(verify_content(*found->second));
-            rest.names--;
-            names_++;
-          }
-        }
-        for (const Ino root : piece.roots_with_snapshots) folders[root].has_snapshots = true;
-        for (const Ino parent : piece.parents_of_volumes) folders[parent].most_volumes++;
-        return {};
-      },
-      BackupReader::Check::nothing));
+  AHEAD_TRY(read_tree([&](const BackupPiece& piece) -> Status {
+    counts_left_out |= piece.counts_left_out;
+    std::unordered_map<Ino, const Inode*> inodes;
+    for (const Inode& inode : piece.inodes) {
+      inodes.emplace(inode.ino, &inode);
+      if (inode.is_folder())
+        folders.try_emplace(inode.ino, Outstanding{int64_t(inode.size), int64_t(inode.links) - 2});
+    }
+    for (const Names& page : piece.pages) {
+      if (unlisted.erase(page.folder)) listed.insert(page.folder);
+      if (!listed.contains(page.folder) || !folders.contains(page.folder))
+        return kInconsistentBackup;
+      Outstanding& rest = folders.at(page.folder);
+      for (const Name& name : page.names) {
+        const auto found = inodes.find(name.ino);
+        if (found == inodes.end()) return kInconsistentBackup;
+        if (found->second->is_folder()) unlisted.insert(name.ino), rest.subfolders--;
+        if (found->second->is_file()) content_bytes_ += found->second->size;
+        AHEAD_TRY(verify_content(*found->second));
+        rest.names--;
+        names_++;
+      }
+    }
+    for (const Ino root : piece.roots_with_snapshots) folders[root].has_snapshots = true;
+    for (const Ino parent : piece.parents_of_volumes) folders[parent].most_volumes++;
+    return {};
+  }));
   short_listings_ = std::ranges::count_if(listed, [&](Ino folder) {
     return !folders.at(folder).is_explained(counts_left_out, is_volume_root(folder));
   });
-  return unlisted.empty() ? Status() : kInconsistent;
+  return unlisted.empty() ? Status() : kInconsistentBackup;
 }
 
 Status BackupChain::check_listings() const {
@@ -134,7 +146,7 @@ Status BackupChain::verify_content(const Inode& inode) const {
   TreeWalk walk(inode.content, inode.size);
   while (const auto node = walk.next()) {
     const auto found = chunks_.find(node->hash);
-    if (found == chunks_.end()) return kInconsistent;
+    if (found == chunks_.end()) return kInconsistentBackup;
     if (node->height > 0) walk.enter(*node, found->second);
   }
   return {};

@@ -2,11 +2,11 @@
 
 #include <unordered_map>
 
-#include "tools/admin/backup_file.h"
+#include "tools/admin/merged_tree.h"
 
 namespace ahead::tools {
 
-// A backup, with the earlier ones from which it takes chunks if it is incremental.
+// A backup, with the earlier ones from which it takes what has not changed, if it is incremental.
 class BackupChain {
  public:
   using Take = std::function<Status(const BackupPiece&)>;
@@ -14,12 +14,14 @@ class BackupChain {
   // It fails if one of the earlier ones is missing, or has been replaced and not kept.
   static Result<BackupChain> open(const std::string& path);
 
-  // The one that was named. It has every name, inode and extended attribute.
+  // The one that was named.
   const BackupReader& newest() const { return files_.front(); }
   // Each comes after the one above it.
   const std::vector<BackupVolume>& volumes() const { return volumes_; }
   const std::vector<BackupReader>& files() const { return files_; }
 
+  // Pieces that have every name, inode and extended attribute of the newest backup, unchecked.
+  Status read_tree(const Take& take) const;
   // Every piece of every file, unchecked, and so without reading the chunks from disk.
   Status skim(const Take& take) const;
 
@@ -41,6 +43,8 @@ class BackupChain {
 
   std::vector<BackupReader> files_;
   std::vector<BackupVolume> volumes_;
+  // From the first read_tree() on. Null if the newest file has the whole tree by itself.
+  mutable std::optional<std::unique_ptr<MergedTree>> merged_;
   std::unordered_map<Hash, std::string_view> chunks_;
   uint64_t names_ = 0, content_bytes_ = 0, short_listings_ = 0;
 };

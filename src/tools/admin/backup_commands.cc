@@ -178,6 +178,7 @@ class BackupSource {
   }
   bool is_live() const { return snapshot_.slot == SnapshotSlot::none; }
   Time moment() const { return snapshot_.taken; }
+  BackupMark mark() const { return {root_of(volume_.id), snapshot_.mark()}; }
 
  private:
   // The path of the folder in which an unfinished restore keeps its records, or "".
@@ -345,6 +346,9 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   AHEAD_TRY(is_incomplete);
   if (*is_incomplete) return false;
   head.moment = std::ranges::min_element(sources, {}, &BackupSource::moment)->moment();
+  for (const BackupSource& source : sources) {
+    if (!source.is_live()) head.marks.push_back(source.mark());
+  }
   AHEAD_TRY(writer->add(head));
   const bool reads_live = std::ranges::any_of(sources, &BackupSource::is_live);
   for (; !sources.empty(); sources.pop_front()) AHEAD_TRY(sources.front().add_to(*maker));

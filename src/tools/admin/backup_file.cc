@@ -16,7 +16,10 @@ constexpr std::string_view kHeading = "AheadFS backup, format 1\n";
 constexpr std::string_view kSecondHeading = "AheadFS backup, format 2\n";
 // An older release would restore it without its access lists.
 constexpr std::string_view kListsHeading = "AheadFS backup, format 3\n";
-static_assert(kHeading.size() == kSecondHeading.size() && kHeading.size() == kListsHeading.size());
+// An older release would take what has changed for all that there is.
+constexpr std::string_view kDifferenceHeading = "AheadFS backup, format 4\n";
+static_assert(kHeading.size() == kSecondHeading.size() && kHeading.size() == kListsHeading.size() &&
+              kHeading.size() == kDifferenceHeading.size());
 
 struct Record {
   std::string_view piece;
@@ -74,14 +77,18 @@ Status BackupWriter::add(const BackupPiece& piece) {
   const std::string record = encode(Record{bytes, hash_chunk(bytes)});
   bytes_ += record.size();
   has_lists_ |= !piece.lists.empty();
+  has_difference_ |= piece.begins_difference_of != Ino::none;
   return write_all(file_.get(), record);
 }
 
 Status BackupWriter::finish(const std::string& keep_old_as) {
+  const std::string_view heading = has_difference_ ? kDifferenceHeading
+                                   : has_lists_    ? kListsHeading
+                                                   : "";
   // With O_APPEND, even pwrite would append.
-  if (has_lists_ && (::fcntl(file_.get(), F_SETFL, 0) != 0 ||
-                     ::pwrite(file_.get(), kListsHeading.data(), kListsHeading.size(), 0) !=
-                         std::ssize(kListsHeading)))
+  if (!heading.empty() &&
+      (::fcntl(file_.get(), F_SETFL, 0) != 0 ||
+       ::pwrite(file_.get(), heading.data(), heading.size(), 0) != std::ssize(heading)))
     return system_error("writing " + partial_path());
   if (::fsync(file_.get()) != 0) return system_error("writing " + partial_path());
   if (!is_at(file_, partial_path())) {
@@ -106,7 +113,7 @@ Result<BackupReader> BackupReader::open(const std::string& path) {
   reader.mapping_.reset(start, [size](void* mapped) { ::munmap(mapped, size); });
   reader.pieces_ = {static_cast<const char*>(start), size};
   if (!reader.pieces_.starts_with(kHeading) && !reader.pieces_.starts_with(kSecondHeading) &&
-      !reader.pieces_.starts_with(kListsHeading))
+      !reader.pieces_.starts_with(kListsHeading) && !reader.pieces_.starts_with(kDifferenceHeading))
     return foreign;
   reader.pieces_.remove_prefix(kHeading.size());
   return reader;

@@ -23,7 +23,19 @@ struct BackupVolume {
   AHEAD_ADDED_FIELDS(above)
 };
 
-// A listing's page comes after its folder's own name, and with the inodes that it names.
+inline const Error kInconsistentBackup = {EIO,
+                                          "the backup refers to something that it does not hold"};
+
+// The snapshot from which a volume was read.
+struct BackupMark {
+  Ino root{};
+  SnapshotMark snapshot;
+
+  AHEAD_FIELDS(root, snapshot)
+};
+
+// A listing's page comes after its folder's own name, and with the inodes that it names. In a
+// difference it comes after its folder's inode, and alone.
 struct BackupPiece {
   std::vector<std::string_view> chunks;
   std::vector<Inode> inodes;
@@ -49,10 +61,14 @@ struct BackupPiece {
   bool counts_left_out = false;
   Hash authority;
   std::vector<ListsOf> lists;
+  std::vector<BackupMark> marks;  // in the first piece
+  // Of this volume, the file has only what has changed since the backup before it: see FetchBackup.
+  Ino begins_difference_of{};
 
   AHEAD_FIELDS(chunks, inodes, pages, xattrs, last)
   AHEAD_ADDED_FIELDS(cluster, revocations, moment, base, base_path, hashes, volumes,
-                     roots_with_snapshots, parents_of_volumes, counts_left_out, authority, lists)
+                     roots_with_snapshots, parents_of_volumes, counts_left_out, authority, lists,
+                     marks, begins_difference_of)
 };
 
 // Writes to "`path`.partial", so nothing is at `path` until the whole backup is durable.
@@ -77,7 +93,7 @@ class BackupWriter {
   std::string path_;
   Fd file_;  // locked, against a second backup to the same path
   uint64_t bytes_ = 0;
-  bool has_lists_ = false;
+  bool has_lists_ = false, has_difference_ = false;
 };
 
 class BackupReader {

@@ -453,7 +453,7 @@ class ShareRestore {
       if (found != piece.inodes.end()) saved = *found;
       return Status();
     };
-    AHEAD_TRY(backup_.newest().each_piece(take, BackupReader::Check::nothing));
+    AHEAD_TRY(backup_.read_tree(take));
     return saved;
   }
 

@@ -39,7 +39,7 @@ Result<Inode> find_in_backup(const BackupChain& backup, const std::string& path)
     if (inode != piece.inodes.end()) found = *inode;
     return Status();
   };
-  AHEAD_TRY(backup.newest().each_piece(take, BackupReader::Check::nothing));
+  AHEAD_TRY(backup.read_tree(take));
   if (next != names->end()) return Error{ENOENT, "the backup does not hold " + path};
   return found;
 }

@@ -7,9 +7,6 @@
 namespace ahead::tools {
 namespace {
 
-// Its pieces have been checked already.
-constexpr auto kUnchecked = BackupReader::Check::nothing;
-
 Mutation attributes_like(Ino ino, const Inode& old) {
   return {.verb = Verb::set_attributes,
           .flags = Mutation::kSetAll,
@@ -68,12 +65,11 @@ Status Restorer::read_xattrs() {
     for (const ListsOf& of : piece.lists) lists_.emplace(of.ino, of.lists);
     return Status();
   };
-  return backup_.newest().each_piece(take, kUnchecked);
+  return backup_.read_tree(take);
 }
 
 Status Restorer::make_all_below() {
-  const Status made =
-      backup_.newest().each_piece(std::bind_front(&Restorer::make_names, this), kUnchecked);
+  const Status made = backup_.read_tree(std::bind_front(&Restorer::make_names, this));
   progress_.end();
   AHEAD_TRY(made);
   AHEAD_TRY(make_missing_way());

@@ -189,9 +189,13 @@ struct FetchBackup {
   Ino top{};  // a snapshot's root; by default, the live one
   bool without_content = false;
   bool keeps_lists = false;  // without it, the first access list ends the answer with EOPNOTSUPP
+  // An earlier snapshot, of which the asker has all. If the servers know what has changed since,
+  // the answer has only those inodes, in any order, and for each that is a folder all its names. It
+  // may have some that are as they were. Each Reply then says `is_difference`.
+  std::optional<SnapshotMark> since;
 
   AHEAD_FIELDS()
-  AHEAD_ADDED_FIELDS(top, without_content, keeps_lists)
+  AHEAD_ADDED_FIELDS(top, without_content, keeps_lists, since)
 };
 
 struct XattrsOf {
@@ -306,11 +310,12 @@ struct Reply {
   bool awaits_revocations = false;  // see AdmitUsers
   uint64_t applied = 0;             // the id of the stream's last batch that changed anything
   std::optional<Inode> outline;
+  bool is_difference = false;  // see FetchBackup
 
   AHEAD_FIELDS(id, more, error, facts, unvisited, xattrs, conflict, space, lease, all_xattrs,
                findings, digests, renewal, revocations, office_keys)
   AHEAD_ADDED_FIELDS(lease_signature, junction, volumes, inheritance, quotas, snapshots, versions,
-                     point, awaits_revocations, applied, outline)
+                     point, awaits_revocations, applied, outline, is_difference)
 };
 
 }  // namespace ahead::inline wire

@@ -7,13 +7,30 @@
 
 #include "fs/snapshot.h"
 #include "wire/protocol/codec.h"
+#include "wire/protocol/lineage.h"
 
 namespace ahead::inline wire {
 
 // Counts a volume's snapshots from 1. Unlike a slot, it is never used again.
 using SnapshotId = uint32_t;
 
+// From this one on, the servers can tell what has changed since a snapshot.
+inline constexpr FormatVersion kDifferencesVersion = 10;
+
+// Names a snapshot's moment, also once it has been deleted. Its id alone would not, since a volume
+// that goes back in time gives ids out again.
+struct SnapshotMark {
+  SnapshotId id = 0;
+  TermId term{};
+  Time taken = 0;
+
+  bool operator==(const SnapshotMark&) const = default;
+  AHEAD_FIELDS(id, term, taken)
+};
+
 struct VolumeSnapshot {
+  SnapshotMark mark() const { return {id, term, taken}; }
+
   SnapshotId id = 0;
   SnapshotSlot slot{};
   std::string name;
@@ -26,9 +43,10 @@ struct VolumeSnapshot {
   // One that `expires` also stays until sequencers have run for this much longer, since their time
   // of day may be wrong. Servers before version 8 leave it out.
   std::optional<Time> time_left;
+  TermId term{};  // of the sequencer that took it, from kDifferencesVersion on
 
   AHEAD_FIELDS(id, slot, name, taken, expires, schedule, token, is_published)
-  AHEAD_ADDED_FIELDS(time_left)
+  AHEAD_ADDED_FIELDS(time_left, term)
 };
 
 struct SnapshotSchedule {

@@ -1,5 +1,6 @@
 #include "sim/snapshots/judge.h"
 
+#include "server/store/difference.h"
 #include "server/store/fsck.h"
 
 namespace ahead::sim {
@@ -116,11 +117,37 @@ void SnapshotJudge::check(const Taken& snapshot) const {
   }
 }
 
+void SnapshotJudge::check_difference(const Taken& earlier, const Taken& later) const {
+  auto difference = Difference::of(store_, in_slot(later.row.slot, Ino::root), earlier.row.mark());
+  if (!difference) return;
+  std::set<Ino> changed;
+  while (!difference->is_done()) {
+    if (const auto row = difference->next())
+      expect(changed.insert(live_of(row->inode.ino)).second, "a difference has an inode twice");
+  }
+  const Picture &before = earlier.picture, &after = later.picture;
+  for (const auto& [ino, inode] : after.inodes) {
+    expect(changed.contains(ino) || (before.inodes.contains(ino) && before.inodes.at(ino) == inode),
+           "a difference lacks a changed inode");
+  }
+  const auto is_touched = [&](Ino ino) {
+    return changed.contains(ino) || !after.inodes.contains(ino);
+  };
+  const auto untouched = [&](Picture picture) {
+    std::erase_if(picture.names, [&](const auto& one) { return is_touched(one.first.first); });
+    std::erase_if(picture.xattrs, [&](const auto& one) { return is_touched(one.first); });
+    return std::pair(picture.names, picture.xattrs);
+  };
+  expect(untouched(before) == untouched(after), "a difference lacks a name or extended attributes");
+  count("differences of snapshots");
+}
+
 void SnapshotJudge::check_the_end() const {
   for (const auto& [name, snapshot] : snapshots_) {
     if (snapshot.is_deleted) continue;
     expect(snapshot.row.is_published, "a snapshot never got its name");
     check(snapshot);
+    for (const auto& [other_name, other] : snapshots_) check_difference(other, snapshot);
   }
   for (Fsck fsck(store_); !fsck.done();) {
     for (const std::string& problem : fsck.next().problems) fail_with("fsck: " + problem);

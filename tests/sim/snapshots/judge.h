@@ -34,6 +34,7 @@ class SnapshotJudge final : public LogWitness {
   void follow_inode(Ino ino, const std::optional<InodeRow>& row);
   void follow_snapshot(SnapshotSlot slot, const std::optional<SnapshotRow>& row);
   void check(const Taken& snapshot) const;
+  void check_difference(const Taken& earlier, const Taken& later) const;
 
   MemoryStore store_;
   Picture live_;

@@ -88,7 +88,7 @@ std::set<std::string> layouts_of_today() {
   ADD(LeaseRow), ADD(RevokedRow), ADD(StreamRow), ADD(ProgressRow), ADD(Row), ADD(Change);
   ADD(UsageRow), ADD(SnapshotRow), ADD(SnapshotPlanRow);
   ADD(VolumeTable), ADD(FreezeRow), ADD(WallChange), ADD(Head), ADD(LogRecord), ADD(Membership);
-  ADD(AppendEndsRow);
+  ADD(AppendEndsRow), ADD(SnapshotMark);
   ADD(NumbersTakenRow), ADD(UsedNumbersRow);
   // Sent.
   ADD(ToServer), ADD(ToClient), ADD(Request::Question);

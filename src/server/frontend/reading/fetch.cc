@@ -122,6 +122,10 @@ void Fetch::begin(const FetchBackup& question) {
   begin(FetchTree{{top}, question.without_content ? 0 : UINT64_MAX, UINT64_MAX});
   everything_ = true;
   refuses_lists_ = !question.keeps_lists;
+  if (auto changes = question.since ? Difference::of(state_, top, *question.since) : std::nullopt) {
+    difference_ = std::make_unique<Difference>(std::move(*changes));
+    unvisited_.clear();
+  }
 }
 
 void Fetch::begin(const ListRevocations&) {
@@ -151,6 +155,7 @@ Reply Fetch::next() {
   if (digests_) reply_.digests = take_digests(reply_.facts, reply_.office_keys);
   office_key_of_.clear();
   reply_.more = more;
+  reply_.is_difference = difference_ != nullptr;
   if (!more) {
     reply_.unvisited.assign(unvisited_.begin(), unvisited_.end());
     if (missed_any_ && !found_any_) reply_.error = walled_any_ ? EACCES : ESTALE;
@@ -170,6 +175,10 @@ bool Fetch::step() {
     step_listing();
     return true;
   }
+  if (difference_ && !difference_->is_done()) {
+    step_difference();
+    return true;
+  }
   if (!inos_.empty()) {
     step_inodes();
     return true;
@@ -179,6 +188,15 @@ bool Fetch::step() {
     return true;
   }
   return step_tree();
+}
+
+void Fetch::step_difference() {
+  const std::optional<InodeRow> row = difference_->next();
+  if (!row) return count(kKiB);  // so that a long search still ends its Reply some day
+  tell_with_content(*row);
+  if (!row->inode.is_folder()) return;
+  list(*row);
+  listing_->searchable = false;  // those of its inodes that have changed come by themselves
 }
 
 void Fetch::step_versions() {

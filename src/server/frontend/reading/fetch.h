@@ -8,6 +8,7 @@
 
 #include "fs/content/walk.h"
 #include "server/store/audience.h"
+#include "server/store/difference.h"
 #include "server/store/state.h"
 
 namespace ahead::server {
@@ -54,6 +55,7 @@ class Fetch {
   Result<std::string> index_chunk(const TreeNode& node);
   void step_listing();
   void step_inodes();
+  void step_difference();
   void step_versions();
   bool is_private_to_another(const InodeRow& file);
   bool step_tree();
@@ -95,6 +97,7 @@ class Fetch {
   std::vector<Hash> wanted_chunks_;
   std::deque<Walk> walks_;
   std::optional<Listing> listing_;
+  std::unique_ptr<Difference> difference_;
   std::deque<Ino> inos_;
   std::deque<FolderLease> leased_;
   std::deque<Ino> unvisited_;

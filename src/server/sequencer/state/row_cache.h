@@ -81,9 +81,13 @@ class RowCache {
     return at(index_.find(hash, [](uint32_t) { return true; }));
   }
 
-  void write_changes(EntryWriter& entry, SnapshotId newest) {
+  void write_changes(EntryWriter& entry, SnapshotId newest, SnapshotId last_marked) {
     for (const auto& [slot, before] : undo_) {
-      if constexpr (HasHistory<Value>) write_history(entry, *slot, before, newest);
+      if constexpr (HasHistory<Value>) {
+        [[maybe_unused]] const bool is_kept = write_history(entry, *slot, before, newest);
+        if constexpr (std::is_same_v<Value, InodeRow>)
+          index_change(entry, *slot, before && !is_kept ? before->changed_after : 0, last_marked);
+      }
       if (slot->row) {
         encoded_.clear();
         append_encoded(encoded_, *slot->row);
@@ -146,16 +150,27 @@ class RowCache {
     std::optional<Value> row;
   };
 
-  // Saves the old value if the newest snapshot shows it: see server/store/history.h.
-  static void write_history(EntryWriter& entry, Slot& slot, const std::optional<Value>& before,
+  // Saves the old value if the newest snapshot shows it, and says so: see server/store/history.h.
+  static bool write_history(EntryWriter& entry, Slot& slot, const std::optional<Value>& before,
                             SnapshotId newest) {
     if (slot.row) slot.row->since = newest;
-    if (!before || before->since >= newest || in_snapshot(Ino{number_of(slot.key())})) return;
+    if (!before || before->since >= newest || in_snapshot(Ino{number_of(slot.key())})) return false;
     if constexpr (std::is_same_v<Value, InodeRow>) {
-      if (before->inode.links == 0) return;
+      if (before->inode.links == 0) return false;
       if (slot.row) slot.row->has_history = true;
     }
     entry.add({history_key(slot.key(), newest), encode(*before)});
+    return true;
+  }
+
+  // Moves the inode's key in the index of server/store/difference.h. 0 stands for no key.
+  static void index_change(EntryWriter& entry, Slot& slot, SnapshotId from, SnapshotId to) {
+    const Ino ino{number_of(slot.key())};
+    if (!slot.row || in_snapshot(ino)) to = 0;
+    if (slot.row) slot.row->changed_after = to;
+    if (from == to) return;
+    if (from != 0) entry.add({changed_inode_key(from, ino)});
+    if (to != 0) entry.add({changed_inode_key(to, ino), ""});
   }
 
   size_t size() const { return slots_ - free_.size(); }

@@ -77,7 +77,8 @@ void StateCache::warm(const Wants::Part& part, size_t step) {
 bool StateCache::try_keep() {
   EntryWriter& rows = rows_;
   rows.clear();
-  each_cache([&](auto& cache) { cache.write_changes(rows, newest_snapshot_); });
+  each_cache(
+      [&](auto& cache) { cache.write_changes(rows, newest_snapshot_, last_marked_snapshot_); });
   if (rows.size() > kMaxEntryBytes) {
     undo();
     return false;

@@ -67,6 +67,9 @@ class StateCache {
   // From now on, a change keeps whatever this snapshot shows. 0 if there is none.
   void set_newest_snapshot(SnapshotId id) { newest_snapshot_ = id; }
   SnapshotId newest_snapshot() const { return newest_snapshot_; }
+  // From now on, changed inodes are indexed as coming after this one: see
+  // server/store/difference.h.
+  void set_last_marked_snapshot(SnapshotId id) { last_marked_snapshot_ = id; }
   bool has_snapshots() const { return newest_snapshot_ != 0; }
 
   // Puts the tentative changes in the open entry. If they are too many, undoes them instead.
@@ -153,11 +156,11 @@ class StateCache {
              RowCache<RevokedRow>, RowCache<VolumeTable>, RowCache<WallChange>,
              RowCache<AppendEndsRow>, RowCache<UsageRow>, RowCache<SnapshotRow>,
              RowCache<SnapshotPlanRow>, RowCache<LineageRow>, RowCache<NumbersTakenRow>,
-             RowCache<UsedNumbersRow>>
+             RowCache<UsedNumbersRow>, RowCache<SnapshotMark>>
       caches_;
   std::vector<NewChunk> tentative_chunks_;
   bool shares_content_ = false;
-  SnapshotId newest_snapshot_ = 0;
+  SnapshotId newest_snapshot_ = 0, last_marked_snapshot_ = 0;
   PendingChunks pending_chunks_;
   uint64_t work_ = 0;
   uint64_t bytes_logged_ = 0;
