@@ -71,16 +71,21 @@ def test_a_folder_that_has_been_through_windows_works_as_before(lab):
     ahead("fsck site", lab.scratch)
 
 
-def test_setup_replaces_nothing_and_says_what_is_wrong(tmp_path):
-    local("mkdir bin; ln -s /bin/true bin/loginctl; ln -s /bin/false bin/systemctl", tmp_path)
-    ahead("cluster init site 127.0.0.1:1", tmp_path)
+def test_a_gateway_is_not_set_up_as_a_shared_host(lab):
+    ahead(f"host add {lab.folder} nfs1 --gateway", lab.scratch)
+    local(f"mkdir etc; unshare -rm sh -ec 'mount --bind etc /etc; PATH= {BIN}/ahead setup nfs1'", lab.scratch)
+    assert local("diff -r nfs1 etc/aheadfs/gateway; ls etc/aheadfs", lab.scratch).output == "gateway\n"
+
+
+def test_setup_replaces_nothing_and_says_what_is_wrong(lab):
+    local("mkdir bin; ln -s /bin/true bin/loginctl; ln -s /bin/false bin/systemctl", lab.scratch)
     for name in "ann", "bob":
-        ahead(f"user add site {name} --ids $(id -u):$(id -g) --patience 1ms", tmp_path)
+        ahead(f"user add {lab.folder} {name} --ids $(id -u):$(id -g)", lab.scratch)
 
     def refusal(folder):
-        return local(f"HOME=$PWD PATH=$PWD/bin {BIN}/ahead setup {folder}", tmp_path, 1).errors
-    assert "the whole cluster's folder" in refusal("site")
+        return local(f"HOME=$PWD PATH=$PWD/bin {BIN}/ahead setup {folder}", lab.scratch, 1).errors
+    assert "the whole cluster's folder" in refusal(lab.folder)
     for _ in range(2):
         assert re.search("is ready, but `systemctl.*Without systemd", refusal("ann"))
     assert "other credentials" in refusal("bob")
-    local("diff -r ann .config/ahead", tmp_path)
+    local("diff -r ann .config/ahead", lab.scratch)

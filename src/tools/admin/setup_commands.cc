@@ -111,7 +111,17 @@ Status set_up_server(const Kit& kit) {
   return start_service(kit, kServersPlace, {"systemctl", "enable", "--now", "ahead-server"});
 }
 
+// Its service cannot start until somebody has said whom it is to serve.
+Status set_up_gateway(const Kit& kit) {
+  const std::string place = "/etc/aheadfs/gateway";
+  AHEAD_TRY(kit.put_in(place));
+  std::cout << kit.holder.name << " is set up in " << place << ". Put MACHINES=\"...\" in " << place
+            << "/machines, and run `systemctl enable --now ahead-gateway`.\n";
+  return {};
+}
+
 Status set_up_host(const Kit& kit) {
+  if (kit.holder.host->is_gateway) return set_up_gateway(kit);
   const std::string place = "/etc/aheadfs/host";
   AHEAD_TRY(kit.put_in(place));
   return start_service(kit, place, {"systemctl", "enable", "--now", "ahead-host"});
