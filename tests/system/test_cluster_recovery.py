@@ -116,6 +116,12 @@ exec {etcd} "$@" --quota-backend-bytes=8000000
 """
 
 
+def is_trimmed(lab):
+    """Past what server 3 has. The last megabyte may stay for its sake, if that was written after a trimming."""
+    with contextlib.suppress(FileNotFoundError):
+        return all(sum(one.stat().st_size for one in data(lab, number).glob("cluster/parcels/*")) <= 1 << 20 for number in (1, 2))
+
+
 @pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'"], seconds=115)
 def test_a_cluster_whose_etcd_has_filled_up_works_again_once_every_server_is_back(lab):
     """While one server is down and another copies a store, writes go on but nothing is trimmed. They must not take etcd to its
@@ -131,7 +137,7 @@ def test_a_cluster_whose_etcd_has_filled_up_works_again_once_every_server_is_bac
     ann = lab.client("ann", settings=HASTY)
     lab.server(3, "kill")
     ann.plain("echo kept >f; head -c 70M /dev/urandom >big")
-    eventually(lambda: not any(list(data(lab, number).glob("cluster/parcels/*")) for number in (1, 2)))
+    eventually(lambda: is_trimmed(lab))
     # Nobody can lend a store while a file is in the place where it would freeze one. That stands for a copy that takes long.
     lending = [data(lab, number) / "cluster/passing" for number in (1, 2)]
     for folder in lending:
@@ -162,7 +168,7 @@ def test_a_server_that_was_away_rejoins_though_its_disk_is_half_full(lab):
     await_spare(lab.folder, 1)
     lab.server(3, "stop")
     ann.plain("head -c 2M /dev/urandom >h")
-    eventually(lambda: not any(list(data(lab, number).glob("cluster/parcels/*")) for number in (1, 2)))
+    eventually(lambda: is_trimmed(lab))
     with contextlib.suppress(AssertionError):
         disks.start(3)
     assert within(30, lambda: "1 more may fail" in ahead(f"cluster status {lab.folder}", status=None).output), last_words(lab, 3)

@@ -155,7 +155,7 @@ def test_a_move_does_not_go_on_from_a_copy_of_another_history(lab, target):
     lose_disk(lab, 2)
     (data(lab, 1) / "vouch").touch()
     lab.server(1, "start")
-    eventually(lambda: "lost" in lab.volumes()["/chip"]["state"])
+    eventually(lambda: "lost" in lab.volumes().get("/chip", {"state": ""})["state"])  # Only the wiped server may answer at first.
     ahead(f"restore {lab.folder} file --volume chip", lab.scratch)
     lab.client("bob").plain("for i in $(seq 60); do echo saved >chip/new$i; done")
 

@@ -11,6 +11,7 @@
 #include "run/runtime/syscalls/terminals.h"
 #include "run/runtime/vfs/local.h"
 #include "run/runtime/vfs/mutate.h"
+#include "run/runtime/vfs/other_processes.h"
 #include "run/runtime/vfs/proc_view.h"
 #include "run/runtime/vfs/protections.h"
 #include "run/runtime/vfs/running_programs.h"
@@ -253,6 +254,9 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   if (!creates && (writes(flags) || flags & O_TRUNC)) AHEAD_PASS(refuse_if_running(target));
   const long fd =
       target.in_share ? open_in_share(target, flags, mode) : open_on_disk(target, flags, mode);
+  // The process whose file in /proc this is may have been rolled back since the walk.
+  if (fd < 0 && fd != kRestart && target.proc.real_pid)
+    AHEAD_PASS(depend_on_process(target.proc.pid, target.proc.real_pid));
   if (fd >= 0 && creates) program().descriptors[fd].was_created = true;
   if (fd >= 0 && awaits_name(target)) program().descriptors[fd].awaits_name = true;
   if (fd >= 0 && !target.in_share && note_proc_file(static_cast<int>(fd), target) < 0)
