@@ -34,6 +34,20 @@ For 10 s after a warning or a wrong guess the job [gives way](../docs/internals/
 **Exactness.** A contested guess takes a barrier, which is the stronger order. The narrow hold checks the same guesses as a recheck would, after their batch, and if it fails or holds nothing, the recheck follows as before.
 The job simulator now grants holds: 2,500 seeds pass, and 600 of them ask for about 800 narrow ones.
 
+## More runs
+
+On the same busy machine, with several labs on four cores.
+
+| | Before: warnings; rollbacks; processes | After |
+|---|---|---|
+| The build above, three runs: 15.1, 11.5 and 9.8 s, and 10.9 s undisturbed | | 23 to 36; 4, 0 and 0; 88, 0 and 0 |
+| With `gcc`, `-j8` in 14 blocks over 60 ms | 8; 56; 741 | 53; 5; 68 |
+| Ten incremental builds in `ahead shell`, straight after that | none; 4 to 6; 30 to 62 | 3 to 7; 0 or 1; 0 to 18 |
+| With `gcc` over 300 ms: **63 s**, and 17 s undisturbed | | 71; 39; 1,580 |
+
+So a writer that had been spared for good cost the shell its warnings too. Those ten builds' times did not improve: 1.3 to 2.2 s, against 1.4 to 1.8 before.
+Over 300 ms a mark that waits for a turn mostly misses the 350 ms, and the build is still slow. By our sums that begins at a round trip of about 150 ms.
+
 ## After a failover
 
 The 26 s of waits for "the time of a file that others watch" are a sum over 32 processes. From reading the code: three restamped batches in a row make a job wait for its own files' times for one second. That was not changed.

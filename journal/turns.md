@@ -41,6 +41,20 @@ The *flight* is a batch's median time to its verdict, and the *gap* that from a 
 - **Without holds**, as in a virtual machine, each check was asked again in a round trip of its own, one after the other. With 4 slots and 276 commands on a busy machine, that was 201 rechecks and 19.7 s, against 6.7 s with holds.
   There a guess that follows output now begins the next turn, which all commands share. Where holds work the same rule loses, since most commands then take two turns.
 
+## Waiting for the turn as a command starts
+
+Each of a command's processes opens a check for its first looks, and the supervisor repeats those after each line. So we let a command wait for its turn at its first look, while `make` itself kept its checks.
+`make -j16` of 16 blocks over 300 ms, on four cores of a busy machine, two runs each. Times are the supervisor's, in ms for each turn.
+
+| | Seconds | Turns | Forks | Gap | Making effects | Of that, repeating looks | Confirming | Putting the next batch together |
+|---|---|---|---|---|---|---|---|---|
+| With checks | 18.2, 16.8 | 32, 31 | 2,429, 2,223 | 52, 56 | 28, 19 | 3.5, 1.9 | 10, 5 | 15, 17 |
+| Waiting at the start | 20.3, 18.3 | 53, 50 | 2,142, 1,891 | 19, 17 | 6, 7 | 0.2 | 10, 5 | 12, 9 |
+
+The gap falls by two thirds, but the turns are emptier, and the build is slower. It was removed. There is no comparison on 32 quiet cores, where more commands would fit into one turn.
+**Our wrong guess** was that repeating looks is most of the gap. It is making the temporary files, and putting the batch together, which could both be done while the turn before is on its way.
+A larger pipe for `--output pipe` was not tried: the job would then get past output at which a run that waited is blocked.
+
 ## A wrong answer on the way
 
 The supervisor remembered a path's status from one check to the next, and a plain line of output did not make it forget. So a look that followed that line could pass on an answer from just before it.

@@ -129,9 +129,6 @@ class Journal {
   Position last_sent = 0;                // of a stream that the job opened itself
   std::atomic<Position> last_in_flight;  // on standard output or error
   Position last_effect = 0;  // on the outside, that is made before its batch is confirmed
-  // Each process that changes the share adds to this, and each turn that is begun before it is
-  // needed halves it: see take_turn_early().
-  uint32_t early_turns = 0;
   bool has_looks_after_output = false;  // the open batch: see Look::follows_output
   // These three concern the open batch, and only when it is closed.
   BatchCost cost;           // to the sequencer

@@ -9,8 +9,6 @@
 namespace ahead::run {
 namespace {
 
-constexpr uint32_t kMostEarlyTurns = 64;
-
 // Whoever gives a temporary file another name or mode means to keep it.
 bool is_kept(Ino file, const Change& change) {
   if (change.mutation.changes_bytes() || change.mutation.verb == Verb::remove) return false;
@@ -121,7 +119,6 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   change.mutation.flags |= Mutation::kHasAuthor;
   change.mutation.author = actor.pid;
   change.mutation.heard = actor.heard;
-  if (actor.changed == 0) journal.early_turns = std::min(journal.early_turns + 2, kMostEarlyTurns);
   actor.changed = std::max(actor.changed, mutation.time);
   change.plan = plan;
   change.streamed = actor.antecedents.streamed;

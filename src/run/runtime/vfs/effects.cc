@@ -102,17 +102,6 @@ long take_turn_after(Position output) {
   return 0;
 }
 
-long take_turn_early(Position output) {
-  Journal& journal = job().journal;
-  const Process& me = actor();
-  if (output > me.born_at || !journal.would_begin_turn(output) || journal.early_turns == 0 ||
-      journal.last_change <= journal.confirmed || !has_policy(Policy::early_turns))
-    return 0;
-  const long result = take_turn_after(output);
-  if (!journal.would_begin_turn(output)) journal.early_turns /= 2;
-  return result;
-}
-
 long await_kernels_stamps() {
   return actor().antecedents.stamp > job().journal.released
              ? need_progress("the time of a local file with held changes", job().journal.progress)
@@ -163,8 +152,8 @@ long open_guess_check() {
   Journal& journal = job().journal;
   const Position effect = me.effect_before_guesses();
   // Without a hold each check takes a round trip of its own, and a turn serves all of make's jobs.
-  if (effect == me.antecedents.told)
-    AHEAD_PASS(job().settings.has_no_holds ? take_turn_after(effect) : take_turn_early(effect));
+  if (job().settings.has_no_holds && effect == me.antecedents.told)
+    AHEAD_PASS(take_turn_after(effect));
   // This batch is not even sent until the effect has been made.
   if (journal.open_barrier() >= effect ||
       (effect == me.antecedents.told && order_batch_after_output(effect)))

@@ -46,9 +46,6 @@ long begin_turn_after(Position effect) REQUIRES_JOB_LOCK;
 
 // The open batch, which may be a new one, is then not sent until this output has been shown.
 long take_turn_after(Position output) REQUIRES_JOB_LOCK;
-// make prints a command and starts it, and the command will need a turn for its first change. If it
-// waits for that at its first look or guess, none of its processes needs a check.
-long take_turn_early(Position output) REQUIRES_JOB_LOCK;
 
 // Comes before a local change that cannot fail by itself. The output before it may yet find its
 // terminal full, and the process must then be able to go back and wait, out of the job's queue.

@@ -38,7 +38,6 @@ long order_looks_after(Position output) {
   if (has_open_check(output)) return kMustWait;
   return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
     Process& me = actor();
-    AHEAD_PASS(take_turn_early(output));
     if (!order_batch_after_output(output)) return kMustWait;
     if (!me.may_guess()) return need_checkpoint();
     me.ordered_looks = {job().journal.append<Remark>(&me).at, output};
