@@ -19,6 +19,8 @@ The servers' share of the processor time is 2 s, and the daemon's 0.5 s. Of the 
 A profile on all 32 cores, of a busy machine, has no lock of the kernel's near its top. Checkpoints are still the largest part, at about 9% of the local build's processor time with their deaths, and over half of that is `make`'s.
 No function of the runtime has over 0.2%, but for the spinning on the job's lock.
 
+Of 6,300 forks, `make` takes 2,500, `gcc` 2,150, `cat` 380 and zygotes 260. In about one build in eight, `make` and the zygotes take up to 650 more between them, and the sleep on the lock doubles. We did not find out why.
+
 **The job's lock** is taken 57 times for each process, and held for 2.7 µs on average (on four cores). Processes spin on it for about 1 s in a build, and sleep on it for 2 to 10 s. A fifth of the time under it is the kernel's, mostly `sendmsg` and page faults.
 The rest is spread over all the code, as cache misses would be. To see that, set the ID bit of the flags register while the lock is held, and give `perf record` the option `--user-regs=flags`.
 
@@ -26,6 +28,7 @@ The rest is spread over all the code, as cache misses would be. To see that, set
 
 In 7 of 66 builds, "a batch to close between spawns" had waited 3.6 to 5.1 s: all 32 slots for one gap between batches. The supervisor stops new spawns just before it closes a batch. If a process had meanwhile filled that batch and closed it,
 the supervisor stopped them all the same, then sent the closed batch and restarted its timer. It now looks under the lock whether the batch that was due is still open.
+None of 42 builds has stalled since. The median is within the noise of what it was: 5.13 s (4.92 to 5.41) against 4.04 for local disk, or 1.27.
 
 ## What failed
 
@@ -39,7 +42,7 @@ Alternating builds on the same quiet machine. Local disk took 3.82 s (3.65 to 3.
 | ... or die under `SCHED_IDLE` | 6 | 4.77 | 4.56 to 5.02 | 40.8 |
 | ... or under `SCHED_BATCH` | 6 | 4.68 | 4.52 to 4.88 | 40.7 |
 
-All of these also gave each core its own part of the store log, which was not measured by itself, and was not kept.
+All of these also gave each core its own part of the store log, which was not measured by itself, and was not kept. `SCHED_BATCH` looked like a gain, so we ran 18 more builds with it alone: 5.18 s, against 5.13 without.
 
 **Programs in huge pages.** The runtime is the loader, so from a large installed program's eighth start it can map a copy of its code in huge pages. A spike had promised 15% of `cc1`'s time, on a busy machine.
 In place it removed four fifths of `cc1`'s faults on files and two fifths of its exit, but none of its user time: 1.7% of the build's processor time. That took about 400 lines, since a program that reads its own
