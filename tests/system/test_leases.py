@@ -152,6 +152,16 @@ def test_a_job_that_reads_only_what_is_leased_makes_no_guess(lab):
     assert office.run("cat top/link").output == "new\n"
 
 
+SCRATCH_WORK = "for n in 1 2 3; do mkdir $TMPDIR/$n; cat top/link >$TMPDIR/$n/copy; cat $TMPDIR/$n/copy top/other; done"
+
+
+def test_nor_does_one_that_works_in_its_temporary_folder(lab):
+    office, centre = holder(lab)
+    eventually(lambda: office.run(SCRATCH_WORK).stats["guesses"] == 0)
+    centre.plain("echo new > top/below/file")
+    assert office.run(SCRATCH_WORK).output == office.run(f": >guess; {SCRATCH_WORK}", "--chaos", "30").output == "new\ncalm\n" * 3
+
+
 def test_nor_does_one_that_stores_to_a_mapped_local_file_and_it_sees_what_is_saved_meanwhile(lab):
     """A JVM keeps its counters so. An outsider tells it through that mapping that the file has changed."""
     office, centre = holder(lab)

@@ -36,6 +36,14 @@ uint32_t bytes_kept_for(const Description& description) {
   return std::min(bytes, 2 * kMaxJournalBytes);
 }
 
+// Whether an outsider who came to look for its close would first wait for that.
+bool is_out_of_sight(const Description& description) REQUIRES_JOB_LOCK {
+  const LocalDisk& local = job().local;
+  return description.guarded_file != FileId{} && local.keeps_outsiders_from_temp() &&
+         !local.has_lost_privacy && job().processes.outside == 0 &&
+         !local.exposures.is_exposed(description.guarded_file, 0);
+}
+
 }  // namespace
 
 Description& Description::open(Process& actor, Process& holder, State state) {
@@ -85,9 +93,11 @@ void Description::release(Process& actor, Process& holder) {
     // Who sees a later change to the share must find the lock free.
     const bool is_seen =
         has_public_lock && (!owns_local_locks || job().local_locks.holds_any(locked, opened_at));
+    const Position last_seen_step = actor.antecedents.change;
     closing = &append_local_change(actor, Output::Action::close_local,
                                    owns_local_locks ? unlock : Mutation{},
                                    is_seen ? Risk::unguarded : Risk::none);
+    if (is_out_of_sight(*this)) actor.antecedents.change = last_seen_step;
     closing->opened = this;
     last_use = closing->at;
     if (owns_local_locks) job().local_locks.add(*closing);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "run/state/local_disk.h"
 #include "run/state/tcp.h"
 #include "run/state/writer_stamp.h"
 
@@ -96,6 +97,7 @@ struct Description {
 
   // Of a local file that the supervisor opens on the job's behalf: see run/runtime/vfs/local.h.
   bool is_deferred = false;
+  FileId guarded_file;              // if it was opened in the guarded $TMPDIR
   std::atomic<int> kernel_fd = -1;  // the supervisor's, from the open to the close
   bool is_counted = false;          // among the SupervisorFiles
   LocalChange* closing = nullptr;

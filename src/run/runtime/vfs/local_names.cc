@@ -263,6 +263,8 @@ Description* defer_open(LocalChange& change, int flags) REQUIRES_JOB_LOCK {
   change.opened = &Description::open(actor(), process(), {.flags = flags & ~kOnlyForOpen});
   change.opened->is_deferred = true;
   change.opened->count_kernel_fd();
+  if (actor().antecedents.change < change.at && change.risk == Risk::none)
+    change.opened->guarded_file = change.sink->id;
   return change.opened;
 }
 

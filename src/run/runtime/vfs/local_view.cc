@@ -285,7 +285,13 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
         node.now.is_file() && (job().local.direct_writers_of(file.id) > 0 ||
                                file.direct_writes != job().local.direct_writes_to(file.id));
   }
+  const Position last_seen_step = actor().antecedents.change;
   LocalChange& change = append_local_change(actor(), action, mutation, risk);
+  // No outsider can find such a step missing, so leased reads need not come after it.
+  const bool is_nameless = name_count_ == 0 && subject->zone == Zone::own && is_private(Zone::own);
+  if (risk == Risk::none && (is_nameless || is_guarded(*subject)) &&
+      !job().local.exposures.is_exposed(subject->id, 0))
+    actor().antecedents.change = last_seen_step;
   change.plan = plan_;
   // One that replaces a file may wait for output which later changes to the share do not, as to a
   // declared folder. The redo log could then not make it, so those changes must wait for it.
