@@ -125,6 +125,7 @@ class Journal {
   Position last_lock = 0;      // or unlock, of the share
   VolumeId last_changed_volume{};
   Position last_local = 0;               // of a local file
+  Position last_dependency = 0;          // of any process: see Process::depend_through()
   Position last_close = 0;               // that can be seen: see record_visible_close()
   Position last_sent = 0;                // of a stream that the job opened itself
   std::atomic<Position> last_in_flight;  // on standard output or error

@@ -137,6 +137,7 @@ void Process::depend_through(Position position) {
   horizon = std::max(horizon, position);
   if (position > anchor.at) anchor = {this, position};
   has_own_dependencies = true;
+  job().journal.last_dependency = std::max(job().journal.last_dependency, position);
   if (is_copy_of_parent && parent) parent->child_checkpoints_due = kChildCheckpointsInARow;
   checkpoint->last_dependency = std::max(checkpoint->last_dependency, position);
 }

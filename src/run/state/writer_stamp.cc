@@ -6,6 +6,11 @@
 
 namespace ahead::run {
 
+bool is_anything_in_doubt() {
+  const Journal& journal = job().journal;
+  return std::max<Position>(journal.last_dependency, journal.last_change) > journal.confirmed;
+}
+
 Process* WriterStamp::maker() const { return at_ > job().journal.confirmed ? by_ : nullptr; }
 
 // The last maker's count as they are now, not as they were: a later effect of its own may share a
@@ -59,7 +64,8 @@ bool WriterStamp::observe(Process& observer, Key fact) {
   bool depends = lost_track || (others && !other_);
   bool needs_checkpoint = depends;
   for (const Process* one : {process, others ? other_ : nullptr}) {
-    if (!one || !one->speculative() || one->shares_fate_of(observer)) continue;
+    if (!one || !one->speculative() || one->shares_fate_of(observer) || !is_anything_in_doubt())
+      continue;
     depends = true;
     needs_checkpoint |= observer.may_hear_from() != one;
   }

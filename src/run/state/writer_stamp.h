@@ -4,6 +4,9 @@
 
 namespace ahead::run {
 
+// False if nothing in the job can be undone, though sure output and temporary files may be held.
+bool is_anything_in_doubt() REQUIRES_JOB_LOCK;
+
 // A last-writer stamp: who last affected an object. It is enough to tell whether a process that
 // looks at the object comes to depend on a guess; on which guess is worked out only if one fails.
 class WriterStamp {
