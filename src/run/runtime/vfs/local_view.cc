@@ -289,10 +289,13 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
   LocalChange& change = append_local_change(actor(), action, mutation, risk);
   // No outsider can find such a step missing, so leased reads need not come after it.
   const bool is_nameless = name_count_ == 0 && subject->zone == Zone::own && is_private(Zone::own);
-  if (risk == Risk::none && (is_nameless || is_guarded(*subject)) &&
-      !job().local.exposures.is_exposed(subject->id, 0))
-    actor().antecedents.change = last_seen_step;
+  const bool is_unseen = risk == Risk::none && (is_nameless || is_guarded(*subject)) &&
+                         !job().local.exposures.is_exposed(subject->id, 0);
+  if (is_unseen) actor().antecedents.change = last_seen_step;
   change.plan = plan_;
+  // A test runner empties the file that captures output after each test. That is a copy of nothing.
+  const bool empties_scratch = is_nameless && is_unseen && action == Output::Action::change_local &&
+                               mutation.verb == Verb::resize && mutation.offset == 0;
   // One that replaces a file may wait for output which later changes to the share do not, as to a
   // declared folder. The redo log could then not make it, so those changes must wait for it.
   if (risk == Risk::none && action == Output::Action::change_local && is_guarded(*subject) &&
@@ -300,7 +303,7 @@ LocalChange& LocalView::record(Output::Action action, const Mutation& mutation, 
     change.is_overtaken = true;
     change.follows = actor().antecedents.effect;
     actor().antecedents.overtaken = change.at;
-  } else if (risk == Risk::none && action != Output::Action::open_local) {
+  } else if (risk == Risk::none && action != Output::Action::open_local && !empties_scratch) {
     actor().note_sure_output(change, may_be_overtaken(*subject));
   }
   for (File& file : std::span(files_, file_count_)) file.sink->last_use = change.at;
