@@ -12,6 +12,7 @@ void UnlistedNames::note(Ino folder, std::string_view text) {
     name.length = text.copy(reinterpret_cast<char*>(&name + 1), text.size());
     names_.add(of_folder, name);
     bytes_ += sizeof name + text.size();
+    count_++;
   }
   job().stores.clear();  // others rely on the name from here on, even if we are killed
   recent_[key % std::size(recent_)] = key;

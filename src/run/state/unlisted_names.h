@@ -19,6 +19,7 @@ class UnlistedNames {
   void note(Ino folder, std::string_view name) REQUIRES_JOB_LOCK;
   // The folder's names, newest first, and then nothing. They stay where they are.
   std::string_view recall(Ino folder, size_t which) const REQUIRES_JOB_LOCK;
+  size_t count() const { return count_; }
 
  private:
   struct Name {
@@ -30,7 +31,7 @@ class UnlistedNames {
   };
 
   std::atomic<Key> recent_[509];
-  size_t bytes_;
+  size_t bytes_, count_;
   Table<Name> names_;
 };
 

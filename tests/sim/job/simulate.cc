@@ -46,7 +46,9 @@ class Scene {
     // The journal keeps the segment that holds its last batch boundary.
     std::string sizes;
     for (const auto& [block, bytes] : history().blocks) sizes += concat(" ", bytes);
-    expect(history().blocks.size() == 1, "the job's memory has leaked; its blocks have", sizes);
+    // Each name that is kept for a removed folder has one block, until the job ends.
+    expect(history().blocks.size() == 1 + run::job().last_folder_names.count(),
+           "the job's memory has leaked; its blocks have", sizes);
     expect(run::job().checkpoint_bytes == 0 && run::job().journal.bytes() < kKiB,
            "the cap's count is off");
     witness_.check();
