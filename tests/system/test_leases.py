@@ -162,6 +162,21 @@ def test_nor_does_one_that_works_in_its_temporary_folder(lab):
     assert office.run(SCRATCH_WORK).output == office.run(f": >guess; {SCRATCH_WORK}", "--chaos", "30").output == "new\ncalm\n" * 3
 
 
+@pytest.mark.parametrize("flags", [[], ["--chaos", "30"]], ids=["ahead", "chaos"])
+def test_a_command_may_guess_as_it_is_started_after_many_that_did_not(lab, flags):
+    """By then their parent starts them without a checkpoint. The last one's output is opened before its execve."""
+    office, centre = holder(lab)
+    (lab.scratch / "program.py").write_text("""import os
+for n in range(41):
+    name = "log" if n == 40 else os.environ["TMPDIR"] + "/log"
+    opening = os.POSIX_SPAWN_OPEN, 1, name, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644
+    command = ["cat", os.environ["TMPDIR"] + "/log"] if n == 40 else ["echo", str(n)]
+    assert os.waitpid(os.posix_spawnp(command[0], command, os.environ, file_actions=[opening]), 0)[1] == 0
+""")
+    office.run(f"{PYTHON} {lab.scratch}/program.py", *flags)
+    assert centre.plain("cat log").output.split() == [str(n) for n in range(40)]
+
+
 def test_nor_does_one_that_stores_to_a_mapped_local_file_and_it_sees_what_is_saved_meanwhile(lab):
     """A JVM keeps its counters so. An outsider tells it through that mapping that the file has changed."""
     office, centre = holder(lab)

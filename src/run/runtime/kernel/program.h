@@ -1,6 +1,7 @@
 // The runtime's private state in one process. A checkpoint keeps it, as it keeps all memory.
 #pragma once
 
+#include "run/policy/quiet_spawns.h"
 #include "run/runtime/kernel/descriptor.h"
 #include "run/runtime/kernel/followed_cache.h"
 #include "run/runtime/kernel/thread.h"
@@ -98,7 +99,8 @@ struct SpawnInheritedState : ExecPersistentState {
   uint64_t handed_over_files_noticed;  // or kCouldNotAdopt
   struct {
     uint64_t bytes, page_tables, faults;
-  } pages_counted;                 // see footprint()
+  } pages_counted;  // see footprint()
+  QuietSpawns quiet_spawns;
   uint32_t spawns;                 // by vfork
   bool forked_lately;              // and has not slept since
   int calls_outside;               // of other threads, whose results a rollback would lose

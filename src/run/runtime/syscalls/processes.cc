@@ -12,6 +12,7 @@
 #include "run/runtime/syscalls/mutexes.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/syscalls/signals.h"
+#include "run/runtime/vfs/streams.h"
 
 #include "run/runtime/checkpoint/child_checkpoint.h"
 #include "run/runtime/checkpoint/usage.h"
@@ -65,6 +66,11 @@ long create_thread(unsigned long flags, void* stack, pid_t* parent_tid, pid_t* c
   return child->tid;
 }
 
+bool spawn_may_guess() REQUIRES_JOB_LOCK {
+  return is_anything_in_doubt() || has_unseen_steps() ||
+         !program().quiet_spawns.are_enough(job().journal.last_dependency);
+}
+
 long add_child(bool borrows_memory, Process*& child, auto then) {
   int tries = 0;
   bool wants_checkpoint = false;
@@ -89,7 +95,7 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
     if (borrows_memory && tries < 2 && (actor().last_undated() || actor().last_untold()) &&
         !actor().may_risk_effect())
       actor().expire_checkpoint();
-    wants_checkpoint = borrows_memory && !actor().may_guess() && tries++ < 2;
+    wants_checkpoint = borrows_memory && !actor().may_guess() && spawn_may_guess() && tries++ < 2;
     if (wants_checkpoint) return need_nothing();
     for (int fd = 0; fd < program().descriptor_end; fd++)
       share_description(program().descriptors[fd]);
@@ -103,6 +109,7 @@ long add_child(bool borrows_memory, Process*& child, auto then) {
     if (!borrows_memory) actor().expire_checkpoint(*child, job().journal.tail());
     program().forked_lately = !borrows_memory || job().has_spare_cores;
     program().spawns += borrows_memory;
+    if (borrows_memory) program().quiet_spawns.note(job().journal.last_dependency);
     then();
     return 0;
   });
