@@ -109,6 +109,7 @@ three entries below are the place to start.
 | [cluster-log](cluster-log.md) | What goes through etcd, and what goes beside it? |
 | [cluster-failover](cluster-failover.md) | Who becomes the sequencer, and how long do clients wait? |
 | [removed-members](removed-members.md) | Why did a removed server join again, and what becomes of a crash of its etcd member? |
+| [crowds](crowds.md) | Why did 10,000 clients not get in, and what did a failover at the peak wait for? |
 | [hung-disks](hung-disks.md) | How is a hung disk told from a slow one, and what else delayed a failover? |
 | [thread-shortages](thread-shortages.md) | What does a server do when it cannot start a thread? |
 | [dependency-defects](dependency-defects.md) | What did etcd, RocksDB and OpenSSL leave to us that we had missed? |
