@@ -3,6 +3,7 @@ import contextlib
 import itertools
 import shutil
 
+from .bulk import Bulk
 from .foretold import Foretold
 from .gateway import Gateway
 from .outages import Ended, Overtaken, Restarted, Spool
@@ -12,7 +13,7 @@ from .trials import (Archive, Bystander, Copied, Crowd, Handover, Kept, Killed, 
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
                                                    Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased, Kept,
-                                                   Foretold, Overtaken, Ended, Spool, Copied, Restarted, Gateway)}
+                                                   Foretold, Overtaken, Ended, Spool, Copied, Restarted, Gateway, Bulk)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
 
 

@@ -17,7 +17,7 @@ LANES = (["order"], ["order", "copied"], ["crowd"], ["crowd"],
          ["sigkill", "order"], ["litmus"], ["litmus", "gateway"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
          ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["handover"], ["quota", "order", "revoke", "order"],
          ["temporary"], ["foretold"], ["overtaken", "ended"], ["spool", "restarted"])
-HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased", "kept"])
+HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased", "kept"], ["bulk"], ["bulk"])
 
 
 def lanes_for(trials, harsh):
@@ -28,7 +28,7 @@ def lanes_for(trials, harsh):
     if trials is None:
         return lanes
     spare = [kind for kind in trials
-             if kind not in ("walls", "lists", "archive", "quota", "revoke", "overtaken", "ended", "spool", "restarted", "kept")]
+             if kind not in ("bulk", "walls", "lists", "archive", "quota", "revoke", "overtaken", "ended", "spool", "restarted", "kept")]
     return [kinds for lane in lanes if (kinds := [kind for kind in lane if kind in trials] or spare)]
 
 

@@ -33,6 +33,10 @@ ahead_simulator(warnings dates/office.cc volumes/network.cc servers/consensus.cc
 target_link_libraries(simulate-warnings ahead_client ahead_server)
 target_link_options(simulate-warnings PRIVATE LINKER:--as-needed)
 
+ahead_simulator(packs)
+target_link_libraries(simulate-packs ahead_cluster)
+target_link_options(simulate-packs PRIVATE LINKER:--as-needed)
+
 # All of src/run is compiled again, over the simulated kernel. job/seams.cc stands in for the
 # runtime's own libc and assertions, for the view of the cache, and for the probe of the kernel.
 set(src ${CMAKE_SOURCE_DIR}/src)

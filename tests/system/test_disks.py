@@ -181,7 +181,7 @@ def damage_store(lab, server, files, start=0.5):
     eventually(lambda: len(applied()) == 1)
     lab.server(server, "stop")
     paths = sorted(data(lab, server).glob(files), key=lambda path: path.stat().st_size)
-    flip_bits(*live_place(lab, paths, start) if files.endswith(".blob") else (paths[-1], start))
+    flip_bits(*live_place(lab, paths, start) if files.endswith(".pack") else (paths[-1], start))
     lab.server(server, "start")
 
 
@@ -189,7 +189,7 @@ def damage_store(lab, server, files, start=0.5):
 def test_a_flipped_bit_in_every_store_is_mended_and_never_served(lab):
     check = save_big_file(lab, 4)
     for server in (1, 2, 3):
-        damage_store(lab, server, "store/*.blob", start=server / 4)
+        damage_store(lab, server, "store/*.pack", start=server / 4)
     check(any_server=True)
     for server in (1, 2, 3):
         make_leader(lab, server)
@@ -202,7 +202,7 @@ def test_a_flipped_bit_in_every_store_is_mended_and_never_served(lab):
 def test_a_follower_finds_a_flipped_bit_by_itself(lab):
     save_big_file(lab, 4)
     follower = roles(lab)[1]
-    damage_store(lab, follower, "store/*.blob")
+    damage_store(lab, follower, "store/*.pack")
     eventually(lambda: "mended chunk" in log(lab, follower))
 
 

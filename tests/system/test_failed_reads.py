@@ -50,7 +50,8 @@ def save(path, content, at=0):
 
 @pytest.mark.unsanitized
 @pytest.mark.lab(seconds=110)
-def test_one_failed_read_of_the_disk_destroys_no_content(lab):
+@pytest.mark.parametrize("files", [".pack", ".sst"])
+def test_one_failed_read_of_the_disk_destroys_no_content(lab, files):
     """A write that takes an earlier one back makes a chunk H that the store has, as a patch on B, which is itself a patch on H.
     If the store cannot read whether it has H, it must not make that cycle."""
     ann, dice = lab.client("ann"), random.Random(1)
@@ -64,7 +65,7 @@ def test_one_failed_read_of_the_disk_destroys_no_content(lab):
     # The first has no fault. For each of the others, another one of the server's reads fails, once.
     for number in range(len(contents)):
         if number > 0:
-            fault.write_text(f"read .blob {number - 1} 1 {errno.EIO}")
+            fault.write_text(f"read {files} {number - 1} 1 {errno.EIO}")
         write = ann.start_plain(f"printf BBBB | dd of=f{number} conv=notrunc,fsync status=none")
         eventually(lambda: write.process.poll() is not None or not is_running(lab, 1))
         fault.unlink(missing_ok=True)
@@ -234,7 +235,7 @@ def test_a_move_does_not_turn_a_flipped_bit_that_could_be_mended_into_a_loss(lab
     # Whichever server is copied, it has one damaged file, of which both others have sound copies.
     for number, content in enumerate(contents, 1):
         lab.server(number, "stop")
-        blob = next(path for path in data(lab, number).glob("volumes/*/store/*.blob") if content in path.read_bytes())
+        blob = next(path for path in data(lab, number).glob("volumes/*/store/*.pack") if content in path.read_bytes())
         flip(blob, blob.read_bytes().index(content) + 100)
         lab.server(number, "start")
         await_spare(lab.folder, 1)

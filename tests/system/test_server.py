@@ -61,7 +61,7 @@ def test_a_flipped_bit_stops_a_lone_server_and_is_never_served(lab):
     lab.client("writer").plain(f"""mkdir unwatched; head -c 50000 /dev/urandom >{lab.scratch}/file
                                    dd if={lab.scratch}/file of=unwatched/file bs=50000 status=none""")
     lab.server(1, "stop")
-    blob, = (lab.folder / "server-1/data").glob("**/*.blob")
+    blob, = (lab.folder / "server-1/data").glob("store/*.pack")
     flipped = bytearray(blob.read_bytes())
     # If it was saved in several steps, the blob also holds its earlier lengths, which nobody reads.
     flipped[flipped.index((lab.scratch / "file").read_bytes()[:-16]) + 25000] ^= 1
@@ -69,7 +69,7 @@ def test_a_flipped_bit_stops_a_lone_server_and_is_never_served(lab):
     lab.server(1, "start")
     reader.link("--heal")
     assert local(f"cat {reader.mount}/unwatched/file", status=1).output == ""
-    assert "Corruption" in lab.logs()["server-1"]
+    assert ".pack is damaged" in lab.logs()["server-1"]
 
 
 @pytest.mark.lab(settings=['orphan_grace = "1s"', 'sweep_every = "300ms"'])

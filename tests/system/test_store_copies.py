@@ -90,7 +90,7 @@ def test_a_store_with_one_flipped_bit_is_not_given_up_for_an_older_one(lab, dama
     time.sleep(3)
     lab.server(1, "stop")
     lab.server(2, "wipe")
-    for path in data(lab, 1).glob("store/*.blob"):
+    for path in data(lab, 1).glob("store/*.pack"):
         path.write_bytes(path.read_bytes().replace(b"find-this-block", b"find-this-blocK"))
     # Such a store does not open, so only the log can tell how far it had got.
     for path in data(lab, 1).glob("store/MANIFEST-*") if damaged == "manifest" else ():
@@ -153,14 +153,14 @@ def test_an_empty_disk_gets_a_mended_copy(lab):
     eventually(lambda: not any(list(data(lab, number).glob("cluster/parcels/*")) for number in (1, 2, 3)))
     for number in 1, 2:
         lab.server(number, "stop")
-        for path in data(lab, number).glob("store/*.blob"):
+        for path in data(lab, number).glob("store/*.pack"):
             path.write_bytes(path.read_bytes().replace(b"block-%d\n" % number, b"blocK-%d\n" % number))
         lab.server(number, "start")
         await_spare(lab.folder, 1)
     lab.server(3, "wipe")
     lab.server(3, "start")
     await_spare(lab.folder, 1)
-    held = b"".join(path.read_bytes() for path in data(lab, 3).glob("store/*.blob"))
+    held = b"".join(path.read_bytes() for path in data(lab, 3).glob("store/*.pack"))
     assert (b"block-1\n" in held, b"block-2\n" in held) == (True, True)
 
 
@@ -170,7 +170,7 @@ def test_a_copy_that_is_damaged_while_it_waits_for_its_move_is_mended(lab):
     lab.client("ann").plain("(echo this-block; head -c 5000 /dev/urandom) >work/f; sync work/f")
     lab.server("5,6", "kill")
     move = start_move(lab, "work", 2)
-    [blob] = eventually(lambda: list(data(lab, 4).glob("volumes/*/store/*.blob")))
+    [blob] = eventually(lambda: list(data(lab, 4).glob("volumes/*/store/*.pack")))
     lab.server(4, "kill")
     blob.write_bytes(blob.read_bytes().replace(b"this-block", b"this-blocK"))
     lab.server("4,5,6", "start")

@@ -17,7 +17,8 @@ def simulate(name, *arguments, leases="off"):
 
 
 def totals(output):
-    return {name: int(amount) for amount, name in (line.split(maxsplit=1) for line in output.splitlines() if " info: " not in line)}
+    lines = [line for line in output.splitlines() if " info: " not in line and " warning: " not in line]
+    return {name: int(amount) for amount, name in (line.split(maxsplit=1) for line in lines)}
 
 
 @pytest.mark.parametrize("name, seeds, exercised", [
@@ -34,6 +35,8 @@ def totals(output):
     ("warnings", 200, ["foretold times that came true", "foretold times that did not", "compiles paused", "warnings unanswered",
                        "changes that were spared a warning", "runs in which every change was announced", "server crashes",
                        "checks for other volumes"]),
+    ("packs", 40, ["losses of power", "kills", "crashes in a sweep", "migrations", "calls that met a fault", "chunks mended",
+                   "commits cut short", "stores copied", "stretches in the log's packs"]),
     ("job", 600, ["rollbacks", "contended facts asked of the server", "calls that waited on the mount", "clones refused",
                   "writes merged", "signals taken", "writes to a broken pipe",
                   "writes that local disk had no room for", "writes that the servers refused",

@@ -1,13 +1,8 @@
 #include "server/cluster/blob_store.h"
 
-#include <fcntl.h>
-#include <xxhash.h>
-
 #include <asio/post.hpp>
 
 #include "base/clock.h"
-#include "base/durable.h"
-#include "base/fd.h"
 #include "base/log.h"
 
 namespace ahead::server::cluster {
@@ -17,11 +12,6 @@ using namespace std::chrono_literals;
 
 constexpr auto kResendAfter = 50ms;
 constexpr auto kAwaitNext = 250ms;  // after one blob has arrived
-
-BlobName name_for(Position last, std::string_view bytes) {
-  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {.last = last, .hash = {hash.high64, hash.low64}};
-}
 
 }  // namespace
 
@@ -59,23 +49,9 @@ void BlobReplication::settle(ServerId server, bool holds) {
   progress_();
 }
 
-// Two threads may write one blob at once, but only ever the same bytes.
-Status BlobStore::put(const BlobName& name, std::string_view bytes) {
-  if (name_for(name.last, bytes) != name) return Error{EIO, "a blob arrived damaged"};
-  const std::string path = path_of(name);
-  const auto file = open_file(path, O_WRONLY | O_CREAT);
-  AHEAD_TRY(file);
-  if (const Status written = write_all(file->get(), bytes); !written) {
-    return Error{written.error().code, path + ": " + written.error().message};
-  }
-  if (::ftruncate(file->get(), bytes.size()) != 0 || ::fdatasync(file->get()) != 0) {
-    return system_error(path);
-  }
-  return sync_path(folder_);
-}
-
 Status BlobStore::receive(const BlobName& name, std::string_view bytes) {
-  AHEAD_TRY(put(name, bytes));
+  if (name_for(name.last, bytes) != name) return Error{EIO, "a blob arrived damaged"};
+  AHEAD_TRY(files_.put(name, bytes));
   std::lock_guard lock(mutex_);
   newest_ = std::max(newest_, name.last);
   received_at_ = Clock::now();
@@ -91,7 +67,7 @@ Result<std::string> BlobStore::get_or_await(const BlobName& name) {
     const Clock::time_point latest = received_at_;
     const bool overtaken = newest_ > name.last;
     lock.unlock();
-    auto bytes = get(name);
+    auto bytes = files_.get(name);
     if (bytes || overtaken || Clock::now() >= end) return bytes;
     lock.lock();
     if (!received_.wait_until(lock, latest + kAwaitNext, [&] { return received_at_ != latest; }))
@@ -99,33 +75,13 @@ Result<std::string> BlobStore::get_or_await(const BlobName& name) {
   }
 }
 
-Result<std::string> BlobStore::get(const BlobName& name) const {
-  const auto file = open_file(path_of(name), O_RDONLY);
-  AHEAD_TRY(file);
-  std::string bytes(std::clamp<off_t>(::lseek(file->get(), 0, SEEK_END), 0, kBlobBytes), '\0');
-  if (::pread(file->get(), bytes.data(), bytes.size(), 0) < 0 ||
-      name_for(name.last, bytes) != name) {
-    return Error{ENOENT, path_of(name) + " is damaged or half written"};
-  }
-  return bytes;
-}
-
-void BlobStore::sweep(Position trimmed) {
-  const auto names = list_folder(folder_);
-  if (!names) return;
-  for (const std::string& name : *names) {
-    if (std::strtoull(name.c_str(), nullptr, 10) <= trimmed) {
-      ::unlink((folder_ + "/" + name).c_str());
-    }
-  }
-}
-
 void BlobStore::ship(const std::shared_ptr<BlobReplication>& replication, const PeerView& view) {
   std::vector<ServerId> targets = replication->take_targets(view);
   if (std::erase(targets, view.self.id)) {
     own_backlog_bytes_ += replication->bytes_.size();
-    asio::post(writers_, [this, replication, self = view.self.id] {
-      const Status written = put(replication->name_, replication->bytes_);
+    const auto slot = files_.reserve(replication->name_, replication->bytes_, replication);
+    asio::post(writers_, [this, replication, slot, self = view.self.id] {
+      const Status written = files_.put(replication->name_, replication->bytes_, slot);
       if (!written) {
         std::lock_guard lock(mutex_);
         if (own_status_) own_status_ = written;
@@ -161,16 +117,12 @@ Result<std::string> BlobStore::obtain(const BlobName& name) {
   for (const Report& peer : peers_.view().heard) {
     auto bytes = peers_.ask(peer.id, GetBlob{name}, 10s);
     if (bytes && name_for(name.last, *bytes) == name) {
-      AHEAD_TRY(put(name, *bytes));
+      AHEAD_TRY(files_.put(name, *bytes));
       return bytes;
     }
     if (bytes || bytes.error().code != ENOENT) why.code = EAGAIN;
   }
   return why;
-}
-
-std::string BlobStore::path_of(const BlobName& name) const {
-  return concat(folder_, "/", name.last, "-", std::hex, name.hash[0], name.hash[1]);
 }
 
 }  // namespace ahead::server::cluster

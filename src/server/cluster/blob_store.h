@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "server/cluster/blob_files.h"
 #include "server/cluster/peers.h"
 
 namespace ahead::server::cluster {
@@ -42,14 +43,11 @@ class BlobReplication {
 
 class BlobStore {
  public:
-  BlobStore(std::string folder, Peers& peers) : folder_(std::move(folder)), peers_(peers) {}
+  BlobStore(std::string folder, Peers& peers) : files_(std::move(folder)), peers_(peers) {}
 
-  // On this server's disk. get() never returns damaged bytes.
-  Status put(const BlobName& name, std::string_view bytes);
-  Result<std::string> get(const BlobName& name) const;
-  // As put(), for one that the sequencer has sent.
+  BlobFiles& files() { return files_; }
+  // Makes one that the sequencer has sent durable.
   Status receive(const BlobName& name, std::string_view bytes);
-  void sweep(Position trimmed);
 
   // Sends it to every server that is heard and lacks it. Call again until it has arrived.
   void ship(const std::shared_ptr<BlobReplication>& replication, const PeerView& view);
@@ -65,9 +63,8 @@ class BlobStore {
 
  private:
   Result<std::string> get_or_await(const BlobName& name);
-  std::string path_of(const BlobName& name) const;
 
-  const std::string folder_;
+  BlobFiles files_;
   Peers& peers_;
   mutable std::mutex mutex_;
   std::condition_variable received_;

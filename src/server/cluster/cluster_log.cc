@@ -184,8 +184,9 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
         if (why.code == ENOENT && in_a_store) return Error{ESTALE, why.message};
         return why.code == ENOENT || why.code == EAGAIN ? wait_for(why) : why;
       }
+      auto stretches = context_.blobs.files().note_committed(record.blobs, record.first, *entries);
       entries->erase(entries->begin(), entries->begin() + (applied_ + 1 - record.first));
-      deliver(std::move(*entries));
+      deliver({std::move(*entries), std::move(stretches)});
     }
   }
   obstacle_.clear();
@@ -196,20 +197,20 @@ Result<bool> ClusterLog::apply_up_to(Position goal, std::stop_token stop) {
 Result<std::vector<std::string>> ClusterLog::unpack(const LogRecord& record) {
   std::string body = record.body;
   for (const BlobName& name : record.blobs) {
-    const auto bytes = context_.blobs.obtain(name);
+    auto bytes = context_.blobs.obtain(name);
     AHEAD_TRY(bytes);
-    body += *bytes;
+    body = body.empty() ? std::move(*bytes) : std::move(body) + *bytes;
   }
   auto entries = decode<std::vector<std::string>>(body);
   AHEAD_CHECK(entries && record.first + entries->size() == record.end.position + 1);
   return std::move(*entries);
 }
 
-void ClusterLog::deliver(std::vector<std::string> entries) {
+void ClusterLog::deliver(Leader::Committed committed) {
   const Position first = applied_ + 1;
-  applied_ += entries.size();
+  applied_ += committed.entries.size();
   context_.peers.learn_head(applied_);  // before a client can be shown them: see catch_up()
-  listener_->committed(first, std::move(entries));
+  listener_->committed_in_packs(first, std::move(committed.entries), committed.stretches);
   readers_.reached(applied_);
   context_.peers.publish([this](Report& self) { self.applied = applied_; });
 }

@@ -56,7 +56,7 @@ class ClusterLog final : public Log {
   // False if it must wait for something before it can get to `goal`.
   Result<bool> apply_up_to(Position goal, std::stop_token stop);
   Result<std::vector<std::string>> unpack(const LogRecord& record);
-  void deliver(std::vector<std::string> entries);
+  void deliver(Leader::Committed committed);
 
   std::optional<Control> try_claim();
   bool should_claim(const PeerView& view);

@@ -77,11 +77,11 @@ void Leader::confirm(std::function<void()> done) {
   to_confirm_.notify_one();
 }
 
-Result<std::vector<std::string>> Leader::next_committed() {
+Result<Leader::Committed> Leader::next_committed() {
   std::unique_lock lock(shared_->mutex);
   applying_ = false;
-  to_deliver_.wait(lock, [&] { return over_ || !committed_.empty(); });
-  if (committed_.empty()) return *over_;
+  to_deliver_.wait(lock, [&] { return over_ || !committed_.entries.empty(); });
+  if (committed_.entries.empty()) return *over_;
   applying_ = true;
   return std::exchange(committed_, {});
 }
@@ -128,7 +128,12 @@ bool Leader::commit(std::vector<Group> groups) {
   hooks_.on_saved(head_.position);
 
   std::lock_guard lock(shared_->mutex);
-  for (Group& group : groups) std::ranges::move(group.entries, std::back_inserter(committed_));
+  for (size_t i = 0; i < groups.size(); i++) {
+    std::ranges::move(context_.blobs.files().note_committed(records[i].blobs, records[i].first,
+                                                            groups[i].entries),
+                      std::back_inserter(committed_.stretches));
+    std::ranges::move(groups[i].entries, std::back_inserter(committed_.entries));
+  }
   to_deliver_.notify_one();
   return true;
 }
@@ -195,9 +200,10 @@ Leader::Group Leader::pack(Entries entries, Head after, size_t most_inline) {
     return group;
   }
   const auto stir = [shared = shared_] { shared->stir(); };
-  for (size_t at = 0; at < body.size(); at += kBlobBytes) {
+  for (size_t at = 0, size = body.size(); at < size; at += kBlobBytes) {
+    std::string bytes = size <= kBlobBytes ? std::exchange(body, {}) : body.substr(at, kBlobBytes);
     const auto replication =
-        std::make_shared<BlobReplication>(end.position, body.substr(at, kBlobBytes), stir);
+        std::make_shared<BlobReplication>(end.position, std::move(bytes), stir);
     group.record.blobs.push_back(replication->name());
     group.replications.push_back(replication);
   }

@@ -24,6 +24,11 @@ class Leader {
     std::function<bool()> has_stuck_read;
   };
 
+  struct Committed {
+    std::vector<std::string> entries;
+    std::vector<Stretch> stretches;
+  };
+
   // Make it on the thread that will call next_committed(). `handovers_in_vain` is how often in a
   // row this server has made way for the volume's usual sequencer, and has been chosen again.
   Leader(const Context& context, Epoch epoch, Head head, int handovers_in_vain, Hooks hooks);
@@ -36,7 +41,7 @@ class Leader {
 
   // Waits for the next entries to commit. After the last of them it says why the epoch is over:
   // ECANCELED, unless this server cannot go on.
-  Result<std::vector<std::string>> next_committed();
+  Result<Committed> next_committed();
   void end(Error why);
 
  private:
@@ -95,7 +100,7 @@ class Leader {
   size_t groups_in_flight_ = 0;
   bool committing_ = false, blob_due_ = false;
   std::vector<std::function<void()>> unconfirmed_;
-  Entries committed_;
+  Committed committed_;
   bool applying_ = false;  // next_committed() has returned entries, and has not been called since
   std::optional<Error> over_;
 

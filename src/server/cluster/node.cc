@@ -87,6 +87,7 @@ struct Node::Parts {
   std::shared_mutex log_mutex;
   ClusterLog* log = nullptr;
   const Store* store = nullptr;  // that the log feeds
+  bool store_can_share = false;
   std::atomic<unsigned> guests = 0;
   std::shared_mutex volumes_mutex;
   std::vector<const Context*> volumes;  // of its guests
@@ -97,6 +98,7 @@ struct Node::Parts {
     const std::lock_guard lock(log_mutex);
     log = open;
     store = fed;
+    store_can_share = fed && fed->can_share_with(folder + "/parcels");
     has_caught_up = false;
   }
 
@@ -105,6 +107,7 @@ struct Node::Parts {
     const auto share = store ? store->latest().get(share_key()) : std::nullopt;
     if (share)
       peers.publish([&](Report& self) { self.cluster_version = share->cluster_version(); });
+    if (store && store->uses_packs() && store_can_share) blobs.files().use_packs();
   }
 
   Result<std::string> serve(const AskReport&) { return encode(peers.view().self); }
@@ -117,7 +120,7 @@ struct Node::Parts {
     AHEAD_TRY(blobs.receive(put.name, put.bytes));
     return encode(Nothing{});
   }
-  Result<std::string> serve(const GetBlob& get) { return encoded(blobs.get(get.name)); }
+  Result<std::string> serve(const GetBlob& get) { return encoded(blobs.files().get(get.name)); }
   Result<std::string> serve(const GetChunk& get) { return encoded(lender.chunk(get.hash)); }
   Result<std::string> serve(const LendSnapshot& ask) { return encoded(lender.lend(ask.borrower)); }
   Result<std::string> serve(const ReadSnapshot& read) { return encoded(lender.read(read)); }

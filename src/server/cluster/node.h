@@ -4,7 +4,7 @@
 //   <data>/cluster/memory     see incarnation_file.h
 //                  etcd/      its member's files
 //                  revoked    the removed servers' certificates, for its member
-//                  parcels/   see blob_store.h
+//                  parcels/   see blob_files.h
 //                  probe      see disk_health.h
 //                  passing/   stores on their way in or out; emptied at each start
 //

@@ -147,11 +147,12 @@ bool has_descriptors_to_start(size_t volumes) {
 }
 
 Status serve_alone(const Instance& instance, std::stop_token stop) {
-  return serve(instance, stop, [&](Store&) -> Result<std::unique_ptr<Log>> {
+  return serve(instance, stop, [&](Store& store) -> Result<std::unique_ptr<Log>> {
     const auto epoch = take_next_epoch(instance.config.data + "/epoch");
     AHEAD_TRY(epoch);
     auto log = LocalLog::open(instance.config.data + "/log", *epoch);
     AHEAD_TRY(log);
+    if (store.can_share_with(instance.config.data + "/log")) (*log)->share_segments();
     AHEAD_TRY(remove_tree(instance.config.data + "/" + kFoundFile));
     return std::unique_ptr<Log>(std::move(*log));
   });

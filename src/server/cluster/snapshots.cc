@@ -5,8 +5,8 @@
 
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <random>
-#include <set>
 
 #include "base/clock.h"
 #include "base/durable.h"
@@ -24,15 +24,15 @@ constexpr auto kPatience = 60s;
 constexpr int kMaxRounds = 8;
 constexpr size_t kMostDamagedChunks = 1024;  // their sound copies wait in memory
 
-// The files that need not be fetched again.
-std::set<std::string> shared_tables(const Snapshot& held, const Snapshot& lent) {
-  std::set<std::string> tables, shared;
+// How much of each file need not be fetched again. A pack may have grown, but only at its end.
+std::map<std::string, uint64_t> shared_tables(const Snapshot& held, const Snapshot& lent) {
+  std::map<std::string, uint64_t> tables, shared;
   if (held.lineage != lent.lineage) return {};
-  for (const SnapshotFile& file : held.files) {
-    if (file.path.ends_with(".sst") || file.path.ends_with(".blob")) tables.insert(file.path);
+  for (const auto& [path, size] : held.files) {
+    if (path.ends_with(".sst") || path.ends_with(".blob") || pack_named(path)) tables[path] = size;
   }
-  for (const SnapshotFile& file : lent.files) {
-    if (tables.contains(file.path)) shared.insert(file.path);
+  for (const auto& [path, size] : lent.files) {
+    if (tables.contains(path) && tables[path] <= size) shared[path] = tables[path];
   }
   return shared;
 }
@@ -47,13 +47,14 @@ Result<typename R::Answer> await(const Loan& loan, Pending<R> pending, std::stop
   return pending.wait({});
 }
 
-Status fetch_file(const Loan& loan, const SnapshotFile& file, const std::string& folder,
-                  uint64_t& bytes_left, std::stop_token stop) {
+Status fetch_file(const Loan& loan, const SnapshotFile& file, uint64_t from,
+                  const std::string& folder, uint64_t& bytes_left, std::stop_token stop) {
   if (file.path.find('/') != file.path.npos) return Error{EPROTO, "a malformed snapshot"};
-  const auto out = open_file(folder + "/" + file.path, O_WRONLY | O_CREAT | O_TRUNC);
+  const auto out =
+      open_file(folder + "/" + file.path, O_WRONLY | O_CREAT | (from == 0 ? O_TRUNC : O_APPEND));
   AHEAD_TRY(out);
   std::deque<Pending<ReadSnapshot>> slices;
-  for (uint64_t asked = 0; asked < file.size || !slices.empty(); slices.pop_front()) {
+  for (uint64_t asked = from; asked < file.size || !slices.empty(); slices.pop_front()) {
     if (stop.stop_requested()) return Error{ECANCELED, "the server is stopping"};
     for (; asked < file.size && slices.size() < kSlicesInFlight; asked += kSliceBytes) {
       const auto length = static_cast<uint32_t>(std::min(kSliceBytes, file.size - asked));
@@ -77,16 +78,18 @@ Status copy_round(const Loan& loan, Snapshot& held, const std::string& folder,
                   std::stop_token stop) {
   const auto lent = await(loan, loan.lender->ask(LendSnapshot{loan.borrower}), stop);
   AHEAD_TRY(lent);
-  const std::set<std::string> kept = shared_tables(held, *lent);
+  const std::map<std::string, uint64_t> kept = shared_tables(held, *lent);
+  const auto had = [&](const SnapshotFile& file) {
+    return kept.contains(file.path) ? kept.at(file.path) : 0;
+  };
   for (const SnapshotFile& file : held.files) {
     if (!kept.contains(file.path)) AHEAD_TRY(remove_tree(folder + "/" + file.path));
   }
   uint64_t bytes_left = 0;
+  for (const SnapshotFile& file : lent->files) bytes_left += file.size - had(file);
   for (const SnapshotFile& file : lent->files) {
-    if (!kept.contains(file.path)) bytes_left += file.size;
-  }
-  for (const SnapshotFile& file : lent->files) {
-    if (!kept.contains(file.path)) AHEAD_TRY(fetch_file(loan, file, folder, bytes_left, stop));
+    if (!kept.contains(file.path) || had(file) < file.size)
+      AHEAD_TRY(fetch_file(loan, file, had(file), folder, bytes_left, stop));
   }
   held = *lent;
   return {};
@@ -142,7 +145,10 @@ Result<Borrowed> copy_and_mend(const Loan& loan, const std::string& folder, std:
     const auto began = Clock::now();
     const auto is_fresh = [&] { return Clock::now() - began < loan.short_round; };
     AHEAD_TRY(copy_round(loan, held, folder, stop));
-    if (!is_fresh() && round < kMaxRounds) continue;
+    if (!is_fresh() && round < kMaxRounds) {
+      log_info("copying what has been written meanwhile into ", folder);
+      continue;
+    }
     if (!loan.find_chunk || (found && found->lineage == held.lineage)) break;
     auto inspection = inspect(loan, folder, stop);
     AHEAD_TRY(inspection);

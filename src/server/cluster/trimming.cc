@@ -36,7 +36,7 @@ Status Trimmer::turn(std::stop_token stop, unsigned logs) {
 
   // Until its own store holds them, this server may need the blobs for a peer's sake.
   const Position sweepable = std::min(control->trimmed, view.self.released);
-  context_.blobs.sweep(sweepable);  // at every turn, since a blob may arrive after its trimming
+  context_.blobs.files().sweep(sweepable);  // at every turn: a blob may arrive after its trimming
 
   if (!view.self.leading || control->trimmed == control->head.position) return {};
   const auto retained = context_.etcd_log.retained_bytes(*control);

@@ -303,11 +303,16 @@ class RunningServer final : public Server, private LogListener {
   }
 
   void committed(Position first, std::vector<std::string> entries) override {
+    committed_in_packs(first, std::move(entries), {});
+  }
+
+  void committed_in_packs(Position first, std::vector<std::string> entries,
+                          std::span<const Stretch> stretches) override {
     const auto start = Clock::now();
     std::vector<std::string> changes;
     uint32_t freeze = 0;
     recent_.add(first, entries);
-    const Status applied = store_.apply(first, entries, [&](const Entry& entry) {
+    const auto preview = [&](const Entry& entry) {
       changes.insert(changes.end(), entry.changes.begin(), entry.changes.end());
       // So nothing that was saved after a revocation can be sent to that user.
       for (const Row& row : entry.rows) {
@@ -316,8 +321,9 @@ class RunningServer final : public Server, private LogListener {
           highest_lease_ = std::max(highest_lease_.load(), number_of(row.key));
         if (table_of(row.key) == Table::freeze) freeze = decode<FreezeRow>(*row.value)->number;
       }
-    });
-    if (!applied) return follow({.trouble = "its store is damaged"});
+    };
+    if (!store_.apply(first, entries, preview, stretches))
+      return follow({.trouble = "its store is damaged"});
     if (const auto sequencer = standing().sequencer) sequencer->committed(store_.applied());
     if (freeze != 0) note_freeze(freeze);
     changes_.publish(std::move(changes));

@@ -4,15 +4,20 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "base/units.h"
+#include "server/store/collection.h"
+#include "server/store/scrub.h"
 #include "server/store/sweep.h"
 
 namespace ahead::server {
 
 using namespace std::chrono_literals;
 
+constexpr int kMostPeriods = 144;  // between sweeps, and between scrubs
+
 Upkeep::Upkeep(Store& store, Log& log, std::chrono::nanoseconds sweep_every)
     : flusher_([this, &store, &log] { keep_flushing(store, log); }),
-      sweeper_([this, &store, sweep_every] { keep_sweeping(store, sweep_every); }) {}
+      sweeper_([this, &store, sweep_every] { keep_sweeping(store, sweep_every); }),
+      scrubber_([this, &store, sweep_every] { keep_scrubbing(store, sweep_every); }) {}
 
 Upkeep::~Upkeep() {
   std::lock_guard lock(mutex_);
@@ -43,10 +48,9 @@ void Upkeep::keep_flushing(Store& store, Log& log) {
   }
 }
 
-// A sweep reads everything, so it waits until enough has been written to pay for that, or until a
+// A sweep reads every inode, so it waits until enough has been written to pay for that, or until a
 // long while has passed, or the disk is filling.
 bool SweepSigns::call_for_a_sweep() const {
-  constexpr int kMostPeriods = 144;
   constexpr uint64_t kLeastUrgentBytes = 32 * kMiB;
   // All that was written may be garbage, and the next period may be too late.
   const uint64_t room = free - std::min(free, kDiskReserveBytes);
@@ -58,25 +62,55 @@ bool SweepSigns::call_for_a_sweep() const {
 void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
   run_in_background("sweeper");
   uint64_t swept_bytes = 0;
+  bool has_looked_for_old_content = false;
+  Clock::time_point strays_due;
   for (Clock::time_point last = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
+    if (const Status tidied = store.tidy(); !tidied) log_warning(tidied.error().message);
+    if (store.packs().has_strays() && Clock::now() >= strays_due) {
+      if (!collect_packs(store, stopping_) && !store.latest().sound()) return;
+      if (store.packs().has_strays()) strays_due = Clock::now() + every;
+    }
+    const bool migrates = store.uses_packs() && !std::exchange(has_looked_for_old_content, true) &&
+                          store.flush() && has_chunks_to_migrate(store, stopping_);
     const SweepSigns signs{.periods = (Clock::now() - last) / std::max(every, 1ns),
                            .written = store.bytes_stored() - swept_bytes,
                            .held = store.chunk_bytes(),
                            .free = store.space().free_bytes};
-    if (!signs.call_for_a_sweep()) continue;
+    if (!signs.call_for_a_sweep() && !migrates && !store.has_suspects()) continue;
 
     auto swept = sweep(store, stopping_);
     while (!swept && swept.error().code == EAGAIN && rest(10ms)) swept = sweep(store, stopping_);
-    if (!swept && swept.error().code == ENOSPC) {
+    if (!swept && store.latest().sound() && !stopping_) {
       log_warning("cannot sweep: ", swept.error().message);
       rest(every);
       continue;
     }
     if (!swept) return;
-    log_info("swept ", format_size(swept->dead_bytes), " of dead chunks, and checked ",
+    log_info("swept ", format_size(swept->dead_bytes), " of dead chunks, and kept ",
              format_size(swept->live_bytes));
     swept_bytes += signs.written;
     last = Clock::now();
+    sweeps_++;
+  }
+}
+
+// A small store is read through after each sweep. A large one is read once a day, with the default
+// period, and slowly enough to take half of that.
+void Upkeep::keep_scrubbing(Store& store, std::chrono::nanoseconds every) {
+  constexpr double kLeastBytesPerSecond = 64 * kMiB;
+  run_in_background("scrubber");
+  const auto cycle = std::chrono::duration<double>(std::max(every, 1ns)) * kMostPeriods;
+  uint64_t sweeps = 0;
+  for (Clock::time_point last = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
+    const uint64_t held = store.packs().bytes();
+    if ((sweeps == sweeps_ || held >= kGiB) && Clock::now() - last < cycle) continue;
+    sweeps = sweeps_;
+    last = Clock::now();
+    const double rate =
+        std::max(2 * static_cast<double>(held) / cycle.count(), kLeastBytesPerSecond);
+    const Result<uint64_t> checked = scrub(store, rate, stopping_);
+    if (!checked) return;
+    if (*checked > 0) log_info("checked ", format_size(*checked), " in packs");
   }
 }
 

@@ -18,7 +18,7 @@ struct SweepSigns {
 };
 
 // What every server does in the background to keep its disk from growing: it flushes the store so
-// that the log can be trimmed, and sweeps dead chunks.
+// that the log can be trimmed, and sweeps dead chunks. It also scrubs the packs.
 class Upkeep {
  public:
   Upkeep(Store& store, Log& log, std::chrono::nanoseconds sweep_every);
@@ -27,14 +27,17 @@ class Upkeep {
  private:
   void keep_flushing(Store& store, Log& log);
   void keep_sweeping(Store& store, std::chrono::nanoseconds every);
+  void keep_scrubbing(Store& store, std::chrono::nanoseconds every);
   // False once it is time to stop.
   bool rest(std::chrono::nanoseconds time);
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::atomic<bool> stopping_ = false;
+  std::atomic<uint64_t> sweeps_ = 0;
   std::jthread flusher_;
   std::jthread sweeper_;
+  std::jthread scrubber_;
 };
 
 }  // namespace ahead::server

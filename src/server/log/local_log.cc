@@ -71,10 +71,11 @@ Status LocalLog::run(Position applied, LogListener& listener) {
     }
     if (!entries.empty()) {
       const Position first = last_ + 1;
-      AHEAD_TRY(write(entries));
-      listener.committed(first, std::move(entries));
+      const auto stretches = write(entries);
+      AHEAD_TRY(stretches);
+      listener.committed_in_packs(first, std::move(entries), *stretches);
     }
-    if (tail_bytes_ >= kLogSegmentBytes) AHEAD_TRY(begin_segment());
+    if (tail_->size() >= kLogSegmentBytes || tail_->is_sealed()) AHEAD_TRY(begin_segment());
     drop_segments(released);
   }
 }
@@ -115,30 +116,26 @@ Status LocalLog::check_reaches_mark(Position end) const {
                         " is damaged or missing, and had been saved: see docs/operate/recovery.md"};
 }
 
-Status LocalLog::write(const std::vector<std::string>& entries) {
+Result<std::vector<Stretch>> LocalLog::write(const std::vector<std::string>& entries) {
   const Position synced = last_;
-  std::string pending;  // small records share a system call
+  std::deque<std::string> headers;
+  std::vector<Stretch> stretches;
   for (const std::string& entry : entries) {
-    const std::string header = record_header(++last_, synced, entry);
-    tail_bytes_ += header.size() + entry.size();
-    pending += header;
-    if (entry.size() < 64 * kKiB) {
-      pending += entry;
-    } else {
-      AHEAD_TRY(write_all(tail_.get(), std::exchange(pending, {})));
-      AHEAD_TRY(write_all(tail_.get(), entry));
-    }
+    tail_->append_even_if_sealed(headers.emplace_back(record_header(++last_, synced, entry)));
+    const uint64_t offset = tail_->append_even_if_sealed(entry);
+    if (shares_segments_ && entry.size() >= kLeastPackedPieceBytes)
+      stretches.push_back({last_, 0, entry.size(), tail_, offset});
   }
-  AHEAD_TRY(write_all(tail_.get(), pending));
-  if (::fdatasync(tail_.get()) != 0) return system_error("fsync in " + folder_);
-  return saved_.raise(last_);
+  AHEAD_TRY(tail_->sync(tail_->size()));
+  AHEAD_TRY(saved_.raise(last_));
+  return stretches;
 }
 
 Status LocalLog::begin_segment() {
-  auto file = open_file(segment_path(last_ + 1), O_WRONLY | O_CREAT | O_TRUNC);
-  AHEAD_TRY(file);
-  tail_ = std::move(*file);
-  tail_bytes_ = 0;
+  // One of this name holds no entry. It is not truncated, in case the store has a link to it.
+  AHEAD_TRY(remove_tree(segment_path(last_ + 1)));
+  AHEAD_TRY(open_file(segment_path(last_ + 1), O_WRONLY | O_CREAT | O_EXCL));
+  tail_ = std::make_shared<Pack>(folder_, segment_path(last_ + 1).substr(folder_.size() + 1));
   if (segments_.empty() || segments_.back() != last_ + 1) segments_.push_back(last_ + 1);
   return sync_path(folder_);
 }

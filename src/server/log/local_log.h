@@ -11,6 +11,7 @@
 #include "base/durable.h"
 #include "base/fd.h"
 #include "server/log/log.h"
+#include "server/log/pack.h"
 #include "server/log/saved_mark.h"
 
 namespace ahead::server {
@@ -20,6 +21,9 @@ class LocalLog final : public Log {
   // Creates `folder` if it is missing.
   static Result<std::unique_ptr<LocalLog>> open(const std::string& folder, Epoch epoch = Epoch{1});
   ~LocalLog() override { stop(); }
+
+  // Before start(): offers its segments to the store, as packs.
+  void share_segments() { shares_segments_ = true; }
 
   void start(Position applied, LogListener& listener) override;
   void stop() override;
@@ -39,7 +43,7 @@ class LocalLog final : public Log {
   Status run(Position applied, LogListener& listener);
   Status replay(Position applied, LogListener& listener);
   Status check_reaches_mark(Position end) const;
-  Status write(const std::vector<std::string>& entries);
+  Result<std::vector<Stretch>> write(const std::vector<std::string>& entries);
   Status begin_segment();
   void drop_segments(Position released);
   std::string segment_path(Position first) const;
@@ -51,8 +55,8 @@ class LocalLog final : public Log {
   // The writer thread's.
   std::deque<Position> segments_;  // the first position of each
   SavedMark saved_;
-  Fd tail_;
-  uint64_t tail_bytes_ = 0;
+  std::shared_ptr<Pack> tail_;
+  bool shares_segments_ = false;
   Position last_ = 0;
 
   std::mutex mutex_;

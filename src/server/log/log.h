@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -31,6 +33,16 @@ struct Guidance {
   bool operator==(const Guidance&) const = default;
 };
 
+class Pack;
+
+// Part of an entry that this server's log has put in a pack, where the store may leave it.
+struct Stretch {
+  Position entry = 0;
+  size_t from = 0, size = 0;  // in the entry
+  std::shared_ptr<Pack> pack;
+  uint64_t offset = 0;  // in the pack
+};
+
 // Hears from a log. Calls come one at a time and in order, on a thread of the log's. They may call
 // the log, and `committed` may block to slow it down.
 class LogListener {
@@ -40,6 +52,11 @@ class LogListener {
   // These entries, numbered from `first`, are durable for good. Every server, the sequencer too,
   // hears of each entry exactly once.
   virtual void committed(Position first, std::vector<std::string> entries) = 0;
+  // The same, from a log that has packs. The stretches are in the order of the log.
+  virtual void committed_in_packs(Position first, std::vector<std::string> entries,
+                                  std::span<const Stretch>) {
+    committed(first, std::move(entries));
+  }
 
   // Optional, on any thread, and only on the sequencer: its entries up to here are durable for
   // good, and catch_up() on any server waits for them, though committed() may be yet to come.

@@ -20,7 +20,9 @@ bool outweighs(size_t chain_bytes, const PatchRow& patch) {
 
 }  // namespace
 
-void ChunkWriter::put_whole(const Hash& hash, std::string_view bytes) {
+void ChunkWriter::put_whole(const Hash& hash, std::string_view bytes, const Packs::InLog& in_log) {
+  bytes = without_trailing_zeros(bytes);  // or it would pass for a place
+  if (database_.uses_packs) bytes = made_.emplace_back(database_.packs.put(hash, bytes, in_log));
   rows_[chunk_key(hash)] = bytes;
   unshared_.erase(hash);
   if (spared_) spared_->insert(hash);

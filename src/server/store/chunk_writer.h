@@ -1,6 +1,6 @@
-// Puts the chunks of log entries into the store. A whole chunk is just written. A patch is laid on
-// its base, which is the chunk that it replaces in some file, so each block that is written a
-// little at a time grows a chain of patches. Two things keep that cheap.
+// Puts the chunks of log entries into the store. A whole chunk just gets its place in a pack. A
+// patch is laid on its base, which is the chunk that it replaces in some file, so each block that
+// is written a little at a time grows a chain of patches. Two things keep that cheap.
 //
 // Merging. A read follows the chain, so its length is limited. At the limit the new patch is merged
 // with those below it, down to the first that is larger than all above it together. As in a
@@ -28,6 +28,7 @@
 
 #include <deque>
 
+#include "server/store/packs.h"
 #include "server/store/patch.h"
 
 namespace rocksdb {
@@ -48,7 +49,7 @@ class ChunkWriter {
   ChunkWriter(Database& database, HashSet& unshared, HashSet* spared)
       : database_(database), unshared_(unshared), spared_(spared) {}
 
-  void put_whole(const Hash& hash, std::string_view bytes);
+  void put_whole(const Hash& hash, std::string_view bytes, const Packs::InLog& in_log = {});
   // `is_final` says that the same entry updates the file's inode. If not, a failover may cut that
   // update off, and the file then keeps the base. It fails only if the store is damaged.
   Status put_patch(const Hash& hash, std::string_view value, bool is_final);

@@ -38,7 +38,7 @@ rocksdb::ColumnFamilyOptions row_options(std::shared_ptr<rocksdb::Cache> cache) 
   return options;
 }
 
-// Chunks are written once, to blob files; compaction moves only their keys.
+// Patches, and chunks from before packs, lie in blob files; compaction moves only their keys.
 rocksdb::ColumnFamilyOptions chunk_options(std::shared_ptr<rocksdb::Cache> cache) {
   rocksdb::ColumnFamilyOptions options = row_options(std::move(cache));
   options.enable_blob_files = true;
@@ -71,6 +71,28 @@ struct SealListener final : rocksdb::EventListener {
   }
 };
 
+// RocksDB flushes when it likes. Every row of a table was written before that table's file is
+// made, so this is the moment at which the packs must hold what the rows refer to.
+class PacksFirst final : public rocksdb::FileSystemWrapper {
+ public:
+  explicit PacksFirst(Packs& packs)
+      : FileSystemWrapper(with_checked_tables(patient_files())), packs_(packs) {}
+
+  const char* Name() const override { return "PacksFirst"; }
+  rocksdb::IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                                    std::unique_ptr<rocksdb::FSWritableFile>* file,
+                                    rocksdb::IODebugContext* debug) override {
+    const Status synced = path.ends_with(".sst") ? packs_.sync() : Status{};
+    if (synced) return target()->NewWritableFile(path, options, file, debug);
+    const auto& [code, message] = synced.error();
+    return code == ENOSPC ? rocksdb::IOStatus::NoSpace(message)
+                          : rocksdb::IOStatus::IOError(message);
+  }
+
+ private:
+  Packs& packs_;
+};
+
 rocksdb::WriteOptions unlogged() {
   rocksdb::WriteOptions options;
   options.disableWAL = true;
@@ -98,7 +120,7 @@ class DatabaseState final : public State {
     const ReadWatch::Read watched(database_.reads);
     std::string value;
     const auto status = database_.db().Get(options_, database_.family_of(key), key, &value);
-    return status.ok() ? std::move(value) : instead(key, status);
+    return status.ok() ? resolved(key, std::move(value)) : instead(key, status);
   }
 
   std::vector<std::optional<std::string>> read_many(
@@ -187,10 +209,16 @@ class DatabaseState final : public State {
     });
     for (size_t i = 0; i < keys.size(); i++) {
       values[i] = has_failed         ? read(keys[i])
-                  : statuses[i].ok() ? pinned[i].ToString()
+                  : statuses[i].ok() ? resolved(keys[i], pinned[i].ToString())
                                      : instead(keys[i], statuses[i]);
     }
     return values;
+  }
+
+  std::optional<std::string> resolved(std::string_view key, std::string value) const {
+    Result<std::string> bytes = database_.resolve(key, std::move(value), options_);
+    if (!bytes && bytes.error().code == ENOENT) return std::nullopt;
+    return bytes ? std::move(*bytes) : database_.mend(hash_of(key), bytes.error().message);
   }
 
   std::optional<std::string> instead(std::string_view key, const rocksdb::Status& status) const {
@@ -217,11 +245,10 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint
   const auto names = list_folder(folder);
   AHEAD_TRY(names);
   options.create_if_missing = std::ranges::none_of(*names, [](const std::string& name) {
-    return name.ends_with(".sst") || name.ends_with(".blob");
+    return name.ends_with(".sst") || name.ends_with(".blob") || pack_named(name);
   });
   options.create_missing_column_families = true;
   options.atomic_flush = true;  // rows never reach the disk without their chunks
-  options.env = patient_env();
   options.max_background_jobs = 4;
   options.max_open_files = 4096;
   options.bytes_per_sync = kMiB;  // a flush must not hold up the log's fsync
@@ -231,7 +258,10 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint
   options.max_manifest_file_size = 16 * kMiB;
 
   const auto cache = rocksdb::NewLRUCache(cache_bytes);
-  auto database = std::make_unique<Database>();
+  auto database = std::make_unique<Database>(folder);
+  AHEAD_TRY(database->packs.load());
+  database->env_ = rocksdb::NewCompositeEnv(std::make_shared<PacksFirst>(database->packs));
+  options.env = database->env_.get();
   rocksdb::DB* db = nullptr;
   const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
       {rocksdb::kDefaultColumnFamilyName, row_options(cache)}, {"chunks", chunk_options(cache)}};
@@ -264,8 +294,23 @@ Result<std::string> Database::read_content(std::string_view key,
                                            const rocksdb::ReadOptions& options) const {
   std::string value;
   const rocksdb::Status status = db_->Get(options, chunks(), key, &value);
-  if (status.ok()) return value;
+  if (status.ok()) return resolve(key, std::move(value), options);
   return status.IsNotFound() ? Error{ENOENT} : Error{EIO, status.ToString()};
+}
+
+Result<std::string> Database::resolve(std::string_view key, std::string value,
+                                      const rocksdb::ReadOptions& options) const {
+  if (table_of(key) != Table::chunks) return value;
+  while (const std::optional<Place> place = place_in(value)) {
+    Result<std::string> bytes = packs.read(hash_of(key), *place);
+    if (bytes) return bytes;
+    // It may have been mended, moved or swept since its row was read.
+    const std::string tried = std::exchange(value, {});
+    const rocksdb::Status again = db_->Get({}, chunks(), key, &value);
+    if (again.IsNotFound() && !options.snapshot) return Error{ENOENT};
+    if (!again.ok() || value == tried) return bytes;
+  }
+  return value;
 }
 
 Result<Assembled> Database::assemble(const Hash& hash, const rocksdb::ReadOptions& options) const {
@@ -318,14 +363,20 @@ Status Database::check(const rocksdb::Status& status) {
 }
 
 std::optional<std::string> Database::mend(const Hash& hash, const std::string& why) {
+  auto bytes = try_mending(hash, why);
+  if (!bytes) report_damage({EIO, "the store: chunk " + to_hex(hash) + ": " + why});
+  return bytes;
+}
+
+std::optional<std::string> Database::try_mending(const Hash& hash, const std::string& why) {
   const auto bytes = find_copy && sound_ ? find_copy(hash) : std::nullopt;
-  if (!bytes || hash_chunk(*bytes) != hash) {
-    report_damage({EIO, "the store: chunk " + to_hex(hash) + ": " + why});
-    return std::nullopt;
-  }
+  if (!bytes || hash_chunk(*bytes) != hash) return std::nullopt;
   log_warning("mended chunk ", to_hex(hash), " from another server: ", why);
   rocksdb::WriteBatch batch;
-  batch.Put(chunks(), std::string_view(chunk_key(hash)), *bytes);
+  const std::lock_guard lock(mending);
+  std::string value(without_trailing_zeros(*bytes));
+  if (uses_packs) value = packs.put(hash, value, {});
+  batch.Put(chunks(), std::string_view(chunk_key(hash)), value);
   return write(batch) ? bytes : std::nullopt;
 }
 

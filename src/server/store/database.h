@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "server/store/packs.h"
 #include "server/store/patch.h"
 #include "server/store/read_watch.h"
 #include "server/store/state.h"
@@ -18,6 +19,7 @@ class Database {
   enum class Access : uint8_t { read, write };
   static Result<std::unique_ptr<Database>> open(const std::string& folder, uint64_t cache_bytes,
                                                 Access access = Access::write);
+  explicit Database(const std::string& folder) : packs(folder) {}
   ~Database();
 
   rocksdb::DB& db() const { return *db_; }
@@ -32,6 +34,9 @@ class Database {
   Result<std::string> read_content(std::string_view key,
                                    const rocksdb::ReadOptions& options = {}) const;
   Result<Assembled> assemble(const Hash& hash, const rocksdb::ReadOptions& options = {}) const;
+  // The chunk that a row's value is, or has the place of.
+  Result<std::string> resolve(std::string_view key, std::string value,
+                              const rocksdb::ReadOptions& options) const;
   Status write(rocksdb::WriteBatch& batch);
   // Of both column families, as they stand at one moment.
   Status flush();
@@ -44,13 +49,19 @@ class Database {
   void report_damage(const Error& error);
   // Overwrites a damaged chunk with a sound copy, and returns it; or else reports the damage.
   std::optional<std::string> mend(const Hash& hash, const std::string& why);
+  // The same, but it reports nothing.
+  std::optional<std::string> try_mending(const Hash& hash, const std::string& why);
   bool sound() const { return sound_; }
 
+  Packs packs;
+  std::atomic<bool> uses_packs = false;
+  std::mutex mending;  // held from giving a mended chunk its place until its row is written
   ReadWatch reads;
   std::function<void(Error)> on_damage;
   std::function<std::optional<std::string>(const Hash&)> find_copy;
 
  private:
+  std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;
   std::atomic<bool> sound_ = true;

@@ -1,9 +1,6 @@
 #include "server/store/patient_files.h"
 
-#include <rocksdb/file_system.h>
-
 #include "base/fd.h"
-#include "server/store/checked_tables.h"
 
 namespace ahead::server {
 namespace {
@@ -56,11 +53,6 @@ class PatientFiles final : public rocksdb::FileSystemWrapper {
 
 }  // namespace
 
-rocksdb::Env* patient_env() {
-  // Never destroyed, since a store's threads may outlive main().
-  static rocksdb::Env* const env =
-      rocksdb::NewCompositeEnv(with_checked_tables(std::make_shared<PatientFiles>())).release();
-  return env;
-}
+std::shared_ptr<rocksdb::FileSystem> patient_files() { return std::make_shared<PatientFiles>(); }
 
 }  // namespace ahead::server

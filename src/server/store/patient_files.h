@@ -3,10 +3,10 @@
 // writes.
 #pragma once
 
-#include <rocksdb/env.h>
+#include <rocksdb/file_system.h>
 
 namespace ahead::server {
 
-rocksdb::Env* patient_env();
+std::shared_ptr<rocksdb::FileSystem> patient_files();
 
 }  // namespace ahead::server

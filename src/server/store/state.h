@@ -25,6 +25,7 @@ class State {
       std::span<const std::string> keys) const;
   // In order, the keys that start with `prefix` and are no less than `from`. A chunk or patch
   // whose bytes are damaged comes with none, and the scan goes on: the visitor can have it mended.
+  // A chunk that is in a pack comes as its place: see packs.h.
   virtual void scan(std::string_view prefix, std::string_view from, const Visitor& visit) const = 0;
 
   virtual bool sound() const = 0;

@@ -37,6 +37,18 @@ Status check_cluster_version(const ShareRow& share) {
                       kOldestVersion, " to ", kNewestVersion, ": install a release that does")};
 }
 
+// Drops the stretches that end before the chunk, since chunks are asked for in order.
+Packs::InLog find_in_log(std::span<const Stretch>& stretches, Position entry, size_t from,
+                         size_t size) {
+  for (; !stretches.empty(); stretches = stretches.subspan(1)) {
+    const Stretch& next = stretches.front();
+    if (std::pair(next.entry, next.from + next.size) < std::pair(entry, from + size)) continue;
+    if (next.entry > entry || next.from > from) break;
+    return {next.pack, next.offset + (from - next.from)};
+  }
+  return {};
+}
+
 TermId last_term_of(const LineageRow& lineage) {
   return lineage.terms.empty() ? TermId{} : lineage.terms.back().id;
 }
@@ -71,6 +83,7 @@ Result<std::unique_ptr<Store>> Store::load(Result<std::unique_ptr<Database>> dat
   const LineageRow lineage = store->latest().get(lineage_key()).value_or(LineageRow{});
   if (!store->latest().sound()) return Error{EIO, folder + " is damaged"};
   if (share) AHEAD_TRY(check_cluster_version(*share));
+  store->database_->uses_packs = share && share->cluster_version() >= kPacksVersion;
   store->applied_ = progress->applied;
   store->point_ = {last_term_of(lineage), progress->applied};
   store->founding_ = lineage.founding;
@@ -97,14 +110,19 @@ std::optional<std::string> Store::mend(const Hash& hash) {
 }
 
 Status Store::apply(Position first, std::span<const std::string> entries,
-                    const std::function<void(const Entry&)>& preview) {
+                    const std::function<void(const Entry&)>& preview,
+                    std::span<const Stretch> stretches) {
+  AHEAD_TRY(limit_memory());
   std::lock_guard lock(writing_);
   if (!database_->sound()) return Error{EIO, "the store is damaged"};
   AHEAD_CHECK(first == applied_ + 1);
   size_t bytes = 0;
   for (const std::string& entry : entries) bytes += entry.size();
 
-  rocksdb::WriteBatch batch(bytes + bytes / 8 + kKiB);
+  rocksdb::WriteBatch batch(std::min(bytes + bytes / 8, database_->uses_packs ? kMiB : SIZE_MAX) +
+                            kKiB);
+  const uint64_t packed_before = packs().bytes_added();
+  bool uses_packs = database_->uses_packs;
   std::vector<Row> rows;
   ChunkWriter chunks(*database_, unshared_, spared_ ? &*spared_ : nullptr);
   ProgressRow progress{.applied = applied_ + entries.size(), .continued = continued_};
@@ -119,8 +137,9 @@ Status Store::apply(Position first, std::span<const std::string> entries,
     for (const Row& row : entry->rows) {
       if (table_of(row.key) == Table::share && row.value) {
         // This server was put back to an older release just as the cluster's version rose.
-        const Status usable =
-            check_cluster_version(decode<ShareRow>(*row.value).value_or(ShareRow{}));
+        const ShareRow share = decode<ShareRow>(*row.value).value_or(ShareRow{});
+        const Status usable = check_cluster_version(share);
+        uses_packs = share.cluster_version() >= kPacksVersion;
         if (!usable) database_->report_damage(usable.error());
         AHEAD_TRY(usable);
       }
@@ -132,7 +151,9 @@ Status Store::apply(Position first, std::span<const std::string> entries,
       } else if (!holds_content(table_of(row.key)) || !row.value) {
         rows.push_back(row);
       } else if (table_of(row.key) == Table::chunks) {
-        chunks.put_whole(hash_of(row.key), *row.value);
+        chunks.put_whole(hash_of(row.key), *row.value,
+                         find_in_log(stretches, first + (&encoded - entries.data()),
+                                     row.value->data() - encoded.data(), row.value->size()));
       } else {
         const Status put = chunks.put_patch(hash_of(row.key), *row.value, !entry->continued);
         if (!put) database_->report_damage(put.error());
@@ -152,9 +173,17 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   applied_ = progress.applied;
   continued_ = progress.continued;
   bytes_ += bytes;
-  stored_ += batch.GetDataSize();
+  stored_ += batch.GetDataSize() + packs().bytes_added() - packed_before;
+  stored_in_tables_ += batch.GetDataSize();
+  database_->uses_packs = uses_packs;
   revocations_ += revocations;
   return {};
+}
+
+// Chunks wait in memory for the next flush, which a slow disk may put off.
+Status Store::limit_memory() {
+  if (packs().bytes_in_memory() < 2 * kFlushAfterBytes) return {};
+  return database_->flush();
 }
 
 LogPoint Store::point() const {
@@ -171,13 +200,15 @@ Result<Position> Store::flush() {
 Status Store::checkpoint(const std::string& folder) {
   // RocksDB's own flush could part rows from their chunks: see Database::compact_chunks().
   constexpr uint64_t kNeverFlush = UINT64_MAX;
-  AHEAD_TRY(database_->flush());
-  rocksdb::Checkpoint* made = nullptr;
-  rocksdb::Status status = rocksdb::Checkpoint::Create(&database_->db(), &made);
-  const std::unique_ptr<rocksdb::Checkpoint> checkpoint(made);
-  if (status.ok()) status = checkpoint->CreateCheckpoint(folder, kNeverFlush);
-  if (!status.ok()) return Error{EIO, "making " + folder + ": " + status.ToString()};
-  return {};
+  return packs().link_into(folder, [&]() -> Status {
+    AHEAD_TRY(database_->flush());
+    rocksdb::Checkpoint* made = nullptr;
+    rocksdb::Status status = rocksdb::Checkpoint::Create(&database_->db(), &made);
+    const std::unique_ptr<rocksdb::Checkpoint> checkpoint(made);
+    if (status.ok()) status = checkpoint->CreateCheckpoint(folder, kNeverFlush);
+    if (!status.ok()) return Error{EIO, "making " + folder + ": " + status.ToString()};
+    return {};
+  });
 }
 
 std::shared_ptr<const State> Store::snapshot() const {
@@ -205,7 +236,9 @@ Space Store::space() const {
           .inodes = database_->property(database_->rows(), Property::kEstimateNumKeys) / 2};
 }
 
-uint64_t Store::chunk_bytes() const {
+uint64_t Store::chunk_bytes() const { return table_bytes() + packs().bytes(); }
+
+uint64_t Store::table_bytes() const {
   return database_->property(database_->chunks(), Property::kTotalBlobFileSize) +
          database_->property(database_->chunks(), Property::kLiveSstFilesSize);
 }
@@ -251,19 +284,100 @@ std::unique_ptr<State> Store::pin() {
 Status Store::verify_tables() { return database_->check(database_->db().VerifyChecksum()); }
 
 void Store::reclaim(std::atomic<bool>& stop) {
+  // A pass copies what is live in the oldest files before it removes them, and must fit the disk.
+  for (double left = 1; left > 0 && !stop && database_->sound();) {
+    const double room = space().free_bytes / 4.0 / (table_bytes() + 1);
+    compact(std::min(room, left), stop);
+    left -= std::max(room, 1.0 / 64);
+  }
+}
+
+void Store::compact(double oldest, std::atomic<bool>& stop) {
+  drop_snapshot();  // it would keep what has been replaced
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
   options.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
+  options.blob_garbage_collection_age_cutoff = oldest;
   options.canceled = &stop;
-  // A pass copies what is live in the oldest files before it removes them, and must fit the disk.
-  for (double left = 1; left > 0 && !stop && database_->sound();) {
-    const double room = space().free_bytes / 4.0 / (chunk_bytes() + 1);
-    options.blob_garbage_collection_age_cutoff = std::min(room, left);
-    const auto done = database_->compact_chunks(options);
-    if (!done.IsIncomplete()) std::ignore = database_->check(done);
-    left -= std::max(room, 1.0 / 64);
+  const auto done = database_->compact_chunks(options);
+  if (!done.IsIncomplete()) std::ignore = database_->check(done);
+}
+
+bool Store::uses_packs() const { return database_->uses_packs; }
+
+bool Store::can_share_with(const std::string& folder) const {
+  const std::string probe = folder + "/probe";
+  ::unlink(probe.c_str());
+  const bool links = ::link((this->folder() + "/CURRENT").c_str(), probe.c_str()) == 0;
+  ::unlink(probe.c_str());
+  return links;
+}
+
+Packs& Store::packs() const { return database_->packs; }
+
+Result<std::string> Store::inspect(const Hash& hash) {
+  Result<std::string> bytes = database_->read_content(chunk_key(hash));
+  if (bytes && hash_chunk(*bytes) != hash) bytes = Error{EIO, "it does not match its hash"};
+  if (bytes || bytes.error().code == ENOENT) return bytes;
+  if (auto mended = database_->try_mending(hash, bytes.error().message)) return std::move(*mended);
+  constexpr size_t kMostSuspects = 1 << 20;  // the rest are found again
+  const std::lock_guard lock(suspects_mutex_);
+  if (suspects_.size() < kMostSuspects) suspects_.insert(hash);
+  return bytes;
+}
+
+bool Store::has_suspects() const {
+  const std::lock_guard lock(suspects_mutex_);
+  return !suspects_.empty();
+}
+
+HashSet Store::take_suspects() {
+  const std::lock_guard lock(suspects_mutex_);
+  return std::exchange(suspects_, {});
+}
+
+Status Store::repack(std::span<const std::pair<Hash, std::string>> chunks) {
+  AHEAD_CHECK(database_->uses_packs);
+  {
+    const std::lock_guard lock(writing_);
+    rocksdb::WriteBatch batch;
+    for (const auto& [hash, bytes] : chunks)
+      batch.Put(database_->chunks(), chunk_key(hash), packs().put(hash, bytes, {}));
+    AHEAD_TRY(database_->write(batch));
   }
+  // Dirty pages must not pile up in front of the log's fsyncs.
+  return sync_packs();
+}
+
+Status Store::sync_packs() {
+  Status synced = packs().sync();
+  if (!synced)
+    database_->report_damage(
+        {synced.error().code == ENOSPC ? ENOSPC : EIO, "the store: " + synced.error().message});
+  return synced;
+}
+
+std::unique_ptr<State> Store::condemn(const std::set<PackId>& ids) {
+  const std::lock_guard lock(writing_), mending(database_->mending);
+  for (const PackId id : ids) packs().condemn(id);
+  return database_->state(true);
+}
+
+Status Store::retire(const std::set<PackId>& ids) {
+  AHEAD_TRY(sync_packs());
+  AHEAD_TRY(database_->flush());
+  if (!database_->sound()) return Error{EIO, "the store is damaged"};
+  for (const PackId id : ids) packs().retire(id, database_->db().GetLatestSequenceNumber());
+  drop_snapshot();
+  return tidy();
+}
+
+Status Store::tidy() {
+  return packs().tidy([this] {
+    // It is 0 if there is none, and a snapshot of a database that was empty needs no pack either.
+    return database_->property(database_->rows(), Property::kOldestSnapshotSequence) ?: UINT64_MAX;
+  });
 }
 
 }  // namespace ahead::server

@@ -13,8 +13,9 @@ namespace ahead::server {
 
 class Database;
 
-// The committed state, in RocksDB. It keeps no write-ahead log of its own: after a crash it holds
-// the entries up to some position, and the log supplies the rest. Safe on any thread.
+// The committed state, in RocksDB and in packs. It keeps no write-ahead log of its own: after a
+// crash it holds the entries up to some position, and the log supplies the rest. Safe on any
+// thread.
 class Store {
  public:
   // Creates `folder` if it is missing. `cache_bytes` is for blocks read from disk.
@@ -34,8 +35,10 @@ class Store {
   std::optional<std::string> mend(const Hash& hash);
 
   // All of them or none. `first` follows applied(). `preview` sees each before any reader can.
+  // A chunk that lies within one of the `stretches` is not written again.
   Status apply(Position first, std::span<const std::string> entries,
-               const std::function<void(const Entry&)>& preview = {});
+               const std::function<void(const Entry&)>& preview = {},
+               std::span<const Stretch> stretches = {});
   Position applied() const { return applied_; }
   // No read that has finished shows anything later.
   LogPoint point() const;
@@ -57,6 +60,9 @@ class Store {
   uint64_t bytes_applied() const { return bytes_; }              // since it was opened
   uint64_t revocations_applied() const { return revocations_; }  // likewise
   uint64_t bytes_stored() const { return stored_; }              // for those
+  // The parts of chunk_bytes() and bytes_stored() that are in RocksDB's own files.
+  uint64_t table_bytes() const;
+  uint64_t bytes_stored_in_tables() const { return stored_in_tables_; }
 
   // For server/store/sweep.h. Until end_sweep(), erase_chunks() spares every chunk that has been
   // written since this snapshot. Null while there are chunks whose inode is yet to come.
@@ -68,19 +74,47 @@ class Store {
   // As snapshot(), but every chunk that is live in it stays in latest() until the next sweep.
   std::unique_ptr<State> pin();
   Status verify_tables();
-  // Gives the room of erased chunks back to the disk. Gives up once `stop` is set.
+  // Gives the room of erased rows back to the disk. Gives up once `stop` is set.
   void reclaim(std::atomic<bool>& stop);
+  // One pass of that, which rewrites this fraction of the blob files.
+  void compact(double oldest, std::atomic<bool>& stop);
+
+  // For server/store/collection.h and scrub.h.
+  bool uses_packs() const;
+  // Whether it can keep the packs of a log in `folder`, which an operator may have put on another
+  // disk.
+  bool can_share_with(const std::string& folder) const;
+  Packs& packs() const;
+  Database& database() const { return *database_; }
+  // Reads a whole chunk that may be dead, and mends it if need be. ENOENT if it has been swept. EIO
+  // if no server has a sound copy: the next sweep then finds out whether anything needs it.
+  Result<std::string> inspect(const Hash& hash);
+  bool has_suspects() const;
+  HashSet take_suspects();
+  // Gives these chunks new places in packs.
+  Status repack(std::span<const std::pair<Hash, std::string>> chunks);
+  // The snapshot has every row that will ever refer to one of these packs.
+  std::unique_ptr<State> condemn(const std::set<PackId>& ids);
+  // For condemned packs to which no row refers any more.
+  Status retire(const std::set<PackId>& ids);
+  // Call it now and then: see Packs::tidy().
+  Status tidy();
 
  private:
   explicit Store(std::unique_ptr<Database> database);
 
   static Result<std::unique_ptr<Store>> load(Result<std::unique_ptr<Database>> database);
   void drop_snapshot();
+  Status limit_memory();
+  Status sync_packs();
 
   std::unique_ptr<Database> database_;
   std::unique_ptr<State> latest_;
   std::atomic<Position> applied_ = 0;
-  std::atomic<uint64_t> bytes_ = 0, stored_ = 0, revocations_ = 0;
+  std::atomic<uint64_t> bytes_ = 0, stored_ = 0, stored_in_tables_ = 0, revocations_ = 0;
+
+  mutable std::mutex suspects_mutex_;
+  HashSet suspects_;
 
   mutable std::mutex point_mutex_;
   LogPoint point_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "fs/content/walk.h"
+#include "server/store/collection.h"
 #include "server/store/history.h"
 #include "server/store/marks.h"
 
@@ -10,6 +11,7 @@ namespace ahead::server {
 namespace {
 
 constexpr size_t kErasedAtOnce = 1024;
+constexpr size_t kRowBytes = 64;  // about what a key takes in a table
 
 // Goes once through a frozen state and all the content that it leads to.
 class Pass {
@@ -107,13 +109,22 @@ class Pass {
     });
   }
 
+  bool is_in_doubt(const Hash& hash, const Place& place) const {
+    if (!erases_) return !store_.packs().read(hash, place);
+    return suspects_.contains(hash) || !store_.packs().covers(place);
+  }
+
   bool visit_content(std::string_view key, std::string_view bytes) {
     const Hash hash = hash_of(key);
     const bool is_live = live_.has(hash), is_needed = is_live || bases_.has(hash);
     if (!check()) return false;
     if (is_live) found_.add(hash);
-    if (is_live && table_of(key) == Table::chunks && hash_chunk(bytes) != hash) bytes_of(hash);
-    (is_needed ? swept_.live_bytes : swept_.dead_bytes) += bytes.size();
+    const bool is_whole = table_of(key) == Table::chunks;
+    const std::optional<Place> place = is_whole ? place_in(bytes) : std::nullopt;
+    if (is_live && is_whole && (place ? is_in_doubt(hash, *place) : hash_chunk(bytes) != hash))
+      bytes_of(hash);
+    (is_needed ? swept_.live_bytes : swept_.dead_bytes) += place ? place->size : bytes.size();
+    if (is_needed) swept_.live_table_bytes += bytes.size() + (place ? kRowBytes : 0);
     if (!is_needed && erases_) dead_.push_back(hash);
     return dead_.size() < kErasedAtOnce || store_.erase_chunks(std::exchange(dead_, {}));
   }
@@ -123,6 +134,7 @@ class Pass {
   const std::atomic<bool>& stop_;
   const MendChunk mend_;
   const bool erases_;
+  const HashSet suspects_ = erases_ ? store_.take_suspects() : HashSet();
   Marks live_{store_.folder()}, bases_{store_.folder()};
   Marks found_{store_.folder()};  // those of `live_` that the store has
   std::vector<Hash> dead_;
@@ -132,7 +144,7 @@ class Pass {
 }  // namespace
 
 Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
-  const uint64_t stored_before = store.bytes_stored();
+  const uint64_t stored_before = store.bytes_stored_in_tables();
   auto snapshot = store.begin_sweep();
   if (!snapshot) return Error{EAGAIN, "a large write is under way"};
   // A chunk that cannot be mended leaves the state unsound, so nothing more is erased.
@@ -141,14 +153,13 @@ Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
   store.end_sweep();
   snapshot.reset();
   AHEAD_TRY(swept);
-  // Reclaiming copies every live chunk, so it waits until garbage is a good part of the
-  // store, or of the room that is left.
   AHEAD_TRY(store.flush());
-  const uint64_t tolerated =
-      std::clamp(store.space().free_bytes / 2, swept->live_bytes / 32, swept->live_bytes / 2);
+  AHEAD_TRY(collect_packs(store, stop));
   // What has been written during the sweep was not counted, and is no garbage.
-  const uint64_t newer = store.bytes_stored() - stored_before;
-  if (store.chunk_bytes() > swept->live_bytes + newer + tolerated) store.reclaim(stop);
+  const uint64_t live = swept->live_table_bytes + store.bytes_stored_in_tables() - stored_before;
+  AHEAD_TRY(migrate_to_packs(store, stop));
+  if (store.table_bytes() > live + tolerated_garbage(live, store.space().free_bytes))
+    store.reclaim(stop);
   return swept;
 }
 

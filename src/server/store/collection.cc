@@ -1,0 +1,237 @@
+#include "server/store/collection.h"
+
+#include <rocksdb/utilities/debug.h>
+
+#include "base/log.h"
+#include "base/units.h"
+#include "server/store/database.h"
+#include "server/store/pace.h"
+
+namespace ahead::server {
+namespace {
+
+constexpr uint64_t kCopiedPerSecond = 256 * kMiB;
+constexpr uint64_t kCopiedAtOnce = 4 * kMiB;
+// Each start of a server, and each burst of writes, may leave a small pack.
+constexpr uint64_t kSmallPackBytes = kPackBytes / 8;
+constexpr ptrdiff_t kMostSmallPacks = 256;
+
+Status may_go_on(const Store& store, const std::atomic<bool>& stop) {
+  if (!store.latest().sound()) return Error{EIO, "the store is damaged"};
+  if (stop) return Error{ECANCELED, "stopped"};
+  return {};
+}
+
+// Gives chunks new places, a few megabytes at a time.
+class Copier {
+ public:
+  Copier(Store& store, const std::atomic<bool>& stop) : store_(store), stop_(stop) {}
+
+  // False if the chunk has to stay where it is.
+  bool copy(const Hash& hash) {
+    Result<std::string> bytes = store_.inspect(hash);
+    if (!bytes) return bytes.error().code == ENOENT;
+    waiting_bytes_ += bytes->size();
+    waiting_.emplace_back(hash, std::move(*bytes));
+    if (waiting_bytes_ >= kCopiedAtOnce) write();
+    return true;
+  }
+  Status finish() {
+    write();
+    return status();
+  }
+  Status status() const { return status_ ? may_go_on(store_, stop_) : status_; }
+  uint64_t copied_bytes() const { return copied_bytes_; }
+
+ private:
+  void write() {
+    if (status_ && !waiting_.empty()) status_ = store_.repack(waiting_);
+    waiting_.clear();
+    copied_bytes_ += waiting_bytes_;
+    pace_.pay(std::exchange(waiting_bytes_, 0));
+  }
+
+  Store& store_;
+  const std::atomic<bool>& stop_;
+  Pace pace_{kCopiedPerSecond, stop_};
+  std::vector<std::pair<Hash, std::string>> waiting_;
+  uint64_t waiting_bytes_ = 0, copied_bytes_ = 0;
+  Status status_;
+};
+
+// It only chooses. What is removed rests on the scan in empty_packs() alone.
+std::vector<PackUse> count_live_bytes(const Store& store, const std::atomic<bool>& stop) {
+  std::map<PackId, PackUse> packs;
+  for (const auto& [id, pack] : store.packs().collectable())
+    packs[id] = {.id = id, .bytes = pack.bytes, .has_strays = pack.has_strays};
+  if (packs.empty()) return {};
+  store.latest().scan(prefix_of(Table::chunks), {}, [&](std::string_view, std::string_view value) {
+    const auto place = place_in(value);
+    if (const auto pack = place ? packs.find(place->pack) : packs.end(); pack != packs.end())
+      pack->second.live_bytes += place->size;
+    return !stop;
+  });
+  std::vector<PackUse> uses;
+  uses.reserve(packs.size());
+  for (const auto& [id, use] : packs) uses.push_back(use);
+  return uses;
+}
+
+Status empty_packs(Store& store, const std::set<PackId>& ids, const std::atomic<bool>& stop) {
+  Copier copier(store, stop);
+  std::set<PackId> emptied = ids;
+  // In the order of their places, so that a file's blocks stay together.
+  std::map<std::pair<PackId, uint64_t>, Hash> found;
+  const auto copy_found = [&] {
+    for (const auto& [place, hash] : std::exchange(found, {})) {
+      if (!copier.status() || !copier.copy(hash)) emptied.erase(place.first);
+    }
+  };
+  store.condemn(ids)->scan(prefix_of(Table::chunks), {}, [&](auto key, auto value) {
+    constexpr size_t kMostSorted = 1 << 18;
+    if (const auto place = place_in(value); place && ids.contains(place->pack))
+      AHEAD_CHECK(found.emplace(std::pair(place->pack, place->offset), hash_of(key)).second);
+    if (found.size() == kMostSorted) copy_found();
+    return bool(copier.status());
+  });
+  copy_found();
+  AHEAD_TRY(copier.finish());  // it also fails if the scan has
+  AHEAD_TRY(store.retire(emptied));
+  log_info("removed ", emptied.size(), " packs, after copying ", format_size(copier.copied_bytes()),
+           " out of them");
+  return {};
+}
+
+// Tells which blob file holds each whole chunk that is in one, and reads none of them. RocksDB
+// hides this listing's errors, so it may miss some: they then stay where they are until the next
+// time.
+void list_blobs(const Database& database, const std::atomic<bool>& stop,
+                const std::function<bool(const Hash&, uint64_t file)>& visit) {
+  constexpr int kBlobIndex = 0x11;  // as RocksDB's tables have it: a kind, the file, and more
+  constexpr size_t kListedAtOnce = 4096;
+  const std::string end = prefix_of(Table::patches);
+  std::vector<rocksdb::KeyVersion> rows;
+  for (std::string last = prefix_of(Table::chunks); !stop;) {
+    const rocksdb::Status listed = rocksdb::GetAllKeyVersions(
+        &database.db(), database.chunks(), last + '\0', end, kListedAtOnce, &rows);
+    if (!listed.ok() || rows.empty()) return;
+    for (const rocksdb::KeyVersion& row : rows) {
+      // A key's newest version comes first.
+      if (std::exchange(last, row.user_key) == row.user_key || row.type != kBlobIndex) continue;
+      uint64_t kind = 0, file = 0;
+      Decoder{row.value}(kind, file);
+      if (!visit(hash_of(row.user_key), file)) return;
+    }
+  }
+}
+
+// Their sizes, by their numbers.
+std::map<uint64_t, uint64_t> blob_files(const Database& database) {
+  rocksdb::ColumnFamilyMetaData family;
+  database.db().GetColumnFamilyMetaData(database.chunks(), &family);
+  std::map<uint64_t, uint64_t> files;
+  for (const auto& file : family.blob_files) files[file.blob_file_number] = file.blob_file_size;
+  return files;
+}
+
+// RocksDB copies whatever is still live in them, which is the patches.
+Status drop_blob_files(Store& store, uint64_t last, std::atomic<bool>& stop) {
+  AHEAD_TRY(store.flush());
+  const auto files = blob_files(store.database());
+  const auto count = static_cast<double>(std::distance(files.begin(), files.upper_bound(last)));
+  if (count > 0)
+    store.compact(std::min((count + 0.5) / static_cast<double>(files.size()), 1.0), stop);
+  return may_go_on(store, stop);
+}
+
+}  // namespace
+
+uint64_t tolerated_garbage(uint64_t live_bytes, uint64_t free_bytes) {
+  return std::clamp(free_bytes / 2, live_bytes / 32, live_bytes / 2);
+}
+
+std::vector<PackUse> choose_packs(std::vector<PackUse> packs, uint64_t free_bytes) {
+  uint64_t live = 0, garbage = 0;
+  for (PackUse& pack : packs) {
+    pack.bytes = std::max(pack.bytes, pack.live_bytes);  // it may have grown while it was counted
+    live += pack.live_bytes;
+    garbage += pack.bytes - pack.live_bytes;
+  }
+  const auto is_small = [](const PackUse& pack) { return pack.bytes < kSmallPackBytes; };
+  const bool merges = std::ranges::count_if(packs, is_small) > kMostSmallPacks;
+  std::ranges::sort(packs, {}, [](const PackUse& pack) {
+    return static_cast<double>(pack.live_bytes) / static_cast<double>(pack.bytes + 1);
+  });
+  std::vector<PackUse> chosen;
+  for (const PackUse& pack : packs) {
+    const uint64_t dead = pack.bytes - pack.live_bytes;
+    const bool pays = pack.live_bytes <= pack.bytes / 8 ||
+                      (garbage > tolerated_garbage(live, free_bytes) && dead > pack.bytes / 32);
+    if (!pays && !pack.has_strays && !(merges && is_small(pack))) continue;
+    chosen.push_back(pack);
+    garbage -= dead;
+  }
+  return chosen;
+}
+
+Status collect_packs(Store& store, const std::atomic<bool>& stop) {
+  const auto chosen = choose_packs(count_live_bytes(store, stop), store.space().free_bytes);
+  AHEAD_TRY(may_go_on(store, stop));
+  // A round copies before it removes, and must fit the disk.
+  for (auto next = chosen.begin(); next != chosen.end();) {
+    const uint64_t free = store.space().free_bytes;
+    std::set<PackId> round;
+    for (uint64_t live = 0; next != chosen.end() && live <= free / 4; ++next) {
+      if (live + next->live_bytes > free / 2) continue;
+      live += next->live_bytes;
+      round.insert(next->id);
+    }
+    if (!round.empty()) AHEAD_TRY(empty_packs(store, round, stop));
+  }
+  return {};
+}
+
+bool has_chunks_to_migrate(const Store& store, const std::atomic<bool>& stop) {
+  bool has_any = false;
+  if (store.uses_packs() && !blob_files(store.database()).empty())
+    list_blobs(store.database(), stop, [&](const Hash&, uint64_t) {
+      has_any = true;
+      return false;
+    });
+  return has_any;
+}
+
+Status migrate_to_packs(Store& store, std::atomic<bool>& stop) {
+  const std::map<uint64_t, uint64_t> sizes = blob_files(store.database());
+  if (!store.uses_packs() || sizes.empty()) return {};
+  std::set<uint64_t> due;
+  list_blobs(store.database(), stop, [&](const Hash&, uint64_t file) {
+    due.insert(file);
+    return true;
+  });
+  for (auto next = sizes.begin(); next != sizes.end() && !due.empty();) {
+    // Users' writes come first: it leaves the reserve alone, and waits for the next sweep.
+    const uint64_t free = store.space().free_bytes;
+    uint64_t last = 0;
+    for (uint64_t room = (free - std::min(free, kDiskReserveBytes)) / 4;
+         next != sizes.end() && next->second <= room; ++next) {
+      room -= next->second;
+      last = next->first;
+    }
+    if (last == 0) return {};
+    if (std::erase_if(due, [&](uint64_t file) { return file <= last; }) == 0) continue;
+    Copier copier(store, stop);
+    bool has_all = true;
+    list_blobs(store.database(), stop, [&](const Hash& hash, uint64_t file) {
+      if (file <= last) has_all &= copier.copy(hash);
+      return bool(copier.status());
+    });
+    AHEAD_TRY(copier.finish());
+    if (!has_all) return {};
+    AHEAD_TRY(drop_blob_files(store, last, stop));
+    log_info("moved ", format_size(copier.copied_bytes()), " of content into packs");
+  }
+  return {};
+}
+
+}  // namespace ahead::server

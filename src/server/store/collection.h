@@ -1,0 +1,33 @@
+// Gives the room of erased chunks back to the disk, and moves older content into packs. Both read
+// only the chunks that they copy. Entries may be applied meanwhile, but no sweep may run.
+//
+// A crash may come at any step. A chunk gets its new place by an ordinary row, and the old bytes go
+// only once every such row is durable. Whatever is left over is garbage to the next collection.
+#pragma once
+
+#include "server/store/store.h"
+
+namespace ahead::server {
+
+struct PackUse {
+  PackId id{};
+  uint64_t bytes = 0, live_bytes = 0;
+  bool has_strays = false;
+};
+
+// The packs that are worth copying, the cheapest first.
+std::vector<PackUse> choose_packs(std::vector<PackUse> packs, uint64_t free_bytes);
+// How much garbage may stay, since removing it means copying what is live beside it.
+uint64_t tolerated_garbage(uint64_t live_bytes, uint64_t free_bytes);
+
+// Copies the remaining chunks out of the emptiest packs, and removes those. ECANCELED once `stop`
+// is set.
+Status collect_packs(Store& store, const std::atomic<bool>& stop);
+
+// Whether RocksDB's blob files hold whole chunks, which are from before packs.
+bool has_chunks_to_migrate(const Store& store, const std::atomic<bool>& stop);
+// Moves them into packs, a few files at a time, so that it needs little free room. Sweep first:
+// RocksDB cannot get past a damaged blob, even a dead chunk's.
+Status migrate_to_packs(Store& store, std::atomic<bool>& stop);
+
+}  // namespace ahead::server

@@ -1,0 +1,329 @@
+// One server's blobs, packs and store on a disk that crashes and fails, beside a model of the log.
+// Its peers help only with what the server never claimed to hold, or what the disk has spoiled.
+#include <fcntl.h>
+
+#include <filesystem>
+#include <future>
+#include <random>
+
+#include "base/durable.h"
+#include "server/cluster/blob_files.h"
+#include "server/store/collection.h"
+#include "server/store/scrub.h"
+#include "server/store/sweep.h"
+#include "sim/packs/disk.h"
+#include "sim/world.h"
+
+namespace ahead::sim {
+namespace {
+
+using namespace server;
+using cluster::BlobName;
+using disk::Fault;
+namespace stdfs = std::filesystem;
+
+using Files = std::map<Ino, std::string>;  // of one block each
+constexpr std::string_view kNeverCommitted = "a commit that was cut short";
+
+std::string noise(size_t size) {
+  std::mt19937_64 dice(below(UINT64_MAX));
+  std::vector<uint64_t> words(size / 8 + 1);
+  for (uint64_t& word : words) word = dice() | 0x0101010101010101;
+  return {reinterpret_cast<const char*>(words.data()), size};
+}
+
+struct Record {
+  Position first = 0;
+  std::vector<std::string> entries, blobs;
+  std::vector<BlobName> names;
+  bool was_acknowledged = false;  // by this server, which may then be the only one to hold it
+
+  Position last() const { return first + entries.size() - 1; }
+};
+
+class Server {
+ public:
+  // Works until the machine stops, or a fault ends the program.
+  void live(Fault fault) {
+    may_mend_ = has_rotted_ || fault == Fault::failed_read || fault == Fault::corrupt_read;
+    disk::crash_after(below(one_of({30, 150, 600})), percent(70));
+    start();
+    if (percent(50)) take_snapshot();
+    disk::set_fault(fault, one_of({3, 20, 100}));
+    Status status;
+    for (int turn = 0; turn < 25 && status && !disk::has_crashed(); turn++) status = act();
+    if (status) status = finish_sweep();
+    if (!status) expect(fault != Fault::none, "with no fault: ", status.error().message);
+    if (!status || percent(70)) disk::crash();
+    stop();
+    disk::crash();
+    disk::set_fault(Fault::none);
+    data_ = disk::reboot();
+  }
+
+  void check_the_end() {
+    start();
+    disk::set_free_bytes(uint64_t{1} << 40);
+    must(write(true));
+    must(write());
+    must(trim());
+    must(store_->tidy());
+    must(sweep(*store_, stop_));
+    must(scrub(*store_, 1e12, stop_));
+    expect(!has_chunks_to_migrate(*store_, stop_), "some chunks never moved to packs");
+    must(sweep(*store_, stop_));
+    must(cut_a_commit_short());
+    must(write());
+    must(trim());
+    must(store_->tidy());
+    must(sweep(*store_, stop_));
+    uint64_t needed = 0;
+    for (const auto& [ino, bytes] : files_) needed += bytes.size();
+    expect(store_->packs().bytes() <= 2 * needed, "the packs take ", store_->packs().bytes(),
+           " for ", needed);
+    stop();
+    for (const auto& file : stdfs::recursive_directory_iterator(data_)) {
+      expect(!file.is_regular_file() ||
+                 read_file(file.path())->find(kNeverCommitted) == std::string::npos,
+             file.path(), " keeps ", kNeverCommitted);
+    }
+    may_mend_ = false;  // all has been repaired
+    start();
+    stop();
+  }
+
+ private:
+  static void must(const auto& outcome) {
+    if (!outcome) fail_with(outcome.error().message);
+  }
+
+  void open_store() {
+    must(assign(store_, Store::open(data_ + "/store", kMiB)));
+    store_->mend_from([this](const Hash& hash) {
+      expect(may_mend_, "chunk ", to_hex(hash), " was lost on a sound disk");
+      count("chunks mended");
+      const std::lock_guard lock(mutex_);
+      return std::optional(all_chunks_.at(hash));
+    });
+  }
+
+  void start() {
+    blobs_.emplace(data_ + "/parcels");
+    open_store();
+    trace("starts at ", store_->applied(), " of ", head_);
+    expect(store_->applied() >= released_, "the store had flushed ", released_, " and has ",
+           store_->applied());
+    for (const Record& record : log_) {
+      if (record.last() <= store_->applied()) continue;
+      for (size_t i = 0; i < record.names.size(); i++) {
+        const auto bytes = blobs_->get(record.names[i]);
+        expect(bytes ? *bytes == record.blobs[i] : !record.was_acknowledged || has_rotted_,
+               "a blob of entry ", record.first, " was lost");
+        if (!bytes) must(blobs_->put(record.names[i], record.blobs[i]));
+      }
+      must(apply(record));
+    }
+    must(read_all(store_->latest(), files_));
+  }
+
+  void stop() {
+    std::ignore = finish_sweep();
+    snapshot_.reset();
+    store_.reset();
+    late_writes_.clear();
+    blobs_.reset();
+  }
+
+  Status act() {
+    const uint64_t roll = below(100);
+    trace("acts by ", roll);
+    if (roll < 45) return write(percent(20));
+    if (roll < 55) return trim();
+    if (roll < 70) return begin_sweep();
+    if (roll < 75) return store_->tidy();
+    if (roll < 80) return cut_a_commit_short();
+    if (roll < 83) return replace_store_with_copy();
+    if (roll < 86) return rot();
+    if (roll < 92) return read_all(store_->latest(), files_);
+    if (snapshot_) AHEAD_TRY(read_all(*snapshot_, files_then_));
+    take_snapshot();
+    return {};
+  }
+
+  void take_snapshot() {
+    snapshot_ = store_->snapshot();
+    files_then_ = files_;
+  }
+
+  void change_a_file(EntryWriter& entry) {
+    const Ino ino{2 + below(40)};
+    std::string& bytes = files_[ino];
+    const std::string old = bytes;
+    const bool patches = old.size() > 2000 && percent(25);
+    const std::lock_guard lock(mutex_);
+    if (patches) {
+      bytes.replace(below(1000), 400, noise(400));
+    } else if (!all_chunks_.empty() && percent(15)) {
+      bytes = one_of(all_chunks_).second;  // it may be dead, and about to be swept
+    } else {
+      bytes = noise(percent(70) ? 64 * kKiB : 1 + below(one_of({400, 60'000})));
+    }
+    const InodeRow row{{.ino = ino, .size = bytes.size(), .content = hash_chunk(bytes)}};
+    all_chunks_[row.inode.content] = bytes;
+    if (patches) {
+      entry.add(
+          {patch_key(row.inode.content), *make_patch(bytes, hash_chunk(old), old, bytes.size())});
+    } else {
+      entry.add({chunk_key(row.inode.content), bytes});
+    }
+    entry.add({inode_key(ino), encode(row)});
+  }
+
+  Status write(bool upgrades = false) {
+    Record& record = log_.emplace_back(Record{.first = head_ + 1});
+    for (uint64_t entries = 1 + below(3); entries > 0; entries--, head_++) {
+      EntryWriter entry;
+      if (upgrades) entry.add({share_key(), encode(ShareRow{.raised_to = kPacksVersion})});
+      for (int files = one_of({1, 1, 4, 8, 30}); files > 0; files--) change_a_file(entry);
+      record.entries.push_back(entry.finish());
+    }
+    const std::string body = encode(record.entries);
+    for (size_t at = 0; at < body.size(); at += kBlobBytes)
+      record.names.push_back(
+          cluster::name_for(head_, record.blobs.emplace_back(body.substr(at, kBlobBytes))));
+    // A sequencer applies what the others hold, without waiting for its own disk.
+    const bool is_late = percent(30);
+    for (size_t i = 0; i < record.names.size(); i++) {
+      const auto bytes = std::make_shared<const std::string>(record.blobs[i]);
+      const auto slot = blobs_->reserve(record.names[i], *bytes, is_late ? bytes : nullptr);
+      const auto put = [=, this, name = record.names[i]] {
+        return blobs_->put(name, *bytes, slot);
+      };
+      if (is_late) late_writes_.emplace_back(put);
+      // A follower that fails is sent the blob again.
+      if (!is_late && !put()) AHEAD_TRY(blobs_->put(record.names[i], *bytes));
+    }
+    record.was_acknowledged = !is_late && !disk::has_crashed();
+    return apply(record);
+  }
+
+  Status apply(const Record& record) {
+    const auto stretches = blobs_->note_committed(record.names, record.first, record.entries);
+    count("stretches in the log's packs", stretches.size());
+    AHEAD_TRY(store_->apply(record.first, record.entries, {}, stretches));
+    if (store_->uses_packs()) blobs_->use_packs();
+    return {};
+  }
+
+  Status cut_a_commit_short() {
+    count("commits cut short");
+    const std::string bytes = noise(kLeastPackedPieceBytes).append(kNeverCommitted);
+    return blobs_->put(cluster::name_for(head_ + 1, bytes), bytes);
+  }
+
+  Status trim() {
+    const auto durable = store_->flush();
+    AHEAD_TRY(durable);
+    if (!disk::has_crashed()) released_ = *durable;
+    blobs_->sweep(*durable);
+    for (const auto& put : std::exchange(late_writes_, {})) AHEAD_TRY(put());
+    blobs_->sweep(*durable);
+    return {};
+  }
+
+  Status begin_sweep() {
+    AHEAD_TRY(finish_sweep());
+    // With little room, collection and migration take several rounds.
+    disk::set_free_bytes(
+        one_of<uint64_t>({2 * kMiB, kDiskReserveBytes + 12 * kMiB, uint64_t{1} << 40}));
+    count("migrations", has_chunks_to_migrate(*store_, stop_));
+    sweeping_ = std::async(std::launch::async, [this] { return sweep(*store_, stop_); });
+    return percent(50) ? finish_sweep() : write();
+  }
+
+  Status finish_sweep() {
+    if (!sweeping_.valid()) return {};
+    const bool was_up = !disk::has_crashed();
+    AHEAD_TRY(sweeping_.get());
+    count("crashes in a sweep", was_up && disk::has_crashed());
+    return snapshot_ ? read_all(*snapshot_, files_then_) : Status{};
+  }
+
+  // As a peer's copy of this store, which then comes back.
+  Status replace_store_with_copy() {
+    const std::string copy = data_ + "/copy", store = data_ + "/store";
+    AHEAD_TRY(store_->checkpoint(copy));
+    AHEAD_TRY(finish_sweep());
+    snapshot_.reset();
+    store_.reset();
+    disk::set_fault(Fault::none);
+    disk::crash_after(UINT64_MAX, true);
+    stdfs::remove_all(store);
+    stdfs::copy(copy, store);
+    stdfs::remove_all(copy);
+    disk::sync_all();
+    disk::crash_after(below(300), true);
+    open_store();
+    count("stores copied");
+    return read_all(store_->latest(), files_);
+  }
+
+  Status rot() {
+    std::vector<std::string> packs = *list_folder(data_ + "/store");
+    std::erase_if(packs, [](const std::string& name) { return !pack_named(name); });
+    if (packs.empty() || !may_rot_) return {};
+    may_mend_ = has_rotted_ = true;
+    count("packs spoiled");
+    if (const auto file = open_file(data_ + "/store/" + one_of(packs), O_WRONLY)) {
+      const auto at = static_cast<off_t>(below(::lseek(file->get(), 0, SEEK_END) + 1));
+      AHEAD_CHECK(percent(50) ? ::ftruncate(file->get(), at) == 0
+                              : ::pwrite(file->get(), "", 1, at) == 1);
+    }
+    if (percent(50)) AHEAD_TRY(scrub(*store_, 1e12, stop_));
+    return {};
+  }
+
+  static Status read_all(const State& state, const Files& files) {
+    std::vector<std::string> keys;
+    for (const auto& [ino, bytes] : files) keys.push_back(chunk_key(hash_chunk(bytes)));
+    const auto values = percent(50) ? state.read_many(keys) : state.State::read_many(keys);
+    for (size_t i = 0; const auto& [ino, bytes] : files) {
+      const auto& value = values[i++];
+      expect(value ? *value == bytes : !state.sound(), "file ", uint64_t(ino), " is wrong or lost");
+    }
+    count("files read", files.size());
+    return state.sound() ? Status{} : Error{EIO, "the store is damaged"};
+  }
+
+  const bool may_rot_ = percent(30);
+  bool has_rotted_ = false;
+  std::atomic<bool> may_mend_ = false, stop_ = false;
+  std::string data_ = disk::begin(below(UINT64_MAX));
+
+  std::deque<Record> log_;
+  Position head_ = 0, released_ = 0;
+  Files files_, files_then_;
+  std::mutex mutex_;
+  std::unordered_map<Hash, std::string> all_chunks_;
+
+  std::optional<cluster::BlobFiles> blobs_;
+  std::vector<std::function<Status()>> late_writes_;
+  std::unique_ptr<Store> store_;
+  std::shared_ptr<const State> snapshot_;
+  std::future<Result<Swept>> sweeping_;
+};
+
+}  // namespace
+
+void simulate() {
+  Server server;
+  const bool has_faults = percent(50);
+  for (int life = 0; life < 6; life++) {
+    server.live(has_faults ? one_of({Fault::none, Fault::failed_read, Fault::corrupt_read,
+                                     Fault::full, Fault::failed_sync})
+                           : Fault::none);
+  }
+  server.check_the_end();
+}
+
+}  // namespace ahead::sim
