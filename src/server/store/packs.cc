@@ -186,8 +186,8 @@ void Packs::retire(PackId id, uint64_t sequence) {
 }
 
 Status Packs::tidy(const std::function<uint64_t()>& oldest_snapshot) {
-  AHEAD_TRY(settle());
   const std::lock_guard removing(removing_);
+  AHEAD_TRY(settle());  // it removes marks, which link_into() may have listed
   const uint64_t oldest = retired_.empty() ? 0 : oldest_snapshot();
   for (const auto& [id, sequence] : std::map(retired_)) {
     if (oldest < sequence) continue;
