@@ -132,6 +132,7 @@ Result<std::vector<Stretch>> LocalLog::write(const std::vector<std::string>& ent
 }
 
 Status LocalLog::begin_segment() {
+  if (tail_) tail_->seal();  // or the store would take it for unfinished, and copy it after a crash
   // One of this name holds no entry. It is not truncated, in case the store has a link to it.
   AHEAD_TRY(remove_tree(segment_path(last_ + 1)));
   AHEAD_TRY(open_file(segment_path(last_ + 1), O_WRONLY | O_CREAT | O_EXCL));
