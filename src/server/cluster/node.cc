@@ -87,7 +87,6 @@ struct Node::Parts {
   std::shared_mutex log_mutex;
   ClusterLog* log = nullptr;
   const Store* store = nullptr;  // that the log feeds
-  bool store_can_share = false;
   std::atomic<unsigned> guests = 0;
   std::shared_mutex volumes_mutex;
   std::vector<const Context*> volumes;  // of its guests
@@ -98,7 +97,6 @@ struct Node::Parts {
     const std::lock_guard lock(log_mutex);
     log = open;
     store = fed;
-    store_can_share = fed && fed->can_share_with(folder + "/parcels");
     has_caught_up = false;
   }
 
@@ -107,7 +105,7 @@ struct Node::Parts {
     const auto share = store ? store->latest().get(share_key()) : std::nullopt;
     if (share)
       peers.publish([&](Report& self) { self.cluster_version = share->cluster_version(); });
-    if (store && store->uses_packs() && store_can_share) blobs.files().use_packs();
+    if (store && store->uses_packs()) blobs.files().use_packs();
   }
 
   Result<std::string> serve(const AskReport&) { return encode(peers.view().self); }
@@ -370,6 +368,7 @@ Status Node::erase_log_of_guest(const std::string& name) {
 }
 
 std::unique_ptr<Log> Node::open_log(Store& store) {
+  store.share_packs_with(parts_->folder + "/parcels");
   parts_->lender.set_store(&store);
   store.mend_from([this](const Hash& hash) { return borrow_chunk(parts_->peers, hash); });
   const auto share = store.latest().get(share_key());

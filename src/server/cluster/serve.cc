@@ -152,7 +152,7 @@ Status serve_alone(const Instance& instance, std::stop_token stop) {
     AHEAD_TRY(epoch);
     auto log = LocalLog::open(instance.config.data + "/log", *epoch);
     AHEAD_TRY(log);
-    if (store.can_share_with(instance.config.data + "/log")) (*log)->share_segments();
+    store.share_packs_with(instance.config.data + "/log");
     AHEAD_TRY(remove_tree(instance.config.data + "/" + kFoundFile));
     return std::unique_ptr<Log>(std::move(*log));
   });

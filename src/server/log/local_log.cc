@@ -123,7 +123,7 @@ Result<std::vector<Stretch>> LocalLog::write(const std::vector<std::string>& ent
   for (const std::string& entry : entries) {
     tail_->append_even_if_sealed(headers.emplace_back(record_header(++last_, synced, entry)));
     const uint64_t offset = tail_->append_even_if_sealed(entry);
-    if (shares_segments_ && entry.size() >= kLeastPackedPieceBytes)
+    if (entry.size() >= kLeastPackedPieceBytes)
       stretches.push_back({last_, 0, entry.size(), tail_, offset});
   }
   AHEAD_TRY(tail_->sync(tail_->size()));

@@ -22,9 +22,6 @@ class LocalLog final : public Log {
   static Result<std::unique_ptr<LocalLog>> open(const std::string& folder, Epoch epoch = Epoch{1});
   ~LocalLog() override { stop(); }
 
-  // Before start(): offers its segments to the store, as packs.
-  void share_segments() { shares_segments_ = true; }
-
   void start(Position applied, LogListener& listener) override;
   void stop() override;
   void append(Epoch epoch, std::string entry) override;
@@ -56,7 +53,6 @@ class LocalLog final : public Log {
   std::deque<Position> segments_;  // the first position of each
   SavedMark saved_;
   std::shared_ptr<Pack> tail_;
-  bool shares_segments_ = false;
   Position last_ = 0;
 
   std::mutex mutex_;

@@ -116,6 +116,7 @@ Status Store::apply(Position first, std::span<const std::string> entries,
   std::lock_guard lock(writing_);
   if (!database_->sound()) return Error{EIO, "the store is damaged"};
   AHEAD_CHECK(first == applied_ + 1);
+  if (!shares_packs_) stretches = {};
   size_t bytes = 0;
   for (const std::string& entry : entries) bytes += entry.size();
 
@@ -306,12 +307,13 @@ void Store::compact(double oldest, std::atomic<bool>& stop) {
 
 bool Store::uses_packs() const { return database_->uses_packs; }
 
-bool Store::can_share_with(const std::string& folder) const {
+void Store::share_packs_with(const std::string& folder) {
   const std::string probe = folder + "/probe";
   ::unlink(probe.c_str());
   const bool links = ::link((this->folder() + "/CURRENT").c_str(), probe.c_str()) == 0;
   ::unlink(probe.c_str());
-  return links;
+  const std::lock_guard lock(writing_);
+  shares_packs_ = links;
 }
 
 Packs& Store::packs() const { return database_->packs; }

@@ -34,8 +34,11 @@ class Store {
   // Mends a chunk that is missing or damaged and returns it, or else reports the damage.
   std::optional<std::string> mend(const Hash& hash);
 
+  // Before apply(): lets chunks stay in the packs of a log in `folder`, unless an operator has put
+  // that on another file system.
+  void share_packs_with(const std::string& folder);
   // All of them or none. `first` follows applied(). `preview` sees each before any reader can.
-  // A chunk that lies within one of the `stretches` is not written again.
+  // A chunk that lies within one of the `stretches` of such a log is not written again.
   Status apply(Position first, std::span<const std::string> entries,
                const std::function<void(const Entry&)>& preview = {},
                std::span<const Stretch> stretches = {});
@@ -81,9 +84,6 @@ class Store {
 
   // For server/store/collection.h and scrub.h.
   bool uses_packs() const;
-  // Whether it can keep the packs of a log in `folder`, which an operator may have put on another
-  // disk.
-  bool can_share_with(const std::string& folder) const;
   Packs& packs() const;
   Database& database() const { return *database_; }
   // Reads a whole chunk that may be dead, and mends it if need be. ENOENT if it has been swept. EIO
@@ -125,7 +125,7 @@ class Store {
   mutable std::shared_ptr<const State> snapshot_;
 
   std::mutex writing_;
-  bool continued_ = false;
+  bool continued_ = false, shares_packs_ = false;
   HashSet unshared_;  // see ChunkWriter
   std::optional<HashSet> spared_;
 };
