@@ -333,6 +333,14 @@ Status Database::flush() {
   return check(flushed);
 }
 
+Status Database::sync_packs() {
+  Status synced = packs.sync();
+  if (!synced)
+    report_damage(
+        {synced.error().code == ENOSPC ? ENOSPC : EIO, "the store: " + synced.error().message});
+  return synced;
+}
+
 // A compaction begins with a flush. RocksDB before 8.1 leaves empty column families out of that
 // before it stops the writers, so an entry that came in between would reach the disk with its rows
 // and without its chunks. Hence neither family is left empty, and nobody else writes or flushes
@@ -372,6 +380,8 @@ std::optional<std::string> Database::try_mending(const Hash& hash, const std::st
   const auto bytes = find_copy && sound_ ? find_copy(hash) : std::nullopt;
   if (!bytes || hash_chunk(*bytes) != hash) return std::nullopt;
   log_warning("mended chunk ", to_hex(hash), " from another server: ", why);
+  // On a store that nobody writes to, no flush would come to take mended chunks out of memory.
+  if (packs.bytes_in_memory() > kFlushAfterBytes && !sync_packs()) return std::nullopt;
   rocksdb::WriteBatch batch;
   const std::lock_guard lock(mending);
   std::string value(without_trailing_zeros(*bytes));

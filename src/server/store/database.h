@@ -40,6 +40,8 @@ class Database {
   Status write(rocksdb::WriteBatch& batch);
   // Of both column families, as they stand at one moment.
   Status flush();
+  // A failure is damage.
+  Status sync_packs();
   // Use this, and nothing else of RocksDB's that flushes by the way: see its definition.
   rocksdb::Status compact_chunks(rocksdb::CompactRangeOptions options);
   uint64_t property(rocksdb::ColumnFamilyHandle* family, const std::string& name) const;

@@ -112,8 +112,14 @@ bool Packs::covers(const Place& place) const {
   return held != held_.end() && place.offset + place.size <= held->second.bytes;
 }
 
+// RocksDB flushes once more as it closes, and a second sync of the folder would prove nothing.
 Status Packs::sync() {
   const std::lock_guard syncing(syncing_);
+  if (synced_) synced_ = sync_open_packs();
+  return synced_;
+}
+
+Status Packs::sync_open_packs() {
   std::unique_lock lock(mutex_);
   std::map<PackId, Open> due = open_;
   const uint64_t in_memory = in_memory_;

@@ -54,7 +54,7 @@ class Packs {
   Result<std::string> read(const Hash& hash, const Place& place) const;
   // Whether there is such a pack, and it is long enough. It reads nothing.
   bool covers(const Place& place) const;
-  // Makes all that has been put durable.
+  // Makes all that has been put durable. Once it has failed, it always does.
   Status sync();
 
   uint64_t bytes() const { return bytes_; }
@@ -88,6 +88,7 @@ class Packs {
   std::string path_of(PackId id) const { return folder_ + "/" + pack_name(id); }
   std::string mark_of(PackId id) const;
   void hold(const std::shared_ptr<Pack>& pack, uint64_t end, bool is_the_logs);
+  Status sync_open_packs();
   Status settle();
 
   const std::string folder_;
@@ -95,6 +96,7 @@ class Packs {
 
   std::mutex removing_, syncing_;  // taken in this order, and then mutex_
   mutable std::mutex mutex_;       // never held over a system call
+  Status synced_;                  // under syncing_
   std::map<PackId, Held> held_;
   std::map<PackId, Open> open_;
   std::set<PackId> with_strays_;

@@ -349,15 +349,7 @@ Status Store::repack(std::span<const std::pair<Hash, std::string>> chunks) {
     AHEAD_TRY(database_->write(batch));
   }
   // Dirty pages must not pile up in front of the log's fsyncs.
-  return sync_packs();
-}
-
-Status Store::sync_packs() {
-  Status synced = packs().sync();
-  if (!synced)
-    database_->report_damage(
-        {synced.error().code == ENOSPC ? ENOSPC : EIO, "the store: " + synced.error().message});
-  return synced;
+  return database_->sync_packs();
 }
 
 std::unique_ptr<State> Store::condemn(const std::set<PackId>& ids) {
@@ -367,7 +359,7 @@ std::unique_ptr<State> Store::condemn(const std::set<PackId>& ids) {
 }
 
 Status Store::retire(const std::set<PackId>& ids) {
-  AHEAD_TRY(sync_packs());
+  AHEAD_TRY(database_->sync_packs());
   AHEAD_TRY(database_->flush());
   if (!database_->sound()) return Error{EIO, "the store is damaged"};
   for (const PackId id : ids) packs().retire(id, database_->db().GetLatestSequenceNumber());

@@ -106,7 +106,6 @@ class Store {
   static Result<std::unique_ptr<Store>> load(Result<std::unique_ptr<Database>> database);
   void drop_snapshot();
   Status limit_memory();
-  Status sync_packs();
 
   std::unique_ptr<Database> database_;
   std::unique_ptr<State> latest_;
