@@ -62,13 +62,18 @@ bool SweepSigns::call_for_a_sweep() const {
 void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
   run_in_background("sweeper");
   uint64_t swept_bytes = 0;
-  bool has_looked_for_old_content = false;
+  bool has_looked_for_old_content = false, is_migrating = false;
   Clock::time_point strays_due;
   for (Clock::time_point last = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
     if (const Status tidied = store.tidy(); !tidied) log_warning(tidied.error().message);
     if (store.packs().has_strays() && Clock::now() >= strays_due) {
       if (!collect_packs(store, stopping_) && !store.latest().sound()) return;
       if (store.packs().has_strays()) strays_due = Clock::now() + every;
+    }
+    if (is_migrating) {
+      const Result<bool> has_more = migrate_to_packs(store, stopping_);
+      if (!has_more && !stopping_) log_warning("cannot migrate: ", has_more.error().message);
+      is_migrating = has_more && *has_more;
     }
     const bool migrates = store.uses_packs() && !std::exchange(has_looked_for_old_content, true) &&
                           store.flush() && has_chunks_to_migrate(store, stopping_);
@@ -90,6 +95,7 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
              format_size(swept->live_bytes));
     swept_bytes += signs.written;
     last = Clock::now();
+    is_migrating = true;
     sweeps_++;
   }
 }

@@ -16,6 +16,10 @@ constexpr uint64_t kCopiedAtOnce = 4 * kMiB;
 constexpr uint64_t kSmallPackBytes = kPackBytes / 8;
 constexpr ptrdiff_t kMostSmallPacks = 256;
 
+// A server's volumes share its disk, and an upgrade starts the migration of all of them at once.
+// Each round counts on the room that was free when it began, and has a pace of its own.
+std::mutex collecting, migrating;
+
 Status may_go_on(const Store& store, const std::atomic<bool>& stop) {
   if (!store.latest().sound()) return Error{EIO, "the store is damaged"};
   if (stop) return Error{ECANCELED, "stopped"};
@@ -45,7 +49,10 @@ class Copier {
 
  private:
   void write() {
-    if (status_ && !waiting_.empty()) status_ = store_.repack(waiting_);
+    if (waiting_.empty()) return;
+    if (status_ && store_.space().free_bytes < least_free_bytes_)
+      status_ = Error{ENOSPC, "the disk has filled while chunks were being copied"};
+    if (status_) status_ = store_.repack(waiting_);
     waiting_.clear();
     copied_bytes_ += waiting_bytes_;
     pace_.pay(std::exchange(waiting_bytes_, 0));
@@ -53,6 +60,8 @@ class Copier {
 
   Store& store_;
   const std::atomic<bool>& stop_;
+  // Users may fill the disk down to its reserve meanwhile, and a full one would end the server.
+  const uint64_t least_free_bytes_ = std::min(store_.space().free_bytes / 4, kDiskReserveBytes / 2);
   Pace pace_{kCopiedPerSecond, stop_};
   std::vector<std::pair<Hash, std::string>> waiting_;
   uint64_t waiting_bytes_ = 0, copied_bytes_ = 0;
@@ -179,9 +188,16 @@ Status collect_packs(Store& store, const std::atomic<bool>& stop) {
   AHEAD_TRY(may_go_on(store, stop));
   // A round copies before it removes, and must fit the disk.
   for (auto next = chosen.begin(); next != chosen.end();) {
+    // Packs with nothing left in them come first, and do not wait for another volume's round.
+    std::unique_lock turn(collecting, std::try_to_lock);
+    while (!turn && next->live_bytes > 0 && !turn.try_lock()) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      AHEAD_TRY(may_go_on(store, stop));
+    }
     const uint64_t free = store.space().free_bytes;
     std::set<PackId> round;
     for (uint64_t live = 0; next != chosen.end() && live <= free / 4; ++next) {
+      if (!turn && next->live_bytes > 0) break;
       if (live + next->live_bytes > free / 2) continue;
       live += next->live_bytes;
       round.insert(next->id);
@@ -201,9 +217,13 @@ bool has_chunks_to_migrate(const Store& store, const std::atomic<bool>& stop) {
   return has_any;
 }
 
-Status migrate_to_packs(Store& store, std::atomic<bool>& stop) {
+Result<bool> migrate_to_packs(Store& store, std::atomic<bool>& stop) {
   const std::map<uint64_t, uint64_t> sizes = blob_files(store.database());
-  if (!store.uses_packs() || sizes.empty()) return {};
+  if (!store.uses_packs() || sizes.empty()) return false;
+  const std::unique_lock turn(migrating, std::try_to_lock);
+  if (!turn) return true;
+  // Sweeps wait for a round. But each round ends in a compaction of every place.
+  const uint64_t most = std::max(store.chunk_bytes() / 32, 16 * kGiB);
   std::set<uint64_t> due;
   list_blobs(store.database(), stop, [&](const Hash&, uint64_t file) {
     due.insert(file);
@@ -213,12 +233,12 @@ Status migrate_to_packs(Store& store, std::atomic<bool>& stop) {
     // Users' writes come first: it leaves the reserve alone, and waits for the next sweep.
     const uint64_t free = store.space().free_bytes;
     uint64_t last = 0;
-    for (uint64_t room = (free - std::min(free, kDiskReserveBytes)) / 4;
+    for (uint64_t room = std::min((free - std::min(free, kDiskReserveBytes)) / 4, most);
          next != sizes.end() && next->second <= room; ++next) {
       room -= next->second;
       last = next->first;
     }
-    if (last == 0) return {};
+    if (last == 0) return false;
     if (std::erase_if(due, [&](uint64_t file) { return file <= last; }) == 0) continue;
     Copier copier(store, stop);
     bool has_all = true;
@@ -227,11 +247,12 @@ Status migrate_to_packs(Store& store, std::atomic<bool>& stop) {
       return bool(copier.status());
     });
     AHEAD_TRY(copier.finish());
-    if (!has_all) return {};
+    if (!has_all) return false;
     AHEAD_TRY(drop_blob_files(store, last, stop));
     log_info("moved ", format_size(copier.copied_bytes()), " of content into packs");
+    return !due.empty();
   }
-  return {};
+  return false;
 }
 
 }  // namespace ahead::server

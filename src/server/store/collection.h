@@ -26,8 +26,9 @@ Status collect_packs(Store& store, const std::atomic<bool>& stop);
 
 // Whether RocksDB's blob files hold whole chunks, which are from before packs.
 bool has_chunks_to_migrate(const Store& store, const std::atomic<bool>& stop);
-// Moves them into packs, a few files at a time, so that it needs little free room. Sweep first:
-// RocksDB cannot get past a damaged blob, even a dead chunk's.
-Status migrate_to_packs(Store& store, std::atomic<bool>& stop);
+// Moves as many of them into packs as the disk has ample room for. True if it is worth calling
+// again before the next sweep. Sweep first: RocksDB cannot get past a damaged blob, even a dead
+// chunk's.
+Result<bool> migrate_to_packs(Store& store, std::atomic<bool>& stop);
 
 }  // namespace ahead::server

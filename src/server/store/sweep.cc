@@ -157,7 +157,6 @@ Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
   AHEAD_TRY(collect_packs(store, stop));
   // What has been written during the sweep was not counted, and is no garbage.
   const uint64_t live = swept->live_table_bytes + store.bytes_stored_in_tables() - stored_before;
-  AHEAD_TRY(migrate_to_packs(store, stop));
   if (store.table_bytes() > live + tolerated_garbage(live, store.space().free_bytes))
     store.reclaim(stop);
   return swept;
