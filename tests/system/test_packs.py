@@ -63,6 +63,8 @@ def check_is_written_once(lab, servers):
     content = save(ann, "big", 80)
     eventually(lambda: all(size_of(packs(lab, number)) >= len(content) for number in servers))
     assert max(bytes_written(lab, number) - old for number, old in zip(servers, before)) < 1.3 * len(content)
+    # A pack that is still marked at a crash is copied afterwards.
+    eventually(lambda: all(len(list(data(lab, number).glob("store/*.unsettled"))) <= 1 for number in servers))
     lab.server("all", "kill"), lab.server("all", "start")
     assert (fresh_client(lab).mount / "big").read_bytes() == content
 
@@ -87,6 +89,25 @@ def test_packs_that_are_lost_or_torn_are_mended_before_anybody_reads_them(lab, h
     lab.server(1, "start")
     eventually(lambda: holds_blocks(lab, content))
     assert "mended chunk" in log(lab, 1) and "copying the store" not in log(lab, 1)
+
+
+@pytest.mark.lab(servers=3)
+def test_one_read_in_a_lost_pack_has_all_of_it_mended_without_a_sweep(lab):
+    ann = lab.client("ann")
+    await_packs(lab, ann, (1, 2, 3))
+    content = save(ann, "big", 8)
+    eventually(lambda: holds_blocks(lab, content))
+    lab.server(1, "stop")
+    for path in packs(lab, 1):
+        path.unlink()
+    lab.server(1, "start")
+    await_spare(lab.folder, 1)
+    # Every server reads the block, to merge the patches that this lays on it.
+    with open(ann.mount / "big", "r+b", buffering=0) as file:
+        for _ in range(40):
+            os.pwrite(file.fileno(), os.urandom(8), 1000), os.fsync(file.fileno())
+    eventually(lambda: holds_blocks(lab, content))
+    assert "swept" not in log(lab, 1) and "copying the store" not in log(lab, 1)
 
 
 @pytest.mark.lab(servers=3, settings=["sweep_every = '200ms'"])

@@ -229,7 +229,10 @@ void Lender::take_back_abandoned() {
 std::string Lender::folder_of(ServerId borrower) const { return concat(folder_, "/", borrower); }
 
 std::optional<std::string> borrow_chunk(Peers& peers, const Hash& hash) {
-  for (const Report& peer : peers.view().heard) {
+  std::vector<Report> heard = peers.view().heard;
+  // The chunks of a lost pack are then spread over all the peers.
+  if (!heard.empty()) std::ranges::rotate(heard, heard.begin() + hash.bytes[0] % std::ssize(heard));
+  for (const Report& peer : heard) {
     if (auto bytes = peers.ask(peer.id, GetChunk{hash}, 5s)) return std::move(*bytes);
   }
   return std::nullopt;

@@ -14,6 +14,21 @@ using namespace std::chrono_literals;
 
 constexpr int kMostPeriods = 144;  // between sweeps, and between scrubs
 
+namespace {
+
+// Reads the packs in which readers have met damage. Finding their chunks takes a pass over every
+// place, so it says when to come again: a failing disk gets a tenth of the time.
+Clock::time_point repair(Store& store, const std::atomic<bool>& stop) {
+  constexpr double kBytesPerSecond = 256 * kMiB;
+  const Clock::time_point began = Clock::now();
+  const std::set<PackId> damaged = store.packs().take_damaged();
+  if (!damaged.empty() && scrub(store, kBytesPerSecond, stop, damaged) && store.flush())
+    log_info("checked the rest of ", damaged.size(), " damaged packs");
+  return began + 10 * (Clock::now() - began);
+}
+
+}  // namespace
+
 Upkeep::Upkeep(Store& store, Log& log, std::chrono::nanoseconds sweep_every)
     : flusher_([this, &store, &log] { keep_flushing(store, log); }),
       sweeper_([this, &store, sweep_every] { keep_sweeping(store, sweep_every); }),
@@ -63,13 +78,14 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
   run_in_background("sweeper");
   uint64_t swept_bytes = 0;
   bool has_looked_for_old_content = false, is_migrating = false;
-  Clock::time_point strays_due;
+  Clock::time_point strays_due, repair_due;
   for (Clock::time_point last = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
     if (const Status tidied = store.tidy(); !tidied) log_warning(tidied.error().message);
     if (store.packs().has_strays() && Clock::now() >= strays_due) {
       if (!collect_packs(store, stopping_) && !store.latest().sound()) return;
       if (store.packs().has_strays()) strays_due = Clock::now() + every;
     }
+    if (Clock::now() >= repair_due) repair_due = repair(store, stopping_);
     if (is_migrating) {
       const Result<bool> has_more = migrate_to_packs(store, stopping_);
       if (!has_more && !stopping_) log_warning("cannot migrate: ", has_more.error().message);

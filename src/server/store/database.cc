@@ -371,7 +371,10 @@ Status Database::check(const rocksdb::Status& status) {
 }
 
 std::optional<std::string> Database::mend(const Hash& hash, const std::string& why) {
+  std::string row;
+  const bool has_row = db_->Get({}, chunks(), std::string_view(chunk_key(hash)), &row).ok();
   auto bytes = try_mending(hash, why);
+  if (const auto place = place_in(row); has_row && place && bytes) packs.note_damage(place->pack);
   if (!bytes) report_damage({EIO, "the store: chunk " + to_hex(hash) + ": " + why});
   return bytes;
 }

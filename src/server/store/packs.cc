@@ -176,6 +176,16 @@ bool Packs::has_strays() const {
   return !with_strays_.empty();
 }
 
+void Packs::note_damage(PackId id) {
+  const std::lock_guard lock(mutex_);
+  damaged_.insert(id);
+}
+
+std::set<PackId> Packs::take_damaged() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(damaged_, {});
+}
+
 void Packs::condemn(PackId id) {
   const std::lock_guard lock(mutex_);
   held_.at(id).is_condemned = true;

@@ -64,6 +64,9 @@ class Packs {
   // Leaves out those with pieces that are yet to commit, which would pass for garbage.
   std::map<PackId, Summary> collectable() const;
   bool has_strays() const;
+  // A chunk in this pack has had to be mended, so its neighbours are worth a look.
+  void note_damage(PackId id);
+  std::set<PackId> take_damaged();
   // No further chunk gets a place in it.
   void condemn(PackId id);
   // No durable row refers to it, nor any snapshot from RocksDB's `sequence` on.
@@ -99,7 +102,7 @@ class Packs {
   Status synced_;                  // under syncing_
   std::map<PackId, Held> held_;
   std::map<PackId, Open> open_;
-  std::set<PackId> with_strays_;
+  std::set<PackId> with_strays_, damaged_;
   std::shared_ptr<Pack> own_;           // for chunks that the log has in no pack
   std::map<PackId, uint64_t> retired_;  // changed under both removing_ and mutex_
 };

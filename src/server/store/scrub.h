@@ -8,6 +8,8 @@ namespace ahead::server {
 // Store::inspect() for what becomes of a damaged one. It holds no snapshot, so it may take days,
 // and sweeps may run meanwhile. Returns how many bytes it has checked, or ECANCELED once `stop` is
 // set.
-Result<uint64_t> scrub(Store& store, double bytes_per_second, const std::atomic<bool>& stop);
+// Unless `only` is empty, it keeps to those packs.
+Result<uint64_t> scrub(Store& store, double bytes_per_second, const std::atomic<bool>& stop,
+                       const std::set<PackId>& only = {});
 
 }  // namespace ahead::server
