@@ -33,7 +33,8 @@ struct Machine {
   std::map<std::string, Names> synced_names;  // by folder
   std::mt19937_64 dice;
   uint64_t steps_left = UINT64_MAX, lives = 0, one_in = 1, free_bytes = uint64_t{1} << 40;
-  bool loses_power = false;
+  bool loses_power = false, is_apart = false;
+  std::function<void()> before_linking_a_mark;
   Fault fault{};
 };
 
@@ -56,6 +57,8 @@ std::string path_of(int fd) {
 bool is_ours(const std::string& path) {
   return !machine.data.empty() && path.starts_with(machine.data + "/");
 }
+
+bool is_the_logs(std::string_view path) { return path.find("/parcels/") != path.npos; }
 
 // 0 if it has just gone.
 ino_t keep(const std::string& path) {
@@ -130,7 +133,8 @@ int sync_file(int fd) {
   const std::string path = path_of(fd);
   if (!is_ours(path)) return 0;
   step(path);
-  const bool fails = strikes(Fault::failed_sync, fd);
+  const bool fails = strikes(Fault::failed_sync, fd) ||
+                     (is_the_logs(path) && strikes(Fault::failed_sync_of_log, fd));
   if (!S_ISDIR(status_of(fd).st_mode)) {
     File& file = machine.files.at(keep(link_of(fd)));
     file.has_lost_pages |= fails;
@@ -201,6 +205,16 @@ void set_free_bytes(uint64_t bytes) {
   machine.free_bytes = bytes;
 }
 
+void set_apart(bool is_apart) {
+  const std::lock_guard lock(mutex);
+  machine.is_apart = is_apart;
+}
+
+void before_linking_a_mark(std::function<void()> act) {
+  const std::lock_guard lock(mutex);
+  machine.before_linking_a_mark = std::move(act);
+}
+
 void sync_all() {
   const std::lock_guard lock(mutex);
   for (const char* folder : kFolders)
@@ -238,7 +252,15 @@ extern "C" ssize_t pread64(int fd, void* bytes, size_t size, off_t at) {
 }
 
 extern "C" int link(const char* from, const char* to) noexcept {
-  const std::lock_guard lock(mutex);
+  std::unique_lock lock(mutex);
+  if (machine.before_linking_a_mark && std::string_view(to).ends_with(".unsettled")) {
+    const auto act = std::exchange(machine.before_linking_a_mark, {});
+    lock.unlock();
+    act();
+    lock.lock();
+  }
+  if (machine.is_apart && is_ours(to) && is_the_logs(from) != is_the_logs(to))
+    return errno = EXDEV, -1;
   step(to);
   return ::linkat(AT_FDCWD, from, AT_FDCWD, to, 0);
 }

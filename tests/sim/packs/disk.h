@@ -3,11 +3,19 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 
 namespace ahead::sim::disk {
 
-enum class Fault : uint8_t { none, failed_read, corrupt_read, full, failed_sync };
+enum class Fault : uint8_t {
+  none,
+  failed_read,
+  corrupt_read,
+  full,
+  failed_sync,
+  failed_sync_of_log
+};
 
 // Makes the first data folder, with `store` and `parcels` in it.
 std::string begin(uint64_t seed);
@@ -24,6 +32,10 @@ std::string reboot();
 // One call in `one_in`, of those that can meet this fault, does.
 void set_fault(Fault fault, uint64_t one_in = 1);
 void set_free_bytes(uint64_t bytes);
+// Whether `parcels` is on another file system than the rest.
+void set_apart(bool is_apart);
+// `act` is called once, by whoever next links the mark of an unsettled pack.
+void before_linking_a_mark(std::function<void()> act);
 // Whatever is in the data folder now counts as synced.
 void sync_all();
 

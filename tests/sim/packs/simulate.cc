@@ -1,5 +1,6 @@
 // One server's blobs, packs and store on a disk that crashes and fails, beside a model of the log.
 // Its peers help only with what the server never claimed to hold, or what the disk has spoiled.
+// In some seeds it is a single server, with its real log and no peers.
 #include <fcntl.h>
 
 #include <filesystem>
@@ -12,6 +13,7 @@
 #include "server/store/scrub.h"
 #include "server/store/sweep.h"
 #include "sim/packs/disk.h"
+#include "sim/packs/lone_log.h"
 #include "sim/world.h"
 
 namespace ahead::sim {
@@ -69,6 +71,7 @@ class Server {
     must(trim());
     must(store_->tidy());
     must(sweep(*store_, stop_));
+    must(migrate());
     must(scrub(*store_, 1e12, stop_));
     expect(!has_chunks_to_migrate(*store_, stop_), "some chunks never moved to packs");
     must(sweep(*store_, stop_));
@@ -99,6 +102,11 @@ class Server {
 
   void open_store() {
     must(assign(store_, Store::open(data_ + "/store", kMiB)));
+    const bool is_apart = percent(10);
+    count("stores on another file system than the log", is_apart);
+    disk::set_apart(is_apart);
+    store_->share_packs_with(data_ + "/parcels");
+    if (is_alone_) return;
     store_->mend_from([this](const Hash& hash) {
       expect(may_mend_, "chunk ", to_hex(hash), " was lost on a sound disk");
       count("chunks mended");
@@ -113,8 +121,11 @@ class Server {
     trace("starts at ", store_->applied(), " of ", head_);
     expect(store_->applied() >= released_, "the store had flushed ", released_, " and has ",
            store_->applied());
+    if (is_alone_) must(lone_log_.emplace(*store_).start(data_ + "/parcels"));
+    count("starts of a single server", is_alone_);
     for (const Record& record : log_) {
       if (record.last() <= store_->applied()) continue;
+      expect(!is_alone_ || !record.was_acknowledged, "entry ", record.last(), " was lost");
       for (size_t i = 0; i < record.names.size(); i++) {
         const auto bytes = blobs_->get(record.names[i]);
         expect(bytes ? *bytes == record.blobs[i] : !record.was_acknowledged || has_rotted_,
@@ -129,6 +140,7 @@ class Server {
   void stop() {
     std::ignore = finish_sweep();
     snapshot_.reset();
+    lone_log_.reset();
     store_.reset();
     late_writes_.clear();
     blobs_.reset();
@@ -142,7 +154,7 @@ class Server {
     if (roll < 70) return begin_sweep();
     if (roll < 75) return store_->tidy();
     if (roll < 80) return cut_a_commit_short();
-    if (roll < 83) return replace_store_with_copy();
+    if (roll < 83 && !is_alone_) return replace_store_with_copy();
     if (roll < 86) return rot();
     if (roll < 92) return read_all(store_->latest(), files_);
     if (snapshot_) AHEAD_TRY(read_all(*snapshot_, files_then_));
@@ -179,7 +191,7 @@ class Server {
     entry.add({inode_key(ino), encode(row)});
   }
 
-  Status write(bool upgrades = false) {
+  Record& make_record(bool upgrades) {
     Record& record = log_.emplace_back(Record{.first = head_ + 1});
     for (uint64_t entries = 1 + below(3); entries > 0; entries--, head_++) {
       EntryWriter entry;
@@ -187,27 +199,45 @@ class Server {
       for (int files = one_of({1, 1, 4, 8, 30}); files > 0; files--) change_a_file(entry);
       record.entries.push_back(entry.finish());
     }
-    const std::string body = encode(record.entries);
+    const std::string body = is_alone_ ? std::string() : encode(record.entries);
     for (size_t at = 0; at < body.size(); at += kBlobBytes)
       record.names.push_back(
           cluster::name_for(head_, record.blobs.emplace_back(body.substr(at, kBlobBytes))));
+    return record;
+  }
+
+  Status write(bool upgrades = false) {
+    std::vector records{&make_record(upgrades)};
+    if (percent(30)) records.push_back(&make_record(false));
     // A sequencer applies what the others hold, without waiting for its own disk.
-    const bool is_late = percent(30);
-    for (size_t i = 0; i < record.names.size(); i++) {
-      const auto bytes = std::make_shared<const std::string>(record.blobs[i]);
-      const auto slot = blobs_->reserve(record.names[i], *bytes, is_late ? bytes : nullptr);
-      const auto put = [=, this, name = record.names[i]] {
-        return blobs_->put(name, *bytes, slot);
-      };
-      if (is_late) late_writes_.emplace_back(put);
-      // A follower that fails is sent the blob again.
-      if (!is_late && !put()) AHEAD_TRY(blobs_->put(record.names[i], *bytes));
+    const bool is_late = !is_alone_ && percent(30);
+    std::vector<std::function<Status()>> puts;
+    for (const Record* record : records) {
+      for (size_t i = 0; i < record->names.size(); i++) {
+        const auto bytes = std::make_shared<const std::string>(record->blobs[i]);
+        const auto slot = blobs_->reserve(record->names[i], *bytes, is_late ? bytes : nullptr);
+        (is_late ? late_writes_ : puts).emplace_back([=, this, name = record->names[i]] {
+          // A follower that fails is sent the blob again.
+          const Status put = blobs_->put(name, *bytes, slot);
+          return put || is_late ? put : blobs_->put(name, *bytes);
+        });
+      }
     }
-    record.was_acknowledged = !is_late && !disk::has_crashed();
-    return apply(record);
+    count("writers that shared a pack", puts.size() > 1);
+    std::vector<std::future<Status>> writers;
+    writers.reserve(puts.size());
+    for (const auto& put : puts) writers.push_back(std::async(std::launch::async, put));
+    for (auto& writer : writers) AHEAD_TRY(writer.get());
+    for (Record* record : records) {
+      if (is_alone_) AHEAD_TRY(apply(*record));
+      record->was_acknowledged = !is_late && !disk::has_crashed();
+      if (!is_alone_) AHEAD_TRY(apply(*record));
+    }
+    return {};
   }
 
   Status apply(const Record& record) {
+    if (is_alone_) return lone_log_->append(record.first, record.entries);
     const auto stretches = blobs_->note_committed(record.names, record.first, record.entries);
     count("stretches in the log's packs", stretches.size());
     AHEAD_TRY(store_->apply(record.first, record.entries, {}, stretches));
@@ -216,6 +246,7 @@ class Server {
   }
 
   Status cut_a_commit_short() {
+    if (is_alone_) return {};
     count("commits cut short");
     const std::string bytes = noise(kLeastPackedPieceBytes).append(kNeverCommitted);
     return blobs_->put(cluster::name_for(head_ + 1, bytes), bytes);
@@ -225,6 +256,7 @@ class Server {
     const auto durable = store_->flush();
     AHEAD_TRY(durable);
     if (!disk::has_crashed()) released_ = *durable;
+    if (is_alone_) return lone_log_->release(*durable), Status{};
     blobs_->sweep(*durable);
     for (const auto& put : std::exchange(late_writes_, {})) AHEAD_TRY(put());
     blobs_->sweep(*durable);
@@ -237,8 +269,20 @@ class Server {
     disk::set_free_bytes(
         one_of<uint64_t>({2 * kMiB, kDiskReserveBytes + 12 * kMiB, uint64_t{1} << 40}));
     count("migrations", has_chunks_to_migrate(*store_, stop_));
-    sweeping_ = std::async(std::launch::async, [this] { return sweep(*store_, stop_); });
+    sweeping_ = std::async(std::launch::async, [this]() -> Status {
+      AHEAD_TRY(sweep(*store_, stop_));
+      return migrate();
+    });
     return percent(50) ? finish_sweep() : write();
+  }
+
+  Status migrate() {
+    for (bool has_more = true; has_more;) {
+      const bool was_up = !disk::has_crashed() && has_chunks_to_migrate(*store_, stop_);
+      AHEAD_TRY(assign(has_more, migrate_to_packs(*store_, stop_)));
+      count("crashes in a migration", was_up && disk::has_crashed());
+    }
+    return {};
   }
 
   Status finish_sweep() {
@@ -252,7 +296,16 @@ class Server {
   // As a peer's copy of this store, which then comes back.
   Status replace_store_with_copy() {
     const std::string copy = data_ + "/copy", store = data_ + "/store";
-    AHEAD_TRY(store_->checkpoint(copy));
+    if (percent(50)) AHEAD_TRY(trim());
+    std::future<Status> tidying;
+    disk::before_linking_a_mark([&] {
+      tidying = std::async(std::launch::async, &Store::tidy, store_.get());
+      tidying.wait_for(std::chrono::milliseconds(5));
+    });
+    const Status copied = store_->checkpoint(copy);
+    disk::before_linking_a_mark({});
+    if (tidying.valid()) AHEAD_TRY(tidying.get());
+    AHEAD_TRY(copied);
     AHEAD_TRY(finish_sweep());
     snapshot_.reset();
     store_.reset();
@@ -295,7 +348,7 @@ class Server {
     return state.sound() ? Status{} : Error{EIO, "the store is damaged"};
   }
 
-  const bool may_rot_ = percent(30);
+  const bool is_alone_ = percent(25), may_rot_ = !is_alone_ && percent(30);
   bool has_rotted_ = false;
   std::atomic<bool> may_mend_ = false, stop_ = false;
   std::string data_ = disk::begin(below(UINT64_MAX));
@@ -309,8 +362,9 @@ class Server {
   std::optional<cluster::BlobFiles> blobs_;
   std::vector<std::function<Status()>> late_writes_;
   std::unique_ptr<Store> store_;
+  std::optional<LoneLog> lone_log_;
   std::shared_ptr<const State> snapshot_;
-  std::future<Result<Swept>> sweeping_;
+  std::future<Status> sweeping_;
 };
 
 }  // namespace
@@ -320,7 +374,7 @@ void simulate() {
   const bool has_faults = percent(50);
   for (int life = 0; life < 6; life++) {
     server.live(has_faults ? one_of({Fault::none, Fault::failed_read, Fault::corrupt_read,
-                                     Fault::full, Fault::failed_sync})
+                                     Fault::full, Fault::failed_sync, Fault::failed_sync_of_log})
                            : Fault::none);
   }
   server.check_the_end();
