@@ -111,7 +111,7 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
              format_size(swept->live_bytes));
     swept_bytes += signs.written;
     last = Clock::now();
-    is_migrating = true;
+    is_migrating = swept->has_chunks_to_migrate;
     sweeps_++;
   }
 }

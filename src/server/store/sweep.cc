@@ -125,6 +125,7 @@ class Pass {
       bytes_of(hash);
     (is_needed ? swept_.live_bytes : swept_.dead_bytes) += place ? place->size : bytes.size();
     if (is_needed) swept_.live_table_bytes += bytes.size() + (place ? kRowBytes : 0);
+    swept_.has_chunks_to_migrate |= is_needed && is_whole && bytes.size() >= kLeastPackedChunkBytes;
     if (!is_needed && erases_) dead_.push_back(hash);
     return dead_.size() < kErasedAtOnce || store_.erase_chunks(std::exchange(dead_, {}));
   }

@@ -10,6 +10,7 @@ struct Swept {
   uint64_t live_bytes = 0;
   uint64_t dead_bytes = 0;
   uint64_t live_table_bytes = 0;  // what the live chunks take in RocksDB, packs aside
+  bool has_chunks_to_migrate = false;
 };
 
 // Erases the chunks that no inode or snapshot leads to, and checks that every other is there,
