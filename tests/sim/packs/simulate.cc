@@ -155,7 +155,7 @@ class Server {
     if (roll < 75) return store_->tidy();
     if (roll < 80) return cut_a_commit_short();
     if (roll < 83 && !is_alone_) return replace_store_with_copy();
-    if (roll < 86) return rot();
+    if (roll < 88) return rot();
     if (roll < 92) return read_all(store_->latest(), files_);
     if (snapshot_) AHEAD_TRY(read_all(*snapshot_, files_then_));
     take_snapshot();
@@ -332,7 +332,35 @@ class Server {
       AHEAD_CHECK(percent(50) ? ::ftruncate(file->get(), at) == 0
                               : ::pwrite(file->get(), "", 1, at) == 1);
     }
-    if (percent(50)) AHEAD_TRY(scrub(*store_, 1e12, stop_));
+    if (percent(30)) AHEAD_TRY(scrub(*store_, 1e12, stop_));
+    return percent(50) ? repair() : Status{};
+  }
+
+  // One reader's mishap must be enough to have the whole of that pack mended.
+  Status repair() {
+    const auto damaged_pack = [this](const Hash& hash) -> std::optional<PackId> {
+      std::optional<Place> place;
+      store_->latest().scan(chunk_key(hash), {}, [&](auto, auto value) {
+        place = place_in(value);
+        return false;
+      });
+      if (!place || store_->packs().read(hash, *place)) return std::nullopt;
+      return place->pack;
+    };
+    AHEAD_TRY(finish_sweep());
+    disk::set_fault(Fault::none);
+    std::optional<PackId> met;
+    for (const auto& [ino, bytes] : files_) {
+      const std::optional<PackId> pack = damaged_pack(hash_chunk(bytes));
+      expect(!met || pack != met, "a pack was repaired only in part");
+      if (met || !pack) continue;
+      met = pack;
+      count("packs repaired");
+      AHEAD_TRY(read_all(store_->latest(), {{ino, bytes}}));
+      const std::set<PackId> damaged = store_->packs().take_damaged();
+      expect(damaged.contains(*pack), "a reader kept damage to itself");
+      AHEAD_TRY(scrub(*store_, 1e12, stop_, damaged));
+    }
     return {};
   }
 
