@@ -187,6 +187,12 @@ void Prefetcher::missed_content(Ino file, Ino folder, const Miss& miss) {
   });
   Sweep& sweep = *miss.scope->sweep;
   const uint64_t most = std::min(2 * miss.grant, fetcher_.cache().segments().capacity() / 16);
+  if (miss.area != Ino::none && miss.scope->content_pays()) {
+    const auto next = miss.scope->order.missed(fetcher_, sweep.top(), miss.area,
+                                               fetcher_.cache().segments().capacity() / 4);
+    for (const Ino evicted : next) episode_.read.erase(evicted);  // so that reading it pays again
+    sweep.add_next(next);
+  }
   if (miss.scope->content_pays()) return sweep.add_neighbours(file, miss.area, most);
   // Then only the folder's own misses speak for it.
   const uint32_t misses = std::min(episode_.trails[folder].misses, 8u);

@@ -12,6 +12,7 @@
 #include <chrono>
 
 #include "base/clock.h"
+#include "client/fetch/reading_order.h"
 #include "client/fetch/replay.h"
 #include "client/fetch/sweep.h"
 
@@ -41,6 +42,7 @@ class Prefetcher {
     std::shared_ptr<Sweep> sweep;
     uint64_t read_bytes = 0;
     size_t most_waiting = 0;
+    ReadingOrder order;
 
     bool content_pays() const;
   };

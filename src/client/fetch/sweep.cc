@@ -16,13 +16,13 @@ constexpr size_t kMaxEntered = 64;
 constexpr int64_t kLeastBudget = 128 * kKiB;
 constexpr uint64_t kNamesBudget = 256 * kKiB;  // they cost the server more for their size
 
+}  // namespace
+
 std::optional<Inode> lacking_content(const Fetcher& fetcher, Ino file) {
   const auto inode = fetcher.cache().index().last_known(file);
   const bool small = inode && inode->size <= kPrefetchedFileBytes;
   return small && fetcher.lacks(inode->content) ? inode : std::nullopt;
 }
-
-}  // namespace
 
 SmallFiles take_small_files(const Fetcher& fetcher, std::deque<Ino>& files, uint64_t bytes) {
   SmallFiles taken{.order = {.lane = Lane::bulk}};
@@ -91,6 +91,10 @@ void Sweep::add_neighbours(Ino file, Ino area, uint64_t bytes) {
   }
   neighbours_.insert(neighbours_.begin(), found.begin(), found.end());
   if (neighbours_.size() > 10 * kMaxNeighbours) neighbours_.resize(10 * kMaxNeighbours);
+}
+
+void Sweep::add_next(const std::deque<Ino>& files) {
+  neighbours_.insert(neighbours_.begin(), files.begin(), files.end());
 }
 
 void Sweep::add_namesakes(const std::string& name) {

@@ -10,6 +10,9 @@ namespace ahead::client {
 
 inline constexpr uint64_t kPrefetchedFileBytes = 256 * kKiB;  // larger files are read ahead instead
 
+// Its inode, if it is small and its content is neither cached nor on its way.
+std::optional<Inode> lacking_content(const Fetcher& fetcher, Ino file);
+
 struct SmallFiles {
   Fetcher::Order order;  // nothing is lacking if it has no `chunks`
   uint64_t bytes = 0;
@@ -37,6 +40,8 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
   // Puts first about `bytes` of content: what follows `file` in its folder, then what is below
   // `area`. Files that were visited before count too, since they may have been evicted.
   void add_neighbours(Ino file, Ino area, uint64_t bytes);
+  // Puts these files first.
+  void add_next(const std::deque<Ino>& files);
   // Puts first the file of that name in every folder that is or will be visited.
   void add_namesakes(const std::string& name);
   // Starts at once, whatever the credit, and goes no further than `budget`.
@@ -47,6 +52,7 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
   void grant_for_names(uint64_t count) { name_credit_ += count * kBytesPerInode; }
   void pump();
 
+  Ino top() const { return top_; }
   uint64_t content_bytes() const { return content_bytes_; }  // fetched or on their way
   bool may_list(const Inode& folder) const { return user_.may(R_OK | X_OK, folder); }
 
