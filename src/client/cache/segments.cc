@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 
@@ -70,8 +71,7 @@ Status Segments::make_folder() const {
   return reader_ ? let_user_search(folder_, *reader_) : Status();
 }
 
-Status Segments::start_segment() {
-  head_ = 0;
+Result<uint32_t> Segments::start_segment() {
   fit_to_disk();
   while (segments_.size() >= kMaxSegments / 2) evict_least_used();
   const auto shares_its_slot = [&](const auto& other) {
@@ -91,18 +91,62 @@ Status Segments::start_segment() {
     file = create();
   }
   AHEAD_TRY(file);
-  head_ = last_number_;
-  index_.set_segment(head_, true);
+  index_.set_segment(last_number_, true);
   const std::lock_guard lock(mutex_);
-  segments_[head_] = {std::make_shared<Fd>(std::move(*file))};
-  return {};
+  segments_[last_number_] = {std::make_shared<Fd>(std::move(*file))};
+  return last_number_;
+}
+
+// If it has been cut short, growing again would hide that.
+bool Segments::has_room(uint32_t number) {
+  return check(number) && segments_.at(number).size < segment_bytes();
+}
+
+void Segments::evict_excess() {
+  while (bytes_ > capacity_ && segments_.size() > 1) evict_least_used();
+}
+
+Segments::Loan Segments::lend(uint32_t earlier) {
+  const Result<uint32_t> number = has_room(earlier) ? earlier : start_segment();
+  if (!number) return {};
+  touch(*number);
+  Segment& segment = segments_.at(*number);
+  AHEAD_CHECK(*number != head_ && !std::exchange(segment.is_lent, true));
+  return {*number, segment.file, segment.size};
+}
+
+void Segments::Loan::append(std::span<const ChunkBytes> chunks) {
+  static constexpr char kZeros[kPage] = {};
+  const auto has_size = [&] { return lseek(file->get(), 0, SEEK_END) == static_cast<off_t>(size); };
+  if (!file || !has_size()) return;
+  std::vector<iovec> pieces;
+  for (const auto& [hash, bytes] : chunks) {
+    placed.push_back({hash, {number, static_cast<uint32_t>(bytes.size()), size}});
+    pieces.push_back({const_cast<char*>(bytes.data()), bytes.size()});
+    pieces.push_back({const_cast<char*>(kZeros), to_page_end(bytes.size())});
+    size += bytes.size() + to_page_end(bytes.size());
+  }
+  if (writev(file->get(), pieces.data(), static_cast<int>(pieces.size())) < 0 || !has_size())
+    placed.clear();
+}
+
+bool Segments::take_back(const Loan& loan) {
+  if (!check(loan.number)) return false;
+  if (loan.placed.empty()) return evict(loan.number), false;
+  Segment& segment = segments_.at(loan.number);
+  segment.is_lent = false;
+  bytes_ += loan.size - std::exchange(segment.size, loan.size);
+  touch(loan.number);
+  for (const auto& chunk : loan.placed) {
+    if (!index_.view().find_chunk(chunk.hash)) index_.put_chunk(chunk.hash, chunk.place);
+  }
+  evict_excess();
+  return true;
 }
 
 // Writes some of `chunks` with one call, and takes them off its front.
 Status Segments::append(std::span<const ChunkBytes>& chunks) {
-  // If it has been cut short, growing again would hide that.
-  if (!head_ || !check(head_) || segments_.at(head_).size >= segment_bytes())
-    AHEAD_TRY(start_segment());
+  if (!has_room(head_)) AHEAD_TRY(assign(head_, start_segment()));
   Segment& head = segments_.at(head_);
   std::vector<layout::PlacedChunk> placed;
   buffer_.clear();
@@ -150,7 +194,7 @@ Status Segments::store(std::span<const ChunkBytes> chunks) {
         if (!evict_least_used()) return appended;
       }
     }
-    while (bytes_ > capacity_ && segments_.size() > 1) evict_least_used();
+    evict_excess();
   }
   return {};
 }
@@ -178,8 +222,10 @@ bool Segments::check(uint32_t number) {
   const auto found = segments_.find(number);
   if (found == segments_.end()) return false;
   struct stat status;
-  const bool whole = stat(path_of(number).c_str(), &status) == 0 &&
-                     static_cast<uint64_t>(status.st_size) == found->second.size;
+  const bool whole =
+      stat(path_of(number).c_str(), &status) == 0 &&
+      (found->second.is_lent ? std::cmp_greater_equal(status.st_size, found->second.size)
+                             : std::cmp_equal(status.st_size, found->second.size));
   if (!whole) evict(number);
   lost_ += !whole;
   return whole;

@@ -27,6 +27,16 @@ struct ChunkBytes {
 // read() and touch() are for any thread, the rest for the index's writer.
 class Segments {
  public:
+  // A segment that another thread may extend, once.
+  struct Loan {
+    void append(std::span<const ChunkBytes> chunks);
+
+    uint32_t number = 0;
+    std::shared_ptr<Fd> file;  // null if none could be made
+    uint64_t size = 0;
+    std::vector<layout::PlacedChunk> placed;  // empty unless all were written
+  };
+
   Segments(std::string folder, uint64_t capacity, Index& index);
 
   // Takes up those of an earlier run's files that are whole, and deletes the others.
@@ -34,6 +44,10 @@ class Segments {
 
   // Writes those that are not cached yet, in order, and enters them in the index.
   Status store(std::span<const ChunkBytes> chunks);
+  // Lends the segment of an `earlier` loan again, or else a new one.
+  Loan lend(uint32_t earlier);
+  // Enters the new chunks in the index. False if they have to be stored again.
+  bool take_back(const Loan& loan);
   // Fills `buffer` from `offset` in the chunk on. False if the segment is gone or cut short.
   bool read(const ChunkPlace& place, uint64_t offset, std::span<char> buffer);
   void touch(uint32_t number);
@@ -56,12 +70,15 @@ class Segments {
     std::shared_ptr<Fd> file;
     uint64_t size = 0;
     uint64_t last_use = 0;
+    bool is_lent = false;  // so its file may be longer than `size`
   };
 
   std::string path_of(uint32_t number) const;
   uint64_t segment_bytes() const { return std::max(capacity_ / 64, 128 * kKiB); }
   void fit_to_disk();
-  Status start_segment();
+  Result<uint32_t> start_segment();
+  bool has_room(uint32_t number);
+  void evict_excess();
   Status append(std::span<const ChunkBytes>& chunks);
   void evict(uint32_t number);
   bool evict_least_used();

@@ -15,6 +15,7 @@
 #include "client/daemon/quota_rooms.h"
 #include "client/daemon/saved_changes.h"
 #include "client/daemon/warning_relay.h"
+#include "client/fetch/block_writer.h"
 #include "client/fetch/demand_fetcher.h"
 #include "client/fetch/office_route.h"
 
@@ -119,6 +120,7 @@ class Engine {
   office::OfficeLink office_;
   OfficeRoute route_;
   CacheFiller cache_filler_;
+  BlockWriter block_writer_;
   Fetcher fetcher_;
   Prefetcher prefetcher_;
   DemandFetcher demand_fetcher_;

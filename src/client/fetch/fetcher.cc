@@ -1,16 +1,29 @@
 #include "client/fetch/fetcher.h"
 
 #include "base/log.h"
+#include "client/fetch/block_writer.h"
 
 namespace ahead::client {
+
+struct Fetcher::Progress {
+  void note_stored(const Status& stored) {
+    if (stored || outcome.error) return;
+    log_warning("cannot cache what was fetched: ", stored.error().message);
+    // Its own errno would seem to be about the program's file.
+    outcome.error = ENOSPC;
+    outcome.lost_only_content = true;
+  }
+
+  std::vector<Hash> chunks;
+  std::vector<Ino> trees;
+  Done done;
+  CacheFiller::Pages pages;
+  Outcome outcome;
+  bool is_bulk = false;
+  size_t open_parts = 1;  // the answer, and each part of it that is on its way to the cache
+};
+
 void Fetcher::fetch(Order order, Done done) {
-  struct Progress {
-    std::vector<Hash> chunks;
-    std::vector<Ino> trees;
-    Done done;
-    CacheFiller::Pages pages;
-    Outcome outcome;
-  };
   const auto progress = std::make_shared<Progress>(order.chunks);
   progress->done = std::move(done);
   if (const auto* tree = std::get_if<FetchTree>(&order.question); tree && !order.is_survey)
@@ -18,12 +31,17 @@ void Fetcher::fetch(Order order, Done done) {
   chunks_.insert(progress->chunks.begin(), progress->chunks.end());
   trees_.insert(progress->trees.begin(), progress->trees.end());
 
-  const bool bulk = order.lane == Lane::bulk;
-  open_bulk_fetches_ += bulk;
+  progress->is_bulk = order.lane == Lane::bulk;
+  open_bulk_fetches_ += progress->is_bulk;
   const auto* const range = std::get_if<FetchContent>(&order.question);
   const Ino file = range ? range->ino : Ino::none;
-  route_.ask(std::move(order), [this, progress, bulk, file](Reply reply) {
+  // For less, handing the blocks to another thread and back only adds delay.
+  constexpr size_t kLeastStreamedBlocks = 32;
+  const bool is_stream = range && order.chunks.size() >= kLeastStreamedBlocks;
+  route_.ask(std::move(order), [this, progress, is_stream, file](Reply reply) {
     Outcome& outcome = progress->outcome;
+    if (is_stream && !reply.facts.chunks.empty())
+      store_later(progress, std::exchange(reply.facts.chunks, {}));
     for (const Inode& inode : reply.facts.inodes) {
       if (inode.ino == file) outcome.file = inode;
     }
@@ -33,28 +51,42 @@ void Fetcher::fetch(Order order, Done done) {
       cache_filler_.take_xattrs(inode.ino, inode.access_version, reply.xattrs);
     }
     const auto [chunks, names] = cache_filler_.take(reply.facts, progress->pages);
-    if (const Status& taken = names ? chunks : names; !taken && !outcome.error) {
-      log_warning("cannot cache what was fetched: ", taken.error().message);
-      // Its own errno would seem to be about the program's file.
-      outcome.error = ENOSPC;
-      outcome.lost_only_content = true;
-    }
+    progress->note_stored(names ? chunks : names);
     if (reply.error) outcome.error = reply.error;
     if (reply.error || !names) outcome.lost_only_content = false;
     const uint64_t content = cache_filler_.content_bytes() - before;
     outcome.content_bytes += content;
     outcome.inodes += reply.facts.inodes.size();
     outcome.bytes += content + reply.facts.inodes.size() * kBytesPerInode;
-    if (!reply.more) {
-      open_bulk_fetches_ -= bulk;
-      for (const Hash& hash : progress->chunks) chunks_.erase(chunks_.find(hash));
-      for (const Ino folder : progress->trees) trees_.erase(trees_.find(folder));
-      reply.facts = {};
-      outcome.last = std::move(reply);
-      if (progress->done) progress->done(outcome);
-    }
-    on_arrival_();
+    if (reply.more) return on_arrival_();
+    reply.facts = {};
+    outcome.last = std::move(reply);
+    end_part(*progress);
   });
+}
+
+void Fetcher::store_later(const std::shared_ptr<Progress>& progress, std::vector<Chunk> chunks) {
+  std::vector<Block> blocks;
+  for (Chunk& chunk : chunks) {
+    progress->outcome.content_bytes += chunk.bytes.size();
+    progress->outcome.bytes += chunk.bytes.size();
+    blocks.push_back({.bytes = std::move(chunk.bytes)});
+  }
+  progress->open_parts++;
+  blocks_.store(std::move(blocks), [this, progress](const Status& stored) {
+    progress->note_stored(stored);
+    end_part(*progress);
+  });
+}
+
+void Fetcher::end_part(Progress& progress) {
+  if (--progress.open_parts == 0) {
+    open_bulk_fetches_ -= progress.is_bulk;
+    for (const Hash& hash : progress.chunks) chunks_.erase(chunks_.find(hash));
+    for (const Ino folder : progress.trees) trees_.erase(trees_.find(folder));
+    if (progress.done) progress.done(progress.outcome);
+  }
+  on_arrival_();
 }
 
 bool Fetcher::lacks(const Hash& chunk) const {

@@ -11,6 +11,8 @@ namespace ahead::client {
 
 inline constexpr uint64_t kBytesPerInode = 100;  // with its name, as a budget counts it
 
+class BlockWriter;
+
 class Fetcher {
  public:
   struct Order {
@@ -42,9 +44,11 @@ class Fetcher {
   using Done = std::function<void(Outcome&)>;
 
   // `on_arrival` is called whenever the cache may hold more, or less is on its way.
-  Fetcher(Cache& cache, CacheFiller& cache_filler, Route& route, std::function<void()> on_arrival)
+  Fetcher(Cache& cache, CacheFiller& cache_filler, BlockWriter& blocks, Route& route,
+          std::function<void()> on_arrival)
       : cache_(cache),
         cache_filler_(cache_filler),
+        blocks_(blocks),
         route_(route),
         on_arrival_(std::move(on_arrival)) {}
 
@@ -63,8 +67,14 @@ class Fetcher {
   const CacheFiller& cache_filler() const { return cache_filler_; }
 
  private:
+  struct Progress;
+
+  void store_later(const std::shared_ptr<Progress>& progress, std::vector<Chunk> chunks);
+  void end_part(Progress& progress);
+
   Cache& cache_;
   CacheFiller& cache_filler_;
+  BlockWriter& blocks_;
   Route& route_;
   std::function<void()> on_arrival_;
   std::unordered_multiset<Hash> chunks_;

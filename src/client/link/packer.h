@@ -12,6 +12,8 @@ namespace ahead::client {
 class Packer {
  public:
   void send(std::shared_ptr<Connection> connection, std::function<std::string()> make);
+  // For other work on large files.
+  asio::thread_pool& threads() { return threads_; }
 
  private:
   std::shared_future<void> latest_;
