@@ -47,29 +47,54 @@ Result<typename R::Answer> await(const Loan& loan, Pending<R> pending, std::stop
   return pending.wait({});
 }
 
-Status fetch_file(const Loan& loan, const SnapshotFile& file, uint64_t from,
-                  const std::string& folder, uint64_t& bytes_left, std::stop_token stop) {
-  if (file.path.find('/') != file.path.npos) return Error{EPROTO, "a malformed snapshot"};
-  const auto out =
-      open_file(folder + "/" + file.path, O_WRONLY | O_CREAT | (from == 0 ? O_TRUNC : O_APPEND));
-  AHEAD_TRY(out);
+// What is lacking of one file.
+struct Tail {
+  SnapshotFile file;
+  uint64_t from = 0;
+};
+
+// Neither the link nor the disk rests between files: the next one's slices are asked for early, and
+// each is synced only once the next has been written.
+Status fetch_tails(const Loan& loan, const std::vector<Tail>& tails, const std::string& folder,
+                   std::stop_token stop) {
+  uint64_t bytes_left = 0;
+  for (const auto& [file, from] : tails) bytes_left += file.size - from;
+  std::deque<Tail> unasked(tails.begin(), tails.end());
   std::deque<Pending<ReadSnapshot>> slices;
-  for (uint64_t asked = from; asked < file.size || !slices.empty(); slices.pop_front()) {
-    if (stop.stop_requested()) return Error{ECANCELED, "the server is stopping"};
-    for (; asked < file.size && slices.size() < kSlicesInFlight; asked += kSliceBytes) {
-      const auto length = static_cast<uint32_t>(std::min(kSliceBytes, file.size - asked));
-      slices.push_back(loan.lender->ask(ReadSnapshot{loan.borrower, file.path, asked, length}));
+  const auto next_slice = [&] {
+    while (!unasked.empty() && slices.size() < kSlicesInFlight) {
+      auto& [file, from] = unasked.front();
+      const auto length = static_cast<uint32_t>(std::min(kSliceBytes, file.size - from));
+      if (length > 0)
+        slices.push_back(loan.lender->ask(ReadSnapshot{loan.borrower, file.path, from, length}));
+      from += length;
+      if (from == file.size) unasked.pop_front();
     }
-    const auto bytes = await(loan, std::move(slices.front()), stop);
-    AHEAD_TRY(bytes);
-    AHEAD_TRY(loan.make_room(bytes_left));
-    AHEAD_TRY(write_all(out->get(), *bytes));
-    bytes_left -= bytes->size();
-    // Dirty pages must not pile up in front of etcd's fsyncs.
-    if (::sync_file_range(out->get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0)
-      return system_error(folder);
+    auto bytes = await(loan, std::move(slices.front()), stop);
+    slices.pop_front();
+    return bytes;
+  };
+  Fd unsynced;
+  for (const auto& [file, from] : tails) {
+    if (file.path.find('/') != file.path.npos) return Error{EPROTO, "a malformed snapshot"};
+    auto out =
+        open_file(folder + "/" + file.path, O_WRONLY | O_CREAT | (from == 0 ? O_TRUNC : O_APPEND));
+    AHEAD_TRY(out);
+    for (uint64_t at = from; at < file.size; at += kSliceBytes) {
+      if (stop.stop_requested()) return Error{ECANCELED, "the server is stopping"};
+      const auto bytes = next_slice();
+      AHEAD_TRY(bytes);
+      AHEAD_TRY(loan.make_room(bytes_left));
+      AHEAD_TRY(write_all(out->get(), *bytes));
+      bytes_left -= bytes->size();
+      // Dirty pages must not pile up in front of etcd's fsyncs.
+      if (::sync_file_range(out->get(), 0, 0, SYNC_FILE_RANGE_WRITE) != 0)
+        return system_error(folder);
+    }
+    if (unsynced && ::fdatasync(unsynced.get()) != 0) return system_error(folder);
+    unsynced = std::move(*out);
   }
-  if (::fdatasync(out->get()) != 0) return system_error(folder);
+  if (unsynced && ::fdatasync(unsynced.get()) != 0) return system_error(folder);
   return {};
 }
 
@@ -85,12 +110,11 @@ Status copy_round(const Loan& loan, Snapshot& held, const std::string& folder,
   for (const SnapshotFile& file : held.files) {
     if (!kept.contains(file.path)) AHEAD_TRY(remove_tree(folder + "/" + file.path));
   }
-  uint64_t bytes_left = 0;
-  for (const SnapshotFile& file : lent->files) bytes_left += file.size - had(file);
+  std::vector<Tail> tails;
   for (const SnapshotFile& file : lent->files) {
-    if (!kept.contains(file.path) || had(file) < file.size)
-      AHEAD_TRY(fetch_file(loan, file, had(file), folder, bytes_left, stop));
+    if (!kept.contains(file.path) || had(file) < file.size) tails.push_back({file, had(file)});
   }
+  AHEAD_TRY(fetch_tails(loan, tails, folder, stop));
   held = *lent;
   return {};
 }
