@@ -228,10 +228,11 @@ extern "C" int sync_file_range(int, off_t, off_t, unsigned) { return 0; }
 
 extern "C" ssize_t write(int fd, const void* bytes, size_t size) {
   const std::lock_guard lock(mutex);
-  step(path_of(fd));
+  const std::string path = path_of(fd);
+  step(path);
   // A file that is written again from its start has all its pages dirty again.
   if (const auto file = machine.files.find(status_of(fd).st_ino);
-      is_ours(path_of(fd)) && file != machine.files.end() && ::lseek(fd, 0, SEEK_CUR) == 0)
+      is_ours(path) && file != machine.files.end() && ::lseek(fd, 0, SEEK_CUR) == 0)
     file->second.has_lost_pages = false;
   if (!strikes(Fault::full, fd)) return ::syscall(SYS_write, fd, bytes, size);
   if (size > 1 && machine.dice() % 2) return ::syscall(SYS_write, fd, bytes, size / 2);

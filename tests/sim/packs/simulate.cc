@@ -48,15 +48,18 @@ class Server {
   // Works until the machine stops, or a fault ends the program.
   void live(Fault fault) {
     may_mend_ = has_rotted_ || fault == Fault::failed_read || fault == Fault::corrupt_read;
-    disk::crash_after(below(one_of({30, 150, 600})), percent(70));
+    disk::crash_after(below(one_of({40, 200, 600, 1500})), percent(70));
     start();
     if (percent(50)) take_snapshot();
-    disk::set_fault(fault, one_of({3, 20, 100}));
+    // Only a loss of power shows what a failed sync has dropped, and only before the next flush.
+    const bool is_short = fault == Fault::failed_sync_of_log;
+    disk::set_fault(fault, is_short ? 4 : one_of({3, 20, 100}));
     Status status;
-    for (int turn = 0; turn < 25 && status && !disk::has_crashed(); turn++) status = act();
+    for (int turn = 0; turn < (is_short ? 4 : 25) && status && !disk::has_crashed(); turn++)
+      status = is_short ? write() : act();
     if (status) status = finish_sweep();
     if (!status) expect(fault != Fault::none, "with no fault: ", status.error().message);
-    if (!status || percent(70)) disk::crash();
+    if (!status || is_short || percent(70)) disk::crash();
     stop();
     disk::crash();
     disk::set_fault(Fault::none);
@@ -149,7 +152,7 @@ class Server {
   Status act() {
     const uint64_t roll = below(100);
     trace("acts by ", roll);
-    if (roll < 45) return write(percent(20));
+    if (roll < 45) return write(percent(head_ == 0 ? 50 : 20));
     if (roll < 55) return trim();
     if (roll < 70) return begin_sweep();
     if (roll < 75) return store_->tidy();
@@ -376,7 +379,7 @@ class Server {
     return state.sound() ? Status{} : Error{EIO, "the store is damaged"};
   }
 
-  const bool is_alone_ = percent(25), may_rot_ = !is_alone_ && percent(30);
+  const bool is_alone_ = percent(25), may_rot_ = !is_alone_ && percent(40);
   bool has_rotted_ = false;
   std::atomic<bool> may_mend_ = false, stop_ = false;
   std::string data_ = disk::begin(below(UINT64_MAX));
@@ -399,10 +402,11 @@ class Server {
 
 void simulate() {
   Server server;
-  const bool has_faults = percent(50);
+  const bool has_faults = percent(65);
   for (int life = 0; life < 6; life++) {
     server.live(has_faults ? one_of({Fault::none, Fault::failed_read, Fault::corrupt_read,
-                                     Fault::full, Fault::failed_sync, Fault::failed_sync_of_log})
+                                     Fault::full, Fault::failed_sync, Fault::failed_sync_of_log,
+                                     Fault::failed_sync_of_log})
                            : Fault::none);
   }
   server.check_the_end();
