@@ -131,11 +131,12 @@ void Segments::Loan::append(std::span<const ChunkBytes> chunks) {
 }
 
 bool Segments::take_back(const Loan& loan) {
-  if (!check(loan.number)) return false;
-  if (loan.placed.empty()) return evict(loan.number), false;
+  if (!segments_.contains(loan.number)) return false;
   Segment& segment = segments_.at(loan.number);
   segment.is_lent = false;
   bytes_ += loan.size - std::exchange(segment.size, loan.size);
+  if (!check(loan.number)) return false;
+  if (loan.placed.empty()) return evict(loan.number), false;
   touch(loan.number);
   for (const auto& chunk : loan.placed) {
     if (!index_.view().find_chunk(chunk.hash)) index_.put_chunk(chunk.hash, chunk.place);

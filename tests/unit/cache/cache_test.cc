@@ -6,6 +6,7 @@
 #include <fstream>
 #include <random>
 
+#include "fs/blocks.h"
 #include "fs/content/draft.h"
 
 namespace ahead::client {
@@ -48,6 +49,40 @@ class CacheTest : public testing::Test {
   std::mt19937 random;
   std::unique_ptr<Cache> cache;
 };
+
+TEST_F(CacheTest, ALentSegmentsChunksAreFoundOnceItIsBackAndCanBeMapped) {
+  const std::string first = noise(5000), second = noise(kBlockBytes);
+  const std::array<ChunkBytes, 2> chunks{
+      {{hash_chunk(first), first}, {hash_chunk(second), second}}};
+  Segments::Loan loan = cache->segments().lend(0);
+  loan.append(chunks);
+  EXPECT_EQ(read(store("meanwhile")), "meanwhile");
+  EXPECT_TRUE(cache->segments().check(loan.number));
+  EXPECT_EQ(read(chunks[0].hash), "not cached");
+  ASSERT_TRUE(cache->segments().take_back(loan));
+  ASSERT_TRUE(cache->save(false));
+  restart();
+  EXPECT_EQ(read(chunks[0].hash), first);
+  EXPECT_EQ(read(chunks[1].hash), second);
+  EXPECT_EQ(cache->view().find_chunk(chunks[1].hash)->offset % kPage, 0u);
+}
+
+TEST_F(CacheTest, ASegmentThatIsCutShortWhileLentIsDropped) {
+  for (const bool is_cut_first : {false, true}) {
+    const std::string old = noise(kBlockBytes), fresh = noise(kBlockBytes);
+    Segments::Loan loan = cache->segments().lend(0);
+    loan.append(std::array{ChunkBytes{hash_chunk(old), old}});
+    ASSERT_TRUE(cache->segments().take_back(loan));
+    loan = cache->segments().lend(loan.number);
+    const stdfs::path file = folder / std::to_string(loan.number);
+    if (is_cut_first) stdfs::resize_file(file, 0);
+    loan.append(std::array{ChunkBytes{hash_chunk(fresh), fresh}});
+    if (!is_cut_first) stdfs::resize_file(file, kBlockBytes + 1);
+    EXPECT_FALSE(cache->segments().take_back(loan));
+    EXPECT_FALSE(cache->view().find_chunk(hash_chunk(old)));
+    EXPECT_FALSE(cache->view().find_chunk(hash_chunk(fresh)));
+  }
+}
 
 TEST_F(CacheTest, OutlastsARestartOfTheSameOwnerOnly) {
   const Hash hash = store("kept");
