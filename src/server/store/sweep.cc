@@ -6,11 +6,12 @@
 #include "server/store/collection.h"
 #include "server/store/history.h"
 #include "server/store/marks.h"
+#include "wire/net/parallel.h"
 
 namespace ahead::server {
 namespace {
 
-constexpr size_t kErasedAtOnce = 1024;
+constexpr size_t kErasedAtOnce = 1024, kReadAtOnce = 256;
 constexpr size_t kRowBytes = 64;  // about what a key takes in a table
 
 // Goes once through a frozen state and all the content that it leads to.
@@ -27,6 +28,7 @@ class Pass {
       bases_.rewind();
       if (check()) state_.scan(prefix_of(table), {}, std::bind_front(&Pass::visit_content, this));
     }
+    if (!unread_.empty()) read_packed();
     const bool lacks_some = found_.count() != live_.count();
     AHEAD_TRY(check());
     if (erases_) AHEAD_TRY(store_.erase_chunks(dead_));
@@ -37,6 +39,12 @@ class Pass {
   }
 
  private:
+  struct Packed {
+    Hash hash;
+    Place place;
+    bool is_sound = false;
+  };
+
   // After a failure the marks may be incomplete.
   Status check() const {
     if (!state_.sound()) return Error{EIO, "the store is damaged"};
@@ -109,9 +117,20 @@ class Pass {
     });
   }
 
-  bool is_in_doubt(const Hash& hash, const Place& place) const {
-    if (!erases_) return !store_.packs().read(hash, place);
-    return suspects_.contains(hash) || !store_.packs().covers(place);
+  void check_packed(const Hash& hash, const Place& place) {
+    if (erases_ && (suspects_.contains(hash) || !store_.packs().covers(place))) bytes_of(hash);
+    if (!erases_) unread_.push_back({hash, place});
+    if (unread_.size() == kReadAtOnce) read_packed();
+  }
+
+  // In the order of hashes they lie all over the disk, which is quicker with several reads at once.
+  void read_packed() {
+    in_parallel(unread_.size(), [this](size_t i) {
+      unread_[i].is_sound = bool(store_.packs().read(unread_[i].hash, unread_[i].place));
+    });
+    for (const Packed& chunk : std::exchange(unread_, {})) {
+      if (!chunk.is_sound && check()) bytes_of(chunk.hash);
+    }
   }
 
   bool visit_content(std::string_view key, std::string_view bytes) {
@@ -121,8 +140,8 @@ class Pass {
     if (is_live) found_.add(hash);
     const bool is_whole = table_of(key) == Table::chunks;
     const std::optional<Place> place = is_whole ? place_in(bytes) : std::nullopt;
-    if (is_live && is_whole && (place ? is_in_doubt(hash, *place) : hash_chunk(bytes) != hash))
-      bytes_of(hash);
+    if (is_live && place) check_packed(hash, *place);
+    if (is_live && is_whole && !place && hash_chunk(bytes) != hash) bytes_of(hash);
     (is_needed ? swept_.live_bytes : swept_.dead_bytes) += place ? place->size : bytes.size();
     if (is_needed) swept_.live_table_bytes += bytes.size() + (place ? kRowBytes : 0);
     swept_.has_chunks_to_migrate |= is_needed && is_whole && bytes.size() >= kLeastPackedChunkBytes;
@@ -139,6 +158,7 @@ class Pass {
   Marks live_{store_.folder()}, bases_{store_.folder()};
   Marks found_{store_.folder()};  // those of `live_` that the store has
   std::vector<Hash> dead_;
+  std::vector<Packed> unread_;
   Swept swept_;
 };
 
