@@ -185,3 +185,27 @@ def test_packs_begin_only_once_the_last_server_has_been_upgraded(tmp_path, monke
         reader = fresh_client(lab)
         assert all((reader.mount / name).read_bytes() == content for name, content in contents.items())
     shutil.rmtree(programs)
+
+
+@pytest.mark.skipif(not EARLIER, reason="AHEAD_EARLIER_BIN must name a folder with an earlier release's programs")
+def test_a_server_with_no_peer_to_mend_it_is_killed_all_through_its_migration(tmp_path, monkeypatch):
+    programs = shutil.copytree(BIN, tmp_path / "bin")
+    shutil.copy(f"{EARLIER}/ahead-server", programs)
+    monkeypatch.setattr(harness.lab, "BIN", programs)
+    with Lab(servers=1, settings=["sweep_every = '20ms'"]) as lab:  # a sweep removes what a kill leaves over
+        content = save(lab.client("ann"), "big", 64)
+        lab.server(1, "kill")
+        (programs / "ahead-server").unlink(), shutil.copy(BIN / "ahead-server", programs)
+
+        def is_migrated():
+            return size_of(data(lab, 1).glob("store/*.blob")) < MIB and size_of(packs(lab, 1)) >= len(content)
+        for mib in 1, 20, 50, 64, 64:
+            old = packs(lab, 1)
+            lab.server(1, "start")
+            eventually(lambda: size_of(packs(lab, 1) - old) >= mib * MIB or is_migrated())
+            lab.server(1, "kill")
+        lab.server(1, "start")
+        eventually(is_migrated)
+        assert (fresh_client(lab).mount / "big").read_bytes() == content
+        ahead(f"fsck {lab.folder}")
+    shutil.rmtree(programs)

@@ -90,7 +90,7 @@ Status empty_packs(Store& store, const std::set<PackId>& ids, const std::atomic<
   Copier copier(store, stop);
   std::set<PackId> emptied = ids;
   // In the order of their places, so that a file's blocks stay together.
-  std::map<std::pair<PackId, uint64_t>, Hash> found;
+  std::multimap<std::pair<PackId, uint64_t>, Hash> found;
   const auto copy_found = [&] {
     for (const auto& [place, hash] : std::exchange(found, {})) {
       if (!copier.status() || !copier.copy(hash)) emptied.erase(place.first);
@@ -99,7 +99,7 @@ Status empty_packs(Store& store, const std::set<PackId>& ids, const std::atomic<
   store.condemn(ids)->scan(prefix_of(Table::chunks), {}, [&](auto key, auto value) {
     constexpr size_t kMostSorted = 1 << 18;
     if (const auto place = place_in(value); place && ids.contains(place->pack))
-      AHEAD_CHECK(found.emplace(std::pair(place->pack, place->offset), hash_of(key)).second);
+      found.emplace(std::pair(place->pack, place->offset), hash_of(key));
     if (found.size() == kMostSorted) copy_found();
     return bool(copier.status());
   });
