@@ -87,7 +87,7 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
     }
     if (Clock::now() >= repair_due) repair_due = repair(store, stopping_);
     if (is_migrating) {
-      const Result<bool> has_more = migrate_to_packs(store, stopping_);
+      const Result<bool> has_more = migrate_to_packs(store, 1min, stopping_);
       if (!has_more && !stopping_) log_warning("cannot migrate: ", has_more.error().message);
       is_migrating = has_more && *has_more;
     }
@@ -111,7 +111,7 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
              format_size(swept->live_bytes));
     swept_bytes += signs.written;
     last = Clock::now();
-    is_migrating = swept->has_chunks_to_migrate;
+    is_migrating |= migrates || swept->has_chunks_to_migrate;
     sweeps_++;
   }
 }

@@ -111,9 +111,9 @@ Status empty_packs(Store& store, const std::set<PackId>& ids, const std::atomic<
   return {};
 }
 
-// Tells which blob file holds each whole chunk that is in one, and reads none of them. RocksDB
-// hides this listing's errors, so it may miss some: they then stay where they are until the next
-// time.
+// Tells which blob file holds each whole chunk that is in one, and reads none of them. The hash is
+// empty for a copy that has been replaced or erased. RocksDB hides this listing's errors, so it may
+// miss some: they then stay where they are until the next time.
 void list_blobs(const Database& database, const std::atomic<bool>& stop,
                 const std::function<bool(const Hash&, uint64_t file)>& visit) {
   constexpr int kBlobIndex = 0x11;  // as RocksDB's tables have it: a kind, the file, and more
@@ -126,10 +126,11 @@ void list_blobs(const Database& database, const std::atomic<bool>& stop,
     if (!listed.ok() || rows.empty()) return;
     for (const rocksdb::KeyVersion& row : rows) {
       // A key's newest version comes first.
-      if (std::exchange(last, row.user_key) == row.user_key || row.type != kBlobIndex) continue;
+      const bool is_current = std::exchange(last, row.user_key) != row.user_key;
+      if (row.type != kBlobIndex) continue;
       uint64_t kind = 0, file = 0;
       Decoder{row.value}(kind, file);
-      if (!visit(hash_of(row.user_key), file)) return;
+      if (!visit(is_current ? hash_of(row.user_key) : Hash{}, file)) return;
     }
   }
 }
@@ -217,7 +218,7 @@ bool has_chunks_to_migrate(const Store& store, const std::atomic<bool>& stop) {
   return has_any;
 }
 
-Result<bool> migrate_to_packs(Store& store, std::atomic<bool>& stop) {
+Result<bool> migrate_to_packs(Store& store, Clock::duration patience, std::atomic<bool>& stop) {
   const std::map<uint64_t, uint64_t> sizes = blob_files(store.database());
   if (!store.uses_packs() || sizes.empty()) return false;
   const std::unique_lock turn(migrating, std::try_to_lock);
@@ -243,14 +244,15 @@ Result<bool> migrate_to_packs(Store& store, std::atomic<bool>& stop) {
     Copier copier(store, stop);
     bool has_all = true;
     list_blobs(store.database(), stop, [&](const Hash& hash, uint64_t file) {
-      if (file <= last) has_all &= copier.copy(hash);
+      if (file <= last && !hash.empty()) has_all &= copier.copy(hash);
       return bool(copier.status());
     });
     AHEAD_TRY(copier.finish());
     if (!has_all) return false;
-    AHEAD_TRY(drop_blob_files(store, last, stop));
     log_info("moved ", format_size(copier.copied_bytes()), " of content into packs");
-    return !due.empty();
+    // RocksDB would keep the old copies for any view that is older than the new rows.
+    if (store.outlast_views(patience, stop)) AHEAD_TRY(drop_blob_files(store, last, stop));
+    return true;
   }
   return false;
 }

@@ -29,6 +29,7 @@ bool has_chunks_to_migrate(const Store& store, const std::atomic<bool>& stop);
 // Moves as many of them into packs as the disk has ample room for. True if it is worth calling
 // again before the next sweep. Sweep first: RocksDB cannot get past a damaged blob, even a dead
 // chunk's.
-Result<bool> migrate_to_packs(Store& store, std::atomic<bool>& stop);
+// `patience` is for readers who still see the old copies.
+Result<bool> migrate_to_packs(Store& store, Clock::duration patience, std::atomic<bool>& stop);
 
 }  // namespace ahead::server

@@ -3,6 +3,8 @@
 #include <rocksdb/utilities/checkpoint.h>
 #include <sys/statvfs.h>
 
+#include <thread>
+
 #include "base/durable.h"
 #include "base/log.h"
 #include "fs/content/chunk.h"
@@ -367,11 +369,23 @@ Status Store::retire(const std::set<PackId>& ids) {
   return tidy();
 }
 
+uint64_t Store::oldest_view() const {
+  // It is 0 if there is none, and a snapshot of a database that was empty needs no pack either.
+  return database_->property(database_->rows(), Property::kOldestSnapshotSequence) ?: UINT64_MAX;
+}
+
+bool Store::outlast_views(Clock::duration patience, const std::atomic<bool>& stop) {
+  const uint64_t sequence = database_->db().GetLatestSequenceNumber();
+  drop_snapshot();
+  for (const Clock::time_point end = Clock::now() + patience; oldest_view() < sequence;) {
+    if (stop || Clock::now() >= end) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  return true;
+}
+
 Status Store::tidy() {
-  return packs().tidy([this] {
-    // It is 0 if there is none, and a snapshot of a database that was empty needs no pack either.
-    return database_->property(database_->rows(), Property::kOldestSnapshotSequence) ?: UINT64_MAX;
-  });
+  return packs().tidy([this] { return oldest_view(); });
 }
 
 }  // namespace ahead::server

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <span>
 
+#include "base/clock.h"
 #include "server/store/chunk_writer.h"
 #include "server/store/entry.h"
 #include "server/store/state.h"
@@ -97,6 +98,8 @@ class Store {
   std::unique_ptr<State> condemn(const std::set<PackId>& ids);
   // For condemned packs to which no row refers any more.
   Status retire(const std::set<PackId>& ids);
+  // Waits until no snapshot lacks what has been written so far. False if it has given up.
+  bool outlast_views(Clock::duration patience, const std::atomic<bool>& stop);
   // Call it now and then: see Packs::tidy().
   Status tidy();
 
@@ -106,6 +109,7 @@ class Store {
   static Result<std::unique_ptr<Store>> load(Result<std::unique_ptr<Database>> database);
   void drop_snapshot();
   Status limit_memory();
+  uint64_t oldest_view() const;
 
   std::unique_ptr<Database> database_;
   std::unique_ptr<State> latest_;

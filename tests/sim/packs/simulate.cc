@@ -124,6 +124,8 @@ class Server {
     trace("starts at ", store_->applied(), " of ", head_);
     expect(store_->applied() >= released_, "the store had flushed ", released_, " and has ",
            store_->applied());
+    if (!is_alone_)
+      blobs_->sweep(store_->applied());  // the log may be trimmed before it is replayed
     if (is_alone_) must(lone_log_.emplace(*store_).start(data_ + "/parcels"));
     count("starts of a single server", is_alone_);
     for (const Record& record : log_) {
@@ -280,9 +282,10 @@ class Server {
   }
 
   Status migrate() {
-    for (bool has_more = true; has_more;) {
+    bool has_more = true;  // as it stays for as long as an old view is open
+    for (int round = 0; has_more && round < 5; round++) {
       const bool was_up = !disk::has_crashed() && has_chunks_to_migrate(*store_, stop_);
-      AHEAD_TRY(assign(has_more, migrate_to_packs(*store_, stop_)));
+      AHEAD_TRY(assign(has_more, migrate_to_packs(*store_, {}, stop_)));
       count("crashes in a migration", was_up && disk::has_crashed());
     }
     return {};
