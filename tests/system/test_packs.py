@@ -31,6 +31,11 @@ def size_of(paths):
     return total
 
 
+def has_packed(lab, number, size):
+    """The rest of a block that two batches share is a patch, which is in no pack."""
+    return size_of(packs(lab, number)) >= 0.9 * size
+
+
 def save(client, name, mib):
     content = random.Random(name).randbytes(mib * MIB)
     (client.mount / name).write_bytes(content)
@@ -61,7 +66,7 @@ def check_is_written_once(lab, servers):
     await_packs(lab, ann, servers)
     before = [bytes_written(lab, number) for number in servers]
     content = save(ann, "big", 80)
-    eventually(lambda: all(size_of(packs(lab, number)) >= len(content) for number in servers))
+    eventually(lambda: all(has_packed(lab, number, len(content)) for number in servers))
     assert max(bytes_written(lab, number) - old for number, old in zip(servers, before)) < 1.3 * len(content)
     # A pack that is still marked at a crash is copied afterwards.
     eventually(lambda: all(len(list(data(lab, number).glob("store/*.unsettled"))) <= 1 for number in servers))
@@ -82,7 +87,7 @@ def test_so_does_a_single_server(lab):
 @pytest.mark.parametrize("harm", [os.unlink, lambda path: os.truncate(path, size_of([path]) // 2)], ids=["lost", "torn"])
 def test_packs_that_are_lost_or_torn_are_mended_before_anybody_reads_them(lab, harm):
     content = save(lab.client("ann"), "big", 4)
-    eventually(lambda: size_of(packs(lab, 1)) >= len(content) and not list(data(lab, 1).glob("cluster/parcels/*")))
+    eventually(lambda: has_packed(lab, 1, len(content)) and not list(data(lab, 1).glob("cluster/parcels/*")))
     lab.server(1, "stop")
     for path in packs(lab, 1):
         harm(path)
@@ -114,12 +119,13 @@ def test_one_read_in_a_lost_pack_has_it_repaired_without_a_sweep(lab):
 def test_collection_removes_dead_packs_and_leaves_full_ones_alone(lab):
     ann = lab.client("ann")
     content = save(ann, "kept", 8)
-    eventually(lambda: size_of(packs(lab, 1)) >= len(content) and not list(data(lab, 1).glob("cluster/parcels/*")))
+    eventually(lambda: has_packed(lab, 1, len(content)) and not list(data(lab, 1).glob("cluster/parcels/*")))
     lab.server(1, "stop"), lab.server(1, "start")  # which begins new packs
     await_spare(lab.folder, 1)
+    eventually(lambda: not list(data(lab, 1).glob("store/*.unsettled")))
     full = max(packs(lab, 1), key=lambda path: size_of([path]))
     save(ann, "dead", 16)
-    eventually(lambda: size_of(packs(lab, 1)) >= 24 * MIB)
+    eventually(lambda: has_packed(lab, 1, 24 * MIB))
     ann.plain(": >dead")
     eventually(lambda: size_of(packs(lab, 1)) < 9 * MIB)
     assert full.exists()
@@ -198,7 +204,7 @@ def test_a_server_with_no_peer_to_mend_it_is_killed_all_through_its_migration(tm
         (programs / "ahead-server").unlink(), shutil.copy(BIN / "ahead-server", programs)
 
         def is_migrated():
-            return size_of(data(lab, 1).glob("store/*.blob")) < MIB and size_of(packs(lab, 1)) >= len(content)
+            return size_of(data(lab, 1).glob("store/*.blob")) < MIB and has_packed(lab, 1, len(content))
         for mib in 1, 20, 50, 64, 64:
             old = packs(lab, 1)
             lab.server(1, "start")
