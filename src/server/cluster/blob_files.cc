@@ -58,6 +58,8 @@ std::shared_ptr<const BlobFiles::Slot> BlobFiles::reserve(const BlobName& name,
   const std::lock_guard lock(mutex_);
   if (!uses_packs_ || bytes.size() < kLeastPackedPieceBytes) return nullptr;
   if (auto known = find(name)) return known;
+  // One that comes after its trimming would never commit, and the store would copy its whole pack.
+  if (name.last <= trimmed_) return nullptr;
   std::optional<uint64_t> offset;
   while (!open_ || !(offset = open_->append(bytes, owner, false)))
     open_ = std::make_shared<Pack>(folder_);
@@ -171,6 +173,7 @@ void BlobFiles::sweep(Position trimmed) {
   std::set<std::shared_ptr<Pack>> left;
   {
     const std::lock_guard lock(mutex_);
+    trimmed_ = trimmed;
     std::erase_if(packed_, [&](const auto& entry) {
       const std::shared_ptr<const Slot>& slot = entry.second.slot;
       if (entry.first.first > trimmed || slot.use_count() > 1) {

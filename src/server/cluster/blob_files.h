@@ -65,6 +65,7 @@ class BlobFiles {
 
   mutable std::mutex mutex_;  // never held over a system call
   bool uses_packs_ = false;
+  Position trimmed_ = 0;
   std::shared_ptr<Pack> open_;
   std::multimap<Key, Packed> packed_;  // by this process
 
