@@ -84,9 +84,8 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                        }}),
       office_(io, config.office_cache),
       route_(router_, office_, cache),
-      block_writer_(io, packer_.threads(), cache.segments(),
-                    [this] { demand_fetcher_.look_again(); }),
-      cache_filler_(cache, block_writer_),
+      cache_filler_(cache),
+      block_writer_(io, packer_.threads(), cache.segments()),
       fetcher_(cache, cache_filler_, block_writer_, route_,
                [this] {
                  save_later();

@@ -119,8 +119,8 @@ class Engine {
   Link& link_ = router_.link(VolumeId::root);
   office::OfficeLink office_;
   OfficeRoute route_;
-  BlockWriter block_writer_;
   CacheFiller cache_filler_;
+  BlockWriter block_writer_;
   Fetcher fetcher_;
   Prefetcher prefetcher_;
   DemandFetcher demand_fetcher_;

@@ -5,10 +5,8 @@
 #include <asio/io_context.hpp>
 #include <asio/thread_pool.hpp>
 #include <deque>
-#include <unordered_map>
 
 #include "client/cache/segments.h"
-#include "fs/blocks.h"
 #include "fs/content/chunk.h"
 
 namespace ahead::client {
@@ -22,22 +20,16 @@ class BlockWriter {
  public:
   using Done = std::function<void(Status)>;
 
-  // `on_stored` is called whenever some blocks have reached the cache.
-  BlockWriter(asio::io_context& io, asio::thread_pool& threads, Segments& segments,
-              std::function<void()> on_stored)
-      : io_(io), threads_(threads), segments_(segments), on_stored_(std::move(on_stored)) {}
+  BlockWriter(asio::io_context& io, asio::thread_pool& threads, Segments& segments)
+      : io_(io), threads_(threads), segments_(segments) {}
 
   // `done` is called later, once they are in the cache. Calls may finish out of order.
   void store(std::vector<Block> blocks, Done done);
-  // A block that came with its hash, and is yet to reach the cache. Empty if there is none.
-  std::string_view find(const Hash& hash) const;
-  // Whether so many of those wait that the caller had better store the next ones itself.
-  bool is_behind() const { return pending_.size() > kBulkWindowBytes / kBlockBytes; }
 
  private:
   // The work of several calls, for one thread.
   struct Task {
-    std::deque<Block> blocks;
+    std::vector<Block> blocks;
     std::vector<Done> callers;
     std::vector<ChunkBytes> hashed;
     Segments::Loan loan;
@@ -49,8 +41,6 @@ class BlockWriter {
   asio::io_context& io_;
   asio::thread_pool& threads_;
   Segments& segments_;
-  const std::function<void()> on_stored_;
-  std::unordered_map<Hash, std::string_view> pending_;
   std::deque<Task> waiting_;
   // Writers of one file take turns in the kernel, so each task that runs has a segment to itself.
   std::vector<uint32_t> idle_segments_{0, 0};

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <map>
 
-#include "client/fetch/block_writer.h"
 #include "fs/cached_xattrs.h"
 #include "fs/content/draft.h"
 #include "wire/protocol/steps.h"
@@ -12,8 +11,6 @@ namespace ahead::client {
 namespace {
 
 constexpr size_t kMaxRecentNames = 20'000, kMaxFollowed = 256;
-// A smaller file is often read back at once, and its reader should not have to ask the daemon.
-constexpr uint64_t kLeastStreamedBytes = 32 * kMiB;
 
 std::vector<NameFact> facts_of(const Names& names) {
   std::vector<NameFact> facts;
@@ -164,25 +161,14 @@ void CacheFiller::keep_written(const Batch& batch, BlockHashes& hashes) {
   }
   std::deque<std::string> bytes;
   std::vector<ChunkBytes> chunks;
-  std::vector<Block> streamed;
-  const ChunkSource source = [&](const Hash& hash) {
-    const std::string_view pending = blocks_.find(hash);
-    return pending.empty() ? cache_.read_chunk(hash) : std::string(pending);
-  };
   for (const auto& [ino, draft] : drafts) {
-    const bool streams = index_.last_known(ino).value_or(Inode{}).size >= kLeastStreamedBytes &&
-                         !blocks_.is_behind();
-    const ChunkSink sink = [&](const Hash& hash, Chunk chunk, const Hash&) {
-      if (!streams || chunk.bytes.size() < kBlockBytes || chunk.kind != ChunkKind::leaf ||
-          cache_.view().find_chunk(hash)) {
-        chunks.push_back({hash, bytes.emplace_back(std::move(chunk.bytes))});
-      } else if (blocks_.find(hash).empty()) {
-        streamed.push_back({hash, std::move(chunk.bytes)});
-      }
-    };
-    std::ignore = draft.finish(source, sink, &hashes);
+    std::ignore =
+        draft.finish([&](const Hash& hash) { return cache_.read_chunk(hash); },
+                     [&](const Hash& hash, Chunk chunk, const Hash&) {
+                       chunks.push_back({hash, bytes.emplace_back(std::move(chunk.bytes))});
+                     },
+                     &hashes);
   }
-  if (!streamed.empty()) blocks_.store(std::move(streamed), [](const Status&) {});
   std::ignore = cache_.segments().store(chunks);
 }
 

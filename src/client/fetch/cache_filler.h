@@ -17,8 +17,6 @@ namespace ahead::client {
 void for_each_wrong_guess(const Batch& batch, const Verdict& verdict,
                           const std::function<void(const Guess&)>& visit);
 
-class BlockWriter;
-
 class CacheFiller {
  public:
   // Listings of which only some pages have come, within one answer.
@@ -28,8 +26,7 @@ class CacheFiller {
     Status chunks, names;
   };
 
-  CacheFiller(Cache& cache, BlockWriter& blocks)
-      : cache_(cache), blocks_(blocks), index_(cache.index()) {}
+  explicit CacheFiller(Cache& cache) : cache_(cache), index_(cache.index()) {}
 
   // An error means that the cache had no room for some of it.
   Taken take(Facts& facts, Pages& pages);
@@ -61,7 +58,6 @@ class CacheFiller {
 
   Cache& cache_;
   std::map<Ino, Clock::time_point> followed_;
-  BlockWriter& blocks_;
   Index& index_;
   // The latest changes to folders without an exact listing, for listings that they overtook.
   std::deque<Names> recent_changes_;

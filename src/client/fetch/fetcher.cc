@@ -58,12 +58,10 @@ void Fetcher::fetch(Order order, Done done) {
     outcome.content_bytes += content;
     outcome.inodes += reply.facts.inodes.size();
     outcome.bytes += content + reply.facts.inodes.size() * kBytesPerInode;
-    if (!reply.more) {
-      reply.facts = {};
-      outcome.last = std::move(reply);
-      end_part(*progress);
-    }
-    on_arrival_();
+    if (reply.more) return on_arrival_();
+    reply.facts = {};
+    outcome.last = std::move(reply);
+    end_part(*progress);
   });
 }
 
@@ -82,15 +80,13 @@ void Fetcher::store_later(const std::shared_ptr<Progress>& progress, std::vector
 }
 
 void Fetcher::end_part(Progress& progress) {
-  if (--progress.open_parts > 0) return;
-  open_bulk_fetches_ -= progress.is_bulk;
-  for (const Hash& hash : progress.chunks) chunks_.erase(chunks_.find(hash));
-  for (const Ino folder : progress.trees) trees_.erase(trees_.find(folder));
-  if (progress.done) progress.done(progress.outcome);
-}
-
-bool Fetcher::is_coming(const Hash& chunk) const {
-  return chunks_.contains(chunk) || !blocks_.find(chunk).empty();
+  if (--progress.open_parts == 0) {
+    open_bulk_fetches_ -= progress.is_bulk;
+    for (const Hash& hash : progress.chunks) chunks_.erase(chunks_.find(hash));
+    for (const Ino folder : progress.trees) trees_.erase(trees_.find(folder));
+    if (progress.done) progress.done(progress.outcome);
+  }
+  on_arrival_();
 }
 
 bool Fetcher::lacks(const Hash& chunk) const {

@@ -11,6 +11,8 @@ namespace ahead::client {
 
 inline constexpr uint64_t kBytesPerInode = 100;  // with its name, as a budget counts it
 
+class BlockWriter;
+
 class Fetcher {
  public:
   struct Order {
@@ -53,7 +55,7 @@ class Fetcher {
   // `done` is never called before this returns.
   void fetch(Order order, Done done = {});
 
-  bool is_coming(const Hash& chunk) const;
+  bool is_coming(const Hash& chunk) const { return chunks_.contains(chunk); }
   // Neither cached nor on its way.
   bool lacks(const Hash& chunk) const;
   // Whether a tree that holds the folder is on its way. Its budget may not reach that far.
