@@ -301,7 +301,8 @@ class Server {
 
   // As a peer's copy of this store, which then comes back.
   Status replace_store_with_copy() {
-    const std::string copy = data_ + "/copy", store = data_ + "/store";
+    const std::string copy = data_ + "/copy", returned = data_ + "/returned",
+                      store = data_ + "/store";
     if (percent(50)) AHEAD_TRY(trim());
     std::future<Status> tidying;
     disk::before_linking_a_mark([&] {
@@ -313,17 +314,22 @@ class Server {
     if (tidying.valid()) AHEAD_TRY(tidying.get());
     AHEAD_TRY(copied);
     AHEAD_TRY(finish_sweep());
-    snapshot_.reset();
-    store_.reset();
     disk::set_fault(Fault::none);
     disk::crash_after(UINT64_MAX, true);
-    stdfs::remove_all(store);
-    stdfs::copy(copy, store);
+    stdfs::copy(copy, returned);
     stdfs::remove_all(copy);
+    // The log's pack is then longer than the copy of it.
+    const size_t copied_records = log_.size();
+    if (percent(60)) AHEAD_TRY(write());
+    snapshot_.reset();
+    store_.reset();
+    stdfs::remove_all(store);
+    stdfs::rename(returned, store);
     disk::sync_all();
     disk::crash_after(below(300), true);
     open_store();
     count("stores copied");
+    for (size_t i = copied_records; i < log_.size(); i++) AHEAD_TRY(apply(log_[i]));
     return read_all(store_->latest(), files_);
   }
 
