@@ -24,4 +24,4 @@ Fetching one block for *every* first miss would be simpler. But 256 KiB costs 2 
 | That, and each miss writes off some of what was fetched and is unread | 21, 17, 15, 16 | 260 |
 
 From reading the code, the cause is the order. A sweep goes by path (1, 10, 100, 101), and the reader by number. `Prefetcher::has_room()` then finds a third of the cache full of unread content, and stops
-the sweep, so each folder costs a round trip. Writing that off restarts the sweep, which goes on guessing wrong. Neither change is kept. The next thing to try is a sweep that learns the reader's order, by name, number or inode.
+the sweep, so each folder costs a round trip. Writing that off restarts the sweep, which goes on guessing wrong. Neither change is kept. The next thing to try is a sweep that learns the reader's order, by name, number or inode. [That worked](packs-read-again.md#a-cache-that-is-a-third-of-the-working-set).

@@ -1,6 +1,6 @@
 # Packs
 
-**State: built, and not yet fit to release.** Content is written once, but the targets for speed and processor time are missed, and nobody but its author has tried to lose a byte. The end of this entry lists what is left.
+Content is written once, but the targets for speed and processor time are missed. [A second reading](packs-read-again.md) has the bugs that were found later, newer figures, and what is left.
 [The manual](../docs/internals/packs.md) says how it works.
 
 ## The roofline
@@ -66,7 +66,7 @@ A window of 3 MiB for each client, in place of 8, left the bystander's 33 ms as 
 | ... or while a view needs it | none at first; 22 of 60 once views were read after each sweep |
 | Uncommitted bytes are never collected | none at first; 36 of 60 once a commit was cut short at the end |
 | The store's folder is not synced | 0 of 24: RocksDB syncs that folder too |
-| A failed `fdatasync` is tried again | **0 of 60, which is a gap** |
+| A failed `fdatasync` is tried again | 0 of 60, a gap that the second reading closed |
 
 The recorder has a new trial, *bulk*. Its first run, with twenty lanes of it on four busy cores, broke P58: a server was still copying one volume after 150 s. Nothing was lost. The log does not say why. Each round of copying fetched again
 every pack that had grown, and the rounds may never have become short. Now a round fetches only the new end, and is logged. The same run then held, as did one with two lanes, losses of power, failed syncs, corrupt reads, wipes and 28 moves. **The cause is not proved.**
@@ -74,22 +74,3 @@ every pack that had grown, and the rounds may never have become short. Now a rou
 With the first of those bugs planted, the trial and losses of power did lose chunks on every server, by their logs. But the recorder had given no verdict when we stopped it after seven minutes.
 
 Tests that damaged `.blob` files now damage packs. `test_packs.py` has upgraded a cluster from the programs of a00d642e and of ca719e0c, one server at a time.
-
-## Left to do
-
-Before it is released:
-
-1. Somebody else tries to lose a saved byte. Press on a failed sync of a shared pack, the log's sweep against the store's link, and a store that returns to the server whose log wrote its packs.
-2. The whole suite, with the sanitizers and clang-tidy. The tests that build a next release have not been run.
-3. Explain the slow copy above, close the simulator's gap, and give the simulator a single server's log.
-4. A store of 100 GB, and its migration. Each round of that compacts the whole table of chunks.
-5. The load of 200,000 operations a second.
-
-For the targets:
-
-1. Take hashing and TLS off the client's engine thread. That limits both a write and a read.
-2. Write packs directly, and hand a follower's blob to its store in memory. It is now read back and hashed again.
-3. Send the later pieces of a long write outside the order, for the bystander.
-4. Bring the second connection back, on threads that all volumes share.
-5. Fill a new server from several peers, by hash. A lost pack is also mended one chunk at a time.
-6. A sweep still reads every inode and place, and a collection every place. Only content is spared.
