@@ -184,3 +184,19 @@ def test_a_folders_time_after_a_change_does_not_vouch_for_a_colleagues_name(cent
     centre.plain("mkdir theirs")
     server.tell("second\n")
     assert server.finish().output == "1\n"
+
+
+def test_many_threads_turn_handles_back_into_folders_at_once(lab, centre, gateway):
+    """As when clients send all their requests again after a restart, while others walk the same folders by name."""
+    centre.plain(f"mkdir -p top/{{1..4}}/{{1..3}}/end; chmod 700 top; setfacl -m u:{ALICE}:rx top")
+    ahead(f"snapshot create {lab.folder} / monday")
+    paths = [f"{start}top/{one}/{two}" for start in ("", ".snapshot/monday/") for one in "1234" for two in "123"]
+    handles = serve(gateway, f"print(*map(handle_of, {paths}))")
+    gateway.daemon("stop")
+    gateway.daemon("start")
+    assert serve(gateway, f"""
+        from concurrent.futures import ThreadPoolExecutor
+        def names_in(way): return outcome(lambda: os.listdir(way if "/" in way else path_of(way, ALICE)))
+        with ThreadPoolExecutor(8, initializer=become, initargs=[ALICE]) as pool:
+            print(*pool.map(names_in, [way for ways in zip({handles}, {paths}) for way in ways * 2]))
+        """) == ["['end']"] * 4 * len(paths)

@@ -21,7 +21,7 @@ class HandleDecoder {
   HandleDecoder(Client& client, HostPolicy policy, ExportedNodes& nodes)
       : client_(client), policy_(std::move(policy)), nodes_(nodes) {}
 
-  // Before each request is served.
+  // Before each request for which that thread waits.
   void note_request(pid_t thread, Ino about);
 
   // Each returns false, and gives no answer, unless the request is part of a handle's decoding.
