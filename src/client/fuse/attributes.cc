@@ -35,8 +35,8 @@ bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
   if (!open.kernel_size.is_growth(size)) return false;
   // This fails only once the mount has gone.
   std::ignore = mount.self_access.drop_pages(open.ino());
-  open.followers.await(size, mount.session);
   const auto turn = open.kernel_size.turn_to_grow();
+  open.followers.await(size, mount.session);
   open.kernel_size.allow(size);
   const uint64_t pending = mount.pending_sizes.least_of(open.ino());
   // Each write that ends meanwhile makes the kernel ignore the reply, so that must come quickly.
@@ -49,6 +49,7 @@ bool tell_of_growth(MountState& mount, OpenInode& open, uint64_t size) {
     open.kernel_size.note_known(size);
     break;
   }
+  open.followers.note_padding(size);  // the kernel has zeroed any later bytes that a page had
   return true;
 }
 

@@ -391,10 +391,10 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
 // Before the answer to a write that ends there.
 void allow_size(const Handle& handle, uint64_t end, fuse_session* session) {
   KernelSize& size = handle.inode->kernel_size;
+  std::unique_lock<std::mutex> turn;
+  if (handle.direct && end > size.allowed()) turn = size.turn_to_grow();
   handle.inode->followers.await(end, session);
-  if (!handle.direct) return;
-  const auto turn = end > size.allowed() ? size.turn_to_grow() : std::unique_lock<std::mutex>();
-  size.allow(end);
+  if (handle.direct) size.allow(end);
 }
 
 Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t size, off_t offset,

@@ -22,7 +22,7 @@ class Followers {
  public:
   // Before the answer to the GETATTR with which each read begins, or to a READ.
   void note_reader(pid_t thread);
-  // Before the kernel is given a page that is padded from that offset on.
+  // A reader may hold, or is about to be given, a page that is padded from that offset on.
   void note_padding(uint64_t from);
   // Once the kernel has no such page below that size, and before it may hear of the size.
   void await(uint64_t size, fuse_session* session);

@@ -186,22 +186,23 @@ uint64_t signal_set(const std::string& status, const char* key) {
   return number_after(status, key, 16);
 }
 
-// A thread seems to run while its virtual machine has lost the processor. Only the clock's ticks in
-// the program's own code show that it has got anywhere.
+// A thread seems to run while its virtual machine has lost the processor, but gets no ticks of the
+// clock. Those are shown only for its whole process.
 struct Progress {
   uint64_t sleeps = 0;
-  std::chrono::nanoseconds run{};
-  std::chrono::nanoseconds in_program{};  // of its whole process
+  std::chrono::nanoseconds run{}, ticks{}, ticks_in_program{};
 };
 
 Progress progress_in(const std::string& status, const std::string& schedstat) {
-  constexpr clockid_t kUserTime = 1;  // the kernel's CPUCLOCK_VIRT
-  const auto process = static_cast<uint32_t>(number_after(status, "\nTgid:", 10));
-  timespec time{};
-  clock_gettime(static_cast<clockid_t>(~process << 3) | kUserTime, &time);
+  constexpr clockid_t kAll = 0, kInProgram = 1;  // the kernel's CPUCLOCK_PROF and CPUCLOCK_VIRT
+  const auto ticks = [process = uint32_t(number_after(status, "\nTgid:", 10))](clockid_t kind) {
+    timespec time{};
+    clock_gettime(static_cast<clockid_t>(~process << 3) | kind, &time);
+    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  };
   return {number_after(status, "\nvoluntary_ctxt_switches:", 10),
-          std::chrono::nanoseconds(std::strtoll(schedstat.c_str(), nullptr, 10)),
-          std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)};
+          std::chrono::nanoseconds(std::strtoll(schedstat.c_str(), nullptr, 10)), ticks(kAll),
+          ticks(kInProgram)};
 }
 
 // A process may end at any time.
@@ -465,7 +466,8 @@ bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up) {
     const Progress now = progress_in(*status, *times);
     if (!first) first = now;
     if (now.sleeps != first->sleeps) return true;
-    if (now.run - first->run > (now.in_program != first->in_program ? 1ms : 1s)) return true;
+    const auto run = std::min(now.run - first->run, now.ticks - first->ticks);
+    if (run >= (now.ticks_in_program != first->ticks_in_program ? 1ms : 1s)) return true;
     std::this_thread::sleep_for(pause);
   }
   return false;
