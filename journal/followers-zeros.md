@@ -22,7 +22,8 @@ after one `filemap_get_pages` in four, or before and after one `truncate_pagecac
 |---|---|---|---|---|
 | Before | 13 and 6 | 15 and 14 | 0 | 1 |
 | With only the looker's fix | 50 | 51 | | |
-| With both | 0 | 0 | 0 | 0 |
+| With both, giving a reader up after a second of its running time | 0; then 1 to 5 in five runs with tests on the same cores | 0; then 2 to 6 in four | 0 and 0 | 0 and 0 |
+| ... after a second of its ticks, as now | 0 in three runs, with tests on those cores | 0 in three | 0 | 0 |
 
 The earlier guess, and our own first, was the looker's race. The reader's is by far the easier to meet.
 
@@ -32,9 +33,10 @@ The earlier guess, and our own first, was the looker's race. The reader's is by 
 until each of them has slept or got back to its program. A reader never sleeps between the two steps.
 
 `await_turn_of` took a millisecond of running for that. But a guest counts the time in which its processor is stolen as the thread's. It now also wants a sleep, or a tick of the process's user time. That is exact for a
-process with one thread. With several, a sibling's tick counts too. A thread that stays busy in the kernel for a whole second is not waited for further.
+process with one thread. With several, a sibling's tick counts too. A thread that stays busy in the kernel for a whole second of ticks is not waited for further. The machine's load was 66 to 120 for the last row, and 110 to 180 for the failures above it.
 
-The cost is that an append to a file whose last page has just been read waits for its readers to be scheduled. Other files pay nothing.
+The cost is that an append to a file whose last page has just been read waits for its readers to be scheduled. Other files pay nothing. Side by side on a busy machine, once, the follower's test took 9.6 s for 8.9 with `stat`, and 22.8 for 21.7 with `lseek`.
+The module is not in the tree, and no ordinary test can force either race.
 
 | Not built | Why |
 |---|---|
