@@ -1,6 +1,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -23,6 +24,8 @@ class Job:
 
     def __init__(self, script, cwd, launcher=(), stats_file=None, env=None, stdin=subprocess.DEVNULL, wrapper=()):
         self.script, self.stats_file = script, stats_file
+        self.daemons = []  # the pid of the one that it started with, if any
+        self.expects_outage = False  # `errors` then lacks the notice that comes if a cut happens to last some seconds
         self._errors = tempfile.TemporaryFile("w+", errors="replace")
         self._started = time.monotonic()
         # Entering the share can wait for the servers. Between fork and exec that would hold open the pipes of every
@@ -74,7 +77,8 @@ class Job:
     @property
     def errors(self):
         descriptor = self._errors.fileno()
-        return os.pread(descriptor, os.fstat(descriptor).st_size, 0).decode(errors="replace")
+        text = os.pread(descriptor, os.fstat(descriptor).st_size, 0).decode(errors="replace")
+        return re.sub(r"ahead: waiting: no answer from the servers .*\n", "", text) if self.expects_outage else text
 
     @property
     def stats(self):

@@ -1,4 +1,5 @@
 """Drives ahead-lab. AHEAD_BIN names the folder of the programs to use."""
+import contextlib
 import json
 import os
 import re
@@ -40,14 +41,19 @@ class Client:
         """Starts a script under `ahead run FLAGS`, in that folder of the share."""
         stats = Path(tempfile.mkdtemp(dir=self.lab.scratch)) / "stats.json"
         launcher = [BIN / "ahead", "run", "--stats", stats, *flags, "--"]
-        return self.lab.adopt(Job(script, self.mount / cwd, launcher, stats, **options))
+        return self._adopt(Job(script, self.mount / cwd, launcher, stats, **options))
 
     def run(self, script, *flags, status=0, timeout=200, **options):
         return self.start(script, *flags, **options).finish(status, timeout)
 
     def start_plain(self, script, cwd=".", **options):
         """Starts a script on the plain mount."""
-        return self.lab.adopt(Job(script, self.mount / cwd, **options))
+        return self._adopt(Job(script, self.mount / cwd, **options))
+
+    def _adopt(self, job):
+        with contextlib.suppress(FileNotFoundError, IndexError):  # It is stopped, or being started.
+            job.daemons = [self.pid]
+        return self.lab.adopt(job)
 
     def plain(self, script, status=0, timeout=200, **options):
         return self.start_plain(script, **options).finish(status, timeout)

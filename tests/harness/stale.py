@@ -1,4 +1,6 @@
 """Makes a job guess wrong, and watches it from outside, without relying on the clock."""
+import contextlib
+import itertools
 import os
 import subprocess
 import time
@@ -23,6 +25,9 @@ def processes(job):
     """The state letter of each real process in the job's session, checkpoints too."""
     states = {}
     for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(int(pid)) != job.process.pid:
+                continue
         fields = proc_file(pid, "stat").rpartition(")")[2].split()
         if fields and int(fields[3]) == job.process.pid and fields[0] != "Z":
             states[int(pid)] = fields[0]
@@ -41,14 +46,27 @@ def is_asleep(pid, state):
     return state == "S" or (call[:1] == [clone] and int(call[1], 16) & clone_vfork != 0)
 
 
+def has_runnable_thread(pid):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return any(proc_file(pid, f"task/{thread}/stat").rpartition(")")[2].startswith(" R") for thread in os.listdir(f"/proc/{pid}/task"))
+
+
 def await_rest(job, spinning=0):
-    """Returns once the job has gone as far as it can: the same processes, asleep, at several looks."""
-    looks = []
+    """Returns once the job has gone as far as it can: the same processes, asleep, at several looks.
+
+    They may only be waiting for a thread of the supervisor or the daemon that waits for a core. But those can also be busy for
+    others, so they put the end off by twenty looks at most."""
+    looks, patience = [], itertools.repeat(True, 20)
 
     def at_rest():
         looks.append(processes(job))
-        time.sleep(0.01)
-        return looks[-4:] == [looks[-1]] * 4 and sum(not is_asleep(*one) for one in looks[-1].items()) == spinning
+        serving = [pid for pid, state in looks[-1].items() if state != "R"] + job.daemons
+        time.sleep(0.025)
+        if sum(not is_asleep(*one) for one in looks[-1].items()) != spinning:
+            return False
+        if any(map(has_runnable_thread, serving)) and next(patience, False):
+            del looks[:-1]
+        return looks[-4:] == [looks[-1]] * 4
 
     eventually(at_rest)
 
@@ -56,6 +74,7 @@ def await_rest(job, spinning=0):
 def run_ahead(client, job):
     """Lets a job go from HALT as far as it can with nothing confirmed, however slowly it runs. It needs stdin=subprocess.PIPE."""
     eventually(lambda: "halted" in job.errors)
+    job.expects_outage = True
     client.link("--cut")
     job.tell()
     await_rest(job)
@@ -74,6 +93,7 @@ class Stale:
         self.office.run("ls -lR; cat header calm")
         self.job = self.office.start(script, *flags, stdin=subprocess.PIPE, **options)
         assert self.job.read_line() == "ready\n", self.job.errors
+        self.job.expects_outage = True
         self.office.link("--cut")
         self.centre.plain(change)
         self.go_on(spinning)

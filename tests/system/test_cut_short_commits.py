@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from cluster_rig import ahead, await_spare, data, fresh_client, members
 from harness import PYTHON, eventually, local
+from harness.stale import await_rest
 from replica_rig import within
 
 # What it saves follows from what it has just read. It is too large to travel inside etcd.
@@ -32,10 +33,12 @@ def crash_in_a_commit(lab, writer, office):
     for turn in range(8):
         await_spare(lab.folder, 1)
         writer.tell("rehearsal\n"), writer.read_line()
+        # With the link cut, a job cannot have its read confirmed before it writes.
+        office.link("--cut"), writer.tell(f"-token{turn}\n"), await_rest(writer)
         for pid in etcds:
             os.kill(pid, signal.SIGSTOP)
         eventually(lambda: all(map(has_stopped, etcds)))
-        writer.tell(f"-token{turn}\n")
+        office.link("--heal")
         if within(3, lambda: files_with(lab, f"monday-token{turn}")):
             office.link("--cut"), lab.server("all", "kill")
             return f"monday-token{turn}"

@@ -12,6 +12,7 @@ from harness.stale import HALT, PAUSE, Stale, run_ahead
 
 def test_a_stalled_job_says_why_and_shows_in_status_and_top(lab):
     stale = Stale(lab, f"{PAUSE}; cat header; mkfifo {lab.scratch}/fifo")
+    stale.job.expects_outage = False
     eventually(lambda: "ahead: waiting: no answer from the servers" in stale.job.errors)
 
     status = local(f"{BIN}/ahead status {stale.office.mount}", status=1).output

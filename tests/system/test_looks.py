@@ -122,7 +122,7 @@ def test_the_servers_hold_such_a_guess_true_while_the_verdict_is_on_its_way(lab)
     client, other = lab.client("client", "200ms"), lab.client("other")
     client.run("ls; [ ! -e theirs ]; [ ! -e passed ]")
     outsider = other.start_plain(f"until [ -e passed ]; do :; done; : >theirs; [ -e {lab.scratch}/mine ] || echo first")
-    job = client.run(f": >passed & [ ! -e theirs ]; : >{lab.scratch}/mine; if [ -e theirs ]; then echo seen; fi")
+    job = client.run(f": >passed & [ -e theirs ] || :; : >{lab.scratch}/mine; if [ -e theirs ]; then echo seen; fi")
     assert job.output == "seen\n" or outsider.finish().output == ""
 
 
