@@ -44,6 +44,7 @@ On a busy machine, with no delay, three runs of each.
 - **A lock** told the kernel the file's size each time, which takes a thread and a request. It now does so only after a change. That was not timed by itself.
 - **`find`** makes two requests a file, and the daemon five system calls for each. Over a third of its samples are in switching tasks. A worker that spins for 100 µs before it sleeps took a warm `find` of 10,000 files
   from 1.54 to 1.75 s down to 1.11 to 1.19 s, but the daemon's processor time from 0.68 to 0.79 s up to 1.21 to 1.27 s. It was taken out, for want of a comparison on a quiet machine.
+  Tried again at a load of 175, `svn status` under `strace` took 4.5 s with it and 3.0 without, in one run of each. Its `sched_yield` may give whole time slices away. It stays out.
   The second request could go only if the kernel kept attributes for a tick. But it ignores a look-up's answer when another has just come, and would then show the older. Not built.
 - **A create** beside the servers is two commits, and they used 10 ms of the servers' processors for each file, where the daemon used 2.6.
 
