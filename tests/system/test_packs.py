@@ -83,6 +83,20 @@ def test_so_does_a_single_server(lab):
     check_is_written_once(lab, (1,))
 
 
+def test_small_writes_to_a_new_block_are_replayed_together_with_it(lab):
+    ann = lab.client("ann")
+    await_packs(lab, ann, (1,))
+    lab.server(1, "stop"), lab.server(1, "start")  # so that the replay begins with a store that uses packs
+    content = bytearray(save(ann, "table", 1))
+    with open(ann.mount / "table", "r+b", buffering=0) as file:
+        for at in [*range(0, 40_000, 4000)] * 3:  # their patches come to outweigh the block, and are merged with it
+            content[at:at + 4000] = os.urandom(4000)
+            os.pwrite(file.fileno(), content[at:at + 4000], at), os.fsync(file.fileno())
+    lab.server(1, "kill"), lab.server(1, "start")
+    assert (fresh_client(lab).mount / "table").read_bytes() == content
+    ahead(f"fsck {lab.folder}")
+
+
 @pytest.mark.lab(servers=3, settings=["sweep_every = '50ms'"])
 @pytest.mark.parametrize("harm", [os.unlink, lambda path: os.truncate(path, size_of([path]) // 2)], ids=["lost", "torn"])
 def test_packs_that_are_lost_or_torn_are_mended_before_anybody_reads_them(lab, harm):

@@ -22,7 +22,7 @@ bool outweighs(size_t chain_bytes, const PatchRow& patch) {
 
 void ChunkWriter::put_whole(const Hash& hash, std::string_view bytes, const Packs::InLog& in_log) {
   bytes = without_trailing_zeros(bytes);  // or it would pass for a place
-  if (database_.uses_packs) bytes = made_.emplace_back(database_.packs.put(hash, bytes, in_log));
+  if (database_.uses_packs) places_[chunk_key(hash)] = database_.packs.put(hash, bytes, in_log);
   rows_[chunk_key(hash)] = bytes;
   unshared_.erase(hash);
   if (spared_) spared_->insert(hash);
@@ -149,7 +149,8 @@ void ChunkWriter::rely_on(const Chain& chain) {
 void ChunkWriter::add_to(rocksdb::WriteBatch& batch) const {
   for (const auto& [key, value] : rows_) {
     if (value) {
-      batch.Put(database_.chunks(), key, *value);
+      const auto place = places_.find(key);
+      batch.Put(database_.chunks(), key, place == places_.end() ? *value : place->second);
     } else {
       batch.Delete(database_.chunks(), key);
     }

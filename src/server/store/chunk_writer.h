@@ -78,6 +78,8 @@ class ChunkWriter {
   HashSet* const spared_;
   absl::flat_hash_map<std::string, std::optional<std::string_view>> rows_;  // empty: erase it
   std::deque<std::string> made_;  // the values that it has made itself
+  // Written in place of those of `rows_`, which keeps the bytes for the patches that follow.
+  absl::flat_hash_map<std::string, std::string> places_;
 };
 
 }  // namespace ahead::server
