@@ -36,7 +36,17 @@ The job simulator now grants holds: 2,500 seeds pass, and 600 of them ask for ab
 
 ## More runs
 
-On the same busy machine, with several labs on four cores.
+The main job on 32 quiet cores, with three servers and `-j32` over 60 ms, three runs. The 10.5 was measured earlier, and not again beside these.
+
+| | Seconds | Times local | Turns | Warnings | Rollbacks; processes |
+|---|---|---|---|---|---|
+| Undisturbed | 10.4 to 10.6 | 2.6 to 2.8 | 85 | | |
+| With the colleague | 14.8 to 15.3 | **3.8** to 3.9 | 151 to 154 | 40 or 41 | 1; 127 to 259 |
+
+The bar is 2.0. What the colleague still costs is the price of giving way: a compiler that waits for a turn before it reads its headers takes nearly two turns, and not one. The same wait with no colleague took 14.1 s.
+We have not found out why. Perhaps 32 compilers that start together do not finish within one turn. Releasing the hold by a message would avoid that wait, so it is the next thing to try.
+
+On the busy machine, with several labs on four cores.
 
 | | Before: warnings; rollbacks; processes | After |
 |---|---|---|

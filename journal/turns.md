@@ -51,7 +51,9 @@ Each of a command's processes opens a check for its first looks, and the supervi
 | With checks | 18.2, 16.8 | 32, 31 | 2,429, 2,223 | 52, 56 | 28, 19 | 3.5, 1.9 | 10, 5 | 15, 17 |
 | Waiting at the start | 20.3, 18.3 | 53, 50 | 2,142, 1,891 | 19, 17 | 6, 7 | 0.2 | 10, 5 | 12, 9 |
 
-The gap falls by two thirds, but the turns are emptier, and the build is slower. It was removed. There is no comparison on 32 quiet cores, where more commands would fit into one turn.
+The gap falls by two thirds, but the turns are emptier, and the build is slower. It was removed.
+The main job on 32 quiet cores agrees: 14.2 s and 151 turns (one run), against 10.4 to 10.6 s and 85 (three), with local disk at 3.8 to 4.1 s. There a turn with checks is a flight of 89 ms and a gap of 26:
+14 for effects, of which 4.5 repeat looks, 1.4 to confirm, and 8 to put the next batch together. A scheduler slice of 0.1 ms for the supervisor gained nothing (10.6 s). Into a pipe the build took 12.9 s and 133 turns.
 **Our wrong guess** was that repeating looks is most of the gap. It is making the temporary files, and putting the batch together, which could both be done while the turn before is on its way.
 A larger pipe for `--output pipe` was not tried: the job would then get past output at which a run that waited is blocked.
 
