@@ -18,6 +18,14 @@ namespace ahead::run {
 
 inline constexpr size_t kCallLimit = 512;  // above the number of every system call
 
+// What must be done around a call, whoever handles it. A row of the table gets one with `|`.
+enum CallTrait : uint8_t {
+  kFinishesWrites =
+      1,        // others may count on seeing the process's writes afterwards, as after close
+  kWrites = 2,  // to its first argument, so it finishes them if that has O_DSYNC
+  kChangesOpenFiles = 4,  // see run/state/open_files.h
+};
+
 struct Rule {
   enum class Treatment : uint8_t {
     untrapped,  // harmless, and needs nothing of us
@@ -33,6 +41,9 @@ struct Rule {
   long (*handle)(const SyscallArgs&) = nullptr;
   const char* roles = "";  // without a handler; see syscalls/pass.h
   bool stores = false;     // so it is trapped after all if it points into the arena of mappings
+  uint8_t traits = 0;
+
+  friend constexpr Rule operator|(Rule rule, CallTrait trait) { return rule.traits |= trait, rule; }
 };
 
 std::span<const Rule> all_rules();
