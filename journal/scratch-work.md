@@ -42,3 +42,46 @@ ends its maker's checkpoint, as before, so no later guess takes it back. We firs
 Writes to such a file still count, since a failed one must not be followed by the original's removal.
 
 **The price of the last row.** A child that does guess before its `execve` then waits a round trip for it. The number doubles each time, so a long run pays that a few times.
+
+Together they took the pytest flow from 4.8 to 7.7 s down to 2.5 to 2.8 s, in six alternating timings each on the busy machine.
+
+## All flows, on a quiet machine
+
+One run of `bench/flows_at_once.py --patience 45` on 32 cores. Seconds on the share and on local disk, from an empty cache and then after an edit.
+The bars, 1.2 for the median and 2 for the worst, are both missed. The plain mount was not timed.
+
+    ant 11.70/2.80 12.10/2.84
+    autotools 13.74/11.05 3.69/3.26
+    bazel 11.96/4.45 12.42/1.16
+    cargo 10.66/3.44 6.30/2.04
+    ccache 8.33/2.82 9.07/3.28
+    cmake 2.30/1.72 1.88/1.56
+    dpkg 5.74/5.65 5.79/5.54
+    dune 2.15/1.20 1.17/0.83
+    expect 4.10/3.68 4.96/4.60
+    fpga 4.67/3.60 4.96/4.71
+    ghdl 0.92/0.76 0.97/0.75
+    git 0.93/0.31 1.19/0.78
+    go 5.56/1.90 4.37/1.01
+    gradle TIMEOUT -
+    iverilog 0.91/0.61 0.77/0.57
+    mercurial 3.15/1.89 2.33/1.67
+    meson 6.83/2.35 7.28/1.80
+    ngspice 3.92/1.16 3.99/1.32
+    npm 3.41/2.72 3.45/2.85
+    pip 6.96/5.18 2.21/1.63
+    prove 3.67/3.08 3.27/2.90
+    pytest 2.01/1.21 1.97/1.18
+    qflow 4.73/3.27 4.18/3.30
+    scons 8.06/2.83 11.27/2.84
+    sphinx 2.69/1.79 2.17/1.76
+    sqlite 0.62/1.35 0.64/1.61
+    subversion 2.11/1.24 0.89/0.78
+    timing 2.85/2.47 2.29/2.29
+    verilator 7.58/7.11 7.67/7.18
+
+With `--private-home`, three at a time. Go is slower that way, and we have not found out why.
+
+    ccache 3.71/3.00 3.27/3.26
+    go 9.03/2.13 5.24/0.95
+    meson 3.46/2.52 3.08/1.98
