@@ -17,6 +17,9 @@ Most of the guide's commands were `mv`, `chown`, `install -d` and `systemctl`, i
 certificate whose folder it is, and writes the copy *as* its owner, so there is nothing to `chown`. Having `cluster init` log in to the servers would save two more commands, but needs root's
 `ssh` from the machine that holds the authority. The guide's test runs `setup` itself against a stand-in for `systemctl`. Real systemd has not been tried.
 
+A second reading ran the packaged guide through that test from the unpacked packages, with the RPM's programs for every client, and ran the commands of the oldest supported release's guide on today's programs.
+The rewritten test had lost its check that an outsider cannot read a project's file by its path, which is back.
+
 ## etcd 3.5 and 3.6
 
 Debian 12 has 3.4.23 and conda-forge 3.4.16, so neither has been run. In the sources of 3.5.0, 3.5.37, 3.6.0 and 3.6.18, the flags for members, timing and logging that we pass are all there; in the last of each line the messages for

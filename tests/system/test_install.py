@@ -115,6 +115,7 @@ def test_a_new_administrator_gets_from_nothing_to_a_restored_backup(lab):
 
     assert site.run("alice", "cd ~/share/chip; cat {cpu,cpu.monday,experiment}/alu.{v,out}; make -q -C experiment >&2").output == "adder\n" * 6
     assert site.run("alice", "cat /share/chip/cpu/alu.v; ! ls /share/board").output == "adder\n"
+    assert "Permission denied" in site.run("bob", "cat /share/chip/cpu/alu.v", 1).errors
     assert site.run("bob", "stat -c %U:%G /share/board/layout; df -h --output=size /share/board").output.split() == ["bob:board", "Size", "100M"]
     lists = "getfacl costs notes pins"
     assert site.run("bob", f"cd /share/board/pcb; ls -A; {lists}").output == \
