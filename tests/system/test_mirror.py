@@ -2,14 +2,16 @@
 import os
 import random
 import shutil
+import signal
 
 import pytest
-from harness import BIN, ahead, local
+from harness import BIN, ahead, eventually, local
 
 PICTURE = """find . -mindepth 1 -printf '%p %y %m %T@ %l' ! -type d -printf ' %n %s' , -printf '\\n' | sort
     find . -type f | sort | xargs -r cksum; find . -mindepth 1 | sort | xargs -r getfattr -hd"""
 NAMES = "find . -mindepth 1 -printf '%P\\n' | LC_ALL=C sort"
 BALLAST = "mkdir ballast; touch ballast/{1..20}"
+OWN_MOUNTS = "unshare --mount" + (" --map-root-user" if os.geteuid() else "")
 
 
 def names_in(folder):
@@ -106,6 +108,61 @@ def test_a_source_that_looks_unmounted_changes_nothing_unasked(lab, loss, count)
     assert local(PICTURE, copy).output == local(PICTURE, source).output
 
 
+def test_a_small_mount_that_is_missing_changes_nothing_unasked(lab):
+    source, copy = lab.scratch / "tree", lab.client("client").mount / "tree"
+    local(f"mkdir -p tree/ip disk/rtl; echo only >disk/rtl/f; cd tree; {BALLAST}", lab.scratch)
+    words = f"import {source} {copy} --mirror"
+    mounted = f"{OWN_MOUNTS} sh -ec 'mount --bind disk tree/ip; {BIN}/ahead {words}'"
+    local(mounted, lab.scratch)
+    assert "tree/ip is empty, as if it were not mounted" in ahead(words, status=1).errors
+    assert "copied 0 B; deleted 0 entries" in local(mounted, lab.scratch).output
+
+
+def test_an_emptied_folder_is_mirrored_unasked(trees):
+    source, copy, mirror = trees
+    local(f"{BALLAST}; mkdir tmp; touch tmp/f", source)
+    mirror()
+    # A disk's clock moves in ticks.
+    local(f"rm tmp/f; until touch -d 2001-01-01 tmp; find tmp -newercc {copy}/tmp/f | grep .; do :; done", source)
+    mirror()
+    assert names_in(copy) == ["tmp"]
+
+
+def test_a_source_that_lies_in_the_copy_by_another_mount_is_not_deleted(lab):
+    own, shared = lab.client("own"), lab.client("shared")
+    own.plain(f"{BALLAST}; mkdir next; cp -a ballast next")
+    ahead(f"import {own.mount}/next {shared.mount} --mirror --max-delete 99")
+    assert len(os.listdir(shared.mount / "next/ballast")) == 20
+
+
+def test_a_bind_mount_inside_the_copy_is_not_emptied(lab):
+    client = lab.client("client")
+    client.plain(BALLAST)
+    words = f"export {client.mount} copy --mirror"
+    ahead(words, lab.scratch)
+    local("mkdir -p tools copy/gone/tools; touch tools/f copy/gone/f", lab.scratch)
+    done = local(f"{OWN_MOUNTS} sh -ec 'mount --bind tools copy/gone/tools; {BIN}/ahead {words}'", lab.scratch, status=None)
+    assert names_in(lab.scratch / "tools") == ["f"]
+    assert names_in(lab.scratch / "copy") == ["gone", "gone/tools"] and done.status == 0
+
+
+@pytest.mark.unsanitized
+@pytest.mark.parametrize("moved", ["a/old/deep", "a"])
+def test_a_folder_that_is_moved_out_of_the_copy_meanwhile_is_not_emptied(lab, moved):
+    client, source, log = lab.client("client"), lab.scratch / "tree", lab.scratch / "log"
+    local(f"touch log; mkdir tree; cd tree; {BALLAST}; mkdir -p a/old/deep; touch a/old/deep/f", lab.scratch)
+    words = f"import {source} {client.mount}/tree --mirror"
+    ahead(words)
+    local("rm -r a/old; echo new >a/new", source)
+    mirror = client.start_plain(f"strace -o {log} -P {source}/a/new -e inject=pread64:signal=STOP:when=1 {BIN}/ahead {words}")
+    eventually(lambda: "stopped by SIGSTOP" in log.read_text())
+    lab.client("colleague").plain(f"mv tree/{moved} rescued")
+    os.killpg(mirror.process.pid, signal.SIGCONT)
+    errors = mirror.finish(1).errors
+    assert client.plain("find rescued -name f -printf %f").output == "f"
+    assert "moved or removed meanwhile" in errors
+
+
 @pytest.mark.unsanitized
 @pytest.mark.parametrize("call, path, when", [("getdents64", "kept", "1+"), ("getdents64", "new", "3+"),
                                               ("getdents64", ".", "2+"), ("pread64", "new/moved", "1+"),
@@ -155,6 +212,15 @@ def test_a_user_mirrors_folders_that_are_read_only(lab):
         ahead(f"import {lab.scratch} {copy} --mirror")
         assert local(PICTURE, copy).output == local(PICTURE, lab.scratch).output
         local("chmod -R u+w lib", lab.scratch)
+
+
+def test_deleting_from_a_read_only_folder_does_not_open_it_again(lab):
+    lab.client("root", user="0:0").plain("chmod 777 .")
+    copy = lab.client("ann", user="7001:7001").mount / "tree"
+    for change in f"{BALLAST}; mkdir lib; touch lib/{{f,g}}; chmod 555 lib", "chmod 700 lib; rm lib/f; chmod 500 lib":
+        local(change, lab.scratch)
+        done = ahead(f"import {lab.scratch} {copy} --mirror", status=None)
+        assert local(PICTURE, copy).output == local(PICTURE, lab.scratch).output and done.status == 0
 
 
 def test_a_time_that_the_share_cannot_hold_is_reported(lab):

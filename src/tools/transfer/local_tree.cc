@@ -97,6 +97,7 @@ Result<TreeEntry> entry_of(const Result<Fd>& file, std::string path, bool is_sou
                        .size = static_cast<uint64_t>(status.st_size),
                        .atime = to_time(status.st_atim),
                        .mtime = to_time(status.st_mtim),
+                       .ctime = to_time(status.st_ctim),
                        .has_xattrs = names > 0};
   TreeEntry entry{std::move(path), inode, status.st_dev};
   if ((inode.mtime - status.st_mtim.tv_nsec) / kSecond != status.st_mtim.tv_sec)

@@ -8,21 +8,39 @@ namespace ahead::tools {
 namespace {
 
 // A file system that is not mounted looks like an empty folder. So does a cleaned `tmp`, which
-// should not stop a nightly mirror.
-constexpr uint64_t kLargeFolderEntries = 100;
+// should not stop a nightly mirror, but that has changed since its files were copied. So has a
+// mount point that is made at each boot, which is why a large loss is doubted in any case.
+bool looks_unmounted(const TreeEntry& source, const TreeEntries& wanted, const TreeEntries& present,
+                     uint64_t surplus) {
+  constexpr uint64_t kLargeFolderEntries = 100;
+  if (surplus == 0 || !std::ranges::all_of(wanted, is_filers_snapshots)) return false;
+  const auto is_newer = [&](const TreeEntry& copy) {
+    return copy.inode.ctime > source.inode.ctime;
+  };
+  return surplus >= kLargeFolderEntries || std::ranges::all_of(present, is_newer);
+}
 
 }  // namespace
 
-Surplus::Surplus(Tree& copy, const TreeEntry& top, const Exclusions& excluded)
-    : copy_(copy), top_(top.path), excluded_(excluded), parts_{{top.device, {top.path}}} {}
+Surplus::Surplus(const TreeEntry& source, Tree& copy, const TreeEntry& top,
+                 const Exclusions& excluded, std::set<std::string> mount_points)
+    : source_(source.inode),
+      copy_(copy),
+      top_(top.path),
+      excluded_(excluded),
+      mount_points_(std::move(mount_points)),
+      parts_{{top.device, {top.path}}} {}
 
 bool Surplus::is_protected(const TreeEntry& entry, const TreeEntry& folder) const {
-  const bool is_mount_point = entry.inode.is_folder() && entry.device != folder.device;
-  return is_mount_point || is_filers_snapshots(entry) || excluded_.cover(entry, top_);
+  const bool is_mount_point = mount_points_.contains(entry.path) ||
+                              (entry.inode.is_folder() && entry.device != folder.device);
+  // A second mount of the share hides that the source lies in the copy.
+  const bool is_source = entry.inode.ino == source_.ino && entry.inode.ctime == source_.ctime;
+  return is_mount_point || is_source || is_filers_snapshots(entry) || excluded_.cover(entry, top_);
 }
 
-Status Surplus::compare(const TreeEntry& folder, const TreeEntries& wanted,
-                        const TreeEntries& present) {
+Status Surplus::compare(const TreeEntry& original, const TreeEntry& folder,
+                        const TreeEntries& wanted, const TreeEntries& present) {
   std::map<std::string_view, const TreeEntry*> sources;
   for (const TreeEntry& source : wanted) sources[source.name()] = &source;
   Part& part = parts_.try_emplace(folder.device, Part{folder.path}).first->second;
@@ -37,8 +55,7 @@ Status Surplus::compare(const TreeEntry& folder, const TreeEntries& wanted,
     AHEAD_TRY(added);
     for (uint64_t* count : {&surplus, &part.entries, &part.surplus, &entries_}) *count += *added;
   }
-  if (surplus >= kLargeFolderEntries && std::ranges::all_of(wanted, is_filers_snapshots))
-    emptied_folder_ = folder.path;
+  if (looks_unmounted(original, wanted, present, surplus)) emptied_folder_ = folder.path;
   return {};
 }
 
@@ -82,6 +99,40 @@ Status Surplus::check_amount(std::optional<uint64_t> allowed) const {
   }
   if (emptied_folder_.empty()) return {};
   return refusal("the source of " + emptied_folder_ + " is empty, as if it were not mounted");
+}
+
+Status Surplus::look_again() {
+  std::map<std::string, std::set<Node*>> unseen;
+  for (auto& [path, branch] : branches_) {
+    for (const Node& node : branch) {
+      if (!node.stays) unseen[branch[node.folder].entry.path].insert(&branch[node.folder]);
+    }
+  }
+  TreeEntries next;
+  const auto see = [&](const TreeEntry& now) {
+    if (!now.inode.is_folder()) return;
+    const auto known = unseen.find(now.path);
+    if (known != unseen.end() && (*known->second.begin())->entry.inode.ino == now.inode.ino) {
+      for (Node* node : known->second) node->entry.inode = now.inode;
+      unseen.erase(known);
+    }
+    const std::string inside = now.path_of("");
+    const auto below = unseen.lower_bound(inside);
+    if (below != unseen.end() && below->first.starts_with(inside)) next.push_back(now);
+  };
+  const Result<TreeEntry> top = copy_.top();
+  AHEAD_TRY(top);
+  for (see(*top); !next.empty();) {
+    const TreeEntries group(next.end() - std::min(next.size(), kTransferFoldersAtOnce), next.end());
+    next.resize(next.size() - group.size());
+    for (const Result<TreeEntries>& listing : copy_.list(group)) {
+      AHEAD_TRY(listing);
+      std::ranges::for_each(*listing, see);
+    }
+  }
+  if (unseen.empty()) return {};
+  return Error{ESTALE,
+               unseen.begin()->first + " was moved or removed meanwhile, so nothing was deleted"};
 }
 
 bool Surplus::goes_whole(const std::string& path) const {

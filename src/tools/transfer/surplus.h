@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "tools/transfer/exclusions.h"
 
@@ -13,13 +14,18 @@ class Surplus {
  public:
   using Remove = std::function<Status(const TreeEntry& folder, const TreeEntry& entry)>;
 
-  Surplus(Tree& copy, const TreeEntry& top, const Exclusions& excluded);
+  Surplus(const TreeEntry& source, Tree& copy, const TreeEntry& top, const Exclusions& excluded,
+          std::set<std::string> mount_points);
 
   // For a folder that both trees have, with the whole listing of each.
-  Status compare(const TreeEntry& folder, const TreeEntries& wanted, const TreeEntries& present);
+  Status compare(const TreeEntry& original, const TreeEntry& folder, const TreeEntries& wanted,
+                 const TreeEntries& present);
   // Fails if there is more than the user has allowed or, if they have not said, suspiciously much.
   Status check_amount(std::optional<uint64_t> allowed) const;
   uint64_t entries() const { return entries_; }
+  // Copying can take hours, and the share removes by inode, wherever a folder is by then. So this
+  // finds each folder that is to lose something by its path again, and fails if one is not there.
+  Status look_again();
 
   // These take the path of an entry that the source lacks, in a folder that both have.
   bool goes_whole(const std::string& path) const;
@@ -45,12 +51,14 @@ class Surplus {
   // Returns how many entries would go.
   Result<uint64_t> add_branch(const TreeEntry& folder, const TreeEntry& extra);
 
+  const Inode source_;  // its top
   Tree& copy_;
   const std::string top_;
   const Exclusions& excluded_;
+  const std::set<std::string> mount_points_;  // a bind mount may have its folder's device
   std::map<std::string, Branch> branches_;
   std::map<dev_t, Part> parts_;
-  std::string emptied_folder_;  // a large one, whose source is empty
+  std::string emptied_folder_;  // one whose source looks like a bare mount point
   uint64_t entries_ = 0;
 };
 

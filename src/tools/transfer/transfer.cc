@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "tools/transfer/lists.h"
 #include "tools/transfer/surplus.h"
+#include "wire/local/mount_table.h"
 
 namespace ahead::tools {
 namespace {
@@ -62,7 +63,7 @@ Status list_both(Tree& from, Tree& to, const std::vector<Pair>& group, const aut
   const auto wanted = from.list(sources), present = to.list(copies);
   const Result<TreeEntries> nothing = TreeEntries{};
   for (size_t i = 0, listed = 0; i < group.size(); i++)
-    AHEAD_TRY(visit(group[i].copy, wanted[i], group[i].is_new ? nothing : present[listed++]));
+    AHEAD_TRY(visit(group[i], wanted[i], group[i].is_new ? nothing : present[listed++]));
   return {};
 }
 
@@ -85,14 +86,14 @@ struct Task {
   Tree& to;
   const TransferOptions& options;
   const Pair tops;
+  Surplus surplus;
   Progress progress;
-  Surplus surplus{to, tops.copy, options.excluded};
 };
 
 // Also finds a mirror's surplus. It leaves errors to the pass that follows, if that will meet them.
 Result<Amount> measure(Task& task) {
   std::deque<Pair> folders = {{task.tops.source, task.tops.copy, !task.options.mirror}};
-  const auto visit = [&](const TreeEntry& folder, const Result<TreeEntries>& wanted,
+  const auto visit = [&](const Pair& folder, const Result<TreeEntries>& wanted,
                          const Result<TreeEntries>& present) -> Status {
     if (!wanted || !present) return {};
     auto copies = by_name(*present);
@@ -105,7 +106,8 @@ Result<Amount> measure(Task& task) {
                                                         : Pair{entry, {}, true});
     }
     if (present->empty()) return {};
-    return task.progress.absorb(task.surplus.compare(folder, *wanted, *present));
+    return task.progress.absorb(
+        task.surplus.compare(folder.source, folder.copy, *wanted, *present));
   };
   task.progress.begin("counting", {});
   while (!folders.empty()) AHEAD_TRY(list_both(task.from, task.to, take_group(folders), visit));
@@ -144,8 +146,8 @@ class Pass {
   };
 
   Status visit_folders(const std::vector<Pair>& group) {
-    AHEAD_TRY(list_both(from_, to_, group, [this](const auto&... listed) {
-      return progress_.absorb(this->visit_folder(listed...));
+    AHEAD_TRY(list_both(from_, to_, group, [this](const Pair& folder, const auto&... listed) {
+      return progress_.absorb(this->visit_folder(folder.copy, listed...));
     }));
     return fill_files();
   }
@@ -187,6 +189,7 @@ class Pass {
       return {};
     }
     AHEAD_TRY(to_.save());
+    if (const Status found = task_.surplus.look_again(); !found) return progress_.absorb(found);
     progress_.begin("deleting", {task_.surplus.entries()});
     const auto remove = [this](const TreeEntry& folder, const TreeEntry& entry) -> Status {
       announce("delete", entry);
@@ -532,7 +535,15 @@ Result<TransferReport> transfer(Tree& from, Tree& to, const TransferOptions& opt
   const Result<TreeEntry> source = from.top(), copy = to.top();
   AHEAD_TRY(source);
   AHEAD_TRY(copy);
-  Task task{from, to, options, {*source, *copy}};
+  const auto mounts = list_mounts_of_type(kAnyMountType);
+  AHEAD_TRY(mounts);
+  std::set<std::string> points;
+  for (const MountEntry& mount : *mounts) points.insert(mount.point);
+  Task task{from,
+            to,
+            options,
+            {*source, *copy},
+            {*source, to, *copy, options.excluded, std::move(points)}};
   Progress& progress = task.progress;
   const Result<Amount> total = measure(task);
   AHEAD_TRY(total);

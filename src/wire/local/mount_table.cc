@@ -47,7 +47,7 @@ Result<std::vector<MountEntry>> list_mounts_of_type(std::string_view type) {
     std::string_view fields[6];
     for (std::string_view& field : fields) field = take_until(before, " ");
     points_by_parent.emplace(fields[1], fields[4]);
-    if (take_until(after, " ") != type) continue;
+    if (take_until(after, " ") != type && type != kAnyMountType) continue;
     unsigned major = 0, minor = 0;
     if (sscanf(fields[2].data(), "%u:%u", &major, &minor) != 2) continue;
     const std::string_view source = take_until(after, " ");

@@ -31,6 +31,7 @@ Result<std::vector<MountEntry>> list_mounts();
 Result<std::vector<MountEntry>> list_mounts_and_parts();
 // Those leave out a gateway's mount, on which no job can run.
 inline constexpr char kGatewayMountType[] = "fuse.aheadfs-gateway";
+inline constexpr char kAnyMountType[] = "";
 Result<std::vector<MountEntry>> list_mounts_of_type(std::string_view type);
 
 // `path` is absolute and has no symlinks.
