@@ -100,6 +100,8 @@ Status empty_packs(Store& store, const std::set<PackId>& ids, const std::atomic<
     constexpr size_t kMostSorted = 1 << 18;
     if (const auto place = place_in(value); place && ids.contains(place->pack))
       found.emplace(std::pair(place->pack, place->offset), hash_of(key));
+    // A row that could not be read may refer to any of the packs.
+    if (value.empty() && !copier.copy(hash_of(key))) emptied.clear();
     if (found.size() == kMostSorted) copy_found();
     return bool(copier.status());
   });

@@ -151,9 +151,10 @@ class DatabaseState final : public State {
       if (at->status().ok()) return;
       const auto key = holds_content(table_of(prefix)) ? first_key(next, bound) : std::nullopt;
       if (!key) return void(database_.check(at->status()));
-      const Result<std::string> value = database_.read_content(*key, options_);
-      const bool is_absent = !value && value.error().code == ENOENT;
-      if (!is_absent && !visit(*key, value ? std::string_view(*value) : "")) return;
+      // As the iterator would have given it: a place, and not the chunk that is there.
+      std::string value;
+      const rocksdb::Status got = database_.db().Get(options_, database_.chunks(), *key, &value);
+      if (!got.IsNotFound() && !visit(*key, got.ok() ? std::string_view(value) : "")) return;
       next = *key + '\0';
     }
   }

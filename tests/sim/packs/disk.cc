@@ -36,6 +36,7 @@ struct Machine {
   bool loses_power = false, is_apart = false;
   std::function<void()> before_linking_a_mark;
   Fault fault{};
+  uint64_t reads_left = UINT64_MAX;
 };
 
 std::recursive_mutex mutex;
@@ -200,6 +201,11 @@ void set_fault(Fault fault, uint64_t one_in) {
   machine.one_in = one_in;
 }
 
+void fail_one_read(uint64_t after) {
+  const std::lock_guard lock(mutex);
+  machine.reads_left = after;
+}
+
 void set_free_bytes(uint64_t bytes) {
   const std::lock_guard lock(mutex);
   machine.free_bytes = bytes;
@@ -242,7 +248,7 @@ extern "C" ssize_t write(int fd, const void* bytes, size_t size) {
 
 extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t at) {
   const std::lock_guard lock(mutex);
-  if (strikes(Fault::failed_read, fd)) return errno = EIO, -1;
+  if (machine.reads_left-- == 0 || strikes(Fault::failed_read, fd)) return errno = EIO, -1;
   const ssize_t got = ::syscall(SYS_pread64, fd, bytes, size, at);
   if (got > 0 && strikes(Fault::corrupt_read, fd))
     static_cast<uint8_t*>(bytes)[machine.dice() % got] ^= 1 << machine.dice() % 8;

@@ -31,6 +31,8 @@ std::string reboot();
 
 // One call in `one_in`, of those that can meet this fault, does.
 void set_fault(Fault fault, uint64_t one_in = 1);
+// After so many more reads, one fails.
+void fail_one_read(uint64_t after);
 void set_free_bytes(uint64_t bytes);
 // Whether `parcels` is on another file system than the rest.
 void set_apart(bool is_apart);

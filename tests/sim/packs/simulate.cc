@@ -82,6 +82,7 @@ class Server {
     must(write());
     must(trim());
     must(store_->tidy());
+    collect_through_a_failed_read();
     must(sweep(*store_, stop_));
     uint64_t needed = 0;
     for (const auto& [ino, bytes] : files_) needed += bytes.size();
@@ -101,6 +102,18 @@ class Server {
  private:
   static void must(const auto& outcome) {
     if (!outcome) fail_with(outcome.error().message);
+  }
+
+  // The read must not hide a row that still refers to a pack.
+  void collect_through_a_failed_read() {
+    may_mend_ = true;
+    disk::fail_one_read(below(12));
+    std::ignore = collect_packs(*store_, stop_);
+    disk::fail_one_read(UINT64_MAX);
+    may_mend_ = has_rotted_;
+    if (store_->latest().sound()) return must(read_all(store_->latest(), files_));
+    stop();
+    start();
   }
 
   void open_store() {
