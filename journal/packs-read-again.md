@@ -1,6 +1,8 @@
 # Packs, read again
 
-[Packs](packs.md) were kept out until they had been read for what they assume. The reading found no way to lose a saved byte, and nine ways to lose time, room or a server.
+[Packs](packs.md) were kept out until they had been read for what they assume. The reading found nine ways to lose time, room or a server. **It missed two ways to lose data**, both from one habit: a row's value may be a chunk or its place, and both are strings.
+A test that tried to lose a byte then found a patch merged with a place, as if that were the chunk. A search for the same kind found the reverse: a scan that went on after a failed read gave the chunk in place of its place,
+so a collection removed a pack that was still needed. Both are fixed. The simulator had let peers mend anything after a failed read, which hid the second.
 
 ## What was found
 
@@ -45,6 +47,9 @@ What held:
 | A mark goes during a copy | 5 of 40 |
 | A store takes places on another file system | 6 of 24 |
 | A reader does not report a damaged pack | 1 of 24 |
+| Packs that are found at a start are not condemned | **0 of 60, which is a gap** |
+
+The recorder's trial *bulk* held for 3 minutes and 42 faults: 23 moves, losses of power, failed syncs, failed and corrupt reads, a full disk and a wipe. With tables written before packs, it broke P15 23 times after 9 losses of power.
 
 ## What each change gained
 
@@ -84,3 +89,4 @@ The test's 150 folders cost 13 to 16 misses, and 147 without it. A reader in the
 3. A long write keeps its place in the one order, and a bystander waits behind it.
 4. The client decrypts on the engine's thread.
 5. The recorder's clusters begin at the newest version, so it never meets a migration. The simulator and `test_packs.py` do.
+6. A store of 100 GB. The largest so far is 4.5 GiB with 1.2 million files, on a single server of a busy machine. Its memory reached 1,334 MiB, and it served again 1.3 s after a kill.
