@@ -82,7 +82,8 @@ class Server {
     must(write());
     must(trim());
     must(store_->tidy());
-    collect_through_a_failed_read();
+    must(sweep(*store_, stop_));
+    for (int turn = 0; turn < 3; turn++) collect_through_a_failed_read();
     must(sweep(*store_, stop_));
     uint64_t needed = 0;
     for (const auto& [ino, bytes] : files_) needed += bytes.size();
@@ -106,8 +107,15 @@ class Server {
 
   // The read must not hide a row that still refers to a pack.
   void collect_through_a_failed_read() {
+    Hash first;  // at which a scan goes on, if it fails as it begins
+    store_->latest().scan(prefix_of(Table::chunks), {}, [&](auto key, auto) {
+      first = hash_of(key);
+      return false;
+    });
+    must(store_->repack(std::vector(12, std::pair(first, all_chunks_.at(first)))));
+    must(store_->flush());
     may_mend_ = true;
-    disk::fail_one_read(below(12));
+    disk::fail_one_read(below(6));
     std::ignore = collect_packs(*store_, stop_);
     disk::fail_one_read(UINT64_MAX);
     may_mend_ = has_rotted_;
