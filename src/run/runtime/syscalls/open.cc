@@ -239,7 +239,7 @@ long sys_openat(int base, const char* path, int flags, mode_t mode) {
   AHEAD_PASS(resolve(base, path, follow, target));
   // It has turned out to be a folder, which the program may enter.
   if (target.in_share && target.present && target.is_folder() &&
-      !(flags & (O_TMPFILE | O_DIRECTORY | O_CREAT))) {
+      !(flags & (O_DIRECTORY | O_CREAT))) {
     const long fd = sys_openat(base, path, flags | O_DIRECTORY, mode);
     return fd == -ENOTDIR ? kRestart : fd;
   }
