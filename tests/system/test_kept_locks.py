@@ -156,7 +156,8 @@ def test_a_signal_ends_a_colleague_who_waits_for_a_keeper_that_is_cut_off(lab, f
 
 @pytest.mark.lab(leases=True, settings=['lock_lease = "300s"'])
 @pytest.mark.parametrize("way", ["start_plain", "start", "start --chaos 20"])
-@pytest.mark.parametrize("call", [TAKE.format(5), TAKE.format(5).replace(" | fcntl.LOCK_NB", ""), TEST], ids=["try", "wait", "test"])
+@pytest.mark.parametrize("call", [TAKE.format(5), TAKE.format(5).replace(" | fcntl.LOCK_NB", ""), TEST],
+                         ids=["try", "wait", "test"])
 def test_a_caught_ctrl_c_ends_the_wait_for_a_keeper_that_is_cut_off_and_the_file_can_then_be_written(lab, farm, way, call):
     office, *_ = keeper(lab)
     office.link("--cut")

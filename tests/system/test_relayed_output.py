@@ -14,7 +14,8 @@ NUMBERS = [str(i) for i in range(1, 41)]
 
 def until_made(client, script, redirection="", then="echo ${PIPESTATUS[0]}"):
     """Its reader takes nothing, and leaves once `made` exists. Only a writer that runs ahead gets past a full pipe."""
-    job = client.start_plain(f"""set +e; {BIN}/ahead run {RELAY} sh -ec 'ls >/dev/null; {HALT}; : >first; {script}' {redirection} |
+    script = f"ls >/dev/null; {HALT}; : >first; {script}"
+    job = client.start_plain(f"""set +e; {BIN}/ahead run {RELAY} sh -ec '{script}' {redirection} |
                                  until [ -e made ]; do sleep 0.1; done; {then}""", stdin=subprocess.PIPE)
     return run_ahead(client, job).finish(timeout=60)
 
