@@ -195,9 +195,16 @@ class Server {
 
   void change_a_file(EntryWriter& entry) {
     const Ino ino{2 + below(40)};
+    change(entry, ino, percent(25));
+    // So many are merged, perhaps with a chunk that is not in the store yet.
+    for (size_t more = percent(5) ? kMaxPatchDepth + 1 : 0; more > 0; more--)
+      change(entry, ino, true);
+  }
+
+  void change(EntryWriter& entry, Ino ino, bool is_slight) {
     std::string& bytes = files_[ino];
     const std::string old = bytes;
-    const bool patches = old.size() > 2000 && percent(25);
+    const bool patches = old.size() > 2000 && is_slight;
     const std::lock_guard lock(mutex_);
     if (patches) {
       bytes.replace(below(1000), 400, noise(400));
