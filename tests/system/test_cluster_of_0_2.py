@@ -30,7 +30,8 @@ def revive(lab, **mounts):
         return start(script).finish(status).output
 
     for number in 1, 2, 3:  # their disks are copies
-        start(f"touch site/server-{number}/data/vouch; exec ahead server --config site/server-{number}/server.toml")
+        home = f"site/server-{number}"
+        start(f"touch {home}/data/vouch; exec ahead server --config {home}/server.toml 2> >(tee {home}/log >&2)")
     eventually(lambda: re.search("at version (9|[0-9]{2}).*1 more may fail", run("ahead cluster status site", None), re.S))
     for user, folder in mounts.items():
         start(f"""mkdir {folder}; sed -i "s|~/share|$PWD/{folder}|; s|~/.cache/ahead|$PWD/cache-{user}|" {user}/client.toml

@@ -187,6 +187,16 @@ def test_an_earlier_releases_content_moves_to_packs(lab, archive):
     check_has_everything(run, filled)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts other users' files in a namespace")
+def test_a_block_that_has_rotted_on_every_server_leaves_the_rest_usable_after_an_upgrade(lab):
+    unpack(lab, "version-9-cluster")
+    for path in lab.scratch.glob("site/server-*/data/volumes/*/store/*.blob"):
+        path.write_bytes(path.read_bytes().replace(b"\n30000\n", b"\n30001\n"))
+    run = revive(lab, ann="share")
+    eventually(lambda: run("grep -l 'found no sound copy' site/server-*/log | wc -l", None) == "3\n")
+    assert run("cd share/chip; echo more >>note; cat note") == "after\nmore\n"
+
+
 @pytest.mark.skipif(not EARLIER, reason="AHEAD_EARLIER_BIN must name a folder with an earlier release's programs")
 def test_packs_begin_only_once_the_last_server_has_been_upgraded(tmp_path, monkeypatch):
     programs = shutil.copytree(BIN, tmp_path / "bin")  # a lab starts the programs that lie beside it

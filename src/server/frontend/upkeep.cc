@@ -97,13 +97,17 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
                            .written = store.bytes_stored() - swept_bytes,
                            .held = store.chunk_bytes(),
                            .free = store.space().free_bytes};
-    if (!signs.call_for_a_sweep() && !migrates && !store.has_suspects()) continue;
+    // One lost chunk must not end a server right after each start, before its file can be removed.
+    const bool is_due = signs.call_for_a_sweep() || (signs.periods > 0 && store.has_suspects());
+    if (!is_due && !migrates) continue;
 
-    auto swept = sweep(store, stopping_);
-    while (!swept && swept.error().code == EAGAIN && rest(10ms)) swept = sweep(store, stopping_);
+    const AtLoss at_loss = is_due ? AtLoss::report_damage : AtLoss::only_give_up;
+    auto swept = sweep(store, stopping_, at_loss);
+    while (!swept && swept.error().code == EAGAIN && rest(10ms))
+      swept = sweep(store, stopping_, at_loss);
     if (!swept && store.latest().sound() && !stopping_) {
       log_warning("cannot sweep: ", swept.error().message);
-      rest(every);
+      if (is_due) rest(every);
       continue;
     }
     if (!swept) return;

@@ -4,6 +4,7 @@
 
 #include "fs/content/walk.h"
 #include "server/store/collection.h"
+#include "server/store/database.h"
 #include "server/store/history.h"
 #include "server/store/marks.h"
 #include "wire/net/parallel.h"
@@ -48,6 +49,7 @@ class Pass {
   // After a failure the marks may be incomplete.
   Status check() const {
     if (!state_.sound()) return Error{EIO, "the store is damaged"};
+    if (erases_ && lost_) return Error{EIO, "found no sound copy of chunk " + to_hex(*lost_)};
     if (stop_) return Error{ECANCELED, "stopped"};
     for (const Marks* marks : {&live_, &bases_, &found_}) {
       if (!marks->status()) return Error{ENOSPC, marks->status().error().message};
@@ -55,9 +57,15 @@ class Pass {
     return {};
   }
 
+  std::optional<std::string> mend(const Hash& hash) {
+    auto bytes = mend_(hash);
+    if (!bytes) lost_ = hash;
+    return bytes;
+  }
+
   std::optional<std::string> bytes_of(const Hash& hash) {
     auto chunk = store_.sound_chunk(hash);
-    return chunk ? std::move(chunk->bytes) : mend_(hash);
+    return chunk ? std::move(chunk->bytes) : mend(hash);
   }
 
   // Gives `visit` each inode that is live or that some snapshot shows, and erases the rest of the
@@ -110,7 +118,7 @@ class Pass {
     state_.scan(prefix_of(Table::patches), {}, [&](std::string_view key, std::string_view) {
       if (live_.has(hash_of(key)) && live_.status()) {
         const auto chunk = store_.sound_chunk(hash_of(key));
-        if (!chunk) mend_(hash_of(key));
+        if (!chunk) mend(hash_of(key));
         if (chunk) std::ranges::for_each(chunk->bases, std::bind_front(&Marks::add, &bases_));
       }
       return bool(check());
@@ -157,6 +165,7 @@ class Pass {
   const HashSet suspects_ = erases_ ? store_.take_suspects() : HashSet();
   Marks live_{store_.folder()}, bases_{store_.folder()};
   Marks found_{store_.folder()};  // those of `live_` that the store has
+  std::optional<Hash> lost_;
   std::vector<Hash> dead_;
   std::vector<Packed> unread_;
   Swept swept_;
@@ -164,13 +173,15 @@ class Pass {
 
 }  // namespace
 
-Result<Swept> sweep(Store& store, std::atomic<bool>& stop) {
+Result<Swept> sweep(Store& store, std::atomic<bool>& stop, AtLoss at_loss) {
   const uint64_t stored_before = store.bytes_stored_in_tables();
   auto snapshot = store.begin_sweep();
   if (!snapshot) return Error{EAGAIN, "a large write is under way"};
-  // A chunk that cannot be mended leaves the state unsound, so nothing more is erased.
-  const auto swept =
-      Pass(store, *snapshot, stop, std::bind_front(&Store::mend, &store), true).run();
+  const auto mend = [&](const Hash& hash) {
+    if (at_loss == AtLoss::report_damage) return store.mend(hash);
+    return store.database().try_mending(hash, "it is missing or damaged");
+  };
+  const auto swept = Pass(store, *snapshot, stop, mend, true).run();
   store.end_sweep();
   snapshot.reset();
   AHEAD_TRY(swept);

@@ -13,6 +13,8 @@ struct Swept {
   bool has_chunks_to_migrate = false;
 };
 
+enum class AtLoss : uint8_t { report_damage, only_give_up };
+
 // Erases the chunks that no inode or snapshot leads to, and checks that every other is there,
 // while entries go on being applied. Of a file's blocks in packs it reads only those under
 // suspicion: scrub.h reads the rest. Then it gives the room back: see collection.h.
@@ -21,7 +23,8 @@ struct Swept {
 // newly refers to, even one that the store has, so whatever was dead at the snapshot and has not
 // been written since is still dead. EAGAIN if this is a bad moment, ECANCELED once `stop` is set,
 // ENOSPC if it cannot keep its marks on the disk.
-Result<Swept> sweep(Store& store, std::atomic<bool>& stop);
+// A live chunk of which no server has a sound copy ends it with EIO.
+Result<Swept> sweep(Store& store, std::atomic<bool>& stop, AtLoss at_loss = AtLoss::report_damage);
 
 // Is told of a chunk that is missing or damaged, and returns its sound bytes if it can get them.
 using MendChunk = std::function<std::optional<std::string>(const Hash&)>;
