@@ -39,3 +39,6 @@ The index would have raised the store's estimate of its files, which goes by all
 `difference_test.cc` compares a copy that is brought forward by differences with a full walk, on random histories that begin at version 9. `simulate-snapshots` checked 6,379 differences in 100 seeds, under crashes and elections.
 The recorder's trial `archive` held for 90 s under 67 faults, and caught the planted `difference-begins-a-snapshot-late` in each of 3 trials. Three servers of each of the last two releases were upgraded in turn between
 incremental backups, on a full one and a snapshot of that release: those up to the first at version 10 listed everything, the next was a difference, and the last restored right.
+
+A second reading found nothing. It made 85 backups in three chains on two groups of three servers, among random renames, links, lists, clones, deleted snapshots, failovers, and volumes that were moved, renamed, deleted and restored.
+Every third was restored, and equalled the share.
