@@ -25,3 +25,12 @@ Three things elsewhere assumed that paths never change:
 - A later group took a new path for a sign that group 1 had gone back in time, and marked the volume as disputed. It now goes by `namings`.
 - `ahead backup` would have refused last week's file name for ever. After a renaming it now replaces the file, and after a deletion keeps it beside the new one.
 - A snapshot from before the deletion counts the volume's name, which the check of a backup's listings could no longer explain. So the table remembers the folder.
+
+## A second reading
+
+- **A stalled command changed the name after another had given the renaming up.** The orders for the copies were numbered, but the change itself was not. With two copies of the cluster's folder, the table and the copies then
+  said `a`, and the folder `b`. The volume that holds the name is now told a number first, and refuses a change with a lower one. A guess about the folder's version would have needed nothing of the servers,
+  but might never hold in a busy folder. The price is that `namings` also rises for that volume, so after group 1 has gone back in time it passes for one that may have been renamed.
+- By reading only: two commands that began together wrote the same table, which the servers take for a repeat, and so got the same numbers. The numbers now rise by a random amount.
+- **A restored share gave a deleted volume's number out again**, if no later volume was in the backup. A backup now notes that number, and a restore leaves it vacant.
+- A finished `volume delete --destroy` that is run again deletes whichever volume has that path by then. So does `rm -r` on a local disk, also when it was killed just after its last change. An unfinished one spares a successor, which `rm` would not. This stays.

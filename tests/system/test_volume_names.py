@@ -1,6 +1,8 @@
 """`ahead volume rename` and `ahead volume delete`."""
 import itertools
+import os
 import re
+import signal
 
 import pytest
 from harness import BIN, Lab, ahead, eventually, local
@@ -103,6 +105,21 @@ def test_a_volume_is_deleted_only_on_purpose_and_its_number_is_never_used_again(
     ahead(f"cluster status {lab.folder}")
 
 
+@pytest.mark.lab(servers=1, groups=1)
+@pytest.mark.parametrize("kept", [[], ["chip"]])
+def test_a_restored_share_does_not_use_a_deleted_volumes_number_again(lab, kept):
+    for name in *kept, "gone":
+        lab.volume("create", name)
+    lab.volume("delete", "gone")
+    ahead(f"backup {lab.folder} first", lab.scratch)
+    with Lab() as second, Lab() as third:
+        ahead(f"restore {second.folder} first", lab.scratch)
+        ahead(f"backup {second.folder} second", lab.scratch)
+        ahead(f"restore {third.folder} second", lab.scratch)
+        assert f"is volume {len(kept) + 2}," in third.volume("create", "secret").output
+        assert third.client("client").plain("touch secret/f; ls").output.split() == [*kept, "secret"]
+
+
 def test_a_lost_volume_can_be_given_up(lab):
     lab.volume("create", "chip", 2)
     lab.server(2, "wipe")
@@ -159,3 +176,28 @@ def test_a_deletion_that_is_killed_at_any_step_can_be_finished(lab, first):
         assert list(lab.volumes()) == ["/"] and client.plain("ls").output == ""
     assert outcomes == {False, True} and list(lab.volumes()) == ["/"]
     ahead(f"fsck {lab.folder}")
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=1, groups=1, seconds=115)
+@pytest.mark.parametrize("first", [16, 17, 18, 19])
+def test_a_stalled_renaming_changes_nothing_once_another_administrator_has_given_it_up(lab, first):
+    client = lab.client("client")
+    lab.volume("create", "a")
+    local(f"mkdir copy; ln -s {lab.folder}/* copy", lab.scratch)
+    overtaken = 0
+    for message in itertools.count(first, 4):
+        log = lab.scratch / f"log-{message}"
+        log.touch()
+        stop = f"strace -o {log} -e trace=sendto -e inject=sendto:signal=STOP:when={message}"
+        stalled = client.start_plain(f"{stop} {BIN}/ahead volume rename {lab.scratch}/copy a b")
+        eventually(lambda: stalled.process.poll() is not None or "stopped by SIGSTOP" in log.read_text())
+        if lab.volume("rename", "a a", status=None).status != 0:
+            break  # it has finished
+        os.killpg(stalled.process.pid, signal.SIGCONT)
+        name = "b" if stalled.finish(None).status == 0 else "a"
+        assert client.run("ls").output == f"{name}\n"
+        assert name == "b" or "somebody else has changed" in stalled.errors
+        overtaken += name == "a"
+        lab.volume("rename", f"{name} a")
+    assert overtaken > 0 and client.run("ls").output == "b\n"

@@ -64,7 +64,8 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
     if (const auto* update = std::get_if<UpdateGhost>(&order->order); update && !reply.error) {
       read_leases_.hold_log_for_wall(update->folder.inode.ino);
     }
-    if (const auto* naming = std::get_if<NameGhost>(&order->order); naming && !reply.error)
+    if (const auto* naming = std::get_if<NameGhost>(&order->order);
+        naming && naming->folder != Ino::none && !reply.error)
       read_leases_.hold_log_for_wall(naming->folder);
     if (std::holds_alternative<PinFolders>(order->order) && reply.error == EAGAIN)
       await_turn_to_pin(state_, wall_turns_);

@@ -185,7 +185,11 @@ int Transaction::make(const Mutation& proposed) {
   if (proposed.verb == Verb::lock &&
       (proposed.mode == F_UNLCK || proposed.mode == Mutation::kTakeOver || was_kept(proposed)))
     return lock(proposed);
-  if (proposed.has(Mutation::kOfVolume) && !is_server_) return EPERM;
+  if (proposed.has(Mutation::kOfVolume)) {
+    if (!is_server_) return EPERM;
+    // Its sender has stalled, and another administrator has taken over.
+    if (proposed.offset < state_.find(share_key())->namings) return ECANCELED;
+  }
   const int refusal = plan(*this, user_, proposed, planned);
   // One who may not even search the folder learns nothing, and must not slow down those who may.
   if (refusal != ESTALE && refusal != EACCES) date_check_.note_attempt(proposed);

@@ -201,8 +201,14 @@ Reply obey(StateCache& state, const UpdateGhost& order) {
 Reply obey(StateCache& state, const NameGhost& order) {
   const ShareRow& share = *state.find(share_key());
   if (share.cluster_version() < kVolumeNamesVersion) return {.error = EPROTONOSUPPORT};
-  if (check_name(order.name) != 0) return {.error = EINVAL};
   if (order.number < share.namings) return {.error = ECANCELED};
+  // The volume that holds the name itself is told only the number.
+  if (order.folder == Ino::none) {
+    state.change(share_key())->namings = order.number;
+    state.keep();
+    return {};
+  }
+  if (check_name(order.name) != 0) return {.error = EINVAL};
   const InodeRow* const ghost = state.find(order.folder);
   if (!ghost || !ghost->is_ghost) return {};  // the volume is lost
   state.change(share_key())->namings = order.number;

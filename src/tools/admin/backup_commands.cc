@@ -227,6 +227,11 @@ Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, Backup
   AHEAD_TRY(revoked);
   head.revocations = revoked->revocations;
   AHEAD_TRY(assign(head.authority, authority_fingerprint(arguments)));
+  const auto table = read_volume_table(arguments, **link);
+  AHEAD_TRY(table);
+  for (const VolumeEntry& volume : table->volumes) {
+    if (volume.is_deleted() || volume.is_vacant()) head.last_retired = volume.id;
+  }
   auto volumes = all_volumes(arguments, **link);
   AHEAD_TRY(volumes);
   if (arguments.has("--volume")) {

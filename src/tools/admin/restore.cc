@@ -248,6 +248,7 @@ class ShareRestore {
       std::cerr << why.message << std::endl;
       passed_over.push_back(volume.path);
     }
+    if (!arguments_.has("--volume")) AHEAD_TRY(retire_numbers());
     // Not sooner, since a volume that holds a name is not empty, and its folders are pinned.
     AHEAD_TRY(name_volumes_in(volumes.front(), passed_over));
     if (!passed_over.empty()) {
@@ -259,6 +260,20 @@ class ShareRestore {
   }
 
  private:
+  // A shared host's credentials may still name a volume that had been deleted.
+  Status retire_numbers() const {
+    const auto head = backup_.newest().first_piece();
+    AHEAD_TRY(head);
+    if (head->last_retired == VolumeId::root) return {};
+    const auto root = reach_as_administrator(arguments_);
+    AHEAD_TRY(root);
+    AHEAD_TRY(change_volume_table(arguments_, **root, [&](VolumeTable& now) {
+      add_vacancies(now, static_cast<size_t>(head->last_retired) + 1);
+      return Status();
+    }));
+    return {};
+  }
+
   // Ino::none if there is none.
   Result<Ino> find_marker(client::DirectLink& root) const {
     const auto found = look_up(root, Ino::root, marker_);

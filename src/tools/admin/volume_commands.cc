@@ -284,10 +284,7 @@ Status add_entry(VolumeTable& table, VolumeEntry& volume, const Numbering& numbe
   const size_t size = std::max(id, table.volumes.size()) + 1;
   if (size > kMaxVolumes)
     return Error{ENOSPC, concat("a share can have only ", kMaxVolumes, " volumes")};
-  while (table.volumes.size() < size) {
-    table.volumes.push_back(
-        {.id = VolumeId(table.volumes.size()), .path = std::string(kAbandoned), .group = 0});
-  }
+  add_vacancies(table, size);
   volume.id = VolumeId(id);
   table.volumes[id] = volume;
   return {};

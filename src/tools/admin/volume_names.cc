@@ -1,6 +1,7 @@
 #include "tools/admin/volume_names.h"
 
 #include <iostream>
+#include <random>
 #include <thread>
 
 #include "base/log.h"
@@ -48,6 +49,8 @@ class Naming {
 
   // It changes nothing if a group that will be needed is down or too old, or if `check` fails.
   Status begin(const std::function<Status(const VolumeTable&)>& check) {
+    // Two commands that wrote the same table would each take the other's for its own.
+    const uint64_t rise = uint64_t{2} + std::random_device()();
     const auto change = [&](VolumeTable& table) -> Status {
       const VolumeEntry& entry = entry_in(table, volume_.id);
       if (entry.path != volume_.path || entry.above != volume_.above) return overtaken();
@@ -60,8 +63,9 @@ class Naming {
         if (!one.is_attached)
           return Error{EBUSY, "/" + one.path + " is half made: run `ahead volume create` again"};
         AHEAD_TRY(check_version(one.id));
-        one.namings += 2;
+        one.namings += rise;
       }
+      entry_in(table, volume_of(parent())).namings += rise;
       entry_in(table, volume_.id).is_changing_name = true;
       return {};
     };
@@ -72,6 +76,8 @@ class Naming {
   Status set_name(const std::string& name) {
     const auto link = reach_as_administrator(arguments_, volume_of(parent()));
     AHEAD_TRY(link);
+    const uint64_t number = entry_in(table_, volume_of(parent())).namings;
+    AHEAD_TRY(tell(**link, {.number = number}));
     const auto present = name_of_volume(**link, parent(), volume_.id);
     AHEAD_TRY(present);
     if (present->empty() && !name.empty()) return nameless(volume_);
@@ -83,8 +89,9 @@ class Naming {
                     .folder = parent(),
                     .name = *present,
                     .to_folder = parent(),
-                    .to_name = name});
-      AHEAD_TRY((*link)->save());
+                    .to_name = name,
+                    .offset = number});
+      if (const Status saved = (*link)->save(); !saved) return explained(saved.error());
     }
     return name.empty() ? Status() : tell_ghosts(name, root_of(volume_.id));
   }
@@ -116,6 +123,15 @@ class Naming {
   Ino parent() const { return volume_.above.front(); }
   Error overtaken() const { return {ECANCELED, "somebody else has changed /" + volume_.path}; }
 
+  Error explained(const Error& error) const {
+    return error.code == ECANCELED ? overtaken() : error;
+  }
+
+  Status tell(DirectLink& link, const NameGhost& order) const {
+    const auto told = link.ask(ManageVolumes{order});
+    return told ? Status() : explained(told.error());
+  }
+
   // A new volume moves to the newest version a moment after its servers have met.
   Status check_version(VolumeId volume) const {
     for (int tries = 0; tries < 50; tries++, std::this_thread::sleep_for(100ms)) {
@@ -132,8 +148,7 @@ class Naming {
       const auto link = reach_as_administrator(arguments_, one.id);
       AHEAD_TRY(link);
       const uint64_t number = one.namings - (leads_to == Ino::none);
-      const auto told = (*link)->ask(ManageVolumes{NameGhost{number, parent(), name, leads_to}});
-      if (!told) return told.error().code == ECANCELED ? overtaken() : told.error();
+      AHEAD_TRY(tell(**link, {number, parent(), name, leads_to}));
     }
     return {};
   }

@@ -170,6 +170,13 @@ Result<VolumeTable> change_volume_table(const Arguments& arguments, client::Dire
   }
 }
 
+void add_vacancies(VolumeTable& table, size_t least_size) {
+  while (table.volumes.size() < std::min<size_t>(least_size, kMaxVolumes)) {
+    table.volumes.push_back(
+        {.id = VolumeId(table.volumes.size()), .path = std::string(kAbandoned), .group = 0});
+  }
+}
+
 Status await_forgotten_groups(const Arguments& arguments, client::DirectLink& root) {
   const auto groups = Survey::groups_in(arguments.text("DIR"));
   AHEAD_TRY(groups);

@@ -39,6 +39,7 @@ struct Numbering {
   std::optional<VolumeId> wanted;  // if it is free
   size_t least_other = 0;          // if it is not: those before are for the backup's other volumes
 };
+void add_vacancies(VolumeTable& table, size_t least_size);
 Status create_volume(const Arguments& arguments, ParentTime parent_time, Numbering numbering);
 // Whether its path leads to it, whatever the table says.
 bool has_its_name(const Arguments& arguments, const VolumeEntry& volume);

@@ -57,6 +57,7 @@ void mutation_fields(auto& visit, auto& m, StepContext& context) {
   if (m.verb <= Verb::rename) {
     relative(visit, m.folder, context.folder);
     visit(m.name);
+    if (m.has(Mutation::kOfVolume)) visit(m.offset);  // the number of its NameGhost
   }
   switch (m.verb) {
     case Verb::create:
