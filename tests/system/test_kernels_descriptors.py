@@ -273,3 +273,22 @@ while os.splice(0, out, 4): pass
 child and os.wait()""")
     job = office.plain(f"seq 100 139 | {RUN} {PYTHON} {program}; sort out")
     assert job.output.split() == [str(number) for number in range(100, 140)]
+
+
+def test_a_splice_from_an_outsiders_pipe_takes_its_place_among_a_siblings_stores_to_that_file(lab):
+    """The sibling makes no call, which would have its stores written."""
+    program = script_file(lab, """import mmap, os
+out = os.open("out", os.O_RDWR | os.O_CREAT)
+os.pwrite(out, b"." * 8, 0)
+mapped, turn = mmap.mmap(out, 8), mmap.mmap(-1, 1)
+if os.fork() == 0:
+    mapped[:], turn[0] = b"01234567", 1
+    while turn[0] == 1: pass
+    mapped[1:2] = b"1"
+    print(mapped[:].decode(), flush=True), os._exit(0)
+while turn[0] == 0: pass
+os.splice(0, out, 6)
+turn[0] = 2
+os.wait()""")
+    job = lab.client("office", "4ms").plain(f"printf abcdef | {RUN} {PYTHON} {program}; cat out")
+    assert job.output.split() == ["a1cdef67"] * 2

@@ -7,6 +7,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"
@@ -133,6 +134,7 @@ long splice_to_share(int pipe, int fd, int64_t* offset, size_t count) {
   if (offset && !writable(offset)) return -EFAULT;
   if (!is_file(fd)) return prepare_copy_to(fd) ?: splice_and_save(pipe, fd, offset, count);
   if (is_read_only(descriptor(fd).mount)) return -EROFS;
+  AHEAD_PASS(before_kernel_uses(descriptor(fd)));
   Description* const shared = descriptor(fd).shared;
   if (offset || !shared) return splice_and_save(pipe, fd, offset, count);
   // Siblings are kept from the offset while their writes are saved, or that might never end.
