@@ -12,11 +12,18 @@ and the runtime's own close or `fsync` then failed the call.
 |---|---|
 | Look with `tee`, write, and then take what was written | Not built. A second reader can take the same bytes in between |
 | Give the offset to the kernel, and let it splice | Not built. It sets the offset a round trip after it has read it, over a sibling's write |
-| The kernel splices at a given offset, through a descriptor of the mount with `O_DSYNC` | Chosen, for all three kinds. The kernel holds the pipe until the servers have answered, and takes only what was saved |
+| The kernel splices at a given offset, through a descriptor of the mount with `O_DSYNC` | Chosen, for the job's own files. The kernel holds the pipe until the servers have answered, and takes only what was saved |
 
 A shared offset is claimed first, as for a direct write to a local file. Siblings are kept from it from before the wait for their earlier writes, or one that writes every 3 ms would never let the splice begin.
 At first that also stopped a sibling between the pieces of a long write, for whose end the servers then kept the splice waiting 15 s. Now that write ends first.
-Each call costs a round trip, as it did. An inherited file whose mode no longer lets the user write cannot be opened again, and goes the old way.
+Each call costs a round trip, as it did.
+
+A second reading found two losses in that, and a wait.
+
+- An inherited file whose mode no longer lets the user write cannot be opened again. It went the old way, and lost its bytes even without a quota, since the servers refuse that write.
+  Now no inherited file is opened again. An `ioctl` has the mount save the thread's writes through it before it answers them.
+- The new path did not recall the job's mapped copies of the file. A sibling that made no call missed the spliced bytes, and its next store was lost.
+- If a sibling is killed within a long write, the splice waits until the servers give that write up, as a colleague would. One of two such runs took 17 s for 2. Nothing is lost, and we left it.
 
 ## Two closes changed places (tcp1)
 

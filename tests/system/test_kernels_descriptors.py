@@ -292,3 +292,13 @@ turn[0] = 2
 os.wait()""")
     job = lab.client("office", "4ms").plain(f"printf abcdef | {RUN} {PYTHON} {program}; cat out")
     assert job.output.split() == ["a1cdef67"] * 2
+
+
+def test_a_splice_to_an_inherited_file_that_the_user_may_no_longer_open_leaves_its_bytes_in_the_pipe(lab):
+    owner, office = lab.client("owner", user="0:0"), lab.client("office", "60ms", user="1001:1001")
+    owner.plain(": >out; chmod 666 out")
+    program = script_file(lab, """import os
+try: os.splice(0, 3, 6)
+except OSError as error: print(error.strerror, os.read(0, 6), os.lseek(3, 0, os.SEEK_CUR))""")
+    job = office.plain(f"exec 3>out; chmod 644 {owner.mount}/out; printf abcdef | {RUN} {PYTHON} {program}")
+    assert job.output == "Permission denied b'abcdef' 0\n"

@@ -335,11 +335,15 @@ bool is_on_own_node(const MountState& mount, const Handle& handle) {
 Status write_part(Request& request, Handle& handle, const char* bytes, size_t size, off_t offset,
                   fuse_file_info* file, StalePages::Guard* guard, SpoolReceipt& receipt) {
   if (file->flags & O_DSYNC) handle.writes_synchronously = true;
+  const bool has_asked_to_wait = [&] {
+    const std::lock_guard lock(handle.mutex);
+    return handle.waiting_writers.contains(request.thread);
+  }();
   Status taken = handle.report_loss();
   SyncBarriers& barriers = request.mount.all_users().front()->sync_barriers;
   uint64_t barrier_node = 0;
   if (taken) {
-    const bool will_be_awaited = file->writepage || (file->flags & O_DSYNC);
+    const bool will_be_awaited = file->writepage || (file->flags & O_DSYNC) || has_asked_to_wait;
     const auto barrier = will_be_awaited ? nullptr : barriers.barrier_for_a_write();
     if (barrier) barrier_node = barrier->node;
     const auto call = file->writepage ? std::nullopt : call_of_write(request, handle);
@@ -379,7 +383,7 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
   if (taken && file->writepage) {
     taken = save(handle, [&] { drain_pages(request, handle, size); });
   } else if (taken && ((handle.direct && (file->flags & O_DSYNC)) || barriers.must_writes_wait() ||
-                       receipt.has_failed)) {
+                       receipt.has_failed || has_asked_to_wait)) {
     taken = save(handle);
   }
   if (taken && barrier_node && !barriers.await(barrier_node)) taken = handle.report_loss();

@@ -59,6 +59,7 @@ struct Handle {
   std::optional<Caller> last_caller;  // kept, as it has a file of /proc open
   // The threads whose writes may be unsaved, each with the count of `write_count` at its last.
   std::map<pid_t, uint64_t> unsaved_writers;
+  std::unordered_set<pid_t> waiting_writers;  // see kSaveEachWrite
   uint64_t write_count = 0;
   std::optional<uint64_t> guards_generation;
   std::atomic<uint64_t> jobs_batch_at_close = UINT64_MAX;  // HeldLocks::last_batch(), at the latest

@@ -216,10 +216,24 @@ Status take_over(Request& request, Handle& handle, const JobsLocks& from, uint64
   return show_latest(request.mount, inode.ino());
 }
 
+Status set_saving(Request& request, uint64_t id, bool saves_each_write) {
+  const auto handle = request.mount.handles.find(id);
+  AHEAD_TRY(handle);
+  if (const std::lock_guard lock((*handle)->mutex); saves_each_write) {
+    (*handle)->waiting_writers.insert(request.thread);
+  } else {
+    (*handle)->waiting_writers.erase(request.thread);
+  }
+  request.reply(fuse_reply_ioctl, 0, nullptr, size_t{0});
+  return {};
+}
+
 Status control(Request& request, fuse_ino_t, unsigned command, void*, fuse_file_info* file,
                unsigned flags, const void* bytes, size_t size, size_t) {
   if (command == kListByCookies && flags & FUSE_IOCTL_DIR)
     return list_by_cookies(request, file, bytes);
+  if ((command == kSaveEachWrite || command == kSaveInBackground) && !(flags & FUSE_IOCTL_DIR))
+    return set_saving(request, file->fh, command == kSaveEachWrite);
   JobsLocks from;
   if (command != kTakeOverLocks || size != sizeof from || flags & FUSE_IOCTL_DIR)
     return Error{ENOTTY};

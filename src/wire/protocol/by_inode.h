@@ -34,4 +34,8 @@ struct JobsLocks {
 };
 inline constexpr unsigned kTakeOverLocks = _IOW(0xAF, 0xE1, JobsLocks);
 
+// Between these two ioctls, the calling thread's writes through that open file are saved before
+// they are answered. O_DSYNC does the same, but only open can set it.
+inline constexpr unsigned kSaveEachWrite = _IO(0xAF, 0xE3), kSaveInBackground = _IO(0xAF, 0xE4);
+
 }  // namespace ahead::inline wire

@@ -109,7 +109,7 @@ long splice_and_save(int pipe, int fd, int64_t* offset, size_t count) {
   AHEAD_PASS(wait_until_files_committed("splice"));
   Descriptor& file = descriptor(fd);
   Path path;
-  set_path_by_inode(path, ino_on_share(file));
+  set_path_by_inode(path, file.ino);
   const MayWaitOnMount waiting;
   const OwnedFd real(open_own(path.c_str(), O_WRONLY | O_DSYNC | kKeepsLocks));
   AHEAD_PASS(real.get());
@@ -121,18 +121,28 @@ long splice_and_save(int pipe, int fd, int64_t* offset, size_t count) {
         syscall_args(SYS_splice, pipe, 0, real.get(), &at, count, SPLICE_F_NONBLOCK));
     return job().unseen_writes++, moved;
   };
-  if (!offset && is_file(fd)) return write_at_offset(file, count, splice_at);
-  const long start = offset ? *offset : sys(SYS_lseek, fd, 0, SEEK_CUR);
-  AHEAD_PASS(start);
-  const long moved = splice_at(start);
-  if (moved > 0 && offset) *offset += moved;
-  if (moved > 0 && !offset) sys(SYS_lseek, fd, start + moved, SEEK_SET);
+  if (!offset) return write_at_offset(file, count, splice_at);
+  const long moved = splice_at(*offset);
+  if (moved > 0) *offset += moved;
   return moved;
+}
+
+// An inherited file cannot always be opened again, as when its owner has changed its mode since.
+long splice_to_inherited(int pipe, int fd, int64_t* offset, size_t count) {
+  const auto tell_mount = [&](unsigned command) {
+    const MayWaitOnMount waiting;
+    sys(SYS_ioctl, fd, command, 0);
+  };
+  AHEAD_PASS(prepare_copy_to(fd));
+  tell_mount(kSaveEachWrite);
+  const long moved = pass(syscall_args(SYS_splice, pipe, 0, fd, offset, count, SPLICE_F_NONBLOCK),
+                          "f-f", "splice");
+  return tell_mount(kSaveInBackground), moved;
 }
 
 long splice_to_share(int pipe, int fd, int64_t* offset, size_t count) {
   if (offset && !writable(offset)) return -EFAULT;
-  if (!is_file(fd)) return prepare_copy_to(fd) ?: splice_and_save(pipe, fd, offset, count);
+  if (!is_file(fd)) return splice_to_inherited(pipe, fd, offset, count);
   if (is_read_only(descriptor(fd).mount)) return -EROFS;
   AHEAD_PASS(before_kernel_uses(descriptor(fd)));
   Description* const shared = descriptor(fd).shared;
@@ -177,9 +187,8 @@ long splice_in_kernel(int from, int64_t* from_offset, int to, int64_t* to_offset
     AHEAD_PASS(await_real_pipe(pipe, reads_pipe ? POLLIN : POLLOUT));
   }
   const bool is_to_share = is_pipe && is_valid && reads_pipe && ino_on_share(file) != Ino::none;
-  long moved = is_to_share ? splice_to_share(from, to, to_offset, count) : 0;
-  // An inherited descriptor may have a right that the file's mode does not give.
-  if (!is_to_share || (moved == -EACCES && !is_file(to))) moved = splice(flags | SPLICE_F_NONBLOCK);
+  const long moved =
+      is_to_share ? splice_to_share(from, to, to_offset, count) : splice(flags | SPLICE_F_NONBLOCK);
   return moved == -EAGAIN && blocks ? kRestart : moved;
 }
 
