@@ -282,6 +282,7 @@ out = os.open("out", os.O_RDWR | os.O_CREAT)
 os.pwrite(out, b"." * 8, 0)
 mapped, turn = mmap.mmap(out, 8), mmap.mmap(-1, 1)
 if os.fork() == 0:
+    os.system("setpriv true")  # which waits until all is saved
     mapped[:], turn[0] = b"01234567", 1
     while turn[0] == 1: pass
     mapped[1:2] = b"1"
