@@ -13,6 +13,10 @@ The results are in [scale.md](../docs/scale.md). The separate machines took 53 c
 A handshake took a server 6 ms, most of it for P-384, which the system's OpenSSL preferred. And a client dialled again after 3 s in the queue. Now X25519 is named first, and a handshake whose TCP has
 connected gets 20 s. The two were not measured apart: together 10,002 clients were in after 3.9 s. The old programs were tried only on one machine, where most gave up after a minute. On four cores of a busy machine, shared with the clients, the new ones gave up too.
 
+**The 20 s also fell on a handshake that was lost**, as a second reading found. With the first connection's packets dropped once it had connected, and the link well again at once, a client's first write took 20.1 s, against 3.1 before.
+A busy server's kernel acknowledges what waits for it, so a dialler now sets `TCP_USER_TIMEOUT` until it is open, and that write takes 3.8 s. The lost connection is replaced and not added to, which should cost a crowd nothing; the crowd was not measured again.
+The lab's own cuts lose no bytes, so they never met this.
+
 **With volumes that was not enough: none of ten loads got in.** Each link asks the first group where its volume is. One thread there shook hands with all who asked, and each of them kept that connection,
 and polled it every 25 ms, until it had reached its volume. The first group ran out of its 20,000 descriptors. Those handshakes now have a pool of threads, and a link hangs up on whoever sends it on. Then they were in after 19.7 s.
 

@@ -21,10 +21,18 @@ constexpr std::chrono::seconds kPatience(kHandshakeSeconds);  // to open, or to 
 constexpr size_t kSendBytes = 4 * kRecordBytes;               // for one system call
 constexpr int kRecordsPerTurn = 16;  // before the thread's other connections have one
 constexpr std::chrono::milliseconds kTimePerTurn(1);
+constexpr std::chrono::seconds kHandshakeLostAfter(3);  // beyond three round trips
 
 Error to_error(const std::error_code& error) {
   const bool is_errno = error.category() == asio::error::get_system_category();
   return {is_errno ? error.value() : EHOSTUNREACH, error.message()};
+}
+
+// The kernel then ends the connection if bytes stay unacknowledged for so long. 0 lifts the limit.
+void limit_resending(tcp::socket& socket, Clock::duration limit) {
+  const unsigned milliseconds = limit / std::chrono::milliseconds(1);
+  ::setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds,
+               sizeof milliseconds);
 }
 
 }  // namespace
@@ -96,10 +104,15 @@ void TlsConnection::close_at(Clock::time_point deadline) {
 
 void TlsConnection::connect(const std::vector<tcp::endpoint>& endpoints) {
   if (stage_ == Stage::closed) return;
-  asio::async_connect(socket_, endpoints, [self = shared_from_this()](auto error, const auto&) {
+  auto connected = [self = shared_from_this(), began = Clock::now()](auto error, const auto&) {
     if (error) return self->fail(to_error(error));
-    if (self->stage_ != Stage::closed) self->start_handshake();
-  });
+    if (self->stage_ == Stage::closed) return;
+    // A busy server's kernel still acknowledges a handshake. One that a failing VPN has lost must
+    // not be taken to be waiting for its turn.
+    limit_resending(self->socket_, kHandshakeLostAfter + 3 * (Clock::now() - began));
+    self->start_handshake();
+  };
+  asio::async_connect(socket_, endpoints, std::move(connected));
 }
 
 void TlsConnection::start_handshake() {
@@ -146,6 +159,7 @@ void TlsConnection::opened(Principal peer) {
   stage_ = Stage::open;
   last_heard_ = Clock::now();
   close_at(Clock::time_point::max());
+  if (!on_accept_) limit_resending(socket_, {});
   // Servers are a millisecond apart and lose nothing, and BBR's probing would only delay commits.
   if (!peer_.is_server() || !tls_->self().is_server())
     choose_congestion_control(socket_.native_handle());

@@ -1,6 +1,8 @@
 #include "wire/net/connection.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <netinet/tcp.h>
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -80,6 +82,26 @@ TEST_F(ConnectionTest, EachEndLearnsWhoTheOtherIs) {
   EXPECT_TRUE(user.user.in_group(9));
   EXPECT_EQ(user.serial, alice.holder()->serial);
   EXPECT_TRUE(client.connection->peer().is_server());
+}
+
+TEST_F(ConnectionTest, AHandshakeThatIsLostEndsSoonerThanOneThatWaitsForItsTurn) {
+  const asio::ip::tcp::endpoint anywhere(asio::ip::address_v4::loopback(), 0);
+  asio::ip::tcp::acceptor busy(io, anywhere), cut_off(io, anywhere);
+  sock_filter drop_data[] = {BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(tcphdr, th_flags)),
+                             BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, TH_PUSH, 0, 1),
+                             BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, UINT32_MAX)};
+  const sock_fprog filter{std::size(drop_data), drop_data};
+  if (::setsockopt(cut_off.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter))
+    GTEST_SKIP() << "this user may not filter a socket";
+
+  End waiting, lost;
+  const auto tls = *Tls::create(alice);
+  waiting.connection = dial(io, tls, concat(busy.local_endpoint()), waiting.handlers());
+  run_until([&] { return waiting.connection->bytes_sent() > 0; });
+  lost.connection = dial(io, tls, concat(cut_off.local_endpoint()), lost.handlers());
+  run_until([&] { return lost.closed || waiting.closed; });
+  ASSERT_FALSE(waiting.closed);
+  EXPECT_EQ(lost.closed->code, ETIMEDOUT);
 }
 
 TEST_F(ConnectionTest, ConnectionsBeyondTheLimitWaitForOneToEnd) {
