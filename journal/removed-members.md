@@ -17,6 +17,9 @@ repeated one no longer knew the address. So etcd could be left with a dead voter
 `MemberList` answers from what one member has applied, so that member is first made to apply a write. A server that was already joining when the removal began may
 still get a learner. It is promoted only if the roster named it after the learner was made, and every removal, repeated or not, ends by dropping all members that the roster lacks.
 
+**A second reading** removed a server that was cut off, paused, killed or wiped, both wholly and halfway. In one case of the eight it joined again: halfway, with an empty disk, which is in doubt for a reason of its own.
+Its vote in the roster shows just as well that it did not remove the member itself, so that now counts too. The sweep lists the members before it reads the roster, and removes them by id, so it cannot take one that the roster names.
+
 **The panic stays possible**, and is harmless. The server now copies its member's output, and keeps back a trace until it knows whether it was removed. If so it
 says that in one line. Otherwise, or after 30 s without knowing, the whole trace goes to the log, where the tests' check for defects finds it as before.
 

@@ -1,15 +1,12 @@
 """What becomes of a server whose etcd member is removed, which is the first half of the server's own removal."""
 import os
-import re
 import shutil
 import signal
-import struct
 import subprocess
-from pathlib import Path
 
 import pytest
 from cluster_rig import ahead, await_spare, fresh_client, members, state
-from harness import eventually
+from harness import etcd, eventually
 
 pytestmark = pytest.mark.lab(servers=3, settings=["threads = 2"])
 
@@ -43,30 +40,20 @@ def test_any_other_crash_of_a_member_is_shown(lab):
     await_spare(lab.folder, 1)
 
 
-def call_etcd(lab, number, method, request=b""):
-    """A gRPC call to that server's member, with the member's own credentials."""
-    [member] = members(lab, number)
-    options = dict(word.split("=", 1) for word in Path(f"/proc/{member}/cmdline").read_text().split("\0") if "=" in word)
-    return subprocess.run(["curl", "-sk", "--http2", "--noproxy", "*", "--cert", options["--cert-file"],
-                           "--key", options["--key-file"], "-H", "content-type: application/grpc", "-H", "te: trailers",
-                           "--data-binary", "@-", f"{options['--advertise-client-urls']}/etcdserverpb.{method}"],
-                          input=struct.pack(">BI", 0, len(request)) + request, capture_output=True).stdout[5:]
-
-
-def test_a_removal_that_was_broken_off_halfway_is_finished_and_not_undone(lab):
+@pytest.mark.parametrize("loses_its_disk", [False, True])
+def test_a_removal_that_was_broken_off_halfway_is_finished_and_not_undone(lab, loses_its_disk):
     await_spare(lab.folder, 1)
-    # An answer begins with the cluster's id and then the member's, each as a varint.
-    header = re.compile(rb"\x0a.\x08[\x80-\xff]*[\x00-\x7f]\x10([\x80-\xff]*[\x00-\x7f])", re.S)
-    member = eventually(lambda: header.match(call_etcd(lab, 3, "Maintenance/Status")))[1]
-
-    def is_removed():
-        call_etcd(lab, 1, "Cluster/MemberRemove", b"\x08" + member)
-        listed = call_etcd(lab, 1, "Cluster/MemberList")
-        return listed and member not in listed
-
-    eventually(is_removed)
-    eventually(lambda: "has been removed" in lab.logs()["server-3"])
-    assert "joins as a new member" not in lab.logs()["server-3"]
+    member = etcd.member_id(*members(lab, 3))
+    if loses_its_disk:
+        lab.server(3, "kill")
+        lab.server(3, "wipe")
+    etcd.remove_member(member, *members(lab, 1))
+    if loses_its_disk:
+        said = ahead("server", "--config", lab.folder / "server-3/server.toml", status=None)
+    else:
+        eventually(lambda: "has been removed" in lab.logs()["server-3"])
+        said = lab.logs()["server-3"]
+    assert "has been removed" in said and "joins as a new member" not in said
     eventually(lambda: state(lab.folder, 3) == "")
     await_spare(lab.folder, 0)
     fresh_client(lab).plain("echo still > here")

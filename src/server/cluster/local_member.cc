@@ -201,9 +201,10 @@ void LocalMember::report_crash() {
 
 Result<std::string> LocalMember::rejoin() {
   const PeerView view = context_.peers.view();
-  // Its disk is in doubt from before it removes its own member until the next one works.
-  if (doubt_.empty() && std::ranges::any_of(view.heard, &Report::votes)) {
-    AHEAD_TRY(finish_own_removal(context_, had_member_));
+  // Its disk is in doubt from before it removes its own member until the next one works. Then only
+  // its vote can show that somebody else has removed the member.
+  if (doubt_.empty() ? std::ranges::any_of(view.heard, &Report::votes) : others_work(view)) {
+    AHEAD_TRY(finish_own_removal(context_, had_member_ && doubt_.empty()));
     report_crash();
     if (was_removed()) return Error{ENOENT, "it has been removed"};
   }

@@ -1,0 +1,33 @@
+"""Does to a lab's etcd members, which it names by their process ids, what only their servers normally do."""
+import re
+import struct
+import subprocess
+from pathlib import Path
+
+from . import eventually
+
+# An answer begins with the cluster's id and then the member's, each as a varint.
+HEADER = re.compile(rb"\x0a.\x08[\x80-\xff]*[\x00-\x7f]\x10([\x80-\xff]*[\x00-\x7f])", re.S)
+
+
+def call(pid, method, request=b""):
+    """A gRPC call to a member, with its own credentials."""
+    options = dict(word.split("=", 1) for word in Path(f"/proc/{pid}/cmdline").read_text().split("\0") if "=" in word)
+    return subprocess.run(["curl", "-sk", "--http2", "--noproxy", "*", "--cert", options["--cert-file"],
+                           "--key", options["--key-file"], "-H", "content-type: application/grpc", "-H", "te: trailers",
+                           "--data-binary", "@-", f"{options['--advertise-client-urls']}/etcdserverpb.{method}"],
+                          input=struct.pack(">BI", 0, len(request)) + request, capture_output=True).stdout[5:]
+
+
+def member_id(pid):
+    return eventually(lambda: HEADER.match(call(pid, "Maintenance/Status")))[1]
+
+
+def remove_member(member, through):
+    """The first half of a server's removal."""
+    def is_removed():
+        call(through, "Cluster/MemberRemove", b"\x08" + member)
+        listed = call(through, "Cluster/MemberList")
+        return listed and member not in listed
+
+    eventually(is_removed)
