@@ -22,6 +22,7 @@ Its vote in the roster shows just as well that it did not remove the member itse
 
 **The panic stays possible**, and is harmless. The server now copies its member's output, and keeps back a trace until it knows whether it was removed. If so it
 says that in one line. Otherwise, or after 30 s without knowing, the whole trace goes to the log, where the tests' check for defects finds it as before.
+Under the recorder's load five of eight removals ended in another panic, from a `Status` call, which etcd first logs as a line of JSON. That line is kept back too.
 
 ## A paused group that was not healthy after 150 s
 

@@ -16,7 +16,8 @@ def start_with_a_member_that_panics_at_its_end(lab, number):
     lab.server(number, "stop")
     program = lab.scratch / "etcd"
     program.write_text(f'#!/bin/sh\n[ "$1" = --version ] && exec {shutil.which("etcd")} "$@"\n'
-                       f'setpriv --pdeathsig KILL {shutil.which("etcd")} "$@"\necho "panic: staged" >&2\nexit 2\n')
+                       f'setpriv --pdeathsig KILL {shutil.which("etcd")} "$@"\n'
+                       """echo '{"level":"panic","msg":"staged"}' >&2\necho "panic: staged" >&2\nexit 2\n""")
     program.chmod(0o755)
     with open(lab.folder / f"server-{number}/server.toml", "a") as config:
         config.write(f"cluster.etcd_program = '{program}'\n")

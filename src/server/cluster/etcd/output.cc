@@ -10,6 +10,12 @@ namespace {
 
 constexpr size_t kMostHeldBytes = 256 * kKiB;
 
+// Where etcd panics on purpose, as when a removed member is asked for its status, it logs that
+// first.
+bool begins_trace(std::string_view line) {
+  return line.starts_with("panic: ") || line.starts_with(R"({"level":"panic")");
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Output>> Output::open() {
@@ -32,7 +38,7 @@ std::string Output::finish() {
 void Output::copy() {
   std::string line;
   const auto pass_on = [&] {
-    if (trace_.empty() && !line.starts_with("panic: "))
+    if (trace_.empty() && !begins_trace(line))
       std::ignore = write_all(STDERR_FILENO, line);
     else if (trace_.size() < kMostHeldBytes)
       trace_ += line;
