@@ -133,6 +133,9 @@ BUGS = {
     "saved-batch-sent-to-the-next-daemon": Bug([
         ("run/supervisor/rejoin.cc", "std::max(last_saved, reply->applied)", "std::min(last_saved, reply->applied)")],
         ("p186",), "history --trials restarted --faults"),
+    "removed-server-joins-again": Bug([
+        ("server/cluster/reconfiguration.cc", "AHEAD_TRY(change_membership(context, std::bind_front(unseat, self->id)));", "")],
+        ("p255",), "history --trials quota --faults removal_broken_off"),
 }
 
 

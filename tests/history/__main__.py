@@ -28,6 +28,8 @@ def parse_arguments():
     parser.add_argument("--check", metavar="DIR", help="check this record again, and run nothing")
     parser.add_argument("--self-test", action="store_true", help="spoil a record (a short new one, or that of --check); each way must be caught")
     parser.add_argument("--harsh", action="store_true", help=f"add these trials and faults, as naming one of them does: {' '.join(HARSH)}")
+    parser.add_argument("--upgrade-from", metavar="DIR", help="begin with the servers in this folder of programs, and upgrade one of each group "
+                        "before each fault of servers; two clients keep that release")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, metavar="NAME", help="only these")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, metavar="NAME", help="only these of servers, volumes and clients")
     parser.add_argument("--show", type=int, default=3, metavar="N", help="how many findings of each sort to print (default 3)")
@@ -41,7 +43,7 @@ def main():
     if not options.check:
         minutes = options.minutes or (0.7 if options.self_test else 5)
         harsh = options.harsh or any(name in HARSH for name in (options.trials or []) + (options.faults or []))
-        recorder.record(folder, minutes, options.seed, options.trials, [] if options.self_test else options.faults, harsh)
+        recorder.record(folder, minutes, options.seed, options.trials, [] if options.self_test else options.faults, harsh, options.upgrade_from)
     entries = Record.read(folder)
     passed = selftest.run(entries) if options.self_test else checker.report(entries, options.show, folder)
     if passed and not (options.check or options.record):

@@ -8,6 +8,8 @@ import threading
 import time
 from pathlib import Path
 
+from harness import etcd
+
 from .machine import drop_unsynced
 from .rig import CLIENT_PORT, GROUPS, LOCK_LEASE, ROUND_TRIPS, VIRTUAL, VOLUMES, Failed, group_of, now, run
 
@@ -42,7 +44,7 @@ class Schedule:
 class ServerFaults(Schedule):
     PACK = ("kill_one", "kill_group", "kill_all", "two_outages", "pause_one", "pause_group", "partition", "part_groups",
             "part_groups_slow_log", "part_groups_slow_log", "slow_disk", "kill_etcd", "wipe", "old_disk", "old_device", "rolling_restart",
-            "replace", "grow")
+            "replace", "removal_broken_off", "grow")
     HARSH = ("failed_read", "corrupt_read", "lose_power") * 3 + ("failed_sync", "nearly_full_disk", "full_disk", "wrong_clock") * 2
 
     def __init__(self, *arguments):
@@ -50,12 +52,24 @@ class ServerFaults(Schedule):
         self.copy, self.copied = self.rig.top / "old-disk", None
 
     def strike(self, name):
+        self.upgrade()
         if self.copied is None and (self.only is None or {"old_disk", "old_device"} & set(self.only)):
             self.copy_a_disk()
         slot = self.victim()
         with self.noted(name, "servers", slot=slot) as self.details:
             getattr(self, name)(slot)
             self.rig.await_health()
+
+    def upgrade(self):
+        """One more server of each group, so that no move waits long for the other group's version."""
+        for slots in GROUPS.values():
+            if outdated := [slot for slot in slots if slot in self.rig.outdated]:
+                slot = self.dice.choice(outdated)
+                with self.noted("upgrade", "servers", slot=slot):
+                    self.rig.act("stop", slot)
+                    self.rig.outdated.remove(slot)
+                    self.rig.start(slot)
+                    self.rig.await_health()
 
     def victim(self):
         """More often a sequencer than not."""
@@ -273,9 +287,21 @@ class ServerFaults(Schedule):
         self.rig.act("kill", slot)
         shutil.rmtree(self.rig.folder(slot) / "data")
         self.rig.ids[slot] = self.add(slot, group_of(slot))
+        self.rig.outdated.discard(slot)
         self.rig.start(slot)
         if self.copied == slot:
             self.copied = None
+
+    def removal_broken_off(self, slot):
+        """Whoever removes a server dies once its etcd member is gone. The server must finish that, and is then replaced."""
+        other = self.dice.choice([each for each in GROUPS[group_of(slot)] if each != slot])
+        etcd.remove_member(etcd.member_id(*self.etcd_of(slot)), *self.etcd_of(other))
+        deadline = now() + 60
+        while self.rig.pid(f"server-{slot}") and now() < deadline:
+            time.sleep(0.3)
+        if "has been removed from the cluster" not in (log := (self.rig.folder(slot) / "log").read_text(errors="replace")):
+            self.rig.trouble("P255", f"server {self.rig.ids[slot]} did not finish its removal: {log[-500:]}")
+        self.replace(slot)
 
     def grow(self, slot):
         """A fourth server joins, votes, and is removed again."""

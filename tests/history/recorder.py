@@ -9,7 +9,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 from .faults import ClientFaults, ServerFaults, VolumeFaults
-from .lanes import play_trials
+from .lanes import TRIALS, play_trials
 from .rig import BIN, Failed, Record, Rig, Seat, now, run
 from .worker import is_sound
 
@@ -119,9 +119,11 @@ def guarded(rig, promise, work, *arguments):
     return thread
 
 
-def record(folder, minutes, seed, trials=None, faults=None, harsh=False):
+def record(folder, minutes, seed, trials=None, faults=None, harsh=False, earlier=None):
     """`trials` and `faults` name the only kinds to use."""
-    dice, rig, finished, on_disks = random.Random(seed), Rig(Record(folder), harsh), [], set()
+    if earlier:  # A gateway needs every server upgraded.
+        trials = [kind for kind in trials or TRIALS if kind != "gateway"]
+    dice, rig, finished, on_disks = random.Random(seed), Rig(Record(folder), harsh, earlier), [], set()
     try:
         rig.up(crowded=seed % 2 == 0)
         begin = now()

@@ -45,6 +45,8 @@ ROUND_TRIPS = {seat.client: rtt for seat, (rtt, *_) in WORKSTATIONS.items()} | {
 LEASING = {seat.client for seat, (_, leases, *_) in WORKSTATIONS.items() if leases == "on"} | {"farm"}
 # In a harsh run this one is a virtual machine that gets paused. It wants leases, but has no word that its clock keeps running.
 VIRTUAL = "u4204"
+# In a rolling upgrade these keep the earlier release: one with leases, and one without.
+NOT_UPGRADED = "u4203", "u4204"
 # Each of these belongs to one lane of trials, which alone harm it.
 CRASHING, CUT_OFF = Seat("crashing", 4206), Seat("cutoff", 4207)
 
@@ -102,12 +104,14 @@ def proc_fields(pid):
 class Rig:
     """Two groups of three servers. A server lives in a `slot`, which is an address; replacing it changes its id."""
 
-    def __init__(self, record, harsh=False):
+    def __init__(self, record, harsh=False, earlier=None):
+        """`earlier` is a folder with the programs of a release from which to upgrade."""
         self.record, self.stopping = record, threading.Event()
         self.harsh, self.machines = harsh, {}  # Only a harsh run has machines, by slot or by client.
         self.top = Path(tempfile.mkdtemp(prefix="history-"))
         self.lab, self.members, self.local = self.top / "lab", self.top / "members", self.top / "local"
         self.ids = {slot: slot for slots in GROUPS.values() for slot in slots}
+        self.earlier, self.outdated = earlier, {*self.ids, *NOT_UPGRADED} if earlier else set()
         self.unmounted, self._routes, self._started = set(), {}, []
         self.shim = {"LD_PRELOAD": str(self.top / "shim.so"), "HISTORY_MEMBERS": str(self.members)}
 
@@ -118,6 +122,9 @@ class Rig:
             (self.top / folder).mkdir()
         for path in BIN / "ahead", BIN / "ahead-runtime", BIN / "ahead-admin", HERE / "worker.py":
             shutil.copy(path, self.top / "bin")  # where every user can reach them
+        if self.earlier:
+            shutil.copytree(self.earlier, self.top / "earlier")
+            shutil.copy(BIN / "ahead-lab", self.top / "earlier")  # which starts the programs beside it
         run("cc", "-shared", "-fPIC", "-O1", "-o", self.top / "shim.so", HERE / "shim.c")
         if self.harsh:
             run("cc", "-shared", "-fPIC", "-O1", "-o", self.top / "machine.so", HERE / "machine.c")
@@ -141,7 +148,8 @@ class Rig:
                 leases, options = "on", [*options, "--set=clock_keeps_running = false"]
             self.add_client(seat.client, rtt, leases, f"--user={seat.uid}:{seat.uid}+directory", *(option.format(office) for option in options))
         self.add_client("farm", ROUND_TRIPS["farm"], "on", "--shared", "--user=host;users=4200-4299")
-        self.add_client("gateway", "2ms", "on", "--shared", "--user=host;users=4200-4299;gateway")
+        if not self.earlier:
+            self.add_client("gateway", "2ms", "on", "--shared", "--user=host;users=4200-4299;gateway")
         for seat in CRASHING, CUT_OFF:
             self.add_client(seat.client, "60ms", "on", f"--user={seat.uid}:{EVERYBODY}")
         for client in ROUND_TRIPS if self.harsh else ():
@@ -193,8 +201,13 @@ class Rig:
     def trouble(self, promise, text):
         self.record.add("trouble", promise=promise, text=text)
 
+    def programs(self, part, present=BIN):
+        """The folder with those of a slot or a client."""
+        return self.top / "earlier" if part in self.outdated else present
+
     def command(self, verb, *words, **options):
-        return run(BIN / "ahead-lab", verb, self.lab, *words, **options)
+        part = 1 if verb == "up" else words[0] if verb in ("client", "daemon") else None
+        return run(self.programs(part) / "ahead-lab", verb, self.lab, *words, **options)
 
     def ahead(self, *words, **options):
         return run(BIN / "ahead", *words, env=self.shim, **options)
@@ -239,8 +252,8 @@ class Rig:
         disk = {"HISTORY_SLOW": str(self.slow_file(slot))} | self._on_machine(slot, self.shim["LD_PRELOAD"])
         with open(folder / "log", "a") as log:
             print(f"--- started at {now():.3f} ---", file=log, flush=True)
-            process = subprocess.Popen([BIN / "ahead-server", "--config", folder / "server.toml"], stdin=subprocess.DEVNULL, stdout=log,
-                                       stderr=log, start_new_session=True, cwd="/",
+            process = subprocess.Popen([self.programs(slot) / "ahead-server", "--config", folder / "server.toml"],
+                                       stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True, cwd="/",
                                        env=os.environ | self.shim | routes | disk)
         self._started = [other for other in self._started if other.poll() is None] + [process]
         return process

@@ -23,6 +23,8 @@ class Run:
     """One job, or one program on the plain mount. `entry` is what goes into the record."""
 
     def __init__(self, rig, trial, things, seat, mode, actors, prepare=()):
+        if mode == "relayed" and seat.client in rig.outdated:  # That release may not relay.
+            mode = "chaos"
         self.rig, self.ready, self._files = rig, threading.Event(), rig.top / f"plans/{next(_numbers)}"
         self.actors = {actor["number"]: actor | {"reports": []} for actor in actors}
         self.entry = {"client": seat.client, "uid": seat.uid, "mode": mode, "actors": list(self.actors.values()), "strays": [], "started": now()}
@@ -36,8 +38,8 @@ class Run:
             lock = next(thing["path"] for thing in things.values() if thing["kind"] == "lock")
             words += ["sh", "-c", 'exec "$@" 9<>"$0"', lock]
         if mode != "plain":
-            words += [rig.top / "bin/ahead", "shell" if mode == "shell" else "run", "--explain", "--stats", self._files / "stats",
-                      *LAUNCHERS[mode], "--"]
+            words += [rig.programs(seat.client, rig.top / "bin") / "ahead", "shell" if mode == "shell" else "run", "--explain",
+                      "--stats", self._files / "stats", *LAUNCHERS[mode], "--"]
         self._errors, self._input_lock = tempfile.TemporaryFile(), threading.Lock()
         screen, streams = os.openpty() if mode == "shell" else (None, subprocess.PIPE)
         if screen:
