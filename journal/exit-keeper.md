@@ -72,3 +72,17 @@ the job goes back to its first open guesses, and the killed process dies there.
 A job that leaves nothing behind pays for one idle thread. A process that is left behind makes four calls on the keeper, and each of its checkpoints one.
 While the command runs, `ahead run` still answers for all: an outsider who kills one process sees it go at once, as [the manual](../docs/use/jobs.md#interrupts) says.
 The holds die with their keeper, so a job that rejoins a daemon is fenced first, and its processes take new holds as they run again. The job simulator has no keeper, and covers none of this.
+
+### What a second reading of the holds found
+
+A hold stretches a death from microseconds to a round trip or more, and other code took deaths to be brief. Each row has a test that failed before.
+
+| Seen | Cause | Now |
+|---|---|---|
+| A process survived `SIGTERM`: 2 runs of 10 under `--chaos`, and none of 20 before the holds | A rollback met it as it was dying, found no signal pending, and resumed its checkpoint | A rollback reads the status of each process that it has waited for |
+| A write landed after `kill -9`, on a good link, when the pid had gone | That pid was a relay, whose death was passed on only after its hold | The kill is passed on at once, and the relay stays for the last write |
+| A script's group was killed in a cut, the script went, and its `cp` then overwrote a later save | The script had no changes of its own | A killed process also stays for those of its descendants |
+| Killing a writer of 400 MB in a short outage ended its whole job, as it would all windows of a `tmux` | Its writes could not be undone | It stays until they are saved. Its memory is free by then |
+
+A rollback used to let every dying process go, and so did a death with the job's lock. Now only those go that the rollback waits for, and the lock is taken over.
+`tmux`, `setsid nohup`, `ulimit -n 40`, closing all descriptors and plain programs all worked in a job that was left behind.

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from file_rig import script_file
 from harness import BIN, PYTHON, ahead, eventually
+from harness.stale import await_rest, proc_file
 
 
 def has_no_batches(client):
@@ -228,10 +229,12 @@ class LeftBehind:
         for name in "script", "bystander":
             os.mkfifo(lab.scratch / name)
             self.lines[name] = open(lab.scratch / name, "r+b", buffering=0)
-        self.pid = int(self.office.run(f"""set -m
+        self.job = self.office.run(f"""set -m
             (read; echo lived >bystander) <{lab.scratch}/bystander &>/dev/null &
-            (exec 3>>result; : >ready; read; {script}) <{lab.scratch}/script &>/dev/null & echo $!""", *options.split()).output)
+            (exec 3>>result; : >ready; read; {script}) <{lab.scratch}/script &>/dev/null & echo $!""", *options.split())
+        self.pid = int(self.job.output)
         eventually(lambda: (self.centre.mount / "ready").exists() and has_no_batches(self.office))
+        self.supervisor = int(proc_file(self.pid, "stat").rpartition(")")[2].split()[1])
 
     def go(self, name="script"):
         self.lines[name].write(b"\n")
@@ -256,13 +259,15 @@ KILLINGS = {"asleep": ("echo old >&3; read", os.kill, signal.SIGTERM, ""),
             "after rollbacks": ("echo old >&3; read", os.kill, signal.SIGKILL, "--chaos 50"),
             "ended on a guess": ("echo old >&3", os.kill, signal.SIGKILL, ""),
             "its group": ("cp old result; read", os.killpg, signal.SIGTERM, ""),
+            "its group, with a child at work": ("(echo old >&3; read); read", os.killpg, signal.SIGTERM, ""),
+            "its group, with a child unreaped": ("echo old >&3 & exec sleep 600", os.killpg, signal.SIGTERM, ""),
             "its group by SIGKILL": ("cp old result; read", os.killpg, signal.SIGKILL, "")}
 
 
 @pytest.mark.parametrize("script, kill, ending, options", KILLINGS.values(), ids=KILLINGS)
 def test_a_process_that_is_killed_in_a_cut_changes_nothing_once_it_has_gone_and_its_job_goes_on(lab, script, kill, ending, options):
     left = LeftBehind(lab, script, options)
-    left.go_in_a_cut(), kill(left.pid, ending)
+    left.go_in_a_cut(), await_rest(left.job), kill(left.pid, ending)
     eventually(lambda: is_gone(left.pid))
     left.check_that_a_later_save_stands()
 
@@ -295,3 +300,44 @@ def test_processes_that_outlive_ahead_run_go_on_starting_and_killing_others(lab,
     left.go()
     eventually(lambda: is_gone(left.pid))
     assert left.centre.plain("cat result").output.split() == ["start", *map(str, range(1, 21))]
+
+
+def test_a_rollback_does_not_bring_back_a_process_whose_end_is_being_held_up(lab):
+    left = LeftBehind(lab, f"""exec {PYTHON} -c 'import ctypes, os, signal, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+os.write(3, open("old", "rb").read()), ctypes.CDLL(None).prctl(15, b"written")
+while not signal.sigpending(): time.sleep(0.01)
+signal.pthread_sigmask(signal.SIG_SETMASK, []), time.sleep(600)'""")
+    left.office.link("--cut"), left.centre.plain("echo new >old"), left.go()
+    eventually(lambda: proc_file(left.pid, "comm") == "written\n")
+    os.kill(left.pid, signal.SIGTERM)
+    eventually(lambda: not proc_file(left.pid, "cmdline"))
+    left.office.link("--heal")
+    left.check_that_the_bystander_lives()
+    eventually(lambda: not proc_file(left.supervisor, "cmdline"))
+
+
+def test_a_process_that_is_killed_through_its_relay_writes_nothing_once_that_has_gone(lab):
+    left = LeftBehind(lab, "read line <old; while :; do echo $line >&3; read -t 0.01 || :; done")
+    left.office.link("--cut"), left.centre.plain("echo new >old"), left.go_in_a_cut()
+    left.office.link("--rtt", "200ms"), left.office.link("--heal")
+    eventually(lambda: left.centre.plain("cat result").output.count("new") > 20)
+    os.kill(left.pid, signal.SIGKILL)
+    eventually(lambda: is_gone(left.pid))
+    at_its_end = (left.centre.mount / "result").read_text()
+    left.check_that_the_bystander_lives()
+    assert left.centre.plain("cat result").output == at_its_end
+
+
+def test_a_job_outlasts_a_large_process_that_is_killed_in_a_cut(lab):
+    """It takes no checkpoint for its writes, so they cannot be dropped."""
+    left = LeftBehind(lab, f"""exec {PYTHON} -c 'import os, time
+memory = b"x" * (400 << 20)
+while True: os.write(3, b"line\\n"), time.sleep(0.02)'""")
+    left.go()
+    eventually(lambda: left.centre.plain("cat result").output.count("line") > 50)
+    left.go_in_a_cut(), os.kill(left.pid, signal.SIGKILL)
+    time.sleep(3)  # By then a smaller one is let go.
+    left.office.link("--heal")
+    eventually(lambda: is_gone(left.pid))
+    left.check_that_a_later_save_stands()

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
 namespace {
@@ -35,6 +36,39 @@ std::string folder_of(uint64_t pid) { return "/proc/" + std::to_string(pid); }
 bool was_ended_by_signal(const Process& process) REQUIRES_JOB_LOCK {
   if (process.state == Process::State::running) return false;
   return WIFSIGNALED(process.status) || (process.checkpoint && process.checkpoint->signals_due);
+}
+
+// Its status is the last field, from the moment that the kernel begins to end it.
+bool is_dying_of_signal(pid_t pid) {
+  const Result<std::string> status = read_file(folder_of(pid) + "/stat");
+  return status && WIFSIGNALED(std::atoi(status->c_str() + (status->rfind(' ') + 1)));
+}
+
+// Whoever kills a script's group watches the script, and not the commands that it was waiting for.
+Position last_change_of_family(const Process& process) REQUIRES_JOB_LOCK {
+  Position last = process.last_change_in_life();
+  for (const auto* children : {&process.children, &process.zombies, &process.former_children}) {
+    for (const Process& child : *children) last = std::max(last, last_change_of_family(child));
+  }
+  return last;
+}
+
+// After a rollback, `kill -9` of the pid that the user knows hits the relay. The reaper would pass
+// that on only once the relay has gone. Returns whether the process can still make changes.
+bool pass_on_kill_of_relay(Process& process) REQUIRES_JOB_LOCK {
+  if (!process.has_relay || !(pending_signals(process.pid) & bit_of(SIGKILL))) return false;
+  process.send(SIGKILL);
+  return process.real_pid && !is_exiting(folder_of(process.real_pid));
+}
+
+Position last_undated_of(const Process& process) REQUIRES_JOB_LOCK {
+  Position last = 0;
+  for (Record* record = &job().journal.oldest(); record; record = record->next) {
+    const Change* const change = record->as<Change>();
+    if (change && change->process == &process && change->is_undated && !change->undone)
+      last = change->at;
+  }
+  return last;
 }
 
 }  // namespace
@@ -73,13 +107,16 @@ void DyingProcesses::listen(const Fd& keeper) {
     const ssize_t got = ::pread(keeper.get(), &news, sizeof news, news.offset());
     if (got < 0 && errno != EINTR) return;
     if (const Position before = std::exchange(confirmed, job().journal.confirmed.load());
-        before != confirmed || held.empty())
+        before != confirmed)
       progressed_at = read_clock();
-    if (got > 0) held.push_back({news, find_last_change(news)});
+    if (got > 0) held.push_back({news, read_clock()});
     for (Dying& one : std::exchange(held, {})) {
+      const bool is_stuck = read_clock() - std::max(progressed_at, one.since) > patience();
+      const bool must_go = is_awaited(one.process);
+      if (!one.last_change && !must_go) find_last_changes(one);
       if (one.last_change && *one.last_change <= confirmed) {
         tell(keeper, ExitRequest::let_go, one.process);
-      } else if (!one.last_change || is_undoing_ || read_clock() - progressed_at > patience()) {
+      } else if (must_go || (is_stuck && one.last_undated <= confirmed)) {
         fence(keeper, std::move(one));
       } else {
         held.push_back(std::move(one));
@@ -89,18 +126,39 @@ void DyingProcesses::listen(const Fd& keeper) {
   }
 }
 
-std::optional<Position> DyingProcesses::find_last_change(ExitRequest dying) const NO_LOCK_ANALYSIS {
-  Mutex& lock = job().lock;
-  while (!lock.acquire(job().settings.supervisor, kLookAgain / 8)) {
-    // Whoever was killed with the lock keeps it until we let it go.
-    const pid_t holder = lock.holder();
-    if (is_undoing_ || (is_exiting(folder_of(holder)) && lock.holder() == holder))
-      return std::nullopt;
+void DyingProcesses::find_last_changes(Dying& dying) NO_LOCK_ANALYSIS {
+  const auto real_pid = static_cast<pid_t>(dying.process.real_pid);
+  // Whoever was killed with the lock would keep it until we let it go.
+  const bool has_taken_over = job().lock.holder() == real_pid && is_exiting(folder_of(real_pid)) &&
+                              take_job_lock_from(real_pid);
+  if (!has_taken_over && !job().lock.acquire(job().settings.supervisor, kLookAgain / 8)) return;
+  Process* const process = job().processes.find(static_cast<pid_t>(dying.process.pid));
+  if (!process) {
+    dying.last_change = 0;
+  } else if (real_pid != process->pid || !pass_on_kill_of_relay(*process)) {
+    const bool is_killed = process->state == Process::State::running
+                               ? is_dying_of_signal(process->real_pid)
+                               : was_ended_by_signal(*process);
+    dying.last_change =
+        is_killed ? last_change_of_family(*process) : process->last_change_in_life();
+    if (dying.last_change > job().journal.confirmed) dying.last_undated = last_undated_of(*process);
   }
-  const Process* const process = job().processes.find(static_cast<pid_t>(dying.pid));
-  const Position last = process ? process->last_change_in_life() : 0;
   unlock_job();
-  return last;
+}
+
+DyingProcesses::Undoing::~Undoing() {
+  const std::lock_guard lock(all_.mutex_);
+  all_.awaited_.clear();
+}
+
+void DyingProcesses::Undoing::may_wait_for(pid_t real_pid) const {
+  const std::lock_guard lock(all_.mutex_);
+  all_.awaited_.insert(real_pid);
+}
+
+bool DyingProcesses::is_awaited(ExitRequest process) {
+  const std::lock_guard lock(mutex_);
+  return awaited_.contains(static_cast<pid_t>(process.real_pid));
 }
 
 void DyingProcesses::fence(const Fd& keeper, Dying dying) {
@@ -138,8 +196,9 @@ Blame DyingProcesses::blame_the_dead(const std::vector<JournalStep>& unconfirmed
       return static_cast<pid_t>(one.process.pid) == process.pid &&
              (one.last_change > job().journal.last_rollback || was_ended_by_signal(process));
     };
-    if (process.last_change_in_life() > job().journal.confirmed &&
-        ((has_restarted && was_ended_by_signal(process)) || std::ranges::any_of(dead, is_its_end)))
+    if (((has_restarted && was_ended_by_signal(process)) ||
+         std::ranges::any_of(dead, is_its_end)) &&
+        last_change_of_family(process) > job().journal.confirmed)
       killed.insert(&process);
   });
   bool has_changes = false;

@@ -8,13 +8,14 @@
 // does not finish killing it until the keeper has answered that close. The keeper asks us:
 //  - While the job's batches are being confirmed, the process stays until its changes are saved.
 //  - If none is for a while, the job is *fenced*: the daemon lets its changes expire, and the
-//  process
-//    goes once they have. When the verdicts say what was saved, the job goes back to its first open
-//    guesses, where the killed process dies, and the fence is lifted.
+//    process goes once they have. When the verdicts say what was saved, the job goes back to its
+//    first open guesses, where the killed process dies, and the fence is lifted.
+//  - A very large process writes without checkpoints. Nothing can undo that, so it stays on.
 // An exit in good order loses nothing: see outlast_own_changes().
 #pragma once
 
 #include <mutex>
+#include <unordered_set>
 
 #include "run/supervisor/batches/blame.h"
 #include "run/supervisor/output/worker.h"
@@ -27,16 +28,18 @@ void offer_exit_file(const JobClient& client);
 
 class DyingProcesses {
  public:
-  // A rollback keeps the job's lock until those that it kills have gone. So while this lives nobody
-  // is held up, and the job is fenced instead.
+  // A rollback keeps the job's lock until those that it kills have gone. So while this lives they
+  // are not held up, and the job is fenced instead.
   class Undoing {
    public:
-    explicit Undoing(DyingProcesses& all) : flag_(all.is_undoing_) { flag_ = true; }
+    explicit Undoing(DyingProcesses& all) : all_(all) {}
     Undoing(const Undoing&) = delete;
-    ~Undoing() { flag_ = false; }
+    ~Undoing();
+
+    void may_wait_for(pid_t real_pid) const;
 
    private:
-    std::atomic<bool>& flag_;
+    DyingProcesses& all_;
   };
 
   // Begins to listen to the keeper, once a process holds its file.
@@ -53,23 +56,27 @@ class DyingProcesses {
  private:
   struct Dying {
     ExitRequest process;
-    std::optional<Position> last_change;  // empty if the job's lock could not be had
+    Time since;
+    std::optional<Position> last_change;  // empty until that is known
+    Position last_undated = 0;            // the last that has no checkpoint
     Fd folder;                            // in /proc, which no later process can take
   };
 
   void listen(const Fd& keeper);
-  std::optional<Position> find_last_change(ExitRequest process) const;
+  static void find_last_changes(Dying& dying);
+  bool is_awaited(ExitRequest process);
   void fence(const Fd& keeper, Dying dying);
 
   Worker listener_;
   uint64_t ticket_ = 0;
   std::shared_ptr<const Fd> keeper_;
-  std::atomic<bool> is_undoing_ = false, is_fenced_ = false;
+  std::atomic<bool> is_fenced_ = false;
   bool has_restarted_ = false;
   std::vector<Dying> dead_;
 
   std::mutex mutex_;  // so that a fence and its cause come and go together
   std::vector<Dying> fenced_;
+  std::unordered_set<pid_t> awaited_;  // see Undoing
 };
 
 }  // namespace ahead::run

@@ -8,11 +8,6 @@
 namespace ahead::run {
 namespace {
 
-// What a process brings on itself may have come of a wrong guess. Any other signal stands.
-bool is_own_doing(const Process& process, int signal) {
-  return bit_of(signal) & (process.raised | kFaults | bit_of(SIGSYS));
-}
-
 void record(Process& process, int status, const rusage& usage) REQUIRES_JOB_LOCK {
   if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
     if (std::exchange(process.told_of_continue, false) && WIFCONTINUED(status)) return;
@@ -73,6 +68,10 @@ bool is_forgotten(const siginfo_t& death, Checkpoints& checkpoints) {
 }
 
 }  // namespace
+
+bool is_own_doing(const Process& process, int signal) {
+  return bit_of(signal) & (process.raised | kFaults | bit_of(SIGSYS));
+}
 
 void start_reaper(Checkpoints& checkpoints) {
   const bool has_started = try_to_start_thread([&checkpoints] {

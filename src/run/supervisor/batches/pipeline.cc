@@ -490,7 +490,8 @@ BatchRange Pipeline::close_unconfirmed() {
 
 void Pipeline::undo(const BatchRange& unconfirmed, Blame blame, Time start) {
   const DyingProcesses::Undoing undoing(parts_.dying);
-  const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints);
+  const size_t processes = roll_back(unconfirmed, blame.wrong, parts_.cache, parts_.checkpoints,
+                                     [&](pid_t pid) { undoing.may_wait_for(pid); });
   parts_.redo.note_rollback();
   parts_.account.add({start, read_clock(), processes, std::move(blame.causes)});
   unsend();

@@ -41,6 +41,14 @@ Result<Fd> create_job_memory() {
   return memory;
 }
 
+bool take_job_lock_from(pid_t dead) NO_LOCK_ANALYSIS {
+  if (!job().lock.take_over(dead, job().settings.supervisor)) return false;
+  abandon_job_if_failed();
+  if (take_back_unfinished_section()) return true;
+  abandon_job("process " + std::to_string(dead) +
+              " was killed while it was changing the job's records");
+}
+
 JobLock::JobLock() NO_LOCK_ANALYSIS {
   Mutex& lock = job().lock;
   const pid_t me = job().settings.supervisor;
@@ -55,20 +63,16 @@ JobLock::JobLock() NO_LOCK_ANALYSIS {
     // Ctrl-Z or SIGSTOP caught it with the lock, so it goes on until it has let go.
     if (holder != 0 && holder != me && !woken && is_stopped(holder))
       ::kill(woken = holder, SIGCONT);
-    if (holder != 0 && holder != me && is_dead(holder) && lock.take_over(holder, me)) {
-      abandon_job_if_failed();
-      if (take_back_unfinished_section()) break;
-      abandon_job("process " + std::to_string(holder) +
-                  " was killed while it was changing the job's records");
-    }
+    if (holder != 0 && holder != me && is_dead(holder) && take_job_lock_from(holder)) break;
   }
   if (woken) ::kill(woken, SIGSTOP);
   abandon_job_if_failed();
 }
 
-void await_death(pid_t child) {
-  siginfo_t info;
+int await_death(pid_t child) {
+  siginfo_t info{};
   ::waitid(P_PID, child, &info, WEXITED | WNOWAIT);
+  return info.si_code == CLD_KILLED || info.si_code == CLD_DUMPED ? info.si_status : 0;
 }
 
 bool is_dead(pid_t child) {

@@ -24,8 +24,11 @@ class HOLDS_JOB_LOCK JobLock {
 
 }  // namespace in_supervisor
 
-// Returns once a child has died, and leaves it to be reaped.
-void await_death(pid_t child);
+// False if that real process does not have it.
+bool take_job_lock_from(pid_t dead);
+
+// Returns once a child has died, and leaves it to be reaped. Gives the signal that ended it, or 0.
+int await_death(pid_t child);
 bool is_dead(pid_t child);
 
 // A staging folder is named after the job's temporary folder.

@@ -151,7 +151,7 @@ void Checkpoints::await_dismissed(pid_t pid) const {
     if (!dismissed_.contains(pid)) return;
     handle = Fd(static_cast<int>(std::max(sys(SYS_pidfd_open, pid, 0), -1L)));
   }
-  if (!handle) return await_death(pid);
+  if (!handle) return void(await_death(pid));
   for (pollfd end{.fd = handle.get(), .events = POLLIN};
        ::poll(&end, 1, -1) < 0 && errno == EINTR;) {
   }

@@ -2,9 +2,11 @@
 
 #include <csignal>
 #include <filesystem>
+#include <map>
 #include <ranges>
 
 #include "run/state/handoff.h"
+#include "run/supervisor/reaper.h"
 #include "run/supervisor/record_rules.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/invariants.h"
@@ -16,7 +18,8 @@ namespace {
 
 class Rollback {
  public:
-  Rollback(const BatchRange& unconfirmed, Checkpoints& checkpoints) : checkpoints_(checkpoints) {
+  Rollback(const BatchRange& unconfirmed, Checkpoints& checkpoints, const BeforeKill& before_kill)
+      : checkpoints_(checkpoints), before_kill_(before_kill) {
     for_each_record(*unconfirmed.after, *unconfirmed.boundary,
                     [&](Record& record) { records_.push_back(&record); });
   }
@@ -48,9 +51,14 @@ class Rollback {
   // A parent that is killed in the middle of a fork may leave a child, whose pid only then appears.
   void kill_processes() REQUIRES_JOB_LOCK {
     await_wakeups();
-    for (std::vector<pid_t> dying; kill_those_alive(dying); dying.clear()) {
+    for (std::map<pid_t, Process*> dying; kill_those_alive(dying); dying.clear()) {
       for (const pid_t pid : checkpoints_.take_dismissed()) ::kill(pid, SIGKILL);
-      for (const pid_t pid : dying) await_death(pid);
+      for (const auto& [pid, process] : dying) {
+        // It may have been dying of an outsider's signal already, which is then pending no more.
+        const int signal = await_death(pid);
+        if (signal != 0 && signal != SIGKILL && !is_own_doing(*process, signal))
+          rewinds_[process].signals |= bit_of(signal);
+      }
     }
     job().lock.wake_everybody();
     for (const auto& [process, rewind] : rewinds_) {
@@ -140,16 +148,18 @@ class Rollback {
   }
 
   // False if there were none. Those that have become relays are not among the `dying`.
-  bool kill_those_alive(std::vector<pid_t>& dying) REQUIRES_JOB_LOCK {
+  bool kill_those_alive(std::map<pid_t, Process*>& dying) REQUIRES_JOB_LOCK {
     std::unordered_map<Process*, SignalHarvest> harvests;
     std::vector<Process*> alive;
     for (auto& [process, rewind] : rewinds_) {
       // The terminal must be free for the child that takes its place.
       if (!rewind.checkpoint && process->forget_session_keeper()) {
+        before_kill_(process->pid);
         ::kill(process->pid, SIGKILL);
         await_death(process->pid);
       }
       if (!rewind.kills() || rewind.killed || !process->real_pid) continue;
+      before_kill_(process->real_pid);
       alive.push_back(process);
       if (rewind.checkpoint) harvests.emplace(process, *process);
       if (!rewind.checkpoint) ::kill(process->real_pid, SIGKILL);
@@ -159,7 +169,7 @@ class Rollback {
     for (auto& [process, harvest] : harvests) rewinds_[process].signals = harvest.finish();
     for (Process* process : alive) {
       if (!process->has_relay || !process->could_be_relay()) {
-        dying.push_back(process->real_pid);
+        dying.emplace(process->real_pid, process);
         checkpoints_.dismiss(process->real_pid);
       }
       job().processes.set_real_pid(*process, 0);
@@ -168,6 +178,7 @@ class Rollback {
   }
 
   Checkpoints& checkpoints_;
+  const BeforeKill& before_kill_;
   std::vector<Record*> records_;
   std::vector<Record*> cancelled_;
   std::unordered_map<Process*, Rewind> rewinds_;
@@ -176,8 +187,8 @@ class Rollback {
 }  // namespace
 
 size_t roll_back(const BatchRange& unconfirmed, const std::vector<JournalStep>& wrong,
-                 const CacheView& cache, Checkpoints& checkpoints) {
-  Rollback rollback(unconfirmed, checkpoints);
+                 const CacheView& cache, Checkpoints& checkpoints, const BeforeKill& before_kill) {
+  Rollback rollback(unconfirmed, checkpoints, before_kill);
   rollback.find_dependents(wrong);
   rollback.make_clones();
   rollback.kill_processes();

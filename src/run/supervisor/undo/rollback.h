@@ -6,6 +6,8 @@
 //   4. Resume the checkpoints.
 #pragma once
 
+#include <functional>
+
 #include "run/state/dependents.h"
 #include "run/supervisor/batches/draft.h"
 #include "run/supervisor/undo/checkpoints.h"
@@ -13,8 +15,12 @@
 
 namespace ahead::run {
 
+// Is told of each real process for whose death the rollback may wait.
+using BeforeKill = std::function<void(pid_t)>;
+
 // `unconfirmed` must end at the journal's tail. Returns how many processes were rolled back.
-size_t roll_back(const BatchRange& unconfirmed, const std::vector<JournalStep>& wrong,
-                 const CacheView& cache, Checkpoints& checkpoints) REQUIRES_JOB_LOCK;
+size_t roll_back(
+    const BatchRange& unconfirmed, const std::vector<JournalStep>& wrong, const CacheView& cache,
+    Checkpoints& checkpoints, const BeforeKill& before_kill = [](pid_t) {}) REQUIRES_JOB_LOCK;
 
 }  // namespace ahead::run
