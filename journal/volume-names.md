@@ -31,6 +31,8 @@ Three things elsewhere assumed that paths never change:
 - **A stalled command changed the name after another had given the renaming up.** The orders for the copies were numbered, but the change itself was not. With two copies of the cluster's folder, the table and the copies then
   said `a`, and the folder `b`. The volume that holds the name is now told a number first, and refuses a change with a lower one. A guess about the folder's version would have needed nothing of the servers,
   but might never hold in a busy folder. The price is that `namings` also rises for that volume, so after group 1 has gone back in time it passes for one that may have been renamed.
+- **A file that root saved while an empty volume was being deleted was deleted unasked**, as the first file of a nightly import might be. The root was closed by the mode 0, which does not bind root. Looking again after the name has gone
+  would miss a program that is inside, so the root is now sealed by a mode that the rules for new names know.
 - By reading only: two commands that began together wrote the same table, which the servers take for a repeat, and so got the same numbers. The numbers now rise by a random amount.
 - **A restored share gave a deleted volume's number out again**, if no later volume was in the backup. A backup now notes that number, and a restore leaves it vacant.
 - A finished `volume delete --destroy` that is run again deletes whichever volume has that path by then. So does `rm -r` on a local disk, also when it was killed just after its last change. An unfinished one spares a successor, which `rm` would not. This stays.

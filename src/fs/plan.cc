@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "fs/rules.h"
+#include "fs/sealed_volume.h"
 #include "fs/snapshot.h"
 #include "fs/volume.h"
 
@@ -81,7 +82,7 @@ class Planner {
   int may_fill(const Place& place) const {
     if (place.taken()) return EEXIST;
     if (in_snapshot(place.folder.ino)) return EROFS;
-    return user_.may(W_OK | X_OK, place.folder) ? 0 : EACCES;
+    return user_.may(W_OK | X_OK, place.folder) && !is_sealed(place.folder) ? 0 : EACCES;
   }
 
   int may_vacate(const Place& place) const {

@@ -201,3 +201,26 @@ def test_a_stalled_renaming_changes_nothing_once_another_administrator_has_given
         overtaken += name == "a"
         lab.volume("rename", f"{name} a")
     assert overtaken > 0 and client.run("ls").output == "b\n"
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=1, groups=1, settings=["threads = 1"], seconds=115)
+def test_a_file_that_root_adds_while_a_volume_is_deleted_as_empty_is_kept(lab):
+    root = lab.client("root", user="0:0")
+    lab.volume("create", "a --owner 7001:7001 --mode 2770")
+    for connection in itertools.count(6):
+        log = lab.scratch / f"log-{connection}"
+        log.touch()
+        stop = f"strace -o {log} -e trace=connect -e inject=connect:signal=STOP:when={connection}"
+        deletion = root.start_plain(f"{stop} {BIN}/ahead volume delete {lab.folder} a")
+        eventually(lambda: "stopped by SIGSTOP" in log.read_text())
+        is_saved = root.run("echo design >a/f", status=None).status == 0
+        os.killpg(deletion.process.pid, signal.SIGCONT)
+        if not is_saved:
+            break
+        assert "has files" in deletion.finish(1).errors
+        assert root.run("cat a/f; rm a/f; stat -c '%u %a' a").output == "design\n7001 2770\n"
+        assert lab.volumes()["/a"]["volume"] == 1
+    deletion.finish()
+    assert connection > 8 and list(lab.volumes()) == ["/"]
+    ahead(f"fsck {lab.folder}")

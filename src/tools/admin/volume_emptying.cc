@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 
+#include "fs/sealed_volume.h"
 #include "tools/admin/look_up.h"
 #include "tools/admin/snapshots.h"
 #include "tools/transfer/progress.h"
@@ -89,7 +90,7 @@ Status close_empty_volume(const Arguments& arguments, const VolumeEntry& volume)
   const auto link = reach_as_administrator(arguments, volume.id);
   AHEAD_TRY(link);
   const Inode before = (*link)->welcome().root;
-  AHEAD_TRY(give_root(**link, 0, 0));
+  AHEAD_TRY(give_root(**link, 0, kSealedMode));
   Status is_empty = check_volume_is_empty(arguments, volume);
   if (!is_empty) AHEAD_TRY(give_root(**link, before.uid, before.mode));
   return is_empty;
@@ -100,7 +101,7 @@ Status empty_volume(const Arguments& arguments, const VolumeEntry& volume) {
   const auto link = reach_as_administrator(arguments, volume.id);
   AHEAD_TRY(link);
   if (!(*link)->welcome().root.is_folder()) return {};  // it is lost
-  AHEAD_TRY(give_root(**link, 0, 0));
+  AHEAD_TRY(give_root(**link, 0, kSealedMode));
   AHEAD_TRY(remove_snapshots(**link, root_of(volume.id)));
   Progress progress;
   progress.begin("deleting", {});
