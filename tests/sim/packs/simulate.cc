@@ -84,6 +84,12 @@ class Server {
     must(store_->tidy());
     must(sweep(*store_, stop_));
     for (int turn = 0; turn < 3; turn++) collect_through_a_failed_read();
+    if (!is_alone_) {
+      must(write());
+      must(replace_store_with_copy(UINT64_MAX));
+      must(trim());
+      must(store_->tidy());
+    }
     must(sweep(*store_, stop_));
     uint64_t needed = 0;
     for (const auto& [ino, bytes] : files_) needed += bytes.size();
@@ -119,7 +125,7 @@ class Server {
     std::ignore = collect_packs(*store_, stop_);
     disk::fail_one_read(UINT64_MAX);
     may_mend_ = has_rotted_;
-    if (store_->latest().sound()) return must(read_all(store_->latest(), files_));
+    // A compaction may have met the failure instead, which only a later write would show.
     stop();
     start();
   }
@@ -180,7 +186,7 @@ class Server {
     if (roll < 70) return begin_sweep();
     if (roll < 75) return store_->tidy();
     if (roll < 80) return cut_a_commit_short();
-    if (roll < 83 && !is_alone_) return replace_store_with_copy();
+    if (roll < 83 && !is_alone_) return replace_store_with_copy(below(300));
     if (roll < 88) return rot();
     if (roll < 92) return read_all(store_->latest(), files_);
     if (snapshot_) AHEAD_TRY(read_all(*snapshot_, files_then_));
@@ -207,7 +213,9 @@ class Server {
     const bool patches = old.size() > 2000 && is_slight;
     const std::lock_guard lock(mutex_);
     if (patches) {
-      bytes.replace(below(1000), 400, noise(400));
+      // Zeros, and patches that outweigh their chunk, show whether a merge has read the right base.
+      const size_t size = percent(70) ? 400 : old.size() / 3;
+      bytes.replace(below(old.size() - size), size, noise(size).replace(8, 8, 8, '\0'));
     } else if (!all_chunks_.empty() && percent(15)) {
       bytes = one_of(all_chunks_).second;  // it may be dead, and about to be swept
     } else {
@@ -328,7 +336,7 @@ class Server {
   }
 
   // As a peer's copy of this store, which then comes back.
-  Status replace_store_with_copy() {
+  Status replace_store_with_copy(uint64_t calls_until_a_crash) {
     const std::string copy = data_ + "/copy", returned = data_ + "/returned",
                       store = data_ + "/store";
     if (percent(50)) AHEAD_TRY(trim());
@@ -354,10 +362,12 @@ class Server {
     stdfs::remove_all(store);
     stdfs::rename(returned, store);
     disk::sync_all();
-    disk::crash_after(below(300), true);
+    disk::crash_after(calls_until_a_crash, true);
     open_store();
     count("stores copied");
     for (size_t i = copied_records; i < log_.size(); i++) AHEAD_TRY(apply(log_[i]));
+    // Until a flush, new places are read under the log's name.
+    if (percent(50)) AHEAD_TRY(store_->flush());
     return read_all(store_->latest(), files_);
   }
 
