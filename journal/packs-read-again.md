@@ -47,9 +47,20 @@ What held:
 | A mark goes during a copy | 5 of 40 |
 | A store takes places on another file system | 6 of 24 |
 | A reader does not report a damaged pack | 1 of 24 |
-| Packs that are found at a start are not condemned | **0 of 60, which is a gap** |
+| Packs that are found at a start are not condemned | 4 of 40; none until each run ended with a store that returns, and flushed it |
+| A patch is merged with its base's place | 39 of 40; none until patches held zeros and outweighed their chunk |
 
 The recorder's trial *bulk* held for 3 minutes and 42 faults: 23 moves, losses of power, failed syncs, failed and corrupt reads, a full disk and a wipe. With tables written before packs, it broke P15 23 times after 9 losses of power.
+
+## A third reading, with the real programs
+
+- **The merge with a place** needed a block and its patches in one write to the store, as in a replay. A single server that was killed after 30 small writes to a new block lost it in 4 runs of 4. Every other reader and writer of a chunk's row was then read for this, and none has it.
+- **One live chunk with no sound copy ended an upgraded server a second after each start**, because a migration begins with a sweep. Three servers copied each other's stores for ever. Before, there was a `sweep_every` in which to remove the file. That sweep now only warns, and one for a suspect chunk waits for a period.
+- A lost pack is noticed only by a reader or the next sweep, which may be a day away. So was a lost blob file.
+
+What held, after the first fix: four writers of 1 byte to 3 MB, with zeros, repeats, truncations and clones, compared with a model and by `fsck`, in ten runs of about 35 s.
+They met kills, pauses, wipes, moves, spoiled packs, and upgrades from both releases. In three of them 150 MiB migrated, and 23 losses of power came before that was over, most of them after failed syncs, failed or corrupt reads, or a full disk.
+No store then took more than 1.25 times its files' size. The tests that were changed for packs are as strict as they were.
 
 ## What each change gained
 
