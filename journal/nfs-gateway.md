@@ -43,8 +43,19 @@ all its users. So [`gateway/`](../src/client/fuse/gateway/export.h) has its own 
 `./dev nfs` uses Linux 6.1's server and client with versions 3, 4.0 and 4.1. It runs under emulation, so no speed has been measured. The recorder's trial `gateway` held for 33 trials with 25 faults. With a planted bug,
 look-ups and statuses taken from the cache unconfirmed, it had 8 findings in 24 trials.
 
+## A second reading
+
+**Old pages.** The NFS server reads by `splice`, which on newer kernels uses the page cache even for a file that is opened for direct reads. On 7.3 such a read missed a change that kept the size and time (P223), and
+served the holder of a lost lock (P224). The GETATTR before each read now drops the pages in those two cases, and after a change of attributes. Dropping them every time would be simpler, but
+that waits in the kernel for any READ in hand: see the first point below.
+
+**Rights.** Only the certificate's `gateway` setting turns on `FetchOutline` and the holding of all handles, for that connection alone, and the servers bar other volumes as for any host. Closed folders hold. P89 speaks of
+modes, and holds too. But the two walls that rest on names, of a 0711 folder and of a removed file, are as on NFS there, which the documents now say. Nothing in `gateway/` runs for an ordinary mount.
+After a crash, 48 threads of three users made, moved, read and listed 600 files by handle, while a colleague kept moving their folders, with no error.
+
 ## Left open, by reading
 
+- If the daemon ends just as it drops a file's pages behind an unanswered READ, that thread stays until `umount -f`.
 - A client that asks the gateway for `..`, as Linux's does not, is given the old parent of a folder that a colleague has moved, until the new name is looked up.
 - That look-up gives `ESTALE` if it meets another's `rename` between folders on the gateway. Linux's client then walks the path once more.
 - Each part of a listing sorts the whole folder.

@@ -28,6 +28,10 @@ def outcome(call):
     try: return call()
     except OSError as error: return errno.errorcode[error.errno]
 def lock(file, kind=fcntl.LOCK_EX, *part): return outcome(lambda: fcntl.lockf(file, kind | fcntl.LOCK_NB, *part) or "locked")
+def spliced(file, size, offset):  # as the NFS server reads
+    out, into = os.pipe()
+    os.fstat(file)
+    return os.read(out, os.sendfile(into, file, offset, size))
 become(ALICE)
 """
 
@@ -109,11 +113,12 @@ def test_a_write_is_saved_when_it_returns(centre, gateway, mode):
     gateway.link("--heal")
 
 
-def test_an_open_file_shows_a_change_that_keeps_its_size_and_time(centre, gateway):
+@pytest.mark.parametrize("read", ["os.pread", "spliced"])
+def test_an_open_file_shows_a_change_that_keeps_its_size_and_time(centre, gateway, read):
     centre.plain("printf old >file; touch -d 2020-01-01 file")
-    server = start_serving(gateway, """
+    server = start_serving(gateway, f"""
         file = os.open("file", os.O_RDONLY)
-        for _ in sys.stdin: print(os.pread(file, 9, 0).decode(), os.fstat(file).st_ctime_ns)""")
+        for _ in sys.stdin: print({read}(file, 9, 0).decode(), os.fstat(file).st_ctime_ns)""")
     server.tell()
     old, before = server.read_line().split()
     centre.plain("printf new 1<>file; touch -d 2020-01-01 file")
@@ -171,6 +176,29 @@ def test_the_holder_of_a_lost_lock_can_no_longer_use_its_file(centre, gateway):
     gateway.link("--heal")
     server.tell()
     assert server.finish().output.split() == ["EIO", "EIO", "EIO", "theirs"]
+
+
+@pytest.mark.lab(settings=['lock_lease = "3s"'])
+def test_the_holder_of_a_lost_lock_reads_no_cached_page(centre, gateway):
+    centre.plain("umask 0; echo text >file")
+    server = start_serving(gateway, """
+        file = os.open("file", os.O_RDWR)
+        spliced(file, 4, 0), print(lock(file)), input()
+        print(outcome(lambda: spliced(file, 4, 0)))""")
+    assert server.read_line() == "locked\n", server.errors
+    gateway.link("--cut")
+    centre.plain("flock file true")
+    gateway.link("--heal")
+    server.tell()
+    assert server.finish().output == "EIO\n"
+
+
+def test_a_handle_outlasts_a_rename_in_a_folder_that_cannot_be_listed_until_that_is_closed(centre, gateway):
+    centre.plain("mkdir -m 711 hall; echo text >hall/old")
+    (handle,) = serve(gateway, 'print(handle_of("hall/old"))')
+    for change, found in ("mv hall/old hall/new", "text"), ("chmod 700 hall", "EACCES"):
+        centre.plain(change)
+        assert serve(gateway, f'print(outcome(lambda: open(path_of("{handle}", ALICE)).read()))') == [found]
 
 
 def test_a_folders_time_after_a_change_does_not_vouch_for_a_colleagues_name(centre, gateway):

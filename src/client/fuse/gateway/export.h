@@ -3,7 +3,7 @@
 // That server acts as each NFS user in turn, on whichever of its threads is free, and names files
 // by handles that outlast us. So little of the ordinary mount fits. Here a node's number is its
 // Ino, for all users. Every request is its caller's, even through a file that another has opened.
-// No read comes from the kernel's pages, and every write is saved before it is answered.
+// No read finds old bytes in the kernel's pages, and every write is saved before it is answered.
 #pragma once
 
 #include "client/fuse/gateway/handle_decoder.h"

@@ -6,10 +6,18 @@
 
 namespace ahead::client::mount {
 
+void ExportedNodes::Known::note_shown(const Inode& inode) {
+  const std::pair shown{inode.size, inode.mtime};
+  if (has_pages && inode.content_version != content && shown == size_and_time) doubts++;
+  content = inode.content_version;
+  size_and_time = shown;
+}
+
 fuse_entry_param ExportedNodes::entry_for(const Inode& inode) {
   const std::lock_guard lock(mutex_);
   Known& known = known_[inode.ino];
   known.look_ups++;
+  known.note_shown(inode);
   known.generation = snapshot_id_of(inode);
   return {.ino = fuse_ino_t(inode.ino), .generation = known.generation, .attr = to_stat(inode, 0)};
 }
@@ -43,7 +51,35 @@ struct stat ExportedNodes::status_for(const Inode& inode, pid_t thread) {
     known.expected.reset();
   }
   if (!known.expected) known.expected = inode.content_version;
+  known.note_shown(inode);
   return to_stat(shown, 0);
+}
+
+void ExportedNodes::note_pages(Ino file) {
+  const std::lock_guard lock(mutex_);
+  known_[file].has_pages = true;
+}
+
+bool ExportedNodes::has_pages(Ino file) {
+  const std::lock_guard lock(mutex_);
+  return known_[file].has_pages;
+}
+
+void ExportedNodes::doubt_pages(Ino file) {
+  const std::lock_guard lock(mutex_);
+  const auto found = known_.find(file);
+  if (found != known_.end() && found->second.has_pages) found->second.doubts++;
+}
+
+void ExportedNodes::drop_doubted_pages(Ino file, const std::function<void()>& drop) {
+  std::unique_lock lock(mutex_);
+  const uint64_t doubts = known_[file].doubts;
+  if (doubts == known_[file].settled_doubts) return;
+  lock.unlock();
+  drop();
+  lock.lock();
+  uint64_t& settled = known_[file].settled_doubts;
+  settled = std::max(settled, doubts);
 }
 
 }  // namespace ahead::client::mount

@@ -3,6 +3,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <unordered_map>
@@ -30,12 +31,26 @@ class ExportedNodes {
   void note_change(Ino folder, pid_t thread, bool was_made);
   struct stat status_for(const Inode& inode, pid_t thread);
 
+  // From Linux 6.5 on, the NFS server's reads go through the page cache whatever we ask. The kernel
+  // drops those pages at an open, and when a look-up or a GETATTR shows another size or time.
+  void note_pages(Ino file);
+  bool has_pages(Ino file);
+  // The file may have changed, and the kernel has kept its pages.
+  void doubt_pages(Ino file);
+  void drop_doubted_pages(Ino file, const std::function<void()>& drop);
+
  private:
   struct Known {
     uint64_t look_ups = 0;
     uint32_t generation = 0;
     std::optional<Version> expected;  // of a folder's names, if no colleague has changed them
     pid_t changer = 0;                // that has yet to ask for the second time
+    Version content = 0;
+    std::pair<uint64_t, Time> size_and_time;  // at that version
+    bool has_pages = false;
+    uint64_t doubts = 0, settled_doubts = 0;
+
+    void note_shown(const Inode& inode);
   };
 
   std::mutex mutex_;

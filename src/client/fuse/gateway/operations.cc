@@ -37,10 +37,26 @@ Result<Inode> current(Request& request, fuse_ino_t node) {
   return is_out_of_reach ? Error{EACCES} : inode;
 }
 
+Status check_locks_are_held(Request& request, const Inode& file) {
+  Share& share = request.mount.share;
+  const auto locks = ExportState::of(request).files.locks_of(share, file.ino);
+  if (!locks) return {};
+  StepWriter steps;
+  steps.add(guess_about(file, Aspect::access));
+  const Result<Verdict> verdict = share.submit(std::move(steps), locks->guards()).get();
+  return verdict && (passed(*verdict) || first_error(*verdict) == 0) ? Status() : Error{EIO};
+}
+
+// The NFS server checks its caller's rights before each read, and so comes here first.
 Status get_attributes(Request& request, fuse_ino_t node) {
   const Result<Inode> inode = current(request, node);
   AHEAD_TRY(inode);
-  const struct stat status = ExportState::of(request).nodes.status_for(*inode, request.thread);
+  ExportState& state = ExportState::of(request);
+  const struct stat status = state.nodes.status_for(*inode, request.thread);
+  if (state.nodes.has_pages(inode->ino) && !check_locks_are_held(request, *inode))
+    state.nodes.doubt_pages(inode->ino);
+  state.nodes.drop_doubted_pages(
+      inode->ino, [&] { fuse_lowlevel_notify_inval_inode(state.session, node, 0, 0); });
   request.reply(fuse_reply_attr, &status, 0.0);
   return {};
 }
@@ -148,17 +164,10 @@ Status open_file(Request& request, fuse_ino_t node, fuse_file_info* file) {
   return {};
 }
 
-Status check_locks_are_held(Request& request, const Inode& file) {
-  Share& share = request.mount.share;
-  const auto locks = ExportState::of(request).files.locks_of(share, file.ino);
-  if (!locks) return {};
-  StepWriter steps;
-  steps.add(guess_about(file, Aspect::access));
-  const Result<Verdict> verdict = share.submit(std::move(steps), locks->guards()).get();
-  return verdict && (passed(*verdict) || first_error(*verdict) == 0) ? Status() : Error{EIO};
-}
-
-Status read_bytes(Request& request, fuse_ino_t node, size_t size, off_t offset, fuse_file_info*) {
+Status read_bytes(Request& request, fuse_ino_t node, size_t size, off_t offset,
+                  fuse_file_info* through) {
+  // A read that passes by the page cache names its caller's locks.
+  if (through->lock_owner == 0) ExportState::of(request).nodes.note_pages(Ino{node});
   Client& client = request.mount.share.client();
   const Identity& user = client.user();
   const auto buffer = std::make_unique_for_overwrite<char[]>(size);
@@ -273,8 +282,13 @@ fuse_lowlevel_ops export_operations() {
   };
   all.setattr = [](fuse_req_t raw, fuse_ino_t node, struct stat* wanted, int which,
                    fuse_file_info*) {
-    if (which & FUSE_SET_ATTR_SIZE) return serve<resize>(raw, node, wanted->st_size);
-    ordinary().setattr(raw, node, wanted, which, nullptr);
+    ExportedNodes& nodes = ExportState::of(raw).nodes;
+    if (which & FUSE_SET_ATTR_SIZE) {
+      serve<resize>(raw, node, wanted->st_size);
+    } else {
+      ordinary().setattr(raw, node, wanted, which, nullptr);
+    }
+    nodes.doubt_pages(Ino{node});  // the answer may have had the time of a colleague's write
   };
   all.readlink = ordinary().readlink;
   all.statfs = ordinary().statfs;
