@@ -1,6 +1,6 @@
 # A shared host keeps its one mount
 
-Closes host2. host1 and host5 stayed open, and were [later built and argued to be I](what-one-inode-forces.md).
+Closes host2. host1 and host5 stayed open, and their cures were [built later](what-one-inode-forces.md), which closed host5 as I.
 
 **The problem.** Users of a shared host share the kernel's inodes. Whoever may search a folder can watch it (host1), whoever has a FIFO can open either end through `/proc/self/fd` (host2), and
 the pages that we keep apart are not one memory (host5). The plan had two cures: a mount for each user, which would also have removed `user_nodes.cc` and `user_pages.cc`, and the kernel's own checks.

@@ -1,6 +1,6 @@
 # What the kernel's inodes force on a shared host
 
-Closes host1 and host5 as I. Each cure that [the last look](one-mount-for-all.md) had only reasoned about was built, committed and taken out again. Neither was timed.
+Closes host5 as I. host1 [stays open](#a-second-reading). Each cure that [the last look](one-mount-for-all.md) had only reasoned about was built, committed and taken out again. Neither was timed.
 
 ## host1: watching a folder of mode 0711 from inside
 
@@ -43,3 +43,11 @@ But after Alice had closed the folder, Eve's old mapping read Alice's next store
 
 Nothing at step 1 tells whether step 2 will come. So either P90 goes, as it does on NFS and on a local disk, or the common memory. What is left is to kill Eve's process, or to rewrite its memory by `ptrace`, before any `chmod` anywhere returns.
 We keep P90, whose test is `test_an_old_mapping_shows_nothing_of_a_file_that_its_owner_had_open_all_along`.
+
+## A second reading
+
+**host1 is not I.** The four steps hold, but prove only that one FUSE connection for all users cannot be exact. I excuses what needs a privilege that we lack, and a shared host's daemon is root. Two cures within its reach are named above, and
+neither was tried. The second needs no special kernel. That they are costly is no proof, and the hole is itself against P89. So the entry and its expected failure are back.
+
+**host5 is I, with one step added.** Step 1 overlooks that the daemon could give a page to one user at a time, so that the other's next load does make a request. But a shared futex is known by its inode, so whoever waited
+for a mutex in such a page would never be woken. One memory thus needs one inode, and steps 2 and 3 follow. Root has no more hold on a mapping, but for `ptrace`, which fails for a process that has a tracer already.

@@ -1,4 +1,4 @@
-# On a shared host, a folder of mode 0711 can be watched from inside
+# On a shared host, a folder of mode 0711 can be watched from inside (open)
 
 Bug: host1
 Found by: the author of the fix for s12
@@ -21,4 +21,4 @@ every home folder of mode 0711. What would work is a mount for each user.
 
 **Cost.** None.
 
-**Test.** `test_a_folder_that_can_only_be_searched_can_be_watched_from_inside_but_not_by_its_name`. See [the proof that it is I](../what-one-inode-forces.md).
+**Test.** `test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside`, an expected failure.

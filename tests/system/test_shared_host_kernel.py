@@ -255,14 +255,15 @@ def test_a_store_shows_in_another_users_mapping_once_it_is_synced_as_between_two
     assert bob("view[:]") == "b'x...'"
 
 
-def test_a_folder_that_can_only_be_searched_can_be_watched_from_inside_but_not_by_its_name(host):
-    """The kernel asks nothing about ".", and its own checks would go by the groups of the login."""
+def test_a_folder_that_can_only_be_searched_cannot_be_watched_by_its_name(host):
     Login(host, ALICE).plain("mkdir -m 711 hall")
-    eve = session(host, EVE)
-    assert eve("watch('hall')") == "EACCES"
-    eve("os.chdir('hall'), (watcher := watch('.'))")
-    Login(host, ALICE).plain("mkdir hall/news")
-    assert "news" in eve("os.read(watcher, 999)") and eve("os.listdir()") == "EACCES"
+    assert session(host, EVE)("watch('hall')") == "EACCES"
+
+
+@pytest.mark.known_bug("host1")
+def test_a_folder_that_can_only_be_searched_cannot_be_watched_from_inside(host):
+    Login(host, ALICE).plain("mkdir -m 711 hall")
+    assert session(host, EVE)("os.chdir('hall'), watch('.')") == "EACCES"
 
 
 @pytest.mark.parametrize("mode, forbidden", [(622, "os.O_RDONLY"), (644, "os.O_WRONLY")])
