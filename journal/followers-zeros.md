@@ -47,4 +47,13 @@ The module is not in the tree, and no ordinary test can force either race.
 other reply that might bring growth follows an invalidation, so the kernel (from 5.8 on) ignores its attributes.
 
 Our first version let a page's write-back wait for that turn too, while the look-up waited for the page. `test_look_ups_cut_off_no_store_to_a_mapping_of_a_growing_file` hung every time.
-For the same reason neither `ftruncate` nor a write through the page cache can wait for the turn. So by reading, a look-up of the daemon's that stands still throughout one of those can still zero what it has added.
+For the same reason neither `ftruncate` nor a write through the page cache can wait for the turn.
+
+## A second reading
+
+**The looker could lose a store.** If a look-up stood still throughout an `ftruncate` and a store to the new part, it then dropped that dirty page, and `fsync` reported nothing. No module is needed to show it: 50,000 mappings
+do serve, once they have page tables and the thread is made `SCHED_IDLE` beside a busy loop. On 6.1 the byte was lost at the first such try. Our earlier tries kept it, probably since the busy loop's exit closed the file, which saved the page.
+On 7.3 a look-up that brings growth does not go through those mappings, and nothing was lost. Nor was it on either when the colleague had shortened the file.
+
+A resize now waits until each thread that has been given the file's size, the daemon's or a program's, [has slept or got on](../src/client/fuse/lookers.h). It never waits for one that sleeps, so it cannot deadlock.
+That leaves, by reading, a looker that is asleep on the last page's lock, and one that is overtaken by a write which takes no turn, or by the file's first open.

@@ -137,6 +137,53 @@ def test_look_ups_cut_off_no_store_to_a_mapping_of_a_growing_file(lab):
     assert lab.client("witness").plain("tr -d '\\0' <file | wc -c").output == "200\n"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a thread its priority back")
+@pytest.mark.parametrize("grow", ["os.ftruncate(file, end)", "os.posix_fallocate(file, 0, end)"], ids=["truncate", "allocate"])
+@pytest.mark.parametrize("old_size", [1, 9], ids=["longer", "shorter"])
+def test_news_of_a_colleagues_resize_cuts_off_no_store_to_what_has_been_added_since(lab, old_size, grow):
+    """The kernel takes a new size, goes through the mappings beyond it, and then drops the pages there. Here the mappings are
+    many, and the thread that does this loses its processor. It may be the looker's or the daemon's."""
+    near, far = lab.client("near"), lab.client("far")
+    near.plain(python(lab, f"""
+        import contextlib
+        libc, core = ctypes.CDLL(None), {{min(os.sched_getaffinity(0))}}
+        libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+        def page(number): return libc.mmap(None, 1, 3, mmap.MAP_SHARED, file, ctypes.c_long(number * mmap.PAGESIZE))
+        def threads(): return set(map(int, os.listdir("/proc/{near.pid}/task")))
+        def prepare(work):
+            hear, tell = os.pipe()
+            child = os.fork() or (os.sched_setaffinity(0, core), os.read(hear, 1), work(), os._exit(0))
+            return child, lambda: os.write(tell, b".")
+        def schedule(policy):
+            for thread in threads() - earlier | {{looker}}:
+                with contextlib.suppress(ProcessLookupError):
+                    if os.sched_getaffinity(thread) == core: os.sched_setscheduler(thread, policy, os.sched_param(0))
+        def spin():
+            until = time.monotonic() + 1
+            while time.monotonic() < until: pass
+            schedule(os.SCHED_OTHER)
+        for thread in (earlier := threads()):  # the one that starts its look-ups has descriptors of its own
+            with contextlib.suppress(OSError):
+                if len(os.listdir(f"/proc/{{thread}}/fd")) < 8: os.sched_setaffinity(thread, core)
+        looker, look = prepare(lambda: (os.truncate("{far.mount}/file", 4), os.stat("file")))
+        _, crowd_out = prepare(spin)
+        file, end, status = os.open("file", os.O_RDWR | os.O_CREAT), 3 * mmap.PAGESIZE, (ctypes.c_uint64 * 32)()
+        os.ftruncate(file, {old_size})
+        last = page(2)
+        for count in range(50000):
+            page(1)
+            # Some kernels give up the processor only where there are page tables.
+            if count % 200 == 0: libc.mmap(None, 1, 3, mmap.MAP_PRIVATE | mmap.MAP_ANON, -1, None)[0] = b"."
+        os.sched_setaffinity(0, os.sched_getaffinity(0) - core or core)
+        look()
+        while status[5] != 4: libc.statx(file, b"", 0x5000, 0x200, status)  # the size that the kernel has, without asking
+        schedule(os.SCHED_IDLE), crowd_out()
+        {grow}
+        last[0] = b"x"
+        os.wait(), os.wait(), os.fsync(file)"""))
+    assert far.plain("tr -d '\\0' <file").output == "x"
+
+
 @pytest.mark.lab(leases=False)  # as for any file that colleagues keep changing
 @pytest.mark.parametrize("hidden_by", ["own write", "old time"])
 def test_an_open_file_shows_a_colleagues_change_that_leaves_its_size_and_time(lab, hidden_by):

@@ -268,6 +268,7 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
   // The kernel cuts every user's mappings down to the size that it hears.
   if (inode.is_file()) AHEAD_TRY(catch_up_with_other_users(request.mount, inode.ino));
   const auto open = inode.is_file() ? request.mount.handles.open_inode(inode.ino) : nullptr;
+  if (open) open->lookers.note(request.thread);
   // The cache never goes back, and may have gained this client's own writes since `inode`.
   const Result<Inode> shown = open ? open->attributes() : request.mount.share.inode(inode.ino);
   // It does forget what is out of reach, as when a folder above has been closed since `inode`.

@@ -544,6 +544,7 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
     AHEAD_TRY(request.change(std::move(mutations)));
   }
   if (!open) return {};
+  open->lookers.await(request.mount.self_access, request.mount.session);
   // The kernel sees to the pages itself.
   open->pages.has_zeros(zeroed);
   if (resizes) open->note_resize(new_size, writes);

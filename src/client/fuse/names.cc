@@ -96,6 +96,7 @@ Status look_up_at_once(Request& request, std::string_view name) {
   std::optional<Inode> inode = open ? open->rough_attributes() : std::nullopt;
   if (!inode) return Error{ENOENT};
   inode->size = std::min(inode->size, open->kernel_size.allowed());
+  open->lookers.note(request.thread);
   mount.handles.note_size_given(ino, inode->size);
   fuse_entry_param entry{.ino = number_of(own_node(mount, ino)), .attr = to_stat(*inode, 0)};
   if (!name.starts_with(SelfAccess::kToGrow)) withhold_growth(mount, entry.ino, entry.attr);

@@ -14,6 +14,7 @@
 #include "client/fuse/followers.h"
 #include "client/fuse/kept_lock.h"
 #include "client/fuse/kernel_size.h"
+#include "client/fuse/lookers.h"
 #include "client/fuse/share.h"
 #include "client/fuse/size_floor.h"
 #include "client/fuse/stale_pages.h"
@@ -175,6 +176,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
 
   KernelSize kernel_size;
   Followers followers;
+  Lookers lookers;
   PossibleSizes possible_sizes;
   SizeFloor size_floor;
   std::atomic<Version> size_told_at = UINT64_MAX;  // the content's, at the latest lock
