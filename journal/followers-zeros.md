@@ -57,3 +57,6 @@ On 7.3 a look-up that brings growth does not go through those mappings, and noth
 
 A resize now waits until each thread that has been given the file's size, the daemon's or a program's, [has slept or got on](../src/client/fuse/lookers.h). It never waits for one that sleeps, so it cannot deadlock.
 That leaves, by reading, a looker that is asleep on the last page's lock, and one that is overtaken by a write which takes no turn, or by the file's first open.
+
+**Former readers slowed every append.** A thread stayed a follower for life. With eight busy processes that had each read a log once, an append and a read of it took 179 ms, for 12.6 before these fixes. A thread that has been seen back in its
+program is now forgotten until its next read, which gives 12.5 ms. Each figure is from one run of 4 s on a busy machine.

@@ -13,14 +13,6 @@ constexpr size_t kMost = 1024;
 
 }  // namespace
 
-void Followers::note_reader(pid_t thread) {
-  const std::lock_guard lock(mutex_);
-  if (thread == 0 || (!threads_.empty() && threads_.back() == thread)) return;
-  std::erase(threads_, thread);
-  threads_.push_back(thread);
-  if (threads_.size() > kMost) threads_.pop_front();
-}
-
 void Followers::note_padding(uint64_t from) {
   const std::lock_guard lock(mutex_);
   paddings_.insert(from);
@@ -30,11 +22,14 @@ void Followers::note_padding(uint64_t from) {
 void Followers::await(uint64_t size, fuse_session* session) {
   std::unique_lock lock(mutex_);
   if (paddings_.empty() || *paddings_.begin() >= size) return;
-  std::erase_if(threads_, [](pid_t thread) { return kill(thread, 0) != 0 && errno == ESRCH; });
-  const std::deque<pid_t> threads = threads_;
   lock.unlock();
-  for (const pid_t thread : threads)
-    await_turn_of(thread, [session] { return fuse_session_exited(session); });
+  // One that has read the file once and now computes must not hold up every later append.
+  threads_.forget_if([session](pid_t thread) {
+    bool is_back = false;
+    await_turn_of(
+        thread, [session] { return fuse_session_exited(session); }, &is_back);
+    return is_back || (kill(thread, 0) != 0 && errno == ESRCH);
+  });
   lock.lock();
   paddings_.erase(paddings_.begin(), paddings_.lower_bound(size));
 }

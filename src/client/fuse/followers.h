@@ -6,12 +6,9 @@
 // waits until each such thread has slept or had its turn.
 #pragma once
 
-#include <sys/types.h>
-
-#include <cstdint>
-#include <deque>
-#include <mutex>
 #include <set>
+
+#include "client/fuse/noted_threads.h"
 
 struct fuse_session;
 
@@ -21,15 +18,15 @@ namespace ahead::client::mount {
 class Followers {
  public:
   // Before the answer to the GETATTR with which each read begins, or to a READ.
-  void note_reader(pid_t thread);
+  void note_reader(pid_t thread) { threads_.note(thread); }
   // A reader may hold, or is about to be given, a page that is padded from that offset on.
   void note_padding(uint64_t from);
   // Once the kernel has no such page below that size, and before it may hear of the size.
   void await(uint64_t size, fuse_session* session);
 
  private:
+  NotedThreads threads_;
   std::mutex mutex_;
-  std::deque<pid_t> threads_;  // the latest last
   std::set<uint64_t> paddings_;
 };
 

@@ -451,7 +451,7 @@ bool ends_wait(uint64_t signals, bool may_stop) {
   return signals & (bit(SIGKILL) | (may_stop ? kStopping : 0));
 }
 
-bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up) {
+bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up, bool* is_back) {
   using namespace std::chrono_literals;
   if (thread == 0) return false;
   const std::string folder = "/proc/" + std::to_string(thread);
@@ -467,7 +467,9 @@ bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up) {
     if (!first) first = now;
     if (now.sleeps != first->sleeps) return true;
     const auto run = std::min(now.run - first->run, now.ticks - first->ticks);
-    if (run >= (now.ticks_in_program != first->ticks_in_program ? 1ms : 1s)) return true;
+    const bool has_run_program = run >= 1ms && now.ticks_in_program != first->ticks_in_program;
+    if (is_back) *is_back = has_run_program;
+    if (has_run_program || run >= 1s) return true;
     std::this_thread::sleep_for(pause);
   }
   return false;

@@ -140,6 +140,7 @@ bool ends_wait(uint64_t signals, bool may_stop);
 
 // For a thread that has been woken. Returns once it has had time to act on that: it sleeps again,
 // or has ended, or is back in its program. False if that cannot be seen, or after `gives_up`.
-bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up);
+// `is_back` is set if it was seen to run in its program.
+bool await_turn_of(pid_t thread, const std::function<bool()>& gives_up, bool* is_back = nullptr);
 
 }  // namespace ahead::client::mount
