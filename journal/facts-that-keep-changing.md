@@ -50,3 +50,5 @@ A second reading checked that a lock by any process of the job, a read at the en
 the version that the cache must have, so that the next read cannot go back. A push that is left out costs the next job one wrong guess at most.
 Repeating the test at a load of 150 to 300 found two things. A process that asks for every fact, after several rollbacks, did not go by the cache, and now does. And the `stat("/")` that the test made between its reads took 100 to 300 ms,
 probably in reading a table of mounts that other labs kept changing. It now makes another call, and counts only the tries in which it has slept. The plain mount missed the end of a *large* growing log in the one run that we made.
+In 26 further runs it needed more than eight reads in two, and in none of 26 before [growth waited for readers](followers-zeros.md), which is too few to tell them apart. We take the cause to be the same, pushes without bytes.
+Leaving those out for the mount too would delay what every `tail -f` shows, and was not tried. It is listed as pages3.
