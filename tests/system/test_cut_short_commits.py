@@ -11,10 +11,12 @@ from harness.stale import await_rest
 from replica_rig import within
 
 # What it saves follows from what it has just read. It is too large to travel inside etcd.
+# A read that travelled alone could be confirmed without etcd, so it comes after a small write.
 SAVES = f"""exec {PYTHON} -uc 'import os, sys
 result = os.open("result", os.O_WRONLY)
 print()
 for line in sys.stdin:
+    os.pwrite(result, b"-", 0)
     os.pwrite(result, (open("source").read() + line).encode() * 20000, 0), os.fsync(result), print()'"""
 
 
@@ -65,7 +67,8 @@ def test_the_bytes_of_a_commit_that_was_cut_short_cannot_be_read_and_are_collect
     if way == "runs ahead":
         office.link("--heal"), writer.read_line()
         assert root.plain("head -n 1 result").output == token.replace("monday", "friday") + "\n"
-    assert all("/cluster/parcels/" in path for path in files_with(lab, token))
+    # A store that shared the pack with the log lets go of it by itself, with no sweep.
+    eventually(lambda: all("/cluster/parcels/" in path for path in files_with(lab, token)))
 
     root.plain(f"grep -rF {token} .", status=1)
     ahead("backup", lab.folder, lab.scratch / "backup"), ahead("fsck", lab.folder)

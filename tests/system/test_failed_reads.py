@@ -1,4 +1,5 @@
 """Failed and corrupt reads under a server's store, and a last flush that fails."""
+import contextlib
 import errno
 import hashlib
 import os
@@ -111,9 +112,14 @@ def test_a_sweep_that_reads_one_flipped_bit_deletes_no_live_content(lab):
     os.link(table, kept)
     flip(kept, offset)
 
+    def start_and_make(name):
+        """The server may stop at any moment, even before it is ready, or before a program could enter the mount."""
+        with contextlib.suppress(AssertionError):
+            lab.server(1, "start")
+        return lab.adopt(Job(f"mkdir {ann.mount}/{name}", "/"))
+
     # The control: without a sweep, the flipped bit leaves no trace. A compaction may meet it first, and the server then stops.
-    lab.server(1, "start")
-    control = ann.start_plain("mkdir control")
+    control = start_and_make("control")
     eventually(lambda: control.process.poll() is not None or not is_running(lab, 1))
     lab.server(1, "stop")
     flip(kept, offset)
@@ -124,8 +130,7 @@ def test_a_sweep_that_reads_one_flipped_bit_deletes_no_live_content(lab):
 
     flip(kept, offset)
     sweep_every_second(lab, 1)
-    lab.server(1, "start")
-    ann.start_plain("mkdir anything")
+    start_and_make("anything")
     eventually(lambda: sweeps(lab, 1) or not is_running(lab, 1))
     lab.server(1, "stop")
     flip(kept, offset)  # the disk is as good as new
