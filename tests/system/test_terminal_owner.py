@@ -62,3 +62,15 @@ for _ in range(30): os.path.exists("absent"), print(key()[1].decode())"""), "--c
         os.write(keys, b"%d" % (number % 10))
         assert job.read_line() == f"{number % 10}\n"
     job.finish()
+
+
+def test_a_shell_that_was_rolled_back_may_take_the_terminal_before_it_makes_its_group(lab, keyboard):
+    """As tcsh does. In the background it would get EIO, and exit."""
+    keys, env = keyboard
+    stale = Stale(lab, python("""import os, signal
+for number in signal.SIGTTIN, signal.SIGTTOU: signal.signal(number, signal.SIG_IGN)
+print("ready"), input(), open("header").read()
+os.tcsetpgrp(9, os.getpid()), os.setpgid(0, 0), print(os.read(9, 1))"""),
+                  env=env, wrapper=["bash", "-c", 'exec "$@" 9<>$TERMINAL', "-"])
+    os.write(keys, b"a")
+    assert stale.heal().output == "b'a'\n"

@@ -134,6 +134,9 @@ long Processes::move_to_group(Process& process, pid_t group) {
   long result = sys(SYS_setpgid, process.real_pid, real);
   const bool is_gone = result == -EPERM && has_members && sys(SYS_kill, -real, 0) == -ESRCH;
   if (is_gone) result = refound_group(group, process.real_pid);
+  // tcsh gives the terminal to its group before it makes that. After a rollback the two ids differ.
+  if (result == 0 && real == 0 && groups.real(group) != process.real_pid)
+    hand_on_foreground(groups.real(group), process.real_pid);
   if (result == 0) note_group(process);
   return result;
 }
