@@ -45,3 +45,7 @@ but that is killed with its server. More likely the job's read had been confirme
 ## What still fails under it
 
 `test_a_batch_waits_for_a_temporary_file_to_die` and `test_explain_suggests_the_line_to_add` need a job to be quick in at least one of 30 and 10 tries. With stalls it never is. Neither has failed without.
+
+## A second reading
+
+It found each changed test as strict about what is promised. The guarded file must still never be absent, and no test that looks for the absence of the outage's notice has that filtered away.

@@ -42,3 +42,11 @@ ninja calls `sigpending` after every poll, and libc asks for the stack's limit a
 To wait there is to wait at each change and each write of output, which is `ahead run --wait`. So the waits were taken out, and the test has gained the two other cases.
 
 Not built: when a batch is late, roll back each process that an outsider has signalled since its date. That would cover handlers, but not output, local changes or a batch that has no date.
+
+## A second reading
+
+Bursts of 200 under `--chaos 30` came whole through a `signalfd`, `ppoll`, and the `execve` of a single thread. bash, dash and tcsh ran 40 pipelines each with no word about `setpgid`, and Emacs missed no key across rollbacks and Ctrl-Z.
+
+- **tcsh exited at its first prompt,** in 3 runs of 12 before these changes too. It gives the terminal to its pid before it makes that group, and after a rollback that named its relay. A new group now takes the terminal over from it.
+- **An `execve` loses what other threads have taken** from the kernel and not yet held (burst1): 120 and 159 came of 200. We froze those threads first and queued their put-off signals again. Signal 64 then passed 12 runs of 12,
+  but signal 63 still lost one or two in 2 runs of 6, probably those that a thread has in hand as it waits for the program's lock. That was taken out.

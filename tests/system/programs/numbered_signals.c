@@ -1,5 +1,5 @@
 // Sends numbered signals to threads that keep making calls, and prints how many came exactly once.
-// Usage: numbered_signals SIGNAL itself|child unblocked|awaited
+// Usage: numbered_signals SIGNAL itself|child|nobody unblocked|awaited [after-execve]
 #include <fcntl.h>
 #include <pthread.h>
 #include <signal.h>
@@ -50,12 +50,17 @@ int main(int count_of_words, char** words) {
     pthread_create(&threads[i], 0, is_awaited && i > 0 ? keep_waiting : keep_calling, 0);
   if (strcmp(words[2], "itself") == 0) {
     send_all(me, signal, 1);
-  } else {
+  } else if (strcmp(words[2], "child") == 0) {
     if (fork() == 0) send_all(me, signal, 0), _exit(0);
     wait(0);
   }
+  if (count_of_words > 4) {
+    close(creat("replaced", 0666));
+    execl(words[0], words[0], words[1], "nobody", words[3], NULL);
+  }
   if (!is_awaited) sigprocmask(SIG_UNBLOCK, &set, 0);
-  for (int pauses = 0; pauses < 1200 && handled < kSent; pauses++) usleep(100000);
+  const int most_pauses = strcmp(words[2], "nobody") == 0 ? 50 : 1200;
+  for (int pauses = 0; pauses < most_pauses && handled < kSent; pauses++) usleep(100000);
   done = 1;
   for (int i = 0; i < kThreads; i++) pthread_join(threads[i], 0);
   int once = 0;
