@@ -60,7 +60,7 @@ def await_rest(job, spinning=0):
 
     def at_rest():
         looks.append(processes(job))
-        serving = [pid for pid, state in looks[-1].items() if state != "R"] + job.daemons
+        serving = [pid for pid, state in looks[-1].items() if state != "R"] + getattr(job, "daemons", [])
         time.sleep(0.025)
         if sum(not is_asleep(*one) for one in looks[-1].items()) != spinning:
             return False
