@@ -45,6 +45,9 @@ Writes to such a file still count, since a failed one must not be followed by th
 
 Together they took the pytest flow from 4.8 to 7.7 s down to 2.5 to 2.8 s, in six alternating timings each on the busy machine.
 
+A second reading found no fault in these. In 24 races between a flag in `$TMPDIR` and a colleague's flag on the share, never were both missed. Nor did a leased read pass a write to a temporary file
+that had been moved, linked or sent out. A guess just after quiet spawns, or just after steps that recorded no dependency, came out right.
+
 ## All flows, on a quiet machine
 
 One run of `bench/flows_at_once.py --patience 45` on 32 cores. Seconds on the share and on local disk, from an empty cache and then after an edit.
