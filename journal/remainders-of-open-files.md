@@ -29,6 +29,7 @@ A second reading found two losses in that, and a wait.
 
 The kernel closes a socket when the last checkpoint that has it ends. [We had thought](tcp.md) that the supervisor must keep every socket to order that.
 It is enough that a close or an exit waits if the process has a socket and an earlier visible close is still held. The first close of a batch is free, and after one wait the process is committed, so the rest cost no round trip.
+A server that writes to the share between its closes waits at each. Its 40 peers saw their ends within 2.8 s over 60 ms, both before and after.
 
 ## Names of removed files (alast3)
 
@@ -36,6 +37,8 @@ It is enough that a close or an exit waits if the process has a socket and an ea
 
 **Folders of the share.** The path was inferred from the text of the last `chdir`. Now the job remembers the name of each folder that it passes on the way to one that it opens or enters, and of each that it removes.
 We had feared the cost for every removal. It is one entry in a table, for folders only. The table holds about a million names, and the link of a later folder gives `ENOENT`.
+A second reading found wrong names for a folder that a colleague removes: the one before the job's own `mv`, or that of a `mv` which had been rolled back. A move now notes the new name, and a rollback strikes out
+those that its processes noted. The table stops at 64 MiB, of the job's 2 GiB. That reading also checked that `simulate-job` allows exactly one block for each name, so it still finds any other leak.
 
 ## A mount is made read-only under a job (files3)
 

@@ -397,6 +397,20 @@ def test_a_link_in_proc_tells_where_the_folders_were_that_a_colleague_has_remove
     assert job.finish().output.strip() == f"{client.mount}/top/a/b/c (deleted)"
 
 
+@pytest.mark.parametrize("moves", ["mkdir b; cd b; mv ../b ../a", "mkdir a; cd a; mv ../a ../b; cd ../b; mv ../b ../a"],
+                         ids=["once", "and back"])
+def test_a_link_in_proc_tells_where_the_job_had_moved_the_folder_that_a_colleague_has_removed(lab, moves):
+    job = lab.client("client", rtt="4ms").start(f"{moves}; {PAUSE}; readlink /proc/self/cwd", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n", job.errors
+    lab.client("centre").plain("rmdir a"), job.tell()
+    assert job.finish().output.endswith("/a (deleted)\n")
+
+
+def test_a_link_in_proc_tells_no_name_that_came_of_a_wrong_guess(lab):
+    script = f"mkdir a; cd a; {PAUSE}; if mv ../a ../guessed; then ls ../guessed; fi; readlink /proc/self/cwd"
+    assert Stale(lab, script, change="rmdir a").heal().output.endswith("/a (deleted)\n")
+
+
 REMADE = """
 import os, time
 name = os.environ["TMPDIR"] + "/tool"

@@ -266,7 +266,10 @@ long sys_renameat2(int from_base, const char* from, int to_base, const char* to,
                         .to_folder = fresh.folder,
                         .to_name = fresh.name};
   note_folder_name(fresh);
-  return change(rename, {&old, &fresh}, "rename on local disk", by_kernel);
+  AHEAD_PASS(change(rename, {&old, &fresh}, "rename on local disk", by_kernel));
+  note_folder_name(old, &fresh);
+  if (flags == RENAME_EXCHANGE) note_folder_name(fresh, &old);
+  return 0;
 }
 
 }  // namespace ahead::run

@@ -47,7 +47,7 @@ void show_cwd() {
 }
 
 long find_last_name(Ino folder, std::string_view& name) {
-  if (const JobLock lock; !(name = job().last_folder_names.recall(folder, 0)).empty()) return 0;
+  if (const JobLock lock; !(name = job().last_folder_names.last(folder)).empty()) return 0;
   // The job has not walked to the folder in which it began.
   std::string_view rest = job().first_cwd_path.text();
   for (Ino at = job().first_cwd; at != Ino::root && !(name = plain_last_name(rest)).empty();) {
@@ -57,7 +57,9 @@ long find_last_name(Ino folder, std::string_view& name) {
     at = inode.parent;
     rest.remove_suffix(std::min(rest.size(), name.size() + 1));
   }
-  return -ENOENT;
+  // The process has come by a name that another had noted, which was then rolled back.
+  const JobLock lock;
+  return (name = job().last_folder_names.recall(folder, 0)).empty() ? -ENOENT : 0;
 }
 
 long append_last_path(Ino folder, Path& path, size_t depth = 0) {
@@ -75,13 +77,13 @@ long append_last_path(Ino folder, Path& path, size_t depth = 0) {
 
 }  // namespace
 
-void note_folder_name(const Target& folder) {
+void note_folder_name(const Target& folder, const Target* moved_to) {
   if (!folder.in_share || !folder.present || !folder.is_folder() || !folder.has_plain_name())
     return;
   if (folder.notes_folder_names && job().last_folder_names.has(folder.inode.ino, folder.name))
     return;
   const JobLock lock;
-  job().last_folder_names.note(folder.inode.ino, folder.name);
+  job().last_folder_names.note(folder.inode.ino, moved_to ? moved_to->name : folder.name, &actor());
 }
 
 long enter_folder(Target& folder, const char* path) {

@@ -11,8 +11,8 @@ namespace ahead::run {
 long enter_folder(Target& folder, const char* path);
 long get_cwd(Path& path);
 // The servers keep no name for a removed folder. So the job remembers the one by which it last
-// opened, entered or removed each, as the kernel does.
-void note_folder_name(const Target& folder);
+// opened, entered, moved or removed each, as the kernel does.
+void note_folder_name(const Target& folder, const Target* moved_to = nullptr);
 // As /proc shows a folder of the share that has been removed.
 long get_removed_cwd(Path& path);
 

@@ -93,6 +93,8 @@ class Rollback {
     }
     job().overlay.drop_unchanged();
     job().regions.note_rollback();
+    job().last_folder_names.note_rollback(
+        job().journal.confirmed, [&](Process* by, Position at) { return is_undone(by, at); });
     job().local_locks.rebuild();
     if (job().settings.checks_invariants) check_no_dependent_survives(cancelled_);
   }
