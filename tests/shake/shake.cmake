@@ -1,3 +1,10 @@
+if(NOT SHAKE)
+  # Never built, but clang-tidy needs to be told how these are compiled.
+  file(GLOB sources ${CMAKE_CURRENT_LIST_DIR}/*.cc)
+  add_library(stalls OBJECT EXCLUDE_FROM_ALL ${sources})
+  return()
+endif()
+
 # Only the links differ, so the objects of an ordinary build come from the compiler's cache.
 target_sources(ahead-runtime PRIVATE ${CMAKE_CURRENT_LIST_DIR}/calls.cc)
 target_link_options(ahead-runtime PRIVATE LINKER:--wrap=handle_trap,--wrap=handle_fast_call)

@@ -31,7 +31,7 @@ def test_no_change_overtakes_a_removal_that_has_yet_to_note_who_is_left(lab):
     removal.process.send_signal(signal.SIGSTOP)
     lab.server("1,2,3", "resume")
     for command in f"add {lab.folder} {spare_host(lab, 0)} --group 2", f"remove {lab.folder} 5":
-        assert "still using this folder" in ahead(f"cluster {command} --patience 2s", status=1).errors
+        assert "another command is still changing" in ahead(f"cluster {command} --patience 2s", status=1).errors
     addition = start(lab, f"add {lab.folder} {spare_host(lab, 0)} --group 2")
     removal.process.send_signal(signal.SIGCONT)
     removal.finish(), addition.finish()
