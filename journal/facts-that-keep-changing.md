@@ -53,5 +53,4 @@ probably in reading a table of mounts that other labs kept changing. It now make
 In 26 further runs it needed more than eight reads in two, and in none of 26 before [growth waited for readers](followers-zeros.md), which is too few to tell them apart. We take the cause to be the same, pushes without bytes.
 Leaving those out for the mount too would delay what every `tail -f` shows, and was not tried. It is listed as pages3.
 
-
 A second reading accepted the test of a growing log (files6), which now counts only the tries in which the reader waited: all four cases in a job fail with the programs from before.
