@@ -298,3 +298,18 @@ The host was short of processors during the newer commit's third run.
 The shell's bars are 1.15, 1.05, 1.05, 0.9 and 1.3, each plus two round trips. Only the no-op build comes near its bar, on either side of it. What is left in the shell is
 [the cost of a process](cost-of-a-process.md). Under `ahead run` no gain is clear but a small one in the full build, the incremental build may have become slower,
 and the contended one is hardly helped by warnings. We have not traced why.
+
+## With packs, and builds that give way
+
+By the same method. The third round was slower for both commits, on local disk too.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `ca719e0c`, `ahead shell` | 3.03, 2.67, 2.81 | 2.89, 2.65, 2.59 | 1.70, 1.64, 1.64 | 1.18, 1.19, 1.20 | 13.9, 13.7, 11.4 |
+| `e38b199d`, `ahead shell` | 1.29, 1.32, 1.30 | 1.33, 1.34, 1.31 | 1.31, 1.30, 1.21 | 1.20, 1.24, 1.12 | 1.27, 1.26, 1.36 |
+| `ca719e0c`, `ahead run` | 2.81, 2.68, 2.71 | 2.79, 2.87, 2.79 | 1.67, 1.86, 1.63 | 1.10, 1.19, 1.13 | 10.4, 9.65, 9.65 |
+| `e38b199d`, `ahead run` | 2.78, 2.93, 3.09 | 2.63, 2.81, 2.66 | 1.76, 2.02, 1.84 | 1.08, 1.15, 1.10 | 4.09, 3.77, 4.06 |
+
+Only the shell's contended build meets its bar, and a colleague now costs it nothing that we can measure. [Where the rest goes](where-the-clock-goes.md) has not moved.
+Under `ahead run` the contended build gained by [giving way](turns.md). Its cold and incremental ratios look worse, but their median times on the share do not:
+10.4 s for 10.9, and 2.13 s for 2.11.
