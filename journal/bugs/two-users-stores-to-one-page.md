@@ -17,3 +17,9 @@ had already would pass for none, so `msync`, `fsync` and `close` also have the o
 other writer waits for it.
 
 **Test.** `test_users_who_store_to_one_page_without_a_lock_keep_each_others_bytes` and the four after it, in `test_shared_host_kernel.py`.
+
+**Two deadlocks, found later.** Beyond the cap on copies, Alice's WRITE waits for the drop of Bob's pages.
+
+- The daemon's own look-ups had one name for all users, and the kernel lets one such run at a time. One that waited for Alice's pages to be written thus held up that drop. `test_stores_are_kept_apart_in_more_pages_than_the_daemon_keeps_copies_of`
+  hung in 2 runs of 40 at a load of 300, and a variant on slower links in at least 7 of 50. With a name for each user the variant passed 48 of 48.
+- The kernel sends at most 256 page writes at once. If Alice's scattered pages took all those places, Bob's could not be written, and so not dropped. Now at most 192 writes wait so. The others go on copying, beyond the cap, until the drop ends.

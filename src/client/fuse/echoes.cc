@@ -87,7 +87,8 @@ Status Echoes::removed_name(const Folder& folder, const std::string& name, bool 
     // The kernel tells of an inode's end only once it has no entry left, and drops those that fail.
     std::ignore = mount_.self_access.look_up(ended);
     std::ignore = mount_.self_access.look_up(ended, SelfAccess::kAtOnce);
-    std::ignore = mount_.self_access.look_up(concat("/", kByInodeFolder, "/", victim.attr.st_ino));
+    for (const std::string& by_number : {std::string(kByInodeFolder), private_folder()})
+      std::ignore = mount_.self_access.look_up(concat("/", by_number, "/", victim.attr.st_ino));
   }
   return play(folder, {{name, victim}}, [&](int at) {
     return unlinkat(at, name.c_str(), is_folder ? AT_REMOVEDIR : 0) == 0;

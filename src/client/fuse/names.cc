@@ -108,6 +108,7 @@ Status look_up_by_number(Request& request, const char* name) {
   if (request.mount.host && strcmp(name, kWatchProbe) == 0) return Error{EOPNOTSUPP};
   if (request.is_self_access() && std::string_view(name).starts_with(SelfAccess::kAtOnce))
     return look_up_at_once(request, name);
+  if (const char* dash = strrchr(name, '-'); dash && request.is_self_access()) name = dash + 1;
   uint64_t number = 0;
   if (*std::from_chars(name, name + strlen(name), number).ptr) return Error{ENOENT};
   // Others' look-ups in this folder can have to wait for this one.

@@ -103,8 +103,12 @@ Result<uint64_t> SelfAccess::look_up(Ino file, std::string_view prefix) {
   return found->size;
 }
 
+// The kernel makes look-ups of one name wait for each other. One of them may be waiting for a
+// user's page to be written, and that write for the drop of another user's pages. So each user of a
+// shared host, who has a SelfAccess of her own, has other names.
 std::string SelfAccess::path_of(Ino file, std::string_view prefix) const {
-  return concat(mount_path_, "/", private_folder(), "/", prefix, uint64_t(file));
+  return concat(mount_path_, "/", private_folder(), "/", prefix,
+                std::hash<const SelfAccess*>()(this), "-", uint64_t(file));
 }
 
 // The mount tells the kernel to keep no pages when the daemon itself opens a file.
