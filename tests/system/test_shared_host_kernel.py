@@ -239,6 +239,14 @@ def test_stores_are_kept_apart_in_more_pages_than_the_daemon_keeps_copies_of(hos
     assert session(host, EVE)("(saved := open('counter', 'rb').read()).count(b'a'), saved.count(b'ab')") == "(10240, 160)"
 
 
+def test_scattered_stores_leave_room_to_save_those_of_the_user_whose_pages_they_drop(host):
+    alice, bob = two_with_a_mapping(host, "head -c 40M /dev/zero")
+    alice("view.write(b'a' * (32 << 20)), view.__setitem__(slice(32 << 20, None, 8192), b'a' * 1024)")
+    bob("len(view[:]), view.__setitem__(-1, ord('b'))")
+    alice("view.flush()"), bob("view.flush()")
+    assert session(host, EVE)("(saved := open('counter', 'rb').read()).count(b'a') >> 10, saved[-1:]") == "(32769, b'b')"
+
+
 def test_a_store_that_is_not_saved_does_not_show_in_another_users_mapping(host):
     """If it did, so would one that is made after that user has been shut out."""
     alice, bob = two_with_a_mapping(host)

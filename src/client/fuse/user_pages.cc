@@ -9,6 +9,10 @@ namespace {
 
 constexpr uint64_t kPagesOfEntry = 64;
 
+// A drop first writes the dirty pages, and the kernel sends at most 256 page writes at once.
+constexpr size_t kMostAwaitingDrops = 192;
+std::atomic<size_t> writes_awaiting_drops = 0;
+
 uint64_t bit_of(uint64_t page) { return uint64_t{1} << page % kPagesOfEntry; }
 
 void for_each_other(MountState& mount, Ino ino, auto visit) {
@@ -139,8 +143,11 @@ PageChange::PageChange(MountState& mount, OpenInode* file, Ino ino, ByteRange ra
   for_each_other(mount, ino, [&](MountState& other, OpenInode& theirs) {
     if (!other.handles.may_have_stores(ino)) return;
     theirs.pages.copy(theirs, range, may_drop ? SIZE_MAX : 2 * kCopiedPageBytesOfUser);
-    if (may_drop && theirs.pages.is_stale_ && other.copied_page_bytes > kCopiedPageBytesOfUser)
-      theirs.pages.drop(other, theirs, &file_->pages);
+    if (may_drop && theirs.pages.is_stale_ && other.copied_page_bytes > kCopiedPageBytesOfUser) {
+      if (++writes_awaiting_drops <= kMostAwaitingDrops)
+        theirs.pages.drop(other, theirs, &file_->pages);
+      writes_awaiting_drops--;
+    }
   });
 }
 
