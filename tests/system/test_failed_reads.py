@@ -167,7 +167,8 @@ def second_file_of_rows(lab, client):
         restart(lab, 1)
         time.sleep(3)
         rows = sorted(path for path in data(lab, 1).glob("store/*.sst") if first_key_of(path)[0] not in "cd")
-        if len(rows) == 2 and rows[0].stat().st_size > 64 << 20:
+        # A start flushes a small third one.
+        if len(rows) in (2, 3) and rows[0].stat().st_size > 64 << 20 and all(path.stat().st_size < 1 << 20 for path in rows[2:]):
             lab.server(1, "stop")
             return rows[1]
     pytest.skip("RocksDB has laid its files out otherwise")
@@ -193,10 +194,16 @@ def test_a_sweep_that_cannot_read_some_inodes_deletes_no_live_content(lab):
     eventually(lambda: sweeps(lab, 1))
     assert fresh_client(lab).plain("cat f[0-9]* | wc -c").output == "250000\n"
 
-    before = len(sweeps(lab, 1))
-    fault.write_text(f"read-start {table.name} 0 1 {errno.EIO}")
-    bob.start_plain("mkdir anything")
-    eventually(lambda: fault.with_suffix(".hit").exists() and (len(sweeps(lab, 1)) > before or not is_running(lab, 1)))
+    def second_file():
+        with contextlib.suppress(FileNotFoundError):
+            large = sorted(path for path in data(lab, 1).glob("store/*.sst") if path.stat().st_size > 1 << 20)
+            return len(large) == 2 and large[1]
+
+    while not fault.with_suffix(".hit").exists():  # a compaction may replace the file before the sweep comes
+        table, before = eventually(second_file), len(sweeps(lab, 1))
+        fault.write_text(f"read-start {table.name} 0 1 {errno.EIO}")
+        lab.adopt(Job(f"mkdir {bob.mount}/anything-{before}", "/"))
+        eventually(lambda: len(sweeps(lab, 1)) > before or not is_running(lab, 1))
     fault.unlink()
     restart(lab, 1)
     check = ahead(f"fsck {lab.folder} --patience 5s", status=None)
