@@ -54,6 +54,12 @@ found 215 bugs, some of which lose saved writes or give stale data. So a run bel
 | `--seed 307 --trials kept` | `e54ac4c9` | 2 | 56 | 55 | 79 | 0 |
 | `--seed 394 --trials kept --faults` | `e54ac4c9` | 0.6 | 70 | 0 | 14 | 0 |
 | `--harsh --seed 331` | `367e2120` | 5 | 89,891 | 363 | 16,215 | 0 |
+| `--harsh --seed 401`: see [below](#the-checks-of-format-11) | `643fae43` | 6 | 111,588 | 464 | 14,597 | 0 |
+| `--seed 402 --upgrade-from`, the programs of `ca719e0c` | `643fae43` and two fixes | 5 | 70,169 | 336 | 10,381 | 5 |
+| `--seed 404 --trials quota --faults removal_broken_off` | The same | 1 | 1,302 | 5 | 756 | 0 |
+| That with seed 405, and `removed-server-joins-again` planted | The same | 0.5 | 781 | 1 | 491 | 1 |
+| `--harsh --seed 403` | `9c4f50e6` | 6 | 129,202 | 470 | 16,037 | 0 |
+| `--seed 406 --trials copied --upgrade-from`, which ended with four servers upgraded | `9c4f50e6` | 0.5 | 9,393 | 41 | 1,573 | 0 |
 
 All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
 A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
@@ -238,6 +244,29 @@ The last run of each counted the processes that were rolled back: 301, which is 
 
 **No trial covers** watchers, sparse files, 32-bit inode numbers, a new file's late times, huge mappings, `$TMPDIR` after `sudo`, the login shell, or a shell's lost lock.
 The bugs that `copied` caught were planted by hand, and are not in `tests/audit/plant.py`.
+
+## The checks of format 11
+
+Somebody who wrote none of the code compared the list of promises with that of `b1702f67`. None was reworded or dropped. P270 to P275 were added from the documents.
+Reading found three bugs, which are fixed: [a lost handshake cost 20 s](crowds.md), and [a half-removed server with an empty disk joined again, and etcd's announcement of a panic was not kept back](removed-members.md).
+
+**Seed 402's five findings were the recorder's own.** It gave `--relay-output` to a client of `ca719e0c`, which has no such option. Seed 406 is the control for its mending.
+All six servers were upgraded under load, moves and faults, the version rose from 9 to 11, and two clients stayed old. So new clients met old followers, and old clients new ones.
+By hand, a client was started 29 times while its volume moved back and forth. Each first read was right, and took at most 2.2 s with its write.
+
+**The seven black-box checks** all held on `9c4f50e6` without leases, as they are meant to be run. Every other run fell short:
+
+| Programs | Leases | Load | Fell short |
+|---|---|--:|---|
+| `643fae43` and two fixes, all seven | On, by mistake | 220 | Running ahead took 6.2 round trips; the leak's staging write took over 0.4 s; the storm had 3,765 others late |
+| `c422253d`, those three | On, by mistake | 530 | A leased read needed no round trip; that write again; 3,930 late |
+| `b1702f67`, those three | On, by mistake | 360 | A leased read needed no round trip; 1,392 late |
+| `9c4f50e6`, the storm | Off | 890 | 4,262 late, and 53 processes rolled back |
+| `b1702f67`, the storm | Off | 920 | 2,726 late, and 90 rolled back |
+
+The storm counts as late whatever the machine has not run in time. The newer programs had more late in both pairs, which at such loads neither shows nor rules out that they are slower.
+
+**No trial covers** mirrors, read-only mounts, the renaming or deleting of volumes, a real NFS client, a crowd, a lost handshake, or a process that outlives its `ahead run`.
 
 ## Results with volumes, leases and private objects
 
