@@ -313,3 +313,13 @@ By the same method. The third round was slower for both commits, on local disk t
 Only the shell's contended build meets its bar, and a colleague now costs it nothing that we can measure. [Where the rest goes](where-the-clock-goes.md) has not moved.
 Under `ahead run` the contended build gained by [giving way](turns.md). Its cold and incremental ratios look worse, but their median times on the share do not:
 10.4 s for 10.9, and 2.13 s for 2.11.
+
+`./dev bench contended-tail` at `d6a3fdf9`, three runs. The bar for the slowest is 1.5, plus two round trips, which only the first run meets.
+
+| Contended incremental builds, times local disk's | | | |
+|---|---|---|---|
+| The median | 1.36 | 1.37 | 1.37 |
+| The slowest of 99 | 1.56 | 1.61 | 2.04 |
+| With the sequencer killed | 2.90 | 3.57 | 3.87 |
+
+After the kill, the processes together still wait 32 to 39 s for "the time of a file that others watch".
