@@ -117,9 +117,7 @@ exec {etcd} "$@" --quota-backend-bytes=8000000
 
 
 def is_trimmed(lab):
-    """Past what server 3 has. The last megabyte may stay for its sake, if that was written after a trimming."""
-    with contextlib.suppress(FileNotFoundError):
-        return all(sum(one.stat().st_size for one in data(lab, number).glob("cluster/parcels/*")) <= 1 << 20 for number in (1, 2))
+    return not any(list(data(lab, number).glob("cluster/parcels/*")) for number in (1, 2))
 
 
 @pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'"], seconds=115)

@@ -47,6 +47,12 @@ Status Trimmer::turn(std::stop_token stop, unsigned logs) {
     const auto reached = context_.etcd_log.trim(view.self.epoch, trimmed, point);
     AHEAD_TRY(reached);
     trimmed = *reached;
+    // An absent server that the log no longer reaches will copy a store. Keeping the rest for it
+    // would only pin a whole pack. Its next report replaces this.
+    for (const Member& member : view.membership().members) {
+      if (!view.find(member.id) && last_released_[member.id] < trimmed)
+        last_released_[member.id] = UINT64_MAX;
+    }
   }
   return {};
 }
