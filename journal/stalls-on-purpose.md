@@ -30,12 +30,13 @@ Two causes were in the product:
 | **A loss.** Under `--relay-output`, `cat x; rm x` on local disk removed the original while its copy was only in the supervisor's memory | A held change to the share waited for a slow reader, and so did a direct local one, but not a held local one. The tests started Python in between, by when nothing was held any more | All three wait. The new test's 8 cases all failed before |
 | A job with no outsider about was rolled back, since "x was changed" | A file with a held rename takes its status from the overlay, which kept the predicted time of a write that the kernel had since stamped | Such a look waits. 3 rollbacks in the new test before, and none now |
 
-Ordinary runs gave three more, beside [doubled signals](unlogged-signals.md):
+Ordinary runs gave four more, beside [doubled signals](unlogged-signals.md):
 
 - **A large file's neighbours were not fetched.** A job relies on a file from its `open`. If its batch closed before the first read missed, the use earned no credit. Whichever comes second now does.
 - **`/proc/PID/comm` of a living child gave `ENOENT`**, once. The walk checked that the child still had that real pid, but a failure of the `open` after it was passed on unchecked. That is from reading: no test forces it.
 - **The end of the log was kept for an absent server that it no longer reached.** We first called the test wrong, and allowed it that megabyte. With packs the megabyte pins a whole pack, and two tests failed in one run.
   The sequencer now gives such a server up, and the tests ask for an empty folder again. A successor does not know that, and keeps the end until the limit is next passed.
+- **The office's cache lacked the last blocks of a long answer.** They are passed on from the client's cache, to which the new block writer had not yet written them. A client with an office does not use that thread.
 
 In the rest the test was wrong, mostly because a guess had to stay open for longer than a round trip of 20 to 60 ms. `run_ahead()` now cuts the link for that stretch, which is stricter, and is how the loss came to light. Four asked for more
 than is promised: an order between a title and a program's output, `ELOOP` from a folder that had rightly been opened, a volume known to a wiped server, and a colleague's file still absent.

@@ -31,11 +31,12 @@ def test_the_members_of_a_project_share_what_their_workspaces_have_in_common(lab
     assert first.wire_bytes()[1] > TREE_BYTES > 10 * second.wire_bytes()[1]
 
 
-def test_large_files_are_shared_and_nothing_is_readable_at_the_cache(lab):
+@pytest.mark.parametrize("megabytes", [3, 24])
+def test_large_files_are_shared_and_nothing_is_readable_at_the_cache(lab, megabytes):
     office = OfficeCache(lab)
     script = "cksum secret-name-*"
     made = lab.client("centre").plain(
-        f"(echo plain-text; head -c 3M /dev/urandom) > secret-name-1; echo plain-text > secret-name-2; {script}")
+        f"(echo plain-text; head -c {megabytes}M /dev/urandom) > secret-name-1; echo plain-text > secret-name-2; {script}")
     first, second = office.client("first"), office.client("second")
     assert first.plain(script).output == second.plain(script).output == made.output
     assert second.wire_bytes()[1] < 100_000

@@ -37,7 +37,8 @@ void Fetcher::fetch(Order order, Done done) {
   const Ino file = range ? range->ino : Ino::none;
   // For less, handing the blocks to another thread and back only adds delay.
   constexpr size_t kLeastStreamedBlocks = 32;
-  const bool is_stream = range && order.chunks.size() >= kLeastStreamedBlocks;
+  // Blocks go to the office from our cache, as soon as their answer ends, so they must be there.
+  const bool is_stream = range && !is_shared() && order.chunks.size() >= kLeastStreamedBlocks;
   route_.ask(std::move(order), [this, progress, is_stream, file](Reply reply) {
     Outcome& outcome = progress->outcome;
     if (is_stream && !reply.facts.chunks.empty())
