@@ -13,7 +13,7 @@ ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 0, 2000
 print(libc.recv(ours.fileno(), ctypes.create_string_buffer(4), 4, 0), errno.errorcode[ctypes.get_errno()])'''
 CASES = {
     "timeout": TIMEOUT % "ignore",
-    "timeout-control": "signal.signal(signal.SIGALRM, signal.SIG_IGN), os.sync(), time.sleep(1)" + TIMEOUT % "ignore",
+    "timeout-control": "signal.signal(signal.SIGALRM, signal.SIG_IGN), libc.syncfs(os.memfd_create('')), time.sleep(1)" + TIMEOUT % "ignore",
     "fault": r'''if not os.fork(): ignore(signal.SIGFPE), os.kill(os.getpid(), signal.SIGFPE), print("alive"), libc.div(1, 0)
 print(os.wait()[1] & 127)''',
     "queue-through-execve": r'''ignore(41), signal.pthread_sigmask(signal.SIG_BLOCK, [41]), [os.kill(os.getpid(), 41) for _ in range(3)]

@@ -37,7 +37,7 @@ def test_with_the_calls_of_4_18_the_mount_works_and_jobs_wait(lab):
     lab.launcher = launcher("4.18")
     client = lab.client("ann")
     work = """mkdir -p d/e; cd d; echo 'int main() { return 7; }' >a.c; cc a.c -o e/../a; ./a || echo $?
-              flock a.c sh -c 'echo more >>log'; sync; sync -f .; ln -sf a.c link; wc -l <link"""
+              flock a.c sh -c 'echo more >>log'; sync -f .; ln -sf a.c link; wc -l <link"""
     assert client.plain(work, wrapper=lab.launcher).output == "7\n1\n"
     colleague.plain("echo theirs >>d/log")
     client.daemon("kill")

@@ -26,8 +26,8 @@ LOOKS = {
     "listing of $TMPDIR": ("", "os.listdir(temp)", ": >$TEMP/theirs"),
     "name in $TMPDIR": ("", 'os.path.exists(temp + "/theirs")', ": >$TEMP/theirs"),
     "size in $TMPDIR": (OWN_FILE, 'os.stat(temp + "/file").st_size', f"cd $TEMP; {GROW}"),
-    "open file in $TMPDIR": (f'{OWN_FILE}; os.sync(); file = os.open(temp + "/file", os.O_RDONLY)', "os.pread(file, 9, 0)",
-                             f"cd $TEMP; {GROW}"),
+    "open file in $TMPDIR": (f'{OWN_FILE}; ctypes.CDLL(None).syncfs(os.memfd_create("nothing"));'
+                             'file = os.open(temp + "/file", os.O_RDONLY)', "os.pread(file, 9, 0)", f"cd $TEMP; {GROW}"),
 }
 TEMPORARY_LOOKS = {
     "file that it has made in $TMPDIR": (OWN_FILE, "os.pread(file, 9, 0)", f"cd $TEMP; {GROW}"),
