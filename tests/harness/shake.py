@@ -7,6 +7,13 @@ from .job import Job
 from .lab import Lab
 
 chance = random.Random()
+lateness = 0.0
+
+
+def pytest_runtest_setup():
+    """Half of the tests are never late, and so overtake the programs' background work."""
+    global lateness
+    lateness = chance.choice([0.0, 0.4])
 
 
 def make_late(owner, name):
@@ -15,7 +22,7 @@ def make_late(owner, name):
     @functools.wraps(method)
     def late(*arguments, **options):
         result = method(*arguments, **options)
-        if chance.random() < 0.4:
+        if chance.random() < lateness:
             time.sleep(chance.uniform(0, 0.15))
         return result
     setattr(owner, name, late)

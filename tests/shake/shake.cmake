@@ -12,3 +12,9 @@ foreach(program ahead ahead-client ahead-server)
   target_sources(${program} PRIVATE ${CMAKE_CURRENT_LIST_DIR}/wakeups.cc)
   target_link_options(${program} PRIVATE LINKER:--wrap=epoll_wait,--wrap=ppoll)
 endforeach()
+foreach(program ahead-client ahead-server)
+  target_sources(${program} PRIVATE ${CMAKE_CURRENT_LIST_DIR}/threads.cc)
+  target_link_options(${program} PRIVATE
+    LINKER:--wrap=pthread_mutex_unlock,--wrap=pthread_cond_clockwait,--wrap=nanosleep
+    LINKER:--wrap=_ZNSt18condition_variable4waitERSt11unique_lockISt5mutexE)
+endforeach()
