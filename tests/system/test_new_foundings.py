@@ -7,8 +7,9 @@ import time
 
 import pytest
 from cluster_rig import admit_users, await_spare, data, fresh_client, log, make_leader, server, state
-from harness import PYTHON, ahead, eventually, local
+from harness import BIN, PYTHON, ahead, eventually, local
 from harness.faulty_disks import FaultyDisks
+from harness.job import Job
 from harness.stale import PAUSE
 from operator_rig import HASTY
 
@@ -466,6 +467,20 @@ def test_an_old_copy_of_a_volume_is_deleted_only_if_the_move_took_all_that_it_ha
     eventually(lambda: list(data(lab, 1).glob("volumes/set-aside-volume-1-0-*/store/CURRENT")))
     lab.volume("move", "chip", group=1)
     eventually(lambda: not list(data(lab, 2).glob("volumes/*volume-1-*")))
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_volume_is_moved_back_though_the_old_disk_says_that_it_is_there_already(lab):
+    go_back_to_before_a_move(lab, 1, 2)
+    lab.server(1, "start")
+    connections = lambda: len(re.findall("administrator .* connected with", log(lab, 1)))
+    before = connections()
+    moving = lab.adopt(Job(f"{BIN}/ahead volume move {lab.folder} chip --group 1", lab.scratch))
+    eventually(lambda: connections() > before)
+    lab.server(2, "start")
+    assert "served from group 1" in moving.finish().output
+    assert lab.volumes()["/chip"]["group"] == 1
+    assert fresh_client(lab).plain("cat chip/f").output == "old\n"
 
 
 @pytest.mark.lab(servers=2, groups=2)

@@ -393,6 +393,7 @@ class RunningServer final : public Server, private LogListener {
                                .secret = random_secret()};
     if (config_.volume == VolumeId::root && config_.group == kFirstGroup) {
       options.table = table_to_begin_with();
+      options.newest_table = [this] { return directory_.table(); };
       options.holds_revocations = true;
       options.has_heard_every_group = [this] {
         // What they said reaches the row a moment later.

@@ -56,6 +56,7 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   if (is_roots_order(question))
     return {.id = id, .error = caller.user.is_root() ? carry_out(question) : EACCES};
   if (const auto* order = std::get_if<ManageVolumes>(&question)) {
+    if (const auto heard = options_.newest_table()) catch_up_with(state_, *heard, time_of_day_);
     const bool only_reads = std::holds_alternative<ReadVolumeTable>(order->order);
     Reply reply =
         caller.is_server || (caller.backs_up && only_reads)

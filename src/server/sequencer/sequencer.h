@@ -56,6 +56,7 @@ class Sequencer {
     FoundingId founding{};    // of its log
     // What other servers know, and the root volume will have lost if it has gone back in time.
     std::optional<VolumeTable> table;
+    std::function<std::shared_ptr<const VolumeTable>()> newest_table = [] { return nullptr; };
     std::function<uint64_t()> highest_lease = [] { return uint64_t{0}; };
     std::function<bool()> has_heard_every_group = [] { return true; };
     bool holds_revocations = false;  // for the whole share, as the root volume does

@@ -296,6 +296,11 @@ std::optional<int> guard_pinned_folders(StateCache& state, WallTurns& turns, uin
   return std::nullopt;
 }
 
+void catch_up_with(StateCache& state, const VolumeTable& heard, Time now) {
+  const VolumeTable* const row = state.find(volume_table_key());
+  if (heard.version > (row ? row->version : 0)) obey(state, {heard, true}, now, true);
+}
+
 Reply manage_volumes(StateCache& state, const ManageVolumes& request, Time now,
                      bool may_take_numbers) {
   if (!state.find(share_key())) return {.error = EIO};

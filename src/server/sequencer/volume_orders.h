@@ -13,6 +13,11 @@ namespace ahead::server {
 Reply manage_volumes(StateCache& state, const ManageVolumes& request, Time now,
                      bool may_take_numbers);
 
+// Makes that table the root volume's row, if it is newer. It is when a single server has started on
+// an old disk and has just heard from another group. A command that read the old row would look for
+// a volume where it used to be, and one that wrote would make the old row the newest table.
+void catch_up_with(StateCache& state, const VolumeTable& heard, Time now);
+
 // For the first entry of a log that begins with a store, which may lack the end of the log before.
 class NumberLeases;
 void begin_founding(StateCache& state, NumberLeases& leases, bool holds_revocations);

@@ -432,7 +432,8 @@ Status move(const Arguments& arguments) {
   AHEAD_TRY(link);
   VolumeId id{};
   GroupId target = 0;
-  AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
+  bool is_there = false;
+  const auto order = [&](VolumeTable& table) -> Status {
     if (!volume_at(table, arguments.text("PATH"))) AHEAD_TRY(note_named_volumes(**link, table));
     const auto volume = volume_at(table, arguments.text("PATH"));
     AHEAD_TRY(volume);
@@ -440,9 +441,17 @@ Status move(const Arguments& arguments) {
     AHEAD_TRY(group);
     id = volume->id;
     target = *group;
+    is_there = target == volume->group && volume->moving_to == 0;
     if (target != volume->group) AHEAD_TRY(check_not_lost(arguments, *volume));
     return order_move(table.volumes[static_cast<size_t>(id)], target);
-  }));
+  };
+  AHEAD_TRY(change_volume_table(arguments, **link, order));
+  if (is_there) {
+    // A server that has started on an old disk has the volume's old place in its table until it has
+    // heard from the other groups. It opens no volume before that.
+    AHEAD_TRY(reach_as_administrator(arguments, id));
+    AHEAD_TRY(change_volume_table(arguments, **link, order));
+  }
   return await_move(arguments, **link, id, target);
 }
 
