@@ -1,9 +1,11 @@
 """A volume's copies of the folders above it must agree with those, after a disaster too."""
+import contextlib
 import shutil
+import socket
 import subprocess
 
 import pytest
-from cluster_rig import admit_users, await_spare, data, fresh_client
+from cluster_rig import admit_users, await_spare, data, fresh_client, spare_host
 from harness import ahead, eventually, local
 from operator_rig import HASTY
 
@@ -82,6 +84,33 @@ def test_an_open_restored_folder_lets_people_into_every_volume_below(lab, is_los
     restore_projects_above_two_volumes(lab, is_lost, mode).plain(f"chmod {change}")
     bob = lab.client("bob", user="1002:1002", settings=HASTY)
     assert bob.plain(f"cat projects/live/{volume}/f").output == "secret\n"
+
+
+@contextlib.contextmanager
+def silent_known_servers(lab, number):
+    """From its next start that server asks these for the table too, in turn, so it hears of a new one only every 10 s."""
+    with contextlib.ExitStack() as stack:
+        host = spare_host(lab, 0)
+        ports = [stack.enter_context(socket.create_server((host, 0))).getsockname()[1] for _ in range(16)]
+        config = lab.folder / f"server-{number}/server.toml"
+        before, start, after = config.read_text().partition("known_servers = [")
+        assert start
+        config.write_text(before + start + "".join(f'"{host}:{port}", ' for port in ports) + after)
+        yield
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_restored_folder_guards_the_volumes_below_though_its_group_is_slow_to_ask_for_the_table(lab):
+    with silent_known_servers(lab, 2):
+        root = restore_projects_above_two_volumes(lab, True, 755)
+        eve = lab.client("eve", user="1005:1005")
+        shell = eve.start_plain("echo in; read; cat later", cwd="projects/live/chip/rtl", stdin=subprocess.PIPE)
+        shell.read_line()
+        root.plain("chmod 700 projects/live; echo later >projects/live/chip/rtl/later")
+        shell.tell()
+        assert shell.finish(1).output == ""
+        root.plain("chmod 751 projects/live")
+        assert lab.client("bob", user="1002:1002").plain("cat projects/live/chip/rtl/f").output == "secret\n"
 
 
 @pytest.mark.lab(servers=2, groups=2)

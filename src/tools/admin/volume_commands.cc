@@ -226,6 +226,11 @@ Result<bool> mend(const Arguments& arguments, const VolumeEntry& volume,
   unfinished.push_back(Ino::root);
   const auto table = note_above(unfinished);
   AHEAD_TRY(table);
+  // A chmod of a folder reaches the volumes that lie below it in its sequencer's copy of the table.
+  // The table has not grown, so PinFolders cannot show that sequencer that its copy is too old.
+  for (const Ino folder : site->above) {
+    if (is_volume_root(folder)) AHEAD_TRY(deliver_table(arguments, **link, volume_of(folder)));
+  }
   const auto inheritance = pin(arguments, *site, *names, table->volumes.back().id);
   AHEAD_TRY(inheritance);
   if (!is_lost) root = (*own)->welcome().root;

@@ -209,6 +209,41 @@ void offer_table(const Arguments& arguments, client::DirectLink& root, VolumeId 
                        server::cluster::ExchangeTables{table->version, *table}, 1s);
 }
 
+Status deliver_table(const Arguments& arguments, client::DirectLink& root, VolumeId volume) {
+  const auto patience = arguments.duration("--patience");
+  AHEAD_TRY(patience);
+  const auto tls = strongest_tls(arguments.text("DIR"));
+  AHEAD_TRY(tls);
+  auto first_group = client_addresses(arguments);
+  AHEAD_TRY(first_group);
+  leave_out_later_groups(arguments, *first_group);
+  const auto is_sequencer = [volume](const std::vector<VolumeStatus>& all) {
+    return std::ranges::any_of(
+        all, [volume](const VolumeStatus& one) { return one.id == volume && one.is_sequencer; });
+  };
+  Caller caller(*tls);
+  for (const auto end = Clock::now() + *patience;; std::this_thread::sleep_for(100ms)) {
+    const auto table = read_volume_table(arguments, root);
+    AHEAD_TRY(table);
+    std::vector<std::string> servers = table->servers_of(volume), informed;
+    // A table that another group has given back may name group 1's lost servers.
+    if (servers == table->servers_of(VolumeId::root))
+      std::ranges::copy(*first_group, std::back_inserter(servers));
+    const server::cluster::ExchangeTables offer{table->version, *table};
+    const auto copies = caller.ask_all(control_addresses(servers), offer, 2s);
+    for (size_t i = 0; i < servers.size(); i++) {
+      if (copies[i] && copies[i]->version >= table->version) informed.push_back(servers[i]);
+    }
+    if (caller.ask_until(control_addresses(informed), server::cluster::AskVolumes{}, 2s,
+                         is_sequencer))
+      return {};
+    if (Clock::now() > end) {
+      return Error{ETIMEDOUT, concat("the sequencer of volume ", uint32_t(volume),
+                                     " has not taken the table of volumes")};
+    }
+  }
+}
+
 Status write_off_volumes(const Arguments& arguments, VolumeTable& table, GroupId group) {
   const GroupEntry* const entry = table.find_group(group);
   if (!entry) return {};

@@ -50,6 +50,8 @@ Status mend_volume(const Arguments& arguments, const VolumeEntry& volume);
 // Gives the servers of that volume the table now, and not when they next ask. Theirs is the only
 // one left if group 1 is lost meanwhile. Any that does not answer gets it later.
 void offer_table(const Arguments& arguments, client::DirectLink& root, VolumeId volume);
+// Likewise, but it waits, for up to --patience, until the volume's sequencer has the table.
+Status deliver_table(const Arguments& arguments, client::DirectLink& root, VolumeId volume);
 
 // Makes the volumes of a group that is gone for good lost ones of the first group, where they can
 // be restored. Fails if any of its servers answers.
