@@ -378,7 +378,8 @@ Status create(const Arguments& arguments, ParentTime parent_time, const Numberin
     table.volumes[static_cast<size_t>(made.id)].is_attached = true;
     return {};
   }));
-  if (made.group != kFirstGroup) offer_table(arguments, **link, made.id);
+  // `ahead volume list` goes by the servers' copies, and would call it half made.
+  offer_table(arguments, **link, made.id);
   std::cout << "/" << path << " is volume " << uint32_t(made.id) << ", on group " << made.group
             << ".\n";
   return {};
