@@ -203,6 +203,12 @@ Status announce_groups(const Lab& lab) {
     }
     return Status();
   }));
+  // Or a server that is stopped at once would know of the other groups only by chance.
+  for (int server = 1; server <= lab.servers; server++) {
+    const std::string table = lab.server_folder(server) + "/data/volumes/table";
+    AHEAD_TRY(lab.server(server).await("save the table of volumes", kStartPatience,
+                                       [&] { return bool(read_file(table)); }));
+  }
   return {};
 }
 
