@@ -1,5 +1,6 @@
 """Several volumes in one tree: their edges, their walls, and groups that are down. Moves are in test_volume_moves.py."""
 import json
+import re
 import urllib.request
 
 import pytest
@@ -167,6 +168,20 @@ def test_a_group_that_is_down_stops_only_its_own_volumes(lab):
         writer.check(bob)
     groups = json.loads(ahead(f"group list {lab.folder} --json").output)
     assert [group["volumes"] for group in groups] == [["/", "/one"], ["/two", "/three", "/four"]]
+
+
+def test_a_volume_is_listed_with_its_sequencer_as_soon_as_it_has_been_made(lab):
+    for name in "abcdef":
+        lab.volume("create", name)
+        assert lab.leader(name) == 1
+
+
+@pytest.mark.lab(servers=3)
+def test_a_volume_that_is_made_while_a_server_is_down_has_its_groups_version(lab):
+    eventually(lambda: re.search(r"at version \d\d", ahead(f"cluster status {lab.folder}", status=None).output))
+    lab.server(3, "kill")
+    lab.volume("create", "chip")
+    lab.client("bob").plain("touch chip/f; setfacl -m u:5:r chip/f")
 
 
 @pytest.mark.parametrize("path", [".snapshot/monday/d/new", ".snapshot/monday/d", ".snapshot/new"])

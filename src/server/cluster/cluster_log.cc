@@ -88,6 +88,13 @@ Result<Position> ClusterLog::confirmed_head() {
   return context_.peers.head();
 }
 
+// A new volume must not go without access lists until a server that is down or slow has opened it.
+// No server that is older than the group's version can start.
+FormatVersion ClusterLog::common_version() const {
+  const PeerView group = context_.group.view();
+  return std::max(group.common_version(), group.self.cluster_version);
+}
+
 bool ClusterLog::has_room() const {
   const PeerView view = context_.peers.view();
   return view.majority_has_room() || !view.hears_majority();

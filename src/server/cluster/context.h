@@ -13,6 +13,7 @@ struct Context {
   etcd::Client& etcd;
   EtcdLog& etcd_log;
   BlobStore& blobs;
+  const Peers& group = peers;  // of the group's own log, for whose guests `peers` is their own
 
   etcd::Endpoint& own_member() const { return etcd.at(config.own_member()); }
 };

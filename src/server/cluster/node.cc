@@ -79,7 +79,7 @@ struct Node::Parts {
   EtcdLog etcd_log{etcd, config.etcd_prefix, config.runs_member() ? config.own_member() : "",
                    config.guest ? config.guest->name : ""};
   BlobStore blobs{folder + "/parcels", peers};
-  Context context{config, peers, etcd, etcd_log, blobs};
+  Context context{config, peers, etcd, etcd_log, blobs, host.peers};
   IncarnationFile incarnation{folder + "/memory", peers};
   Lender lender{folder + "/passing"};
   ServerId last_source = 0;
