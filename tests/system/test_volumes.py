@@ -171,7 +171,7 @@ def test_a_group_that_is_down_stops_only_its_own_volumes(lab):
 
 
 def test_a_volume_is_listed_with_its_sequencer_as_soon_as_it_has_been_made(lab):
-    for name in "abcdef":
+    for name in "abcdefghijklmnop":
         lab.volume("create", name)
         assert lab.leader(name) == 1
 
