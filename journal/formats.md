@@ -50,3 +50,15 @@ counts only servers that hold everything up to the log's head.
 
 The rolling upgrade is tested against a second build, made from today's source with new members and a higher version. We
 would rather test against the last release, but 0.1 cannot negotiate, and building an old commit needs the history.
+
+## Clients of versions 6 and 7
+
+No released client speaks them, so the server now refuses one by name. That let four things go: the answer to
+`RenewLeases`, the shortened list of groups, the rule for clients that do not expect times to go back, and the daemon's
+second local protocol, whose peers were served without its memory.
+
+We had expected to delete every test of a version below 8. Most of them read the *agreed* version, though, and that is 6
+or 7 between two of today's programs until the sequencer of an old store has heard from every server and raised it. A
+cluster of that age that starts with one server down stays there. Raising the version as the store opens would remove
+the case, but it would also lock out a server that really is old, with no way back. So those tests stay, as readers of
+stored data.

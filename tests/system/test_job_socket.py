@@ -18,10 +18,10 @@ def host(lab):
     return lab.shared_host("farm")
 
 
-def local_protocol_version(name="kLocalProtocolVersion"):
+def local_protocol_version():
     """As an expression for the shell."""
     newest = re.search(r"kNewestVersion = (\d+)", (ROOT / "src/wire/protocol/version.h").read_text())[1]
-    version = re.search(name + r" = (.*);", (ROOT / "src/wire/protocol/local.h").read_text())[1]
+    version = re.search(r"kLocalProtocolVersion = (.*);", (ROOT / "src/wire/protocol/local.h").read_text())[1]
     return f"$(({version.replace('kNewestVersion', newest)}))"
 
 
@@ -60,8 +60,8 @@ def test_many_sockets_of_one_user_share_one_budget(host, flood):
 def test_only_a_job_of_this_release_is_given_the_daemons_memory(host):
     """One of another release would read the cache and the leases by another layout."""
     program = shutil.copy(ROOT / "tests/system/programs/bad_job.py", host.lab.scratch)
-    given = [Login(host, EVE).plain(f"{PYTHON} {program} {host.folder}/state hello {local_protocol_version(name)} </dev/null").output
-             for name in ("kLocalProtocolVersion", "kFormerLocalProtocolVersion")]
+    given = [Login(host, EVE).plain(f"{PYTHON} {program} {host.folder}/state hello {version} </dev/null", status=status).output
+             for version, status in ((local_protocol_version(), 0), (101 * 7 + 3, 1))]
     assert ["descriptor" in output for output in given] == [True, False]
 
 

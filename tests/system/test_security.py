@@ -232,11 +232,11 @@ def test_a_batch_with_millions_of_tiny_items_is_refused_before_it_is_decoded(lab
         assert b"a message is too large" in connection.recv(1000)
 
 
-def test_another_protocol_version_is_refused_by_name(lab):
-    hello_of_version_99 = frame(b"\0\x63 whatever that version sends")
+@pytest.mark.parametrize("version", [7, 99])
+def test_another_protocol_version_is_refused_by_name(lab, version):
     with connect(address_of(lab, 1), lab.client("client").folder / "credentials") as connection:
-        connection.sendall(hello_of_version_99)
-        assert b"the client speaks protocol 99 and the server" in connection.recv(1000)
+        connection.sendall(frame(b"\0%c whatever that version sends" % version))
+        assert b"the client speaks protocol %d and the server" % version in connection.recv(1000)
 
 
 def test_an_older_copy_of_the_folder_revokes_certificates_that_it_never_saw(lab):

@@ -123,30 +123,25 @@ def test_a_user_who_is_shut_out_saves_nothing_as_another_user_of_a_host(lab, hos
     assert lab.client("reader", user="0:0").plain("cat project/notes").output == "public"
 
 
-either_release = pytest.mark.parametrize("version", ["kLocalProtocolVersion", "kFormerLocalProtocolVersion"], ids=["current", "former"])
-
-
-def misbehave(lab, host, what, version):
+def misbehave(lab, host, what):
     program = shutil.copy(PROGRAMS / "bad_job.py", lab.scratch)
-    eve = Login(host, EVE).start(f"{PYTHON} {program} {host.folder}/state {what} {local_protocol_version(version)}", stdin=subprocess.PIPE)
+    eve = Login(host, EVE).start(f"{PYTHON} {program} {host.folder}/state {what} {local_protocol_version()}", stdin=subprocess.PIPE)
     assert eve.read_line() == "sent\n", eve.errors
     time.sleep(3)
 
 
-@either_release
-def test_one_users_job_cannot_stop_the_daemon_of_a_host(lab, host, version):
+def test_one_users_job_cannot_stop_the_daemon_of_a_host(lab, host):
     """A name of nearly 32 MiB in a Want would be passed on in a message that is too large to send."""
     Login(host, ALICE).plain("echo text >file")
-    misbehave(lab, host, "long-name", version)
+    misbehave(lab, host, "long-name")
     assert Login(host, ALICE).plain("cat file", status=None).output == "text\n"
 
 
-@either_release
-def test_one_users_job_cannot_fill_the_memory_of_a_hosts_daemon(lab, host, version):
+def test_one_users_job_cannot_fill_the_memory_of_a_hosts_daemon(lab, host):
     """Eve asks 5 KB of questions whose answers repeat her long command, and reads none of them."""
     def most_megabytes():
         return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{host.pid}/status").read_text())[1]) // 1024
     Login(host, EVE).plain("ls")
     before = most_megabytes()
-    misbehave(lab, host, "unread", version)
+    misbehave(lab, host, "unread")
     assert most_megabytes() - before < 256

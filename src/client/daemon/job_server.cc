@@ -203,14 +203,13 @@ void JobServer::share_undo() {
 }
 
 void JobServer::handle(const JobPtr& job, JobHello hello) {
-  const bool may_map =
+  const bool is_served =
       hello.former_stream ? has_our_layout(hello.version) : hello.version == kLocalProtocolVersion;
-  const bool is_served = may_map || hello.version == kFormerLocalProtocolVersion;
   if (!is_served || std::exchange(job->greeted, true)) {
     return send(*job, JobRefused{"the client is of another version: restart it"});
   }
   const Result<Fd> index = open_file(engine_.cache().index().path(), O_RDONLY);
-  if (may_map && (!index || !job->socket->send_descriptor(index->get())))
+  if (!index || !job->socket->send_descriptor(index->get()))
     return send(*job, JobRefused{"the client has too many files open to start a job"});
   Leases& leases = engine_.leases();
   job->guards = engine_.held_locks().guards_of(job->status.pid);
@@ -219,7 +218,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   if (hello.former_stream && engine_.held_locks().has_lost_lock_below(job->status.pid))
     job->guards.push_back(HeldLocks::kLost);
   // A read under a lease would not tell it that one of those locks has been lost.
-  if (may_map && job->guards.empty() && leases.uses_fd() >= 0 &&
+  if (job->guards.empty() && leases.uses_fd() >= 0 &&
       job->socket->send_descriptor(leases.uses_fd())) {
     // A job that had another's number would take that one's reads for its own, and ignore them.
     static_assert(kMaxJobsOfUser < UINT16_MAX / 2);
@@ -229,7 +228,7 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
     job->lease_reader = reader;
   }
   const Fd& exit_file = ExitTable::exit_file();
-  if (may_map && exit_file && !job->socket->send_descriptor(exit_file.get()))
+  if (exit_file && !job->socket->send_descriptor(exit_file.get()))
     return send(*job, JobRefused{"the client has too many files open to start a job"});
   leases.note_activity();
   job->hello = std::move(hello);

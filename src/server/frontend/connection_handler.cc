@@ -229,13 +229,15 @@ void ConnectionHandler::decode_and_dispatch(const std::string& bytes, Ticket tic
   if (!caller_->is_server && is_from_a_volume(bytes)) return cut_off("it spoke as a volume");
   auto message = decode<ToServer>(bytes);
   // A Hello from outside the versions that we know may not decode, but each begins the same way.
+  constexpr FormatVersion kOldestClientVersion = 8;  // release 0.2.0's
   uint32_t kind = 0;
   FormatVersion version = 0;
   Decoder{bytes}(kind, version);
-  if (kind == 0 && (version < kOldestVersion || (version > kNewestVersion && !message))) {
-    return cut_off(concat("the client speaks protocol ", version, " and the server ",
-                          kOldestVersion, " to ", kNewestVersion, ": upgrade whichever is older"),
-                   true);
+  if (kind == 0 && (version < kOldestClientVersion || (version > kNewestVersion && !message))) {
+    return cut_off(
+        concat("the client speaks protocol ", version, " and the server ", kOldestClientVersion,
+               " to ", kNewestVersion, ": upgrade whichever is older"),
+        true);
   }
   if (!message) return cut_off("a message is malformed");
   dispatch(std::move(*message), std::move(ticket));
@@ -419,10 +421,6 @@ void ConnectionHandler::deliver(ToClient message) {
   }
   if (auto* welcome = std::get_if<Welcome>(&message)) {
     welcome->now = wall_time().count();
-    // An older client then refuses itself what the other groups allow, which is the safe error.
-    if (welcome->version < 7)
-      welcome->user.group_count =
-          std::min<size_t>(welcome->user.group_count, Identity::kOldMaxGroups);
     const uint32_t crowd = services_.counters.connections;
     if (crowd > services_.config.spread_above) welcome->crowd = crowd;
     welcomed_ = true;

@@ -20,7 +20,6 @@ bool is_roots_order(const Request::Question& question) {
 bool Sequencer::answers(const Request& request) {
   return std::holds_alternative<TestLock>(request.question) ||
          std::holds_alternative<FenceStream>(request.question) ||
-         std::holds_alternative<RenewLeases>(request.question) ||
          std::holds_alternative<ReportReads>(request.question) ||
          std::holds_alternative<LeaseInos>(request.question) ||
          std::holds_alternative<ManageVolumes>(request.question) ||
@@ -46,11 +45,6 @@ Reply Sequencer::reply_to(const Caller& caller, const Request& request) {
   if (const auto* order = std::get_if<FenceStream>(&question))
     return {.id = id, .applied = sessions_.fence(caller, order->stream)};
   if (const auto* order = std::get_if<Revoke>(&question)) return revoke(caller, id, *order);
-  if (const auto* old = std::get_if<RenewLeases>(&question)) {
-    LeaseRenewal none{.afresh = true};
-    for (const InodeAt& inode : old->inodes) none.broken.push_back(inode.ino);
-    return {.id = id, .renewal = std::move(none)};
-  }
   if (const auto* report = std::get_if<ReportReads>(&question))
     return note_reads(caller, id, *report);
   if (is_roots_order(question))

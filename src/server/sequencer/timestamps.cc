@@ -131,7 +131,6 @@ BatchStamper::BatchStamper(Timestamps& timestamps, const Caller& caller, StreamI
       uid_(caller.user.uid),
       stream_(stream),
       foretold_(foretold),
-      expects_rewinds_(caller.own_version >= 7),
       setback_(all_.setback_.amount()) {
   all_.writer_ = &caller;
   // Only the client knows what an earlier sequencer's clock said.
@@ -296,7 +295,7 @@ void BatchStamper::edit(InodeRow& row, const Touch& touch, const Mutation& stamp
   Mutation applied = stamped;
   if (is_behind && !rewinds) applied.time = inode.ctime;
   fs::edit(inode, touch, applied);
-  inode.version += stamped.time != proposed_ || rewinds != (is_behind && expects_rewinds_);
+  inode.version += stamped.time != proposed_ || rewinds != is_behind;
 
   if (inode.is_file() && inode.mtime == inode.ctime) {
     row.saved_late_at = stamped.time < all_.now_ - kOrdinaryDelay ? all_.now_ : 0;

@@ -157,8 +157,7 @@ class BatchStamper {
   const uint32_t uid_;
   const StreamId stream_;
   const std::optional<Time> foretold_;
-  const bool expects_rewinds_;  // see rewinds_times() in fs/rules.h
-  Time setback_;                // how far ahead this client's times may rightly be
+  Time setback_;  // how far ahead this client's times may rightly be
   std::vector<Ino> moved_;
   Ino searched_{};
   absl::flat_hash_set<Ino> private_reads_;

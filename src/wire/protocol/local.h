@@ -21,9 +21,6 @@ inline constexpr char kSocketName[] = "socket";
 // A job reads its daemon's memory, so the two must match exactly; nothing is negotiated here. These
 // messages carry the servers' batches and verdicts, so their version is part of this one.
 inline constexpr uint32_t kLocalProtocolVersion = 101 * kNewestVersion + 5;
-// Release 0.2's. Its messages are still answered, as they differ only by added fields. But it is
-// given none of the daemon's memory, so its `ahead run` starts no job.
-inline constexpr uint32_t kFormerLocalProtocolVersion = 101 * 7 + 3;
 // A running job outlasts an upgrade that leaves the daemon's memory laid out as it was.
 constexpr bool has_our_layout(uint32_t version) {
   return version <= kLocalProtocolVersion && version % 101 == kLocalProtocolVersion % 101;

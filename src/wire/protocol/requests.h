@@ -225,7 +225,7 @@ struct InodeAt {
   AHEAD_FIELDS(ino, version)
 };
 
-// The 10 ms read leases of version 6. A client of that version is told that it has got none.
+// Nobody sends or answers this. It keeps the later questions' numbers.
 struct RenewLeases {
   std::vector<InodeAt> inodes;
 
