@@ -1,12 +1,15 @@
 """What the check of recorded histories found, each narrowed down. The P numbers are those of docs/promises.md."""
 import contextlib
+import os
 import subprocess
 import time
 
 import pytest
 from cluster_rig import ahead, await_spare, server, state
 from harness import BIN, PYTHON, Job, eventually
+from harness.stale import await_rest
 from test_directory import ALICE, directory  # noqa: F401
+from test_ended_jobs import has_no_batches
 from test_shared_host import Login
 
 ASK = f"""{PYTHON} -uc 'import errno, os, sys
@@ -111,6 +114,30 @@ def test_a_job_reads_a_local_log_as_it_is_though_a_sibling_and_an_outsider_appen
     time.sleep(2)
     office.link("--heal")
     assert job.finish().output == f"{log.read_bytes()}\n"
+
+
+@pytest.mark.known_bug("rejoin1", race=True, controls=["the same daemon"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("actions", [["resume"], ["kill", "start"]], ids=["the same daemon", "a new daemon"])
+def test_a_jobs_own_read_does_not_make_its_edit_late(lab, actions):
+    """P5. The read reaches the servers only after the edit was made. Nobody else uses the file."""
+    office, go = lab.client("office"), lab.scratch / "go"
+    os.mkfifo(go)
+    job = office.start(f"""echo x >notes; cat notes >/dev/null; exec 3<{go}
+        (read <&3; echo y >>notes; stat -c %y notes) &
+        echo ready; read; cat notes >/dev/null; wait""", stdin=subprocess.PIPE)
+    with open(go, "w", buffering=1) as editor:
+        job.read_line()
+        eventually(lambda: has_no_batches(office))
+        office.link("--cut"), job.tell()
+        eventually(lambda: not has_no_batches(office))
+        await_rest(job), office.daemon("pause"), editor.write("\n"), await_rest(job)
+    answered = office.wire_bytes()[1]
+    office.link("--heal")
+    eventually(lambda: office.wire_bytes()[1] > answered)
+    for action in actions:
+        office.daemon(action)
+    assert job.finish().stats["processes_rolled_back"] == 0
 
 
 @pytest.mark.lab(servers=3)
