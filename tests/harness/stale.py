@@ -11,6 +11,7 @@ from .job import eventually
 OLD, NEW = "stale-value", "fresh-value"
 PAUSE = "echo ready; read"
 HALT = "echo halted >&2; read _"  # for run_ahead(), which leaves standard output alone
+SPIN = 0.3  # seconds of work, which tell a process that has reached an endless loop from one that waits for a core on its way
 
 
 def proc_file(pid, name):
@@ -46,27 +47,40 @@ def is_asleep(pid, state):
     return state == "S" or (call[:1] == [clone] and int(call[1], 16) & clone_vfork != 0)
 
 
-def has_runnable_thread(pid):
+def stat_of(pid, thread):
+    """The fields from its state on."""
+    return proc_file(pid, f"task/{thread}/stat").rpartition(")")[2].split()
+
+
+def has_busy_thread(pid):
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        return any(proc_file(pid, f"task/{thread}/stat").rpartition(")")[2].startswith(" R") for thread in os.listdir(f"/proc/{pid}/task"))
+        return any(stat_of(pid, thread)[:1] in (["R"], ["D"]) for thread in os.listdir(f"/proc/{pid}/task"))
+
+
+def time_worked(pid):
+    """The seconds for which its first thread has had a core."""
+    return sum(map(int, stat_of(pid, pid)[11:13])) / os.sysconf("SC_CLK_TCK")
 
 
 def await_rest(job, spinning=0):
     """Returns once the job has gone as far as it can: the same processes, asleep, at several looks.
 
-    They may only be waiting for a thread of the supervisor or the daemon that waits for a core. But those can also be busy for
-    others, so they put the end off by twenty looks at most."""
-    looks, patience = [], itertools.repeat(True, 20)
+    They may only be waiting for a thread of the supervisor or the daemon that waits for a core or the disk. But those can also be busy
+    for others, so they put the end off by forty looks at most."""
+    looks, patience, first_seen = [], itertools.repeat(True, 40), {}
+
+    def has_spun(pid):
+        return time_worked(pid) > first_seen.setdefault(pid, time_worked(pid)) + SPIN
 
     def at_rest():
         looks.append(processes(job))
-        serving = [pid for pid, state in looks[-1].items() if state != "R"] + getattr(job, "daemons", [])
+        serving = [pid for pid, state in looks[-1].items() if state == "S"] + getattr(job, "daemons", [])
         time.sleep(0.025)
         if sum(not is_asleep(*one) for one in looks[-1].items()) != spinning:
             return False
-        if any(map(has_runnable_thread, serving)) and next(patience, False):
+        if any(map(has_busy_thread, serving)) and next(patience, False):
             del looks[:-1]
-        return looks[-4:] == [looks[-1]] * 4
+        return looks[-4:] == [looks[-1]] * 4 and all(has_spun(pid) for pid, state in looks[-1].items() if state == "R")
 
     eventually(at_rest)
 
