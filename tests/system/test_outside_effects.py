@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import BIN, PYTHON, Job, eventually, local
-from harness.stale import PAUSE, Stale, await_rest, proc_file, processes, supervisor_of
+from harness.stale import PAUSE, Stale, await_rest, proc_file, processes, run_ahead, supervisor_of
 
 MAKE = "mkdir dir; echo small >dir/small; for n in 1 2 3; do head -c 300000 /dev/urandom >dir/$n; done"
 SUMS = "md5sum dir/*"
@@ -37,6 +37,7 @@ def run_ahead_of_cut_link(lab, script, redirection="", before=":", small_disk=No
     job = lab.adopt(Job(f"{before}; exec {command} 3>&1 {redirection}", office.mount, launcher, lab.scratch / "stats",
                         {"SMALL": str(lab.scratch / "small"), "LOCAL": str(lab.scratch)}, subprocess.PIPE))
     assert job.read_line() == "ready\n", job.errors
+    job.expects_outage = True
     office.link("--cut"), job.tell(), await_rest(job)
     return office, job, sums
 
@@ -70,6 +71,11 @@ def test_nothing_is_destroyed_if_the_local_disk_refuses_the_copy(lab, how):
 def fail_local_writes(job):
     """From now on the disk fails the supervisor's writes even where it has reserved room, as a dying disk would."""
     resource.prlimit(supervisor_of(job), resource.RLIMIT_FSIZE, (1000, 1000))
+
+
+def widen_output(job):
+    """A writer is rolled back if it fills its pipe and the reader is slow to come, as the test may be."""
+    fcntl.fcntl(job.process.stdout, fcntl.F_SETPIPE_SZ, 1 << 20)
 
 
 LOST_COPIES = {**{how: script for how, script in DESTROYERS.items() if how != "mv"},
@@ -175,7 +181,7 @@ def test_a_job_that_prints_files_and_destroys_them_needs_no_local_disk(lab, chao
         for n in {a..h}; do mapfile <$n; echo >>$n; printf %s "${MAPFILE[@]}"; : >$n; done; rm [a-h]""",
                        "--chaos", chaos, stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n", job.errors
-    fail_local_writes(job)
+    fail_local_writes(job), widen_output(job)
     job.tell()
     assert job.finish().output == expected and (chaos != "0" or job.stats["processes_rolled_back"] == 0)
     assert os.listdir(lab.client("centre").mount) == []
@@ -201,7 +207,7 @@ def test_a_removal_beside_anothers_output_rolls_back_nobody(lab):
     job = office.start("""echo ready; read; (for n in {1..40}; do printf %s "$(<in$n)"; done) &
         (for n in {1..40}; do : >old$n; : $(:); done) & wait""", stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n", job.errors
-    fail_local_writes(job)
+    fail_local_writes(job), widen_output(job)
     job.tell()
     assert job.finish().stats["processes_rolled_back"] == 0
     assert lab.client("centre").plain("cat old*").output == ""
@@ -227,30 +233,33 @@ def test_a_write_to_a_full_disk_fails_at_the_call_that_does_not_fit(lab, chaos):
     (lab.scratch / "fill.py").write_text("""
 import os
 os.mkdir("before")
-file, count = os.open(os.environ["SMALL"] + "/file", os.O_WRONLY | os.O_CREAT), 0
+file, count = os.open(os.environ["SMALL"] + "/file", os.O_WRONLY), 0
 try:
     while count < 100:
         os.stat(f"dir/{count % 3 + 1}")
         assert os.write(file, bytes(4096)) == 4096
         count += 1
         if count % 10 == 0:
-            open("progress", "a").write(f"{count} ")
+            open("progress", "a").write(f"{count} ")  # which waits for the earlier writes
+        if count == 20:
+            os.write(2, b"halted"), os.read(0, 1)
 except OSError as error:
     print(error.strerror, count, os.fstat(file).st_size)""")
-    office, job, _ = run_ahead_of_cut_link(lab, f"{PYTHON} $LOCAL/fill.py", small_disk="100k", flags=f"--chaos {chaos}")
+    office, job, _ = run_ahead_of_cut_link(lab, f"{PYTHON} $LOCAL/fill.py", before=": >$SMALL/file", small_disk="100k",
+                                           flags=f"--chaos {chaos}")
     office.link("--heal")
-    assert job.finish().output == "No space left on device 25 102400\n"
+    assert run_ahead(office, job).finish().output == "No space left on device 25 102400\n"
     assert job.stats["processes_rolled_back"] > 0
     assert office.plain("cat progress").output == "10 20 "
 
 
 @pytest.mark.lab(leases=False)  # it counts rollbacks
 def test_a_failed_effect_leaves_the_saved_work_of_others_alone(lab):
-    """The bystander's appends are committed in the very batch whose effect fails."""
+    """The bystander's appends are committed in the very batch whose effect fails. Making a file on that disk would wait."""
     office, job, _ = run_ahead_of_cut_link(lab, """
         (for n in {1..20}; do echo $n >>log; done; cat log >copy) &
-        cat dir/1 >$SMALL/copy 2>/dev/null && echo ok >status || echo failed >status; wait; cat status copy log""",
-                                           small_disk="100k")
+        cat dir/1 1<>$SMALL/copy 2>/dev/null && echo ok >status || echo failed >status; wait; cat status copy log""",
+                                           before=": >$SMALL/copy", small_disk="100k")
     office.link("--heal")
     assert job.finish().output.split() == ["failed", *[str(n) for n in range(1, 21)] * 2]
     assert job.stats["processes_rolled_back"] > 0
@@ -306,8 +315,10 @@ def test_a_flag_on_the_share_is_not_saved_before_the_local_data_behind_it(lab):
 def test_a_lock_on_the_share_is_not_released_before_the_local_write_that_it_protects(lab, holder):
     office, job, _ = run_ahead_of_cut_link(lab, f"exec 9<dir/1; {holder}; exec -a reached-the-end sleep 100")
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
+    await_rest(job)
     os.kill(supervisor_of(job), signal.SIGSTOP)
     office.link("--heal")
+    office.plain(": >behind")  # whatever the job has sent is saved by now
     centre = lab.client("centre")
     eventually(lambda: centre.plain("flock -n dir/1 true", status=None).status == 1, seconds=20)
     waiter = centre.start_plain(f"flock dir/1 cat {lab.scratch}/count")
@@ -339,6 +350,7 @@ def test_a_change_does_not_wait_for_effects_that_it_has_not_heard_of(lab):
     await_rest(job)
     os.kill(supervisor_of(job), signal.SIGSTOP)
     office.link("--heal")
+    office.plain(": >behind")  # A look that came before the batch would make it late, and the supervisor cannot send it again.
     eventually((lab.client("centre").mount / "independent").exists)
 
 
