@@ -247,7 +247,7 @@ def test_a_new_local_file_is_renamed_and_given_a_mode_and_times_without_waiting(
         said=$(env place/kept); touch -ad @${{#v}} place/kept; [ $v = {NEW} ] || perl -e 'chmod 0700, "place/kept"'; (exec -a done cat)
         stat -c '%a %X %Y %h' place/kept; echo $said"""
     stale = Stale(lab, script)
-    assert "done\0" in [Path(f"/proc/{pid}/cmdline").read_text() for pid in processes(stale.job)]
+    eventually(lambda: "done\0" in [proc_file(pid, "cmdline") for pid in processes(stale.job)])
     check_the_replaced_script(lab, stale)
 
 

@@ -51,9 +51,9 @@ def test_an_outsiders_open_is_noticed_though_it_comes_right_after_the_jobs(lab, 
     """The supervisor is paused, so that it reads neither event before the other has come."""
     scene = Scene(lab, "exec " + python(f"""import os, signal
 source = os.environ["L"] + "/source"
-signal.signal(signal.SIGUSR1, lambda *_: None), signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+for cue in signal.SIGUSR1, signal.SIGUSR2: signal.signal(cue, lambda *_: None), signal.pthread_sigmask(signal.SIG_BLOCK, [cue])
 print("ready", os.getpid()), input(), os.mkdir("guess"), os.write(os.open(source, os.O_WRONLY), b"new")
-signal.sigwait([signal.SIGUSR1]), {opens} and os.open(source, os.O_RDONLY), signal.sigwait([signal.SIGUSR1])"""), before="echo old >$L/source")
+signal.sigwait([signal.SIGUSR1]), {opens} and os.open(source, os.O_RDONLY), signal.sigwait([signal.SIGUSR2])"""), before="echo old >$L/source")
     pid, supervisor = int(scene.ready.split()[1]), supervisor_of(scene.job)
     os.kill(supervisor, signal.SIGSTOP)
     try:
@@ -61,7 +61,7 @@ signal.sigwait([signal.SIGUSR1]), {opens} and os.open(source, os.O_RDONLY), sign
         assert local("cp source object; cat object", scene.local).output == "old\n"
     finally:
         os.kill(supervisor, signal.SIGCONT)
-    time.sleep(0.05), os.kill(pid, signal.SIGUSR1), scene.heal()
+    time.sleep(0.05), os.kill(pid, signal.SIGUSR2), scene.heal()
     assert local("find source -newer object", scene.local).output == "source\n"
 
 

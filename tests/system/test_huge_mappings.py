@@ -1,6 +1,6 @@
 """A read-only mapping of gigabytes has a lease of its first part (Region::reach in run/state/regions.h)."""
 import pytest
-from harness import PYTHON, local
+from harness import PYTHON, eventually, local
 from harness.stale import NEW, OLD, Stale, proc_file, processes
 from outsider_rig import python
 from process_rig import PROGRAMS
@@ -28,7 +28,7 @@ for at in places:
     os.fsync(fd)
 print(*(pages[at:at + len(value)].decode() for at in places))
 ctypes.CDLL(None).prctl(15, b"finished"), input()"""))
-    assert any("finished" in proc_file(pid, "comm") for pid in processes(stale.job))
+    eventually(lambda: any("finished" in proc_file(pid, "comm") for pid in processes(stale.job)))
     stale.job.tell()
     assert stale.heal().output == f"{NEW}! {NEW}! {NEW}!\n"
     assert stale.centre.plain("head -c 6M db | tr -d '\\0'").output == f"{NEW}!" * 3 and not lab.on_server_disk(f"{OLD}!")

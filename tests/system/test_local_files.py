@@ -175,12 +175,11 @@ before = times(); time.sleep(0.3); print(times() == before); os.rmdir('{folder}/
 
 
 def test_setting_a_mode_does_not_wait_for_what_other_processes_hold(lab, folder):
-    (folder / "file").touch(0o644)
+    (folder / "file").touch(0o644), os.mkfifo(folder / "go")
     stale = Stale(lab, f"""cd {folder}; exec 3<&0; (read -r _ <&3; : >$OLDPWD/new; exec sleep 100) &
-        exec {PYTHON} -uc "import os, time; print('ready')
-while not os.path.exists('go'): time.sleep(0.01)
-os.chmod('file', 0o600)" """)
-    (folder / "go").touch()
+        exec {PYTHON} -uc "import os; go = os.open('go', os.O_RDWR); print('ready')
+os.read(go, 1), os.chmod('file', 0o600)" """)
+    (folder / "go").write_text("x")
     eventually(lambda: (folder / "file").stat().st_mode & 0o777 == 0o600, seconds=20)
     assert not (stale.centre.mount / "new").exists()
 

@@ -1,12 +1,13 @@
 """A lock on local disk is a guess, and the supervisor holds it for the job."""
 import fcntl
 import os
+import re
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import PYTHON, eventually, local
-from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
+from harness import PYTHON, ahead, eventually, local
+from harness.stale import NEW, OLD, PAUSE, Stale, proc_file, processes
 
 PROGRAMS = Path(__file__).parent / "programs"
 KINDS = {"flock": fcntl.flock, "lockf": fcntl.lockf}
@@ -107,7 +108,7 @@ open('log', 'a').write(value + '\\n')"""), change=":")
         if flag == "LOCK_NB":
             stale.job.finish()
         else:
-            stale.office.plain(": >behind"), await_rest(stale.job)
+            eventually(lambda: re.search(r"[1-9]\d* process(es)? rolled back", ahead(f"status {stale.office.mount}", status=None).output))
             held.write(NEW), held.flush()
     assert stale.job.finish().stats["processes_rolled_back"] > 0
     assert stale.centre.plain("cat log").output == expected

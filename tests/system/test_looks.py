@@ -96,8 +96,12 @@ def test_a_job_gets_through_while_its_folder_is_listed_without_a_pause(lab):
     client, other = lab.client("client", "30ms"), lab.client("other")
     other.plain("mkdir out")
     watcher = other.start_plain(f"{PYTHON} -c 'import os\nwhile \"done\" not in os.listdir(\"out\"): pass'")
-    job = client.run("for i in 1 2 3 4 5 done; do /bin/cp /etc/passwd out/$i; done; ls out | wc -l")
-    assert job.output == "6\n" and job.stats["late_batches"] > 0
+    job = client.start(f"ls out; {PAUSE}; for i in 1 2 3 4 5 done; do /bin/cp /etc/passwd out/$i; done; ls out | wc -l",
+                       stdin=subprocess.PIPE)
+    job.read_line(), client.link("--cut"), job.tell(), await_rest(job)
+    other.plain("ls out")  # So the first batch is late even if the watcher is waiting for a core.
+    client.link("--heal")
+    assert job.finish().output == "6\n" and job.stats["late_batches"] > 0
     watcher.finish()
 
 

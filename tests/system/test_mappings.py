@@ -3,16 +3,22 @@ import mmap
 import os
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
 from harness import PYTHON, eventually, local
-from harness.stale import NEW, OLD, Stale, await_rest, proc_file, processes
+from harness.stale import NEW, OLD, SPIN, Stale, await_rest, proc_file, processes, time_worked
 
 MAPS = f"{PYTHON} -u {Path(__file__).with_name('programs')}/maps.py"
 PLACES = pytest.mark.parametrize("place", ["share", "local disk"])
 WAITED = "a process that cannot be checkpointed"
+
+
+def stop_in_its_loop(pid):
+    before = time_worked(pid)
+    eventually(lambda: time_worked(pid) > before + SPIN)
+    os.kill(pid, signal.SIGSTOP)
+    eventually(lambda: " T " in proc_file(pid, "stat"))
 
 
 def path_in(place, lab):
@@ -25,7 +31,8 @@ def test_stores_under_a_wrong_guess_are_undone(lab, place, ending):
     path = path_in(place, lab)
     stale = Stale(lab, f"{MAPS} stores_a_guess {path} {ending} || [ $? = 143 ]")
     # A store to a local file waits; one to a leased file runs ahead.
-    assert any(("stored" if place == "share" else "guessed") in proc_file(pid, "comm") for pid in processes(stale.job))
+    reached = "stored" if place == "share" else "guessed"
+    eventually(lambda: any(reached in proc_file(pid, "comm") for pid in processes(stale.job)))
     assert stale.heal().output == f"{NEW}\n"
     assert stale.centre.plain(f"tr -d '\\0' <{path}").output == f"first{NEW}last" and not lab.on_server_disk(f"{OLD}!")
 
@@ -142,8 +149,7 @@ def test_an_outsider_shares_the_pages_of_a_stopped_holder_whose_threads_then_car
     client, path = lab.client("client", "4ms"), path_in(place, lab)
     job = client.start(f"exec {MAPS} counts_without_calls {path}")
     holder = int(job.read_line())
-    time.sleep(0.1), os.kill(holder, signal.SIGSTOP)
-    eventually(lambda: " T " in proc_file(holder, "stat"))
+    stop_in_its_loop(holder)
     with open(client.mount / path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
         assert pages[:5] == b"first" and pages[8:16] != bytes(8)
         pages[100] = 1
@@ -154,11 +160,11 @@ def test_an_outsider_shares_the_pages_of_a_stopped_holder_whose_threads_then_car
 
 @PLACES
 def test_a_sigkill_from_outside_loses_no_store(lab, place):
-    """The process stops itself by a timer, so that it makes no call after its last store."""
+    """The process makes no call after its last store."""
     client, path = lab.client("client", "4ms"), path_in(place, lab)
-    job = client.start(f"exec {MAPS} stores_and_stops {path}")
+    job = client.start(f"exec {MAPS} stores_after_a_guess {path}")
     holder = int(job.read_line())
-    eventually(lambda: " T " in proc_file(holder, "stat"))
+    stop_in_its_loop(holder)
     os.kill(holder, signal.SIGKILL)
     job.finish(None)
     assert lab.client("other").plain(f"tr -d '\\0' <{path}").output == "firstlate"

@@ -6,7 +6,7 @@ from itertools import zip_longest
 from pathlib import Path
 
 import pytest
-from harness import BIN, PYTHON, local
+from harness import BIN, PYTHON, eventually, local
 from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes
 
 SOURCE = Path(__file__).with_name("programs") / "like_linux.c"
@@ -29,7 +29,7 @@ def test_the_old_getdents_runs_ahead_and_shows_no_stale_name(lab):
     local(f"gcc -w -pthread {SOURCE} -o like_linux", lab.scratch)
     stale = Stale(lab, f"""{PAUSE}; read name <header; mkdir place; cd place; : >$name
         {lab.scratch}/like_linux old_listing; exec -a listed cat""")
-    assert any("listed\0" in proc_file(pid, "cmdline") for pid in processes(stale.job))
+    eventually(lambda: any("listed\0" in proc_file(pid, "cmdline") for pid in processes(stale.job)))
     output = stale.heal().output
     assert f"{NEW}: type 8" in output and OLD not in output
 

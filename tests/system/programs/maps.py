@@ -100,13 +100,9 @@ def stores_and_spins():
         pass
 
 
-def stores_and_stops():
-    class Event(ctypes.Structure):
-        _fields_ = [("value", ctypes.c_long), ("signal", ctypes.c_int), ("rest", ctypes.c_char * 52)]
-    pages, timer = mapped(), ctypes.c_long()
+def stores_after_a_guess():
+    pages = mapped()
     guess(), print(int(os.readlink("/proc/self")))
-    libc.timer_create(time.CLOCK_MONOTONIC, ctypes.byref(Event(signal=signal.SIGSTOP)), ctypes.byref(timer))
-    libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 100_000_000), None)
     pages[9:13] = b"late"
     while True:
         pass
