@@ -42,9 +42,11 @@ def test_two_jobs_that_declare_one_folder_both_treat_it_as_outside(lab, cache):
 
 
 def test_explain_suggests_the_line_to_add(lab, cache):
-    office = lab.client("office", "20ms")
-    office.run("echo calm >calm")
-    assert f'private_folders = ["{cache}"]' in office.run(ALTERNATE % 10, "--explain", env={"CACHE": str(cache)}).errors
+    """It does so only if turns have taken a tenth of the time, so the link must be slow beside a busy machine."""
+    office = lab.client("office", "200ms")
+    office.run(f"touch {cache}/{{1..10}}; echo calm >calm")
+    turns = f"""perl -e 'for (1 .. 10) {{ unlink "{cache}/$_"; mkdir "out$_" }}'"""
+    assert f'private_folders = ["{cache}"]' in office.run(turns, "--explain").errors
     assert "private" not in office.run("cat calm >copy", "--explain").errors
 
 

@@ -11,7 +11,7 @@ from harness.stale import NEW, PAUSE, Stale, await_rest, proc_file, processes, s
 def test_a_serial_script_runs_to_its_end_with_no_server(lab):
     stale = Stale(lab, f"""{PAUSE}; echo 0 >n; for i in $(seq 40); do xargs expr 1 + <n >new; mv new n; done; cat header
                            exec -a "reached $(cat n)" /usr/bin/head -1""")
-    assert any(proc_file(pid, "cmdline").startswith("reached 40") for pid in processes(stale.job))
+    eventually(lambda: any(proc_file(pid, "cmdline").startswith("reached 40") for pid in processes(stale.job)))
     assert stale.heal().output == f"{NEW}\n"
     assert stale.centre.plain("cat n").output == "40\n"
 
@@ -25,9 +25,8 @@ def test_of_two_who_write_and_then_look_one_sees_the_other(lab):
         client.link("--cut")
         job.tell()
         await_rest(job)
-    for client in clients.values():
-        client.link("--heal")
-    assert sorted(job.finish().output for job in jobs) == ["", "saw\n"]
+    # One after the other, since both would rightly see the other if both writes came before both looks.
+    assert [client.link("--heal") or job.finish().output for job, client in zip(jobs, clients.values())] == ["", "saw\n"]
 
 
 COUNTERS = {
@@ -100,7 +99,8 @@ def test_a_batch_waits_for_a_temporary_file_to_die(lab):
 
     def bytes_sent():
         before = client.wire_bytes()[0]
-        client.run("file=$(mktemp -p .); head -c 1M /dev/urandom >$file; sleep 0.1; rm $file")
+        client.run("""perl -e 'read STDIN, $noise, 1 << 20; open F, ">", @ARGV; print F $noise; close F or die;
+                               select undef, undef, undef, 0.1; unlink @ARGV' $(mktemp -p .) </dev/urandom; :""")
         return client.wire_bytes()[0] - before
     assert any(bytes_sent() < 100_000 for _ in range(30))
 
