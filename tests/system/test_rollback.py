@@ -112,9 +112,9 @@ def test_a_wrong_guess_reaches_neither_the_mount_nor_another_job_nor_the_server(
     stale = Stale(lab, f"{PAUSE}; rev header >>log")
     office = stale.office.mount
     plain = subprocess.Popen(["cat", office / "log"], stdout=subprocess.PIPE, text=True)
-    other = subprocess.Popen(["sh", "-c", f"cd {office}; exec {stale.job.process.args[0]} run cat log"], stdout=subprocess.PIPE, text=True)
+    other = subprocess.Popen(["sh", "-c", f"cd {office}; exec {BIN}/ahead run cat log"], stdout=subprocess.PIPE, text=True)
     stale.heal()
-    assert {plain.communicate()[0], other.communicate()[0]} <= {"", NEW[::-1] + "\n"}
+    assert {plain.communicate()[0], other.communicate()[0]} <= {"", NEW[::-1] + "\n"} and other.returncode == 0
     assert stale.centre.plain("cat log").output == NEW[::-1] + "\n"
     assert lab.on_server_disk(NEW[::-1]) and not lab.on_server_disk(OLD[::-1])
 
