@@ -43,23 +43,24 @@ def waits_in(process):
 
 
 def test_a_daemon_that_is_killed_while_it_drops_pages_for_a_lock_ends(lab):
+    """The unlock of a part of a mapped file drops its pages before it asks the servers. One page is locked for a read
+    that the cut link cannot serve. It lies too far in to have been fetched unasked."""
     near, far = lab.client("near"), lab.client("far")
-    near.plain("head -c 4M /dev/urandom > f")
+    near.plain("truncate -s 1G f; head -c 1M /dev/urandom >> f")
     locker = far.start_plain("""exec /usr/bin/python3 -Iuc "
-import fcntl, mmap, os, time
-file = open('f', 'r+b')
+import fcntl, mmap, os
+file = open('f', 'r+b', 0)
 pages = mmap.mmap(file.fileno(), 0)
-input('open\\n')
-if os.fork():
-    fcntl.flock(file, fcntl.LOCK_EX)
+fcntl.lockf(file, fcntl.LOCK_EX, 1)
+input('locked\\n')
+if reader := os.fork():
+    print(reader), input(), fcntl.lockf(file, fcntl.LOCK_UN, 1)
 else:
-    for at in range(0, len(pages), 1 << 20):  # each keeps a page locked for a round trip or more
-        pages[at]" """, stdin=subprocess.PIPE)
-    locker.read_line()
-    near.plain("head -c 4M /dev/urandom > f")
-    far.link("--rtt", "1s", "--mbit", "1")
+    pages[-1]" """, stdin=subprocess.PIPE)
+    locker.read_line(), far.link("--cut"), locker.tell()
+    reader, daemon = int(locker.read_line()), far.pid
+    eventually(lambda: re.search("(folio|page)_", waits_in(reader)))
     locker.tell()
-    daemon = far.pid
     eventually(lambda: re.search("(folio|page)_", waits_in(daemon)))
     os.kill(daemon, signal.SIGKILL)
     assert locker.finish(None, timeout=60).status != 0
