@@ -147,13 +147,17 @@ Status take(Request& request, const fuse_file_info& file, const Mutation& lock, 
   // The kernel does not wait for us to hear of a last close, so a lock of this client that stands
   // in the way may be about to go.
   bool second_chance = inode.has_locks();
+  const LockOwner asker{lock.owner, lock.has(Mutation::kFlock)};
+  const auto may_yet_go = [&, at_first = inode.expects_release_until(asker)] {
+    return Clock::now() < std::min(at_first, inode.expects_release_until(asker));
+  };
   for (auto pause = 2ms;; pause = std::min(2 * pause, 100ms)) {
     const Status taken = try_to_take(request, **handle, lock);
     const bool awaits_keeper = !taken && taken.error().code == kKeeperIsSilent;
     if (taken || (taken.error().code != EAGAIN && !awaits_keeper)) return taken;
     // Between two tries nothing is on its way, even for an owner that has other locks.
     if (awaits_keeper) AHEAD_TRY(request.set_interruptible(Interruptible::yes));
-    if (!waits && !awaits_keeper && !std::exchange(second_chance, false)) return taken;
+    if (!waits && !awaits_keeper && !std::exchange(second_chance, may_yet_go())) return taken;
     if (!waits || !request.interrupted()) inode.wait_for_unlock(pause);
     if (waits && request.interrupted()) return Error{EINTR};
     if (waits && pause == 100ms && request.give_way()) return Error{EINTR};
@@ -324,7 +328,7 @@ void warn_of_last_close(Request& request, Handle& handle) {
     return;
   if (mount.share.client().is_cut_off()) return;
   save_guarded(mount, nullptr, handle, false);  // or the release would come late
-  inode.warn_of_release(2 * mount.share.client().round_trip() + kSecond / 2);
+  inode.warn_of_release(handle.id, 2 * mount.share.client().round_trip() + kSecond / 2);
 }
 
 void add_lock_operations(fuse_lowlevel_ops& operations) {

@@ -158,7 +158,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Status lock(const LockTurn&, const Mutation& request, HandleId through, const Guards& guards);
   Result<std::optional<HeldLock>> test_lock(const Mutation& request);
   // Tells the servers that the locks may end that soon.
-  void warn_of_release(Time within);
+  void warn_of_release(HandleId closed, Time within);
+  // Until when the kernel may yet tell of the last close that ends another owner's lock.
+  Clock::time_point expects_release_until(LockOwner asker);
   // Ends early if a lock is released on this client.
   void wait_for_unlock(std::chrono::nanoseconds at_most);
   Status release_locks(const LockTurn&, LockOwner owner);
@@ -285,6 +287,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   std::map<LockOwner, HandleId> lock_owners_;
   std::optional<std::pair<LockOwner, HandleId>> asking_;  // whose LockTurn it is
   int announced_releases_ = 0;
+  std::map<HandleId, Clock::time_point> expected_releases_;
   std::map<uint64_t, pid_t> lock_processes_;
   bool fenced_ = false;  // their locks are lost; lasts until they have all let go
 };

@@ -90,6 +90,7 @@ Status OpenInode::unlock(const Mutation& request) {
   if (const Lock lock(mutex_); !lock_owners_.contains(owner)) return {};
   const auto forget = [&] {
     if (request.offset == 0 && request.length == 0) lock_owners_.erase(owner);
+    if (!lock_owners_.contains(owner)) expected_releases_.erase(HandleId{owner.id});
     if (!lock_owners_.contains({owner.id, false})) lock_processes_.erase(owner.id);
     if (lock_owners_.empty()) share_.client().held_locks().remove(ino_);
     if (lock_owners_.empty() && !owner.flock) kept_.note_release(boot_time());
@@ -198,7 +199,7 @@ Result<std::optional<HeldLock>> OpenInode::test_lock(const Mutation& request) {
   return share_.client().test_lock(stream, request);
 }
 
-void OpenInode::warn_of_release(Time within) {
+void OpenInode::warn_of_release(HandleId closed, Time within) {
   StepWriter steps;
   steps.add(Mutation{.verb = Verb::lock,
                      .flags = Mutation::kFlock | Mutation::kOnlyTests | Mutation::kClosing,
@@ -206,6 +207,17 @@ void OpenInode::warn_of_release(Time within) {
                      .mode = F_RDLCK,
                      .length = uint64_t(within)});
   std::ignore = exchange(std::move(steps));  // if the stream has ended, so have the locks
+  const Lock lock(mutex_);
+  expected_releases_[closed] = Clock::now() + std::chrono::nanoseconds(within);
+}
+
+Clock::time_point OpenInode::expects_release_until(LockOwner asker) {
+  const Lock lock(mutex_);
+  Clock::time_point latest;
+  for (const auto& [closed, until] : expected_releases_) {
+    if (closed != HandleId{asker.id}) latest = std::max(latest, until);
+  }
+  return latest;
 }
 
 void OpenInode::note_process(uint64_t owner, pid_t process) {
