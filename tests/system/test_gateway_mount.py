@@ -127,6 +127,16 @@ def test_an_open_file_shows_a_change_that_keeps_its_size_and_time(centre, gatewa
     assert (old, new) == ("old", "new") and int(before) < int(after)
 
 
+def test_a_written_page_does_not_outlast_a_colleagues_return_to_the_old_bytes_and_time(centre, gateway):
+    centre.plain("umask 0; printf %-4096s old >file; cp -p file original")
+    server = start_serving(gateway, """
+        reader, writer = os.open("file", os.O_RDONLY), os.open("file", os.O_WRONLY)
+        os.write(writer, b"w" * 4096), print(), input()
+        print(spliced(reader, 3, 0).decode())""")
+    server.read_line(), centre.plain("cp -p original file"), server.tell()
+    assert server.finish().output == "old\n"
+
+
 def test_a_listing_goes_on_from_its_place_in_a_folder_that_is_opened_anew(centre, gateway):
     centre.plain("mkdir -m 777 folder; touch folder/{1..60}")
     names = serve(gateway, """

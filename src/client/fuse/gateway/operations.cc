@@ -188,7 +188,8 @@ Status read_bytes(Request& request, fuse_ino_t node, size_t size, off_t offset,
 }
 
 Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t size, off_t offset,
-                   fuse_file_info*) {
+                   fuse_file_info* through) {
+  if (through->lock_owner == 0) ExportState::of(request).nodes.note_pages(Ino{node});
   AHEAD_TRY(save(
       request,
       {.verb = Verb::write, .ino = Ino{node}, .offset = uint64_t(offset), .data = {bytes, size}}));
