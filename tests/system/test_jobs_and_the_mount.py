@@ -112,10 +112,14 @@ def test_a_flock_is_free_once_its_holder_has_ended(lab):
         assert near.plain("flock -n lock echo free || echo busy").output == "free\n", way.__name__
 
 
-@pytest.mark.unsanitized
-def test_a_flock_is_free_on_its_own_mount_though_the_daemon_hears_late_of_the_last_close(lab):
+def hear_late_of_closes(lab):
     local(f"cc -shared -fPIC -o late.so {ROOT}/tests/system/programs/late_release.c", lab.scratch)
     lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/late.so"]
+
+
+@pytest.mark.unsanitized
+def test_a_flock_is_free_on_its_own_mount_though_the_daemon_hears_late_of_the_last_close(lab):
+    hear_late_of_closes(lab)
     lab.client("client").plain(python("""import fcntl
 for _ in range(2):
     with open("lock", "w") as file: fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)"""))

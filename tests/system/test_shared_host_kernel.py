@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from harness import PYTHON, eventually
+from test_jobs_and_the_mount import hear_late_of_closes
 from test_shared_host import ALICE, BOB, EVE, TEAM, Login
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
@@ -63,6 +64,17 @@ def test_users_who_run_one_program_all_keep_its_name(host):
         program.finish()
     Login(host, EVE).plain("cp /bin/echo tools/cat")
     assert Login(host, BOB).plain("tools/cat new; cp /bin/true tools/cat; tools/cat newer").output == "new\n"
+
+
+@pytest.mark.unsanitized
+def test_a_program_that_is_run_before_the_daemon_hears_of_its_writers_close_keeps_its_name(lab):
+    lab.client("centre", user="0:0").plain("chmod 1777 ."), hear_late_of_closes(lab)
+    host = lab.shared_host("farm")
+    source = """import os; file = os.open("cat", os.O_WRONLY | os.O_CREAT)
+os.write(file, open("/bin/cat", "rb").read()), os.close(file), os.execl("cat", "cat")"""
+    program = Login(host, ALICE).start(f"exec {PYTHON} -c '{source}'", stdin=subprocess.PIPE)
+    program.tell(), program.read_line(), Login(host, BOB).plain("./cat")
+    assert os.readlink(f"/proc/{program.process.pid}/exe") == f"{host.mount}/cat"
 
 
 def test_a_program_is_no_way_into_anothers_pages(host):

@@ -1,5 +1,7 @@
 #include "client/fuse/user_nodes.h"
 
+#include <thread>
+
 #include "client/fuse/shared_host.h"
 
 namespace ahead::client::mount {
@@ -33,6 +35,18 @@ bool is_open(MountState& mount, const Node& node) {
 bool may_still_read(MountState& user, Ino file) {
   const Result<Inode> now = user.share.inode(file, true);
   return now && (user.share.user().may(R_OK, *now) || user.share.user().may(X_OK, *now));
+}
+
+// The kernel does not wait for us to hear of a last close, as in `cp a b; ./b`. If the file is
+// truly open, this wait only puts off an ETXTBSY.
+bool turns_out_closed(MountState& user, const Inode& file) {
+  using namespace std::chrono_literals;
+  for (const auto end = Clock::now() + 500ms; user.handles.is_open_for_writing(file.ino);) {
+    if (Clock::now() > end) return false;
+    std::this_thread::sleep_for(1ms);
+  }
+  const Result<Inode> now = user.share.inode(file.ino);
+  return now && now->content_version == file.content_version;
 }
 
 }  // namespace
@@ -73,11 +87,12 @@ Node node_to_give(Request& request, const Inode& inode, bool by_number) {
   if (!mount.host || inode.is_symlink()) return {inode.ino};
   const Node own = own_node(mount, inode.ino);
   if (!inode.is_file()) return may_share_node(mount.share.user(), inode) ? Node{inode.ino} : own;
-  // The kernel refuses to run a file that is open for writing, if it is the same node.
-  if (by_number || request.is_self_access() || mount.handles.is_open_for_writing(inode.ino))
-    return own;
+  if (by_number || request.is_self_access()) return own;
   const std::optional<SystemCall>& call = request.walk().call();
   const bool runs = call && call->runs && mount.share.user().may(X_OK, inode);
+  // The kernel refuses to run a file that is open for writing, if it is the same node.
+  if (mount.handles.is_open_for_writing(inode.ino) && !(runs && turns_out_closed(mount, inode)))
+    return own;
   const Node program{.ino = inode.ino, .program = inode.content_version};
   // A writer gets the program's node only to be refused if it runs, and is otherwise sent round
   // again. It cannot be twice, and would then be unable to map the file.

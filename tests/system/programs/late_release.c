@@ -1,6 +1,7 @@
-// Preloaded into the daemon. The thread that hears of a locked file's last close stalls for 50 ms.
+// Preloaded into the daemon. The thread that hears of a writer's last close stalls for 50 ms.
 #define _GNU_SOURCE
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <stdio.h>
 #include <unistd.h>
@@ -12,7 +13,7 @@ ssize_t read(int fd, void* buffer, size_t size) {
   const struct fuse_in_header* header = buffer;
   const struct fuse_release_in* release = (const void*)(header + 1);
   if (got == sizeof *header + sizeof *release && header->len == got &&
-      header->opcode == FUSE_RELEASE && release->release_flags & FUSE_RELEASE_FLOCK_UNLOCK) {
+      header->opcode == FUSE_RELEASE && (release->flags & O_ACCMODE) != O_RDONLY) {
     fputs("held up\n", stderr);
     usleep(50000);
   }
