@@ -135,6 +135,19 @@ def test_a_source_that_lies_in_the_copy_by_another_mount_is_not_deleted(lab):
     assert len(os.listdir(shared.mount / "next/ballast")) == 20
 
 
+@pytest.mark.unsanitized
+def test_nor_is_it_if_a_colleague_adds_a_file_to_it_as_the_run_begins(lab):
+    own, shared, log = lab.client("own"), lab.client("shared"), lab.scratch / "log"
+    own.plain(f"touch {log}; {BALLAST}; mkdir next; cp -a ballast next")
+    stop = f"strace -o {log} -P {own.mount}/next -e inject=getdents64:signal=STOP:when=1"
+    mirror = own.start_plain(f"{stop} {BIN}/ahead import {own.mount}/next {shared.mount} --mirror --max-delete 99")
+    eventually(lambda: "stopped by SIGSTOP" in log.read_text())
+    shared.plain("touch next/new")
+    os.killpg(mirror.process.pid, signal.SIGCONT)
+    mirror.finish()
+    assert len(os.listdir(shared.mount / "next/ballast")) == 20
+
+
 def test_a_bind_mount_inside_the_copy_is_not_emptied(lab):
     client = lab.client("client")
     client.plain(BALLAST)

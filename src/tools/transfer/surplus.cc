@@ -34,8 +34,10 @@ Surplus::Surplus(const TreeEntry& source, Tree& copy, const TreeEntry& top,
 bool Surplus::is_protected(const TreeEntry& entry, const TreeEntry& folder) const {
   const bool is_mount_point = mount_points_.contains(entry.path) ||
                               (entry.inode.is_folder() && entry.device != folder.device);
-  // A second mount of the share hides that the source lies in the copy.
-  const bool is_source = entry.inode.ino == source_.ino && entry.inode.ctime == source_.ctime;
+  // A second mount of the share hides that the source lies in the copy. A colleague may have added
+  // a name to it since the run began.
+  const bool is_source = entry.inode.is_folder() && entry.inode.ino == source_.ino &&
+                         entry.inode.ctime >= source_.ctime;
   return is_mount_point || is_source || is_filers_snapshots(entry) || excluded_.cover(entry, top_);
 }
 
