@@ -128,7 +128,9 @@ def test_an_interrupted_restore_ends_though_a_volume_was_asked_for_meanwhile(lab
     ahead(f"backup {lab.folder} file", lab.scratch)
     with Lab() as new:
         root = new.client("root", user="0:0")
-        restore = Job(f"exec {BIN}/ahead restore {new.folder} file", lab.scratch)
+        # It stands still at its thousandth message, by when it has sent under a third of the large file.
+        halt = "strace -o /dev/null -e trace=sendto,sendmsg -e inject=sendto,sendmsg:signal=STOP:when=1000"
+        restore = lab.adopt(Job(f"exec {halt} {BIN}/ahead restore {new.folder} file", lab.scratch))
         eventually((root.mount / ".ahead-restore").exists)
         restore.kill()
         assert restore.finish(None).status != 0

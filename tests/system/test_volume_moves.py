@@ -81,8 +81,10 @@ def await_step(lab, step, move):
     for log in logs:
         log.seek(0, os.SEEK_END)
     job = move()
+    has_ended = False
     while not any(step in log.read() for log in logs):
-        assert job.process.poll() is None, job.errors
+        assert not has_ended, job.errors
+        has_ended = job.process.poll() is not None
         time.sleep(0.0005)
     for log in logs:
         log.close()
