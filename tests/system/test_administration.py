@@ -75,6 +75,7 @@ def test_completion_follows_the_commands():
     assert complete("cl") == ["client", "clone", "cluster"]
     assert complete("user re") == ["revoke"]
     assert complete("run --wait --max") == ["--max-undo"]
+    assert complete("client --re") == ["--read-only"]
     assert "bash" in complete("run -- bas")
 
 

@@ -26,7 +26,9 @@ std::vector<Command> delegated_commands() {
       {"shell", "Start your shell, and all that it runs, ahead of the server", shell},
       {"client",
        "Run your client daemon, and mount the share",
-       {{"--config FILE", "Its TOML file", client::ClientConfig::kUsualFile}}},
+       {{"--config FILE", "Its TOML file", client::ClientConfig::kUsualFile},
+        {"--mount FOLDER", "Where to mount it, if not where the file says"},
+        {"--read-only", "Let neither the mount nor a job change the share"}}},
       {"server", "Run a server", {{"--config FILE", "Its TOML file"}}},
   };
 }
