@@ -64,7 +64,7 @@ def build_alone():
     source, wanted = FOLDER / "source", set()
     for top in "CMakeLists.txt", "cmake", "packaging", "src", "tests":
         for path in [ROOT / top, *(ROOT / top).rglob("*")]:
-            if path.is_file() and path.suffix not in (".pyc", ".xz"):
+            if path.is_file() and path.suffix != ".xz" and path.parent.name != "__pycache__":
                 copy = source / path.relative_to(ROOT)
                 text = changed(str(path.relative_to(ROOT)).removeprefix("src/"), path.read_text(errors="replace"))
                 wanted.add(copy)

@@ -10,6 +10,7 @@ from harness import BIN, Client, Job, eventually, local
 from harness.writer import Writer
 
 RELEASES = Path(__file__).parent / "releases"
+OLDEST_VERSION = 6
 DESCRIBE = """cd project; find . -printf '%p %y %m %T@ %l' ! -type d -printf ' %n %s' , -printf '\n' | sort
     cat $(find . -type f | sort) | sha256sum; /usr/bin/python3 -c 'import os; print(os.getxattr("private", "user.note"))'"""
 
@@ -74,6 +75,11 @@ def cluster_version(lab):
     return found and int(found[1])
 
 
+def await_version(lab):
+    """A new cluster is at the oldest version until its sequencer has heard from every server, and shows none during an election."""
+    return eventually(lambda: (found := cluster_version(lab)) != OLDEST_VERSION and found)
+
+
 def has_new_rows(lab):
     return lab.on_server_disk(next_release.NEWS)
 
@@ -95,8 +101,7 @@ def test_servers_are_upgraded_one_at_a_time_under_load(next_programs, lab):
         while (leader := lab.leader()) != server:
             restart(leader, leader in upgraded)
 
-    eventually(lambda: cluster_version(lab))
-    old_version = cluster_version(lab)
+    old_version = await_version(lab)
     with load(lab) as work:
         next_lab("client", "early", "--rtt", "10ms")
         new_writer = Writer(Client(lab, "early"), ahead=False, rest=0.04)
@@ -113,8 +118,7 @@ def test_servers_are_upgraded_one_at_a_time_under_load(next_programs, lab):
         # Until the last one is new, nothing new is stored, and a server can go back.
         restart(1, upgraded=False)
         restart(3, upgraded=True)
-        eventually(lambda: cluster_version(lab))
-        assert cluster_version(lab) == old_version and not has_new_rows(lab)
+        assert await_version(lab) == old_version and not has_new_rows(lab)
 
         restart(1, upgraded=True)
         eventually(lambda: cluster_version(lab) == old_version + 1 and has_new_rows(lab))
@@ -151,7 +155,7 @@ def test_a_single_server_that_starts_takes_the_word_of_a_group_of_another_releas
 @pytest.mark.lab(servers=6, groups=2, seconds=400)
 def test_a_move_waits_for_a_server_of_an_older_release_that_is_down(next_programs, lab):
     lab.volume("create", "chip", group=1)
-    version = eventually(lambda: (found := cluster_version(lab)) and found >= 8 and found)
+    version = await_version(lab)
     for server in 1, 2, 3, 4, 5:
         upgrade(lab, next_programs, server)
         await_spare(lab.folder / f"server-{server}", 1)
