@@ -46,7 +46,12 @@ def check_has_everything(run, filled):
     assert run("cd share; cat {chip,board}/{,.snapshot/monday/}note board/late") == "after\nbefore\n" * 2 + "late\n"
     run("seq 20000 | cmp - share/chip/late")
     assert "10.0 MiB" in run("ahead quota list site board") and "monday" in run("ahead snapshot list site /")
-    assert "it is the sequencer" in run("ahead doctor --config ann/client.toml", None)
+
+    def is_greeted():  # during an election no server is the sequencer
+        report = run("ahead doctor --config ann/client.toml", None)
+        assert not re.search("^FAULT +(server|credentials)", report, re.M), report
+        return "it is the sequencer" in report
+    eventually(is_greeted)
     assert "it is the sequencer" not in run("ahead doctor --config eve/client.toml", None)
 
     run("cd share/chip; ahead run -- sh -c 'echo more >>note; mv project moved'")
