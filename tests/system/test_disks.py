@@ -167,11 +167,15 @@ def test_disks_that_were_all_moved_need_the_operators_word(lab):
 
 
 def live_place(lab, blobs, start):
-    """The file and place where a block of the big file ends. Chunks of its earlier lengths are never read."""
-    content = (lab.scratch / "big").read_bytes()
-    end = int(len(content) * start) >> 16 << 16  # a block is stored without its trailing zeros
-    [(blob, at)] = [(blob, at) for blob in blobs if (at := blob.read_bytes().find(content[end - 64:end - 32])) >= 0]
-    return blob, (at + 16) / blob.stat().st_size
+    """The file and place of a block of the big file that those hold whole, and just once.
+
+    Any other bytes may never be read. A block that two batches share can end in a patch, whose copy in the log's pack is dead."""
+    content, held = (lab.scratch / "big").read_bytes(), {blob: blob.read_bytes() for blob in blobs}
+    blocks = [content[at:at + (1 << 16)].rstrip(b"\0") for at in range(0, len(content), 1 << 16)]
+    whole = [block for block in blocks if sum(one.count(block) for one in held.values()) == 1]
+    block = whole[int(len(whole) * start)]
+    [blob] = [blob for blob in blobs if block in held[blob]]
+    return blob, (held[blob].index(block) + len(block) // 2) / len(held[blob])
 
 
 def damage_store(lab, server, files, start=0.5):
