@@ -243,7 +243,7 @@ def test_a_move_does_not_turn_a_flipped_bit_that_could_be_mended_into_a_loss(lab
     contents = [dice.randbytes(5000) for _ in range(3)]
     for number, content in enumerate(contents):
         save(ann.mount / f"work/f{number}", content)
-    time.sleep(1)  # until the followers have applied them
+    await_spare(lab.folder, 1)  # until the followers have applied them
     # Whichever server is copied, it has one damaged file, of which both others have sound copies.
     for number, content in enumerate(contents, 1):
         lab.server(number, "stop")

@@ -110,6 +110,7 @@ def test_a_new_cluster_is_founded_on_one_surviving_store(lab):
         shutil.rmtree(data(lab, number) / "store")
     lab.server("all", "start")
     admit_users(lab)
+    await_spare(lab.folder, 1)
     make_leader(lab, survivor % 3 + 1)
     assert fresh_client(lab).plain("cat f").output == "kept\n"
 
