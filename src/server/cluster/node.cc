@@ -315,6 +315,7 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
     duties = {&Parts::keep_local_member, &Parts::keep_incarnation, &Parts::keep_probing,
               &Parts::keep_catching_up,  &Parts::keep_lapping,     &Parts::keep_tidy};
   } else {
+    parts->host.publish_cluster_version();  // a new volume begins with it
     const std::lock_guard lock(parts->host.volumes_mutex);
     parts->host.volumes.push_back(&parts->context);
   }
