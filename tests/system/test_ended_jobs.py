@@ -177,11 +177,15 @@ def test_a_call_on_the_mount_that_fails_as_its_daemon_ends_has_no_later_effect(l
     assert centre.plain("cat result").output == "new\n"
 
 
+def exit_keeper(client):
+    children = proc_file(client.pid, f"task/{client.pid}/children").split()
+    keeper, = [child for child in children if proc_file(child, "comm") == "ahead-exits\n"]
+    return int(keeper)
+
+
 def test_a_daemon_stops_if_nobody_can_hold_up_its_jobs(lab):
     office = lab.client("office")
-    children = Path(f"/proc/{office.pid}/task/{office.pid}/children").read_text().split()
-    keeper, = [child for child in children if Path(f"/proc/{child}/comm").read_text() == "ahead-exits\n"]
-    os.kill(int(keeper), signal.SIGKILL)
+    os.kill(exit_keeper(office), signal.SIGKILL)
     eventually(lambda: "ahead-exits has died" in lab.logs()["office"])
     office.daemon("stop"), office.daemon("start")
     assert office.run("echo ran").output == "ran\n"
@@ -255,21 +259,46 @@ class LeftBehind:
         assert self.centre.plain("cat result").output == "new\n"
 
 
+# bash blocks SIGTERM while it forks, so on any system its child can miss that. Given a whole path, it makes no guess before the fork.
 KILLINGS = {"asleep": ("echo old >&3; read", os.kill, signal.SIGTERM, ""),
             "after rollbacks": ("echo old >&3; read", os.kill, signal.SIGKILL, "--chaos 50"),
             "ended on a guess": ("echo old >&3", os.kill, signal.SIGKILL, ""),
-            "its group": ("cp old result; read", os.killpg, signal.SIGTERM, ""),
+            "its group": ("/bin/cp old result; read", os.killpg, signal.SIGTERM, ""),
             "its group, with a child at work": ("(echo old >&3; read); read", os.killpg, signal.SIGTERM, ""),
+            "its group, with a busy child": ("(while :; do echo old >&3; done); read", os.killpg, signal.SIGTERM, ""),
             "its group, with a child unreaped": ("echo old >&3 & exec sleep 600", os.killpg, signal.SIGTERM, ""),
             "its group by SIGKILL": ("cp old result; read", os.killpg, signal.SIGKILL, "")}
 
 
-@pytest.mark.parametrize("script, kill, ending, options", KILLINGS.values(), ids=KILLINGS)
-def test_a_process_that_is_killed_in_a_cut_changes_nothing_once_it_has_gone_and_its_job_goes_on(lab, script, kill, ending, options):
+@pytest.mark.parametrize("killing, moment", [(killing, moment) for killing in KILLINGS for moment in ("at once", "at rest")
+                                             if moment == "at once" or "busy" not in killing])
+def test_a_process_that_is_killed_in_a_cut_changes_nothing_once_it_has_gone_and_its_job_goes_on(lab, killing, moment):
+    script, kill, ending, options = KILLINGS[killing]
     left = LeftBehind(lab, script, options)
-    left.go_in_a_cut(), await_rest(left.job), kill(left.pid, ending)
+    left.go_in_a_cut()
+    if moment == "at rest":
+        await_rest(left.job)
+    kill(left.pid, ending)
     eventually(lambda: is_gone(left.pid))
     left.check_that_a_later_save_stands()
+
+
+def test_a_child_that_is_killed_with_its_script_in_the_middle_of_a_call_begins_no_change(lab):
+    """The script may have gone by then. The stopped keeper holds the child inside that call, with its signals blocked."""
+    office, go = lab.client("office"), lab.scratch / "go"
+    office.run("echo start >result; ls -l"), os.mkfifo(go)
+    program = script_file(lab, 'import os\nprint(os.getpid(), flush=True), os.close(1), os.read(0, 1), os.truncate("result", 0)')
+    with open(go, "r+b", buffering=0) as line:
+        child = int(office.run(f"set -m; echo $( ({PYTHON} {program} <{go} & exec >&-; wait) & )").output)
+        os.kill(exit_keeper(office), signal.SIGSTOP)
+        try:
+            eventually(lambda: "State:\tT" in proc_file(exit_keeper(office), "status")), line.write(b"\n")
+            eventually(lambda: proc_file(child, "wchan") == "request_wait_answer")
+            os.killpg(os.getpgid(child), signal.SIGTERM)
+        finally:
+            os.kill(exit_keeper(office), signal.SIGCONT)
+    eventually(lambda: is_gone(child))
+    assert office.plain("cat result").output == "start\n"
 
 
 def test_nor_does_one_that_is_killed_while_its_daemon_is_down(lab):

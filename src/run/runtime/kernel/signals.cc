@@ -201,6 +201,15 @@ bool would_end_process(int signal) {
                                is_default(program().actions[signal]));
 }
 
+bool is_being_ended() {
+  if (!thread().masked) return false;
+  uint64_t pending = 0;
+  sys(SYS_rt_sigpending, &pending, sizeof pending);
+  pending &= kAllEndings & ~kDumpCore & ~program().ignored;
+  if (!pending) return false;
+  return pending & ~program_mask() & (~program().caught | endings_that_need_no_care());
+}
+
 void end_by_signal(int signal) {
   raise_with_default_action(signal);
   set_signal_mask(~bit_of(signal));

@@ -51,6 +51,9 @@ uint64_t endings_that_need_no_care();
 
 // Whether the signal, sent to the calling thread now, would end the process without a core file.
 bool would_end_process(int signal);
+// Whether such a signal has come during this call, and only the runtime's own mask holds it back.
+// A stall lets it in, and so does the call's end.
+bool is_being_ended();
 // See kernel/job_control.h. They do not count among Program::caught, so no stall blocks them.
 void catch_terminal_stops();
 

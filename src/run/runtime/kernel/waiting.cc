@@ -190,6 +190,9 @@ long satisfy_need() {
 long admit_attempt() {
   if (thread().waits_at_end && actor().call_failed) return kRestart;
   if (lacks_exit_hold()) return need(Need::Kind::exit_hold);
+  // A script that is killed with its `cp` stays only for the changes that this has made so far.
+  if (process().exit_hold.ticket != 0 && is_being_ended())
+    return need_progress_or_pause("a signal");
   Journal& journal = job().journal;
   if (journal.batch_is_full()) {
     journal.close_batch();

@@ -136,8 +136,10 @@ long fork_child(unsigned long flags, void* stack, pid_t* child_tid) {
     checkpoint = reserve_child_checkpoint(*child, bytes);
   }));
   if (program().borrows_memory) keep_vfork_thread_on_fork();
-  const long pid =
-      sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0, &child->real_pid, child_tid);
+  // An outsider's signal to the group must not miss the child either.
+  const long pid = is_being_ended() ? kRestart
+                                    : sys(SYS_clone, kAsSibling | (flags & CLONE_CHILD_CLEARTID), 0,
+                                          &child->real_pid, child_tid);
   const bool starts_again = pid > 0 && checkpoint && fork_child_checkpoint(*checkpoint);
   if (pid != 0 && !starts_again) return finish_birth(*child, pid);
   Program& mine = program();
@@ -198,6 +200,7 @@ long spawn_child(void* stack) {
   AHEAD_PASS(add_child(true, child, [] {}));
   Thread& borrower = *lend_thread();
   borrower.program->process = child;
+  if (is_being_ended()) return finish_birth(*child, kRestart);
   const long pid = start_thread(borrower, frame_for(borrower, stack),
                                 kAsSibling | CLONE_VM | CLONE_VFORK, &child->real_pid, nullptr, 0);
   if (mapping_summary().has_real_share_files) note_real_mapping();  // the child may have made it so
