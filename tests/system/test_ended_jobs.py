@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from file_rig import script_file
 from harness import BIN, PYTHON, ahead, eventually
-from harness.stale import await_rest, proc_file
+from harness.stale import NEW, OLD, Stale, await_rest, proc_file, processes, supervisor_of
 
 
 def has_no_batches(client):
@@ -344,6 +344,36 @@ signal.pthread_sigmask(signal.SIG_SETMASK, []), time.sleep(600)'""")
     left.office.link("--heal")
     left.check_that_the_bystander_lives()
     eventually(lambda: not proc_file(left.supervisor, "cmdline"))
+
+
+def test_a_rollback_can_kill_the_first_process_that_holds_up_its_end(lab):
+    """The stopped supervisor hears of that hold and of the wrong guess together."""
+    stale = Stale(lab, f"""exec {PYTHON} -uc 'import ctypes, os, signal
+def halt(name): ctypes.CDLL(None).prctl(15, name), signal.sigwait([signal.SIGUSR1])
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]), print("ready"), input()
+if os.fork(): halt(b"command"), os._exit(0)
+if "{OLD}" in (value := open("header").read()) and not os.fork(): halt(b"doomed"), os.mkdir("wrong"), halt(b"holder")
+print(end=value)'""")
+
+    def named(name):
+        return eventually(lambda: [pid for pid in processes(stale.job) if proc_file(pid, "comm") == name + "\n"])[0]
+    supervisor, command, doomed = supervisor_of(stale.job), named("command"), named("doomed")
+    eventually(lambda: not has_no_batches(stale.office)), stop_in_poll(supervisor)
+    try:
+        os.kill(command, signal.SIGUSR1), eventually(lambda: command not in processes(stale.job))
+        os.kill(doomed, signal.SIGUSR1), named("holder")
+        stale.office.link("--heal"), eventually(lambda: has_no_batches(stale.office))
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+    assert stale.job.finish(timeout=60).output == f"{NEW}\n"
+
+
+def stop_in_poll(supervisor):
+    """Anywhere else it may have the job's lock."""
+    def try_to_stop():
+        os.kill(supervisor, signal.SIGSTOP), eventually(lambda: "State:\tT" in proc_file(supervisor, "status"))
+        return proc_file(supervisor, "syscall").split()[0] == "271" or os.kill(supervisor, signal.SIGCONT)  # ppoll
+    eventually(try_to_stop)
 
 
 def test_a_process_that_is_killed_through_its_relay_writes_nothing_once_that_has_gone(lab):

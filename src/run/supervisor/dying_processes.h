@@ -32,7 +32,8 @@ class DyingProcesses {
   // are not held up, and the job is fenced instead.
   class Undoing {
    public:
-    explicit Undoing(DyingProcesses& all) : all_(all) {}
+    // The job's first hold may be so new that nobody is listening to the keeper yet.
+    explicit Undoing(DyingProcesses& all) : all_(all) { all.advance(); }
     Undoing(const Undoing&) = delete;
     ~Undoing();
 
