@@ -11,7 +11,7 @@ import termios
 import types
 
 import pytest
-from harness import BIN, PYTHON, eventually
+from harness import BIN, PYTHON, eventually, local
 from harness.stale import NEW, OLD, await_rest, processes
 from harness.terminal import CONTROL_C, CONTROL_Z, Terminal
 
@@ -31,6 +31,7 @@ class Shell(Terminal):
         self.stats_file = client.lab.scratch / "stats.json"
         super().__init__([str(BIN / "ahead"), "shell", "--stats", str(self.stats_file), *flags, "--", "bash", "-ec", script],
                          client.mount, {})
+        self.daemons = [client.pid, self.pid]  # await_rest then waits for the copier too
 
     @property
     def process(self):
@@ -182,6 +183,23 @@ def test_the_users_own_shell_can_stop_continue_and_interrupt_it(lab, flags):
     terminal.type(CONTROL_C, "outer> ")
     assert termios.tcgetattr(terminal.master) == modes and "36006" not in terminal.transcript
     terminal.type("exit\n"), os.waitpid(terminal.pid, 0)
+
+
+@ahead_or_waiting
+def test_control_c_ends_the_script_around_it_though_the_command_has_gone_first(lab, flags):
+    """The leader of the job's session passes the key on. A preloaded library only delays it, as a busy scheduler does."""
+    (lab.scratch / "late.c").write_text("""#include <signal.h>
+#include <unistd.h>
+int sigwaitinfo(const sigset_t* set, siginfo_t* info) {
+  const int number = sigtimedwait(set, info, 0);
+  if (number == SIGINT) sleep(2);
+  return number;
+}""")
+    local("cc -shared -fPIC late.c -o late.so", lab.scratch)
+    terminal = Terminal(["/bin/bash", "-c", f"{BIN}/ahead shell {' '.join(flags)} -- sed -u s/e/E/; exit 3"],
+                        lab.client("client").mount, {"LD_PRELOAD": str(lab.scratch / "late.so")})
+    terminal.type("one\n", "onE"), terminal.type(CONTROL_C)
+    assert os.waitstatus_to_exitcode(os.waitpid(terminal.pid, 0)[1]) == -signal.SIGINT
 
 
 @ahead_or_waiting

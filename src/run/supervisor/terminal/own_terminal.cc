@@ -44,7 +44,8 @@ void stand_for_child(const std::function<void(const siginfo_t&)>& hear) {
   sigset_t all;
   sigfillset(&all);
   int status = 0;
-  for (siginfo_t info{}; ::waitpid(child, &status, WNOHANG) == 0;) {
+  // The kernel hands over SIGINT before SIGCHLD, so a key that has ended the child is still heard.
+  for (siginfo_t info{}; info.si_signo != SIGCHLD || ::waitpid(child, &status, WNOHANG) == 0;) {
     // After a hang-up the parent's SIGHUP may have merged with the kernel's.
     const bool is_for_child =
         info.si_signo == SIGHUP || (info.si_code == SI_USER && info.si_pid == parent);
@@ -146,7 +147,7 @@ void OwnTerminal::start_session(pid_t front, pid_t front_group, Child child) {
     ::dup2(slave_.get(), fd);
   const pid_t leader = ::getpid();
   stand_for_child([&](const siginfo_t& info) {
-    if (::getppid() != front) ::_exit(125);
+    if (::getppid() != front || (info.si_code == SI_QUEUE && info.si_pid == front)) ::_exit(125);
     const int signal = info.si_signo;
     // An editor that has read Ctrl-Z stops its group by itself.
     if (signal == SIGTSTP) ::kill(front, signal);
@@ -195,7 +196,8 @@ void OwnTerminal::close(bool is_asked_for) {
   if (standard_error_) ::dup2(standard_error_.get(), STDERR_FILENO);
   // Unless it has been waited for, and its pid may be another's.
   if (leader_ && ::waitpid(leader_, nullptr, WNOHANG) == 0) {
-    ::kill(leader_, SIGKILL);
+    // It may have yet to pass on the Ctrl-C that ended the command, and takes this signal last.
+    ::kill(leader_, ::sigqueue(leader_, SIGRTMAX, {}) == 0 ? SIGCONT : SIGKILL);
     ::waitpid(leader_, nullptr, 0);
   }
 }
