@@ -1,4 +1,6 @@
 """What the tests of a job's processes share."""
+import contextlib
+import os
 import subprocess
 from pathlib import Path
 
@@ -51,6 +53,16 @@ def check_against_local_disk(lab, script):
     """With no fault and no wrong guess."""
     expected = local(script, lab.scratch, timeout=50, env={"TMPDIR": str(lab.scratch)}).output
     assert lab.client("client", "20ms").run(script, timeout=60).output == expected
+
+
+def open_files(pid, name):
+    """The status of each whose path has that in it. A supervisor opens and closes others all the time."""
+    found = []
+    for link in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if name in os.readlink(link):
+                found.append(link.stat())
+    return found
 
 
 def compiled(lab, name):

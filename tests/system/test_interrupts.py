@@ -72,6 +72,7 @@ class CutOffShell(Terminal):
                          {"SHELL": shell, "HOME": str(lab.scratch), "PS1": "ready> "})
         self.expect("ready> ")
         self.process = types.SimpleNamespace(pid=self.session())  # for await_rest
+        self.daemons = [self.office.pid, self.pid]  # likewise: the second copies the keys
         self.type("expr 6 + 36\n", "42")
         self.expect("ready> ")
         self.office.link("--cut")
@@ -226,7 +227,8 @@ def allocate():
 threading.Thread(target=allocate).start(), time.sleep(0.5), os.chdir("/")
 os.execv("/bin/sh", ["sh", "-c", "trap 'sleep 15; exit 3' TERM; echo; read line"])""")
     job = office.start_plain(f"exec {BIN}/ahead run -- {PYTHON} -I {lab.scratch}/program.py 7>out", stdin=subprocess.PIPE)
-    job.read_line(), office.link("--cut"), job.process.terminate()
+    job.read_line(), await_rest(job)  # dash sleeps through a signal that comes just before its read
+    office.link("--cut"), job.process.terminate()
     try:
         assert eventually(job.process.poll, seconds=40) == 3
     finally:

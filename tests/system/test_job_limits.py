@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from harness import BIN, PYTHON, Job, eventually, local
 from harness.stale import NEW, OLD, PAUSE, Stale, await_rest, proc_file, processes, supervisor_of
+from process_rig import open_files
 from test_outside_effects import OWN_MOUNTS
 from test_shared_host import Login
 
@@ -200,8 +201,7 @@ for _ in range(300):
     for end in os.openpty():
         os.close(end)
 """)
-    folder = Path(f"/proc/{supervisor_of(Stale(lab, program).job)}/fd")
-    assert sum(os.readlink(path).endswith("ptmx") for path in folder.iterdir()) <= 32
+    assert len(open_files(supervisor_of(Stale(lab, program).job), "ptmx")) <= 32
 
 
 def test_the_daemon_does_not_abort_when_it_cannot_start_a_thread(lab, monkeypatch):

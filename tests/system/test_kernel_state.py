@@ -2,11 +2,10 @@
 import ctypes
 import os
 import struct
-from pathlib import Path
 
 import pytest
 from harness.stale import Stale, proc_file, supervisor_of
-from process_rig import CASES, FAULTLESS, check_against_local_disk, compiled, wrong_twice
+from process_rig import CASES, FAULTLESS, check_against_local_disk, compiled, open_files, wrong_twice
 
 
 @pytest.mark.parametrize("case, expected", [("refused_connection", "ECONNREFUSED\n"), ("received_folder", "has names: True\n")],
@@ -46,9 +45,8 @@ def test_what_the_kernel_keeps_for_a_process_outlasts_a_rollback(lab, what):
 def memory_of(supervisor):
     """The bytes of the job's own memory, and of the shared memory that the supervisor has open."""
     ranges = [line.split()[0] for line in proc_file(supervisor, "maps").splitlines() if line.startswith("550000000000-")]
-    paths = [Path(f"/proc/{supervisor}/map_files/{ranges[0]}")]
-    paths += [path for path in Path(f"/proc/{supervisor}/fd").iterdir() if "memfd:ahead-shared" in os.readlink(path)]
-    return sum(path.stat().st_blocks * 512 for path in paths)
+    files = [os.stat(f"/proc/{supervisor}/map_files/{ranges[0]}"), *open_files(supervisor, "memfd:ahead-shared")]
+    return sum(file.st_blocks * 512 for file in files)
 
 
 @pytest.mark.parametrize("what", ["pairs 200000", "memory 40", "datagram 500000"])

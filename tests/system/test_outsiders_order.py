@@ -200,13 +200,13 @@ print(os.pread(theirs, 4, 0).decode())"""), before="echo none >$L/file")
 def test_a_look_at_proc_follows_the_change_before_it(lab, before, look):
     """A job leaves a request on the share, and then looks in /proc for the worker. That has ended, and the share had no request
     even afterwards, so the job must find it gone."""
-    worker = subprocess.Popen(["sleep", "100"])
-    try:
+    # The second process keeps the worker's group in being, so that its number goes to nobody else.
+    with subprocess.Popen("cat", stdin=subprocess.PIPE, process_group=0) as worker, \
+            subprocess.Popen("cat", stdin=subprocess.PIPE, process_group=worker.pid):
         scene = Scene(lab, f"W={worker.pid}; {before}; {PAUSE}; : >request; if {look}; then echo it will be served; fi")
-    finally:
         worker.kill(), worker.wait()
-    assert scene.colleague("[ -e request ] || echo none") == "none\n"
-    assert scene.heal().output == ""
+        assert scene.colleague("[ -e request ] || echo none") == "none\n"
+        assert scene.heal().output == ""
 
 
 def test_a_look_at_the_machines_sockets_follows_the_change_before_it(lab):

@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import PYTHON, Job, local
+from harness import PYTHON, Job, eventually, local
 from harness.stale import OLD, PAUSE, Stale, await_rest
 from outsider_rig import python
 from process_rig import FAULTLESS, check_against_local_disk
@@ -136,7 +136,8 @@ def test_an_outsider_gets_a_priority_inheriting_mutex_that_a_job_has_freed(lab, 
     stale.office.link("--heal")
     assert stale.job.read_line() == "held\n"
     outsider = lab.adopt(Job("./program take mutex", lab.scratch))
-    time.sleep(0.5), stale.job.tell()
+    eventually(lambda: (lab.scratch / "mutex").read_bytes()[3] & 0x80)  # FUTEX_WAITERS
+    stale.job.tell()
     assert stale.job.read_line() == "freed\n"
     assert outsider.finish(timeout=20).output == "taken\n"
 
@@ -328,7 +329,7 @@ def test_so_does_each_that_is_pending_when_they_call_execve(lab):
 
 def test_threads_that_go_back_again_and_again_get_each_signal_once(lab):
     local(f"cc -pthread -o program {PROGRAMS}/counting_under_chaos.c", lab.scratch)
-    job = lab.client("client", "10ms").start(f"exec {lab.scratch}/program {lab.scratch}/stop", "--chaos", "20")
+    job = lab.client("client", "10ms").start(f"exec {lab.scratch}/program {lab.scratch}/stop 400", "--chaos", "20")
     pid = int(job.read_line())
     for _ in range(400):
         os.kill(pid, 62)

@@ -39,7 +39,8 @@ SCRIPTS = {
     "removed file": "echo text >file; exec 7<file; rm file; (exec 7<&-; cat /proc/$$/fd/7); :",
     "descriptors": "exec 7</dev/null; ls /proc/$$/fd /proc/self/fd >list; grep -v proc list",
     "descriptors in fdinfo": "exec 7</dev/null; ls /proc/$$/fdinfo /proc/self/fdinfo >list; grep -v proc list",
-    "signals": ": >guess; trap '' TERM; trap : USR1; nohup grep SigIgn /proc/self/status; ps -o ignored,caught $$; "
+    # Without a trap for it, bash catches SIGINT only once it has begun to wait for ps.
+    "signals": ": >guess; trap '' TERM; trap : USR1 INT; nohup grep SigIgn /proc/self/status; ps -o ignored,caught $$; "
                ": >guess; env --ignore-signal=QUIT cut -d' ' -f33,34 /proc/self/stat",
     "limits": "ulimit -n 90; ulimit -c 7; ulimit -v 9000000; grep -E 'open files|core|address' /proc/$$/limits; "
               "prlimit -p $$ -n -c -v; prlimit -p $$ --core=1024:1024; ulimit -c",

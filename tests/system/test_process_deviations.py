@@ -73,7 +73,7 @@ input()"""))
     stale.go_on()
     stale.office.link("--heal")
     assert stale.job.read_line() == "later-value\n"
-    assert proc_file(shown, "cmdline")
+    assert shown in processes(stale.job) and proc_file(shown, "cmdline")
 
 
 WITHOUT_PTRACE = [*PYTHON.split(), "-c", """import ctypes, os, struct, sys

@@ -1,4 +1,4 @@
-// counting_under_chaos STOP-FILE [EXPECTED]: counts signal 62 while three threads make files, and one of them keeps blocking it.
+// counting_under_chaos STOP-FILE EXPECTED: counts signal 62 while three threads make files, and one of them keeps blocking it.
 #include <fcntl.h>
 #include <poll.h>
 #include <pthread.h>
@@ -6,6 +6,7 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <time.h>
 #include <unistd.h>
 
 static atomic_int count, made;
@@ -30,7 +31,8 @@ int main(int argc, char** words) {
   sigset_t set;
   sigemptyset(&set), sigaddset(&set, 62);
   while (access(words[1], F_OK) < 0) sigprocmask(SIG_BLOCK, &set, 0), make_file(), sigprocmask(SIG_UNBLOCK, &set, 0);
-  for (int turn = 0; turn < 400 && argc > 2 && count < atoi(words[2]); turn++) usleep(100000);
+  // By the clock, since each signal that is still on its way cuts a sleep short.
+  for (const time_t end = time(0) + 40; count < atoi(words[2]) && time(0) < end;) usleep(100000);
   for (int turn = 0; turn < 20; turn++) usleep(100000);
   printf("%d\n", count);
 }
