@@ -33,6 +33,7 @@ And a `chmod` *during* the restore, between the pin and the new ghosts, is overw
 **A wrong guess.** We expected the test of spread sequencers to fail by chance, since servers open a new volume up to some tenths of a second apart. Of 36 volumes, 2 went to the server after their seat's, and none further. It takes more than that.
 
 Two tests aimed at a window, by reading. One had a second in which to see a restore's folder and kill it; the restore now stands still. The other could find a move's command ended just after it had read the logs; it now reads them once more.
+A third paused a volume's server to hold a move at its freeze, but the new group counts as ready for only 2 s without its source. That failed 2 runs of 6 under stalls, and none of 6 now that the new group's disk is held instead.
 
 ## A second reading of four fixes
 

@@ -8,6 +8,7 @@ import time
 import pytest
 from cluster_rig import await_spare, server, spare_host
 from harness import BIN, Job, ahead, eventually
+from harness.faulty_disks import FaultyDisks
 from harness.writer import Writer
 
 
@@ -114,6 +115,7 @@ def test_a_move_survives_a_kill_at_each_step(lab):
 
 @pytest.mark.lab(servers=3, groups=3)
 def test_a_volume_thaws_where_it_is_if_its_new_group_stops(lab):
+    disks = FaultyDisks(lab)
     lab.volume("create", "work", group=2)
     writers = writers_in(lab, "work")
     lab.server(3, "kill")
@@ -124,19 +126,18 @@ def test_a_volume_thaws_where_it_is_if_its_new_group_stops(lab):
     assert "somebody else" in command.finish(1).errors
 
     lab.server(3, "start")
-    # Each server in turn is held still, so that the new group stops between being ready and taking the last entry.
+    # Two servers and a disk are held still in turn, so that the new group stops between being ready and taking the last entry.
     lab.server(2, "pause")
     command = await_step(lab, "it is copying the store", lambda: start_move(lab, "work", 3))
     lab.server(1, "pause")
     lab.server(2, "resume")
     eventually(lambda: lab.volumes()["/work"]["state"] == "served; moving to group 3")
-    lab.server(2, "pause")
+    disks.hang(3, "/volumes/volume-")
     await_step(lab, "freezing volume", lambda: lab.server(1, "resume") or command)
     lab.server(3, "pause")
-    lab.server(2, "resume")
     eventually(lambda: "stays where it is" in lab.logs()["server-1"])
     go_on(writers)
-    lab.server(3, "resume")
+    disks.heal(3), lab.server(3, "resume")
     command.finish()
     go_on(writers)
     check(lab, writers)
