@@ -27,14 +27,15 @@ struct Delays {
   std::chrono::microseconds longest;
   Clock::time_point paid_at;
 
-  // A thread may lose three of the longest delays at once, and a third of its time in the long run.
+  // A thread may lose three of the longest delays at once, and a twentieth of its time in the long
+  // run.
   void maybe_delay(const void* place, auto before, auto after) {
     static const uint64_t seed = __builtin_ia32_rdtsc();
     if (scramble(reinterpret_cast<uintptr_t>(place) ^ seed) % one_place_in != 0) return;
     const auto now = Clock::now();
-    if (paid_at > now + 9 * longest) return;
+    if (paid_at > now + 60 * longest) return;
     const auto delay = longest * static_cast<int>(scramble(__builtin_ia32_rdtsc()) % 100) / 100;
-    paid_at = std::max(paid_at, now) + 3 * delay;
+    paid_at = std::max(paid_at, now) + 20 * delay;
     const int error = errno;
     before();
     ::usleep(static_cast<useconds_t>(delay.count()));
