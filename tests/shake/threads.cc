@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <chrono>
 #include <condition_variable>
@@ -25,17 +26,18 @@ uint64_t scramble(uint64_t value) {
 struct Delays {
   uint64_t one_place_in;
   std::chrono::microseconds longest;
-  Clock::time_point paid_at;
+  std::atomic<Clock::time_point> paid_at{};
 
-  // A thread may lose three of the longest delays at once, and a twentieth of its time in the long
-  // run.
+  // The process may lose six of the longest delays at once, and a quarter of its time in the long
+  // run. A budget for each thread would stop a writer, whose calls the mount's threads take in
+  // turn.
   void maybe_delay(const void* place, auto before, auto after) {
     static const uint64_t seed = __builtin_ia32_rdtsc();
     if (scramble(reinterpret_cast<uintptr_t>(place) ^ seed) % one_place_in != 0) return;
     const auto now = Clock::now();
-    if (paid_at > now + 60 * longest) return;
+    if (paid_at.load() > now + 24 * longest) return;
     const auto delay = longest * static_cast<int>(scramble(__builtin_ia32_rdtsc()) % 100) / 100;
-    paid_at = std::max(paid_at, now) + 20 * delay;
+    paid_at = std::max(paid_at.load(), now) + 4 * delay;
     const int error = errno;
     before();
     ::usleep(static_cast<useconds_t>(delay.count()));
@@ -44,8 +46,8 @@ struct Delays {
   }
 };
 
-thread_local Delays wakings{8, 120ms};
-thread_local Delays unlocks{30, 10ms};
+constinit Delays wakings{8, 120ms};
+constinit Delays unlocks{30, 10ms};
 
 void nothing() {}
 
