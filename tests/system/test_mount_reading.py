@@ -6,6 +6,7 @@ import time
 
 import pytest
 from harness import PYTHON, eventually
+from harness.lab import KERNEL
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -182,6 +183,32 @@ def test_news_of_a_colleagues_resize_cuts_off_no_store_to_what_has_been_added_si
         last[0] = b"x"
         os.wait(), os.wait(), os.fsync(file)"""))
     assert far.plain("tr -d '\\0' <file").output == "x"
+
+
+@pytest.mark.lab(leases=False)
+@pytest.mark.skipif(KERNEL < (6, 6), reason="a write keeps its pages locked there, and so cannot wait")
+@pytest.mark.parametrize("grow", ["os.pwrite(file, bytes(4096), end - 4096)", "os.posix_fallocate(file, 0, end)"],
+                         ids=["write", "allocate"])
+def test_a_stat_that_waits_for_the_last_page_of_a_shortened_file_cuts_off_no_store_to_what_is_added(lab, grow):
+    """The kernel takes the new size, locks the last page, and then drops those beyond. Here a reader has that page locked
+    until the slow link has brought it."""
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("truncate -s 900000000 file; head -c 1M /dev/urandom >>file")  # too far in to be fetched unasked
+    program = far.start_plain(python(lab, f"""
+        libc = ctypes.CDLL(None)
+        libc.mmap.restype = ctypes.POINTER(ctypes.c_char)
+        file, end, status = os.open("file", os.O_RDWR), 1 << 30, (ctypes.c_uint64 * 32)()
+        last = libc.mmap(None, 1, 3, mmap.MAP_SHARED, file, ctypes.c_long(end - 4096))
+        libc.madvise(last, 1, mmap.MADV_RANDOM), print(), input()
+        os.truncate("{near.mount}/file", 900500001)
+        (looker := threading.Thread(target=os.stat, args=["file"])).start()
+        time.sleep(0.25), os.posix_fadvise(file, 900500000, 1, os.POSIX_FADV_WILLNEED)
+        while status[5] != 900500001: libc.statx(file, b"", 0x5000, 0x200, status)  # the size that the kernel has
+        {grow}
+        last[0] = b"x"
+        looker.join(), os.fsync(file)"""), stdin=subprocess.PIPE)
+    program.read_line(), far.link("--rtt", "600ms"), program.tell(), program.finish()
+    assert near.plain("tail -c 4096 file | tr -d '\\0'").output == "x"
 
 
 @pytest.mark.lab(leases=False)  # as for any file that colleagues keep changing

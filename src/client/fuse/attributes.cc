@@ -274,6 +274,7 @@ Result<struct stat> status_of(Request& request, const Inode& inode) {
   // It does forget what is out of reach, as when a folder above has been closed since `inode`.
   if (!shown && shown.error().code == ESTALE && !inode.is_file()) return to_stat(inode, 0);
   AHEAD_TRY(shown);
+  if (open) open->lookers.note_size_given(shown->size);
   if (inode.is_file()) request.mount.handles.note_size_given(inode.ino, shown->size);
   return to_stat(*shown, 0);
 }

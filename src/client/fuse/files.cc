@@ -91,6 +91,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   handle->writer = handle->opener = request.thread;
   handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks && may_open_by_number(request);
   handle->inode->note_size_given(inode.size);
+  handle->inode->lookers.note_size_given(inode.size);
   if (file.flags & O_TRUNC) handle->inode->size_floor.note_given_at_open(handle->id, 0);
   file.fh = static_cast<uint64_t>(handle->id);
   // The page cache would keep an append where the kernel takes the end to be, though a colleague's
@@ -393,7 +394,10 @@ Status write_part(Request& request, Handle& handle, const char* bytes, size_t si
 }
 
 // Before the answer to a write that ends there.
-void allow_size(const Handle& handle, uint64_t end, fuse_session* session) {
+void allow_size(MountState& mount, const Handle& handle, uint64_t end, fuse_session* session) {
+  if (Lookers& lookers = handle.inode->lookers; lookers.note_growth(end) && handle.direct &&
+                                                mount.handles.may_have_stores(handle.inode->ino()))
+    lookers.await_even_asleep(session);
   KernelSize& size = handle.inode->kernel_size;
   std::unique_lock<std::mutex> turn;
   if (handle.direct && end > size.allowed()) turn = size.turn_to_grow();
@@ -437,7 +441,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   }
   if (taken && !receipt.note_answer()) taken = save(**handle);
   // Only now has the page gone that a follower of the file has read, with its padding of zeros.
-  if (taken && !file->writepage) allow_size(**handle, offset + size, first.session);
+  if (taken && !file->writepage) allow_size(mount, **handle, offset + size, first.session);
   if (taken && !file->writepage && is_on_own_node(mount, **handle) && (file->flags & O_APPEND) &&
       request.set_interruptible(Interruptible::no))
     inode.size_floor.note_write((*handle)->id, offset + size);
@@ -544,6 +548,8 @@ Status change_bytes(Request& request, Ino ino, std::vector<Mutation> mutations) 
     AHEAD_TRY(request.change(std::move(mutations)));
   }
   if (!open) return {};
+  if (resizes) open->lookers.note_resize(new_size);
+  if (open->lookers.note_growth(least_size)) open->lookers.await_even_asleep(request.mount.session);
   open->lookers.await(request.mount.self_access, request.mount.session);
   // The kernel sees to the pages itself.
   open->pages.has_zeros(zeroed);

@@ -2,6 +2,8 @@
 
 #include <fuse_lowlevel.h>
 
+#include <thread>
+
 #include "base/durable.h"
 #include "base/log.h"
 #include "client/fuse/self_access.h"
@@ -10,9 +12,34 @@
 namespace ahead::client::mount {
 namespace {
 
+bool has(std::string_view text, std::string_view part) { return text.find(part) != text.npos; }
+
 bool is_running(pid_t thread) {
   const Result<std::string> status = read_file(concat("/proc/", thread, "/status"));
   return status && status->find("\nState:\tR") != std::string::npos;
+}
+
+// Returns false at once if the thread has ended, or is asleep for anything but a page.
+bool await_its_page(pid_t thread, fuse_session* session) {
+  constexpr int kMostBlindLooks = 1000;
+  std::optional<std::string> first_count;
+  for (int blind_looks = 0; blind_looks < kMostBlindLooks && !fuse_session_exited(session);
+       std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    const Result<std::string> place = read_file(concat("/proc/", thread, "/wchan"));
+    const Result<std::string> status = read_file(concat("/proc/", thread, "/status"));
+    if (!place || !status) return false;
+    if (has(*status, "\nState:\tR")) return true;
+    const size_t count = status->find("\nvoluntary_ctxt_switches:");
+    if (count == std::string::npos || !has(*status, "\nState:\tD")) return false;
+    if (!first_count) first_count = status->substr(count);
+    if (status->substr(count) != *first_count) return true;
+    if (*place == "0") {  // until the scheduler has taken a sleeper off its queue
+      blind_looks++;
+    } else if (!has(*place, "folio") && !has(*place, "_page")) {
+      return false;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -22,6 +49,39 @@ void Lookers::await(const SelfAccess& own, fuse_session* session) {
   threads_.forget_if([&](pid_t thread) {
     // The ticks of its many siblings make a thread of ours seem to be back in its program.
     while (await_turn_of(thread, gives_up) && own.is(thread) && is_running(thread)) continue;
+    return true;
+  });
+}
+
+void Lookers::note_size_given(uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  if (size < largest_) cut_to_ = std::min(cut_to_, size);
+  largest_ = std::max(largest_, size);
+}
+
+void Lookers::note_resize(uint64_t size) {
+  const std::lock_guard lock(mutex_);
+  largest_ = size;
+}
+
+bool Lookers::note_growth(uint64_t end) {
+  const std::lock_guard lock(mutex_);
+  largest_ = std::max(largest_, end);
+  if (end <= cut_to_) return false;
+  cut_to_ = UINT64_MAX;
+  return true;
+}
+
+void Lookers::await_even_asleep(fuse_session* session) {
+  // One that has gone on to read a long file waits for page after page.
+  constexpr int kMostSleeps = 8;
+  const auto gives_up = [session] { return fuse_session_exited(session); };
+  threads_.forget_if([&](pid_t thread) {
+    bool is_back = false;
+    for (int sleeps = 0; sleeps < kMostSleeps; sleeps++) {
+      if (!await_turn_of(thread, gives_up, &is_back) || is_back || !await_its_page(thread, session))
+        break;
+    }
     return true;
   });
 }

@@ -95,6 +95,7 @@ Status look_up_at_once(Request& request, std::string_view name) {
   const auto open = mount.handles.open_inode(ino);
   std::optional<Inode> inode = open ? open->rough_attributes() : std::nullopt;
   if (!inode) return Error{ENOENT};
+  open->lookers.note_size_given(inode->size);
   inode->size = std::min(inode->size, open->kernel_size.allowed());
   open->lookers.note(request.thread);
   mount.handles.note_size_given(ino, inode->size);
