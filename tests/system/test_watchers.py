@@ -1,5 +1,6 @@
 """An inotify watch on the share hears what colleagues and jobs have saved, on the mount and in a job."""
 import os
+import select
 
 import pytest
 from harness.stale import NEW, PAUSE, Stale
@@ -68,6 +69,18 @@ def test_a_watcher_hears_what_it_missed_while_the_servers_were_away(lab):
     watch.hears("MODIFY edited", "DELETE removed", "CREATE,ISDIR made")
     farm.plain("mkdir rtl/last"), watch.hears("CREATE,ISDIR last")
     assert not any("same" in event for event in watch.heard)
+
+
+@pytest.mark.known_bug("watch1")
+def test_a_watch_in_a_job_outlasts_its_daemon(lab):
+    farm, office = lab.client("farm"), lab.client("office")
+    farm.plain("mkdir rtl")
+    earlier = Watch(office.start, "rtl")
+    office.daemon("kill"), office.daemon("start")
+    later = Watch(office.start, "rtl")
+    farm.plain("touch rtl/new"), later.hears("CREATE new")
+    assert select.select([earlier.program.process.stdout], [], [], 3)[0]
+    earlier.hears("CREATE new")
 
 
 def test_a_watcher_never_hears_of_a_guess(lab):
