@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from harness import BIN, PYTHON, ROOT, Job, ahead, eventually, local
+from harness.stale import await_rest
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a shared host's daemon needs root")
 ALICE, BOB, EVE, TEAM = 4201, 4202, 4203, 4300
@@ -178,7 +179,8 @@ def test_a_users_tmpdir_is_guarded_and_recovered_with_that_users_rights(lab, cen
                       stdin=subprocess.PIPE)
     temp = job.read_line().strip()
     assert "Permission denied" in bob.plain(f"ls {temp}", status=2).errors and os.path.islink(os.path.dirname(temp))
-    host.link("--cut-down"), job.tell(), eventually(lambda: lab.on_server_disk("flag-that-follows"))
+    host.link("--cut-down"), host.daemon("pause"), job.tell(), await_rest(job)  # a daemon that has noticed the cut sends no more
+    host.daemon("resume"), eventually(lambda: lab.on_server_disk("flag-that-follows"))
     job.kill(), host.link("--heal")
     assert alice.plain(f"cat {temp}/x; stat -c %u:%g {temp}/x; rm -r {temp.removesuffix('/job/tmp')}").output == f"20\n{ALICE}:{ALICE}\n"
 
