@@ -62,3 +62,5 @@ or 7 between two of today's programs until the sequencer of an old store has hea
 cluster of that age that starts with one server down stays there. Raising the version as the store opens would remove
 the case, but it would also lock out a server that really is old, with no way back. So those tests stay, as readers of
 stored data.
+
+A second reader ran the clients and jobs of formats 8 and 9 against it, and read that a stray `RenewLeases` gets `EINVAL`. The two test cases that went used the protocol that is now refused, and a third asserts that refusal.

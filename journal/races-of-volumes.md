@@ -35,6 +35,12 @@ And a `chmod` *during* the restore, between the pin and the new ghosts, is overw
 Two tests aimed at a window, by reading. One had a second in which to see a restore's folder and kill it; the restore now stands still. The other could find a move's command ended just after it had read the logs; it now reads them once more.
 A third paused a volume's server to hold a move at its freeze, but the new group counts as ready for only 2 s without its source. That failed 2 runs of 6 under stalls, and none of 6 now that the new group's disk is held instead.
 
+To find more of the kind we ran 103 tests of volumes with the table asked for every 600 ms, and again every 3 ms. All passed both times.
+
+**Still open (drain1).** A single server of group 1 that starts on an old disk holds its volumes back until every group has answered, but `group drain` and `group remove` go by its table meanwhile.
+So a group that is down can be retired with the only new copy of a volume. The server cannot tell that write from the one of `--lost`, which must pass, without a new field.
+The command could insist on an answer from the group, but then an empty group that is dead could no longer be removed as it is today.
+
 ## A second reading of four fixes
 
 Somebody who wrote none of them read each for what it assumes, and tried that on the real programs.

@@ -10,6 +10,7 @@ from cluster_rig import await_spare, server, spare_host
 from harness import BIN, Job, ahead, eventually
 from harness.faulty_disks import FaultyDisks
 from harness.writer import Writer
+from test_new_foundings import go_back_to_before_a_move
 
 
 def writers_in(lab, path):
@@ -188,3 +189,11 @@ def test_a_group_is_added_grown_drained_and_removed(lab):
     writer.goes_on()
     check(lab, [writer])
     assert ann.plain("cat new/f").output == "kept\n"
+
+
+@pytest.mark.known_bug("drain1")
+@pytest.mark.lab(servers=2, groups=2)
+def test_a_group_that_is_down_is_not_retired_on_the_word_of_an_old_disk(lab):
+    go_back_to_before_a_move(lab, 1, 2)
+    lab.server(1, "start")
+    assert [ahead(f"group {verb} {lab.folder} 2 --patience 5s", status=None).status for verb in ("drain", "remove")] == [1, 1]
