@@ -149,6 +149,21 @@ def first_key_of(path):
     return chr(key[0]), int.from_bytes(key[1:])
 
 
+def is_finished(path):
+    """RocksDB ends each .sst file with this number."""
+    with open(path, "rb") as file:
+        file.seek(max(path.stat().st_size - 8, 0))
+        return int.from_bytes(file.read(8), "little") == 0x88e241b785f4cff7
+
+
+def files_of_rows(lab):
+    """Of server 1, oldest first. None while a compaction is writing or removing files."""
+    with contextlib.suppress(FileNotFoundError):
+        tables = sorted(data(lab, 1).glob("store/*.sst"))
+        if all(map(is_finished, tables)):
+            return [path for path in tables if first_key_of(path)[0] not in "cd"]
+
+
 def fill(client, each):
     """Makes 256 folders of that many empty files, and returns their paths."""
     client.run(f"mkdir -p many/0; cd many/0; seq {each} | xargs touch")
@@ -166,7 +181,7 @@ def second_file_of_rows(lab, client):
         client.plain(f"mkdir flush-{number}")
         restart(lab, 1)
         time.sleep(3)
-        rows = sorted(path for path in data(lab, 1).glob("store/*.sst") if first_key_of(path)[0] not in "cd")
+        rows = eventually(lambda: files_of_rows(lab))
         # A start flushes a small third one.
         if len(rows) in (2, 3) and rows[0].stat().st_size > 64 << 20 and all(path.stat().st_size < 1 << 20 for path in rows[2:]):
             lab.server(1, "stop")
