@@ -69,6 +69,11 @@ def data(lab, server):
     return lab.folder / f"server-{server}/data"
 
 
+def in_every_volume(lab, server, pattern):
+    """The paths that match in the folder of any of its volumes. A glob with ** fails if the server removes a folder meanwhile."""
+    return sorted([*data(lab, server).glob(pattern), *data(lab, server).glob(f"volumes/*/{pattern}")])
+
+
 def vouch(lab, *servers):
     """The operator's word that these servers, which wait for a dead one, have their latest disks."""
     for server in servers:

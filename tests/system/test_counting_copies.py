@@ -6,7 +6,7 @@ import socket
 import ssl
 
 import pytest
-from cluster_rig import await_spare, data, fresh_client, roles, server, state
+from cluster_rig import await_spare, data, fresh_client, in_every_volume, roles, server, state
 from harness import BIN, Job, ahead, eventually
 from harness.faulty_disks import FaultyDisks
 from replica_rig import HASTY, SAVE, address_of, is_running, within
@@ -67,7 +67,7 @@ def test_a_server_with_an_empty_disk_does_not_vote_before_it_has_every_volume(la
     lending = [data(lab, number) / "cluster/passing" for number in (1, 2)]
     lending_volume = [data(lab, number) / "volumes/volume-1-0/cluster/passing" for number in (1, 2)]
     # Once the logs have been trimmed, an empty disk can only be filled by copying the stores.
-    eventually(lambda: not any(list(data(lab, number).glob("**/parcels/*")) for number in (1, 2)))
+    eventually(lambda: not any(in_every_volume(lab, number, "cluster/parcels/*") for number in (1, 2)))
     # Nobody can lend a store while a file is in the place where it would freeze one. That stands for a copy that takes long.
     for folder in lending_volume:
         folder.rmdir()

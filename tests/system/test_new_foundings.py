@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from cluster_rig import admit_users, await_spare, data, fresh_client, log, make_leader, server, state
+from cluster_rig import admit_users, await_spare, data, fresh_client, in_every_volume, log, make_leader, server, state
 from harness import BIN, PYTHON, ahead, eventually, local
 from harness.faulty_disks import FaultyDisks
 from harness.job import Job
@@ -271,7 +271,7 @@ def test_stores_from_before_a_new_founding_are_set_aside(lab, part):
     if "vouched" in part:
         (data(lab, 1) / "vouch").touch()
     lab.server(1, "start")
-    eventually(lambda: len(list(data(lab, 1).glob("**/store.set-aside-*"))) == 2)
+    eventually(lambda: len(in_every_volume(lab, 1, "store.set-aside-*")) == 2)
     await_spare(lab.folder, 1)
     for number in 2, 3:  # so that all that is left has come through server 1, or been there
         lab.server(number, "wipe"), lab.server(number, "start")
@@ -367,7 +367,7 @@ def test_a_longer_store_from_an_earlier_founding_does_not_replace_what_was_saved
     old.rename(data(lab, 1))
     found_again(lab)
     assert fresh_client(lab).plain("cat f chip/f").output == "saved\n" * 2
-    eventually(lambda: len(list(data(lab, 1).glob("**/store.set-aside-*"))) == 2)
+    eventually(lambda: len(in_every_volume(lab, 1, "store.set-aside-*")) == 2)
 
 
 @pytest.mark.lab(servers=2, groups=2)

@@ -8,7 +8,7 @@ import signal
 import time
 
 import pytest
-from cluster_rig import await_spare, data, fresh_client, log
+from cluster_rig import await_spare, data, fresh_client, in_every_volume, log
 from harness import ahead
 from harness.writer import Writer
 from replica_rig import is_running
@@ -65,7 +65,7 @@ def test_nothing_is_lost_and_no_writer_sees_an_error(lab, part, seed):
         if part == "etcd":
             flip_bits(dice, list(data(lab, VICTIM).glob("cluster/etcd/member/snap/db")), 20)
         elif dice.random() < 0.5:
-            flip_bits(dice, sorted(data(lab, VICTIM).glob("**/store/*." + dice.choice(["sst", "blob", "pack"]))), 2)
+            flip_bits(dice, in_every_volume(lab, VICTIM, "store/*." + dice.choice(["sst", "blob", "pack"])), 2)
         else:
             fault.write_text(f"read /store/ {dice.randrange(60)} {dice.randrange(1, 4)} {errno.EIO}")
         if is_restarted:
