@@ -31,6 +31,7 @@ lengthens the file by a write, and stores to a mapping of the new part. The `sta
 
 The daemon now notes when it gives a smaller size than it has given before. If the file is open for reading and writing, the next write beyond that size [waits for the lookers](../src/client/fuse/lookers.h), even while they sleep on a page. So does `fallocate`, with which we saw no loss.
 The new test must aim at the window by the clock. It failed 3 times of 4 without the fix, and passes when it misses.
+Our first version waited for a sleeper on any page. A second reading showed a write that was held up for 11 s by another, hung mount. It now gives up after about 0.2 s in which no page of this file is being read or written.
 
 Neither `ftruncate` nor a write through the page cache, as before Linux 6.6, can wait so: the kernel holds pages up meanwhile. An `ftruncate` lost nothing in four tries, as it seems to sleep on that same page. A colleague who had lengthened the file cost nothing either.
 

@@ -1,5 +1,7 @@
 """Reads on the mount while a colleague writes, or the cache is damaged."""
 import os
+import re
+import select
 import subprocess
 import textwrap
 import time
@@ -7,6 +9,7 @@ import time
 import pytest
 from harness import PYTHON, eventually
 from harness.lab import KERNEL
+from harness.stale import proc_file
 
 pytestmark = pytest.mark.lab(leases=True)  # as by default
 
@@ -209,6 +212,22 @@ def test_a_stat_that_waits_for_the_last_page_of_a_shortened_file_cuts_off_no_sto
         looker.join(), os.fsync(file)"""), stdin=subprocess.PIPE)
     program.read_line(), far.link("--rtt", "600ms"), program.tell(), program.finish()
     assert near.plain("tail -c 4096 file | tr -d '\\0'").output == "x"
+
+
+def test_such_a_write_does_not_wait_for_a_looker_that_has_gone_on_to_a_mount_that_hangs(lab):
+    near, far = lab.client("near"), lab.client("far")
+    near.plain("truncate -s 1M file other")
+    writer = far.start_plain(python(lab, f"""
+        file, pages = os.open("file", os.O_RDWR), mmap.mmap(os.open("{near.mount}/other", 0), 0, prot=mmap.PROT_READ)
+        os.truncate("{near.mount}/file", 77), print(), input()
+        print(os.fork() or (os.stat("file"), pages[-1], os._exit(0))), input()
+        print(os.pwrite(file, b"x", 5000))"""), stdin=subprocess.PIPE)
+    writer.read_line(), near.daemon("pause"), writer.tell()
+    looker = int(writer.read_line())
+    eventually(lambda: re.search("folio|_page", proc_file(looker, "wchan"))), writer.tell()
+    has_returned = select.select([writer.process.stdout], [], [], 30)[0]
+    near.daemon("resume")
+    assert has_returned and writer.finish().output == "1\n"
 
 
 @pytest.mark.lab(leases=False)  # as for any file that colleagues keep changing

@@ -208,6 +208,7 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
                   fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  const auto busy = (*handle)->inode->lookers.note_busy_page();
   const Node node = node_at(number);
   UserPages& pages = (*handle)->inode->pages;
   // A read that passes by the page cache names its caller's locks.
@@ -411,6 +412,7 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   AHEAD_TRY(handle);
   MountState& mount = request.mount;
   OpenInode& inode = *(*handle)->inode;
+  const auto busy = file->writepage ? inode.lookers.note_busy_page() : nullptr;
   if (file->writepage) mount.page_keeper.note_page_write(inode.ino(), offset, size);
   std::optional<StalePages::Guard> guard;
   if (!file->writepage && node_at(node) == own_node(mount, inode.ino()))

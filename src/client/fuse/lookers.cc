@@ -19,9 +19,10 @@ bool is_running(pid_t thread) {
   return status && status->find("\nState:\tR") != std::string::npos;
 }
 
-// Returns false at once if the thread has ended, or is asleep for anything but a page.
-bool await_its_page(pid_t thread, fuse_session* session) {
-  constexpr int kMostBlindLooks = 1000;
+// Returns false at once if the thread has ended, or is asleep for anything but a page. While none
+// of this file's is busy, it soon gives up: the page may be another file system's, which hangs.
+bool await_its_page(pid_t thread, const std::atomic<int>& busy_pages, fuse_session* session) {
+  constexpr int kMostBlindLooks = 200;
   std::optional<std::string> first_count;
   for (int blind_looks = 0; blind_looks < kMostBlindLooks && !fuse_session_exited(session);
        std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
@@ -33,11 +34,9 @@ bool await_its_page(pid_t thread, fuse_session* session) {
     if (count == std::string::npos || !has(*status, "\nState:\tD")) return false;
     if (!first_count) first_count = status->substr(count);
     if (status->substr(count) != *first_count) return true;
-    if (*place == "0") {  // until the scheduler has taken a sleeper off its queue
-      blind_looks++;
-    } else if (!has(*place, "folio") && !has(*place, "_page")) {
-      return false;
-    }
+    // The place is "0" until the scheduler has taken a sleeper off its queue.
+    if (*place != "0" && !has(*place, "folio") && !has(*place, "_page")) return false;
+    if (*place == "0" || busy_pages == 0) blind_looks++;
   }
   return false;
 }
@@ -72,6 +71,11 @@ bool Lookers::note_growth(uint64_t end) {
   return true;
 }
 
+std::shared_ptr<void> Lookers::note_busy_page() {
+  busy_pages_++;
+  return {this, [](Lookers* self) { self->busy_pages_--; }};
+}
+
 void Lookers::await_even_asleep(fuse_session* session) {
   // One that has gone on to read a long file waits for page after page.
   constexpr int kMostSleeps = 8;
@@ -79,7 +83,8 @@ void Lookers::await_even_asleep(fuse_session* session) {
   threads_.forget_if([&](pid_t thread) {
     bool is_back = false;
     for (int sleeps = 0; sleeps < kMostSleeps; sleeps++) {
-      if (!await_turn_of(thread, gives_up, &is_back) || is_back || !await_its_page(thread, session))
+      if (!await_turn_of(thread, gives_up, &is_back) || is_back ||
+          !await_its_page(thread, busy_pages_, session))
         break;
     }
     return true;

@@ -7,6 +7,9 @@
 // the new last page has been read. So the next write beyond that end waits too, even for a sleeper.
 #pragma once
 
+#include <atomic>
+#include <memory>
+
 #include "client/fuse/noted_threads.h"
 
 struct fuse_session;
@@ -29,9 +32,12 @@ class Lookers {
   bool note_growth(uint64_t end);
   // Only if the kernel keeps no page from being read or written meanwhile.
   void await_even_asleep(fuse_session* session);
+  // Lasts until a READ, or the WRITE of a page, has been answered.
+  std::shared_ptr<void> note_busy_page();
 
  private:
   NotedThreads threads_;
+  std::atomic<int> busy_pages_ = 0;
   std::mutex mutex_;
   uint64_t largest_ = 0;          // size that the kernel may have
   uint64_t cut_to_ = UINT64_MAX;  // the least that it has been given below that
