@@ -26,8 +26,9 @@ def test_a_job_that_waits_to_enter_the_share_holds_up_no_other_command(lab):
         thread.start()
     time.sleep(2)
     done.set()
+    deadline = time.monotonic() + 60  # One that is stuck stays so until the servers resume.
     for thread in others:
-        thread.join(2)
+        thread.join(deadline - time.monotonic())
     stuck = sum(thread.is_alive() for thread in others)
     lab.server("all", "resume")
     for thread in others + starters:
