@@ -1,6 +1,8 @@
 """Shows that the audit can fail: plants each bug in a scratch copy of the source, builds that, and audits it.
 
     PYTHONPATH=tests python3 -m audit.plant [BUG...]
+
+The bug of the migration needs AHEAD_EARLIER_BIN, a folder with the programs of a release from before packs.
 """
 import os
 import shutil
@@ -56,8 +58,9 @@ BUGS = {
         ("server/sequencer/transaction.cc", "if (found != Ino{guess.value})", "if (guess.value != 0 && found != Ino{guess.value})")],
         ("order",)),
     "acknowledged-before-fsync": Bug([
-        ("server/log/local_log.cc", "  if (::fdatasync(tail_.get()) != 0)",  # its mark too, or the server notices by itself
-         "  if (last_ % 64 != 0) return {};\n  if (::fdatasync(tail_.get()) != 0)")],
+        ("server/log/local_log.cc", "const Position synced = last_;", "const Position synced = saved_.position();"),
+        ("server/log/local_log.cc", "  AHEAD_TRY(tail_->sync(tail_->size()));",  # its mark too, or the server notices by itself
+         "  if (last_ % 64 != 0) return stretches;\n  AHEAD_TRY(tail_->sync(tail_->size()));")],
         ("lost", "order"), "--servers 1 --only lose_power"),
     "retry-applied-twice": Bug([
         ("server/sequencer/sequencer.cc", "if (batch.id <= applied)", "if (batch.id < applied)")],
@@ -136,7 +139,35 @@ BUGS = {
     "removed-server-joins-again": Bug([
         ("server/cluster/reconfiguration.cc", "AHEAD_TRY(change_membership(context, std::bind_front(unseat, self->id)));", "")],
         ("p255",), "history --trials quota --faults removal_broken_off"),
+    "packs-not-synced": Bug([
+        ("server/store/packs.cc", "    AHEAD_TRY(open.pack->sync(open.needed));\n", "")],
+        ("p207", "p36", "p68"), "history --trials bulk --faults lose_power"),
+    "migration-skips-chunks": Bug([
+        ("server/store/collection.cc", "has_all &= copier.copy(hash);",
+         "has_all &= hash.bytes[0] < 8 ? bool(store.repack(std::vector{std::pair(hash, std::string(256, 0))})) : copier.copy(hash);")],
+        ("p207", "p36", "p68"), "history --trials bulk --faults pause_one --upgrade-from $AHEAD_EARLIER_BIN"),
+    "exit-not-held": Bug([
+        ("run/runtime/kernel/exit_hold.cc", "  hold_by(kExitHoldFd, ticket, me.pid);\n", "")],
+        ("p245",), "history --trials outlived --faults"),
+    "volume-keeps-its-old-name": Bug([
+        ("fs/plan.cc", "    set_name(Ino::none);\n    if (mutation_.verb == Verb::remove) return 0;",
+         "    if (mutation_.verb == Verb::remove) return set_name(Ino::none), 0;")],
+        ("p232",), "history --trials renamed --faults"),
+    "watchers-miss-an-outage": Bug([
+        ("client/fuse/watchers.cc", "    catch_up();\n", "")],
+        ("p195",), "history --trials watched --faults kill_all"),
+    "gateway-keeps-old-pages": Bug([
+        ("client/fuse/gateway/operations.cc", "file->direct_io = (file->flags & O_ACCMODE) != O_WRONLY;", "file->keep_cache = true;"),
+        ("client/fuse/gateway/exported_nodes.cc", "  Inode shown = inode;\n", "  Inode shown = inode;\n  shown.mtime = 0;\n"),
+        ("client/fuse/gateway/exported_nodes.cc", "entry_for(const Inode& inode) {", "entry_for(const Inode& given) {\n  Inode inode = given;\n  inode.mtime = 0;"),
+        ("client/fuse/gateway/exported_nodes.cc", "  drop();\n", "  std::ignore = drop;\n")],
+        ("p223",), "history --trials gateway --faults"),
+    "input-not-given-again": Bug([
+        ("run/supervisor/record_rules.cc", "if (!as_local_change(output)) job().sinks.take_back(output);",
+         "if (!as_local_change(output) && output.action != Output::Action::take_input) job().sinks.take_back(output);")],
+        ("p153",), "history --trials copied --faults"),
 }
+BUGS["copied-output-released-early"] = Bug(BUGS["output-released-early"].edits, ("p150",), "history --trials copied --faults")
 
 
 def build(name, bug):
@@ -153,7 +184,7 @@ def build(name, bug):
 
 
 def is_caught(name, bug, programs):
-    record, words = ["--record", COPY / name / "record"], bug.options.split()
+    record, words = ["--record", COPY / name / "record"], os.path.expandvars(bug.options).split()
     if words[0] == "history":
         command = [*words, "--minutes", "2", *record]
     else:
@@ -167,6 +198,7 @@ def is_caught(name, bug, programs):
 
 
 if __name__ == "__main__":
+    names = sys.argv[1:] or [name for name, bug in BUGS.items() if "$" not in os.path.expandvars(bug.options)]
     with ThreadPoolExecutor(3) as pool:
-        audits = [pool.submit(is_caught, name, BUGS[name], build(name, BUGS[name])) for name in sys.argv[1:] or BUGS]
+        audits = [pool.submit(is_caught, name, BUGS[name], build(name, BUGS[name])) for name in names]
     sys.exit(not all(audit.result() for audit in audits))

@@ -12,7 +12,8 @@ COPIES = {"snapshot": "P78", "clone": "P81", "live clone": "P81", "backup": "P83
 AIMS = {"killed": "P100", "synchronous": "P99", "mapped": "P28", "wal": "P44", "leased": "P39", "temporary": "P124 P125",
         "copied": "P150 P152 P153",
         "overtaken": "P124 P125", "spool": "P127", "handover": "P129", "ended": "P130",
-        "restarted": "P186", "kept": "P197"}  # of the trials that have one
+        "restarted": "P186", "kept": "P197", "outlived": "P245", "renamed": "P232", "watched": "P195 P196",
+        "gateway": "P223", "bulk": "P207"}  # of the trials that have one
 SILENCES = ("cut", "cut_up", "cut_down", "pause_daemon", "long_cut", "long_pause", "stopped_clock")
 
 

@@ -69,7 +69,22 @@ class ServerFaults(Schedule):
                     self.rig.act("stop", slot)
                     self.rig.outdated.remove(slot)
                     self.rig.start(slot)
+                    if self.rig.harsh and outdated == [slot]:
+                        self.break_off_migration(slots)
                     self.rig.await_health()
+
+    def break_off_migration(self, slots):
+        """A group moves its content into packs once its version has risen. It loses power twice meanwhile."""
+        def times_logged(text):
+            return sum((self.rig.folder(slot) / "log").read_text(errors="replace").count(text) for slot in slots)
+
+        for sign in "so the cluster moves to it", "of content into packs":
+            before, deadline = times_logged(sign), now() + 30
+            while times_logged(sign) == before and now() < deadline:
+                time.sleep(0.1)
+            self.nap(0, 2)
+            with self.noted("lose_power_in_migration", "servers", rounds=times_logged("of content into packs")) as self.details:
+                self.cut_power(slots)
 
     def victim(self):
         """More often a sequencer than not."""
@@ -182,8 +197,10 @@ class ServerFaults(Schedule):
         self.fail_disk(slot, "full")
 
     def lose_power(self, slot):
+        self.cut_power(self.dice.choice([[slot], GROUPS[group_of(slot)], list(self.rig.ids)]))
+
+    def cut_power(self, slots):
         """The disks stall first, or there would seldom be anything unsynced."""
-        slots = self.dice.choice([[slot], GROUPS[group_of(slot)], list(self.rig.ids)])
         for each in slots:
             self.rig.slow_file(each).write_text("10000")
         self.nap(0, 1)

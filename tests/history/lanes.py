@@ -6,14 +6,17 @@ import shutil
 from .bulk import Bulk
 from .foretold import Foretold
 from .gateway import Gateway
-from .outages import Ended, Overtaken, Restarted, Spool
+from .outages import Ended, Outlived, Overtaken, Restarted, Spool
+from .renamed import Renamed
 from .rig import Failed
 from .trials import (Archive, Bystander, Copied, Crowd, Handover, Kept, Killed, Leased, Lists, Litmus, Mapped, Order, Quota,
                      Revoke, Sigkill, Sqlite, Synchronous, Temporary, Wal, Walls)
+from .watched import Watched
 
 TRIALS = {kind.__name__.lower(): kind for kind in (Order, Crowd, Litmus, Sqlite, Bystander, Sigkill, Walls, Lists, Revoke, Quota,
                                                    Archive, Temporary, Killed, Handover, Synchronous, Mapped, Wal, Leased, Kept,
-                                                   Foretold, Overtaken, Ended, Spool, Copied, Restarted, Gateway, Bulk)}
+                                                   Foretold, Overtaken, Ended, Spool, Copied, Restarted, Gateway, Bulk,
+                                                   Outlived, Renamed, Watched)}
 PROMISE_OF = {"archive": "P83", "quota": "P82", "revoke": "P92", "spool": "P127"}
 
 

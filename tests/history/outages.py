@@ -3,7 +3,7 @@ import shutil
 import signal
 import time
 
-from .rig import CRASHING, CUT_OFF, NEAR, Failed, now
+from .rig import CRASHING, CUT_OFF, NEAR, Failed, now, proc_fields
 from .runs import HANG, Run, start_together
 from .trials import JOBS, SHARE, Temporary, Trial
 from .worker import WIDTH, short
@@ -70,11 +70,11 @@ class Overtaken(Outage, Temporary):
 
 class Ended(Outage):
     """A job that keeps changing a file is cut off and killed. A colleague then saves that file, and the link comes back."""
-    CUTS = "--cut", "--cut-up"
+    CUTS, HABITS = ("--cut", "--cut-up"), ()
 
     def plan(self):
         cell = self.thing(self.dice.choice(["overwrite", "replace"]), self.dice.choice(SHARE))
-        self.add(self.SEAT, self.dice.choice(JOBS), self.actor([("smudge", cell)] * 200, pace=0.02))
+        self.add(self.SEAT, self.dice.choice(JOBS), self.actor([("smudge", cell)] * 200, pace=0.02, habits=self.HABITS))
         self.last_steps = [("put", cell)]
 
     def harm(self, victim):
@@ -86,6 +86,25 @@ class Ended(Outage):
         colleague.finish()
         self.heal()
         time.sleep(0.5)  # for what lay on the link to arrive
+
+
+class Outlived(Ended):
+    """As `ended`, but the writer has outlived its `ahead run`, and is killed alone."""
+    HABITS = ("outlive",)
+
+    def meanwhile(self, runs):
+        runs[0].process.wait()
+        super().meanwhile(runs)
+
+    def harm(self, victim):
+        writer = victim.entry["actors"][0]
+        victim.entry["killed"] = now()
+        victim.kill_actor(writer)
+        while (fields := proc_fields(writer.get("pid")))[3:4] == [str(victim.process.pid)] and fields[0] != "Z":
+            if now() > victim.entry["killed"] + HANG:
+                raise Failed("a killed process has not gone")
+            time.sleep(0.01)
+        self.note("kill_cut_off_process")
 
 
 class Spool(Outage):

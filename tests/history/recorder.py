@@ -16,8 +16,8 @@ from .worker import is_sound
 LANES = (["order"], ["order", "copied"], ["crowd"], ["crowd"],
          ["sigkill", "order"], ["litmus"], ["litmus", "gateway"], ["litmus", "sqlite"], ["sqlite"], ["sqlite"],
          ["bystander"], ["bystander"], ["bystander"], ["walls", "lists"], ["archive"], ["handover"], ["quota", "order", "revoke", "order"],
-         ["temporary"], ["foretold"], ["overtaken", "ended"], ["spool", "restarted"])
-HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased", "kept"], ["bulk"], ["bulk"])
+         ["temporary"], ["foretold"], ["overtaken", "ended", "outlived"], ["spool", "restarted"])
+HARSH_LANES = (["killed"], ["synchronous"], ["mapped"], ["wal", "killed"], ["leased", "kept"], ["bulk"], ["bulk"], ["renamed"], ["watched"])
 
 
 def lanes_for(trials, harsh):
@@ -28,7 +28,8 @@ def lanes_for(trials, harsh):
     if trials is None:
         return lanes
     spare = [kind for kind in trials
-             if kind not in ("bulk", "walls", "lists", "archive", "quota", "revoke", "overtaken", "ended", "spool", "restarted", "kept")]
+             if kind not in ("bulk", "walls", "lists", "archive", "quota", "revoke", "overtaken", "ended", "spool", "restarted", "kept",
+                             "outlived", "renamed", "watched")]
     return [kinds for lane in lanes if (kinds := [kind for kind in lane if kind in trials] or spare)]
 
 
@@ -121,8 +122,8 @@ def guarded(rig, promise, work, *arguments):
 
 def record(folder, minutes, seed, trials=None, faults=None, harsh=False, earlier=None):
     """`trials` and `faults` name the only kinds to use."""
-    if earlier:  # A gateway needs every server upgraded.
-        trials = [kind for kind in trials or TRIALS if kind != "gateway"]
+    if earlier:  # These need every server upgraded.
+        trials = [kind for kind in trials or TRIALS if kind not in ("gateway", "renamed")]
     dice, rig, finished, on_disks = random.Random(seed), Rig(Record(folder), harsh, earlier), [], set()
     try:
         rig.up(crowded=seed % 2 == 0)

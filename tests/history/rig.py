@@ -21,6 +21,7 @@ CLIENT_PORT, EVERYBODY = 17440, 4300
 DIRECTORY_REFRESH, LOCK_LEASE = 1, 10  # seconds
 GROUPS = {1: (1, 2, 3), 2: (4, 5, 6)}
 VOLUMES = {"one": 1, "two": 2, "three": 1, "four": 2, "vault": 2, "quota": 1, "wall/inner": 2}
+SHELF = "shelf"  # a folder with one more volume, whose name keeps changing
 QUOTA = 128 * 1024
 DEFECT = re.compile(r".*(internal error at|terminate called|Sanitizer|[Aa]ssertion).*")
 
@@ -48,7 +49,7 @@ VIRTUAL = "u4204"
 # In a rolling upgrade these keep the earlier release: one with leases, and one without.
 NOT_UPGRADED = "u4203", "u4204"
 # Each of these belongs to one lane of trials, which alone harm it.
-CRASHING, CUT_OFF = Seat("crashing", 4206), Seat("cutoff", 4207)
+CRASHING, CUT_OFF, WATCHING = Seat("crashing", 4206), Seat("cutoff", 4207), Seat("watching", 4208)
 
 
 class Failed(Exception):
@@ -138,8 +139,8 @@ class Rig:
         self.network = tomllib.loads((self.lab / "lab.toml").read_text())["network"]
         self._link_the_groups()
         self.add_client("near", "0ms", "off", "--user=0:0")
-        run("mkdir", "-m777", self.mount("near") / "root", self.mount("near") / "wall")
-        for path, group in VOLUMES.items():
+        run("mkdir", "-m777", self.mount("near") / "root", self.mount("near") / "wall", self.mount("near") / SHELF)
+        for path, group in (VOLUMES | {f"{SHELF}/none": 2}).items():
             self.ahead("volume", "create", self.lab, path, "--group", group)
         self.ahead("quota", "set", self.lab, "quota", QUOTA, "--each-user")
         office = self._start_office_cache()
@@ -150,7 +151,7 @@ class Rig:
         self.add_client("farm", ROUND_TRIPS["farm"], "on", "--shared", "--user=host;users=4200-4299")
         if not self.earlier:
             self.add_client("gateway", "2ms", "on", "--shared", "--user=host;users=4200-4299;gateway")
-        for seat in CRASHING, CUT_OFF:
+        for seat in [CRASHING, CUT_OFF] + [WATCHING] * self.harsh:
             self.add_client(seat.client, "60ms", "on", f"--user={seat.uid}:{EVERYBODY}")
         for client in ROUND_TRIPS if self.harsh else ():
             with open(self.lab / client / "environment", "a") as file:
