@@ -60,6 +60,11 @@ found 215 bugs, some of which lose saved writes or give stale data. So a run bel
 | That with seed 405, and `removed-server-joins-again` planted | The same | 0.5 | 781 | 1 | 491 | 1 |
 | `--harsh --seed 403` | `9c4f50e6` | 6 | 129,202 | 470 | 16,037 | 0 |
 | `--seed 406 --trials copied --upgrade-from`, which ended with four servers upgraded | `9c4f50e6` | 0.5 | 9,393 | 41 | 1,573 | 0 |
+| `--harsh --seed 431`: see [below](#the-last-checks-of-030) | `ec149592` | 4 | 83,152 | 320 | 9,730 | 1 |
+| `--harsh --seed 440` | `f02b19db` | 4 | 56,206 | 277 | 7,727 | 0 |
+| `--seed 441 --trials outlived renamed watched --faults`, their first form | `f02b19db` | 1 | 5,109 | 12 | 702 | 4 |
+| `--seed 442 --trials bystander --faults wrong_clock`, with restamps logged | `f02b19db` | 3 | 35,653 | 17 | 2,352 | 0 |
+| `--harsh --seed 448 --upgrade-from`, the programs of `ca719e0c` | `f02b19db` | 3 | 21,307 | 143 | 2,861 | 0 |
 
 All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
 A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
@@ -267,6 +272,63 @@ By hand, a client was started 29 times while its volume moved back and forth. Ea
 The storm counts as late whatever the machine has not run in time. The newer programs had more late in both pairs, which at such loads neither shows nor rules out that they are slower.
 
 **No trial covers** mirrors, read-only mounts, the renaming or deleting of volumes, a real NFS client, a crowd, a lost handshake, or a process that outlives its `ahead run`.
+
+## The last checks of 0.3.0
+
+Somebody who wrote none of the code compared the list of promises with those of `a00d642e`, `ca719e0c` and `b1702f67`. None was reworded or dropped. P291 to P295 were added from the documents.
+
+### Seed 431's bystander
+
+It is the listed case of B13 in which [the clock is set back](bugs/a-delayed-edit-after-a-step-of-the-clock-was-rolled-back.md). That is inferred, since the record does not hold the times that the client gave.
+
+| Seconds | Trial 367 |
+|--:|---|
+| -5.1 | The root sequencer's clock jumps 2 s ahead |
+| -0.05 | The bystander appends to its log, which so gets a time of +1.95 |
+| 0 | The clock jumps back, as that server's log shows. The record ends the fault 1.5 s later, after a check of health, which first misled us |
+| 0.4, 0.9 | It appends twice more. The job prints after each step over 80 ms, and is by now 1.9 s ahead of its verdicts |
+| 1.1 | It calls `stat` on the log |
+| 2.3, 2.8 | The two appends are judged. The file's time no longer lies in the future, so the sequencer does not let it go back, as the client expects after its next ping |
+| 3.0 | That `stat` fails |
+
+The cuts of the link came 19 s later, and the volume neither moved nor changed its sequencer. The known issue said that the delay had to exceed the step. It is the delay and the gap between the two edits together, and it now says so.
+In seed 442 a sequencer that logged its reasons took that branch at delays of 1.4 to 1.9 s too, though for no bystander's file that was then looked at.
+
+### Rehearsals, at `f02b19db`
+
+The machine's load was 40 to 280, and these runs shared twelve of its cores with the test suite.
+
+| Run | Size | Result |
+|---|---|---|
+| `./dev history --harsh`, seed 440 | 4 minutes | Held |
+| `./dev audit --groups 2`, seed 440 | 4 minutes, 3,743 operations | **One bystander was rolled back:** rejoin1, below |
+| Differential tests with leases, seed 440; without, seed 441 | 22 and 20 comparisons, 95 and 104 faults | Agreed |
+| Seeds from 440,000,000 | 4,000 of `job`, 800 of `servers` with leases and without, 120 of `packs`, 600 of each other | Passed |
+| The seven black-box checks, without leases | | Held |
+| Every flow at `--chaos 10` | 29 | 28 were right. **`gradle` had not ended after 300 s.** Run again with 900 s, it took 172 s and was right; local disk took 43 s. `sqlite` took 258 s after its edit, and `ant` 220 s |
+
+**Two new bugs, both open.**
+
+- **rejoin1.** A job that outlasts its daemon takes a new stream, and the sequencer counts the old one's reads as a colleague's. So an edit that is sent again is late, and whoever saw its time is rolled back.
+  Its test fails 6 times of 6, and passes with the same daemon, or if the read is of something else. A fix needs the fence to name the successor, which is a new message. The recorder excuses every job whose daemon was killed, and so never saw it.
+  CI's short audit kills a daemon at about the time that a bystander starts there, and could have failed by chance. The audit now counts such a rollback.
+- **watch1.** An inotify watch in a job hears nothing once the daemon has been replaced. We found it by asking what the new trial `watched` would have to excuse.
+
+### New trials and planted bugs
+
+| Trial | Faults | Planted | Minutes | Findings |
+|---|---|---|--:|---|
+| `bulk`, in an upgrade | Each group loses power twice in its migration | `migration-skips-chunks` | 1 | 96, most of them servers that stopped |
+| `bulk` | Lost power | `packs-not-synced` | 1 | 17; its closing hung, and was stopped |
+| `outlived` | Its own | `exit-not-held` | 1 | 14 in 20 trials |
+| `renamed` | Its own | `volume-keeps-its-old-name` | 0.3 | 5 |
+| `watched` | All servers killed | `watchers-miss-an-outage` | 1.5 | 1, in its first trial |
+| `gateway` | None | `gateway-keeps-old-pages` | 0.3 | 20 |
+| `copied` | None | `input-not-given-again`; `copied-output-released-early` | 0.3; 0.2 | 4; 96 |
+
+`watched` first missed its bug in three runs, seeds 445, 449 and 453. News is lost only if the sequencer changes while that news lies on a cut link, so from the third run on the trial cuts a watcher off itself.
+Seed 441's four findings were the recorder's own: its closing read the volume's name for each trial, though later trials had changed it.
+`acknowledged-before-fsync` no longer fitted the source, and was planted anew.
 
 ## Results with volumes, leases and private objects
 
