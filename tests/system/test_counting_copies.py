@@ -62,7 +62,7 @@ def test_a_server_with_an_empty_disk_does_not_vote_before_it_has_every_volume(la
     lab.volume("create", "work")
     client = fresh_client(lab)
     lab.server(3, "kill")
-    client.plain("head -c 1M /dev/urandom | tee big >work/big")
+    client.plain("for f in big work/big; do dd if=/dev/urandom of=$f bs=1M count=1; done")  # small writes might make no blob
     lab.server(3, "start")
     lending = [data(lab, number) / "cluster/passing" for number in (1, 2)]
     lending_volume = [data(lab, number) / "volumes/volume-1-0/cluster/passing" for number in (1, 2)]
