@@ -263,7 +263,8 @@ def test_a_failed_fsync_never_yields_saved(lab, failing, monkeypatch):
     hasty = lab.client("hasty", settings=["patience = '3s'"])
     hasty.plain(": > f")
     trigger.touch()
-    hasty.plain("dd if=/dev/urandom of=f bs=1M count=1 conv=fsync,notrunc", status=1)
+    # A flush of the store may end the server even before a program could enter the mount.
+    local(f"dd if=/dev/urandom of={hasty.mount}/f bs=1M count=1 conv=fsync,notrunc", status=1)
     assert "Input/output error" in log(lab, 1)
     lab.server(failing, "kill")
     lab.server(failing, "start")

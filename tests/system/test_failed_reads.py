@@ -67,7 +67,7 @@ def test_one_failed_read_of_the_disk_destroys_no_content(lab, files):
     for number in range(len(contents)):
         if number > 0:
             fault.write_text(f"read {files} {number - 1} 1 {errno.EIO}")
-        write = ann.start_plain(f"printf BBBB | dd of=f{number} conv=notrunc,fsync status=none")
+        write = lab.adopt(Job(f"printf BBBB | dd of={ann.mount}/f{number} conv=notrunc,fsync status=none", "/"))
         eventually(lambda: write.process.poll() is not None or not is_running(lab, 1))
         fault.unlink(missing_ok=True)
         restart(lab, 1)
