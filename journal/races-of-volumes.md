@@ -37,9 +37,9 @@ A third paused a volume's server to hold a move at its freeze, but the new group
 
 To find more of the kind we ran 103 tests of volumes with the table asked for every 600 ms, and again every 3 ms. All passed both times.
 
-**Still open (drain1).** A single server of group 1 that starts on an old disk holds its volumes back until every group has answered, but `group drain` and `group remove` go by its table meanwhile.
-So a group that is down can be retired with the only new copy of a volume. The server cannot tell that write from the one of `--lost`, which must pass, without a new field.
-The command could insist on an answer from the group, but then an empty group that is dead could no longer be removed as it is today.
+**A group could be retired with the only new copy of a volume (drain1).** A single server of group 1 that starts on an old disk holds its volumes back until every group has answered, but `group drain` and `group remove` went by its table meanwhile,
+in 12 tries of 12. The server cannot tell that write from the one of `--lost`, which must pass, without a new field. So the commands offer the table to the group, and go on only if most of its servers have nothing to add.
+The price is that a dead group needs `--lost` even if it is empty. A cluster needs no such check, since after a new founding it answers no command before it has heard the other groups.
 
 ## A second reading of four fixes
 

@@ -35,7 +35,7 @@ def test_an_older_copy_of_the_clusters_folder_gives_no_two_servers_one_number(la
         lab.volume("create", "chip", group=2)
         if ahead(f"group add {offline} {spare_host(lab, 3)}", status=None).status:
             return
-        ahead(f"group remove {offline} 3")
+        ahead(f"group remove {offline} 3 --lost")
         move = lab.adopt(Job(f"{BIN}/ahead volume move {lab.folder} chip --group 1", lab.folder))
         assert ends_within(move, 20) and move.finish(None).status == 0, move.errors
 
@@ -55,11 +55,11 @@ def test_a_group_that_is_removed_with_an_older_copy_of_the_folder_is_revoked(lab
         return "it is the sequencer" in ahead(f"doctor --config {thief}/client.toml", status=None).output
 
     assert is_admitted()
-    removal = ahead(f"group remove {offline} 2", status=None)
+    removal = ahead(f"group remove {offline} 2 --lost", status=None)
     if removal.status == 0:
         time.sleep(2)
         assert not is_admitted(), removal.output
-    ahead(f"group remove {lab.folder} 2")
+    ahead(f"group remove {lab.folder} 2 --lost")
     assert not is_admitted()
 
 

@@ -97,7 +97,7 @@ def test_an_older_copy_of_the_folder_adds_and_retires_groups_like_the_current_on
     offline = copy_of_the_clusters_folder(lab)
     ahead(f"group add {lab.folder} {spare_host(lab, 2)}")
     assert "server-3" in ahead(f"group add {offline} {spare_host(lab, 3)}").output
-    ahead(f"group remove {lab.folder} 3")
+    ahead(f"group remove {lab.folder} 3 --lost")
     assert not admits(address_of(lab, 1), offline / "server-3/credentials")
     assert admits(address_of(lab, 1), lab.folder / "server-2/credentials")
     assert "server-4" in ahead(f"group add {lab.folder} {spare_host(lab, 4)}").output
@@ -114,7 +114,7 @@ def test_a_folder_that_cannot_know_a_groups_servers_says_so(lab):
 
 def test_a_restore_under_the_same_authority_keeps_a_removed_server_out(lab):
     ahead(f"group add {lab.folder} {spare_host(lab, 2)}")
-    ahead(f"group remove {lab.folder} 2")
+    ahead(f"group remove {lab.folder} 2 --lost")
     ahead(f"backup {lab.folder} file", lab.scratch)
     stolen = (lab.folder / "server-2").rename(lab.scratch / "stolen") / "credentials"
     lab.server(1, "stop")

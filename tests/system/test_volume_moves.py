@@ -191,9 +191,20 @@ def test_a_group_is_added_grown_drained_and_removed(lab):
     assert ann.plain("cat new/f").output == "kept\n"
 
 
-@pytest.mark.known_bug("drain1")
 @pytest.mark.lab(servers=2, groups=2)
 def test_a_group_that_is_down_is_not_retired_on_the_word_of_an_old_disk(lab):
     go_back_to_before_a_move(lab, 1, 2)
     lab.server(1, "start")
-    assert [ahead(f"group {verb} {lab.folder} 2 --patience 5s", status=None).status for verb in ("drain", "remove")] == [1, 1]
+    for verb in "drain", "remove":
+        assert "group 2 does not answer" in ahead(f"group {verb} {lab.folder} 2", status=1).errors
+    lab.server(2, "start")
+    ahead(f"group remove {lab.folder} 2", status=1)
+    assert lab.client("ann").plain("cat chip/f").output == "old\n"
+
+
+@pytest.mark.lab(servers=2, groups=2)
+def test_an_empty_group_that_is_dead_is_removed_as_lost(lab):
+    lab.server(2, "kill")
+    assert "--lost" in ahead(f"group remove {lab.folder} 2", status=1).errors
+    ahead(f"group remove {lab.folder} 2 --lost")
+    assert "on group 1" in lab.volume("create", "chip").output

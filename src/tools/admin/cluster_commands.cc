@@ -451,6 +451,7 @@ Status remove_group(const Arguments& arguments) {
   std::set<ServerId> ids = roster->numbers_of(*group);
   AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
     if (*group > table.last_group) return Error{ENOENT, concat("there is no group ", *group)};
+    const VolumeTable saved = table;
     AHEAD_TRY(note_named_volumes(**link, table));
     if (arguments.has("--lost")) AHEAD_TRY(write_off_volumes(arguments, table, *group));
     for (VolumeEntry& volume : table.volumes) {
@@ -460,6 +461,7 @@ Status remove_group(const Arguments& arguments) {
                      concat("it still has /", volume.path, ": run `ahead group drain` first")};
       }
     }
+    if (!arguments.has("--lost")) AHEAD_TRY(check_group_agrees(arguments, saved, *group));
     if (const GroupEntry* const entry = table.find_group(*group))
       ids.insert(entry->numbers.begin(), entry->numbers.end());
     // In the same change, so that a later try, with any copy of the folder, still finds them.

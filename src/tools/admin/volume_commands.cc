@@ -470,13 +470,14 @@ Status drain(const Arguments& arguments) {
     AHEAD_TRY(change_volume_table(arguments, **link, [&](VolumeTable& table) -> Status {
       const auto group = group_in(table, arguments, "GROUP");
       AHEAD_TRY(group);
+      const VolumeTable saved = table;
       AHEAD_TRY(note_named_volumes(**link, table));
       const auto volume = std::ranges::find_if(table.volumes, [&](const VolumeEntry& one) {
         return one.id != VolumeId::root && one.is_attached &&
                (one.group == *group || one.moving_to == *group);
       });
       leaving.reset();
-      if (volume == table.volumes.end()) return {};
+      if (volume == table.volumes.end()) return check_group_agrees(arguments, saved, *group);
       const GroupId target = volume->group != *group ? volume->group : volume->moving_to ?: emptiest_group(table, *group);
       if (target == 0) return Error{EINVAL, "there is no other group: see `ahead group add`"};
       if (target != volume->group) AHEAD_TRY(check_not_lost(arguments, *volume));

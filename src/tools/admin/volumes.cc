@@ -269,6 +269,29 @@ Status write_off_volumes(const Arguments& arguments, VolumeTable& table, GroupId
   return {};
 }
 
+Status check_group_agrees(const Arguments& arguments, const VolumeTable& table, GroupId group) {
+  const GroupEntry* const entry = table.find_group(group);
+  if (!entry || group == kFirstGroup || table.servers_of(VolumeId::root).size() > 1) return {};
+  const auto tls = strongest_tls(arguments.text("DIR"));
+  AHEAD_TRY(tls);
+  size_t agreeing = 0;
+  bool knows_more = false;
+  const auto is_decided = [&](const VolumeTable& copy) {
+    agreeing += copy.version == table.version;
+    knows_more = copy.version > table.version;
+    return knows_more || agreeing > entry->servers.size() / 2;
+  };
+  const server::cluster::ExchangeTables offer{table.version, table};
+  if (!Caller(*tls).ask_until(control_addresses(entry->servers), offer, 10s, is_decided)) {
+    return Error{EHOSTDOWN, concat("group ", group,
+                                   " does not answer, and may hold volumes that group 1 has "
+                                   "forgotten: start it, or if it is gone for good, run `ahead "
+                                   "group remove --lost`")};
+  }
+  if (knows_more) return Error{EAGAIN, concat("group ", group, " has a newer table: try again")};
+  return {};
+}
+
 Status check_descriptors(const Arguments& arguments, const GroupEntry& group) {
   const auto tls = administrator_tls(authority_of(arguments));
   AHEAD_TRY(tls);

@@ -57,6 +57,11 @@ Status deliver_table(const Arguments& arguments, client::DirectLink& root, Volum
 // be restored. Fails if any of its servers answers.
 Status write_off_volumes(const Arguments& arguments, VolumeTable& table, GroupId group);
 
+// A single server of group 1 may have started on an old disk, whose table lacks the volumes that
+// another group has got since. So with such a one this fails, unless most servers of that group
+// take the table as it is.
+Status check_group_agrees(const Arguments& arguments, const VolumeTable& table, GroupId group);
+
 // Fails if a server of the group says that it has too few descriptors for one more volume.
 Status check_descriptors(const Arguments& arguments, const GroupEntry& group);
 
