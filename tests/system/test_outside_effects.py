@@ -10,7 +10,7 @@ import termios
 from pathlib import Path
 
 import pytest
-from harness import BIN, PYTHON, Job, eventually, local
+from harness import BIN, PYTHON, Job, ahead, eventually, local
 from harness.stale import PAUSE, Stale, await_rest, proc_file, processes, run_ahead, supervisor_of
 
 MAKE = "mkdir dir; echo small >dir/small; for n in 1 2 3; do head -c 300000 /dev/urandom >dir/$n; done"
@@ -18,10 +18,11 @@ SUMS = "md5sum dir/*"
 OWN_MOUNTS = "unshare -m" if os.geteuid() == 0 else "unshare -rm"
 
 
-def run_ahead_of_cut_link(lab, script, redirection="", before=":", small_disk=None, flags=""):
+def run_ahead_of_cut_link(lab, script, redirection="", before=":", small_disk=None, flags="", pauses_daemon=False):
     """Everything is cached, and nothing can be confirmed before the job has gone as far as it can.
 
-    With `small_disk`, $SMALL is a file system of that size, which only the job sees. The script stops at an error."""
+    With `small_disk`, $SMALL is a file system of that size, which only the job sees. The script stops at an error.
+    A job that hears of the outage, after two seconds, sends nothing more. With `pauses_daemon` in place of the cut, it never does."""
     office = lab.client("office")
     office.run(MAKE)
     sums = office.run(f"ls -la . dir >/dev/null; {SUMS}").output
@@ -38,7 +39,8 @@ def run_ahead_of_cut_link(lab, script, redirection="", before=":", small_disk=No
                         {"SMALL": str(lab.scratch / "small"), "LOCAL": str(lab.scratch)}, subprocess.PIPE))
     assert job.read_line() == "ready\n", job.errors
     job.expects_outage = True
-    office.link("--cut"), job.tell(), await_rest(job)
+    office.daemon("pause") if pauses_daemon else office.link("--cut")
+    job.tell(), await_rest(job)
     return office, job, sums
 
 
@@ -71,6 +73,11 @@ def test_nothing_is_destroyed_if_the_local_disk_refuses_the_copy(lab, how):
 def fail_local_writes(job):
     """From now on the disk fails the supervisor's writes even where it has reserved room, as a dying disk would."""
     resource.prlimit(supervisor_of(job), resource.RLIMIT_FSIZE, (1000, 1000))
+
+
+def await_verdicts(client):
+    """A look that came before a batch would make it late, and a stopped supervisor cannot send that again."""
+    eventually(lambda: re.search(r"^open +0 batches", ahead(f"status {client.mount}", status=None).output, re.M))
 
 
 def widen_output(job):
@@ -313,12 +320,12 @@ def test_a_flag_on_the_share_is_not_saved_before_the_local_data_behind_it(lab):
                                     "flock 9; (echo 1 >$LOCAL/count; exec 9<&-; sleep 1) & sleep 0.2; exec 9<&-; wait"],
                          ids=["by the writer", "by another holder"])
 def test_a_lock_on_the_share_is_not_released_before_the_local_write_that_it_protects(lab, holder):
-    office, job, _ = run_ahead_of_cut_link(lab, f"exec 9<dir/1; {holder}; exec -a reached-the-end sleep 100")
+    office, job, _ = run_ahead_of_cut_link(lab, f"exec 9<dir/1; {holder}; exec -a reached-the-end sleep 100", pauses_daemon=True)
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
     await_rest(job)
     os.kill(supervisor_of(job), signal.SIGSTOP)
-    office.link("--heal")
-    office.plain(": >behind")  # whatever the job has sent is saved by now
+    office.daemon("resume")
+    await_verdicts(office)
     centre = lab.client("centre")
     eventually(lambda: centre.plain("flock -n dir/1 true", status=None).status == 1, seconds=20)
     waiter = centre.start_plain(f"flock dir/1 cat {lab.scratch}/count")
@@ -345,12 +352,12 @@ def test_a_file_of_the_share_is_read_under_the_local_lock_that_protects_it(lab, 
 def test_a_change_does_not_wait_for_effects_that_it_has_not_heard_of(lab):
     """The writer must not search the PATH. bash then asks for the times of its working folder, which puts the change after the effect."""
     office, job, _ = run_ahead_of_cut_link(lab, """(echo x >$LOCAL/data; /bin/sleep 100) &
-        sleep 0.1; : >independent; exec -a reached-the-end sleep 100""")
+        sleep 0.1; : >independent; exec -a reached-the-end sleep 100""", pauses_daemon=True)
     eventually(lambda: any("reached-the-end\0" in proc_file(pid, "cmdline") for pid in processes(job)))
     await_rest(job)
     os.kill(supervisor_of(job), signal.SIGSTOP)
-    office.link("--heal")
-    office.plain(": >behind")  # A look that came before the batch would make it late, and the supervisor cannot send it again.
+    office.daemon("resume")
+    await_verdicts(office)
     eventually((lab.client("centre").mount / "independent").exists)
 
 
