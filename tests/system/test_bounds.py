@@ -67,16 +67,18 @@ def test_the_smallest_cap_only_slows_a_job(lab):
 def test_the_jobs_of_a_client_share_its_cap(lab):
     client = lab.client("client", settings=[f'max_undo = "{CAP}MiB"'])
     client.run("ls")
-    jobs = [client.start(f"{PAUSE}; exec head -c 20M /dev/zero >big{n}", stdin=subprocess.PIPE) for n in range(4)]
+    # It counts for itself. /proc/PID/io would include the table of mounts, which a job reads whenever another test changes that.
+    writer = """perl -e '$0 = "wrote " . ($count += syswrite STDOUT, "\\0" x 8192) for 1 .. 2560'"""
+    jobs = [client.start(f"{PAUSE}; exec {writer} >big{n}", stdin=subprocess.PIPE) for n in range(4)]
     assert all(job.read_line() for job in jobs)
     client.link("--cut")
     for job in jobs:
         job.tell()
         await_rest(job)
-    taken = [int(io.split()[1]) for job in jobs for pid in processes(job) if (io := proc_file(pid, "io"))]  # bytes read
+    taken = [max(int(count) for pid in processes(job) for count in re.findall(r"^wrote (\d+)", proc_file(pid, "cmdline"))) for job in jobs]
     assert MIB < sum(taken) < (CAP + 1) * MIB
     client.link("--heal")
-    assert all(job.finish() for job in jobs)
+    assert all(job.finish() for job in jobs) and client.plain("stat -c %s big?").output == f"{20 * MIB}\n" * 4
 
 
 def test_rewriting_pages_costs_little_more_than_the_pages(lab):
