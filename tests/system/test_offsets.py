@@ -58,13 +58,14 @@ def test_a_local_files_size_counts_held_appends_and_those_of_outsiders(lab):
     client, log = lab.client("a"), lab.scratch / "log"
     client.run("ls")
     log.write_text("start ")
-    job = client.start(f"""{PYTHON} -c 'import os, time
+    job = client.start(f"""{PYTHON} -c 'import os, signal
 log = os.open("{log}", os.O_WRONLY | os.O_APPEND)
-print("ready", flush=True), os.read(0, 1), os.path.exists("guess"), os.write(log, b"ours ")
-while not os.path.exists("{lab.scratch}/appended"): time.sleep(0.01)
-print(os.fstat(log).st_size)'""", stdin=subprocess.PIPE)
-    job.read_line(), client.link("--cut"), job.tell(), await_rest(job)
-    local(f"printf 'theirs ' >>{log}; : >{lab.scratch}/appended; sleep 0.2")
+signal.signal(signal.SIGUSR1, lambda *_: None), signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print(os.getpid(), flush=True), os.read(0, 1), os.path.exists("guess"), os.write(log, b"ours ")
+signal.sigwait([signal.SIGUSR1]), print(os.fstat(log).st_size)'""", stdin=subprocess.PIPE)
+    pid = int(job.read_line())
+    client.link("--cut"), job.tell(), await_rest(job)
+    local(f"printf 'theirs ' >>{log}"), os.kill(pid, signal.SIGUSR1), await_rest(job)
     client.link("--heal")
     assert job.finish().output == f"{len(log.read_text())}\n"
 

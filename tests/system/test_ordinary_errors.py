@@ -64,8 +64,11 @@ for fd in files:
     os.write(fd, b"x")
 print(len(files))
 """)
-    for number, launcher in enumerate(["", *[RUN] * 6]):  # a process that chooses to wait early opens its files itself
-        assert client.plain(f"ulimit -n 1024; {launcher} {PYTHON} {program} {lab.scratch}/{number}").output == "600\n"
+    # A process that chooses to wait early opens its files itself, hence six. Each can take 600 round trips, so they go side by side.
+    client.plain("mkdir {0..6}")
+    jobs = [client.start_plain(f"ulimit -n 1024; {launcher} {PYTHON} {program} {lab.scratch}/{number}", cwd=str(number))
+            for number, launcher in enumerate(["", *[RUN] * 6])]
+    assert [job.finish().output for job in jobs] == ["600\n"] * 7
 
 
 @pytest.mark.parametrize("redirection", [">", ">>"])
