@@ -146,6 +146,7 @@ three entries below are the place to start.
 | [one-mount-for-all](one-mount-for-all.md) | Why has a shared host neither a mount for each user nor the kernel's permission checks? |
 | [packs](packs.md) | How is content written once, what did that gain, and what limits a large write now? |
 | [packs-read-again](packs-read-again.md) | What did a second reading of packs find, and what made long reads, small caches and copies of a store faster? |
+| [power-cuts](power-cuts.md) | Do packs keep every saved byte when separate machines really lose power? |
 | [cheaper-reads](cheaper-reads.md) | Why did serving a block take 25 look-ups, and why is a small cache slower than an empty one? |
 | [lossy-links](lossy-links.md) | What does packet loss cost a build, and a verdict? |
 | [audit-runs](audit-runs.md), [exceptions-to-the-promises](exceptions-to-the-promises.md) | What did each run of the promise checks find, and what did the documents once excuse? |
