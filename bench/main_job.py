@@ -68,7 +68,7 @@ def main_job(lab: Lab, options: argparse.Namespace) -> Iterator[Times]:
     for launcher, bars in BARS.items():
         rows = {kind: Times(f"ahead {launcher}: {kind}", bar) for kind, bar in bars.items()}
         for turn in range(options.runs):
-            office = lab.client(f"{launcher}{turn}", milliseconds(RTT))
+            office = lab.client(f"{launcher}{turn}", milliseconds(RTT), settings=options.set)
             for kind, row in rows.items():
                 if kind == "incremental":
                     twin.both(edit(shared_header(40), random.getrandbits(30)))
