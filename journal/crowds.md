@@ -71,3 +71,7 @@ Halving it needs changes of design. A follower could take sorted tables instead 
 The new messages only say where to ask. The one thing that a client believes on their word is the follower's `held` time, which it takes off a round trip that bounds its clock's error, and only up to 2 s.
 
 The recorder held for three minutes with seed 22: 21,287 operations, 144 faults and no finding.
+
+## With packs
+
+**The question for separate machines.** Packs changed how a server keeps its blobs, and a dialler now gives up on a handshake that is not acknowledged. Did either cost the crowd or the failover anything? The same six machines are the fewest that can tell.
