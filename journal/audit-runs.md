@@ -328,7 +328,7 @@ The machine's load was 40 to 280, and these runs shared twelve of its cores with
 
 `watched` first missed its bug in three runs, seeds 445, 449 and 453. News is lost only if the sequencer changes while that news lies on a cut link, so from the third run on the trial cuts a watcher off itself.
 Seed 441's four findings were the recorder's own: its closing read the volume's name for each trial, though later trials had changed it.
-`acknowledged-before-fsync` no longer fitted the source, and was planted anew.
+`acknowledged-before-fsync` no longer fitted the source, and was planted anew. In both tries the server then refused its own log after a loss of power, and we stopped the audit as it waited. The first record shows that as *trouble*, and the second as *lost* too.
 
 ## Results with volumes, leases and private objects
 
