@@ -183,3 +183,4 @@ three entries below are the place to start.
 | [where-the-clock-goes](where-the-clock-goes.md) | Is a full build held up by a serial path, and do huge pages for programs help? |
 | [races-of-the-mount](races-of-the-mount.md) | What went wrong when the daemon heard late of a close, or a `stat` slept in the kernel? |
 | [races-of-volumes](races-of-volumes.md) | Which of the administrator's commands returned before their effect held everywhere? |
+| [races-of-servers](races-of-servers.md) | Which background work of a server did a command or a test take for done? |

@@ -51,3 +51,8 @@ Somebody who wrote none of them read each for what it assumes, and tried that on
 | bdf545e0, the sealed root | Nobody opens it again during the deletion | `mkdir`, `ln -s`, `mkfifo`, `cp -a`, `tar`, `ahead import` and `rsync -a`, as root | All are refused but `rsync -a`, which first gives the root its source's mode. So what root's `rsync` adds in the moment between the last look and the loss of the name is still deleted. That stays |
 | 81768a1d, a stalled command | A deletion is fenced as a renaming is | A deletion, with `--destroy` and without, stopped at each connection while another administrator gave it up and root saved a file | No deletion that had been given up removed anything. It leaves the root sealed, as the manual says. By reading, a restore that goes volume by volume keeps no deleted number vacant after the last volume's |
 | a7d59be0, the mirror | The source's top has the same `ctime` when the copy's listing shows it | A colleague added a file to it in between | **A loss: the mirror deleted its own source.** A folder with that number and no earlier `ctime` is now kept |
+
+## A second reading of this entry's changes
+
+It was by reading alone, and found each changed test as strict. Two remainders: a cluster also goes by an old table, and can retire a silent group, once its operator has vouched for old disks or ended a founding's wait.
+And a mirror now keeps a surplus folder whose number happens to be the source's on another file system, which is the safe error.
