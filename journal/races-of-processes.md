@@ -53,3 +53,8 @@ process copied 255 to 259 MiB, where 201 to 449 are.
   taken a hold, which one has not that has slept since the command ended. The children stay all the same, as the manual says. The listener can also be late for a first holder that is killed with the job's lock, which is now a known issue.
 - **The terminal of a rolled-back `tcsh` (c16bab78).** It moves the foreground only if that is still the old id of the same group, so it takes no other's. 38 of those 74 rounds were with `tcsh`.
 - **The traits in the table of calls (fb61920c).** The three lists match the rows, but for `openat2`, which is refused. The filters' code is unchanged. `sync` now has a row, so it no longer counts as a call that may leave unknown state.
+
+## A second reading of this entry's changes
+
+The changed tests are as strict as before, and the three fixes held. The leader's loop assumes that `SIGCHLD` is blocked and not ignored before its fork, which is so. `ahead shell` ended with its command's status when started with that signal and `SIGRTMAX` ignored,
+with all blocked, and with no room to queue one. `fork`, `vfork` and `system` went through with fatal signals that were pending but blocked, caught or ignored: with threads, under `--chaos` and in a left-behind process too.
