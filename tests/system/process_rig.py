@@ -68,3 +68,10 @@ def open_files(pid, name):
 def compiled(lab, name):
     local(f"cc -O1 -pthread -o {name} {PROGRAMS}/process_{name}.c", lab.scratch)
     return lab.scratch / name
+
+
+def preloaded(lab, source):
+    """An environment in which programs have the functions of that C source in the place of libc's."""
+    (lab.scratch / "preloaded.c").write_text(source)
+    local("cc -shared -fPIC preloaded.c -o preloaded.so", lab.scratch)
+    return {"LD_PRELOAD": str(lab.scratch / "preloaded.so")}

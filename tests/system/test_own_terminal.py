@@ -11,9 +11,10 @@ import termios
 import types
 
 import pytest
-from harness import BIN, PYTHON, eventually, local
+from harness import BIN, PYTHON, eventually
 from harness.stale import NEW, OLD, await_rest, processes
 from harness.terminal import CONTROL_C, CONTROL_Z, Terminal
+from process_rig import preloaded
 
 CONTROL_Q, CONTROL_S = "\x11", "\x13"
 ahead_or_waiting = pytest.mark.parametrize("flags", [(), ("--wait",)], ids=["job", "waiting"])
@@ -188,16 +189,15 @@ def test_the_users_own_shell_can_stop_continue_and_interrupt_it(lab, flags):
 @ahead_or_waiting
 def test_control_c_ends_the_script_around_it_though_the_command_has_gone_first(lab, flags):
     """The leader of the job's session passes the key on. A preloaded library only delays it, as a busy scheduler does."""
-    (lab.scratch / "late.c").write_text("""#include <signal.h>
+    late = preloaded(lab, """#include <signal.h>
 #include <unistd.h>
 int sigwaitinfo(const sigset_t* set, siginfo_t* info) {
   const int number = sigtimedwait(set, info, 0);
   if (number == SIGINT) sleep(2);
   return number;
 }""")
-    local("cc -shared -fPIC late.c -o late.so", lab.scratch)
     terminal = Terminal(["/bin/bash", "-c", f"{BIN}/ahead shell {' '.join(flags)} -- sed -u s/e/E/; exit 3"],
-                        lab.client("client").mount, {"LD_PRELOAD": str(lab.scratch / "late.so")})
+                        lab.client("client").mount, late)
     terminal.type("one\n", "onE"), terminal.type(CONTROL_C)
     assert os.waitstatus_to_exitcode(os.waitpid(terminal.pid, 0)[1]) == -signal.SIGINT
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from harness import PYTHON, eventually, local
 from harness.stale import NEW, PAUSE, Stale, processes
+from process_rig import preloaded
 
 PROGRAMS = Path(__file__).parent / "programs"
 
@@ -53,10 +54,10 @@ DAEMONS = {"running": ("pass", "pass"), "exited": ("pass", "os._exit(1)"), "with
            "leading a session": ("os.setsid()", "pass"), "killed by itself": ("pass", "os.kill(os.getpid(), 15)")}
 
 
-def rolled_back_daemon(lab, kind):
+def rolled_back_daemon(lab, kind, **options):
     start, stale = DAEMONS[kind]
     program = DAEMON.format(start=start, stale=stale)
-    stale = Stale(lab, f"{PYTHON} -uc '{program}' {lab.scratch}/pid || echo ended with $?")
+    stale = Stale(lab, f"{PYTHON} -uc '{program}' {lab.scratch}/pid || echo ended with $?", **options)
     stale.office.link("--heal")
     assert stale.job.read_line() == f"{NEW}\n"
     return stale.job, int((lab.scratch / "pid").read_text())
@@ -84,8 +85,20 @@ def test_outsiders_reach_a_process_that_was_rolled_back_as_it_started_a_program(
     assert stale.job.finish(timeout=20).output == "ended with 143\n"
 
 
-def test_signals_that_cannot_be_caught_reach_it_too(lab):
-    job, pid = rolled_back_daemon(lab, "running")
+# As on a busy machine, a relay has been killed by the time that the supervisor acts on the news that it was continued.
+LATE_REAPER = """#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int waitid(idtype_t kind, id_t id, siginfo_t* info, int options) {
+  const int result = syscall(SYS_waitid, kind, id, info, options, 0);
+  if (result == 0 && info->si_code == CLD_CONTINUED) sleep(1);
+  return result;
+}"""
+
+
+@pytest.mark.parametrize("reaper", ["prompt", "late"])
+def test_signals_that_cannot_be_caught_reach_it_too(lab, reaper):
+    job, pid = rolled_back_daemon(lab, "running", env=preloaded(lab, LATE_REAPER) if reaper == "late" else {})
     os.kill(pid, signal.SIGSTOP)
     eventually(lambda: [state for other, state in processes(job).items() if other != pid].count("T") == 1)
     os.kill(pid, signal.SIGCONT)

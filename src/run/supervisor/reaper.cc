@@ -51,6 +51,8 @@ void reap(pid_t pid, Checkpoints& checkpoints) {
     record(*process, status, usage);
     if (WIFSIGNALED(status)) job().lock.wake_everybody();
   } else if (WIFEXITED(status) || WIFSIGNALED(status)) {
+    // It may have died since the reaper heard that it was stopped or continued.
+    pass_on_from_relay(pid, WIFSIGNALED(status) ? WTERMSIG(status) : 0, true);
     checkpoints.note_death(pid, WIFSIGNALED(status));
   } else if (WIFSTOPPED(status)) {
     pass_on_from_relay(pid, WSTOPSIG(status), false);
