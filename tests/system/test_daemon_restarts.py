@@ -62,12 +62,15 @@ def test_changes_that_were_on_their_way_are_saved_once(lab, cut, folder):
     lab.volume("create", "tools")
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain(f"echo 1 >{folder}/log")
-    job = start(office, "{ ls -l; cat log; } >/dev/null; echo ready; read; echo 2 >>log; set -C; : >new; cat log", cwd=folder)
+    script = "{ ls -l; cat log; } >/dev/null; echo ready; read; echo second-line >>log; set -C; : >new; cat log"
+    job = start(office, script, cwd=folder)
     office.link(cut), job.tell()
     eventually(lambda: not has_no_batches(office))
-    eventually(lambda: cut == "--cut" or centre.plain(f"cat {folder}/log").output == "1\n2\n")
+    # A read that overtook the batch would have it refused as late, and the job could not hear of that.
+    eventually(lambda: cut == "--cut" or lab.on_server_disk("second-line"))
+    eventually(lambda: cut == "--cut" or centre.plain(f"cat {folder}/log").output == "1\nsecond-line\n")
     office.daemon("kill"), office.link("--heal"), office.daemon("start")
-    assert job.finish().output == centre.plain(f"cat {folder}/log {folder}/new").output == "1\n2\n"
+    assert job.finish().output == centre.plain(f"cat {folder}/log {folder}/new").output == "1\nsecond-line\n"
 
 
 def test_an_open_file_does_not_go_back_with_the_cache(lab):
