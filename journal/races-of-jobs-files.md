@@ -49,3 +49,6 @@ Each probe ran on the real programs, and was compared with local disk or the pla
 | No removed folder's name from a wrong guess | Each move is noted by the process that made it | Exchange, replacement, a moved parent, a refused move and 300 moves, with and without wrong guesses | Nothing |
 | No predicted time is compared | A look that cannot be repeated waits or goes back | Reading only | It only turns comparisons into waits |
 | An `open` in `/proc` is repeated after a rollback | The walk then gives another real pid, or the call would repeat for ever | 11 failing opens of a child, a thread, a parent, itself, a zombie and a reaped child | No loop. For a zombie, two get another errno than on Linux: writing `fd`, and `exe` with `O_NOFOLLOW` |
+
+**These changes were read a second time,** and found as strict but for two. Healing the two writers' links in turn ends their contention, so a case must also heal both at once. And the hint's test gave up a workload for which
+the product gives no hint over a slow link, which belongs in the known issues.

@@ -19,19 +19,23 @@ The test now strikes both at the first batch, as it used to, and at rest. A new 
 | Seen | Cause | Now | Evidence |
 |---|---|---|---|
 | **A job hung for ever,** once in 12 runs of a left-behind script under `--chaos` | The verdict on a wrong guess came together with the job's first hold on the [exit keeper](exit-keeper.md). The rollback waited for that process to die, and the keeper for a listener that had yet to start | A rollback starts the listener | The live stacks. A test that stops the supervisor hung before |
+| **`kill -9` of a rolled-back process was lost,** just after a stop | The reaper hears of an event first and collects it later. If the relay had died in between, nobody passed that on. The job also kept its pid, and killed that number at its end | The death is passed on either way | With the reaper delayed, 4 runs of 4 hung before. Those runs probably killed another lab's server |
 | A script around `ahead shell -- make` could go on after Ctrl-C | The session's leader passes the key on. If the command ended first, it left, or was killed, with the signal in hand | It looks for its child's end only at `SIGCHLD`, and is dismissed by `SIGRTMAX`. The kernel gives both after `SIGINT` | From reading. With the leader delayed, 4 runs of 4 failed before |
 | A killed child began a change after its script had gone | The third window above | A left-behind process looks for a fatal signal under the job's lock, before each attempt | A test that holds the child inside its call failed before |
 | A child of Python's `os.fork` survived `SIGTERM` to its group: 2 of 60 kills, and none on the plain mount | The second window | `fork` looks for one just before the kernel's call | 1 of 240 now, so it is narrower and not closed |
 
-To close that window, `clone` would have to run with the fatal signals unblocked. The child could then die before the runtime has set it up, and a program with threads catches them all, so we left it as a known issue.
+To close the window in `fork`, `clone` would have to run with the fatal signals unblocked. The child could then die before the runtime has set it up, and a program with threads catches them all, so we left it as a known issue.
 Our first test of Ctrl-C stopped the leader, and passed without the fix, probably because the kernel continues a group that becomes orphaned.
+
+The lost kill came from stalls that `./dev shake` lacks: in the supervisor's other threads, and at half of the calls of `poll`, `waitid`, `sigwaitinfo`, `kill` and `_exit`. It was the only failure in 558 tests.
 
 ## Causes in the tests
 
-None of these had failed yet. The first was proved with a delay, and the others are from reading. Each test asserts what it did before.
+Only the first of these had failed. It and the second were proved with a delay, and the others are from reading. Each test asserts what it did before.
 
 | Test | Race | Now |
 |---|---|---|
+| A change that is saved but unanswered when its daemon dies | The test's own read overtook the batch, and presumably made it late, which the job could not hear | It first waits for the bytes on the server's disk |
 | A shell's caught signals, as `ps` shows them | bash catches `SIGINT` only once it has begun to wait for `ps` | It has a trap for that too |
 | The known bug of the inheriting mutex | An outsider that took half a second to start found the mutex free, and an unexpected pass fails the suite | It waits for `FUTEX_WAITERS` |
 | The known bug of a pid that `ps` has shown | Any new thread with that number made it pass | The process must be in the job's session |
