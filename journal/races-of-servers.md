@@ -68,3 +68,8 @@ Three writers then made synced writes of 1 byte to 1 MiB, zeros and truncations,
 | One server is away, the other two are killed, and one of those may be wiped | 5 | 1,965 | 7 | 178 |
 | A server is wiped and killed eight times while it joins. It never took itself for removed | 4 | 2,700 | 5 | 6 |
 | A single server's reads fail, and it is killed | 31 | 995 | | 67 |
+
+## A second reading of this entry's changes
+
+It found each changed test as strict, and those of upgrades and older clusters too. The commit that is cut short still was in 4 runs of 4 with a pause of 0.6 s between the job's two writes.
+`group drain` and `group remove` went by an old disk's table as `volume move` had, which is [fixed](races-of-volumes.md) too.
