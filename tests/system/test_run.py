@@ -82,6 +82,19 @@ os.wait() if os.fork() else test()'"""
     assert lab.client("client").run(script).output == local(script, lab.scratch).output
 
 
+def test_a_lock_test_needs_no_server_for_a_lock_that_a_sibling_takes_during_it(lab):
+    job = lab.client("client").run(f"""{PYTHON} -c 'import fcntl, os, struct
+file, (cue, give), places = open("file", "w"), os.pipe(), range(0, 200, 2)
+if not os.fork():
+    for at in places: os.read(cue, 1), fcntl.lockf(file, fcntl.LOCK_EX, 1, at)
+    os.read(cue, 1), os._exit(0)
+for at in places:
+    os.write(give, b".")
+    while fcntl.fcntl(file, fcntl.F_GETLK, struct.pack("hhqq8x", fcntl.F_WRLCK, 0, at, 1))[0] == fcntl.F_UNLCK: pass
+os.write(give, b"."), os.wait()'""")
+    assert "testing a lock" not in job.stats["waits"]
+
+
 def test_a_temporary_file_that_dies_young_is_not_sent(lab):
     """A cut may fall within the life of some, so it is enough that a few of the hundred are not."""
     client = lab.client("client", rtt="60ms")

@@ -219,7 +219,8 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
   lock.ino = ino;
   lock.owner = owner ? owner->opened_at : 0;
   LockRange own{.type = F_UNLCK};
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK { return find_own_conflict(lock, own); }));
+  const auto find_own = [&]() REQUIRES_JOB_LOCK { return find_own_conflict(lock, own); };
+  AHEAD_PASS(with_job_lock(find_own));
   if (own.type != F_UNLCK) return await_verdict() ?: describe(own, by_process, range);
   for (Time pause = kMillisecond;;) {
     AHEAD_PASS(be_cautious_if_contended(lock));
@@ -229,6 +230,9 @@ long test(const Descriptor& file, Mutation lock, bool by_process, struct flock& 
     if (guessed != -kKeeperIsSilent) break;
     AHEAD_PASS(pause_between_tries(pause));
   }
+  // A sibling may have locked it since the first look, as when two open one SQLite database.
+  AHEAD_PASS(with_job_lock(find_own));
+  if (own.type != F_UNLCK) return await_verdict() ?: describe(own, by_process, range);
   AHEAD_PASS(wait_until_files_committed("testing a lock"));
   const LockRange wanted{ino, owner ? owner->opened_at : 0, lock.mode, lock.offset, lock.length};
   AHEAD_PASS(ask_supervisor({.kind = Note::Kind::test_lock, .lock = wanted}, "testing a lock"));
