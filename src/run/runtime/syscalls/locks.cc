@@ -204,7 +204,7 @@ void add_pid_from_mount(Ino ino, struct flock& conflict) {
 // Only a whole lock will do: the server joins those that touch.
 long find_own_conflict(const Mutation& lock, LockRange& conflict) REQUIRES_JOB_LOCK {
   OwnLocks::Held* held = job().locks.lowest_in_way_of(lock);
-  if (!held) return 0;
+  if (!held) return conflict.type = F_UNLCK, 0;
   conflict = {.owner = held->owner,
               .type = static_cast<uint32_t>(held->claim.exclusive ? F_WRLCK : F_RDLCK),
               .offset = held->claim.bytes.start,
