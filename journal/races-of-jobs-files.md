@@ -1,17 +1,25 @@
 # Races in the tests of a job's files
 
 **The problem.** Two submissions were refused for tests that fail once in 50 or 200 runs. Waiting for such failures finds few of them. So we read each test of a job's files, pipes, sockets, output and `$TMPDIR`,
-and then tried to widen the windows. Every cause that we found was in a test.
+and then tried to widen the windows. Every cause but one was in a test.
 
 | Way to find them | Result |
 |---|---|
-| The test sleeps 1.3 s after each of its first 12 steps | 2 of 393 cases failed, from one cause |
+| The test sleeps 1.3 s after each of its first 12 steps | 2 of 464 cases failed, from one cause |
 | Watch a job for 0.3 s after `await_rest()`, at a load of 130 to 150 | In 224 cases none went on, except after a sleep of its own. A job that polled took 4.5 s to seem at rest |
 | Ask `ahead status` what the job waits for as its link is healed | 2 tests, of 41 cases, had stopped before the step that they were about |
 | Print the margin of each count, on [stalling programs](stalls-on-purpose.md) | Checkpoints, rechecks, memory and bytes sent were at a third of their limits or less, but for one at two fifths. One count of bytes read was at nine tenths |
+| The server stands still for 0.7 s up to three times, and the folder above the lab changes every 4 ms | None of 461 cases failed |
 | The whole suite on stalling programs, at a load of 220 to 450 | Confirmed several of those below, and gave the outage |
 
-## The causes
+## In the runtime
+
+Three SQLite writers behind a cut link never finished, in 1 of 40 runs with stalls. `--explain` named the wait: "testing a lock". `F_GETLK` looked for the job's own locks, and then guessed that there was none.
+A sibling's lock that came in between spoilt the guess, and the call asked the server. It now looks again. A test that polls a hundred bytes as a sibling locks them failed 8 times of 8 before, and none of 24 since.
+
+Beside that, a lock that went while the call took a checkpoint was still reported, with no dependency on its taker. That is from reading, and no test forces it.
+
+## In the tests
 
 | Kind | Case | Shown by | Now |
 |---|---|---|---|

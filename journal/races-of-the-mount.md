@@ -48,3 +48,8 @@ Neither `ftruncate` nor a write through the page cache, as before Linux 6.6, can
 | [The rules of locks](../src/fs/lock_rules.h), written once | They are those of the three old tables | Two seeds of 1,500 random calls by two owners gave local disk's answers on the mount, in a job, with wrong guesses and in `$TMPDIR` |
 
 Those random calls differ in one thing. From Linux 6.6, `F_OFD_GETLK` with `F_UNLCK` asks for the caller's own locks. A job gets `EINVAL`, as on older kernels, and the mount tells of another's lock instead.
+
+## A second reading of these changes
+
+It found each changed test as strict as before, and one fault: the wait for another mount's page, above.
+Twenty seconds each of long writes, appends and `fallocate` after a colleague's `truncate`, beside `stat`, `msync` and faults, gave no deadlock. The slowest call took 0.36 s.
