@@ -310,9 +310,9 @@ The machine's load was 40 to 280, and these runs shared twelve of its cores with
 **Two new bugs, both open.**
 
 - **rejoin1.** A job that outlasts its daemon takes a new stream, and the sequencer counts the old one's reads as a colleague's. So an edit that is sent again is late, and whoever saw its time is rolled back.
-  A second reading found the audit weaker by just this: it now excuses any rollback of a bystander whose job overlapped the killing of its daemon, whatever the cause.
   Its test fails 6 times of 6, and passes with the same daemon, or if the read is of something else. A fix needs the fence to name the successor, which is a new message. The recorder excuses every job whose daemon was killed, and so never saw it.
   CI's short audit kills a daemon at about the time that a bystander starts there, and could have failed by chance. The audit now counts such a rollback.
+  A second reading found the audit weaker by just this: it now excuses any rollback of a bystander whose job overlapped the killing of its daemon, whatever the cause.
 - **watch1.** An inotify watch in a job hears nothing once the daemon has been replaced. We found it by asking what the new trial `watched` would have to excuse.
 
 ### New trials and planted bugs

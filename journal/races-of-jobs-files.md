@@ -15,7 +15,7 @@ and then tried to widen the windows. Every cause but one was in a test.
 ## In the runtime
 
 Three SQLite writers behind a cut link never finished, in 1 of 40 runs with stalls. `--explain` named the wait: "testing a lock". `F_GETLK` looked for the job's own locks, and then guessed that there was none.
-A sibling's lock that came in between spoilt the guess, and the call asked the server. It now looks again. A test that polls a hundred bytes as a sibling locks them failed 8 times of 8 before, and none of 24 since.
+A sibling's lock that came in between spoilt the guess, and the call asked the server. It now looks again. A test that polls a hundred bytes as a sibling locks them failed 8 times of 8 before, and none of 24 since. The writers finished in 100 runs of 100.
 
 Beside that, a lock that went while the call took a checkpoint was still reported, with no dependency on its taker. That is from reading, and no test forces it.
 
@@ -28,7 +28,7 @@ Beside that, a lock that went while the call took a checkpoint was still reporte
 | **The test is a slow reader** | A writer that fills its pipe is rolled back after 200 ms, and two tests count no rollbacks | The late test | A larger pipe |
 | **Another test's mounts** | The runtime reads the table of mounts again after each change. That counted as the bytes of a capped job, which had 0.25 MB to spare. One process read 0.16 MB in one run and 0.49 MB in another | Inferred | The writer counts for itself |
 | **Advice that depends on a share of the time** | `--explain` needs four turns, which take a tenth | 6 of 6 with stalls | A slower link, and one process for fifty |
-| ... | The hint needs them to take half. Each guess whose hold ran out added a round trip that is no turn | 5 of 12 with stalls; 14 rechecks in a failure | The change is a write, with no look-up |
+| ... | The hint needs them to take half. Each guess whose hold ran out added a round trip that is no turn | 5 of 12 with stalls; 14 rechecks in a failure | One process writes, with no look-up |
 | **A batch lingers for a second** | Four commands had to start and end within it | Always, with stalls | Two do. It still rests on the clock, as the mechanism does |
 | **A poller is never at rest** | It woke every 10 ms, and on a crowded machine was always waiting for a core | Twice, at loads of 250 and 430 | It blocks. Those in `relay.py` and `maps.py` must poll, and still do |
 | **The lab's limit** | Seven runs of 600 round trips took 70 to 146 s of 240 | Their times | Side by side: 29 s |

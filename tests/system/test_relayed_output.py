@@ -148,12 +148,12 @@ def test_a_job_that_destroys_nothing_outlasts_its_reader(lab):
     assert until_made(lab.client("client", "300ms"), script, then="echo $?; cat last").output == "0\nmore\n"
 
 
-@pytest.mark.parametrize("step, errors, remedy", [("echo $i", "", RELAY), ("rm ~/$i", "", "--private"),
-                                                  ("echo $i", "2>&1 | cat", None), (":", "", None)])
+@pytest.mark.parametrize("step, errors, remedy", [("print", "", RELAY), ('unlink "$ENV{HOME}/$_"', "", "--private"),
+                                                  ("print", "2>&1 | cat", None), ("", "", None)])
 def test_a_terminal_is_told_in_one_line_when_turns_have_taken_most_of_the_time(lab, step, errors, remedy):
     """The change needs no look-up. A guess whose hold runs out takes another round trip, which counts as no turn."""
-    loop = f"for i in {{1..16}}; do {step}; echo >&3; done 3>log"
-    script = f"touch ~/{{1..16}}; {BIN}/ahead run bash -c '{loop}' {errors}; echo end"
+    loop = f'$| = 1; open LOG, ">log"; for (1 .. 16) {{ {step}; syswrite LOG, "x" }}'
+    script = f"touch ~/{{1..16}}; {BIN}/ahead run perl -le '{loop}' {errors}; echo end"
     terminal = Terminal(["/bin/bash", "-c", script], lab.client("client", "300ms").mount, {"HOME": str(lab.scratch)})
     terminal.expect("end\r")
     hints = [line for line in terminal.transcript.splitlines() if line.startswith("ahead: ")]
