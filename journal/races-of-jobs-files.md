@@ -59,4 +59,4 @@ Each probe ran on the real programs, and was compared with local disk or the pla
 | An `open` in `/proc` is repeated after a rollback | The walk then gives another real pid, or the call would repeat for ever | 11 failing opens of a child, a thread, a parent, itself, a zombie and a reaped child | No loop. For a zombie, two get another errno than on Linux: writing `fd`, and `exe` with `O_NOFOLLOW` |
 
 **These changes were read a second time,** and found as strict but for two. Healing the two writers' links in turn ends their contention, so a case must also heal both at once. And the hint's test gave up a workload for which
-the product gives no hint over a slow link, which belongs in the known issues.
+the product gives no hint over a slow link, which belongs in the known issues. Both have been done.

@@ -16,7 +16,8 @@ def test_a_serial_script_runs_to_its_end_with_no_server(lab):
     assert stale.centre.plain("cat n").output == "40\n"
 
 
-def test_of_two_who_write_and_then_look_one_sees_the_other(lab):
+@pytest.mark.parametrize("healed", ["in turn", "at once"])
+def test_of_two_who_write_and_then_look_one_sees_the_other(lab, healed):
     clients = {name: lab.client(name, rtt="10ms") for name in ("east", "west")}
     jobs = [clients[me].start(f"ls >/dev/null; {PAUSE}; : >{me}; if [ -e {other} ]; then echo saw; fi", stdin=subprocess.PIPE)
             for me, other in (("east", "west"), ("west", "east"))]
@@ -25,8 +26,11 @@ def test_of_two_who_write_and_then_look_one_sees_the_other(lab):
         client.link("--cut")
         job.tell()
         await_rest(job)
-    # One after the other, since both would rightly see the other if both writes came before both looks.
-    assert [client.link("--heal") or job.finish().output for job, client in zip(jobs, clients.values())] == ["", "saw\n"]
+    if healed == "at once":  # Both rightly see the other if both writes come before both looks.
+        lab.server("all", "pause"), [client.link("--heal") for client in clients.values()], lab.server("all", "resume")
+        assert sorted(job.finish().output for job in jobs) in (["", "saw\n"], ["saw\n"] * 2)
+    else:
+        assert [client.link("--heal") or job.finish().output for job, client in zip(jobs, clients.values())] == ["", "saw\n"]
 
 
 COUNTERS = {
