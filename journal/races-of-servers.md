@@ -20,6 +20,15 @@ Before the server has heard anybody, it has only the old row. So a move that fin
 
 A new volume also lagged behind [its group's version](races-of-volumes.md). That version was itself only polled, and is now read as a volume starts.
 
+## A sequencer that never answered
+
+**How it showed.** Once, under stalls, a new founding logged that it was ready, and then answered nobody for a minute.
+
+**Cause.** A sequencer's thread starts, and logs its first entry, before the server notes it as the one to tell of commits. That is safe when the log's own thread starts it, as after an election.
+But after a founding's wait, or a move that was given up, another thread does. If that stalled for as long as one commit takes, the news was lost. Every answer waited for that entry, and no later one came.
+
+The server now tells the sequencer how far the store has got, under the lock with which it notes it. With that thread stalled for 2 s, the new test hung in 3 runs of 3 before, and passed 12 of 12 after.
+
 ## Where the test was wrong
 
 | It assumed | In fact | Known by | Now |

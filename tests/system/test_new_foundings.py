@@ -323,6 +323,35 @@ def test_a_new_founding_waits_to_hear_what_the_other_groups_know(lab, restarted)
     ahead(f"fsck {lab.folder}")
 
 
+STALLS_AFTER_STARTING_A_THREAD = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <stdlib.h>
+#include <unistd.h>
+int pthread_create(void* thread, void* attributes, void* start, void* argument) {
+  const int result = ((typeof(pthread_create)*)dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, start, argument);
+  if (gettid() == getpid() && access(getenv("STALL_IF"), F_OK) == 0) sleep(2);
+  return result;
+}
+"""
+
+
+@pytest.mark.unsanitized
+@pytest.mark.lab(servers=6, groups=2)
+def test_a_sequencer_that_was_held_back_hears_of_its_first_commit_however_soon_that_comes(lab):
+    """The main thread starts it, once the other group has answered, while the log's thread goes on."""
+    shim, trigger = lab.scratch / "shim.so", lab.scratch / "stall"
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-o", shim, "-"], input=STALLS_AFTER_STARTING_A_THREAD, text=True, check=True)
+    for number in 1, 2, 3:
+        (lab.folder / f"server-{number}/environment").write_text(f"LD_PRELOAD={shim}\nSTALL_IF={trigger}\n")
+    lab.server("all", "stop")
+    found_again(lab, admit=False)
+    lab.leader(), trigger.touch()
+    lab.server("4,5,6", "start")
+    admit_users(lab)
+    assert fresh_client(lab).plain("echo saved >f; cat f").output == "saved\n"
+
+
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("group_2", ["up", "down"])
 def test_a_single_server_with_an_older_disk_spoils_nothing_in_other_groups(lab, group_2):

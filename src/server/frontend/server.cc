@@ -429,6 +429,8 @@ class RunningServer final : public Server, private LogListener {
     });
     std::lock_guard lock(mutex_);
     volume_links_ = links;
+    // Unless this is the log's own thread, its first entry may have committed already, untold.
+    sequencer->committed(store_.applied());
     standing_ = {std::move(sequencer)};
     for (const auto& handler : handlers_) handler->sequencer_started();
     log_info(
