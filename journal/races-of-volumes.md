@@ -41,6 +41,10 @@ To find more of the kind we ran 103 tests of volumes with the table asked for ev
 in 12 tries of 12. The server cannot tell that write from the one of `--lost`, which must pass, without a new field. So the commands offer the table to the group, and go on only if most of its servers have nothing to add.
 The price is that a dead group needs `--lost` even if it is empty. A cluster needs no such check, since after a new founding it answers no command before it has heard the other groups.
 
+**A move began its copy again for nothing.** Under stalls, the new group once said that the volume had lost changes which its copy had. The source handed out entries that were committed but not yet in its own store,
+and at the next question took a copy that was ahead of that store for one of another history. With a single server as the source, one such answer throws the whole copy away. It now hands out only what its store has.
+With a pause of 25 ms before each apply, 4 moves of 4 under load failed a check for it before, and none of 4 now.
+
 ## A second reading of four fixes
 
 Somebody who wrote none of them read each for what it assumes, and tried that on the real programs.

@@ -142,6 +142,7 @@ def test_a_volume_thaws_where_it_is_if_its_new_group_stops(lab):
     command.finish()
     go_on(writers)
     check(lab, writers)
+    assert "has lost changes" not in lab.logs()["server-3"]
 
 
 @pytest.mark.lab(servers=6, groups=2, peer_rtt="0ms")

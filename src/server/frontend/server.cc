@@ -224,8 +224,12 @@ class RunningServer final : public Server, private LogListener {
 
   Result<std::vector<std::string>> entries_after(Position position) override {
     const auto at_hand = [&]() -> Result<std::vector<std::string>> {
-      if (position >= store_.applied()) return std::vector<std::string>();
-      return recent_.after(position);
+      const Position applied = store_.applied();
+      if (position >= applied) return std::vector<std::string>();
+      auto entries = recent_.after(position);
+      // A copy that got ahead of this store would pass for one of a lost history, and begin again.
+      if (entries && position + entries->size() > applied) entries->resize(applied - position);
+      return entries;
     };
     if (auto entries = at_hand(); !entries || position + entries->size() < store_.applied())
       return entries;
