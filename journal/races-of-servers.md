@@ -56,7 +56,7 @@ The server now tells the sequencer how far the store has got, under the lock wit
 Neither failure needed its change. So few tests rest on a poll, and reading what a test takes a server's files to hold found more. But the first way, with 1.5 s, also missed the move's race in 6 runs of 6:
 on a busy machine a test is too slow to overtake anything.
 
-**What remains.** An election that nobody asked for changes the sequencer under a test that has chosen its victim. We saw such elections at a load of 230, but no failure from one.
+**What remains.** An election that nobody asked for changes the sequencer under a test that has chosen its victim. With each sequencer resigning about every 6 s, 1 test of 220 failed: it waits for a lock's lease of 35 s, which each election begins anew.
 The test of a full etcd makes 400 writes in turn. It takes 30 to 40 s of its 115, took 86 s at a load of 220, and ran out of time once with stalls on top.
 
 ## A second reading of six fixes
