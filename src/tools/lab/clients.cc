@@ -69,7 +69,11 @@ Status start(const Lab& lab, const std::string& name) {
 
   AHEAD_TRY(part.start({"ahead-client", "--config", folder + "/client.toml"}));
   const auto patience = std::chrono::seconds(40) + 6 * std::chrono::nanoseconds(link->round_trip);
-  return part.await("connect and mount", patience, [&] { return is_mounted(mount) && is_alive(); });
+  // The mount answers a moment before the daemon is ready, for which systemd waits too.
+  return part.await("connect and mount", patience, [&] {
+    return is_mounted(mount) && is_alive() &&
+           part.log_since_start().find(" mounted at ") != std::string::npos;
+  });
 }
 
 }  // namespace
