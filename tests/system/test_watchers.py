@@ -3,6 +3,7 @@ import os
 import select
 
 import pytest
+from harness import eventually, local
 from harness.stale import NEW, PAUSE, Stale
 from test_shared_host import ALICE, EVE, Login
 from test_shared_host_kernel import host, session  # noqa: F401
@@ -69,6 +70,24 @@ def test_a_watcher_hears_what_it_missed_while_the_servers_were_away(lab):
     watch.hears("MODIFY edited", "DELETE removed", "CREATE,ISDIR made")
     farm.plain("mkdir rtl/last"), watch.hears("CREATE,ISDIR last")
     assert not any("same" in event for event in watch.heard)
+
+
+@pytest.mark.unsanitized
+def test_a_watch_hears_while_the_daemon_searches_long_for_others(lab):
+    """A preloaded library makes each descriptor take a tenth of a second, as if there were millions."""
+    (lab.scratch / "slow.c").write_text("""#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t readlinkat(int folder, const char* name, char* text, size_t room) {
+  write(2, "searching\\n", 10), usleep(100000);
+  return syscall(SYS_readlinkat, folder, name, text, room);
+}""")
+    local("cc -w -shared -fPIC slow.c -o slow.so", lab.scratch)
+    farm = lab.client("farm")
+    farm.start_plain("mkdir rtl; for _ in {1..600}; do exec {file}</dev/null; done; echo; exec sleep 200").read_line()
+    lab.launcher = ["env", f"LD_PRELOAD={lab.scratch}/slow.so"]
+    watch = Watch(lab.client("office").start_plain, "rtl")
+    eventually(lambda: "searching" in lab.logs()["office"])
+    farm.plain("touch rtl/new"), watch.hears("CREATE new")
 
 
 @pytest.mark.known_bug("watch1")

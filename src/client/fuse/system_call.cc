@@ -373,7 +373,7 @@ std::set<Ino> working_folders(dev_t device) {
   return folders;
 }
 
-std::set<Ino> watched_inodes(dev_t device, uid_t user, const std::stop_token& stop) {
+std::set<Ino> watched_inodes(dev_t device, uid_t user, const std::function<bool()>& goes_on) {
   std::ostringstream on_device;
   on_device << " sdev:" << std::hex << (major(device) << 20 | minor(device)) << " ";
   std::set<Ino> watched;
@@ -383,7 +383,7 @@ std::set<Ino> watched_inodes(dev_t device, uid_t user, const std::stop_token& st
     if (!isdigit(process[0]) || stat(folder.c_str(), &owner) != 0 || owner.st_uid != user) continue;
     const Fd links(open((folder + "/fd").c_str(), O_PATH | O_CLOEXEC));
     for (const std::string& descriptor : names_in(folder + "/fd")) {
-      if (stop.stop_requested()) return {};  // on a busy machine the search takes long
+      if (!goes_on()) return {};
       char text[32] = {};
       if (readlinkat(links.get(), descriptor.c_str(), text, sizeof text - 1) < 0) continue;
       if (const std::string_view kind = text;

@@ -113,8 +113,9 @@ std::string link_to_start(pid_t thread, int start);
 // Of the processes that we may look at, those on this device.
 std::set<Ino> working_folders(dev_t device);
 
-// What that user's processes watch on this device, with inotify or fanotify. It is slow.
-std::set<Ino> watched_inodes(dev_t device, uid_t user, const std::stop_token& stop);
+// What that user's processes watch on this device, with inotify or fanotify. It is slow, and asks
+// `goes_on` at each descriptor.
+std::set<Ino> watched_inodes(dev_t device, uid_t user, const std::function<bool()>& goes_on);
 
 // The st_ino of kByInodeFolder.
 inline constexpr Ino kByInodeIno{uint64_t{1} << 63};

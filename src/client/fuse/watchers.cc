@@ -80,35 +80,46 @@ void Watchers::hear(std::vector<SavedChange> changes) {
   has_news_.notify_one();
 }
 
+void Watchers::take_news() {
+  std::unique_lock lock(mutex_);
+  std::vector<News> all = std::exchange(news_, {});
+  for (auto& [ino, watch] : std::exchange(new_watches_, {}))
+    watches_.try_emplace(ino, std::move(watch)).first->second.noted = Clock::now();
+  has_watches_ = !watches_.empty();
+  lock.unlock();
+
+  if (Clock::now() >= next_try_) {
+    for (News& news : std::exchange(postponed_, {})) announce_name(std::move(news));
+    next_try_ = Clock::now() + kPauseForFileInUse;
+  }
+  for (News& news : all) {
+    const SavedChange& change = news.change;
+    const bool may_be_watched =
+        change.kind == Kind::gap || (!change.is_by_mount && mount_.dentries.knows(change.folder));
+    if (!pass_on(news) && may_be_watched && unclaimed_.size() < kMostNews)
+      unclaimed_.push_back(std::move(news));
+  }
+}
+
 void Watchers::run(const std::stop_token& stop) {
-  for (Clock::time_point next_try; !stop.stop_requested();) {
+  while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
     const Clock::time_point look = unclaimed_.empty() ? latest_look_ : earliest_look_;
-    has_news_.wait_until(lock, stop, postponed_.empty() ? look : std::min(look, next_try),
+    has_news_.wait_until(lock, stop, postponed_.empty() ? look : std::min(look, next_try_),
                          [this] { return !news_.empty(); });
-    std::vector<News> all = std::exchange(news_, {});
-    for (auto& [ino, watch] : std::exchange(new_watches_, {}))
-      watches_.try_emplace(ino, std::move(watch)).first->second.noted = Clock::now();
-    has_watches_ = !watches_.empty();
     lock.unlock();
-
-    if (Clock::now() >= next_try) {
-      for (News& news : std::exchange(postponed_, {})) announce_name(std::move(news));
-      next_try = Clock::now() + kPauseForFileInUse;
-    }
-    for (News& news : all) {
-      const SavedChange& change = news.change;
-      const bool may_be_watched =
-          change.kind == Kind::gap || (!change.is_by_mount && mount_.dentries.knows(change.folder));
-      if (!pass_on(news) && may_be_watched && unclaimed_.size() < kMostNews)
-        unclaimed_.push_back(std::move(news));
-    }
+    take_news();
     if (stop.stop_requested() ||
         Clock::now() < (unclaimed_.empty() ? latest_look_ : earliest_look_))
       continue;
+    const Clock::time_point start = Clock::now();
     const std::set<Ino> found = look_for_watches(stop);
     for (const News& news : std::exchange(unclaimed_, {})) {
-      if (found.contains(news.change.folder) || found.contains(news.change.ino)) pass_on(news);
+      if (found.contains(news.change.folder) || found.contains(news.change.ino)) {
+        pass_on(news);
+      } else if (news.at > start) {
+        unclaimed_.push_back(news);  // the look may have passed its watcher too early
+      }
       if (news.change.kind != Kind::gap) continue;
       // It is not known what their watchers have seen, so those are only told to look.
       for (const Ino ino : found) {
@@ -125,7 +136,11 @@ void Watchers::run(const std::stop_token& stop) {
 std::set<Ino> Watchers::look_for_watches(const std::stop_token& stop) {
   const std::chrono::nanoseconds before = processor_time();
   const Clock::time_point start = Clock::now();
-  std::set<Ino> found = watched_inodes(mount_.self_access.device(), geteuid(), stop);
+  // With a million descriptors that takes many seconds, in which known watches must still hear.
+  std::set<Ino> found = watched_inodes(mount_.self_access.device(), geteuid(), [&] {
+    take_news();
+    return !stop.stop_requested();
+  });
   const std::chrono::nanoseconds cost = processor_time() - before;
   earliest_look_ = start + kLeastRest * cost;
   latest_look_ = start + kLeastIdleRest + kLongestRest * cost;

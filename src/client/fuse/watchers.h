@@ -53,6 +53,7 @@ class Watchers {
 
   Result<Watch> watch_on(const Inode& inode);
   void hear(std::vector<SavedChange> changes);
+  void take_news();
   void run(const std::stop_token& stop);
   // Returns those that were not known.
   std::set<Ino> look_for_watches(const std::stop_token& stop);
@@ -78,6 +79,7 @@ class Watchers {
   std::map<Ino, Watch> watches_;
   std::vector<News> unclaimed_;  // until the next look_for_watches()
   std::vector<News> postponed_;  // while their files are in use
+  Clock::time_point next_try_;   // for those
   Clock::time_point earliest_look_, latest_look_;
   std::jthread thread_;
 };
