@@ -17,8 +17,13 @@ The kernel does not wait for RELEASE, its news of a last close.
 
 A thread that stalls for longer still meets both.
 
+**Watchers fell silent during the search for other watches.** That reads every descriptor of the user's processes, on the thread that also tells watchers. Two tests heard nothing for 40 s while a third had some millions open.
+The search now passes news on at each descriptor. A test with a slowed search failed before. A watch on `.`, which only the search finds, still starts late beside such a program, and the search takes a core meanwhile.
+
 ## In the tests
 
+- **The lab returned before its daemon was ready.** Once a program got a write lease, and died by `SIGIO`. The daemon had not yet logged that it was mounted. So by reading, the program's create kept it from looking up its private folder, and so from opening the file first.
+  The lab now waits for that line, as systemd waits for the notice that follows it.
 - **Three tests called `sync`.** That waits for every mount of the machine, and so for any other test's cut link, and one of the three allowed 15 s. We found that by reading, and saw no failure.
 - **The daemon that is killed while it drops pages.** The test slowed the link just after a colleague's write, and needed a read to wait. A pause of 0.1 to 3 s in between failed it four times of four, presumably since the bytes had come unasked. A cut link now holds the read.
 - **A shared host's `$TMPDIR`.** A job had to send three changes over a link that brought no answers, and the daemon sends none once it has noticed that, after 2 s. A job that stalls for 4 s failed it. The daemon is now paused until the job has run.
