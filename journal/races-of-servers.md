@@ -82,3 +82,4 @@ Three writers then made synced writes of 1 byte to 1 MiB, zeros and truncations,
 
 It found each changed test as strict, and those of upgrades and older clusters too. The commit that is cut short still was in 4 runs of 4 with a pause of 0.6 s between the job's two writes.
 `group drain` and `group remove` went by an old disk's table as `volume move` had, which is [fixed](races-of-volumes.md) too.
+The telling of a new sequencer was only read: it comes before the log's thread can find that sequencer, so the position cannot go back, and no commit falls between the two.
