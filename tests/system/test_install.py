@@ -33,7 +33,7 @@ class Site:
             [f"dn: cn={name},{BASE}\nobjectClass: posixGroup\ngidNumber: {5000 + len(name)}\nmemberUid: {member}\n\n"
              for name, member in GROUPS.items()]))
         # Every daemon dies with this process, and its mounts go with the namespace.
-        world = self.adopt(Job(f"python3 -c {shlex.quote(LOOPBACK_UP)}; echo; exec sleep 600", "/",
+        world = self.adopt(Job(f"python3 -c {shlex.quote(LOOPBACK_UP)}; echo; exec sleep 1800", "/",
                                [*self.enter, "unshare", "--net", "--mount"]))
         world.read_line()
         self.enter = ["nsenter", "--target", str(world.process.pid), "--mount", "--net"]
@@ -49,13 +49,16 @@ class Site:
     def server(self, *_):
         self.enter = self.launcher
 
+    def programs_of(self, user):
+        return f"{self.scratch}/bin"
+
     def start(self, user, script):
         script = re.sub(r"(?<= )/(share|backups|filer)\b", lambda found: f"{self.scratch}/{found[1]}", script)
         script = re.sub(r"~(\w+)", lambda found: f"{self.scratch}/{found[1]}", script)
         script = re.sub(r"\bfs\d$|\bfs\d(?= )", lambda found: f"127.0.0.1:{SERVERS[found[0]]}", script)
         become = ["setpriv", f"--reuid={USERS[user]}", f"--regid={USERS[user]}", "--init-groups"] if user != "root" else []
         env = {"HOME": f"{self.scratch}/{user}", "TMPDIR": "/tmp",
-               "PATH": f"{self.scratch}/bin:{self.scratch}/stand-ins:/usr/bin:/usr/sbin"}
+               "PATH": f"{self.programs_of(user)}:{self.scratch}/stand-ins:/usr/bin:/usr/sbin"}
         return self.adopt(Job(script, "/", [*self.enter, *become], env=env))
 
     def run(self, user, script, status=0):
@@ -98,13 +101,17 @@ class Site:
         self.await_mount(self.start("root", f"exec ahead client --config {config}"), "root", " /share")
 
 
-def test_a_new_administrator_gets_from_nothing_to_a_restored_backup(lab):
-    site = Site(lab)
+def commands_in(page):
+    """The prompt, the command and the remark of each."""
+    return re.findall(r"^    (\w+\$|#) (.*?)(?:   +(.*))?$", (ROOT / "docs/operate" / page).read_text(), re.M)
+
+
+def follow_the_guide(site):
     site.run("alice", "mkdir ~/cpu; cd ~/cpu; echo adder >alu.v; echo 'alu.out: alu.v; cp $< $@' >Makefile")
     site.run("bob", """mkdir -p /filer/pcb/{scratch,.snapshot/nightly,notes}; cd /filer/pcb; setfacl -dm g:chip:rx notes
                        echo secret | tee draft costs >scratch/f; chmod 600 draft costs""")
     services = {"~/server": site.start_servers, "~/host": site.start_host, "~/keys": site.start_client}
-    for prompt, command, remark in re.findall(r"^    (\w+\$|#) (.*?)(?:   +(.*))?$", (ROOT / "docs/operate/install.md").read_text(), re.M):
+    for prompt, command, remark in commands_in("install.md"):
         if command.startswith("ahead setup "):
             services.pop(command.split()[2])(command)
         elif USERS_MAY_MOUNT or command != "ahead doctor":
@@ -122,3 +129,7 @@ def test_a_new_administrator_gets_from_nothing_to_a_restored_backup(lab):
         "costs\nnotes\npins\n" + site.run("bob", f"cd /filer/pcb; {lists}").output
     site.run("admin", "ahead fsck ~/site")
     site.run("tape", "ahead backup ~/credentials /backups/tuesday --since /backups/monday")
+
+
+def test_a_new_administrator_gets_from_nothing_to_a_restored_backup(lab):
+    follow_the_guide(Site(lab))
