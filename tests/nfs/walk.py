@@ -24,7 +24,7 @@ class Gateway:
 
     def launch(self, host):
         return Job(f"exec {ROOT}/packaging/ahead-gateway --config {host.folder}/client.toml 127.0.0.0/8 10.9.0.2", "/",
-                   env={"PATH": f"{BIN}:/usr/bin"})
+                   env={"PATH": f"{self.lab.scratch}/stand-ins:{BIN}:/usr/bin"})
 
     def start(self):
         self.job = self.launch(self.host)
@@ -193,6 +193,23 @@ def test_the_locks_of_a_machine_that_has_vanished_end(gateway, place):
     local("ip link set here up")
     holder.tell("stale\n")
     assert "Input/output error" in holder.finish(status=1).errors
+
+
+def test_it_stops_while_rpc_mountd_is_still_starting(gateway):
+    """The stand-in ignores SIGTERM as the real one does at its start, and until the daemon has gone."""
+    stand_in = gateway.lab.scratch / "stand-ins/rpc.mountd"
+    stand_in.parent.mkdir()
+    stand_in.write_text("""#!/bin/bash
+        trap '' TERM; echo deaf
+        while pgrep -P $PPID -x ahead-client >/dev/null; do sleep 0.1; done
+        trap - TERM; exec /usr/sbin/rpc.mountd "$@" """)
+    stand_in.chmod(0o755)
+    gateway.stop()
+    gateway.job = gateway.launch(gateway.host)
+    assert "deaf\n" in (gateway.job.read_line(), gateway.job.read_line())
+    stand_in.unlink()
+    gateway.stop()
+    gateway.start()
 
 
 def test_a_start_that_is_refused_says_why_and_leaves_nothing_behind(gateway):
