@@ -155,6 +155,7 @@ three entries below are the place to start.
 | [nfs-gateway](nfs-gateway.md) | Ganesha or the kernel's NFS server, and over what kind of mount? |
 | [older-kernels](older-kernels.md) | What happens on the kernels that our users have? |
 | [client-for-rhel](client-for-rhel.md) | How does a client that is built on Debian 12 run on RHEL 8, and when do its jobs wait? |
+| [release-walks](release-walks.md) | What does somebody meet who takes release 0.3.0 from its packages and its manual alone? |
 | [outlasting-outages](outlasting-outages.md) | How does a job wait for ever, and move to a new daemon? |
 | [login-shell](login-shell.md) | What kept `ahead shell` from being a login shell or a farm job's wrapper? |
 | [exit-keeper](exit-keeper.md) | Who holds up the end of a killed job or daemon until its changes have expired? |
