@@ -18,7 +18,7 @@ The kernel does not wait for RELEASE, its news of a last close.
 A thread that stalls for longer still meets both.
 
 **Watchers fell silent during the search for other watches.** That reads every descriptor of the user's processes, on the thread that also tells watchers. Two tests heard nothing for 40 s while a third had some millions open.
-The search now passes news on at each descriptor. A test with a slowed search failed before. A watch on `.`, which only the search finds, still starts late beside such a program, and the search takes a core meanwhile.
+The search now passes news on at each descriptor. A test with a slowed search failed before. A watch on `.`, which only the search finds, still starts late beside such a program, and the search takes a core meanwhile. That third test now runs as another user, with the same 467 children.
 
 ## In the tests
 

@@ -232,7 +232,9 @@ def test_a_job_does_not_hang_when_a_message_to_the_daemon_cannot_be_sent(lab):
 
 def test_a_job_with_many_processes_and_open_files_does_not_fail_an_assertion(lab):
     """A process with 15,000 files of the share open forks up to 1,100 children. Each child gets a record for each description, in a
-    heap of fixed size, so fork must give EAGAIN before that is full."""
+    heap of fixed size, so fork must give EAGAIN before that is full.
+
+    They are not root's, or every other lab's daemon would search their millions of descriptors for inotify watches."""
     client = lab.client("client")
     client.plain("touch header")
     program = python(lab, """
@@ -240,13 +242,18 @@ import os, resource
 resource.setrlimit(resource.RLIMIT_NOFILE, (16000, 16000))
 files, (gate, opener) = [os.open("header", os.O_RDONLY) for _ in range(15000)], os.pipe()
 try:
-    for _ in range(1100):
+    for children in range(1100):
         if os.fork() == 0:
             os.close(opener), os.read(gate, 1), os._exit(0)
 except OSError:
     pass
+print(children)
 """)
-    client.run(program, status=None, timeout=110)
+    if os.geteuid() == 0:
+        job = Login(lab.shared_host("farm"), 4299).start(program, "ahead", "run", "--")
+    else:
+        job = client.start(program)
+    assert int(job.finish(None, timeout=110).output) > 1, job.errors
 
 
 def test_a_socket_still_takes_a_write_when_others_hold_much_that_is_unread(lab):
