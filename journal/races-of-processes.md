@@ -62,3 +62,4 @@ process copied 255 to 259 MiB, where 201 to 449 are.
 
 The changed tests are as strict as before, and the three fixes held. The leader's loop assumes that `SIGCHLD` is blocked and not ignored before its fork, which is so. `ahead shell` ended with its command's status when started with that signal and `SIGRTMAX` ignored,
 with all blocked, and with no room to queue one. `fork`, `vfork` and `system` went through with fatal signals that were pending but blocked, caught or ignored: with threads, under `--chaos` and in a left-behind process too.
+The late reaper's fix was only read: it makes the same call as the reaper's other path, under the same lock. The test of an unanswered batch keeps every assertion.
