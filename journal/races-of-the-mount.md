@@ -57,4 +57,6 @@ Those random calls differ in one thing. From Linux 6.6, `F_OFD_GETLK` with `F_UN
 ## A second reading of these changes
 
 It found each changed test as strict as before, and one fault: the wait for another mount's page, above.
+Of the later search for watches it noted that telling news now counts as the search's cost, and so lengthens the rest before the next. On stalling programs the three tests of a watch on `.` or the root
+heard nothing for 40 s in one run, and took 5 to 19 s in another. Without stalls they took 5 to 8 s, against 3 to 6 before.
 Twenty seconds each of long writes, appends and `fallocate` after a colleague's `truncate`, beside `stat`, `msync` and faults, gave no deadlock. The slowest call took 0.36 s.
