@@ -30,6 +30,7 @@ manual, by a model that had written none of it. Everything ran on four cores of 
 The last column was one script, with each release's own programs and then those of the Debian package. The old `ahead` made the cluster's folder, two users, a revoked one and a backup, and from
 6784f15 on also a volume and a shared host's and a backup's credentials. Afterwards the users and the host read the whole tree, the revoked user was refused, the content moved into packs, `fsck` passed, and
 the old backup was restored into a new server and compared. From 6784f15 on it was also the base of a new incremental one. Nothing differed. Clients of formats 8 and 9 went on working through the upgrade.
+A second run, once the servers had come to refuse older clients, treated 6784f15 as it did 7a3fd9a, and passed too.
 
 The six tests that need `AHEAD_EARLIER_BIN` pass with a00d642e's programs and with ca719e0c's.
 
@@ -46,7 +47,7 @@ file that only an access list opens to her. With the usual `failure_timeout`, th
 The units have no test, so they were tried once under systemd 252, in a guest, after `dpkg -i`: `ahead setup` for a single server, a user, a shared host and a gateway; the office cache; a line in `/etc/fstab`; a killed
 daemon's automatic restart; a job across `systemctl --user restart`; and an NFS mount across a restart of the gateway. All worked. The RPM has still not been installed on RHEL.
 
-`./dev demo` passed in a fresh clone. The main job ran once at full size with the Debian package's programs and `make -j8`, and every output and file equalled local disk's.
+With both mends of the gateway, all 28 tests of `./dev nfs` pass. `./dev demo` passed in a fresh clone. The main job ran once at full size with the Debian package's programs and `make -j8`, and every output and file equalled local disk's.
 
 ## Adding a system call
 
@@ -71,5 +72,7 @@ The acceptance checks for a day's work gave no wrong result, but five missed the
 
 ## Races in the tests of upgrades
 
-These were found by reading, and none was seen to fail. The rolling upgrade asked twice for the cluster's version, and could get none during an election, or the oldest before the first was agreed.
-The copy of the source for the next release read `__pycache__`, where another stage may be renaming files. The old clusters' test needed a sequencer at the instant of the doctor's one ping.
+The rolling upgrade took the first version that `cluster status` showed for today's, and could also get none during an election. A first mend passed over only version 6, and the test then failed once in six shaken runs, waiting
+for the wrong next version. A founding goes to 8 before 11, and a server's report lags behind its store. That cause is from reading the code. The test now waits for the version that the source names.
+
+Two more were found by reading, and never seen to fail. The copy of the source for the next release read `__pycache__`, where another stage may be renaming files. The old clusters' test needed a sequencer at the instant of the doctor's one ping.

@@ -6,11 +6,11 @@ from pathlib import Path
 import next_release
 import pytest
 from cluster_rig import ahead, await_spare, fresh_client, load, log
-from harness import BIN, Client, Job, eventually, local
+from harness import BIN, ROOT, Client, Job, eventually, local
 from harness.writer import Writer
 
 RELEASES = Path(__file__).parent / "releases"
-OLDEST_VERSION = 6
+VERSION = int(re.search(r"kNewestVersion = (\d+)", (ROOT / "src/wire/protocol/version.h").read_text())[1])
 DESCRIBE = """cd project; find . -printf '%p %y %m %T@ %l' ! -type d -printf ' %n %s' , -printf '\n' | sort
     cat $(find . -type f | sort) | sha256sum; /usr/bin/python3 -c 'import os; print(os.getxattr("private", "user.note"))'"""
 
@@ -76,8 +76,8 @@ def cluster_version(lab):
 
 
 def await_version(lab):
-    """A new cluster is at the oldest version until its sequencer has heard from every server, and shows none during an election."""
-    return eventually(lambda: (found := cluster_version(lab)) != OLDEST_VERSION and found)
+    """A new cluster is at earlier versions until its sequencer has heard from every server, and `status` lags behind that."""
+    return eventually(lambda: cluster_version(lab) == VERSION and VERSION)
 
 
 def has_new_rows(lab):
@@ -118,7 +118,7 @@ def test_servers_are_upgraded_one_at_a_time_under_load(next_programs, lab):
         # Until the last one is new, nothing new is stored, and a server can go back.
         restart(1, upgraded=False)
         restart(3, upgraded=True)
-        assert await_version(lab) == old_version and not has_new_rows(lab)
+        assert eventually(lambda: cluster_version(lab)) == old_version and not has_new_rows(lab)
 
         restart(1, upgraded=True)
         eventually(lambda: cluster_version(lab) == old_version + 1 and has_new_rows(lab))
