@@ -32,10 +32,14 @@ def test_each_program_comes_back_with_what_the_kernel_kept_for_it(lab):
 
 
 def test_programs_that_start_alike_leave_one_clone(lab):
-    stale = Stale(lab, f"{PAUSE}; for i in {{1..40}}; do cat header </dev/null & done; wait")
+    """A shell's child would guess before its execve, and then need no checkpoint of its start."""
+    stale = Stale(lab, f"""exec {PYTHON} -uc 'import subprocess
+print("ready"), input()
+for child in [subprocess.Popen(["cat", "header"], stdin=subprocess.DEVNULL) for _ in range(40)]: child.wait()'""")
     parked = [pid for pid in processes(stale.job) if proc_file(pid, "cmdline").startswith("cat")]
     assert len(parked) < 20
     assert stale.heal().output == f"{NEW}\n" * 40
+    assert stale.job.stats["checkpoints"] - stale.job.stats["checkpoint_forks"] > 20
 
 
 def test_one_that_has_ended_comes_back_to_a_signal_that_was_sent_to_its_group(lab):
