@@ -46,10 +46,16 @@ Only the first of these had failed. It and the second were proved with a delay, 
 | Two counts of the supervisor's descriptors | One could be closed between the listing and its `readlink` | Such a one is left out |
 | Keys typed at `ahead shell` | The job seemed at rest while the copier waited for a core | The copier is watched too |
 
-**Innocent suspects.** Ctrl-C and Ctrl-Z worked at all 28 moments that we tried around the start of an outage's notice. Job control under `--chaos 30` passed 74 rounds. Forty programs left 0 to 2 clones, where 19 are allowed, and a large
+**Innocent suspects.** Ctrl-C and Ctrl-Z worked at all 28 moments that we tried around the start of an outage's notice. Job control under `--chaos 30` passed 74 rounds. A large
 process copied 255 to 259 MiB, where 201 to 449 are.
 
-**What remains.** The test of 15,000 open files in hundreds of processes needs 39 s of processor time, much of it under the job's lock. It takes 27 s in an ordinary run and is allowed 110. It took 103 s at a load of 250, and timed out at 445.
+**A wrong guess.** We cleared the test of forty programs that share a zygote, which counted 0 to 2 clones where 19 are allowed. With the added stalls it later counted 20. Started by bash, those programs as a rule used no zygote at all.
+Started by Python they left one clone in each of 32 runs, half of them with stalls.
+
+**What remains.** Twice, at a load of over 300, `await_rest()` saw no rest in 60 s. We suspect the supervisor, which wakes twice a second and then waits for a core. One of those jobs showed no loop when we tried it again.
+
+The test of 15,000 open files in hundreds of processes needs 39 s of processor time, much of it under the job's lock. It takes 27 s in an ordinary run and is allowed 110. It took 103 s at a load of 250, and timed out three times at over 300.
+It probably adds to that load, since every other lab's daemon reads its descriptors in the search for watches.
 
 ## A second reading of three changes
 
