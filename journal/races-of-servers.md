@@ -57,7 +57,8 @@ Neither failure needed its change. So few tests rest on a poll, and reading what
 on a busy machine a test is too slow to overtake anything.
 
 **What remains.** An election that nobody asked for changes the sequencer under a test that has chosen its victim. With each sequencer resigning about every 6 s, 1 test of 220 failed: it waits for a lock's lease of 35 s, which each election begins anew.
-The test of a full etcd makes 400 writes in turn. It takes 30 to 40 s of its 115, took 86 s at a load of 220, and ran out of time once with stalls on top.
+The test of a full etcd makes 400 writes in turn. It takes 30 to 40 s of its 115, took 86 s at a load of 220, and ran out of time in three crowded runs, two of them with stalls.
+Each spent over 90 s on those writes, since with a server away every confirmation is a write to etcd. At a load of 90 they took 39 ms each and at most 128, with no trend, in three runs. So we found no back-off.
 
 ## A second reading of six fixes
 
