@@ -45,10 +45,33 @@ than is promised: an order between a title and a program's output, `ELOOP` from 
 **Wrong guesses.** We expected a hundred fragile tests, since there are 568 sleeps. There were about fifteen, and no sleep was to blame. For a commit that was not cut short we blamed a woken etcd member,
 but that is killed with its server. More likely the job's read had been confirmed by itself, ahead of its write.
 
-## What still fails under it
+## What still failed under it
 
-`test_a_batch_waits_for_a_temporary_file_to_die` and `test_explain_suggests_the_line_to_add` need a job to be quick in at least one of 30 and 10 tries. With stalls it never is. Neither has failed without.
+`test_a_batch_waits_for_a_temporary_file_to_die` and `test_explain_suggests_the_line_to_add` need a job to be quick in at least one of 30 and 10 tries. With stalls it never is. Neither had failed without, and both have [since been changed](races-of-jobs-files.md).
 
 ## A second reading
 
 It found each changed test as strict about what is promised. The guarded file must still never be absent, and no test that looks for the absence of the outage's notice has that filtered away.
+
+## Stalls of event loops were not enough
+
+The next run that counted failed two more tests, after two clean runs of nearly the same source. Both failed late in the run, on an almost idle machine, where the test overtook a poll of 100 ms.
+Load hides that kind, and so did our plug-in, which made every test late. Both were bugs in the product: see the races of [servers](races-of-servers.md) and of [volumes](races-of-volumes.md).
+
+So half of the tests are now never late. And each server and daemon draws one in eight of the places where it wakes, and one in thirty of those where it unlocks, and is slow there, by up to 120 and 10 ms.
+We ran the system tests in random order for 90 minutes, at loads of 80 to 450 on 32 cores:
+
+| Programs | Runs of a test | Failures | Of what kind |
+|---|---|---|---|
+| Plain | 6,476 | 9 | Two were servers that a job of another lab had killed by a stale pid. Six came within five minutes, at loads over 230 |
+| Slow places, with a budget for each thread | 3,470 | 29 | Mostly time-outs of our own making. The mount's threads take a writer's calls in turn, so every call was delayed, and it wrote 0.2 to 1.4 MB/s |
+| Slow places, with one budget for the process | 6,874 | 9 | Three were races in the product, and three in tests |
+
+**What we learnt.**
+
+- Repetition is too dear. A test takes about a second of processor time at the median, so the whole hunt was under five passes. It cannot show that a failure in a hundred runs is gone.
+  Reading each test for what it assumes, and then widening that one window, found most of the causes: see also [the mount](races-of-the-mount.md) and [processes](races-of-processes.md).
+- Labs are not as separate as they look. They share process ids, the table of mounts, `sync`, and `/proc`, in which each daemon read another test's seven million descriptors.
+  A whole run of CI beside the hunt, at a load of 330, failed seven long tests on their time limits. No limit was raised.
+- After the stray kill we traced every `kill`, fork and exit of 670 tests of jobs and the mount with `perf record`. No signal went to a pid that had been dead for over 0.15 s, or to another worker's process.
+  Two tests with pid namespaces of their own could not be judged so.
