@@ -60,3 +60,4 @@ Each probe ran on the real programs, and was compared with local disk or the pla
 
 **These changes were read a second time,** and found as strict but for two. Healing the two writers' links in turn ends their contention, so a case must also heal both at once. And the hint's test gave up a workload for which
 the product gives no hint over a slow link, which belongs in the known issues. Both have been done.
+The later changes to `F_GETLK` were read too, but not run. The second look is the same as the first, and depends on the taker as that does.
