@@ -75,3 +75,27 @@ The recorder held for three minutes with seed 22: 21,287 operations, 144 faults 
 ## With packs
 
 **The question for separate machines.** Packs changed how a server keeps its blobs, and a dialler now gives up on a handshake that is not acknowledged. Did either cost the crowd or the failover anything? The same six machines are the fewest that can tell.
+
+**The crowd is as it was, and the failover got no clean run.** That took 19 core-hours, at `d8a8f390`. No answer was wrong.
+
+10,002 clients were in after 5.7 s, and after 4.8 s. The second time they then had 197,000 operations a second confirmed. The first time, on the sequencer of the first row below, only 111,000.
+Each machine dialled once it had made its files, so they began up to 0.4 s apart.
+
+We killed the sequencer six times, and replaced two servers' machines in search of quieter hosts. Each time the backlog lasted until the load ended, 15 s after the kill.
+
+| Stolen from the sequencer by its host | ... from its successor | Behind before the kill | Stall, s | Slowest batch, s |
+|---|---|---|---|---|
+| 59% | Not measured | Yes | 0.87 | 24.6 |
+| 41% | Not measured | Yes | 0.64 | 11.8 |
+| 3% | Not measured | No | 0.65 | 10.6 |
+| 3% | 53% | No | 1.07 | 24.4 |
+| 48% | 0% | Yes | 0.60 | 12.7 |
+| 18% | 0% | Yes | 0.57 | 12.7 |
+
+In the two runs that kept up at first, an operation cost 34 to 35 µs, against 31 to 33 before. The two successors that lost nothing to their hosts confirmed only 200,000 to 220,000 a second, against 280,000 before.
+**We did not run the older programs on these machines,** so that may be the machines or the programs.
+
+One quiet machine of 32 cores shows no change. Three runs of `bench/peak_failover.py` at `b55def90` gave 37.8, 39.0 and 41.2 µs, stalls of 0.67, 0.53 and 0.49 s, slowest batches of 1.27, 1.44 and 1.21 s, and backlogs of 1.5, 1.5 and 1.25 s.
+So with cores to spare only the stall misses its bar, by up to 0.17 s, and [its floor](#a-failover) is above that bar. Without them no bar is met.
+
+A paused or cut-off sequencer, a slow disk and the fifteen servers were not run again. The standby site is not built: only [the differences of snapshots](snapshot-differences.md) that would feed it are.
