@@ -1,6 +1,6 @@
-# Speeds as measured for 0.1 and 0.2
+# Speeds as measured for each release
 
-Every run of the benchmarks up to release 0.2, with its commit and conditions. [docs/speed.md](../docs/speed.md) has today's figures.
+Every run of the benchmarks, with its commit and conditions. [docs/speed.md](../docs/speed.md) has today's figures.
 
 ## 0.2.0 against 0.1.0
 
@@ -323,3 +323,58 @@ Under `ahead run` the contended build gained by [giving way](turns.md). Its cold
 | With the sequencer killed | 2.90 | 3.57 | 3.87 |
 
 After the kill, the processes together still wait 32 to 39 s for "the time of a file that others watch".
+
+## Release 0.3.0
+
+By the same method. No run's processors together waited over 51 s for their host.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `a00d642e`, `ahead shell` | 2.68, 3.05, 2.78 | 2.80, 2.69, 2.74 | 1.73, 1.65, 1.64 | 1.20, 1.06, 1.13 | 17.7, 19.6, 20.0 |
+| `e022da47`, `ahead shell` | 1.32, 1.32, 1.22 | 1.24, 1.24, 1.34 | 1.18, 1.34, 1.35 | 1.11, 1.17, 1.15 | 1.34, 1.36, 1.43 |
+| `a00d642e`, `ahead run` | 2.25, 2.74, 2.90 | 2.77, 2.74, 2.79 | 1.68, 1.63, 1.53 | 1.18, 1.10, 1.19 | 15.7, 17.9, 10.8 |
+| `e022da47`, `ahead run` | 2.69, 2.72, 2.57 | 2.54, 2.69, 2.66 | 1.73, 1.70, 1.66 | 1.19, 1.04, 1.13 | 3.50, 3.62, 3.56 |
+
+The full build's 1.24 in the shell is within the noise of the 1.33 above. Under `ahead run` only the contended build has clearly gained. **Every bar is missed,** also the one that was met above:
+
+| The bar; the median's seconds over it, after two round trips | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `ahead shell` | 1.15; 0.52 | 1.05; 0.73 | 1.05; 0.29 | 0.9; 0.06 | 1.3; 0.13 |
+| `ahead run` | 1.7; 3.92 | 1.6; 4.02 | 1.4; 0.26 | 0.9; 0.04 | 2.0; 6.36 |
+
+| Build | Its floor | What was tried |
+|---|---|---|
+| In the shell | About 1.09, for the forks that promise 4 needs and two round trips | [cost-of-a-process](cost-of-a-process.md), [where-the-clock-goes](where-the-clock-goes.md) |
+| No-op | About 0.97, since nearly all of it is `make`'s own code | The first of those |
+| Under `ahead run` | 72 turns, or 4.3 s. It takes 85, at 115 ms each and not 60. So the floor does not excuse the miss | [turns](turns.md) |
+
+No floor of their own was worked out for the incremental and contended builds. `--output pipe` and `file` were last timed in [turns](turns.md), and the flows were not run again.
+The bars for content are in [packs-read-again](packs-read-again.md#what-each-change-gained), with [the roofline](packs.md#the-roofline). Those were not run again either.
+
+### Without a clock that keeps running
+
+`./dev bench main-job --runs 1 --set 'clock_keeps_running = false'` at `b55def90`, three times, on another such machine, as are the next two tables. Its host was short of processors in the first round,
+and the 0.93 comes of a local build that took 6.1 s.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `ahead shell` | 1.29, 1.30, 1.36 | 1.32, 1.31, 1.30 | 1.38, 1.30, 1.35 | 1.33, 1.33, 1.30 | 0.93, 1.45, 1.28 |
+| `ahead run` | 3.28, 3.58, 3.52 | 3.43, 3.51, 3.58 | 2.10, 2.20, 2.26 | 1.58, 1.79, 1.63 | 3.94, 4.04, 3.63 |
+
+In the shell only the no-op build notices. Under `ahead run` a full build takes a third longer, which fits [its further turns](turns.md).
+
+### Against the baseline
+
+The baseline cannot give a job its own terminal. So these are the acceptance check's builds under `ahead run`, printing on a terminal, in turn.
+
+| | From an empty cache | Full | Incremental | No-op | A colleague edits |
+|---|---|---|---|---|---|
+| `bba6160` | 1.86, 2.10, 2.07 | 2.22, 2.04, 2.17 | 1.51, 1.56, 1.57 | 1.29, 1.46, 1.47 | 3.07, 4.33, 4.25 |
+| `b55def90` | 2.40, 2.43, 2.47 | 2.14, 2.50, 2.44 | 1.68, 2.77, 1.84 | 1.08, 1.13, 1.28 | 3.24, 3.65, 3.62 |
+
+**The baseline is faster at the first three.** It comes from before [the fixes of order](#after-the-fixes-of-order), which brought the turns. We do not know the cause of the 2.77.
+
+### The peers again
+
+[The manual](../docs/speed.md#beside-nfs-and-cephfs) has the table. AheadFS took 0.93, 0.87 and 0.90 s from an empty cache, 0.90, 0.86 and 0.83 for a full build, and 0.29, 0.26 and 0.25 for none, with its servers on the same six cores.
+CephFS took 12.5 s right after a colleague's edit, with the right answer, and a writer waited 64 s while a reader was cut off. NFS ran out of the eight minutes that we gave it before its no-op build. MooseFS, sshfs and rclone were not run.
