@@ -60,7 +60,7 @@ def test_a_gathering_write_and_an_munmap_do_not_deadlock(lab):
     """The daemon reads the caller's list of parts, which needs the lock on the caller's address space. munmap holds that
     lock until its page is written, so that write must not wait for the reading."""
     local(f"cc -pthread -o program {Path(__file__).parent}/programs/writev_and_munmap.c; ./program", lab.scratch)
-    lab.client("client").plain(f"for _ in 1 2 3; do {lab.scratch}/program; done")
+    lab.client("client").plain(f"for _ in 1 2 3; do {lab.scratch}/program; done", timeout=45)
 
 
 def test_long_appends_to_two_logs_do_not_wait_for_each_other(lab):
