@@ -75,7 +75,8 @@ def test_the_jobs_of_a_client_share_its_cap(lab):
     for job in jobs:
         job.tell()
         await_rest(job)
-    taken = [max(int(count) for pid in processes(job) for count in re.findall(r"^wrote (\d+)", proc_file(pid, "cmdline"))) for job in jobs]
+    taken = [max((int(count) for pid in processes(job) for count in re.findall(r"^wrote (\d+)", proc_file(pid, "cmdline"))), default=0)
+             for job in jobs]
     assert MIB < sum(taken) < (CAP + 1) * MIB
     client.link("--heal")
     assert all(job.finish() for job in jobs) and client.plain("stat -c %s big?").output == f"{20 * MIB}\n" * 4
