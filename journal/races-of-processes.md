@@ -69,3 +69,5 @@ It probably adds to that load, since every other lab's daemon reads its descript
 The changed tests are as strict as before, and the three fixes held. The leader's loop assumes that `SIGCHLD` is blocked and not ignored before its fork, which is so. `ahead shell` ended with its command's status when started with that signal and `SIGRTMAX` ignored,
 with all blocked, and with no room to queue one. `fork`, `vfork` and `system` went through with fatal signals that were pending but blocked, caught or ignored: with threads, under `--chaos` and in a left-behind process too.
 The late reaper's fix was only read: it makes the same call as the reaper's other path, under the same lock. The test of an unanswered batch keeps every assertion.
+
+Somebody who did not write them read the changes to the tests of zygotes and of a batch that is saved but unanswered, and found both as strict.

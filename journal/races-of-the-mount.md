@@ -27,7 +27,7 @@ The search now passes news on at each descriptor. A test with a slowed search fa
 - **Three tests called `sync`.** That waits for every mount of the machine, and so for any other test's cut link, and one of the three allowed 15 s. We found that by reading, and saw no failure.
 - **The daemon that is killed while it drops pages.** The test slowed the link just after a colleague's write, and needed a read to wait. A pause of 0.1 to 3 s in between failed it four times of four, presumably since the bytes had come unasked. A cut link now holds the read.
 - **A shared host's `$TMPDIR`.** A job had to send three changes over a link that brought no answers, and the daemon sends none once it has noticed that, after 2 s. A job that stalls for 4 s failed it. The daemon is now paused until the job has run.
-- **`pwritev` beside `munmap`** had 45 s for 900 commits. They take 6 to 15 s, but up to 92 with an early, harsher form of the stalls. The limit is now on one round.
+- **`pwritev` beside `munmap`** had 45 s for 900 commits. They take 6 to 15 s, but up to 92 with an early, harsher form of the stalls. We moved the limit to one round, and put it back once the stalls had been mended.
 
 ## A lost store
 
