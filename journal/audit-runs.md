@@ -65,6 +65,7 @@ found 215 bugs, some of which lose saved writes or give stale data. So a run bel
 | `--seed 441 --trials outlived renamed watched --faults`, their first form | `f02b19db` | 1 | 5,109 | 12 | 702 | 4 |
 | `--seed 442 --trials bystander --faults wrong_clock`, with restamps logged | `f02b19db` | 3 | 35,653 | 17 | 2,352 | 0 |
 | `--harsh --seed 448 --upgrade-from`, the programs of `ca719e0c` | `f02b19db` | 3 | 21,307 | 143 | 2,861 | 0 |
+| `--harsh --seed 460`: see [below](#the-final-runs) | `8a2f499f` | 30 | 501,080 | 1,879 | | 1 |
 
 All ran on one machine that was busy with other work. Every closing but seed 25's passed: `fsck` was content, and each restore equalled its share.
 A bug's id leads to its entry in `journal/bugs` or in the README's known issues. Each finding was matched to its bug by its symptom.
@@ -330,6 +331,20 @@ The machine's load was 40 to 280, and these runs shared twelve of its cores with
 `watched` first missed its bug in three runs, seeds 445, 449 and 453. News is lost only if the sequencer changes while that news lies on a cut link, so from the third run on the trial cuts a watcher off itself.
 Seed 441's four findings were the recorder's own: its closing read the volume's name for each trial, though later trials had changed it.
 `acknowledged-before-fsync` no longer fitted the source, and was planted anew. In both tries the server then refused its own log after a loss of power, and we stopped the audit as it waited. The first record shows that as *trouble*, and the second as *lost* too.
+
+### The final runs
+
+They ran side by side on the release's source, `8a2f499f`, at a load of 100 to 600. **Three had a finding, and none of those has been traced.**
+
+| Run | Size | Result |
+|---|---|---|
+| `./dev history --harsh`, seed 460 | 30 minutes, 501,080 operations, 1,879 faults | **Broken once: P5.** The bystander of trial 3434 went back, since its own log "was changed". Volumes were moving and daemons paused, but no clock was wrong. The recorder calls it B13 |
+| `./dev audit --groups 2`, seed 460 | 30 minutes | No findings |
+| The differential test with leases, seed 460 | 280 comparisons, 476 faults | **One differed.** In comparison 205, under `--chaos 10`, step `w.52` got a shared lock on bytes 7 and 8. Local disk gave `EAGAIN` |
+| The same without leases, seed 461 | 286 comparisons, 485 faults | Agreed |
+| Seeds from 460,022,000 | 2,000 of `job`, 400 of `servers` with leases and without, 60 of `packs`, 300 of each other | **For `job` 460022203 the search for an order gave up.** The rest passed |
+| The seven black-box checks, without leases | | **Six held.** `storm` had 4,333 bystanders "rolled back or made to wait". Run again at a lower load it held: 300 readers restarted within 97 ms, and 5,000 were untouched |
+| Every flow under `--chaos` | 29 | All were right |
 
 ## Results with volumes, leases and private objects
 
