@@ -75,3 +75,6 @@ We ran the system tests in random order for 90 minutes, at loads of 80 to 450 on
   A whole run of CI beside the hunt, at a load of 330, failed seven long tests on their time limits. No limit was raised.
 - After the stray kill we traced every `kill`, fork and exit of 670 tests of jobs and the mount with `perf record`. No signal went to a pid that had been dead for over 0.15 s, or to another worker's process.
   Two tests with pid namespaces of their own could not be judged so.
+
+The tail is not gone. Of two whole runs on the release's source, one passed and one failed two tests that the hunt had never caught. Both are listed as open bugs, with no fix tried, and their tests may now fail.
+A process's name read as `ah` (comm1), probably a read in the middle of the change from `sh` to a name of the runtime's. And an upload of 14 MiB took 21.3 on the wire (upload1).

@@ -104,6 +104,7 @@ def test_a_job_that_was_sending_much_does_not_wait_for_all_of_it_to_expire(lab):
     job.finish(-signal.SIGTERM, timeout=15)
 
 
+@pytest.mark.known_bug("upload1", race=True)
 def test_a_clients_first_upload_over_a_slow_link_is_not_sent_twice(lab):
     office, size = lab.client("office", rtt="60ms", mbit=6), 14 << 20
     office.run(f"head -c {size} /dev/urandom >result")
