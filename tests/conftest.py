@@ -10,6 +10,7 @@ pytest_plugins = ["harness.durations", "pytester"]
 
 # TSan loses count, and says so, when libfuse cancels its threads as the daemon stops.
 DEFECT = re.compile(r"internal error at|terminate called|runtime error:|Sanitizer(?!: thread T\d+ +finished with ignores)")
+NEVER_EXCUSED = (Defect, NameError, TypeError, AttributeError, ImportError)
 
 # A shell that starts the tests in the background leaves these ignored, and every job would inherit that.
 for number in signal.SIGINT, signal.SIGQUIT, signal.SIGHUP:
@@ -53,19 +54,38 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "both_ways: given to every test whose lab takes read leases or not as AHEAD_LEASES says")
 
 
+def pytest_addoption(parser):
+    parser.addoption("--count", type=int, default=1, help="run each test that many times")
+
+
+@pytest.fixture
+def repetition():
+    pass
+
+
+def pytest_generate_tests(metafunc):
+    if (count := metafunc.config.getoption("count")) > 1:
+        metafunc.fixturenames.append("repetition")
+        metafunc.parametrize("repetition", range(count), indirect=True, ids=lambda number: f"run{number}")
+
+
+def case_of(item):
+    """The id of a test's parameters, without the number that --count adds."""
+    return re.sub(r"\brun\d+(-|$)", "", item.callspec.id).rstrip("-") if hasattr(item, "callspec") else None
+
+
 def pytest_itemcollected(item):
     if "lab" in item.fixturenames and "leases" not in lab_options(item):
         item.add_marker(pytest.mark.both_ways)
 
 
 def pytest_collection_modifyitems(items):
-    """A test that is marked as in @pytest.mark.known_bug("order8") shows a bug of docs/use/known-issues.md, and must fail.
+    """A test that is marked as in @pytest.mark.known_bug("order8") shows one of the README's known issues, and must fail.
 
     `controls` names the cases, by their ids, that pass in spite of the bug. With `race=True` the others may pass by chance."""
     for item in items:
-        case = item.callspec.id if hasattr(item, "callspec") else None
         for marker in item.iter_markers("known_bug"):
-            if case not in marker.kwargs.get("controls", ()):
+            if case_of(item) not in marker.kwargs.get("controls", ()):
                 item.add_marker(pytest.mark.xfail(reason=f"known bug {marker.args[0]}", strict=not marker.kwargs.get("race")))
                 break
 
@@ -81,11 +101,11 @@ def gist(text, most=15):
 
 @pytest.hookimpl(hookwrapper=True, tryfirst=True)
 def pytest_runtest_makereport(item, call):
-    """A known bug excuses only its own test's failure: no defect, and no fixture that breaks.
+    """A known bug excuses only its own test's failure: no defect, no slip in the test, and no fixture that breaks.
 
     A failure's cause comes first and briefly, since records of test runs get cut."""
     report = (yield).get_result()
-    if hasattr(report, "wasxfail") and call.excinfo and (call.when != "call" or call.excinfo.errisinstance(Defect)):
+    if hasattr(report, "wasxfail") and call.excinfo and (call.when != "call" or call.excinfo.errisinstance(NEVER_EXCUSED)):
         report.outcome = "failed"
         del report.wasxfail
     if report.when == "call" and report.failed:

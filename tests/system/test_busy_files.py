@@ -1,0 +1,128 @@
+"""Jobs that change files which colleagues keep changing."""
+import contextlib
+import subprocess
+import time
+
+import pytest
+from harness import PYTHON
+from harness.access_lists import packed
+from restart_rig import restart_daemon
+
+PUBLISH = """i=0; until [[ -e {stop} ]]; do echo $((++i)) >new.{name}; mv -f new.{name} latest; ((i != 10)) || echo going; done"""
+
+
+@pytest.mark.known_bug("outage7", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("fault", ["outage", "kill", "control"])
+def test_a_job_that_replaces_a_name_that_a_colleague_replaces_too_waits_out_a_fault(lab, fault):
+    """P187, P186. The job's own `mv` fails with EIO once an outage outlasts the client's `patience`, or with ECONNABORTED if
+    the daemon is killed. In the control the outage is the same, and there is no colleague.
+
+    A change to a contended name is left to the mount (change() in syscalls/change.h), which is not patient and is not asked
+    again."""
+    office, centre, stop = lab.client("office", "60ms", settings=["patience = '2s'"]), lab.client("centre"), lab.scratch / "stop"
+    colleague = centre.start_plain(
+        ":" if fault == "control" else f"until [[ -e {stop} ]]; do echo c >c; mv c status; sleep 0.01; done"
+    )
+    job = office.start(f"until [[ -e {stop} ]]; do echo o >o; mv o status; sleep 0.01; done")
+    for turn in range({"outage": 14, "kill": 25, "control": 2}[fault]):
+        time.sleep(2 + turn % 7 / 10)  # the fault must find it in that call, and the name contended
+        if job.process.poll() is not None:
+            break
+        restart_daemon(office, "kill") if fault == "kill" else (office.link("--cut"), time.sleep(4), office.link("--heal"))
+    stop.touch(), colleague.finish(), job.finish()
+
+
+@pytest.mark.known_bug("record1", controls=["control", "control-outage"])
+@pytest.mark.parametrize("fault, colleague", [("restart", True), ("outage", True), ("restart", False), ("outage", False)],
+                         ids=["restart", "outage", "control", "control-outage"])
+def test_a_job_that_changes_a_busy_file_outlasts_restarts_and_outages(lab, fault, colleague):
+    """P186, P187: a job that holds no lock outlasts a restart of its daemon, and waits out an outage of any length.
+
+    Once a colleague has made it guess wrong about a name a few times, its `mv` fails: with ECONNABORTED when the daemon is
+    restarted, and with EIO when the link is cut for longer than the client's `patience`. The change may or may not have been
+    made. Cause: a change that rests on a contended fact is not made by the job, but by a call on the mount (kUseMount in
+    run/runtime/vfs/mutate.cc, and change() in run/runtime/syscalls/change.h), and that call's error goes straight to the
+    program."""
+    office, centre, stop = (
+        lab.client("office", rtt="60ms", settings=['patience = "2s"']),
+        lab.client("centre"),
+        lab.scratch / "stop",
+    )
+    if colleague:
+        centre.start_plain(PUBLISH.format(stop=stop, name="centre"))
+    job = office.start(PUBLISH.format(stop=stop, name="office").replace("; done", "; sleep 0.01; done"))
+    assert job.read_line() == "going\n"
+    for turn in range(8):
+        time.sleep(1.5 + turn / 50)
+        if job.process.poll() is not None:
+            break
+        if fault == "restart":
+            office.daemon("kill"), office.daemon("start")
+        else:
+            office.link("--cut"), time.sleep(6), office.link("--heal")
+    stop.touch()
+    job.finish()
+
+
+def finishes_beside(centre, busy_work, start, seconds=20):
+    """Whether what start() starts has ended within that time, while a colleague keeps doing `busy_work`. It must end once they
+    stop."""
+    stop = centre.lab.scratch / "stop"
+    colleague = centre.start_plain(f"echo going; until [[ -e {stop} ]]; do {busy_work}; done")
+    colleague.read_line()
+    work = start()
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        work.process.wait(seconds)
+    has_finished = work.process.poll() is not None
+    stop.touch(), colleague.finish(), work.finish()
+    return has_finished
+
+
+@pytest.mark.known_bug("record6", controls=["control", "control-wait"])
+@pytest.mark.parametrize(
+    "busy_work, script, flags",
+    [
+        ("chmod 777 results", ": >results/new$i", []),
+        ("chmod 666 lock", "flock lock true", []),
+        ("touch results lock", ": >results/new$i; flock lock true", []),
+        ("chmod 777 results lock", ": >results/new$i; flock lock true", ["--wait"]),
+    ],
+    ids=["create", "lock", "control", "control-wait"],
+)
+def test_a_job_makes_a_file_or_takes_a_lock_while_colleagues_keep_setting_a_mode(lab, busy_work, script, flags):
+    """P15: every job makes progress, however often its facts change.
+
+    While colleagues set a folder's mode more often than once a round trip, even to what it is, a job can never make a file
+    there. Nor can it lock a file whose mode they keep setting. It is rolled back for as long as they go on. With --wait the
+    same takes a few seconds. Cause: create_shared() in run/runtime/syscalls/open.cc and try_on_share() in locks.cc call
+    mutate() with `insist`, which guesses the access version even once that is contended. Only a truncation is spared that
+    (`just_asked` in run/runtime/vfs/mutate.cc)."""
+    office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
+    centre.plain("mkdir -m777 results; touch lock")
+    assert finishes_beside(centre, busy_work, lambda: office.start(f"for i in $(seq 12); do {script}; done", *flags))
+
+
+@pytest.mark.known_bug("record7", controls=["control"])
+@pytest.mark.parametrize(
+    "busy_work, name, in_job",
+    [
+        ("chmod 666 file", "user.tag", False),
+        ("chmod 666 file", "user.tag", True),
+        ("chmod 666 file", "system.posix_acl_access", True),
+        ("touch file", "user.tag", True),
+    ],
+    ids=["mount", "job", "list", "control"],
+)
+def test_an_attribute_or_a_list_is_set_while_colleagues_keep_setting_the_mode(lab, busy_work, name, in_job):
+    """P15, P53: every job makes progress, however often its facts change, and the share acts as a local disk.
+
+    setxattr and setfacl never return, on the mount or in a job, while a nearer colleague changes that file's mode or any of its
+    attributes more often than about once in three round trips. Cause: put() and put_list() in client/fuse/xattrs.cc fetch,
+    change and send all of it behind a guess of the access version, and start again without end. A job leaves a contended one to
+    that same loop. put_blindly() there needs no guess."""
+    office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
+    centre.plain("touch file")
+    value = b"1" if name == "user.tag" else packed("u::rw,u:4201:r,g::r,m::r,o::r")
+    script = f"""{PYTHON} -c 'import os; [os.setxattr("file", "{name}", bytes.fromhex("{value.hex()}")) for _ in range(3)]'"""
+    assert finishes_beside(centre, busy_work, lambda: (office.start if in_job else office.start_plain)(script))

@@ -1,0 +1,116 @@
+"""Rights end when their grant does."""
+import os
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from controls import trigger
+from harness import BIN, Job, ahead, eventually, local
+from rights_rig import root  # noqa: F401
+from test_changed_groups import USER, across_a_cut
+from test_directory import PROJECT, directory  # noqa: F401
+from test_found_by_history import ASK, ask
+from test_shared_host import ALICE, Login
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
+
+
+@pytest.mark.known_bug("known4", controls=["control"])
+@trigger("on a shared host")
+def test_a_revoked_user_reads_and_changes_nothing_more(lab, case):
+    """P92. `user revoke` returns 0 and names no exception, but she goes on through any shared host. A revocation is by the name
+    in the certificate, and a host's proxy certificate is judged by the host's."""
+    centre = lab.client("centre", user="0:0")
+    centre.plain(f"mkdir -m 700 home; echo plans >home/file; chown -R {ALICE} home")
+    own = lab.client("alice", user=f"{ALICE}:{ALICE}", settings=["patience = '2s'"])
+    alice = Login(lab.shared_host("farm", settings=["patience = '2s'"]), ALICE)
+    assert own.plain("cat home/file").output == alice.plain("cat home/file").output == "plans\n"
+    said = ahead(f"user revoke {lab.folder} alice")
+    centre.plain("echo since >home/file")
+    script = "cat home/file; echo spoilt >home/file"
+    seen = local(f"cd {own.mount}; {script}", status=None) if case == "control" else alice.plain(script, None)
+    assert (seen.output, centre.plain("cat home/file").output) == ("", "since\n"), said.output + said.errors
+
+
+@pytest.mark.known_bug("known17", controls=["control"])
+@pytest.mark.unsanitized
+@trigger("the connection stays")
+def test_expired_credentials_are_refused(lab, case):
+    """P112. Expiry is checked only in the handshake, and a client's connection lasts as long as its server runs."""
+    local(f"cc -shared -fPIC -o clock.so {Path(__file__).with_name('programs')}/yesterday.c", lab.scratch)
+    office = lab.client("office", user="1002:1002", settings=["patience = '2s'"])
+    lab.client("centre", user="0:0").plain("chmod 777 .")
+    office.daemon("stop")
+    local(f"LD_PRELOAD=./clock.so {BIN}/ahead user add {lab.folder} visitor --ids 1002:1002 --days 1 --out new", lab.scratch)
+    local(f"cp new/credentials/* {office.folder}/credentials", lab.scratch)
+    office.daemon("start"), office.plain("echo before >file")
+    eventually(lambda: local(f"openssl x509 -checkend 0 -in {office.folder}/credentials/cert.pem", status=None).status != 0, 30)
+    time.sleep(25)  # longer than directory_refresh
+    if case == "control":
+        lab.server(1, "stop"), lab.server(1, "start")
+    assert local(f"echo after >{office.mount}/file", status=None).status != 0
+
+
+@pytest.mark.known_bug("rights8", controls=["control"])
+@needs_root
+@pytest.mark.lab(settings=['directory_refresh = "400ms"'])
+@pytest.mark.parametrize("restarts", [False, True], ids=["running", "control"])
+def test_a_local_user_of_a_shared_host_loses_a_group_that_they_have_left(lab, root, restarts):  # noqa: F811
+    """P91, P95. With --local-users, a user gets "the groups that the host names". The host's administrator takes them out of a
+    group, and they log in again without it. They go on reading and writing that group's files, new ones too, for as long as the
+    daemon runs.
+
+    start_client() signs the groups into the proxy certificate once, at the user's first call, and nothing ever looks again."""
+    root.plain("mkdir -m 770 team; echo plans >team/old; chgrp 4300 team")
+    (lab.scratch / "passwd").write_text("root:x:0:0::/:/bin/sh\nann:x:4201:4201::/:/bin/sh\n")
+    (lab.scratch / "group").write_text("root:x:0:\nann:x:4201:\nteam:x:4300:ann\n")
+    machine = lab.adopt(
+        Job(
+            "for file in passwd group; do mount --bind $file /etc/$file; done; echo; exec sleep 120",
+            lab.scratch,
+            ["unshare", "-m"],
+        )
+    )
+    machine.read_line()
+    lab.launcher = enter = ["nsenter", "-t", str(machine.process.pid), "-m"]
+    host = lab.shared_host("farm", policy="host;local-users")
+
+    def log_in(script):
+        return Job(
+            f"cd {host.mount}; {script}", "/", [*enter, "setpriv", "--reuid=4201", "--regid=4201", "--init-groups"]
+        ).finish(None)
+    try:
+        assert log_in("cat team/old").output == "plans\n"
+        (lab.scratch / "group").write_text("root:x:0:\nann:x:4201:\nteam:x:4300:\n")
+        if restarts:
+            host.daemon("stop"), host.daemon("start")
+        time.sleep(4)
+        root.plain("echo secret >team/new")
+        assert log_in("id -G; cat team/new").output == "4201\n"
+    finally:
+        host.daemon("stop")
+        lab.launcher = []
+
+
+@pytest.mark.known_bug("rights12", controls=["control"])
+@needs_root
+@pytest.mark.lab(settings=['directory_refresh = "400ms"'], leases=False)
+@pytest.mark.parametrize("is_volume", [True, False], ids=["volume", "control"])
+def test_a_job_is_rolled_back_if_it_judged_a_folder_above_its_volume_by_old_groups(lab, directory, is_volume):  # noqa: F811
+    """P91, P1, P3. The user leaves a group while their link is cut. Their job then asks whether it may write to a folder of
+    that group which lies above its volume, and logs the answer there. The old answer is confirmed, saved and shown.
+
+    Territory::is_right_about_the_way() confirms such a guess from the folder's ghost, and never looks at Batch::doubted_groups,
+    as Transaction::holds() does."""
+    owner = lab.client("owner", user="0:0")
+    owner.plain(f"mkdir -m 775 teams; chgrp {PROJECT} teams")
+    lab.volume("create", "teams/chip") if is_volume else owner.plain("mkdir -m 777 teams/chip")
+    directory.project("add")
+    alice = lab.client("alice", user=USER)
+    job = alice.start(ASK, stdin=subprocess.PIPE, cwd="teams/chip")
+    ask(job, 'globals().update(log=os.open("log", os.O_WRONLY | os.O_CREAT))')
+    call = '(may := os.access("..", os.W_OK), os.write(log, b"%r " % may))[0]'
+    assert [ask(job, call), ask(job, call)] == ["True", "True"]
+    assert across_a_cut(directory, alice, "delete", [(job, call)]) == ["False"]
+    assert owner.plain("cat teams/chip/log").output == "True True False "

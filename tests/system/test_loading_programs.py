@@ -1,0 +1,204 @@
+"""How a job's programs are loaded, as they and their debuggers see it."""
+import shutil
+import struct
+from pathlib import Path
+
+import pytest
+from controls import job_or_waiting
+from harness import local
+from harness.stale import PAUSE, Stale
+
+CRASHES = "__attribute__((noinline)) int culprit(int* p) { return *p; }\nint main() { return culprit(0); }"
+
+
+@pytest.mark.known_bug("user11", controls=["control", "control_waiting"])
+@pytest.mark.parametrize(
+    "mode, flags", [("711", ()), ("755", ()), ("711", ("--wait",))], ids=["unlistable", "control", "control_waiting"]
+)
+def test_a_tool_in_a_folder_that_cannot_be_listed_finds_its_libraries(lab, mode, flags):
+    """P1, P104, P139, P89.
+
+    A tool whose folder has mode 0711 or 0751 runs on the plain mount. In a job it does not start: "error while loading shared
+    libraries". Its /proc/self/exe, and so $ORIGIN, is MOUNT/.ahead-inodes/NUMBER, because the job finds a program's name by
+    listing its folder (run/runtime/vfs/listing.cc:197), and falls back to the number on EACCES (syscalls/status.cc:107)."""
+    admin, engineer = lab.client("admin", user="0:0"), lab.client("engineer", user="1000:1000")
+    admin.plain(f"""mkdir -p tool/bin tool/lib; cd tool
+        echo 'int version() {{ return 0; }}' | gcc -shared -fPIC -xc - -o lib/libtool.so
+        echo 'int version(); int main() {{ return version(); }}' | gcc -xc - -Llib -ltool -Wl,-rpath,'$ORIGIN/../lib' -o bin/tool
+        chmod {mode} bin""")
+    engineer.plain("tool/bin/tool")
+    engineer.run("tool/bin/tool", *flags)
+
+
+@pytest.mark.known_bug("user11", controls=["control"])
+@pytest.mark.parametrize(
+    "name, change",
+    [("/proc/self/exe", "touch bin/unrelated"), ("/proc/self/cwd", "touch bin/unrelated")],
+    ids=["own_name", "control"],
+)
+def test_a_program_that_asks_its_name_is_not_rolled_back_by_a_new_file_beside_it(lab, name, change):
+    """P5. The same listing is a guess about every name in the program's folder. So a simulator that has asked for its own path,
+    as ld.so does for $ORIGIN, goes back when another machine adds any file there."""
+    lab.client("builder").plain("mkdir bin; cp /bin/readlink bin")
+    stale = Stale(lab, f"ls bin >/dev/null; bin/readlink {name} >/dev/null; {PAUSE}; bin/readlink {name}", change=change)
+    stale.office.link("--heal")
+    assert stale.job.finish().stats["wrong_guesses"] == 0
+
+
+@pytest.mark.known_bug("user10", controls=["control"])
+@job_or_waiting
+def test_a_file_with_two_names_in_a_folder_is_known_by_the_one_that_was_used(lab, flags):
+    """P139, P1; differences.md: "A process sees its own exe, cwd and fd links truly".
+
+    /proc/self/exe and /proc/self/fd/N give whichever hard link comes first in the folder. So a program that is installed under
+    several names, and asks which it was started by, acts as the wrong tool. The job keeps only the inode and its folder, and
+    searches for a name (append_path_of)."""
+    office = lab.client("office")
+    office.plain("cp /bin/readlink compile; ln compile simulate")
+    output = office.run(
+        "for name in compile simulate; do ./$name /proc/self/exe; readlink /proc/self/fd/0 <$name; done", *flags
+    ).output
+    assert [Path(line).name for line in output.split()] == ["compile", "compile", "simulate", "simulate"]
+
+
+def build(client, source, options="", name="program", compiler="gcc -xc"):
+    (client.mount / f"{name}.source").write_text(source)
+    client.plain(f"{compiler} {name}.source {options} -o {name}")
+
+
+@pytest.mark.known_bug("user2", controls=["control"])
+@pytest.mark.skipif(Path("/proc/sys/kernel/core_pattern").read_text() != "core\n", reason="core files go elsewhere")
+@pytest.mark.parametrize(
+    "place, flags", [("share", ()), ("local", ()), ("share", ("--wait",))], ids=["share", "local_disk", "control"]
+)
+def test_gdb_can_read_the_core_file_of_a_jobs_program(lab, place, flags):
+    """P143, P1, P104, P103.
+
+    The core file is there, but `gdb program core` shows only "?? ()" and "No shared libraries loaded".
+    The runtime loads the program itself, and corrects only the auxiliary vector on the stack (run/runtime/loader/load.cc:135).
+    The kernel's copy, which goes into the core file and /proc/PID/auxv, still describes ahead-runtime."""
+    office = lab.client("office")
+    build(office, CRASHES, "-g")
+    program = office.mount / "program" if place == "share" else shutil.copy(office.mount / "program", lab.scratch)
+    office.run(f"cd {lab.scratch}; ulimit -c unlimited; ! {program}", *flags)
+    assert "in culprit" in local(f"gdb -nx -batch -ex bt {program} core* 2>&1", lab.scratch).output
+
+
+SLEEPS = """#include <unistd.h>
+__attribute__((noinline)) void culprit(void) { write(1, "ready\\n", 6); sleep(60); }
+int main() { culprit(); }"""
+
+
+@pytest.mark.known_bug("user2", controls=["control"])
+@job_or_waiting
+def test_gdb_can_show_where_a_jobs_running_program_is(lab, flags):
+    """P1, P104, P30, P139. `gdb -p` on a stuck simulation in the same shell shows no function, even when it is given the
+    program."""
+    office = lab.client("office")
+    build(office, SLEEPS, "-g")
+    script = (
+        "coproc ./program; read -u ${COPROC[0]}; pid=$(pgrep -x -P $COPROC_PID program || echo $COPROC_PID); gdb -nx -batch -ex"
+        " bt ./program $pid 2>&1 || true; kill $pid"
+    )
+    assert "in culprit" in office.run(script, *flags).output
+
+
+FINDS_ITSELF = r"""#include <stdio.h>
+#include <string.h>
+int main() {
+  FILE* maps = fopen("/proc/self/maps", "r");
+  char line[4400];
+  for (unsigned long from, to; fgets(line, sizeof line, maps);)
+    if (sscanf(line, "%lx-%lx", &from, &to) == 2 && from <= (unsigned long)main && (unsigned long)main < to)
+      fputs(strchr(line, '/'), stdout);
+}"""
+
+
+@pytest.mark.known_bug("user3", controls=["control"])
+@pytest.mark.parametrize("language, flags", [("c", ()), ("rust", ()), ("c", ("--wait",))], ids=["c", "rust", "control"])
+def test_a_program_of_the_share_finds_its_own_file_in_its_maps(lab, language, flags):
+    """P1, P104, P139; differences.md excepts only leased shared mappings.
+
+    /proc/self/maps names a program or library of the share "/memfd:ahead-copy (deleted)", or as a piece of the cache. So a tool
+    that finds its installation that way fails, and a Rust program's backtrace is empty. Private mappings are copies
+    (run/runtime/vfs/content.cc:385), and vfs/proc_texts.cc does not correct `maps`."""
+    office = lab.client("office")
+    if language == "c":
+        build(office, FINDS_ITSELF)
+        assert office.run("./program", *flags).output == f"{office.mount}/program\n"
+    else:
+        if not shutil.which("rustc"):
+            pytest.skip("no rustc")
+        build(office, 'fn main() { panic!("stop") }', "--crate-name program -g", compiler="rustc")
+        assert "program::main" in office.run("RUST_BACKTRACE=1 ./program", *flags, status=101).errors
+
+
+@pytest.mark.known_bug("user4", controls=["control"])
+@pytest.mark.parametrize("how", ["static_libasan", "static_liblsan", "preloaded", "control"])
+def test_a_sanitized_program_that_does_not_leak_passes(lab, how):
+    """P143; jobs.md and all-day.md: programs "built with AddressSanitizer or LeakSanitizer" run on the plain mount.
+
+    With -static-libasan, or with the runtime in LD_PRELOAD (as for a sanitized Python, VPI or DPI module), a correct program
+    ends with "LeakSanitizer has encountered a fatal error" and status 1 or 23, or with no word if it has closed its standard
+    error. run/runtime/loader/leak_checkers.cc:27 looks only for __asan_init or __lsan_init among the program's dynamic
+    symbols."""
+    office = lab.client("office")
+    build(
+        office,
+        "int main() {}",
+        {
+            "static_libasan": "-fsanitize=address -static-libasan",
+            "static_liblsan": "-fsanitize=leak -static-liblsan",
+            "preloaded": "",
+            "control": "-fsanitize=address",
+        }[how],
+    )
+    script = (
+        "unset ASAN_OPTIONS LSAN_OPTIONS; "
+        + "LD_PRELOAD=$(gcc -print-file-name=libasan.so) " * (how == "preloaded")
+        + "./program"
+    )
+    office.plain(script)
+    office.run(script)
+
+
+@pytest.mark.known_bug("user5", controls=["control"])
+@job_or_waiting
+def test_the_heap_of_a_program_at_a_fixed_address_follows_its_data(lab, flags):
+    """P1, P103, P104.
+
+    Linux puts the heap of a program that is not position-independent just above its data, in the lowest 2 GiB. Old C code that
+    calls a function without its prototype, or keeps a pointer in an int, relies on that. In a job it gets SIGSEGV. The program
+    inherits the break of ahead-runtime (run/runtime/layout.ld), since `brk` is not trapped."""
+    office = lab.client("office")
+    build(office, '#include <stdlib.h>\nint main() { int kept = (long)calloc(1, 9); return *(char*)(long)kept; }', "-no-pie")
+    office.plain("./program")
+    office.run("./program", *flags)
+
+
+def move_program_headers_to_the_end(path):
+    """As BOLT does: a new segment at the end of the file holds the table."""
+    image = bytearray(path.read_bytes())
+    (start,), (count,) = struct.unpack_from("Q", image, 32), struct.unpack_from("H", image, 56)
+    headers = [list(struct.unpack_from("IIQQQQQQ", image, start + 56 * i)) for i in range(count)]
+    loads = [header for header in headers if header[0] == 1]
+    offset = -(-max(len(image), loads[-1][3] + loads[-1][6] - loads[0][3]) // 4096) * 4096
+    place = [4, offset, loads[0][3] + offset, loads[0][3] + offset, 56 * (count + 1), 56 * (count + 1)]
+    headers.insert(headers.index(loads[-1]) + 1, [1, *place, 4096])
+    headers = [[6, *place, 8] if header[0] == 6 else header for header in headers]
+    struct.pack_into("Q", image, 32, offset), struct.pack_into("H", image, 56, count + 1)
+    path.write_bytes(image.ljust(offset, b"\0") + b"".join(struct.pack("IIQQQQQQ", *header) for header in headers))
+
+
+@pytest.mark.known_bug("user6", controls=["control"])
+@job_or_waiting
+def test_a_program_whose_headers_have_been_moved_runs(lab, flags):
+    """P103, P1, P104. A sound program whose table of program headers lies beyond its first 4 KiB gives "Exec format error" in a
+    job.
+
+    run/runtime/loader/elf.cc:54 refuses it, and exec.cc:223 does not leave it to the kernel as it does a 32-bit one."""
+    office = lab.client("office")
+    build(office, '#include <stdio.h>\nint main() { puts("runs"); }')
+    move_program_headers_to_the_end(office.mount / "program")
+    assert office.plain("./program").output == "runs\n"
+    assert office.run("./program", *flags).output == "runs\n"

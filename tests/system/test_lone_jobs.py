@@ -1,0 +1,73 @@
+"""What a job may count on when nobody disturbs it."""
+import os
+import subprocess
+import time
+
+import pytest
+from controls import trigger
+from harness import eventually, local
+from harness.stale import await_rest
+from test_ended_jobs import has_no_batches
+
+
+@pytest.mark.known_bug("stress6", controls=["control"])
+@pytest.mark.lab(leases=True)
+@pytest.mark.parametrize("is_listed", [pytest.param(True, id="listed"), pytest.param(False, id="control")])
+def test_a_look_every_few_seconds_does_not_roll_back_an_upload_over_a_narrow_link(lab, is_listed):
+    """P5: a wrong guess undoes nothing else. The known issues excuse only a colleague who polls "without a pause".
+
+    A job copies 7 MB from local disk over 4 Mbit/s, and a colleague runs `ls` in that folder every 3 s. The job is rolled back
+    again and again, and sends its bytes three or four times. Six such jobs of 4 MB, with an `ls` every 10 s, had sent 141 MB
+    and saved 2 MB after 280 s, where 48 s would do.
+
+    A batch is late if anybody has looked since it was made, and a try takes as long as its upload, not a round trip. So
+    kTriesWhileLate (run/supervisor/batches/dates.cc) always runs out, each try sends all the content again, and the pause of 16
+    round trips in stop_dating() is over before the next batch has gone."""
+    colleague = lab.client("colleague")
+    local("head -c 7000000 /dev/urandom >result", lab.scratch)
+    me = lab.client("me", rtt="80ms", mbit=4)
+    time.sleep(1)
+    job = me.start(f"cp {lab.scratch}/result .")
+    for _ in range(36):
+        if job.process.poll() is not None:
+            break
+        time.sleep(3)
+        if is_listed:
+            os.listdir(colleague.mount)
+    assert job.finish(timeout=5).stats["rollbacks"] == 0, f"{me.wire_bytes()[0]} bytes sent"
+
+
+@pytest.mark.known_bug("known22", controls=["control"])
+@pytest.mark.lab(servers=2, groups=2)
+@trigger("a move", "a restart")
+def test_a_job_that_is_alone_on_the_share_is_not_rolled_back_by_a_new_sequencer(lab, case):
+    """P5. Nobody else reads or writes anything. A new sequencer takes everything to have been read, unless it is private to the
+    job (was_read_by_predecessor_since() in server/sequencer/timestamps.cc). So a new file in a folder that was there before is
+    restamped, with all that follows it, and whoever has seen its time goes back. `--explain` says that the job's own log "was
+    changed"."""
+    lab.volume("create", "chip", group=1)
+    office = lab.client("office")
+    office.run("mkdir chip/build; ls -lR")
+    job = office.start("ls; echo ready; read; echo x >log; stat -c %y log", cwd="chip/build", stdin=subprocess.PIPE)
+    job.read_line(), office.link("--cut"), job.tell()
+    eventually(lambda: not has_no_batches(office)), await_rest(job)
+    if case == "a move":
+        lab.volume("move", "chip", group=2)
+    elif case == "a restart":
+        lab.server(1, "stop"), lab.server(1, "start")
+    office.link("--heal")
+    assert job.finish().stats["processes_rolled_back"] == 0
+
+
+@pytest.mark.known_bug("known18", controls=["control"])
+@trigger("killed")
+def test_tmpdir_stays_if_a_farm_job_may_have_inherited_it(lab, case):
+    """P145. The job has written the folder's path to the share, and is then killed with its process group. Only a living
+    supervisor knows of that: the other two callers of clean_up() (wire/local/redo_replay.cc, run/supervisor/start/front.cc)
+    keep nothing."""
+    office = lab.client("office")
+    job = office.start("echo $TMPDIR >environment; echo ready; read", stdin=subprocess.PIPE, env={"TMPDIR": str(lab.scratch)})
+    job.read_line()
+    job.tell() if case == "control" else job.kill()
+    job.finish(None), time.sleep(3)
+    office.plain("TMPDIR=$(cat environment) mktemp")

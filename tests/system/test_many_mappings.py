@@ -1,0 +1,188 @@
+"""Jobs with many or large mapped files."""
+import re
+import subprocess
+import time
+
+import pytest
+from harness.stale import await_rest, proc_file, processes
+from program_rig import program
+from restart_rig import pausing_python, start_ready
+
+MAPPER = """
+    import mmap, os, resource, time
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+
+    def map_files(count, size, access=mmap.ACCESS_WRITE):
+        for i in range(count):
+            with open(f"file{i}", "wb") as file:
+                file.write(b"x")
+                file.truncate(size)
+        for i in range(count):
+            with open(f"file{i}", "rb" if access == mmap.ACCESS_READ else "r+b") as file:
+                yield mmap.mmap(file.fileno(), size, access=access)
+    """
+
+
+@pytest.mark.known_bug("stress2", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize(
+    "count, size, grows",
+    [
+        pytest.param(300, 4096, True, id="grown"),
+        pytest.param(300, 40_000_000, False, id="large"),
+        pytest.param(250, 4096, True, id="control"),
+    ],
+)
+def test_a_job_can_have_three_hundred_files_mapped(lab, count, size, grows):
+    """P16, P53, P103: no job or call fails without a documented reason; unmodified programs run. No document names this limit.
+
+    All processes of a job together can have only 256 files mapped through the mount (Overlay::kMaxMapped). The 257th mmap gives
+    ENFILE ("large"). Worse, up to 1,024 small files are mapped without complaint under leases, and when those break, as at
+    mremap, the whole job is ended with 125: "the job has too many files of the share mapped" ("grown"; break_own_leases() in
+    run/runtime/mm/leases.cc). Both work on the plain mount."""
+    job = lab.client("me").run(program(lab, MAPPER + f"""
+    mappings = list(map_files({count}, {size}))
+    for mapping in mappings:
+        mapping[0:1] = b"y"
+    for mapping in mappings if {grows} else ():
+        mapping.resize(2 * {size})
+    print("done")
+    """))
+    assert job.output == "done\n"
+
+
+@pytest.mark.known_bug("stress2", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("count", [pytest.param(400, id="many"), pytest.param(200, id="control")])
+def test_a_colleagues_update_does_not_end_a_job_that_has_many_files_mapped_for_reading(lab, count):
+    """P16, and differences.md: a shared mapping shows other clients' writes at an open.
+
+    A job maps 400 files of 1 MiB read-only, which works. A colleague updates them, and the job is ended with 125: "cannot bring
+    a shared mapping up to date". The changed files need places among the same 256 (follow_writes() in
+    run/runtime/mm/mappings.cc)."""
+    colleague = lab.client("colleague")
+    colleague.run(f"for i in $(seq {count}); do printf old >file$i; truncate -s 1M file$i; done")
+    job = lab.client("me").start(program(lab, f"""
+        import mmap, os, sys
+        names = [f"file{{i + 1}}" for i in range({count})]
+        mappings = []
+        for name in names:
+            with open(name) as file:
+                mappings.append(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        print("ready"), sys.stdin.readline()
+        open("note", "w").close()
+        for name in names:
+            open(name).close()
+        print(sum(mapping[:3] == b"new" for mapping in mappings))
+        """), stdin=subprocess.PIPE)
+    job.read_line()
+    colleague.run(f"for i in $(seq {count}); do printf new 1<>file$i; done")
+    time.sleep(2), job.tell()
+    assert job.finish(timeout=100).output == f"{count}\n"
+
+
+@pytest.mark.known_bug("stress2", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("count", [pytest.param(300, id="many"), pytest.param(250, id="control")])
+def test_three_hundred_processes_of_a_job_can_map_one_file(lab, count):
+    """P16, P53. Overlay::map() takes one of its 256 places for each process, though all map the same file: the 257th gets
+    ENFILE."""
+    job = lab.client("me").run("truncate -s 40M table; " + program(lab, f"""
+        import mmap, os
+        (stay, go), (results, result) = os.pipe(), os.pipe()
+        for _ in range({count}):
+            if not os.fork():
+                os.close(go)
+                try:
+                    table = mmap.mmap(os.open("table", os.O_RDWR), 0)
+                    os.write(result, b"+")
+                except OSError:
+                    os.write(result, b"-")
+                os.read(stay, 1), os._exit(0)
+        print(sum(os.read(results, 1) == b"+" for _ in range({count})))
+        """))
+    assert job.output == f"{count}\n"
+
+
+@pytest.mark.known_bug("stress3", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("count, size", [pytest.param(60, 1 << 20, id="small_files"), pytest.param(2, 30 << 20, id="two_files"),
+                                         pytest.param(1, 30 << 20, id="control")])
+def test_mapped_files_do_not_make_every_call_ten_thousand_times_slower(lab, count, size):
+    """P15, and system-calls.md: a lease is broken when "comparing it takes half of a process's time".
+
+    A process that has stored once to two mapped files of 30 MiB, or to 60 of 1 MiB, compares all 60 MiB before each of its
+    later calls, for as long as it lives: it makes about 40 calls a second. With one file the lease is given up after a few
+    seconds.
+
+    write_stores_of() in run/runtime/mm/leases.cc counts time only for a lease of over 1 MiB, and for each lease by itself, so
+    that with two or more equal ones none can ever reach half of the process's time."""
+    job = lab.client("me").run(program(lab, MAPPER + f"""
+    mappings = list(map_files({count}, {size}))
+    for mapping in mappings:
+        mapping[0:1] = b"y"
+    for seconds in 20, 2:
+        end, calls = time.monotonic() + seconds, 0
+        while time.monotonic() < end:
+            os.stat("/")
+            calls += 1
+    print(calls // 2)
+    """))
+    assert int(job.output) > 2000, "calls a second"
+
+
+@pytest.mark.known_bug("stress4", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("flags", [pytest.param((), id="ahead"), pytest.param(("--wait",), id="control")])
+def test_thousands_of_shared_mappings_can_be_unmapped(lab, flags):
+    """P15: every job makes progress.
+
+    Mapping and unmapping N files read-only, as Lucene and numpy.memmap do, or N pages of anonymous shared memory, takes time in
+    N cubed: 2,000 take 3 s and 8,000 take minutes, where the kernel needs 0.1 s. The job's lock is held meanwhile, so its other
+    processes stand still too.
+
+    release_unmapped_files() in run/runtime/mm/mappings.cc searches all mappings for each of the process's holds, at every
+    munmap."""
+    job = lab.client("me").run(program(lab, """
+        import mmap
+        mappings = [mmap.mmap(-1, 4096) for _ in range(12_000)]
+        for mapping in mappings:
+            mapping.close()
+        print("done")
+        """), *flags, timeout=60)
+    assert job.output == "done\n"
+
+
+@pytest.mark.known_bug("outage10", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("how", ["written", "control"])
+def test_checkpoints_keep_to_the_cap_when_they_hold_copies_of_mapped_files(lab, how):
+    """P9. With the server paused, a process that writes a file and maps it privately, over and over, keeps many times
+    `--max-undo` in memory.
+
+    Each such mapping is a whole copy in a memfd (back_by_file()), which a checkpoint keeps after `munmap`, and which no
+    footprint counts."""
+    cap = 128
+    office = lab.client("office")
+    office.plain("echo a >header; head -c 100M /dev/urandom >file"), office.run("ls -l; cat header file >/dev/null")
+    job = start_ready(
+        office,
+        pausing_python(
+            lab,
+            f"""file = os.open("file", os.O_RDWR)
+pause()
+for n in range(30):
+    {how == "written"} and os.pwrite(file, b"x", n)
+    with mmap.mmap(file, 0, flags=mmap.MAP_PRIVATE):
+        os.stat("header"), os.wait() if os.fork() else (os.stat("header"), os._exit(0)), time.sleep(0.03)""",
+        ),
+        "--max-undo",
+        f"{cap}MiB",
+    )
+    lab.server(1, "pause"), job.tell(), time.sleep(6), await_rest(job)
+    copies = {}
+    for pid in processes(job):
+        for first, end, inode in re.findall(r"(\w+)-(\w+) \S+ \S+ \S+ (\d+) .*ahead-copy", proc_file(pid, "maps")):
+            copies[inode] = int(end, 16) - int(first, 16) >> 20
+    lab.server(1, "resume"), job.finish()
+    assert sum(copies.values()) <= cap + 100, "MiB in copies, of which one is the process's own"

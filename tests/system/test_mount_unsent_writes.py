@@ -1,0 +1,147 @@
+"""Writes that had returned on the mount when its daemon or its link went."""
+import os
+import random
+import subprocess
+import time
+
+import pytest
+from harness import eventually
+from power_cut_rig import Disk
+from rights_rig import UNLISTED_OR_NOT, root  # noqa: F401
+from test_found_by_history import ASK, ask
+from test_mount_killed_callers import ends, python
+from test_mount_spool import STREAMS, as_after_a_reboot, order, restart, set_aside, spooled, start_writer
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
+
+MIB = 1 << 20
+
+
+@pytest.mark.known_bug("mnt14", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("patience", [pytest.param("10s", id="outage outlasts patience"), pytest.param("300s", id="control")])
+def test_a_returned_write_whose_writer_was_never_told_is_sent_or_set_aside(lab, patience):
+    """P127: a write that has returned outlasts the daemon. The next one sends it, "or else sets it aside and says so".
+    mount.md, of a process that is killed: "Writes that had returned are still sent".
+
+    A program appends in an outage and is killed, as by a logout. Once `patience` is over, the daemon empties the spool file,
+    though no descriptor is left to hear of the loss. The write is neither sent nor set aside. Had the daemon been killed too,
+    it would be saved.
+
+    OpenInode::note_loss discards the spool of every batch that fails, also of one that only ran out of patience."""
+    near, far = lab.client("near"), lab.client("far", settings=[f'patience = "{patience}"'])
+    writer = start_writer(lab, far, "os.O_APPEND")
+    far.link("--cut")
+    order(writer, "os.write(file, b'new')")
+    writer.kill()
+    assert ends(writer, 9)
+    time.sleep(14)
+    restart(far, "stop")
+    assert near.plain("cat file").output == "oldnew" or set_aside(far) == {".appended": b"new"}
+
+
+@pytest.mark.known_bug("mnt13", controls=["control"])
+@pytest.mark.lab(leases=True, servers=2, groups=2)
+@pytest.mark.parametrize(
+    "is_back_first", [pytest.param(False, id="group back after the daemon"), pytest.param(True, id="control")]
+)
+def test_a_restarted_daemon_shows_no_file_without_its_spooled_writes(lab, is_back_first):
+    """P292, P127, and mount.md: "the next daemon sends it before it mounts".
+
+    5 MB of writes have returned while their group is down, and the daemon is restarted. It mounts after 5 s. When the group is
+    back, `mv draft final` succeeds at once, and both this machine and a colleague find `final` without those writes. (An append
+    on this same machine has the rest of them set aside.)
+
+    SpoolReplay goes on beside the mount, which knows nothing of the inodes that it has yet to send. On a slow link it does so
+    after a minute."""
+    lab.volume("create", "sim", group=2)
+    near, far = lab.client("near"), lab.client("far", rtt="60ms", mbit=8)
+    writer = far.start_plain(python(lab, """
+        file = os.open("sim/draft", os.O_WRONLY | os.O_CREAT); print(); input()
+        for _ in range(50): os.write(file, os.urandom(100_000))
+        print(); input()"""), stdin=subprocess.PIPE)
+    writer.read_line(), lab.server(2, "kill"), writer.tell(), writer.read_line()
+    far.daemon("stop")
+    if is_back_first:
+        lab.server(2, "start")
+    far.daemon("start")
+    if not is_back_first:
+        lab.server(2, "start")
+    far.plain("mv sim/draft sim/final")
+    assert (near.plain("wc -c <sim/final").output, set_aside(far)) == ("5000000\n", {})
+
+
+@pytest.mark.known_bug("mnt12", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("is_unsaved", [pytest.param(True, id="unsaved writes"), pytest.param(False, id="control")])
+def test_a_read_only_client_sends_no_spooled_write(lab, is_unsaved):
+    """P231: nothing changes the share through a read-only client. One that is started over an earlier daemon's spool writes it
+    to the share.
+
+    Mount::start makes its SpoolReplay whatever `read_only` says."""
+    near, far = lab.client("near"), lab.client("far")
+    writer = start_writer(lab, far)
+    far.link("--cut")
+    if is_unsaved:
+        order(writer, "os.write(file, b'new')")
+    config = far.folder / "client.toml"
+    restart(far, meanwhile=lambda: config.write_text("read_only = true\n" + config.read_text()))
+    assert "Read-only" in far.plain("touch other", status=1).errors
+    assert near.plain("cat file").output == "old"
+
+
+@pytest.mark.known_bug("rights2", controls=["control"])
+@needs_root
+@pytest.mark.lab(leases=False)
+@UNLISTED_OR_NOT
+def test_the_next_daemon_sends_what_was_written_below_a_folder_of_mode_711(lab, root, mode):  # noqa: F811
+    """P127; mount.md sets writes aside only if the file has changed, was locked, or they were another user's. None of that is so
+    here, but the write never reaches the file, which stays empty, and the warning gives those false reasons.
+
+    The spool has only the inode's number, and neither its handle nor those above it. So replay() gets ESTALE for the file."""
+    root.plain(f"mkdir -m {mode} home; mkdir home/ann; chown 1001:1001 home/ann")
+    ann = lab.client("ann", user="1001:1001", settings=["syncfs_may_miss_writes = true"])
+    writer = ann.start_plain(ASK, stdin=subprocess.PIPE)
+    file = ask(writer, 'os.open("home/ann/file", os.O_CREAT | os.O_WRONLY)')
+    ann.link("--cut")
+    assert ask(writer, f'os.write({file}, b"hello")') == "5"
+    ann.daemon("kill"), lab.server(1, "kill"), lab.server(1, "start"), ann.link("--heal"), ann.daemon("start")
+    eventually(lambda: not list(ann.folder.glob("state/unsaved/*/*")))
+    assert root.plain("cat home/ann/file").output == "hello"
+
+
+@pytest.mark.known_bug("review1", controls=["control"])
+@needs_root
+@pytest.mark.lab(leases=False, seconds=100)
+@pytest.mark.parametrize("power", ["cut", "control"])
+def test_synced_writes_are_sent_after_a_power_cut(lab, power):
+    """P127; mount.md: after a `sync`, returned writes outlast the machine, and are set aside only if the file has changed.
+
+    A large write is synced while it is being uploaded, and the power fails some seconds later. Nobody has touched the file,
+    yet the rest is set aside, because "the file has changed", and the share keeps a part. The disk is one that does not
+    order data before metadata, as XFS does not.
+
+    A batch's spool file is unlinked at its verdict, and only then does the next get its base (OpenInode::note_saved), which is
+    never synced. The unlink is committed and the base is not, so count_saved() knows the file's version no more."""
+    near, far = lab.client("near"), lab.client("far", "60ms", mbit=8, **STREAMS)
+    content = random.Random(1).randbytes(24 * MIB)
+    (lab.scratch / "results").write_bytes(content)
+    far.daemon("stop")
+    with Disk(lab, far.folder / "state/unsaved", options="data=writeback") as disk:
+        far.daemon("start")
+        writer = start_writer(lab, far)
+        order(writer, f"os.write(file, open('{lab.scratch}/results', 'rb').read())")
+        disk.sync()
+        batches = len(spooled(far))
+        eventually(lambda: len(spooled(far)) < batches - 2)
+        far.link("--cut")
+        time.sleep(6.5)  # The journal is committed every 5 s, and data is written after 30.
+        if power == "cut":
+            disk.lose_power()
+        far.daemon("kill"), writer.kill(), lab.server(1, "kill"), lab.server(1, "start")
+        disk.boot(), as_after_a_reboot(far)
+        far.link("--heal"), far.link("--mbit", "1000"), far.daemon("start")
+        eventually(lambda: not spooled(far))
+        far.daemon("stop")
+    saved = (near.mount / "file").read_bytes()
+    assert (len(saved), list(set_aside(far))) == (len(content), []) and saved == content

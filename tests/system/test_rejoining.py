@@ -1,0 +1,289 @@
+"""What a job keeps when it rejoins a new daemon."""
+import os
+import subprocess
+import time
+
+import pytest
+from controls import trigger
+from cut_link_rig import PROJECT, python_program
+from file_rig import script_file
+from harness import BIN, eventually
+from harness.stale import await_rest
+from restart_rig import pausing_python, restart_daemon, start_ready
+from rights_rig import UNLISTED_OR_NOT, root  # noqa: F401
+from test_ended_jobs import has_no_batches
+from test_outages_in_a_shell import start_shell
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
+
+
+@pytest.mark.known_bug("outage2", controls=["control"])
+@pytest.mark.parametrize("ending", ["stop", "kill", "control"])
+def test_one_write_stays_in_one_piece_across_a_restart(lab, ending):
+    """P33, P186. A restart of about a second lets a colleague's append into the middle of one `write`, which still returns its
+    whole length.
+
+    The rejoining job has its old stream fenced. LongWrites::admit() passes over a fenced writer without marking it as
+    interrupted, and takes the rest of the write, with kContinues, from the new stream."""
+    size = 24 << 20
+    office, centre = lab.client("office", "20ms", mbit=40), lab.client("centre")
+    centre.plain(": >log")
+    job = start_ready(
+        office,
+        pausing_python(
+            lab,
+            f"""log, record = os.open("log", os.O_WRONLY | os.O_APPEND), os.urandom({size // 2}).hex().encode()
+pause(), print(os.write(log, record)), os.fsync(log)""",
+        ),
+    )
+    job.tell()
+    eventually(lambda: (centre.mount / "log").stat().st_size > 0)
+    colleague = centre.start_plain("printf Z >>log")
+    time.sleep(0.3)
+    assert colleague.process.poll() is None, "it should wait for the rest of the write"
+    restart_daemon(office, ending), colleague.finish(), job.finish(None)
+    assert job.status != 0 or int(job.output) == (centre.mount / "log").read_bytes().index(b"Z")
+
+
+@pytest.mark.known_bug("outage3", controls=["control", "control of a removed file"])
+@pytest.mark.parametrize(
+    "case, ending",
+    [("folder", "kill"), ("removed file", "kill"), ("folder", "control"), ("removed file", "control")],
+    ids=["folder", "removed file", "control", "control of a removed file"],
+)
+def test_a_job_keeps_its_working_folder_and_open_files_when_its_daemon_is_killed(lab, case, ending):
+    """P186, P52. After a kill of the daemon, a job gets ESTALE for good in a working folder below one of mode 0711, and from an
+    open file that a colleague has removed.
+
+    The servers want a signed handle for those. Only the daemon's cache has them, and the new daemon's is older. The job still
+    maps the old index, handles and all, but correct_cache() hands none over."""
+    centre = lab.client("centre", user="0:0")
+    centre.plain("mkdir -p home/me; chmod 711 home; echo one >home/me/file; chown -R 1000 home/me; seq 100000 >library")
+    office = lab.client("office", user="1000:1000")
+    if case == "folder":
+        job = start_ready(office, "cd home/me; : >object; echo ready; read; echo 100000 >>file; tail -1 file")
+    else:
+        job = start_ready(office, "exec 3<library; read _ <&3; echo ready; read; tail -1 <&3")
+        centre.plain("rm library")
+    restart_daemon(office, ending), job.tell()
+    assert job.finish().output == "100000\n"
+
+
+@pytest.mark.known_bug("outage4", controls=["control"])
+@pytest.mark.parametrize("case", ["waits", "was refused", "has unlocked", "control"])
+def test_a_job_that_holds_no_lock_outlasts_a_restart(lab, case):
+    """P186. A job that only waits for a lock, was refused one, or has given its own up, is ended with 125 and "the job's locks
+    have gone".
+
+    LockHolders::find() counts every description that was ever tried (`taken`), once OwnLocks is unsure, which one refusal makes
+    it for good."""
+    office, centre = lab.client("office"), lab.client("centre")
+    holder = centre.start_plain("exec 3>>lock; flock 3; echo held; read", stdin=subprocess.PIPE)
+    holder.read_line()
+    job = start_ready(
+        office,
+        {
+            "waits": "echo ready; flock lock echo done",
+            "was refused": "exec 3>>lock; flock -n 3 || echo ready; read; echo done",
+            "has unlocked": "flock -n lock true || :; exec 3>>other; flock 3; flock -u 3; echo ready; read; echo done",
+            "control": "exec 3>>other; flock 3; flock -u 3; echo ready; read; echo done",
+        }[case],
+    )
+    time.sleep(1), restart_daemon(office, "stop")
+    holder.tell(), holder.finish()
+    if job.process.poll() is None:
+        job.tell()
+    assert job.finish().output == "done\n"
+
+
+@pytest.mark.known_bug("outage5", controls=["control"])
+@pytest.mark.lab(leases=False, settings=['lock_lease = "2s"'])
+@pytest.mark.parametrize("guess", ["wrong", "control"])
+def test_a_holder_that_a_rollback_has_brought_back_does_not_outlast_its_lock(lab, guess):
+    """P42, P186, P12. Two workers share a `flock`. One ends on a wrong guess, then the other ends, and the rollback brings the
+    first back with the lock. When the daemon is restarted the lock is lost, but the job goes on, overwrites what the next
+    holder has saved, and ends with 0.
+
+    The second worker's exit had journaled the unlock, which took the lock out of OwnLocks. Description::add_holder() voids that
+    unlock without forget_owner(), so may_hold_any() is false and LockHolders::find() finds nobody."""
+    office, centre, go = lab.client("office"), lab.client("centre"), lab.scratch / "go"
+    centre.plain(f"echo {'idle' if guess == 'wrong' else 'work'} >todo; echo 0 >counter; : >lock")
+    office.run("cat todo counter lock")
+    job = start_ready(
+        office,
+        f"""exec 8<&0; flock lock bash -c '
+        (read _ <&8; read what <todo; [[ $what == work ]] || exit
+         read n <counter; echo holding; read _ <&8; echo $((n + 1)) >counter) &
+        (until [[ -e {go} ]]; do sleep 0.05; done) &'
+        echo ready; sleep 10""",
+    )
+    office.link("--cut"), centre.plain("echo work >todo")
+    job.tell(), time.sleep(0.3), go.touch(), time.sleep(0.4), office.link("--heal")
+    assert job.read_line() == "holding\n"
+    eventually(lambda: has_no_batches(office))
+    centre.plain("flock -n lock true", status=1)
+    restart_daemon(office, "stop")
+    centre.plain("flock lock bash -c 'read n <counter; echo $((n + 100)) >counter'")
+    if job.process.poll() is None:
+        job.tell()
+    job.finish(None)
+    assert (job.status, centre.plain("cat counter").output) == (125, "100\n")
+
+
+@pytest.mark.known_bug("outage6", controls=["control"])
+@pytest.mark.lab(leases=False, settings=['lock_lease = "1s"'])
+@pytest.mark.parametrize("fault", ["restart", "cut", "control"])
+def test_a_job_that_is_ended_for_a_lost_lock_leaves_no_child_to_write_without_it(lab, fault):
+    """P43, P130, P189. A script takes a lock and runs a plain program, whose child does the work. The lock is lost and the job
+    is ended with 125. The child lives on, and overwrites what the next holder has saved. In the control the job has yet to be
+    ended, and the same write gets EIO.
+
+    abandon_job() reaches only the plain program itself, and HeldLocks fences a job's descendants only while their supervisor
+    lives."""
+    office, centre, go, done = lab.client("office"), lab.client("centre"), lab.scratch / "go", lab.scratch / "done"
+    centre.plain("echo 0 >counter; : >lock")
+    work = script_file(
+        lab,
+        f"""(read n <counter; echo ready; exec &>/dev/null
+        for _ in $(seq 400); do [[ -e {go} ]] || sleep 0.05; done; echo $((n + 1)) >{office.mount}/counter; : >{done}); :""",
+        "work.sh",
+    )
+    job = start_ready(office, "exec 8<&0; (read <&8; : >other) & " + pausing_python(lab, f"""lock = open("lock", "w")
+fcntl.flock(lock, fcntl.LOCK_EX), subprocess.run(["setpriv", "bash", "{work}"])"""))
+    restart_daemon(office, "stop") if fault == "restart" else office.link("--cut")
+    centre.plain("flock lock bash -c 'read n <counter; echo $((n + 100)) >counter'")
+    office.link("--heal")
+    if fault == "cut":
+        job.tell()  # with its next batch it hears that the lock is lost
+    if fault != "control":
+        assert "locks" in job.finish(125).errors
+    go.touch()
+    deadline = time.monotonic() + 5
+    eventually(lambda: done.exists() or time.monotonic() > deadline)
+    assert centre.plain("cat counter").output == "100\n"
+
+
+@pytest.mark.known_bug("outage8", controls=["control"])
+@pytest.mark.parametrize("ending", ["stop", "control"])
+def test_a_job_uses_a_socket_in_tmpdir_while_its_daemon_is_down(lab, ending):
+    """P186, P146. `bind` gives ELOOP. The job's other calls there need no daemon.
+
+    The runtime leaves the address of `bind` and `connect` to the kernel as it is, so that goes through the daemon's gate."""
+    office = lab.client("office")
+    job = start_ready(
+        office,
+        pausing_python(
+            lab,
+            """path, server = os.environ["TMPDIR"] + "/socket", socket.socket(socket.AF_UNIX)
+pause(), server.bind(path), server.listen(), socket.socket(socket.AF_UNIX).connect(path), print("connected")""",
+        ),
+    )
+    if ending != "control":
+        office.daemon(ending)
+    job.tell(), time.sleep(1)
+    if ending != "control":
+        office.daemon("start")
+    assert job.finish().output == "connected\n"
+
+
+@pytest.mark.known_bug("vfs10", controls=["control"])
+@pytest.mark.parametrize("case", ["a restart", "control"])
+def test_an_edit_stays_newer_than_its_restamped_object_through_a_restart(lab, case):
+    """P10, P32, P1: one shell builds an object, writes a large file, and edits the source. The object is restamped, and the
+    edit must follow it.
+
+    If the server is restarted between the two, the edit keeps its first time and is seconds older than the object. Floors are
+    only in the sequencer's memory, BatchRouter sends its own copy only to another volume, and the source is private to the job,
+    so the new sequencer does not restamp it."""
+    office, centre = lab.client("office", "20ms", mbit=8), lab.client("centre")
+    centre.plain(f"{PROJECT}; rm source"), office.run("ls -l; cat * >/dev/null")
+    upload = python_program(lab, "import os; os.write(os.open('large', os.O_WRONLY), os.urandom(3_000_000))")
+    job = office.start(f"""echo old >source; : >large; echo ready; read
+        read text <source; echo $text >object; sleep 0.1; {upload}; sleep 0.1; echo new >source""", stdin=subprocess.PIPE)
+    job.expects_outage = True
+    job.read_line(), office.link("--cut"), job.tell(), time.sleep(1), await_rest(job)
+    centre.plain("ls -l object"), office.link("--heal")
+    eventually(lambda: (centre.mount / "object").read_text() == "old\n")
+    if case != "control":
+        lab.server("all", "kill"), lab.server("all", "start")
+    job.finish()
+    assert centre.plain("make -s; cat object").output == "new\n"
+
+
+@pytest.mark.known_bug("rights1", controls=["control"])
+@needs_root
+@UNLISTED_OR_NOT
+def test_a_job_below_a_folder_of_mode_711_outlasts_a_killed_daemon(lab, root, mode):  # noqa: F811
+    """P186, P89, P16. Homes lie in a folder of mode 0711. The daemon is killed and started again while a job works in its
+    user's own home. Its open files and its working folder then give ESTALE.
+
+    Below such a folder the servers want signed handles. The only ones are in the daemon's index, which is saved after 10 s of
+    idleness or every 10 minutes. The job still maps the old index, with every handle, but rejoin() passes none on and looks no
+    name up again."""
+    root.plain(f"mkdir -m {mode} home; mkdir home/ann; chown 1001:1001 home/ann")
+    ann = lab.client("ann", user="1001:1001", rtt="10ms")
+    job = ann.start("""cd home/ann; mkdir work; cd work; exec 3>log; echo one >&3; echo ready; read
+                       echo two >&3; echo three >new; cat log new""", stdin=subprocess.PIPE)
+    assert job.read_line() == "ready\n"
+    eventually(lambda: has_no_batches(ann))
+    ann.daemon("kill"), ann.daemon("start"), job.tell()
+    assert job.finish(timeout=60).output == "one\ntwo\nthree\n"
+
+
+def kill_and_restart(client):
+    client.daemon("kill"), client.daemon("start")
+
+
+@pytest.mark.known_bug("record4", controls=["control"])
+@pytest.mark.lab(leases=False)
+@pytest.mark.parametrize("earlier", ["flock 9; flock -u 9", "true"], ids=["released", "control"])
+def test_a_shell_kills_only_the_holders_of_a_lost_lock(lab, earlier):
+    """P186, P189: when a lock is lost, `ahead shell` kills its holders and goes on. A process that holds none outlasts the
+    restart.
+
+    A process that gave its own lock up long ago, and still has that file open, as an idle `sqlite3` does, is killed with
+    SIGKILL too. If that is the shell itself, the whole session ends with 125. Cause: has_taken_lock() in
+    run/supervisor/lost_locks.cc goes by a flag that no unlock clears."""
+    office = lab.client("office")
+    terminal = start_shell(office)
+    terminal.type(f"sh -c 'exec 9>>other; {earlier}; expr 6 \\* 9; exec sleep 600' & idle=$!\n", "54\r\n")
+    terminal.type("flock file sh -c 'expr 6 \\* 7; sleep 600' &\n", "42\r\n")
+    office.plain("flock -n other true")
+    kill_and_restart(office)
+    terminal.type("wait $!; echo status $?\n", "status 137")
+    terminal.type("sleep 1; kill $idle; wait $idle; echo ended by $(($? - 128)), $((6 * 8))\n", ", 48\r\n")
+    assert "ended by 15" in terminal.transcript, terminal.transcript[-500:]
+
+
+@pytest.mark.known_bug("record8", controls=["control"])
+@pytest.mark.parametrize("launcher", ["setpriv", "env"], ids=["plain", "control"])
+def test_a_plain_program_that_never_used_the_share_does_not_fail_its_job(lab, launcher):
+    """P13, P186: `ahead run` returns the command's status once its writes are saved, and a job outlasts a restart of its
+    daemon.
+
+    If a plain program such as `sudo` is running when the daemon ends, the job's status 0 becomes 125, and it says that not all
+    was saved. All was, and that program has neither a file nor its working folder on the share. Cause: note_lost_daemon() in
+    run/supervisor/supervisor.cc takes every running plain program for one that has lost writes."""
+    office = lab.client("office")
+    job = office.start(
+        f"echo saved >file; cd /; {launcher} sh -c 'echo ready; read line'; cat $OLDPWD/file", stdin=subprocess.PIPE
+    )
+    assert job.read_line() == "ready\n"
+    kill_and_restart(office), job.tell()
+    assert job.finish().output == "saved\n"
+
+
+@pytest.mark.known_bug("known3", controls=["control"])
+@trigger("stop", "kill")
+def test_a_job_whose_output_is_a_file_of_the_share_outlasts_its_daemon(lab, case):
+    """P186: "A job outlasts a stop, kill or restart of its daemon, unless it holds a lock". A farm's scheduler opens the job's
+    log before it starts the job, as `ahead run -- make >log` does. That descriptor dies with the mount, so every later line
+    fails."""
+    office, centre = lab.client("office"), lab.client("centre")
+    job = office.start_plain(f"exec {BIN}/ahead run -- bash -ec 'echo one; echo ready >&2; read; echo two; touch built' >log",
+                             stdin=subprocess.PIPE)
+    eventually(lambda: "ready" in job.errors and has_no_batches(office))
+    if case != "control":
+        office.daemon(case), office.daemon("start")
+    job.tell(), job.finish(None, 60)
+    assert (job.status, centre.plain("cat log; ls").output) == (0, "one\ntwo\nbuilt\nlog\n"), job.errors
