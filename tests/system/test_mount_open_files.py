@@ -112,12 +112,10 @@ def test_an_open_that_gives_etxtbsy_truncates_nothing(lab, access):
     colleague.plain("cmp /bin/sleep tool")
 
 
-@pytest.mark.known_bug("mnt19", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("mode", [pytest.param(os.O_RDWR, id="O_RDWR"), pytest.param(os.O_RDONLY, id="control")])
 def test_a_descriptor_that_reads_and_writes_sees_a_change_made_while_the_servers_were_away(lab, mode):
-    """P45, and mount.md: "a file in use is checked once a second". Through O_RDWR it never is, so after one missed hint `read`
-    gives the old bytes for ever. The cause is that of mnt18."""
+    """A file in use is checked once a second, also if its reads pass by the page cache."""
     office, centre = lab.client("office", rtt="10ms"), lab.client("centre")
     centre.plain("mkdir running; printf wait >running/status")
     file = os.open(office.mount / "running/status", mode)

@@ -228,10 +228,15 @@ void HeldLocks::add(Ino file, StreamId stream) {
   generation_++;
 }
 
-void HeldLocks::remove(Ino file) {
+void HeldLocks::stop_guarding(Ino file) {
   const std::lock_guard lock(mutex_);
   generation_ += streams_.erase(file);
   takers_ancestors_.erase(file);
+}
+
+void HeldLocks::remove(Ino file) {
+  stop_guarding(file);
+  const std::lock_guard lock(mutex_);
   if (noted_.erase(file)) ::unlink(note_of({file, device_}).c_str());
 }
 
@@ -303,7 +308,18 @@ bool HeldLocks::is_open_in_family(pid_t thread, Ino file) const {
   return open.contains({file, device_});
 }
 
+// A releaser that closes the file no longer has it open.
+std::optional<bool> HeldLocks::is_holder(pid_t writer, Ino locked, pid_t releaser) const {
+  const pid_t process = process_of(writer);
+  for (pid_t at = process_of(releaser); at > 0; at = parent_of(at)) {
+    if (at == process) return true;
+  }
+  if (OpenFiles open; !add_open_files(writer, open) || open.empty()) return std::nullopt;
+  return is_open_in_family(writer, locked);
+}
+
 std::vector<StreamId> HeldLocks::still_held(std::vector<StreamId> streams) const {
+  if (streams.empty()) return streams;
   const std::lock_guard lock(mutex_);
   std::erase_if(streams, [this](StreamId stream) {
     return stream != kLost && !jobs_.contains(stream) &&

@@ -43,6 +43,8 @@ class HeldLocks {
   void add(Ino file, StreamId stream);
   // After add(), and before the lock's taker is told that it has it.
   Status write_note(Ino file, pid_t taker);
+  // The file's last lock is being released. What is done from now on does not count on it.
+  void stop_guarding(Ino file);
   void remove(Ino file);
   // Changes whenever a lock is taken or given up.
   uint64_t generation() const { return generation_; }
@@ -59,6 +61,9 @@ class HeldLocks {
   void note_ancestors(Ino file, pid_t taker);
   // Whether the thread's process, or one of its ancestors, can be seen to have it open.
   bool is_open_in_family(pid_t thread, Ino file) const;
+  // Whether a writer is a holder of the lock on that file which `releaser` is giving up. Nothing if
+  // the writer has ended, or hides its files.
+  std::optional<bool> is_holder(pid_t writer, Ino locked, pid_t releaser) const;
   std::vector<StreamId> still_held(std::vector<StreamId> streams) const;
   bool does_mount_hold_any(const std::vector<StreamId>& guards) const;
 

@@ -208,6 +208,8 @@ Status read_bytes(Request& request, fuse_ino_t number, size_t size, off_t offset
                   fuse_file_info* file) {
   const auto handle = request.mount.handles.find(file->fh);
   AHEAD_TRY(handle);
+  // Only before a read from the page cache does the kernel ask for the file's attributes.
+  if (file->lock_owner != 0) AHEAD_TRY((*handle)->inode->keep_fresh());
   const auto busy = (*handle)->inode->lookers.note_busy_page();
   const Node node = node_at(number);
   UserPages& pages = (*handle)->inode->pages;
@@ -466,6 +468,7 @@ Status flush(Request& request, fuse_ino_t, fuse_file_info* file) {
   AHEAD_TRY(found);
   Handle& handle = **found;
   handle.is_new = false;
+  handle.last_closer = request.thread;
   // The kernel names an owner by an address, which the next process may get as soon as this ends.
   const LockOwner owner{file->lock_owner};
   const auto releasing = handle.keeps_locks ? nullptr : handle.inode->announce_release(owner);

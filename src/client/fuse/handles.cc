@@ -17,7 +17,7 @@ std::shared_ptr<Handle> Handles::open(Ino ino, uint64_t node, int access_mode) {
   handle->inode = inodes_[ino].lock();
   if (!handle->inode)
     inodes_[ino] = handle->inode = std::make_shared<OpenInode>(share_, budget_, spool_, ino);
-  handle->inode->mark_fresh();
+  handle->inode->note_open();
   handle->earlier_losses = handle->inode->losses(!handle->reads);
   handle->all_earlier_losses = handle->inode->losses();
   return handles_[handle->id] = handle;
@@ -122,19 +122,35 @@ std::vector<std::shared_ptr<OpenInode>> Handles::open_inodes() {
   return all;
 }
 
-void Handles::drain_each(const std::function<bool(Ino)>& is_needed) {
+void Handles::drain_unless_cut_off(OpenInode& open, const std::function<bool()>& is_needed) {
   using namespace std::chrono_literals;
-  for (const auto& open : open_inodes()) {
-    const uint64_t batches = open->send_now();
-    const auto may_pass_over = [&] {
-      return share_.client().is_cut_off() && !is_needed(open->ino());
-    };
-    for (auto pause = 0ms; !open->drain(batches, pause) && !may_pass_over();) pause = 100ms;
-  }
+  const uint64_t batches = open.send_now();
+  const auto may_pass_over = [&] { return share_.client().is_cut_off() && !is_needed(); };
+  for (auto pause = 0ms; !open.drain(batches, pause) && !may_pass_over();) pause = 100ms;
 }
 
-void Handles::drain_guarded_by(StreamId guard) {
-  for (const auto& open : open_inodes()) open->drain_if_guarded_by(guard);
+void Handles::drain_each(const std::function<bool(Ino)>& is_needed) {
+  for (const auto& open : open_inodes())
+    drain_unless_cut_off(*open, [&] { return is_needed(open->ino()); });
+}
+
+void Handles::drain_for_release(Ino locked, StreamId guard, pid_t releaser) {
+  Client& client = share_.client();
+  for (const auto& open : open_inodes()) {
+    if (open->ino() == locked) continue;  // they share a stream
+    std::set<std::optional<bool>> are_holders;
+    if (open->has_unsaved_under(guard)) are_holders.insert(true);
+    for (const pid_t writer : open->unsaved_writers()) {
+      if (!are_holders.contains(true))
+        are_holders.insert(client.held_locks().is_holder(writer, locked, releaser));
+    }
+    if (are_holders.contains(true)) {
+      open->drain();
+    } else if (are_holders.contains(std::nullopt)) {
+      // What a dead stranger has left for a volume that is down must not hold up every lock.
+      drain_unless_cut_off(*open, [&] { return client.down_alone_for(open->ino()).count() == 0; });
+    }
+  }
 }
 
 // If a batch fails, its verdict corrects the cache.

@@ -41,7 +41,7 @@ struct Handle {
   bool reads = false, writes = false;
   std::atomic<bool> runs = false;  // it is execve's, or has been found mapped as code
   std::atomic<bool> has_outlived_opener = false;
-  std::atomic<pid_t> opener = 0;
+  std::atomic<pid_t> opener = 0, last_closer = 0;
   std::atomic<bool> is_new = false;  // its open made the file, and nobody has closed it yet
   bool keeps_locks = false;          // at its close: see kKeepsLocks
   bool direct = false;               // its writes pass by the page cache
@@ -92,7 +92,8 @@ class Handles {
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);
   std::vector<std::shared_ptr<OpenInode>> open_inodes();
-  void drain_guarded_by(StreamId guard);
+  // Waits for the writes to other files that count on this lock, or that its holders made earlier.
+  void drain_for_release(Ino locked, StreamId guard, pid_t releaser);
   // These two are for each inode that is open, but while some servers do not answer, only for those
   // that are needed.
   void drain_each(const std::function<bool(Ino)>& is_needed);
@@ -119,6 +120,7 @@ class Handles {
     uint64_t drop = 0;  // the serial of the one that is awaited, if any is
   };
 
+  void drain_unless_cut_off(OpenInode& open, const std::function<bool()>& is_needed);
   void finish_drop(const PageDrop& drop);
 
   Share& share_;

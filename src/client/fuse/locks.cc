@@ -85,17 +85,17 @@ Status show_other_users_stores(MountState& mount) {
   return {};
 }
 
-// A lock is released, or weakened, only after the writes that it guards. They are in other streams,
-// and could otherwise land on top of the next holder's.
+// A lock is released, or weakened, only after its holder's writes. They are in other streams, and
+// could otherwise be missed by the next holder, or land on top of that one's.
 //
 // A mapping that is shared under locks on its parts is an index of other files, as a rule. So such
 // a lock stands for all that is open: the writes and then the pages are saved. If the pages cannot
 // be, the lock is lost, since SQLite ignores an error from its unlock.
 void save_guarded(MountState& mount, const OpenInode::LockTurn* turn, Handle& handle,
-                  bool is_mapped, uint64_t last_jobs_batch = UINT64_MAX) {
+                  pid_t releaser, bool is_mapped, uint64_t last_jobs_batch = UINT64_MAX) {
   OpenInode& inode = *handle.inode;
   if (const std::optional<StreamId> guard = inode.guard()) {
-    mount.handles.drain_guarded_by(*guard);
+    mount.handles.drain_for_release(inode.ino(), *guard, releaser);
     HeldLocks& held = mount.share.client().held_locks();
     const uint64_t last = std::min(last_jobs_batch, held.last_batch());
     // Such a batch may itself be waiting for the kept lock, which only this turn can give back.
@@ -107,6 +107,25 @@ void save_guarded(MountState& mount, const OpenInode::LockTurn* turn, Handle& ha
   if (!mount.page_keeper.write_back(inode.ino()) || !mount.self_access.drop_pages(inode.ino()) ||
       !handle.report_loss())
     inode.lose_locks();
+}
+
+// Other threads go on writing while a release waits. If those writes counted on the lock, they
+// would still do so once it had gone.
+void stop_guarding_if_last(MountState& mount, const OpenInode::LockTurn& turn, OpenInode& inode,
+                           const Mutation& request) {
+  if (inode.ends_last_lock(turn, request))
+    mount.share.client().held_locks().stop_guarding(inode.ino());
+}
+
+Status release_all_of(MountState& mount, const OpenInode::LockTurn& turn, Handle& handle,
+                      LockOwner owner, pid_t releaser, bool is_mapped,
+                      uint64_t last_jobs_batch = UINT64_MAX) {
+  OpenInode& inode = *handle.inode;
+  if (!inode.holds_locks(owner)) return {};
+  const Mutation unlock = whole_unlock(inode.ino(), owner);
+  stop_guarding_if_last(mount, turn, inode, unlock);
+  save_guarded(mount, &turn, handle, releaser, is_mapped, last_jobs_batch);
+  return inode.lock(turn, unlock, handle.id, {});
 }
 
 Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
@@ -124,7 +143,9 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   // close.
   const bool is_first = !inode.holds_locks(owner);
   AHEAD_TRY(request.set_interruptible(is_first ? Interruptible::yes : Interruptible::if_killed));
-  if (!is_first && lock.mode != F_WRLCK) save_guarded(mount, &turn, handle, is_mapped && !takes);
+  if (!takes && !is_first) stop_guarding_if_last(mount, turn, inode, lock);
+  if (!is_first && lock.mode != F_WRLCK)
+    save_guarded(mount, &turn, handle, request.thread, is_mapped && !takes);
   Status taken = inode.lock(turn, lock, handle.id, guards);
   if (takes && is_mapped) inode.mapping_may_be_stale = !taken;
   if (taken && takes)
@@ -136,7 +157,8 @@ Status try_to_take(Request& request, Handle& handle, const Mutation& lock) {
   if (taken && takes) taken = show_others_latest(mount, request.thread, lock.ino, is_mapped);
   if (taken) taken = request.set_interruptible(Interruptible::if_killed);
   // If this fails too, the stream has ended, and the lock with it.
-  if (!taken && is_first) std::ignore = inode.release_locks(turn, owner);
+  if (!taken && is_first)
+    std::ignore = release_all_of(mount, turn, handle, owner, request.thread, false);
   return taken;
 }
 
@@ -307,11 +329,11 @@ Status release_locks(MountState& mount, Handle& handle, std::optional<LockOwner>
   const OpenInode::LockTurn turn(inode);
   Status released;
   for (const LockOwner one : owner ? std::vector{*owner} : inode.lock_owners(handle.id)) {
-    if (!inode.holds_locks(one)) continue;
     // A job's batch that came after the last close may be waiting for this very lock.
-    save_guarded(mount, &turn, handle, inode.locked_while_mapped && !one.flock,
-                 owner ? UINT64_MAX : handle.jobs_batch_at_close.load());
-    if (Status outcome = inode.release_locks(turn, one); !outcome) released = outcome;
+    const Status outcome = release_all_of(mount, turn, handle, one, handle.last_closer,
+                                          inode.locked_while_mapped && !one.flock,
+                                          owner ? UINT64_MAX : handle.jobs_batch_at_close.load());
+    if (!outcome) released = outcome;
   }
   return released;
 }
@@ -327,7 +349,7 @@ void warn_of_last_close(Request& request, Handle& handle) {
       mount.share.client().held_locks().is_open_in_family(request.thread, inode.ino()))
     return;
   if (mount.share.client().is_cut_off()) return;
-  save_guarded(mount, nullptr, handle, false);  // or the release would come late
+  save_guarded(mount, nullptr, handle, request.thread, false);  // or the release would come late
   inode.warn_of_release(handle.id, 2 * mount.share.client().round_trip() + kSecond / 2);
 }
 

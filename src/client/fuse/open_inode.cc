@@ -30,10 +30,12 @@ OpenInode::~OpenInode() {
   // Programs hold locks only if the daemon is stopping. Their notes stay, so that the next one
   // fences.
   if (!stream_) return;
-  if (lock_owners_.empty() && !kept_.is_held()) {
-    share_.give_back(*stream_);
-  } else {
+  if (!lock_owners_.empty()) {
     share_.client().close_stream(stream_->id);
+  } else if (kept_.is_held()) {
+    share_.give_back_after(*stream_, kept_.giving_back(ino_));
+  } else {
+    share_.give_back(*stream_);
   }
 }
 
@@ -143,6 +145,7 @@ Result<size_t> OpenInode::read(uint64_t offset, std::span<char> buffer) {
       continue;
     }
     AHEAD_TRY(saved);
+    if (may_be_next_holders(inode->content_version, Lock(mutex_))) AHEAD_TRY(confirm_locks());
     const size_t length = std::max(*saved, end - offset);
     std::fill(buffer.begin() + *saved, buffer.begin() + length, 0);
     for (const Write& piece : pieces) piece.data.copy(&buffer[piece.offset - offset], limit);
@@ -150,29 +153,25 @@ Result<size_t> OpenInode::read(uint64_t offset, std::span<char> buffer) {
   }
 }
 
-void OpenInode::mark_fresh() {
+void OpenInode::note_open() {
   const Lock lock(mutex_);
-  fresh_at_ = Clock::now();
+  if (lock_owners_.empty()) fresh_at_ = Clock::now();
 }
 
 Status OpenInode::keep_fresh() {
-  Lock lock(mutex_);
-  if (fenced_) return Error{EIO};
-  if (Clock::now() - fresh_at_ < std::chrono::seconds(kOpenFileRefreshSeconds)) return {};
-  const bool locked = !lock_owners_.empty();
-  if (!locked) fresh_at_ = Clock::now();
-  lock.unlock();
-
   const Result<Inode> inode = share_.inode(ino_);
   AHEAD_TRY(inode);
+  Lock lock(mutex_);
+  if (fenced_) return Error{EIO};
+  if (Clock::now() - fresh_at_ < std::chrono::seconds(kOpenFileRefreshSeconds) &&
+      !may_be_next_holders(inode->content_version, lock))
+    return {};
+  if (!lock_owners_.empty()) return lock.unlock(), confirm_locks();
+  fresh_at_ = Clock::now();
+  lock.unlock();
   StepWriter steps;
   steps.add(guess_about(*inode, Aspect::attributes));
-  if (!locked) {
-    share_.submit(std::move(steps));  // if it fails, its verdict corrects the cache
-    return {};
-  }
-  AHEAD_TRY(exchange(std::move(steps)));
-  mark_fresh();
+  share_.submit(std::move(steps));  // if it fails, its verdict corrects the cache
   return {};
 }
 
@@ -219,12 +218,15 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   if (call_.left > 0) await_the_rest();
   write.time = share_.client().now();
   if (waits) write.receipt = nullptr;
-  spool(write, guards);
+  // The release of a lock waits only for the writes that were taken before it began.
+  Guards held = share_.client().held_locks().still_held(guards);
+  spool(write, held);
   const bool is_a_part = write.thread != 0 && write.flags != 0;
   // Other clients may be waiting for this.
   const bool finishes_call = write.flags == Mutation::kContinues && write.append;
   if (write.barrier) unsent_.barriers.insert(std::exchange(write.barrier, nullptr));
   unsent_.handles.insert(write.handle);
+  unsent_.writers.insert(write.thread);
   Write* last = unsent_.writes.empty() ? nullptr : &unsent_.writes.back();
   const bool continues = last && last->append == write.append && end_of(*last) == write.offset &&
                          last->may_be_append == write.may_be_append &&
@@ -238,9 +240,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     unsent_.writes.push_back(std::move(write));
   }
   unsent_.bytes += bytes;
-  if (!std::ranges::all_of(guards,
-                           [&](StreamId guard) { return unsent_.guards.contains(guard); })) {
-    Guards held = guards;
+  if (!std::ranges::all_of(held, [&](StreamId guard) { return unsent_.guards.contains(guard); })) {
     unsent_.jobs_held_up.push_back(share_.client().held_locks().hold_up_jobs(held));
     unsent_.guards.insert(held.begin(), held.end());
   }
@@ -563,12 +563,6 @@ void OpenInode::drain(Lock& lock) {
 bool OpenInode::drain(uint64_t batches, std::chrono::nanoseconds at_most) {
   Lock lock(mutex_);
   return changed_.wait_for(lock, at_most, [&] { return parcels_sent_ - sent_.size() >= batches; });
-}
-
-void OpenInode::drain_if_guarded_by(StreamId guard) {
-  Lock lock(mutex_);
-  const auto is_guarded = [&](const Parcel& parcel) { return parcel.guards.contains(guard); };
-  if (is_guarded(unsent_) || std::ranges::any_of(sent_, is_guarded)) drain(lock);
 }
 
 // Sends a batch that may fail, with no write behind it, and none before it unless `follows_writes`.

@@ -68,6 +68,9 @@ struct LockOwner {
   auto operator<=>(const LockOwner&) const = default;
 };
 
+// The request that releases all of an owner's locks.
+Mutation whole_unlock(Ino file, LockOwner owner);
+
 class OpenInode : public std::enable_shared_from_this<OpenInode> {
  public:
   OpenInode(Share& share, WriteBudget& budget, WriteSpool& spool, Ino ino);
@@ -88,7 +91,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Result<size_t> read(uint64_t offset, std::span<char> buffer);
   // Sees to it that the cache is not left stale for long, and that a lost lock is noticed.
   Status keep_fresh();
-  void mark_fresh();
+  // An open has just confirmed the cache, which says nothing about a lock.
+  void note_open();
   // The kernel's pages lack no change up to that version. This mount's own writes keep it so.
   // With `only_first`, it counts only if nothing has been noted before.
   void note_pages_show(Version content, bool only_first = false);
@@ -120,8 +124,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void drain();
   // The same for so many batches, and for at most that long. False if they are not yet judged.
   bool drain(uint64_t batches, std::chrono::nanoseconds at_most);
-  // The same as the first, if any of them counts on that stream's locks.
-  void drain_if_guarded_by(StreamId guard);
+  // Whether any unsaved write counts on that stream's locks.
+  bool has_unsaved_under(StreamId guard);
+  std::set<pid_t> unsaved_writers();
   // How often writes have been lost. A descriptor that only writes cannot have built on those of a
   // fenced holder of some other file's lock, so for it they count only if they were its own.
   uint64_t losses(bool only_writes = false);
@@ -163,9 +168,9 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Clock::time_point expects_release_until(LockOwner asker);
   // Ends early if a lock is released on this client.
   void wait_for_unlock(std::chrono::nanoseconds at_most);
-  Status release_locks(const LockTurn&, LockOwner owner);
   std::vector<LockOwner> lock_owners(HandleId taken_through);
   bool holds_locks(LockOwner owner);
+  bool ends_last_lock(const LockTurn&, const Mutation& request);
   // The stream that holds the locks, if there are any and they are not known to be lost.
   std::optional<StreamId> guard();
   // Ends that stream, so that the server takes the locks for lost and not for released.
@@ -199,6 +204,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
     size_t bytes = 0;
     std::set<StreamId> guards;
     std::set<HandleId> handles;
+    std::set<pid_t> writers;
     std::vector<std::shared_ptr<void>> jobs_held_up;  // see HeldLocks
     std::optional<std::shared_ptr<void>> note;        // see Client::note_unsaved_writes
     std::set<std::shared_ptr<SyncBarrier>> barriers;
@@ -234,7 +240,12 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
                            const std::function<void()>& if_passed = {}, Expires expires = {},
                            bool follows_writes = false);
-  Status unlock(const Mutation& request);
+  Status unlock(Mutation request);
+  std::vector<wire::Lock> ranges_after(const Mutation& request) const;
+  // Asks the servers whether the locks still hold, and brings the cached inode up to date.
+  Status confirm_locks();
+  // Whether that version may be the work of whoever got the locks after this client lost them.
+  bool may_be_next_holders(Version content, const Lock&) const;
   bool is_leased();
   // These three need locking_. The first gives the kept lock back unless it returns true.
   bool keep_lock_for(const Mutation& request, bool is_guarded);
@@ -285,6 +296,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool was_over_quota_ = false;  // the awaited parcel
   KeptLock kept_;
   std::map<LockOwner, HandleId> lock_owners_;
+  std::vector<wire::Lock> ranges_;  // that they hold
+  Version locked_at_ = 0;           // the locks still held when the content had that version
   std::optional<std::pair<LockOwner, HandleId>> asking_;  // whose LockTurn it is
   int announced_releases_ = 0;
   std::map<HandleId, Clock::time_point> expected_releases_;

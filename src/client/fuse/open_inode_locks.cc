@@ -12,6 +12,14 @@ LockOwner owner_of(const Mutation& request) {
 
 }  // namespace
 
+Mutation whole_unlock(Ino file, LockOwner owner) {
+  return {.verb = Verb::lock,
+          .flags = owner.flock ? Mutation::kFlock : 0u,
+          .ino = file,
+          .mode = F_UNLCK,
+          .owner = owner.id};
+}
+
 OpenInode::LockTurn::LockTurn(OpenInode& inode) : inode_(inode), locking_(inode.locking_) {}
 
 OpenInode::LockTurn::LockTurn(OpenInode& inode, LockOwner owner, HandleId through) : inode_(inode) {
@@ -55,7 +63,12 @@ Status OpenInode::lock(const LockTurn&, const Mutation& request, HandleId throug
                        const Guards& guards) {
   if (request.mode == F_UNLCK) return unlock(request);
   drain();
+  Result<Inode> inode = share_.inode(ino_);
+  AHEAD_TRY(inode);
   const auto note_taken = [&] {
+    ranges_ = ranges_after(request);
+    locked_at_ = std::max(locked_at_, inode->content_version);
+    fresh_at_ = Clock::now();
     lock_owners_[owner_of(request)] = through;
     share_.client().held_locks().add(ino_, stream_->id);
   };
@@ -63,11 +76,8 @@ Status OpenInode::lock(const LockTurn&, const Mutation& request, HandleId throug
     const Lock lock(mutex_);
     if (!kept_.is_held()) return Error{EIO};
     if (!kept_.grant(request)) return Error{EAGAIN};
-    fresh_at_ = Clock::now();
     return note_taken(), Status();
   }
-  const Result<Inode> inode = share_.inode(ino_);
-  AHEAD_TRY(inode);
   // A guess that the cache is up to date usually saves asking afterwards.
   for (bool guessing = true;; guessing = false) {
     StepWriter steps;
@@ -77,18 +87,39 @@ Status OpenInode::lock(const LockTurn&, const Mutation& request, HandleId throug
     AHEAD_TRY(verdict);
     if (passed(*verdict)) {
       if (!guessing) AHEAD_TRY(share_.inode(ino_, true));
-      mark_fresh();
       return {};
     }
     const int refusal = verdict->conflicts.empty() ? EIO : verdict->conflicts.back().error;
     if (refusal != 0) return Error{refusal};
+    AHEAD_TRY(inode = share_.inode(ino_));
   }
 }
 
-Status OpenInode::unlock(const Mutation& request) {
+// The ranges that are taken over from a job are not known here, so they count as the whole file.
+std::vector<wire::Lock> OpenInode::ranges_after(const Mutation& request) const {
+  std::vector<wire::Lock> ranges = ranges_;
+  wire::Lock range = lock_of({}, {}, request);
+  if (request.mode == Mutation::kTakeOver) range.offset = range.length = 0;
+  request.mode == F_UNLCK ? wire::unlock(ranges, range) : add_lock(ranges, range);
+  return ranges;
+}
+
+bool OpenInode::ends_last_lock(const LockTurn&, const Mutation& request) {
+  const Lock lock(mutex_);
+  return ranges_after(request).empty();
+}
+
+Status OpenInode::unlock(Mutation request) {
   const LockOwner owner = owner_of(request);
-  if (const Lock lock(mutex_); !lock_owners_.contains(owner)) return {};
+  const auto is_owners = [&](const wire::Lock& one) {
+    return LockOwner{one.owner, one.flock} == owner;
+  };
+  if (!holds_locks(owner)) return {};
+  // The link, too, takes an owner for a holder until it has unlocked the whole file.
+  if (const Lock lock(mutex_); std::ranges::none_of(ranges_after(request), is_owners))
+    request = whole_unlock(ino_, owner);
   const auto forget = [&] {
+    ranges_ = ranges_after(request);
     if (request.offset == 0 && request.length == 0) lock_owners_.erase(owner);
     if (!lock_owners_.contains(owner)) expected_releases_.erase(HandleId{owner.id});
     if (!lock_owners_.contains({owner.id, false})) lock_processes_.erase(owner.id);
@@ -109,6 +140,44 @@ Status OpenInode::unlock(const Mutation& request) {
   const Lock lock(mutex_);
   forget();
   return Error{EIO};
+}
+
+bool OpenInode::may_be_next_holders(Version content, const Lock&) const {
+  return !lock_owners_.empty() && content > locked_at_;
+}
+
+// On another stream, since a read can come in the middle of a write to the same file.
+Status OpenInode::confirm_locks() {
+  const Result<Inode> inode = share_.inode(ino_);
+  AHEAD_TRY(inode);
+  Lock lock(mutex_);
+  if (lock_owners_.empty()) return {};
+  if (!stream_) return Error{EIO};
+  const StreamId holder = stream_->id;
+  lock.unlock();
+  StepWriter steps;
+  steps.add(guess_about(*inode, Aspect::attributes));
+  if (const Result<Verdict> verdict = share_.submit(std::move(steps), {holder}).get(); !verdict) {
+    if (guard() == holder) lose_locks();
+    return Error{EIO};
+  }
+  lock.lock();
+  locked_at_ = std::max(locked_at_, inode->content_version);
+  fresh_at_ = Clock::now();
+  return {};
+}
+
+bool OpenInode::has_unsaved_under(StreamId guard) {
+  const Lock lock(mutex_);
+  const auto is_guarded = [&](const Parcel& parcel) { return parcel.guards.contains(guard); };
+  return is_guarded(unsent_) || std::ranges::any_of(sent_, is_guarded);
+}
+
+std::set<pid_t> OpenInode::unsaved_writers() {
+  const Lock lock(mutex_);
+  std::set<pid_t> writers = unsent_.writers;
+  for (const Parcel& parcel : sent_) writers.insert(parcel.writers.begin(), parcel.writers.end());
+  return writers;
 }
 
 bool OpenInode::is_leased() {
@@ -234,14 +303,6 @@ pid_t OpenInode::process_of(uint64_t owner) {
 void OpenInode::wait_for_unlock(std::chrono::nanoseconds at_most) {
   Lock lock(mutex_);
   changed_.wait_for(lock, at_most);
-}
-
-Status OpenInode::release_locks(const LockTurn&, LockOwner owner) {
-  return unlock({.verb = Verb::lock,
-                 .flags = owner.flock ? Mutation::kFlock : 0u,
-                 .ino = ino_,
-                 .mode = F_UNLCK,
-                 .owner = owner.id});
 }
 
 std::vector<LockOwner> OpenInode::lock_owners(HandleId taken_through) {

@@ -134,6 +134,15 @@ Result<Stream> Share::take_stream() {
   return Stream{*id};
 }
 
+// Batches that are still on their way may name it as a guard, and the servers take a guard that has
+// ended for a lost lock.
+void Share::give_back_after(Stream stream, StepWriter unlocking) {
+  Batch batch = stream.next(std::move(unlocking), {});
+  client_.submit(std::move(batch), [this, &client = client_, stream](Result<Verdict> verdict) {
+    verdict&& passed(*verdict) ? give_back(stream) : client.close_stream(stream.id);
+  });
+}
+
 void Share::give_back(Stream stream) {
   const std::lock_guard lock(mutex_);
   idle_streams_.push_back(stream);

@@ -87,6 +87,8 @@ class Share {
   Result<Stream> take_stream();
   // It must hold no lock, await no verdict and have met no error.
   void give_back(Stream stream);
+  // The same for one that holds no lock after these steps. It does not wait.
+  void give_back_after(Stream stream, StepWriter unlocking);
 
   // For a mutation of an inode's mode, owner or xattrs, which `attempt` sends. If that is a folder
   // with volumes below it, this takes the steps of a WallChange, and so may call it many times.
