@@ -12,12 +12,10 @@ from harness import BIN, Job, eventually, local
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts file systems")
 
 
-@pytest.mark.known_bug("known8", controls=["control"])
 @trigger("below a read-only folder")
 def test_a_plain_program_does_not_write_beneath_the_mount_of_a_stopped_daemon(lab, case):
-    """P291. Root's next daemon can replace a dead mount anywhere, by mount_beneath(). But the daemon that stops tries only the
-    other way, can_swap_beside() (client/fuse/mount_point.cc), which needs a writable folder above. On a read-only root file
-    system it unmounts, a job's plain program writes to the bare folder and succeeds, and the next mount hides that."""
+    """The daemon is stopped under a job, where its mount point cannot be swapped. A write that succeeds afterwards is on the
+    share."""
     office = lab.client("office")
     top = office.folder
     if case != "control" and local(f"chattr +i {top}", status=None).status != 0:
@@ -34,16 +32,11 @@ def test_a_plain_program_does_not_write_beneath_the_mount_of_a_stopped_daemon(la
         local(f"chattr -i {top}", status=None)
 
 
-@pytest.mark.known_bug("deps4", controls=["control"])
 @needs_root
 @pytest.mark.parametrize("old_mount", ["still_in_use", "control"])
 def test_a_daemon_unmounts_only_its_own_mount(lab, old_mount):
-    """P10, P16: stopping a node costs only time.
-
-    An operator detaches a busy mount with `umount -l`, and mounts something else in its place, such as the old filer or another
-    daemon's share. When the first daemon is then stopped, it unmounts the newcomer. Programs go on in the bare folder.
-
-    end_session() takes fuse_session_unmount() to unmount only what libfuse has mounted. It unmounts whatever is at the path."""
+    """An operator detaches a busy mount with `umount -l`, and mounts something else in its place. That outlasts the first
+    daemon."""
     ann = lab.client("ann")
     if old_mount == "still_in_use":
         ann.start_plain("exec sleep 100")
@@ -52,7 +45,7 @@ def test_a_daemon_unmounts_only_its_own_mount(lab, old_mount):
         (ann.mount / "work").write_text("mine")
         with contextlib.suppress(ProcessLookupError):
             os.kill(ann.pid, signal.SIGTERM)
-        time.sleep(3)
+        eventually(lambda: local(f"ps -o state= -p {ann.pid}", status=None).output in ("", "Z\n"))
         assert os.listdir(ann.mount) == ["work"], lab.logs()["ann"]
     finally:
         subprocess.run(["umount", ann.mount], capture_output=True)

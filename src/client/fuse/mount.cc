@@ -143,7 +143,8 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   fuse_session* session = mount->state_.session =
       new_session(mount->state_, source, host, config.read_only);
   if (!session) return Error{EIO, "cannot mount on " + path};
-  AHEAD_TRY(mount_session(session, path, source, host, config.read_only));
+  AHEAD_TRY(assign(mount->is_bare_folder_closed_,
+                   mount_session(session, path, source, host, config.read_only)));
   AHEAD_TRY(mount->state_.self_access.begin(path));
   mount->state_.sync_barriers.begin(fuse_session_fd(session), path,
                                     config.syncfs_may_miss_writes || config.read_only);
@@ -192,7 +193,8 @@ Mount::~Mount() {
   has_jobs = has_jobs || awaits_earlier_jobs(folder_);
   alarm(0);
   // Jobs outlast us, and what their plain programs wrote to the bare folder would be lost.
-  end_session(state_.session, path_, state_.self_access.device(), has_jobs);
+  end_session(state_.session, path_, state_.self_access.device(),
+              has_jobs && (!is_bare_folder_closed_ || can_replace_dead_mount(path_)));
 }
 
 }  // namespace ahead::client::mount

@@ -26,6 +26,7 @@ class Mount {
       : path_(config.mount), folder_(config.folder), state_(client) {}
 
   const std::string path_, folder_;
+  bool is_bare_folder_closed_ = false;
   MountState state_;
   std::optional<Workers> workers_;
   std::thread loop_;

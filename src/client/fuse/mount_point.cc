@@ -78,8 +78,8 @@ bool swap_mount_points(const std::string& folder, const std::string& one,
 }
 
 // fusermount3 wants the folder bare and writable. It is left unwritable, so that it takes no writes
-// while the daemon is stopped.
-Status mount_on_bare_folder(fuse_session* session, const std::string& path) {
+// while the daemon is stopped. False if that cannot be done.
+Result<bool> mount_on_bare_folder(fuse_session* session, const std::string& path) {
   const Fd bare(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const auto is_empty = [&] {
     const auto names = list_folder(concat("/proc/self/fd/", bare.get()));
@@ -94,7 +94,7 @@ Status mount_on_bare_folder(fuse_session* session, const std::string& path) {
   if (!mounted)
     return Error{EIO, "cannot mount on " + path + ": is fuse3 installed, and /dev/fuse writable?"};
   if (bare && !is_empty()) log_warning("the mount hides local files in ", path);
-  return {};
+  return is_ours && is_empty();
 }
 
 // realpath() may ask the dead mount for its attributes.
@@ -124,7 +124,7 @@ bool can_swap_beside(const std::filesystem::path& point) {
 // Mounts on a new folder beside the dead mount, and swaps the two. That takes root or a user
 // namespace, and the right to write to the folder above. Without them the dead mount stays, since
 // only its user can know that no program is about to use the bare folder.
-Status mount_beside(fuse_session* session, const std::string& path) {
+Result<bool> mount_beside(fuse_session* session, const std::string& path) {
   const std::filesystem::path whole = without_last_symlinks(path);
   const Error refusal{
       EBUSY, concat("cannot replace the dead mount at ", path,
@@ -141,7 +141,7 @@ Status mount_beside(fuse_session* session, const std::string& path) {
   clear_spare();
   // The trial comes first, since a session cannot be mounted a second time.
   if (!can_swap_beside(whole) || mkdir(spare.c_str(), 0755) != 0) return refusal;
-  Status mounted = mount_on_bare_folder(session, spare);
+  Result<bool> mounted = mount_on_bare_folder(session, spare);
   if (mounted && !swap_mount_points(folder, name, spare_name)) {
     fuse_session_unmount(session);
     mounted = refusal;
@@ -166,8 +166,8 @@ Status prepare_mount_point(const std::string& path) {
   return {};
 }
 
-Status mount_session(fuse_session* session, const std::string& path, const std::string& source,
-                     bool is_shared, bool is_read_only) {
+Result<bool> mount_session(fuse_session* session, const std::string& path,
+                           const std::string& source, bool is_shared, bool is_read_only) {
   if (!is_dead_mount(path)) return mount_on_bare_folder(session, path);
   log_info("clearing the dead mount at ", path);
   Fd device = mount_beneath(path, source, is_shared, is_read_only);
@@ -176,16 +176,24 @@ Status mount_session(fuse_session* session, const std::string& path, const std::
   if (fuse_session_mount(session, concat("/dev/fd/", device.get()).c_str()) != 0)
     return Error{EIO, "cannot mount on " + path};
   device.release();
-  return {};
+  return false;
+}
+
+bool can_replace_dead_mount(const std::string& path) {
+  return can_swap_beside(without_last_symlinks(path));
 }
 
 void end_session(fuse_session* session, const std::string& path, dev_t device, bool should_stay) {
-  if (!should_stay) fuse_session_unmount(session);
-  fuse_session_destroy(session);  // until then, a look at `path` would wait for ever
-  // libfuse unmounts only what it has mounted itself, and only if that has not moved.
-  const std::optional<KernelInode> root = kernel_inode(path);
-  if (!root || root->device != device) return;
-  if (should_stay && can_swap_beside(without_last_symlinks(path))) {
+  const auto is_there = [&] {
+    const std::optional<KernelInode> root = kernel_inode(path);
+    return root && root->device == device;
+  };
+  // libfuse unmounts whatever is at the path, and nothing if it was handed a mounted device.
+  if (!should_stay && is_there()) fuse_session_unmount(session);
+  fuse_session_destroy(session);
+  // Once a mount has gone, the next may get its number.
+  if (!is_there() || !is_dead_mount(path)) return;
+  if (should_stay) {
     log_info("jobs are running, so a dead mount stays at ", path, " for the next daemon");
   } else if (umount2(path.c_str(), MNT_DETACH) != 0) {
     if (const Status detached = detach_mount(path); !detached)

@@ -19,11 +19,14 @@ inline bool is_device_of_mount(const std::string& path) { return path.starts_wit
 Status prepare_mount_point(const std::string& path);
 
 // Mounts the session there, in place of a mount whose daemon has died. EBUSY if that cannot be done
-// in one step. The other arguments are those of the session's options.
-Status mount_session(fuse_session* session, const std::string& path, const std::string& source,
-                     bool is_shared, bool is_read_only);
+// in one step. The other arguments are those of the session's options. True if the bare folder is
+// known to refuse writes.
+Result<bool> mount_session(fuse_session* session, const std::string& path,
+                           const std::string& source, bool is_shared, bool is_read_only);
+// Whether a daemon that is not root's could replace a dead mount there.
+bool can_replace_dead_mount(const std::string& path);
 // `device` is the mount's. Somebody else may have unmounted it already.
-// With `should_stay` it is left as a dead mount, if the next daemon will be able to replace that.
+// With `should_stay` it is left as a dead mount.
 void end_session(fuse_session* session, const std::string& path, dev_t device, bool should_stay);
 
 }  // namespace ahead::client::mount

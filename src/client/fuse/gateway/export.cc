@@ -64,6 +64,7 @@ Result<std::unique_ptr<Export>> Export::start(SharedHost& host, const HostPolicy
   if (is_dead_mount(path)) AHEAD_TRY(detach_mount(path));
   if (!session || fuse_session_mount(session, path.c_str()) != 0)
     return Error{EIO, "cannot mount on " + path};
+  made->device_ = kernel_inode(path).value_or(KernelInode{}).device;
   AHEAD_TRY(host.serve(made->state_, path));
   const fuse_custom_io transport = {.writev = write_reply, .read = read_request};
   fuse_session_custom_io(session, &transport, fuse_session_fd(session));
@@ -89,8 +90,7 @@ Export::~Export() {
   for (MountState* user : state_.all_users()) user->share.client().stop();
   if (workers_) workers_->stop();
   if (loop_.joinable()) loop_.join();
-  fuse_session_unmount(state_.session);
-  fuse_session_destroy(state_.session);
+  end_session(state_.session, path_, device_, false);
 }
 
 }  // namespace ahead::client::mount

@@ -46,6 +46,7 @@ class Export {
       : path_(std::move(path)), state_(client, policy) {}
 
   const std::string path_;
+  dev_t device_ = 0;
   ExportState state_;
   std::optional<Workers> workers_;
   std::thread loop_;
