@@ -51,20 +51,11 @@ def test_a_daemon_unmounts_only_its_own_mount(lab, old_mount):
         subprocess.run(["umount", ann.mount], capture_output=True)
 
 
-@pytest.mark.known_bug("mnt17", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("case", ["cp into a replaced folder", "mkdir in a new folder", "control"])
 def test_a_path_through_a_local_symlink_is_never_stale(lab, case):
-    """P38: a call that takes a path is never stale.
-
-    ~/work is a local symlink to SHARE/home/alice, and its own path has those names in it too. A colleague replaces that folder
-    while this client is stopped (or within half a round trip of the call). `cp report /home/alice/work` then puts the file into
-    the old folder. Likewise `mkdir /local/link/sim` gives ENOENT, again and again, if the link leads to a new folder that is
-    called "sim" too. In the control no name is the same.
-
-    call_goes_on() matches each look-up with the call's text by its name alone, and the target of a local symlink is not in that
-    text. So it takes the last name for one that is passed through, or the reverse, and answers from the cache with guesses that
-    nobody checks."""
+    """~/work is a local symlink to SHARE/home/alice, and its own path has those names in it too. A colleague replaces that
+    folder while this client is stopped. Calls through the link find the new one."""
     office, centre = lab.client("office", rtt="10ms"), lab.client("centre")
     centre.plain("mkdir -p home/alice")
     home = lab.scratch / ("home/alice" if case != "control" else "other")

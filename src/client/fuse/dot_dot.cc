@@ -21,6 +21,11 @@ std::vector<Ino> DotDotGuesses::lineage(const CallPath& path, size_t climbs) con
   return folders;
 }
 
+bool DotDotGuesses::stays_on_mount(const CallPath& path, std::span<const CallPath> symlinks) const {
+  const size_t climbs = heights_of(path.text, symlinks).back();
+  return lineage(path, climbs).size() > climbs;
+}
+
 Result<Inode> DotDotGuesses::searched(Ino ino, bool fresh) const {
   Result<Inode> folder = share_.inode(ino, fresh);
   if (!folder || share_.user().may(X_OK, *folder)) return folder;

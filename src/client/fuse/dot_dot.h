@@ -23,6 +23,8 @@ class DotDotGuesses {
   // Whether the kernel can have come to this folder, without a look-up, only by a climb that it
   // made before the latest move.
   bool led_astray(Ino folder, const SystemCall& call, std::span<const CallPath> paths) const;
+  // Whether a relative path starts on the mount, and no ".." can take it off that.
+  bool stays_on_mount(const CallPath& path, std::span<const CallPath> symlinks) const;
   // After a batch has failed: has the kernel move the folders about which it was wrong.
   void correct();
   void forget() { guesses_.clear(); }

@@ -139,7 +139,7 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   // A move had better wait for its folders' servers now, before it keeps other moves waiting.
   const bool waits_early = is_move() && share_.client().is_cut_off();
   const bool defers = !careful_ && !waits_early && goes_on(ino, name, *found) &&
-                      may_leave_guesses_open(paths_, some_confirmed_);
+                      may_leave_guesses_open(paths_, some_confirmed_) && knows_every_name();
   std::vector<Guess> guesses = {guess_about(folder, Aspect::access),
                                 {Aspect::name, ino, name, static_cast<uint64_t>(found->ino)}};
   // A look-up in it would bring that guess.
@@ -163,6 +163,22 @@ Result<Inode> Walk::answer(Ino ino, std::string_view name) {
   const bool only_looks = paths_.size() == 1 && paths_[0].goal == Goal::none;
   may_have_ended_ = only_looks && !found->is_folder() && !found->is_symlink();
   return *found;
+}
+
+bool Walk::knows_every_name() const {
+  if (!call_) return false;
+  const std::span symlinks = std::span(paths_).subspan(call_->paths.size());
+  const std::string top = mount_path_.ends_with('/') ? mount_path_ : mount_path_ + '/';
+  for (const CallPath& path : paths_) {
+    if (path.text.starts_with('/')) {
+      if (!path.text.starts_with(top) ||
+          heights_of("./" + path.text.substr(top.size()), symlinks).back() > 0)
+        return false;
+    } else if (&path < symlinks.data() && !dot_dot_.stays_on_mount(path, symlinks)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 std::optional<Inode> Walk::cached_name(const Inode& folder, std::string_view name) const {
@@ -395,7 +411,7 @@ std::unique_ptr<Walk> Walks::take(pid_t thread) {
   const std::lock_guard lock(mutex_);
   auto kept = walks_.extract(thread);
   return kept ? std::move(kept.mapped())
-              : std::make_unique<Walk>(share_, dentries_, self_access_.device(), thread);
+              : std::make_unique<Walk>(share_, dentries_, self_access_, thread);
 }
 
 Ino Walks::reached_by(pid_t thread, const std::optional<SystemCall>& call) {

@@ -18,12 +18,13 @@ namespace ahead::client::mount {
 
 class Walk {
  public:
-  Walk(Share& share, DentryTracker& dentries, dev_t device, pid_t thread)
+  Walk(Share& share, DentryTracker& dentries, const SelfAccess& self_access, pid_t thread)
       : share_(share),
         dentries_(dentries),
+        mount_path_(self_access.mount_path()),
         thread_(thread),
         caller_(thread),
-        dot_dot_(share, dentries, device, thread) {}
+        dot_dot_(share, dentries, self_access.device(), thread) {}
 
   // Begins each request. Forgets the earlier ones unless they belong to the same system call.
   void resume();
@@ -81,6 +82,9 @@ class Walk {
  private:
   std::optional<Inode> cached_name(const Inode& folder, std::string_view name) const;
   bool goes_on(Ino folder, std::string_view name, const Inode& found) const;
+  // False if the kernel may walk a symlink outside the mount, whose target we never hear of. Its
+  // names could then pass for others in the call's paths that are spelt the same.
+  bool knows_every_name() const;
   Result<Inode> answer(Ino folder, std::string_view name);
   Result<Inode> fetch(Ino folder, std::string_view name);
   // After ESTALE from a folder. True if its path has ceased to lead to it, and false if it has come
@@ -103,6 +107,7 @@ class Walk {
 
   Share& share_;
   DentryTracker& dentries_;
+  const std::string& mount_path_;
   const pid_t thread_;
   Caller caller_;
   DotDotGuesses dot_dot_;
