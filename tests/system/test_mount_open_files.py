@@ -23,7 +23,6 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
-@pytest.mark.known_bug("mnt23", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize(
     "way",
@@ -33,11 +32,8 @@ LIBC = ctypes.CDLL(None, use_errno=True)
     ],
 )
 def test_earlier_stores_to_a_mapping_do_not_come_back_after_o_trunc(lab, way):
-    """P53, P1. An old process has stored to its mapping, and ends while its successor on the same machine opens the file with
-    O_TRUNC. Every store was made long before that open, so the file must be empty. It has the old process's pages instead.
-
-    The kernel keeps pages from being written during a SETATTR, but not during an atomic O_TRUNC, and drops them only after the
-    answer. admit() neither takes the stores first nor refuses the page WRITEs that come while the truncation is on its way."""
+    """An old process has stored to its mapping, and ends while its successor on the same machine opens the file with O_TRUNC.
+    The file is empty afterwards, whichever of the two comes first."""
     near, far = lab.client("near"), lab.client("far", rtt="600ms")
     near.plain("truncate -s 8192 file")
     old = far.start_plain(python(lab, """
@@ -96,13 +92,9 @@ def test_a_removed_file_stays_usable_though_a_private_folder_has_a_link_to_it(la
     assert [ask(ann, call) for call in calls] == ["100", "3", "None", "one"]
 
 
-@pytest.mark.known_bug("libs4", controls=["control"])
 @pytest.mark.parametrize("access", [pytest.param(os.O_RDONLY, id="read"), pytest.param(os.O_WRONLY, id="control")])
 def test_an_open_that_gives_etxtbsy_truncates_nothing(lab, access):
-    """P53: on a local disk, open(O_RDONLY | O_TRUNC) of a running program gives ETXTBSY and leaves it whole.
-
-    On the mount it gives ETXTBSY too, and the program is empty on the share. With FUSE_CAP_ATOMIC_O_TRUNC, admit() truncates at
-    the OPEN. For a reader, the kernel checks that nobody runs the file only afterwards, in handle_truncate()."""
+    """As on a local disk, open(O_RDONLY | O_TRUNC) of a running program gives ETXTBSY and leaves it whole."""
     mine, colleague = lab.client("mine"), lab.client("colleague")
     mine.plain("cp /bin/sleep tool")
     tool = mine.start_plain("exec ./tool 100")

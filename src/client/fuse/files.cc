@@ -31,13 +31,29 @@ bool is_reopened_by_owner(Request& request, Ino ino, int flags) {
   return inode && request.mount.share.user().owns(*inode);
 }
 
+Status truncate_at_open(Request& request, Ino ino, int flags) {
+  // For a reader, the kernel asks whether the file is running only after it has been truncated.
+  const auto executes_it = [&](MountState* user) { return user->handles.is_executed(ino); };
+  if ((flags & O_ACCMODE) == O_RDONLY &&
+      std::ranges::any_of(request.mount.all_users(), executes_it)) {
+    AHEAD_TRY(request.walk().settle());
+    return Error{ETXTBSY};
+  }
+  const auto resize = [&] {
+    return change_bytes(request, ino, {{.verb = Verb::resize, .ino = ino}});
+  };
+  // This fails only if the daemon cannot reach its own mount, and the file is empty by then.
+  const auto flush_pages = [&] { std::ignore = request.mount.page_keeper.write_back(ino); };
+  const auto open = request.mount.handles.open_inode(ino);
+  return open ? open->truncating_opens.truncate(resize, flush_pages) : resize();
+}
+
 // Checks the right to open, and truncates if asked to.
 Result<Inode> admit(Request& request, Ino ino, int flags) {
   const int wanted = is_reopened_by_owner(request, ino, flags) ? 0 : access_for(flags);
   const Result<Inode> presumed = presume_access(request, ino, wanted);
   AHEAD_TRY(presumed);
-  AHEAD_TRY(flags & O_TRUNC ? change_bytes(request, ino, {{.verb = Verb::resize, .ino = ino}})
-                            : request.walk().settle());
+  AHEAD_TRY(flags & O_TRUNC ? truncate_at_open(request, ino, flags) : request.walk().settle());
   // The user may have left a group while that waited. The servers have judged a truncation.
   if (!(flags & O_TRUNC) && !request.mount.share.user().may(wanted, *presumed))
     return Error{EACCES};
@@ -87,7 +103,7 @@ Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fus
   const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
   request.mount.echoes.note_opened(request.thread);
   handle->advisory_lock = std::move(*locked);
-  handle->runs = file.flags & kOpenedToExecute;
+  handle->runs = handle->is_execves = file.flags & kOpenedToExecute;
   handle->writer = handle->opener = request.thread;
   handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks && may_open_by_number(request);
   handle->inode->note_size_given(inode.size);
@@ -415,13 +431,19 @@ Status write_bytes(Request& request, fuse_ino_t node, const char* bytes, size_t 
   MountState& mount = request.mount;
   OpenInode& inode = *(*handle)->inode;
   const auto busy = file->writepage ? inode.lookers.note_busy_page() : nullptr;
-  if (file->writepage) mount.page_keeper.note_page_write(inode.ino(), offset, size);
+  std::shared_lock<std::shared_mutex> page_turn;
+  if (file->writepage) {
+    mount.page_keeper.note_page_write(inode.ino(), offset, size);
+    page_turn = inode.truncating_opens.admit_page();
+    if (!page_turn) return request.reply(fuse_reply_write, size), Status();
+  }
   std::optional<StalePages::Guard> guard;
   if (!file->writepage && node_at(node) == own_node(mount, inode.ino()))
     guard.emplace(inode.stale_pages, offset, std::string_view(bytes, size));
   SpoolReceipt receipt;
   Status taken =
       write_part(request, **handle, bytes, size, offset, file, guard ? &*guard : nullptr, receipt);
+  page_turn = {};
   MountState& first = *mount.all_users().front();
   auto found = taken && guard ? guard->look(first.session, node) : StalePages::Guard::Finding{};
   if (found.is_unsure && !(*handle)->direct && !found.last_page_is_free)

@@ -104,6 +104,13 @@ bool Handles::is_running(Ino ino) {
   });
 }
 
+bool Handles::is_executed(Ino ino) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(handles_, [&](const auto& open) {
+    return open.second->is_execves && open.second->inode->ino() == ino;
+  });
+}
+
 bool Handles::has_node_open(uint64_t node) {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(handles_, [&](const auto& open) { return open.second->node == node; });

@@ -40,6 +40,7 @@ struct Handle {
   std::shared_ptr<PageKeeper::Grip> grip;  // if it reads and writes
   bool reads = false, writes = false;
   std::atomic<bool> runs = false;  // it is execve's, or has been found mapped as code
+  std::atomic<bool> is_execves = false;
   std::atomic<bool> has_outlived_opener = false;
   std::atomic<pid_t> opener = 0, last_closer = 0;
   std::atomic<bool> is_new = false;  // its open made the file, and nobody has closed it yet
@@ -88,6 +89,7 @@ class Handles {
   bool is_only_handle(const Handle& handle);  // of its inode
   // As a program, or as a library of the process that opened it.
   bool is_running(Ino ino);
+  bool is_executed(Ino ino);  // only the first
   bool has_node_open(uint64_t node);
   // Waits for the inode's unsaved writes, if it has any.
   void drain(Ino ino);

@@ -20,6 +20,7 @@
 #include "client/fuse/stale_pages.h"
 #include "client/fuse/sync_barriers.h"
 #include "client/fuse/system_call.h"
+#include "client/fuse/truncating_opens.h"
 #include "client/fuse/user_pages.h"
 #include "client/fuse/write_budget.h"
 #include "client/fuse/write_spool.h"
@@ -189,6 +190,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   std::atomic<Version> size_told_at = UINT64_MAX;  // the content's, at the latest lock
   UserPages pages;
   StalePages stale_pages;
+  TruncatingOpens truncating_opens;
   std::atomic<bool> locked_while_mapped = false;  // see Mutation::kMapped
   // The latest such lock was refused, so another machine may be storing to the file.
   std::atomic<bool> mapping_may_be_stale = false;
