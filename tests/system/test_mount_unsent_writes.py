@@ -17,18 +17,11 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 MIB = 1 << 20
 
 
-@pytest.mark.known_bug("mnt14", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("patience", [pytest.param("10s", id="outage outlasts patience"), pytest.param("300s", id="control")])
 def test_a_returned_write_whose_writer_was_never_told_is_sent_or_set_aside(lab, patience):
-    """P127: a write that has returned outlasts the daemon. The next one sends it, "or else sets it aside and says so".
-    mount.md, of a process that is killed: "Writes that had returned are still sent".
-
-    A program appends in an outage and is killed, as by a logout. Once `patience` is over, the daemon empties the spool file,
-    though no descriptor is left to hear of the loss. The write is neither sent nor set aside. Had the daemon been killed too,
-    it would be saved.
-
-    OpenInode::note_loss discards the spool of every batch that fails, also of one that only ran out of patience."""
+    """A program appends in an outage and is killed, as by a logout. Its write is sent, or set aside if the outage outlasts
+    `patience`."""
     near, far = lab.client("near"), lab.client("far", settings=[f'patience = "{patience}"'])
     writer = start_writer(lab, far, "os.O_APPEND")
     far.link("--cut")
@@ -110,19 +103,12 @@ def test_the_next_daemon_sends_what_was_written_below_a_folder_of_mode_711(lab, 
     assert root.plain("cat home/ann/file").output == "hello"
 
 
-@pytest.mark.known_bug("review1", controls=["control"])
 @needs_root
 @pytest.mark.lab(leases=False, seconds=100)
 @pytest.mark.parametrize("power", ["cut", "control"])
 def test_synced_writes_are_sent_after_a_power_cut(lab, power):
-    """P127; mount.md: after a `sync`, returned writes outlast the machine, and are set aside only if the file has changed.
-
-    A large write is synced while it is being uploaded, and the power fails some seconds later. Nobody has touched the file,
-    yet the rest is set aside, because "the file has changed", and the share keeps a part. The disk is one that does not
-    order data before metadata, as XFS does not.
-
-    A batch's spool file is unlinked at its verdict, and only then does the next get its base (OpenInode::note_saved), which is
-    never synced. The unlink is committed and the base is not, so count_saved() knows the file's version no more."""
+    """A large write is synced while it is being uploaded, and the power fails some seconds later. The disk does not order
+    data before metadata, as XFS does not. Nobody has touched the file, so the next daemon sends the rest."""
     near, far = lab.client("near"), lab.client("far", "60ms", mbit=8, **STREAMS)
     content = random.Random(1).randbytes(24 * MIB)
     (lab.scratch / "results").write_bytes(content)
@@ -145,3 +131,37 @@ def test_synced_writes_are_sent_after_a_power_cut(lab, power):
         far.daemon("stop")
     saved = (near.mount / "file").read_bytes()
     assert (len(saved), list(set_aside(far))) == (len(content), []) and saved == content
+
+
+@pytest.mark.lab(leases=False)
+def test_appends_that_outlast_patience_are_set_aside_in_their_order(lab):
+    far = lab.client("far", settings=['patience = "2s"', *STREAMS["settings"]])
+    writer = start_writer(lab, far, "os.O_APPEND")
+    far.link("--cut")
+    order(writer, "os.write(file, b'one'), os.write(file, b'two')")
+    eventually(lambda: "set-aside" in lab.logs()["far"] and not spooled(far))
+    assert set_aside(far) == {".appended": b"onetwo"}
+
+
+@pytest.mark.lab(leases=False)
+def test_a_killed_writers_writes_are_set_aside_if_a_colleague_has_changed_the_file(lab):
+    near, far = lab.client("near"), lab.client("far", **STREAMS)
+    writer = start_writer(lab, far)
+    far.link("--cut")
+    order(writer, "os.pwrite(file, b'late', 1)")
+    writer.kill()
+    assert ends(writer, 60)
+    near.plain("printf new >file"), far.link("--heal")
+    assert (far.plain("cat file").output, set_aside(far)) == ("new", {".written": b"\0late"})
+    assert "set-aside" in lab.logs()["far"]
+
+
+@pytest.mark.lab(leases=False, settings=['lock_lease = "3s"'])
+def test_a_fenced_holders_writes_are_set_aside(lab):
+    near, far = lab.client("near"), lab.client("far", **STREAMS)
+    writer = start_writer(lab, far, first="fcntl.flock(file, fcntl.LOCK_EX)")
+    far.link("--cut")
+    order(writer, "os.write(file, b'late')")
+    near.plain("flock file sh -c 'printf new >file'"), far.link("--heal")
+    eventually(lambda: not spooled(far))
+    assert (near.plain("cat file").output, set_aside(far)) == ("new", {".written": b"late"})

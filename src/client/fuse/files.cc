@@ -519,7 +519,11 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
   // A job does this as it locks the file, and must then find what others on this machine have
   // written.
   if ((*handle)->inode->locked_while_mapped) drain_for_mapping(request.mount, **handle);
-  AHEAD_TRY(save(**handle));
+  if (const Status saved = save(**handle); !saved) {
+    AHEAD_TRY(request.set_interruptible(Interruptible::no));
+    if (!request.interrupted()) (*handle)->inode->note_told_of_loss((*handle)->id);
+    return saved;
+  }
   AHEAD_TRY((*handle)->inode->report_loss_since((*handle)->all_earlier_losses, (*handle)->id));
   show_to_other_users(request.mount, *(*handle)->inode);
   return {};

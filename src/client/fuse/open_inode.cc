@@ -235,6 +235,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
   if (continues) {
     last->data += write.data;
     last->time = write.time;
+    last->is_spooled |= write.is_spooled;
     last->flags = (last->flags & Mutation::kContinues) | (write.flags & Mutation::kUnfinished);
   } else {
     unsent_.writes.push_back(std::move(write));
@@ -448,8 +449,10 @@ void OpenInode::send_again() {
       }
       for (const auto& barrier : parcel.barriers) barrier->error = EIO;
     }
-    if (std::erase_if(parcel.writes, is_droppable) > 0 && parcel.spooled) parcel.spooled->discard();
+    if (std::erase_if(parcel.writes, is_droppable) > 0 && parcel.spooled)
+      parcel.spooled->withhold(false);
   };
+  set_aside(unsaved_parcels(), "their writer has gone, and the file has changed", is_droppable);
   attempt_++;
   for (Parcel& parcel : sent_) {
     drop_abandoned(parcel);
@@ -514,7 +517,7 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
   }
   if (attempt == attempt_ && stream_ && would_overwrite && begin_looking_for_holes()) attempt_++;
   if (attempt != attempt_) return budget_.count_batches(-1);
-  const Parcel parcel = std::move(sent_.front());
+  Parcel parcel = std::move(sent_.front());
   sent_.pop_front();
   budget_.refund(ino_, parcel.bytes);
   if (parcel.is_awaited && verdict && !passed(*verdict) && first_error(*verdict) == EDQUOT) {
@@ -524,10 +527,12 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
     if (!verdict) {
       loss_error_ = EIO;
       fenced_losses_ += verdict.error().code == ENOLCK && lock_owners_.empty();
-      lose_stream();
+      lose_stream(&parcel);
     } else if (!verdict->conflicts.empty()) {  // one that was skipped keeps the first error
       loss_error_ = would_overwrite ? ESTALE : first_error(*verdict) ?: EIO;
     }
+    set_aside({&parcel}, "their writer has gone, and the servers have refused them",
+              [](const Write& write) { return write.is_abandoned; });
     note_loss(parcel);
     log_warning("writes to inode ", static_cast<uint64_t>(ino_), " were not saved: ",
                 would_overwrite ? "they may be appends, and somebody else has added to the file"
@@ -538,16 +543,6 @@ void OpenInode::on_verdict(const Result<Verdict>& verdict, uint64_t attempt) {
   if (sent_.empty() && call_.left == 0) send_unsent();
   budget_.count_batches(-1);
   changed_.notify_all();
-}
-
-void OpenInode::lose_stream() {
-  if (!stream_) return;
-  note_loss(unsent_);
-  share_.client().close_stream(std::exchange(stream_, std::nullopt)->id);
-  budget_.refund(ino_, std::exchange(unsent_, {}).bytes);
-  call_ = {};
-  kept_.end();
-  fenced_ = !lock_owners_.empty();
 }
 
 void OpenInode::drain() {

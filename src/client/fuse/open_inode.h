@@ -60,6 +60,7 @@ struct Write {
   HandleId handle{};
   SpoolReceipt* receipt = nullptr;  // to fill in, if it may return before it is saved
   bool is_abandoned = false;        // see OpenInode::abandon
+  bool is_spooled = false;          // and so has returned; until it has been set aside
 };
 
 struct LockOwner {
@@ -132,6 +133,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // fenced holder of some other file's lock, so for it they count only if they were its own.
   uint64_t losses(bool only_writes = false);
   Status report_loss_since(uint64_t losses, HandleId handle, bool only_writes = false);
+  // An fsync of that handle has failed, so its program knows, and needs no copy of what was lost.
+  void note_told_of_loss(HandleId handle);
   // The name that it was last opened by, or given on this mount. It may have lost that since.
   void note_place(Place place);
   // False only if it is known not to be that inode, nor to have a name anywhere below it.
@@ -139,7 +142,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   // Whoever made the handle's writes in so many batches is leaving without them, in an outage. A
   // colleague may then save the file afresh. So each batch of writes expires, unless nobody else
   // has changed the file. One that has expired is sent again, but without what has been abandoned,
-  // which is lost. False while some of them may still land whatever has happened to the file.
+  // which is set aside. False while some of them may still land whatever has happened to the file.
   bool abandon(HandleId handle, uint64_t batches);
 
   // While one of these lasts, nobody else on this client takes or releases a lock on the file.
@@ -236,7 +239,12 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void on_verdict(const Result<Verdict>& verdict, uint64_t attempt);
   void note_saved(const Parcel& parcel, const Verdict& verdict);
   void spool(Write& write, const Guards& guards);
-  void lose_stream();
+  // Those of these batches' returned writes that `is_lost`, before their spool files go.
+  void set_aside(const std::vector<Parcel*>& parcels, std::string_view why,
+                 bool (*is_lost)(const Write&) = nullptr);
+  std::vector<Parcel*> unsaved_parcels();
+  // `failed` has just left sent_.
+  void lose_stream(Parcel* failed = nullptr);
   void note_loss(const Parcel& parcel);
   void drain_if_guarded_otherwise(Lock& lock, const Guards& guards);
   Result<Verdict> exchange(StepWriter steps, Guards guards = {},
@@ -282,6 +290,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   bool is_looking_for_holes_ = false;  // and sent_ will then be sent again
   uint64_t writes_ = 0;
   uint64_t spooled_writes_ = 0;
+  Time last_spooled_time_ = 0;
   uint64_t parcels_sent_ = 0;
   uint64_t attempt_ = 0;                  // rises when sent_ is sent again
   std::chrono::nanoseconds life_{};       // of a batch of writes
@@ -289,7 +298,8 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   std::optional<Version> paged_version_;  // see note_pages_show
   std::set<HandleId> robbed_;             // whose abandoned writes have been dropped
   std::set<HandleId> losers_;             // whose writes were in a lost batch
-  Guards guards_;                         // of the latest call
+  std::multimap<HandleId, std::string> copies_;  // set aside, with only that handle's writes
+  Guards guards_;                                // of the latest call
   uint64_t losses_ = 0;
   uint64_t fenced_losses_ = 0;  // those of them that came of another file's lock
   int loss_error_ = EIO;

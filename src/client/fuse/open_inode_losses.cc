@@ -2,6 +2,7 @@
 // daemon.
 #include <algorithm>
 
+#include "base/log.h"
 #include "client/fuse/open_inode.h"
 
 namespace ahead::client::mount {
@@ -23,7 +24,10 @@ void OpenInode::spool(Write& write, const Guards& guards) {
     // Otherwise the verdict on the batch before gives it its base.
     if (Inode saved; unsent_.spooled && !follows_others && share_.cache().find_inode(ino_, saved))
       unsent_.spooled->note_base(saved);
+    if (unsent_.spooled && follows_others)
+      unsent_.spooled->add({.kind = SpoolRecord::Kind::follows, .time = last_spooled_time_});
   }
+  last_spooled_time_ = write.time;
   const bool is_under_lock = !guards.empty() || !lock_owners_.empty();
   const SpoolRecord record{
       .kind = receipt ? SpoolRecord::Kind::write : SpoolRecord::Kind::awaited_write,
@@ -36,6 +40,61 @@ void OpenInode::spool(Write& write, const Guards& guards) {
   const bool is_kept =
       unsent_.spooled && unsent_.spooled->add(record, receipt ? std::string_view(write.data) : "");
   if (receipt) *receipt = {unsent_.spooled, record.number, !is_kept};
+  write.is_spooled = receipt && is_kept;
+}
+
+std::vector<OpenInode::Parcel*> OpenInode::unsaved_parcels() {
+  std::vector<Parcel*> parcels;
+  for (Parcel& parcel : sent_) parcels.push_back(&parcel);
+  parcels.push_back(&unsent_);
+  return parcels;
+}
+
+void OpenInode::set_aside(const std::vector<Parcel*>& parcels, std::string_view why,
+                          bool (*is_lost)(const Write&)) {
+  if (spool_.keeps_all()) return;
+  SetAside aside = spool_.set_aside(ino_);
+  Status added;
+  std::set<HandleId> handles;
+  for (Parcel* const parcel : parcels) {
+    for (Write& write : parcel->writes) {
+      if ((is_lost && !is_lost(write)) || !std::exchange(write.is_spooled, false)) continue;
+      if (added) added = aside.add(write.append, write.offset, write.data);
+      handles.insert(parcel->handles.begin(), parcel->handles.end());
+      if (write.is_abandoned) handles.insert(HandleId{});  // whose writer can never be told
+    }
+  }
+  const Result<std::vector<std::string>> paths = added ? aside.finish(why) : added.error();
+  if (!paths) {
+    log_warning("the next daemon will have to set aside the writes to inode ", uint64_t(ino_), ": ",
+                paths.error().message);
+    for (Parcel* const parcel : parcels) {
+      if (parcel->spooled) parcel->spooled->withhold(true);
+    }
+  } else if (handles.size() == 1) {
+    for (const std::string& path : *paths) copies_.emplace(*handles.begin(), path);
+  }
+}
+
+void OpenInode::note_told_of_loss(HandleId handle) {
+  const Lock lock(mutex_);
+  while (const auto copy = copies_.extract(handle)) {
+    if (::unlink(copy.mapped().c_str()) == 0)
+      log_info("removed ", copy.mapped(), ", since fsync has told its writer of the loss");
+  }
+}
+
+void OpenInode::lose_stream(Parcel* failed) {
+  if (!stream_) return;
+  std::vector<Parcel*> lost = unsaved_parcels();
+  if (failed) lost.insert(lost.begin(), failed);
+  set_aside(lost, "the servers did not answer within `patience`, or a lock was lost");
+  note_loss(unsent_);
+  share_.client().close_stream(std::exchange(stream_, std::nullopt)->id);
+  budget_.refund(ino_, std::exchange(unsent_, {}).bytes);
+  call_ = {};
+  kept_.end();
+  fenced_ = !lock_owners_.empty();
 }
 
 void OpenInode::note_loss(const Parcel& parcel) {

@@ -33,8 +33,9 @@ struct Leftover {
 struct SpooledWrite {
   SpoolRecord record;
   std::string bytes;
-  bool has_returned = false;
+  bool has_returned = false, may_be_sent = false;
   std::optional<std::string> base;
+  std::optional<Time> follows;
   std::vector<Time> times;  // with which it has been sent
 };
 
@@ -54,6 +55,7 @@ Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<Spo
   AHEAD_TRY(content);
   const size_t first = writes.size();
   decltype(SpooledWrite::base) base;
+  std::optional<Time> follows;
   SpoolRecord record;
   for (std::string_view rest = *content; rest.size() >= sizeof record;) {
     std::memcpy(&record, rest.data(), sizeof record);
@@ -64,6 +66,8 @@ Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<Spo
       base = bytes;
     } else if (record.kind == Kind::resending || record.kind == Kind::resent_up_to) {
       note_progress(writes, record, bytes);
+    } else if (record.kind == Kind::follows) {
+      follows = record.time;
     } else if (record.kind == Kind::sending) {
       may_arrive_until = std::max(may_arrive_until, record.time);
     } else if (record.kind != Kind::answer) {
@@ -76,7 +80,10 @@ Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<Spo
       if (index < writes.size()) writes[index].has_returned = true;
     }
   }
-  if (writes.size() > first) writes[first].base = base;
+  if (writes.size() > first) writes[first].base = base, writes[first].follows = follows;
+  const bool is_withheld = path.ends_with(SpoolFile::kWithheld);
+  for (SpooledWrite& write : std::span(writes).subspan(first))
+    write.may_be_sent = !is_withheld && !(write.record.flags & SpoolRecord::kUnderLock);
   return {};
 }
 
@@ -91,14 +98,18 @@ void note_implied_answers(std::vector<SpooledWrite>& writes) {
   }
 }
 
+bool is_next(const SpooledWrite& write, const Inode& file) {
+  return (write.base && write.base == SpoolRecord::base_of(file)) ||
+         (file.mtime == file.ctime && write.follows == file.mtime);
+}
+
 // How many of the writes the file has. Nothing if somebody else may have changed it since.
 std::optional<size_t> count_saved(std::span<const SpooledWrite> writes, const Inode& file) {
-  const std::string base = SpoolRecord::base_of(file);
   for (size_t count = writes.size(); count-- > 0;) {
     const SpooledWrite& write = writes[count];
     if (file.mtime == file.ctime && std::ranges::count(write.times, file.mtime) > 0)
       return count + 1;
-    if (write.base == base) return count;
+    if (is_next(write, file)) return count;
   }
   return std::nullopt;
 }
@@ -107,9 +118,7 @@ std::optional<size_t> count_saved(std::span<const SpooledWrite> writes, const In
 size_t count_sendable(std::span<const SpooledWrite> writes) {
   size_t count = 0;
   for (const SpooledWrite& write : writes) {
-    const SpoolRecord& record = write.record;
-    if (record.number != writes[0].record.number + count || record.flags & SpoolRecord::kUnderLock)
-      break;
+    if (write.record.number != writes[0].record.number + count || !write.may_be_sent) break;
     count++;
   }
   return count;
@@ -122,8 +131,8 @@ Result<size_t> send(Share& share, Inode file, std::span<const SpooledWrite> writ
   const auto note = [&](Kind kind, const SpoolRecord& write, Time time, std::string_view base) {
     SpoolRecord record{
         .kind = kind, .number = write.number, .offset = uint64_t(time), .time = write.time};
-    if (const Result<Fd> notes = open_file(leftover.progress(), O_WRONLY | O_APPEND | O_CREAT))
-      record.append_to(*notes, base);
+    const Result<Fd> notes = open_file(leftover.progress(), O_WRONLY | O_APPEND | O_CREAT);
+    if (notes && record.append_to(*notes, base) && kind == Kind::resending) fsync(notes->get());
   };
   for (size_t saved = 0, next = 0;; saved = next) {
     Time time = 0;
@@ -158,35 +167,19 @@ Result<size_t> send(Share& share, Inode file, std::span<const SpooledWrite> writ
   }
 }
 
-// Each write lies at its own offset in a sparse file. Appends follow each other in a second.
 Status set_aside(const Leftover& leftover, std::span<const SpooledWrite> writes) {
-  const files::path folder = leftover.run.parent_path().parent_path() / "set-aside";
   // A daemon that dies while it removes the spool leaves fewer writes, which must not replace
   // these.
-  const std::string name =
-      folder / concat(uint64_t(leftover.ino), "-", leftover.run.filename().string(), "-",
-                      leftover.paths.begin()->first);
-  std::map<std::string, Fd> made;
+  SetAside aside(leftover.ino, leftover.run, leftover.paths.begin()->first);
   for (const SpooledWrite& write : writes) {
-    if (!write.has_returned || write.bytes.empty()) continue;
-    const bool appends = write.record.flags & SpoolRecord::kAppends;
-    const std::string path = name + (appends ? ".appended" : ".written");
-    if (!made.contains(path)) {
-      AHEAD_TRY(make_folder(folder));
-      AHEAD_TRY(assign(made[path], open_file(path, O_WRONLY | O_CREAT | O_TRUNC)));
-    }
-    if (!appends && lseek(made[path].get(), off_t(write.record.offset), SEEK_SET) < 0)
-      return system_error(path);
-    AHEAD_TRY(write_all(made[path].get(), write.bytes));
+    if (write.has_returned)
+      AHEAD_TRY(
+          aside.add(write.record.flags & SpoolRecord::kAppends, write.record.offset, write.bytes));
   }
-  for (const auto& [path, file] : made) {
-    AHEAD_TRY(sync_path(path));
-    log_warning("writes to inode ", uint64_t(leftover.ino),
-                " from before the restart may not be saved, and cannot be sent now: the file has "
-                "changed, or was locked, or they were another user's. They are in ",
-                path);
-  }
-  return made.empty() ? Status() : sync_path(folder);
+  AHEAD_TRY(
+      aside.finish("they are from before the restart, and the file has changed, is out of reach or "
+                   "was locked, or they were another user's or had failed"));
+  return {};
 }
 
 Status replay(Share& share, Leftover leftover) {
@@ -214,6 +207,7 @@ Status replay(Share& share, Leftover leftover) {
   } else {
     // The last that was saved shows whether the first of the rest follows it.
     const bool follows = *saved == left.size() || left[*saved].base ||
+                         is_next(left[*saved], *file) ||
                          left[*saved].record.number == left[*saved - 1].record.number + 1;
     left = left.subspan(*saved);
     const Result<size_t> sent =

@@ -36,7 +36,7 @@ bool SpoolRecord::append_to(const Fd& file, std::string_view bytes) {
 }
 
 SpoolFile::~SpoolFile() {
-  if (!spool_.keeps_all()) unlink(path_.c_str());
+  if (!spool_.keeps_all() && !is_kept_) unlink(path_.c_str());
 }
 
 bool SpoolFile::add(SpoolRecord record, std::string_view bytes) {
@@ -46,10 +46,19 @@ bool SpoolFile::add(SpoolRecord record, std::string_view bytes) {
 }
 
 void SpoolFile::discard() {
-  if (spool_.keeps_all()) return;
+  if (spool_.keeps_all() || is_kept_) return;
   is_torn_ = true;
   if (ftruncate(file_.get(), 0) < 0 || fdatasync(file_.get()) < 0)
     log_warning(system_error("cannot empty " + path_).message);
+}
+
+// By its name, since a full disk takes no further record.
+void SpoolFile::withhold(bool is_kept) {
+  if (!path_.ends_with(kWithheld)) {
+    if (!rename_path(path_, concat(path_, kWithheld))) return discard();
+    path_ += kWithheld;
+  }
+  is_kept_ |= is_kept;
 }
 
 std::string WriteSpool::this_boot() {

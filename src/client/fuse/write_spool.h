@@ -15,6 +15,7 @@
 #include <string>
 
 #include "base/fd.h"
+#include "client/fuse/set_aside.h"
 #include "fs/inode.h"
 
 namespace ahead::client::mount {
@@ -35,6 +36,9 @@ struct SpoolRecord {
     // it is being sent again with `offset` for its time, or it is next, and the bytes are its base.
     resending,
     resent_up_to,
+    // The write before the batch's first had that `time`. A power cut can take away a base, which
+    // comes after the `sync`, and yet not bring back the file of the batch before.
+    follows,
   };
   static constexpr uint32_t kAppends = 1, kAtEnd = 2;
   static constexpr uint32_t kUnderLock = 4;  // which has gone with the daemon that held it
@@ -58,6 +62,8 @@ class WriteSpool;
 // For any thread. Removes its file as it ends, unless the daemon is stopping.
 class SpoolFile {
  public:
+  static constexpr std::string_view kWithheld = ".withheld";  // the end of such a file's name
+
   SpoolFile(const WriteSpool& spool, std::string path, Fd file)
       : spool_(spool), path_(std::move(path)), file_(std::move(file)) {}
   SpoolFile(const SpoolFile&) = delete;
@@ -71,11 +77,15 @@ class SpoolFile {
   void note_sending(Time until) { add({.kind = SpoolRecord::Kind::sending, .time = until}); }
   // Its writers are about to hear that it was lost, so not even a power cut may bring it back.
   void discard();
+  // Some of its writes must never be sent. If the daemon ends first, the next sets them all aside.
+  // With `is_kept`, the file waits for that.
+  void withhold(bool is_kept);
 
  private:
   const WriteSpool& spool_;
-  const std::string path_;
+  std::string path_;
   const Fd file_;
+  bool is_kept_ = false;
   std::atomic<bool> is_torn_ = false;
 };
 
@@ -94,6 +104,7 @@ class WriteSpool {
   void begin(const std::string& clients_folder, uint32_t uid);
   // It is named "INODE-SERIAL". Null if it cannot be made, or after keep_all().
   std::shared_ptr<SpoolFile> make_file(Ino ino);
+  SetAside set_aside(Ino ino) { return {ino, folder_, ++last_serial_}; }
   // From here on, a write that fails is left for the next daemon.
   void keep_all() { keeps_all_ = true; }
   bool keeps_all() const { return keeps_all_; }
