@@ -34,6 +34,7 @@ fuse_lowlevel_ops all_operations() {
   fuse_lowlevel_ops operations = {.init = negotiate};
   add_name_operations(operations);
   add_attribute_operations(operations);
+  add_open_operations(operations);
   add_file_operations(operations);
   add_hole_operations(operations);
   add_folder_operations(operations);

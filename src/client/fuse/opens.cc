@@ -1,0 +1,228 @@
+// The calls that open or create a file.
+#include <fcntl.h>
+
+#include <thread>
+
+#include "client/fuse/operations.h"
+#include "client/fuse/shared_host.h"
+#include "fs/snapshot.h"
+#include "wire/protocol/by_inode.h"
+
+namespace ahead::client::mount {
+namespace {
+
+constexpr int kOpenedToExecute = 040;  // the kernel's FMODE_EXEC
+
+int access_for(int flags) {
+  if (flags & kOpenedToExecute) return X_OK;
+  const int mode = flags & O_ACCMODE;
+  return (mode != O_WRONLY ? R_OK : 0) | (mode != O_RDONLY || (flags & O_TRUNC) ? W_OK : 0);
+}
+
+// A job opens a file by its number when the kernel needs a descriptor that it has had all along,
+// and a descriptor keeps its rights. The owner could have them anyway, by chmod.
+bool is_reopened_by_owner(Request& request, Ino ino, int flags) {
+  if (!request.walk().came_by_number(ino) || flags & (kOpenedToExecute | O_TRUNC) ||
+      in_snapshot(ino))
+    return false;
+  const Result<Inode> inode = request.mount.share.inode(ino);
+  return inode && request.mount.share.user().owns(*inode);
+}
+
+Status truncate_at_open(Request& request, Ino ino, int flags) {
+  // For a reader, the kernel asks whether the file is running only after it has been truncated.
+  const auto executes_it = [&](MountState* user) { return user->handles.is_executed(ino); };
+  if ((flags & O_ACCMODE) == O_RDONLY &&
+      std::ranges::any_of(request.mount.all_users(), executes_it)) {
+    AHEAD_TRY(request.walk().settle());
+    return Error{ETXTBSY};
+  }
+  const auto resize = [&] {
+    return change_bytes(request, ino, {{.verb = Verb::resize, .ino = ino}});
+  };
+  // This fails only if the daemon cannot reach its own mount, and the file is empty by then.
+  const auto flush_pages = [&] { std::ignore = request.mount.page_keeper.write_back(ino); };
+  const auto open = request.mount.handles.open_inode(ino);
+  return open ? open->truncating_opens.truncate(resize, flush_pages) : resize();
+}
+
+// Checks the right to open, and truncates if asked to.
+Result<Inode> admit(Request& request, Ino ino, int flags) {
+  const int wanted = is_reopened_by_owner(request, ino, flags) ? 0 : access_for(flags);
+  const Result<Inode> presumed = presume_access(request, ino, wanted);
+  AHEAD_TRY(presumed);
+  AHEAD_TRY(flags & O_TRUNC ? truncate_at_open(request, ino, flags) : request.walk().settle());
+  // The user may have left a group while that waited. The servers have judged a truncation.
+  if (!(flags & O_TRUNC) && !request.mount.share.user().may(wanted, *presumed))
+    return Error{EACCES};
+  return request.mount.share.inode(ino);
+}
+
+// Waits for a job on this machine that has a lease on the file, and then brings `inode` up to date.
+Result<std::unique_ptr<AdvisoryLocks::Held>> lock_against_jobs(Request& request, Inode& inode) {
+  AdvisoryLocks& advisory_locks = request.mount.advisory_locks;
+  auto made = advisory_locks.add(inode.ino);
+  if (made && advisory_locks.is_leased(inode.ino)) {
+    for (; advisory_locks.is_leased(inode.ino);
+         std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
+      AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));  // it may have truncated
+    }
+    tell_size(request.mount, inode.ino);
+  }
+  if (const Result<Inode> latest = request.mount.share.inode(inode.ino)) inode = *latest;
+  return made;
+}
+
+bool may_open_by_number(Request& request) {
+  const std::optional<SystemCall>& call = request.walk().call();
+  return !call || call->paths.empty() ||
+         call->paths[0].text.find(kByInodeFolder) != std::string::npos;
+}
+
+// Most programs that open a file for reading and writing never map it, and jobs need not go through
+// the mount for them. If the handle passes by the page cache and that starts empty, no store can
+// come before a READ that fills it.
+void expect_stores(MountState& mount, Handle& handle, fuse_file_info& file) {
+  const Ino ino = handle.inode->ino();
+  handle.grip = mount.page_keeper.grip(ino);
+  if (mount.page_keeper.are_jobs_kept_to_pages(ino)) return;
+  file.keep_cache = false;
+  if (!handle.direct) mount.page_keeper.keep_jobs_to_pages(ino);
+}
+
+Result<HandleId> open_handle(Request& request, fuse_ino_t node, Inode inode, fuse_file_info& file) {
+  auto locked = (file.flags & O_ACCMODE) == O_RDWR ? lock_against_jobs(request, inode)
+                                                   : std::unique_ptr<AdvisoryLocks::Held>();
+  AHEAD_TRY(locked);
+  if (file.flags & kOpenedToExecute) {
+    if (auto made = request.mount.advisory_locks.add(inode.ino)) locked = std::move(made);
+  }
+  Handles& handles = request.mount.handles;
+  const auto handle = handles.open(inode.ino, node, file.flags & O_ACCMODE);
+  request.mount.echoes.note_opened(request.thread);
+  handle->advisory_lock = std::move(*locked);
+  handle->runs = handle->is_execves = file.flags & kOpenedToExecute;
+  handle->writer = handle->opener = request.thread;
+  handle->keeps_locks = (file.flags & kKeepsLocks) == kKeepsLocks && may_open_by_number(request);
+  handle->inode->note_size_given(inode.size);
+  handle->inode->lookers.note_size_given(inode.size);
+  if (file.flags & O_TRUNC) handle->inode->size_floor.note_given_at_open(handle->id, 0);
+  file.fh = static_cast<uint64_t>(handle->id);
+  // The page cache would keep an append where the kernel takes the end to be, though a colleague's
+  // may be there, and fcntl can set O_APPEND at any time. Where a file that passes by the page
+  // cache cannot be mapped, only those do that are sure to append and cannot be mapped anyway.
+  file.direct_io = handle->direct = handle->writes && (MountState::can_map_direct_files ||
+                                                       (!handle->reads && (file.flags & O_APPEND)));
+  // Another user's node is reached through a descriptor of theirs, as by opening /dev/stdin under
+  // sudo. Its pages are not ours to fill or to write, and nor are a program's to write.
+  if (const Node through = node_at(node); through != own_node(request.mount, inode.ino)) {
+    file.direct_io = handle->direct = handle->writes || !through.program;
+    file.keep_cache = !through.program || through.program == inode.content_version;
+    return handle->id;
+  }
+  if (request.mount.host && handle->reads && handle->writes &&
+      handle->inode->pages.begin(request.mount.copied_page_bytes))
+    handles.forget_pages(inode.ino);
+  handle->drop = handles.check_pages(inode);
+  file.keep_cache = !handle->drop && !request.is_self_access();
+  file.noflush = request.is_self_access() && SelfAccess::can_skip_flush;
+  if ((file.flags & O_ACCMODE) != O_WRONLY) {
+    const Result<Inode> latest = request.mount.share.inode(inode.ino);
+    handle->inode->kernel_size.begin_reading(latest ? latest->size : inode.size);
+    handle->inode->note_pages_show(inode.content_version, true);
+  }
+  if (handle->reads && handle->writes) expect_stores(request.mount, *handle, file);
+  return handle->id;
+}
+
+void note_place(Request& request, Ino file, Place place) {
+  const auto open = request.mount.handles.open_inode(file);
+  if (open && place.folder != Ino::none) open->note_place(std::move(place));
+}
+
+// The caller was interrupted, so the kernel will neither release the handle nor drop old pages.
+void undo_open(Handles& handles, HandleId id, Ino ino) {
+  handles.forget_pages(ino);
+  handles.close(id);
+}
+
+Status open_existing(Request& request, fuse_ino_t node, fuse_file_info* file) {
+  if (request.is_self_access() && (file->flags & PageKeeper::kOpenFlag)) {
+    file->keep_cache = true;
+    file->noflush = SelfAccess::can_skip_flush;
+    request.reply(fuse_reply_open, file);
+    return {};
+  }
+  // A stand-in is meant for a rename, and has none of the file's pages.
+  if (alias_of(node) && request.walk().met_source_again()) return request.walk().start_again();
+  // The kernel lets a writer come this far only if nobody runs the program. It will walk again.
+  if (const Node program = node_at(node); program.program && (access_for(file->flags) & W_OK)) {
+    AHEAD_TRY(presume_access(request, program.ino, access_for(file->flags)));
+    if (request.mount.host->programs().retire(program) && !request.walk().may_be_last())
+      return request.walk().start_again();
+  }
+  // The kernel would let such a descriptor store to pages that other users read, for ever.
+  if (const Node through = node_at(node); request.mount.host && MountState::can_map_direct_files &&
+                                          (file->flags & O_ACCMODE) == O_RDWR &&
+                                          through.user != request.mount.number) {
+    if (!request.walk().call() || !request.walk().may_be_last())
+      return request.walk().start_again();
+    return Error{through.program ? ETXTBSY : EACCES};
+  }
+  if (!request.is_self_access() && save_other_users_stores(request.mount, ino_of(node)))
+    AHEAD_TRY(catch_up_with_other_users(request.mount, ino_of(node)));
+  const Result<Inode> inode = request.is_self_access() ? request.mount.share.inode(ino_of(node))
+                                                       : admit(request, ino_of(node), file->flags);
+  AHEAD_TRY(inode);
+  const bool needs_size = !request.is_self_access() && !(file->flags & O_TRUNC) &&
+                          ((file->flags & O_APPEND) ||
+                           (inode->size > 0 && request.mount.handles.may_lack_size(*inode)));
+  const Result<HandleId> id = open_handle(request, node, *inode, *file);
+  AHEAD_TRY(id);
+  if ((file->flags & O_ACCMODE) != O_RDONLY)
+    note_place(request, inode->ino, request.walk().place_of(inode->ino));
+  if (needs_size) tell_size(request.mount, inode->ino);
+  if (!request.reply(fuse_reply_open, file)) undo_open(request.mount.handles, *id, inode->ino);
+  return {};
+}
+
+// Another client may make the file between the kernel's look-up and its request to create.
+Result<Inode> create_or_admit(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
+                              int flags) {
+  for (;;) {
+    Result<Inode> created = create_inode(request, folder, name, mode);
+    if (created || created.error().code != EEXIST || (flags & O_EXCL)) return created;
+    const Result<Inode> found = request.mount.share.fresh_name(ino_of(folder), name);
+    AHEAD_TRY(found);
+    if (found->is_file()) return admit(request, found->ino, flags);
+    if (found->ino != Ino::none) return Error{found->is_folder() ? EISDIR : ESTALE};
+  }
+}
+
+Status create_file(Request& request, fuse_ino_t folder, const char* name, mode_t mode,
+                   fuse_file_info* file) {
+  if (strcmp(name, "/") == 0) name = "";  // O_TMPFILE: see read_request()
+  const Result<Inode> inode = create_or_admit(request, folder, name, mode, file->flags);
+  AHEAD_TRY(inode);
+  const auto entry = entry_of(request, folder, name, *inode);
+  AHEAD_TRY(entry);
+  const Result<HandleId> id = open_handle(request, entry->ino, *inode, *file);
+  AHEAD_TRY(id);
+  if (const auto handle = request.mount.handles.find(file->fh)) {
+    (*handle)->is_new = inode->content_version == 0;
+    (*handle)->inode->size_floor.note_given_at_open(*id, entry->attr.st_size);
+  }
+  if (*name) note_place(request, inode->ino, {ino_of(folder), name});
+  if (!request.reply(fuse_reply_create, &*entry, file))
+    undo_open(request.mount.handles, *id, inode->ino);
+  return {};
+}
+
+}  // namespace
+
+void add_open_operations(fuse_lowlevel_ops& operations) {
+  operations.open = serve<open_existing>;
+  operations.create = serve<create_file>;
+}
+
+}  // namespace ahead::client::mount
