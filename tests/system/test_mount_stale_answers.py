@@ -49,10 +49,9 @@ def test_the_offset_after_an_append_counts_from_the_end_that_was_known_and_its_b
     assert offset == "10"
 
 
-def test_a_move_off_the_share_from_a_removed_folder_is_refused_as_one_between_file_systems(lab):
-    """Both errors apply, and POSIX allows either. `mv` then tries to copy, and finds no file."""
+def test_a_move_off_the_share_from_a_removed_folder_finds_no_file(lab):
     error = answer_after(lab, "rm -r old", 'os.stat("old/file")', f'os.rename("old/file", "{lab.scratch}/file")')
-    assert errno.errorcode[int(error)] == "EXDEV"
+    assert errno.errorcode[int(error)] == "ENOENT"
     assert "No such file" in local(f"mv {lab.folder}/office/mnt/old/file file", lab.scratch, status=1).errors
     assert not (lab.scratch / "file").exists()
 
