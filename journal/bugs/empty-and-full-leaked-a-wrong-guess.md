@@ -10,7 +10,7 @@ told "not readable" or `EAGAIN`, printed that, and was never rolled back.
 
 **Fix.** "Empty" depends on the reads, "full" on the unread writes, and `EAGAIN` on the last change of flags, for pipes,
 sockets, eventfds and terminals alike. A poll depends on them only when it returns, so `make` asleep on its job server pays
-nothing. That there is room depends on nothing, since no size of a pipe is promised.
+nothing. That there is room was left to depend on nothing, which [lost data](a-writer-outran-a-reader-that-went-back.md).
 
 **Cost.** A checkpoint, at most, for a poll that returns while a speculative process has read one of its channels.
 

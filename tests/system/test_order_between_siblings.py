@@ -19,18 +19,12 @@ if child.wait() == 0: os.remove(sys.argv[1])
 """
 
 
-@pytest.mark.known_bug("moves1", controls=["control"])
 @pytest.mark.lab(servers=2, groups=2)
 @pytest.mark.parametrize("pause", [1.5, 0], ids=["polls", "control"])
 def test_a_parent_that_hears_late_of_its_childs_end_removes_nothing_before_the_output_is_saved(lab, pause):
-    """P22, P23, P20. `ahead run -- archive.py >archive`, with standard output on the share. The script starts `cat original`,
-    polls for its end, and removes the original. The quota refuses the archive. The job ends with 125, the archive is empty, and
-    the original is gone. With `--wait`, `cat` fails. At 80 ms a poll every 0.1 s does it; here the archive's group is paused,
-    so that any later poll will do. A parent that blocks in wait() hears before the verdict, and is safe.
-
-    Once a WriterStamp is confirmed it has no maker, and so passes on none of that one's Antecedents
-    (WriterStamp::antecedents()). But the output is only made, and saved, after the confirmation. So the removal has no
-    barrier."""
+    """P22, P23, P20. A script starts `cat original`, polls for its end, and removes the original. Standard output is on the
+    share, where the quota refuses it. The archive's group is paused, so that the poll comes between the verdict and the
+    saving."""
     centre = lab.client("centre")
     lab.volume("create", "archives", group=2)
     office = lab.client("office", "80ms")
@@ -46,12 +40,9 @@ def test_a_parent_that_hears_late_of_its_childs_end_removes_nothing_before_the_o
     assert (centre.mount / "original").exists(), f"the archive has {(centre.mount / 'archives/all').stat().st_size} bytes"
 
 
-@pytest.mark.known_bug("moves1", controls=["control"])
 @pytest.mark.parametrize("pause", [1, 0], ids=["polls", "control"])
 def test_nor_before_a_slow_terminal_has_taken_it(lab, pause):
-    """P22, P1. The same script under `ahead run`, at a terminal that takes nothing. `cat` would block for good. But the
-    original is removed, and when the job is killed its copy goes too. The parent has not learned of the child's `streamed`, so
-    nothing holds its change behind the backlog."""
+    """P22, P1. The same script at a terminal that takes nothing, where `cat` would block for good."""
     office, centre = lab.client("office", "80ms"), lab.client("centre")
     centre.plain("seq 200000 >original")
     office.run("cat original >/dev/null")
@@ -69,15 +60,10 @@ while not os.access("done", os.F_OK): time.sleep(0.001)
 os.unlink("data")"""
 
 
-@pytest.mark.known_bug("vfs1", controls=["control"])
 @pytest.mark.parametrize("told_by", ["a lock", "a flag file", "control"])
 def test_an_original_outlasts_its_relayed_copy_when_a_sibling_removes_it(lab, told_by):
-    """P152, P22: nothing on the share is destroyed before earlier output to a pipe has been written.
-
-    One process copies `data` to relayed output, and another removes it once a lock or a flag on the share says that the copy is
-    done. The removal is saved while most of the copy is still in the job's memory, so a kill loses both. Neither guess_locked()
-    in vfs/facts.cc nor a lock that is taken after a sibling's unlock learns that sibling's Antecedents, so `in_flight` is lost.
-    The control is told by `wait`."""
+    """P152, P22. One process copies `data` to relayed output, and another removes it once a lock or a flag on the share says
+    that the copy is done. The control is told by `wait`."""
     office, centre = lab.client("office", "80ms"), lab.client("centre")
     centre.plain("seq 200000 >data; touch lock")
     whole = (centre.mount / "data").read_text()
@@ -92,11 +78,9 @@ def test_an_original_outlasts_its_relayed_copy_when_a_sibling_removes_it(lab, to
     assert is_there or job.output == whole, f"the original has gone, and its copy has {len(job.output)} of {len(whole)} bytes"
 
 
-@pytest.mark.known_bug("vfs1", controls=["control"])
 @pytest.mark.parametrize("told_by", ["a lock", "control"])
 def test_a_move_to_a_private_folder_keeps_one_copy_when_a_sibling_removes_the_original(lab, told_by):
-    """P22: the same, for a copy to a private folder. The job is killed while the verdict is on its way, and the file is in
-    neither place."""
+    """P22: the same, for a copy to a private folder. The job is killed while the verdict is on its way."""
     office, centre, private = lab.client("office", "80ms"), lab.client("centre"), lab.scratch / "private"
     private.mkdir(), centre.plain("seq 1000 >data; touch lock"), office.run("ls -l; cat data lock >/dev/null")
     job = office.start(
@@ -120,16 +104,10 @@ time.sleep(0.05 if is_editor else 0.4)
 os.write(os.open("source" if is_editor else "object", os.O_WRONLY | os.O_TRUNC), b"new\\n" if is_editor else b"old\\n")"""
 
 
-@pytest.mark.known_bug("vfs2", controls=["control"])
 @pytest.mark.parametrize("case", ["a local object", "a colleague looks", "control"])
 def test_an_edit_under_a_lock_is_newer_than_what_was_built_under_it_before(lab, case):
     """P1, P32, P104: a build and then an edit take the same lock on the share, so the edit is the newer, and `make` builds
-    again.
-
-    It is the older, and `make` keeps the stale object. A lock that is taken after a sibling's unlock learns nothing from it
-    (state/own_locks.cc drops the stamp at the unlock). So the edit neither waits for the kernel to stamp the held local write
-    (`Antecedents::stamp`), nor follows an object that the sequencer restamps (`Mutation::heard`). The first case needs no
-    colleague and no fault. The control is that case with --wait."""
+    again. The object gets its time late, from the kernel or from the sequencer. The control is the first case with --wait."""
     office, centre = lab.client("office", "80ms"), lab.client("centre")
     centre.plain(PROJECT), office.run("ls -l; cat * >/dev/null")
     edit = "sleep 0.2; flock lock sh -c 'echo new >source'; wait"
@@ -161,15 +139,10 @@ if told_by == "control": os.read(pipe, 1)
 print(os.access(local + "/b/second", os.F_OK))"""
 
 
-@pytest.mark.known_bug("vfs3", controls=["control"])
 @pytest.mark.parametrize("told_by", ["flag", "lock", "control"])
 def test_a_look_at_local_disk_keeps_its_order_with_a_siblings_local_change(lab, told_by):
     """P21, P1: a job removes one local file and then looks for a second. An outsider makes the second and then looks at the
-    first. One must see the other.
-
-    Both miss, if the removal and the look are by two processes that are ordered by a flag or a lock on the share. The second
-    process does not learn `Antecedents::local` or `undated` (vfs/facts.cc, guess_locked), so its look gets no check. The
-    control is told through a pipe."""
+    first. One must see the other, even if the job's steps are by two processes that are ordered through the share."""
     office = lab.client("office", "80ms")
     office.run(f"{PROJECT}; ls -l; cd {lab.scratch}; mkdir a b; touch a/first")
     job = office.start(python_program(lab, SIBLINGS, told_by, lab.scratch), stdin=subprocess.PIPE)

@@ -89,6 +89,8 @@ class Journal {
   void raise_barrier(Position effect) REQUIRES_JOB_LOCK;
   Position open_barrier() const { return open_barrier_; }
   bool has_barriers() const { return last_barrier_ > released; }
+  // A change has no stamp once it is confirmed, so anybody may have heard of the output before it.
+  Position overtaken_by_saved() const { return std::min<Position>(last_overtaken, confirmed); }
   // A turn is a run of batches that can all be on their way at once. A barrier for an effect of the
   // present turn begins the next, which is sent a round trip later.
   bool would_begin_turn(Position effect) const { return effect > turn_began_; }
@@ -129,6 +131,7 @@ class Journal {
   Position last_close = 0;               // that can be seen: see record_visible_close()
   Position last_sent = 0;                // of a stream that the job opened itself
   std::atomic<Position> last_in_flight;  // on standard output or error
+  std::atomic<Position> last_overtaken;  // output that a change to the share has not waited for
   Position last_effect = 0;  // on the outside, that is made before its batch is confirmed
   bool has_looks_after_output = false;  // the open batch: see Look::follows_output
   // These three concern the open batch, and only when it is closed.

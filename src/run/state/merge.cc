@@ -58,6 +58,8 @@ bool merge_write(Process& actor, const Mutation& write, Description* through) {
   if (!extend(*last, *node, write, through) && (through || !replace(actor, *node, write)))
     return false;
   actor.effects++;
+  node->stamp.renew();
+  if (through) through->written.renew();
   last->mutation.heard = actor.heard;
   last->streamed = actor.antecedents.streamed;
   last->overtakes = actor.antecedents.overtaken;

@@ -52,6 +52,8 @@ void OwnLocks::apply(Change& change) {
     if (had.is_empty()) drop(held);
   }
   freed.notify();
+  // A shared lock may take the place of an exclusive one.
+  if (lock.mode != F_WRLCK) unlocks_of(lock.ino).affect(change);
   if (lock.mode == F_UNLCK) return;
   if (count_ == kMaxOwnLocks) {
     is_unsure_ = has_forgotten(lock.owner) = true;

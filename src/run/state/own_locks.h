@@ -26,6 +26,10 @@ class OwnLocks {
   Held* in_way_of(const Mutation& lock) const;
   // What F_GETLK reports, which is the lowest of its owner's. Null unless that is known for sure.
   Held* lowest_in_way_of(const Mutation& lock);
+  // Whoever gets a lock, or finds it free, comes after the siblings that have freed it.
+  WriterStamp& unlocks_of(Ino ino) {
+    return unlocks_[static_cast<uint64_t>(ino) % std::size(unlocks_)];
+  }
   void apply(Change& lock) REQUIRES_JOB_LOCK;
   // One of its locks or unlocks has been undone.
   void forget_owner(uint64_t owner) REQUIRES_JOB_LOCK;
@@ -45,6 +49,7 @@ class OwnLocks {
   List<Held> all_;
   std::atomic<uint32_t> count_;
   std::atomic<bool> is_unsure_;  // it may have locks that are not here
+  WriterStamp unlocks_[251];     // files share these
   bool forgotten_[1021];         // by owner: it may have locks that are not here
 };
 

@@ -87,6 +87,7 @@ void Pipe::make_terminal(Description& master, const Terminal& terminal) {
   input.writer_ = output.reader_ = &master;
   input.terminal = output.terminal = &(job().heap.make<Terminal>() = terminal);
   input.terminal->input = &input;
+  input.capacity = Terminal::kMostKeys * sizeof(Terminal::Keystroke);
   output.capacity = Terminal::kOutputBytes;
   input.publish();
 }
@@ -148,8 +149,7 @@ uint64_t Pipe::room_with(uint64_t most) const {
 // Bytes that are confirmed and unread count towards no cap. So, as Linux does for a user who has
 // very many, a job whose pipes have taken half of its memory gets small ones.
 uint64_t Pipe::room() const {
-  if (job().bulk.is_half_full()) return room_with(kAtomicWrite);
-  return room_with(stretched_ ? std::max(capacity, kStretchedPipeBytes) : capacity);
+  return room_with(job().bulk.is_half_full() ? kAtomicWrite : capacity);
 }
 
 bool Pipe::is_short_of_memory() const {
@@ -175,6 +175,34 @@ bool Pipe::observe_emptiness(Process& observer) { return reads_.observe(observer
 // Likewise a read that is missing may just be late.
 bool Pipe::observe_fullness(Process& observer) {
   return unread_ == 0 || observe_writes(observer, unread_);
+}
+
+// A read that has been released tells nothing, unless its reader ought to be blocked behind a
+// backlog. So a pipe that carries little, as make's job server, costs its writers nothing.
+bool Pipe::knows_of_room(const Process& observer, uint64_t bytes) const {
+  uint64_t known = job().streams.has_backlog() ? 0 : retired_;
+  if (room_seen_.by == &observer &&
+      room_seen_.at > std::max(observer.born_at, job().journal.last_rollback))
+    known = std::max(known, room_seen_.taken);
+  return bytes == 0 || known == bytes_taken() ||
+         bytes_taken() - known + bytes <= room_with(capacity);
+}
+
+Process* Pipe::maker_of_room(const Process& observer, uint64_t bytes) const {
+  return knows_of_room(observer, bytes) ? nullptr : reads_.maker();
+}
+
+bool Pipe::observe_room(Process& observer, uint64_t bytes) {
+  if (kind == Kind::pipe && was_resized && !observe_capacity(observer)) return false;
+  if (knows_of_room(observer, bytes)) return true;
+  if (!reads_.observe(observer)) return false;
+  room_seen_ = {&observer, job().journal.tick(), bytes_taken()};
+  return true;
+}
+
+bool Pipe::observe_capacity(Process& observer) {
+  return (!reader_ || reader_->moved.observe(observer)) &&
+         (!writer_ || writer_->moved.observe(observer));
 }
 
 bool Pipe::observe_writes(Process& observer, uint64_t bytes) {
@@ -234,6 +262,7 @@ void Pipe::add_piece(Process& actor, Description& through, size_t size) {
 
 void Pipe::write(Process& actor, Description& through, std::span<const char> bytes) {
   AHEAD_CHECK(nature == Nature::ours);
+  AHEAD_CHECK(bytes.size() <= room_with(capacity) && knows_of_room(actor, bytes.size()));
   const bool was_empty = unread_ == 0;
   changes++;
   written_ += bytes.size();
@@ -250,6 +279,7 @@ void Pipe::write(Process& actor, Description& through, std::span<const char> byt
     bytes = bytes.subspan(size);
     newest_->size += size;
     unread_ += size;
+    newest_->stamp.renew();
   }
   if (was_empty && actor.last_pipe_read == this) keep_for(actor, kTimeToTakeBack);
   // Somebody may poll for an edge.
@@ -318,7 +348,7 @@ void Pipe::undo_read(Cursor from, uint32_t bytes) {
   announce();
 }
 
-void Pipe::retire_read(const Piece* reached) {
+void Pipe::confirm_read(const Piece* reached) {
   while (oldest_ != reached) {
     Piece& spent = *oldest_;
     oldest_ = spent.next;
@@ -336,6 +366,7 @@ void Pipe::check_invariants() const {
   }
   AHEAD_CHECK(has_met_cursor && cursor_.offset <= cursor_.piece->size);
   AHEAD_CHECK(after_cursor - cursor_.offset == unread_ && unread_ <= written_);
+  AHEAD_CHECK(unread_ <= capacity);
 }
 
 void Pipe::announce() {
@@ -367,11 +398,6 @@ void Pipe::keep_for(const Process& reader, Time time) {
 Time Pipe::kept_from(const Process& reader) const {
   const bool is_kept = unread_ > 0 && first_in_line_ && first_in_line_ != &reader;
   return is_kept ? std::max<Time>(kept_until_ - read_clock(), 0) : 0;
-}
-
-void Pipe::stretch() {
-  if (kind != Kind::pipe && kind != Kind::fifo) return;
-  if (!std::exchange(stretched_, true)) announce();
 }
 
 void Pipe::begin_turning_real() {
@@ -427,7 +453,7 @@ void Pipe::discard() {
   if (path_fd >= 0) sys(SYS_close, path_fd);
   job().supervisor_files.remove(supervisor_files);
   if (socket) job().heap.destroy(*socket);
-  retire_read(nullptr);
+  confirm_read(nullptr);
   job().heap.destroy(*this);
 }
 

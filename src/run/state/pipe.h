@@ -120,16 +120,23 @@ class Pipe {
   bool is_short_of_memory() const;
   // Who wrote the next unread byte, if that is not confirmed yet.
   const WriterStamp* next_write() const;
+  // The reader whom observe_room() would hear from, if its read is not confirmed yet.
+  Process* maker_of_room(const Process& observer, uint64_t bytes) const;
 
   // Each is false if `observer` must first take a checkpoint.
   [[nodiscard]] bool observe_contents(Process& observer, uint64_t bytes) REQUIRES_JOB_LOCK;
   // What an answer of "empty" rests on, and one of "full".
   [[nodiscard]] bool observe_emptiness(Process& observer) REQUIRES_JOB_LOCK;
   [[nodiscard]] bool observe_fullness(Process& observer) REQUIRES_JOB_LOCK;
+  // That there is room for so many bytes rests on the reads that have made it, for their writer
+  // would be blocked without those: `tar --remove-files` goes only as far as its reader lets it.
+  [[nodiscard]] bool observe_room(Process& observer, uint64_t bytes) REQUIRES_JOB_LOCK;
+  [[nodiscard]] bool observe_capacity(Process& observer) REQUIRES_JOB_LOCK;
   // What has_ended() rests on, and what is_broken() does.
   [[nodiscard]] bool observe_writers(Process& observer) REQUIRES_JOB_LOCK;
   [[nodiscard]] bool observe_readers(Process& observer) REQUIRES_JOB_LOCK;
 
+  // Needs observe_room() for as many bytes.
   void write(Process& actor, Description& through, std::span<const char> bytes) REQUIRES_JOB_LOCK;
   // Copies unread bytes, from `skipped` on. There must be that many.
   void peek(std::span<char> bytes, uint64_t skipped = 0) const;
@@ -145,9 +152,6 @@ class Pipe {
   // may take that back. Either would have won the race on a kernel's pipe.
   Time kept_from(const Process& reader) const;
 
-  // Its reader hangs back, so let the writer get further ahead.
-  void stretch() REQUIRES_JOB_LOCK;
-
   // Nobody reads or writes from the first until drain(), which needs the second to be true. The
   // first and the last see to the partner too.
   void begin_turning_real() REQUIRES_JOB_LOCK;
@@ -157,7 +161,8 @@ class Pipe {
 
   void undo_write(Piece& piece) REQUIRES_JOB_LOCK;
   void undo_read(Cursor from, uint32_t bytes) REQUIRES_JOB_LOCK;
-  void retire_read(const Piece* reached) REQUIRES_JOB_LOCK;
+  void confirm_read(const Piece* reached) REQUIRES_JOB_LOCK;
+  void retire_read(uint32_t bytes) REQUIRES_JOB_LOCK { retired_ += bytes; }
 
   void check_invariants() const REQUIRES_JOB_LOCK;
 
@@ -179,6 +184,7 @@ class Pipe {
   Nature nature{};
   bool polled = false;
   bool is_published = false;
+  bool was_resized = false;
   bool may_have_moved = false;  // its unread bytes, into the kernel
   // Count what would wake a reader, and a writer, that waits for an edge.
   uint64_t changes = 1, changes_of_room = 1;
@@ -204,6 +210,7 @@ class Pipe {
 
  private:
   uint64_t room_with(uint64_t most) const;
+  bool knows_of_room(const Process& observer, uint64_t bytes) const;
   bool may_add_to_newest(const Process& actor) const;
   Description* open_end(bool writes) const;
   // The list of the ends on that side, if there can be several.
@@ -225,8 +232,14 @@ class Pipe {
   uint64_t unread_ = 0;
   uint64_t written_ = 0;
   Position frozen_at_ = 0;
-  bool stretched_ = false;
+  uint64_t retired_ = 0;  // of the bytes_taken(), those whose reads have been released
   WriterStamp reads_;
+  // The last observe_room() that had to look at `reads_`.
+  struct {
+    const Process* by = nullptr;  // only compared
+    Position at = 0;
+    uint64_t taken = 0;
+  } room_seen_;
   const Process* first_in_line_ = nullptr;  // only compared
   Time kept_until_ = 0;
   uint32_t times_kept_ = 0;

@@ -89,9 +89,10 @@ bool may_destroy_original(const Mutation& mutation, const Plan& plan, Position o
 
 Position effect_before(const Process& actor, const Mutation& mutation, const Plan& plan) {
   const Antecedents& past = actor.antecedents;
-  const bool awaits_all = past.in_flight > std::max(past.effect, job().journal.released.load()) &&
-                          may_destroy_original(mutation, plan, past.in_flight);
-  return awaits_all ? past.in_flight : past.effect;
+  const Position in_flight = std::max(past.in_flight, job().journal.overtaken_by_saved());
+  const bool awaits_all = in_flight > std::max(past.effect, job().journal.released.load()) &&
+                          may_destroy_original(mutation, plan, in_flight);
+  return awaits_all ? in_flight : past.effect;
 }
 
 void order_after(const Process& actor, Position effect) {
@@ -123,6 +124,8 @@ Change& record_change(Process& actor, const Mutation& mutation, const Plan& plan
   change.plan = plan;
   change.streamed = actor.antecedents.streamed;
   change.overtakes = actor.antecedents.overtaken;
+  if (actor.antecedents.in_flight > journal.last_overtaken)
+    journal.last_overtaken = actor.antecedents.in_flight;
   if (through) change.write_through(*through);
 
   actor.note_effect(change);

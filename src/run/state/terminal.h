@@ -14,6 +14,8 @@ struct Terminal {
     char byte;
     enum class Role : uint8_t { plain, ends_line, ends_file } role;
   };
+  // The kernel keeps 4,095 characters of input, and drops the rest of a line that is longer.
+  static constexpr size_t kMostKeys = 4000;
   // No more than the kernel's terminal is sure to take, should it turn real.
   static constexpr size_t kOutputBytes = 8 * kKiB;
   // In the `state.offset` of the master. Until then a read waits, and afterwards it may give EIO.

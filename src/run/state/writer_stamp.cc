@@ -1,6 +1,7 @@
 #include "run/state/writer_stamp.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "run/state/job.h"
 
@@ -13,11 +14,11 @@ bool is_anything_in_doubt() {
 
 Process* WriterStamp::maker() const { return at_ > job().journal.confirmed ? by_ : nullptr; }
 
-// The last maker's count as they are now, not as they were: a later effect of its own may share a
-// checkpoint with this one, and take this one with it if it fails.
+// Until it is confirmed, the last maker's count as they are now: a later effect of its own may
+// share a checkpoint with this one, and take this one with it if it fails.
 Antecedents WriterStamp::antecedents() const {
-  Antecedents all = earlier_;
-  if (const Process* process = maker()) all.learn(process->antecedents);
+  Antecedents all = past_;
+  all.learn(maker() ? maker()->antecedents : Antecedents{.streamed = last_streamed_});
   return all;
 }
 
@@ -41,10 +42,24 @@ void WriterStamp::affect(Record& record) {
     other_ = alone && !lost_track ? before : nullptr;
     others_at_ = at_;
   }
-  if (before) earlier_.learn(before->antecedents);
+  if (by_ != record.process || at_ < record.process->born_at) past_ = antecedents();
   by_ = record.process;
   at_ = record.at;
   record.affects[record.affects[0] != 0] = key();
+  renew();
+}
+
+void WriterStamp::renew() {
+  Antecedents makers = by_->antecedents;
+  last_streamed_ = std::exchange(makers.streamed, {});
+  past_.learn(makers);
+}
+
+void WriterStamp::inform(Process& observer) const {
+  expire_makers_checkpoint(observer);
+  Antecedents learned = antecedents();
+  learned.risk = 0;  // it counts as taken only with the checkpoint for it
+  observer.antecedents.learn(learned);
 }
 
 void WriterStamp::supersede(Record& record) {
@@ -70,14 +85,14 @@ bool WriterStamp::observe(Process& observer, Key fact) {
     needs_checkpoint |= observer.may_hear_from() != one;
   }
   if (needs_checkpoint && !observer.may_guess()) return false;
-  Antecedents learned = antecedents();
-  const bool takes_new_risk = learned.risk > std::max(observer.antecedents.risk, confirmed);
+  const Position risk = antecedents().risk;
+  const bool takes_new_risk = risk > std::max(observer.antecedents.risk, confirmed);
   if (depends && takes_new_risk && !observer.may_risk_effect()) {
     observer.expire_checkpoint();
     return false;
   }
-  expire_makers_checkpoint(observer);
   if (depends) {
+    observer.antecedents.learn({.risk = risk});
     Edge& edge = journal.append<Edge>(&observer);
     edge.key = fact ?: key();
     knower_ = &observer;
@@ -89,9 +104,7 @@ bool WriterStamp::observe(Process& observer, Key fact) {
     if (process) observer.horizon = std::max(observer.horizon, process->horizon);
     if (others) observer.horizon = std::max(observer.horizon, other_->horizon);
   }
-  // A risk counts as taken only with the checkpoint for it.
-  if (!depends) learned.risk = 0;
-  observer.antecedents.learn(learned);
+  inform(observer);
   return true;
 }
 

@@ -15,12 +15,15 @@ class WriterStamp {
   void affect(Record& record) REQUIRES_JOB_LOCK;
   // The same, by a process that has just observed the object and so stands for those before it.
   void supersede(Record& record) REQUIRES_JOB_LOCK;
+  // Its maker has added to the last effect, which needed no new record.
+  void renew() REQUIRES_JOB_LOCK;
 
   // `observer` learns the object's state. False if it must first take a checkpoint.
   // The overlay's stamps move in a rollback, so their objects are named by a `fact` instead.
   [[nodiscard]] bool observe(Process& observer, Key fact = 0) REQUIRES_JOB_LOCK;
-  // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
-  void expire_makers_checkpoint(const Process& observer) const REQUIRES_JOB_LOCK;
+  // The one way by which a process learns of another's past, and the last step of observe(). It
+  // does by itself where a guess carries the dependency, as for a change to the share.
+  void inform(Process& observer) const REQUIRES_JOB_LOCK;
 
   // Those of all who have affected the object.
   Antecedents antecedents() const;
@@ -30,6 +33,8 @@ class WriterStamp {
 
  private:
   Key key() const { return reinterpret_cast<Key>(this); }
+  // Somebody has seen the last effect, so its maker's next guess needs a new checkpoint.
+  void expire_makers_checkpoint(const Process& observer) const REQUIRES_JOB_LOCK;
 
   Process* by_ = nullptr;
   Position at_ = 0;
@@ -39,7 +44,9 @@ class WriterStamp {
   // Who last came to depend on the object, and when: it depends on all effects before that already.
   const Process* knower_ = nullptr;
   Position known_at_ = 0;
-  Antecedents earlier_;  // of the makers before the last
+  // Of all its makers. They outlast the confirmation, since output is made and saved after that.
+  Antecedents past_;
+  Streamed last_streamed_;  // is kept apart, since a rollback of the last maker may lower it
 };
 
 }  // namespace ahead::run

@@ -169,9 +169,12 @@ struct Rules<PipeRead> {
   }
   // The bytes were kept only so that they could be read again.
   static void confirm(PipeRead& read, Confirmation&) REQUIRES_JOB_LOCK {
-    read.pipe->retire_read(read.reached);
+    read.pipe->confirm_read(read.reached);
   }
-  static constexpr Nothing add_history{}, undo{}, redo{}, retire{};
+  static void retire(PipeRead& read, Retirement&) REQUIRES_JOB_LOCK {
+    read.pipe->retire_read(read.bytes);
+  }
+  static constexpr Nothing add_history{}, undo{}, redo{};
 };
 
 template <>

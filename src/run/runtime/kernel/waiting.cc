@@ -139,6 +139,12 @@ long need_event(EventCount& event_count) {
   return need(Need::Kind::event, nullptr, event_count.prepare_wait());
 }
 
+long need_event_or_pause(EventCount& event_count) {
+  need_event(event_count);
+  thread().need.is_brief = true;
+  return kAgain;
+}
+
 long need_recall() {
   return need(Need::Kind::recall, "memory that another process has mapped",
               job().regions.changes.prepare_wait());
@@ -170,9 +176,10 @@ long satisfy_need() {
     case Need::Kind::cache:
       return fetch_missing();
     case Need::Kind::event: {
+      constexpr timespec kPause = to_span(5 * kMillisecond);
       thread().has_blocked = true;
-      const long result =
-          sleep_in(syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value, &kLookAgain));
+      const long result = sleep_in(syscall_args(SYS_futex, ticket.word, FUTEX_WAIT, ticket.value,
+                                                needed.is_brief ? &kPause : &kLookAgain));
       if (result != -EINTR && result != kRestart) return thread().in_use.has_moved ? kRestart : 0;
       return thread().restarts || !thread().interrupted ? kRestart : -EINTR;
     }

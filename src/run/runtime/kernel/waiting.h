@@ -51,6 +51,8 @@ long need_cached(const Miss& miss, std::string_view path = {});
 long need_checkpoint();
 // Until the event count is notified or a signal comes: the program itself would block here.
 long need_event(EventCount& event_count) REQUIRES_JOB_LOCK;
+// The same, but for a moment at most.
+long need_event_or_pause(EventCount& event_count) REQUIRES_JOB_LOCK;
 // Until other processes may have given up the shared memory that was recalled from them. Then the
 // call starts over.
 long need_recall() REQUIRES_JOB_LOCK;

@@ -46,6 +46,21 @@ Process* busy_writer(const Pipe& pipe) {
   return busy && has_policy(Policy::hang_back) ? writer : nullptr;
 }
 
+// Hearing from a reader costs both a checkpoint, so a writer that may block does it seldom. It
+// lets a busy reader empty the pipe first. And where no server has to answer it waits for the read
+// to be confirmed, or the two would keep each other speculative for ever.
+long await_reader(Pipe& pipe, uint64_t bytes, bool& may_hang_back) REQUIRES_JOB_LOCK {
+  Process* reader = pipe.maker_of_room(actor(), bytes);
+  if (!reader || reader == &actor() || !reader->speculative() || !is_anything_in_doubt()) return 0;
+  if (pipe.unread() > 0 && reader->state == Process::State::running && !reader->asleep &&
+      has_policy(Policy::hang_back) && std::exchange(may_hang_back, false))
+    return need_event_or_pause(reader->came_to_rest);
+  const Journal& journal = job().journal;
+  return std::max(journal.last_guess, journal.last_change) > journal.confirmed
+             ? 0
+             : need_progress("room in a pipe");
+}
+
 // An outsider can open the real pipe through /proc and write to it. The pipe then turns real, so
 // a writer looks before each write, and a reader whenever it finds nothing.
 bool outsider_has_written(int fd) {
@@ -87,6 +102,7 @@ long write_count(int fd, std::span<const char> bytes) {
   memcpy(&count, bytes.data(), sizeof count);
   return with_pipe(fd, [&](Pipe& pipe, Description& end) REQUIRES_JOB_LOCK -> long {
     if (count > UINT32_MAX || pipe.room() == 0) return kTurningReal;
+    if (!pipe.observe_room(actor(), sizeof count)) return need_checkpoint();
     if (count > 0) pipe.write(actor(), end, bytes);
     return sizeof count;
   });
@@ -136,6 +152,7 @@ long copy_bytes_into_kernel(int fd, Pipe& pipe) REQUIRES_JOB_LOCK {
   if (has_bytes(real.get()) || pipe.supervisor_files > 0)
     return pipe.may_have_moved ? 0 : have_supervisor_move_bytes(path, pipe);
   const std::span<char> bytes = scratch<char>(pipe.unread());
+  AHEAD_CHECK(bytes.size() == pipe.unread());
   pipe.peek(bytes);
   // The kernel gives a user who has very many pipes small ones, which would take only a part.
   if (std::ssize(bytes) > sys(SYS_fcntl, real.get(), F_GETPIPE_SZ))
@@ -226,6 +243,7 @@ long write_message(Pipe& pipe, Description& end, std::span<const char> bytes) RE
   // When the kernel would block depends on how it rounds each message up.
   const bool has_own_buffer = *end.pipe->socket->find_option(SOL_SOCKET, SO_SNDBUF) != 0;
   if (has_own_buffer || sizeof header + bytes.size() > pipe.room()) return kTurningReal;
+  if (!pipe.observe_room(actor(), sizeof header + bytes.size())) return need_checkpoint();
   pipe.write(actor(), end, {reinterpret_cast<const char*>(&header), sizeof header});
   pipe.write(actor(), end, bytes);
   return std::ssize(bytes);
@@ -358,7 +376,6 @@ long read_pipe(int fd, std::span<char> bytes, int flags) {
     Process* writer = nonblocking ? nullptr : busy_writer(pipe);
     if (writer && hang_backs++ < (writer->checkpoint->of_threads ? kMostHangBacks : 1) &&
         std::exchange(writer_was_at, writer->last_record) != writer->last_record) {
-      pipe.stretch();
       hang_back = writer->came_to_rest.prepare_wait();
       return kWriterIsBusy;
     }
@@ -392,6 +409,7 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
   do {
     std::span<const char> part = bytes.subspan(done, std::min(bytes.size() - done, most));
     if ((result = make_steady(part)) < 0) break;
+    bool may_hang_back = true;
     result =
         kind == Kind::terminal
             ? write_terminal(fd, part)
@@ -408,6 +426,9 @@ long write_pipe(int fd, std::span<const char> bytes, int flags) {
                 if (pipe.room() < least)
                   return pipe.observe_fullness(actor()) ? -EAGAIN : need_checkpoint();
                 const size_t size = std::min<uint64_t>(part.size(), pipe.room());
+                if (!is_nonblocking(end, flags))
+                  AHEAD_PASS(await_reader(pipe, size, may_hang_back));
+                if (!pipe.observe_room(actor(), size)) return need_checkpoint();
                 pipe.write(actor(), end, part.first(size));
                 return size;
               });
@@ -441,10 +462,7 @@ long unread_in_pipe(int fd) {
 long get_pipe_size(int fd) {
   return with_pipe(fd, [](Pipe& pipe, Description&) REQUIRES_JOB_LOCK -> long {
     if (pipe.kind != Kind::pipe && pipe.kind != Kind::fifo) return -EBADF;
-    for (Description* end : {pipe.reader(), pipe.writer()}) {
-      if (end && !end->moved.observe(actor())) return need_checkpoint();
-    }
-    return static_cast<long>(pipe.capacity);
+    return pipe.observe_capacity(actor()) ? static_cast<long>(pipe.capacity) : need_checkpoint();
   });
 }
 
@@ -457,9 +475,10 @@ long set_pipe_size(int fd, unsigned size) {
     const bool may_be_refused =
         capacity > kMostWithoutPrivilege || (capacity < pipe.capacity && pipe.unread() > 0);
     if (pipe.kind == Kind::fifo || may_be_refused) return kTurningReal;
-    for (Description* end : {pipe.reader(), pipe.writer()}) {
-      if (end && !end->moved.observe(actor())) return need_checkpoint();
-    }
+    if (!pipe.observe_capacity(actor()) ||
+        (capacity < pipe.capacity && !pipe.observe_emptiness(actor())))
+      return need_checkpoint();
+    pipe.was_resized = true;
     through.edit(actor(), pipe.capacity, capacity);
     pipe.announce();
     return static_cast<long>(capacity);
@@ -470,7 +489,10 @@ long pipe_events(int fd, short wanted) {
   Pipe& pipe = *own_pipe(fd);
   if (pipe.nature != Pipe::Nature::ours) return wanted;  // the call that follows finds out
   const long events = all_events(fd, pipe);
-  return events < 0 ? events : events & (wanted | POLLHUP | POLLERR);
+  AHEAD_PASS(events);
+  if (events & wanted & kWritable && !pipe.outgoing().observe_room(actor(), kAtomicWrite))
+    return need_checkpoint();
+  return events & (wanted | POLLHUP | POLLERR);
 }
 
 long make_pipe_real(int fd) {

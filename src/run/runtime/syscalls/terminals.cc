@@ -21,8 +21,7 @@ using Keystroke = Terminal::Keystroke;
 
 constexpr dev_t kControlling = 5 << 8 | 0, kMultiplexer = 5 << 8 | 2;
 constexpr int kKeptFlags = O_ACCMODE | O_NONBLOCK | O_APPEND;
-// The kernel keeps 4,095 characters of input, and drops the rest of a line that is longer.
-constexpr size_t kMostKeys = 4000;
+constexpr size_t kMostKeys = Terminal::kMostKeys;
 
 static_assert(sizeof(termios) <= sizeof Terminal::modes);
 
@@ -128,6 +127,9 @@ long type_at(Pipe& input, Description& master, std::span<const char> bytes) REQU
   size_t count = 0;
   Screen echo(modes, output.room());
   for (const char byte : bytes) count += press(modes, byte, keys[count], echo);
+  if (!input.observe_room(actor(), count * sizeof(Keystroke)) ||
+      !output.observe_room(actor(), echo.bytes().size()))
+    return need_checkpoint();
   input.write(actor(), master, {reinterpret_cast<const char*>(keys), count * sizeof(Keystroke)});
   input.announce();  // a line may be complete now
   output.write(actor(), master, echo.bytes());
@@ -137,6 +139,7 @@ long type_at(Pipe& input, Description& master, std::span<const char> bytes) REQU
 // The input that is unread, and how much of it the next read could take.
 struct Typed {
   explicit Typed(const Pipe& input) : count(input.unread() / sizeof(Keystroke)) {
+    AHEAD_CHECK(count <= kMostKeys);
     input.peek({reinterpret_cast<char*>(keys), count * sizeof(Keystroke)});
     if (!(modes_of(input).c_lflag & ICANON)) {
       available = count;
@@ -202,6 +205,7 @@ long write_output(Pipe& output, Description& slave, std::span<const char> bytes)
   }
   size_t done = 0;
   while (done < bytes.size() && screen.has_room()) screen.show(bytes[done++]);
+  if (!output.observe_room(actor(), screen.bytes().size())) return need_checkpoint();
   output.write(actor(), slave, screen.bytes());
   if (done < bytes.size()) writer = {program().real_pid, thread().real_tid};
   return static_cast<long>(done);

@@ -111,6 +111,9 @@ long await_kernels_stamps() {
 long admit_change(const Mutation& mutation, const Plan& plan) {
   Journal& journal = job().journal;
   if (mutation.verb != Verb::lock) AHEAD_PASS(await_kernels_stamps());
+  if (mutation.verb == Verb::lock && mutation.mode != F_UNLCK &&
+      !job().locks.unlocks_of(mutation.ino).observe(actor()))
+    return need_checkpoint();
   follow_siblings_guesses(mutation, plan);
   follow_relayed_copy(mutation, plan);
   AHEAD_PASS(require_streams_drained());

@@ -116,7 +116,7 @@ long guess_locked(const Guess& guess, const WriterStamp* overlay_stamp) {
   if (is_doubtful) me.antecedents.doubtful_name = me.horizon;
   if (overlay_stamp) {
     me.antecedents.change = me.horizon;
-    overlay_stamp->expire_makers_checkpoint(me);
+    overlay_stamp->inform(me);
   } else {
     GuessMemo(key).note();
   }

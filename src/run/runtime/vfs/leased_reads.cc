@@ -85,6 +85,7 @@ Time lease_clock() {
 bool may_use_leases() {
   return thread().leases.are_allowed && !job().locks.may_hold_any() && !actor().guessing &&
          !has_unseen_steps() && actor().antecedents.doubtful_name <= job().journal.confirmed &&
+         job().journal.overtaken_by_saved() <= job().journal.released &&
          lease_clock() >= job().leases_paused_until &&
          lease_table().groups_generation == job().settings.groups_generation;
 }
