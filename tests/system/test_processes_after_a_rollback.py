@@ -10,15 +10,10 @@ from harness import local
 from harness.stale import NEW, PAUSE, Stale, await_rest, proc_file, processes
 
 
-@pytest.mark.known_bug("procs7", controls=["control"])
 @GUESSES
 def test_programs_that_share_a_zygote_come_back_with_their_own_open_files(lab, guess):
     """P26, P129. Three programs each have a local file as their input, each through an open of its own that a plain program has
-    also been given. After a wrong guess all three have the first one's open file, and so one offset: each reads a third of its
-    input, and ends with 0.
-
-    KernelState::add_descriptor() knows a descriptor that has become the kernel's only by its inode and access mode, so they
-    share a zygote."""
+    also been given. After a wrong guess each still has its own offset."""
     local("seq 100000 >input", lab.scratch)
     job = after_a_guess(lab, guessing_python(lab, f"""files = [os.open("{lab.scratch}/input", os.O_RDONLY) for _ in range(3)]
 for file in files: subprocess.run(["setpriv", "true"], stdin=file)

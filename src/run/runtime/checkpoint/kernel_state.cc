@@ -40,7 +40,7 @@ bool KernelState::add_descriptor(int fd, bool is_program) {
   struct stat status;
   if (open.kind == Kind::harmless && sys(SYS_fstat, fd, &status) == 0)
     add(status.st_rdev, sys(SYS_fcntl, fd, F_GETFL));
-  add(open.id.device, open.id.inode, open.flags() & O_ACCMODE);
+  add(open.id.device, open.id.inode, open.description, open.flags() & O_ACCMODE);
   return open.kind != Kind::local || is_program;
 }
 
