@@ -6,16 +6,11 @@ from guess_rig import GUESSES, after_a_guess, guessing_python
 from harness.stale import Stale, proc_file, processes
 
 
-@pytest.mark.known_bug("procs18", controls=["control"])
 @pytest.mark.lab(settings=['orphan_grace = "2s"', 'sweep_every = "300ms"'])
 @pytest.mark.parametrize("history", ["a thread guessed wrong", "the first thread has ended", "control"])
 def test_a_removed_file_lasts_while_a_process_without_its_first_thread_has_it_open(lab, history):
-    """P1, P12. A process keeps a scratch file on the share, removed and synced, for longer than `orphan_grace`. The servers
-    collect it, and the program gets ESTALE, if its main thread has called pthread_exit, or if a worker that has since ended
-    once guessed wrong (see procs6).
-
-    The supervisor reads the table of open files with process_vm_readv(real_pid), which gives ESRCH once the kernel's first
-    thread has ended."""
+    """P1, P12. A process keeps a scratch file on the share, removed and synced, for longer than `orphan_grace`. Its main thread
+    has called pthread_exit, or a worker that has since ended once guessed wrong."""
     job = after_a_guess(lab, guessing_python(lab, f"""def work():
     time.sleep(0.5)
     file = os.open("scratch", os.O_RDWR | os.O_CREAT)
@@ -28,15 +23,9 @@ worker.start(), worker.join(), work()"""), "wrong" if "wrong" in history else "c
     assert job.output == "begun\nearly late\n", job.errors
 
 
-@pytest.mark.known_bug("procs6", controls=["control"])
 @GUESSES
 def test_a_process_is_no_zombie_once_a_thread_that_guessed_wrong_has_ended(lab, guess):
-    """P1, P26, P139. A worker thread guesses wrong, and later ends. From then on the process is a zombie to /proc: its `maps`
-    and `cmdline` are empty, `mounts` gives EINVAL, `/proc/self/fd` lists nothing, `pthread_getattr_np` fails for the main
-    thread, and `ps` shows it as defunct.
-
-    A checkpoint is a fork by the thread that guessed, which so becomes the first thread of the new process (clone_into(),
-    sys_exit())."""
+    """P1, P26, P139. A worker thread guesses wrong, and later ends. /proc must go on showing the main thread."""
     job = after_a_guess(lab, guessing_python(lab, """pause()
 worker = threading.Thread(target=is_fresh)
 worker.start(), worker.join(), time.sleep(0.2)
@@ -47,11 +36,9 @@ print(bool(open("/etc/mtab").read()))"""), guess, seconds=1)
     assert job.output == "R True True 0\nTrue\n", job.errors
 
 
-@pytest.mark.known_bug("procs22", controls=["control"])
 @pytest.mark.parametrize("guesser", ["thread", "control"])
 def test_checkpoints_keep_to_the_cap_once_a_thread_that_guessed_wrong_has_ended(lab, guesser):
-    """P9. After procs6 each checkpoint of the process counts as empty, since footprint() finds no `RssAnon` in a zombie's
-    /proc/self/status. In an outage a process of 100 MiB then piles up gigabytes under a cap of 256 MiB."""
+    """P9. In an outage a process of 100 MiB takes many checkpoints under a cap of 256 MiB. None may count as empty."""
     stale = Stale(lab, guessing_python(lab, f"""pause()
 worker = threading.Thread(target=is_fresh)
 {"worker.start(), worker.join()" if guesser == "thread" else "is_fresh()"}

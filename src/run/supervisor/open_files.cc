@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/threads.h"
 
 namespace ahead::run {
 namespace {
@@ -77,7 +78,7 @@ std::optional<OpenFiles> OpenFileSurvey::take() {
     // If it cannot be read just now, as in execve, and has no list, it is taken to have what it
     // had.
     std::vector<Ino>& files = by_process_[pid];
-    if (auto now = real_pid ? files_of(real_pid, places) : std::nullopt) {
+    if (auto now = real_pid ? files_of(living_thread_of(real_pid), places) : std::nullopt) {
       files = std::move(*now);
     } else if (listed.contains(pid)) {
       files = std::move(listed[pid]);

@@ -6,6 +6,7 @@
 #include "run/supervisor/output/worker.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/terminal/own_terminal.h"
+#include "run/supervisor/threads.h"
 
 namespace ahead::run {
 namespace {
@@ -21,6 +22,7 @@ bool find_folder(ShownFolder& folder) {
     if (process && !process->is_outside) pid = process->real_pid;
     places = job().open_file_places;
   }
+  pid = living_thread_of(pid);
   Ino on_share{};
   const size_t most = sizeof folder.path - 1;
   const iovec here[] = {{&on_share, sizeof on_share}, {folder.path, most}};

@@ -240,6 +240,25 @@ FUNCTION(clone_thread):
   mov %r9, %rdi
   call begin_thread
 
+// become_thread(), with the same arguments: the reverse. The child returns in our place, on our
+// stack, and we call begin_thread(Thread*) on `stack`. No signal may come in between.
+FUNCTION(become_thread):
+  push %rbx
+  mov %rsi, %rbx
+  xor %esi, %esi
+  mov %rcx, %r10
+  mov $__NR_clone, %eax
+  syscall
+  test %rax, %rax
+  jg 1f
+  pop %rbx
+  ret
+1:
+  mov %rbx, %rsp
+  and $-16, %rsp
+  mov %r9, %rdi
+  call begin_thread
+
 // clone_calling(flags, stack, main): the child calls main(stack), which does not return.
 FUNCTION(clone_calling):
   mov %rdx, %r9

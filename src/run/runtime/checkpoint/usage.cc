@@ -50,7 +50,7 @@ uint64_t bytes_after(std::string_view label, std::string_view status) {
 
 // A fork copies the page tables too, and those of a sparse mapping can be far more than its pages.
 [[gnu::noinline]] Footprint measure(uint64_t faults) {
-  const OwnedFd file(open_own("/proc/self/status", O_RDONLY));
+  const OwnedFd file(open_own("/proc/thread-self/status", O_RDONLY));
   Footprint memory{.faults = faults};
   // The list of the user's groups comes before these, and can be of any length.
   char text[4096];

@@ -45,6 +45,7 @@ extern "C" {
 void fast_entry();
 void freeze_entry();
 long clone_thread(long flags, void* stack, void* parent_tid, void* child_tid, long tls, Thread*);
+long become_thread(long flags, void* stack, void* parent_tid, void* child_tid, long tls, Thread*);
 }
 
 namespace {
@@ -161,6 +162,28 @@ extern "C" [[gnu::used]] void on_freeze(int, siginfo_t*, Frame* frame) {
   if (--freezing.awaited == 0) sys(SYS_futex, &freezing.awaited, FUTEX_WAKE_PRIVATE, 1);
   await_thaw(me, round);
   me.frozen.signals.forget();
+}
+
+void revive(decltype(clone_thread) start, Thread& other, Thread& on_new_thread) {
+  constexpr long kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
+                          CLONE_SYSVSEM | CLONE_SETTLS | CLONE_PARENT_SETTID;
+  char* stack = reinterpret_cast<char*>(other.frozen.frame) - 128;
+  if (start(kFlags, stack, &on_new_thread.real_tid, nullptr, on_new_thread.frozen.tls, &other) < 0)
+    die("cannot restart a thread after a rollback");
+}
+
+// The kernel's first thread stands for the process in /proc, which shows a zombie once it has
+// ended. So the thread that took the checkpoint leaves it to the main one, and goes on in a new
+// one.
+void make_way_for(Thread& main) {
+  constexpr uint64_t kEverySignal = ~uint64_t{0};
+  uint64_t mask = 0;
+  sys(SYS_rt_sigprocmask, SIG_SETMASK, &kEverySignal, &mask, sizeof mask);
+  main.real_tid = program().real_pid;
+  sys(SYS_arch_prctl, ARCH_SET_FS, main.frozen.tls);
+  revive(become_thread, main, thread());
+  use_own_stack_for_signals(thread());
+  sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, sizeof mask);
 }
 
 }  // namespace
@@ -342,15 +365,11 @@ void thaw_other_threads() {
 }
 
 void revive_threads() {
-  constexpr long kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
-                          CLONE_SYSVSEM | CLONE_SETTLS | CLONE_PARENT_SETTID;
+  Thread* const main = find_thread(process().pid);
+  if (main && main != &thread()) make_way_for(*main);
   restore_kernel_state(thread());
   for (Thread& other : program().threads) {
-    if (&other == &thread()) continue;
-    char* stack = reinterpret_cast<char*>(other.frozen.frame) - 128;
-    if (clone_thread(kFlags, stack, &other.real_tid, nullptr, other.frozen.tls, &other) < 0) {
-      die("cannot restart a thread after a rollback");
-    }
+    if (&other != &thread() && &other != main) revive(clone_thread, other, other);
   }
 }
 

@@ -49,7 +49,7 @@ uint64_t take_hexadecimal(std::string_view& text) {
 
 // Opens the file that is mapped at this address, and says where in it that is.
 long open_mapped_file(uint64_t address, uint64_t& offset) {
-  const OwnedFd table(sys(SYS_open, "/proc/self/maps", O_RDONLY | O_CLOEXEC));
+  const OwnedFd table(sys(SYS_open, "/proc/thread-self/maps", O_RDONLY | O_CLOEXEC));
   const std::span<char> room = scratch<char>(Thread::kScratchBytes);
   size_t size = 0;
   for (long got; (got = sys(SYS_read, table.get(), room.data() + size, room.size() - size)) > 0;)

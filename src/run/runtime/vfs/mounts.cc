@@ -55,7 +55,7 @@ class MountTable {
 
   long read() {
     for (size_t capacity = 256 * kKiB;; capacity *= 4) {
-      const OwnedFd file(open_own("/proc/self/mountinfo", O_RDONLY));
+      const OwnedFd file(open_own("/proc/thread-self/mountinfo", O_RDONLY));
       AHEAD_PASS(file.get());
       release();
       const long memory =

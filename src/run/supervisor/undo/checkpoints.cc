@@ -7,6 +7,7 @@
 
 #include "run/policy/checkpoints.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/threads.h"
 #include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
@@ -18,7 +19,7 @@ struct Usage {
 
 // Of a process that has ended, all has been freed.
 Usage usage_of(pid_t pid) {
-  const std::string folder = "/proc/" + std::to_string(pid);
+  const std::string folder = "/proc/" + std::to_string(living_thread_of(pid));
   const auto status = read_file(folder + "/stat"), memory = read_file(folder + "/statm");
   uint64_t minor = 0, major = 0, resident = 0, shared = 0;
   if (!status || !memory) return {};

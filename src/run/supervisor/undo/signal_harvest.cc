@@ -12,6 +12,7 @@
 #include "run/state/job.h"
 #include "run/state/relay.h"
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/threads.h"
 
 namespace ahead::run {
 namespace {
@@ -19,14 +20,6 @@ namespace {
 // Time enough for a program to get back to where it set its handler.
 constexpr Time kLongestRedeliveryWait = 5 * kSecond;
 constexpr uint64_t kPlain = bit_of(SIGCHLD) | bit_of(SIGKILL) | bit_of(SIGSTOP);
-
-std::vector<pid_t> threads_of(pid_t pid) {
-  std::vector<pid_t> threads;
-  std::error_code error;
-  std::filesystem::directory_iterator task("/proc/" + std::to_string(pid) + "/task", error), end;
-  for (; task != end; task.increment(error)) threads.push_back(std::stoi(task->path().filename()));
-  return threads;
-}
 
 std::string status_of(pid_t pid) {
   const auto status = read_file("/proc/" + std::to_string(pid) + "/status");
