@@ -65,15 +65,17 @@ inline constexpr int kOpenFileRefreshSeconds = 1;  // a file in use is checked a
 // has fewer than the second in all. They can always have the third for each kind and volume.
 inline constexpr size_t kMountThreadsOfUser = 512, kMaxMountThreads = 4096, kSureMountThreads = 4;
 inline constexpr unsigned kIdleMountThreads = 64;
-inline constexpr size_t kSharedGateThreads = 4;  // see client/fuse/gate.h
 
-// See server/sequencer/lock_turns.h.
+// See server/sequencer/lock_turns.h. The second is for each user.
 inline constexpr size_t kMaxLockTurnsOfFile = 64, kMaxFilesWithLockTurns = 16'384;
+inline constexpr size_t kMaxDeferredLockTestsOfUser = 4096;  // further ones get ENOLCK
 
 // The daemon's socket: see client/daemon/job_server.h. These are for all jobs of one user together.
 inline constexpr size_t kMaxJobsOfUser = 4096;
 inline constexpr size_t kJobMessageBytes = 64 * kMiB;  // being read, unanswered, or answered unread
 inline constexpr size_t kMaxWarmingsOfUser = 16;
+inline constexpr size_t kMaxRecoveriesOfUser = 1024;    // of ended jobs' $TMPDIRs
+inline constexpr size_t kMaxLongWritesOfUser = 65'536;  // that are unfinished
 // Of a shared host. One user has 65,536 subordinate uids as a rule, and each would get a client.
 inline constexpr size_t kMaxUsersWithoutAccount = 64;
 inline constexpr size_t kMaxOpenFilesOfJob = 200'000,
@@ -243,6 +245,7 @@ inline constexpr uint64_t kDefaultClientMaxUndo = 8 * kGiB;  // of all its jobs 
 inline constexpr uint64_t kMaxJournalBytes = 128 * kMiB;  // of the cap; the rest is for checkpoints
 // See wire/local/redo_log.h. The log repeats part of the journal, and some of it after a rollback.
 inline constexpr uint64_t kMaxRedoBytes = 8 * kMaxJournalBytes;
+inline constexpr uint64_t kMaxRedoEntries = 1 << 22;  // frames and changes
 inline constexpr int kMaxRedoDepth = 2048;  // of folders: what a path of 4096 bytes can reach
 inline constexpr uint64_t kMaxLookBytes = 64 * kMiB;  // of unconfirmed looks at local disk
 inline constexpr uint64_t kMaxOpenBytes = 4 * kBatchTargetBytes;

@@ -9,6 +9,7 @@
 
 #include <cstdlib>
 
+#include "base/durable.h"
 #include "base/fd.h"
 #include "base/limits.h"
 
@@ -39,6 +40,14 @@ size_t most_descriptors() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
+}
+
+void close_other_descriptors() {
+  const auto descriptors = list_folder("/proc/thread-self/fd");
+  AHEAD_CHECK(descriptors);
+  for (const std::string& name : *descriptors) {
+    if (const int descriptor = std::stoi(name); descriptor > STDERR_FILENO) close(descriptor);
+  }
 }
 
 uint64_t own_user_namespace() {

@@ -16,6 +16,8 @@ std::vector<char*> pointers_to(std::vector<std::string>& words);
 // Lets this process open as many descriptors as its hard limit does.
 void allow_many_descriptors();
 size_t most_descriptors();
+// All of the calling thread's but the three standard ones, and so any /dev/fuse.
+void close_other_descriptors();
 
 // A number that is the same for all processes in one user namespace.
 uint64_t own_user_namespace();

@@ -25,19 +25,11 @@ def reboot(client, job, disk, power):
     job.kill(), client.daemon("kill"), job.finish(None), disk.boot(), client.daemon("start")
 
 
-@pytest.mark.known_bug("review2", controls=["control"])
 @needs_root
 @pytest.mark.lab(leases=False, seconds=100)
 @pytest.mark.parametrize("power", ["cut", "control"])
 def test_a_synced_file_in_tmpdir_keeps_its_bytes_through_a_power_cut(lab, power):
-    """P102, P124: a job's `fsync` of a local file returns only when the disk has it.
-
-    A job writes "draft" to a file in $TMPDIR and changes the share, while the kernel happens to write that disk back. Later it
-    writes "final" there, and syncs. After a power cut the disk has "final", and the first visitor makes the daemon write
-    "draft" over it.
-
-    The redo log is never synced, so after a reboot its header is as of any earlier moment. Recovery::run() believes its `made`,
-    and nothing says which boot it is from."""
+    """The disk is written back while the redo log still has the draft to make."""
     client = lab.client("client", "600ms")
     client.run("ls -l")
     with Disk(lab, lab.scratch / "tmp") as disk:
@@ -50,18 +42,11 @@ def test_a_synced_file_in_tmpdir_keeps_its_bytes_through_a_power_cut(lab, power)
         assert local(f"cat {temp}/result", timeout=30).output == "final\n"
 
 
-@pytest.mark.known_bug("review3", controls=["control"])
 @needs_root
 @pytest.mark.lab(leases=False, seconds=100)
 @pytest.mark.parametrize("power", ["cut", "control"])
 def test_tmpdir_opens_after_a_power_cut(lab, power):
-    """P124, P125, P102: an outsider can use a job's $TMPDIR by its path, also once the job has been killed.
-
-    A job copies a file to $TMPDIR, syncs it and removes the original. After a power cut every call on that folder gives EIO, for
-    good, and the daemon logs "cannot yet open ...: the other side has gone". The only copy lies under an undocumented name.
-
-    RedoLog::trim() truncates the log, which is committed in 5 s, and resets the header, which is written after 30. So the header
-    names frames that are gone. recover_temp_folder() then fails before it opens the folder, at every try."""
+    """The disk is written back while the log's header names frames that are cut off later."""
     client = lab.client("client", "600ms")
     client.plain("head -c 1M /dev/urandom >original")
     checksum = client.run("ls -l >/dev/null; cksum <original").output

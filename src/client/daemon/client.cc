@@ -45,7 +45,7 @@ class Daemon final : public Client {
                   note_volumes_down();
                   jobs_.report_trouble();
                 }),
-        temp_recovery_(config.guest ? config.guest->uid : geteuid(),
+        temp_recovery_(config.guest.has_value(),
                        [this](StreamId stream, VolumeId volume) { return fence(stream, volume); }),
         jobs_(io_, engine_, config, temp_recovery_),
         thread_([this] {
@@ -435,7 +435,7 @@ HeldLock HeldLock::of(const Lock& lock, StreamId asker) {
 }
 
 Result<std::unique_ptr<Client>> Client::start(const ClientConfig& config) {
-  auto tls = config.guest ? Tls::create(config.guest->credentials) : Tls::load(config.credentials);
+  auto tls = config.guest ? config.guest->tls : Tls::load(config.credentials);
   AHEAD_TRY(tls);
   (*tls)->follow_renewals_in(std::filesystem::absolute(config.credentials));
   auto folder = open_private_folder(config.folder);

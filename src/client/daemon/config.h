@@ -6,7 +6,7 @@
 
 #include "base/limits.h"
 #include "base/result.h"
-#include "wire/trust/credentials.h"
+#include "wire/net/tls.h"
 
 namespace ahead::client {
 
@@ -56,8 +56,8 @@ struct ClientConfig {
 
   // A client that root's daemon runs for one user of a shared host. It is never in the file.
   struct Guest {
-    uid_t uid = 0;            // on this machine
-    Credentials credentials;  // in place of those in the folder
+    uid_t uid = 0;             // on this machine
+    std::shared_ptr<Tls> tls;  // with that user's proxy certificate
   };
   std::optional<Guest> guest;
 };

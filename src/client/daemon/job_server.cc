@@ -23,7 +23,7 @@ bool can_move_locks(const Router& router, const Link& root) {
 
 constexpr uint64_t kJobInos = 16 * 1024;
 constexpr size_t kQuestionBytes = 8 * kKiB;  // about the most that the engine keeps for one
-constexpr std::chrono::milliseconds kPauseForBatches(20), kPauseAfterFailure(10'000);
+constexpr size_t kMutationBytes = 256;       // that may be noted of one until its verdict
 constexpr size_t kMostLosers = 1000;
 constexpr size_t kMostUses = 1'000'000;  // that are noted for all running jobs together
 
@@ -94,7 +94,10 @@ void JobServer::accept() {
 void JobServer::serve(asio::local::stream_protocol::socket socket, pid_t pid) {
   // On a shared host, all users' sockets come out of the one daemon's descriptors.
   if (jobs_.size() >= kMaxJobsOfUser) return log_warning("a user has too many jobs");
+  Result<LocalUser> user = LocalUser::of_peer(socket.native_handle());
+  if (!user) return log_warning(user.error().message);
   const auto job = std::make_shared<Job>(std::make_shared<PlainSocket>(std::move(socket)));
+  job->user = std::move(*user);
   job->status.pid = pid;
   job->earlier_writes = last_serial_;
   const auto place = jobs_.insert(jobs_.end(), job);
@@ -181,6 +184,7 @@ void JobServer::finish(Job& job) {
   set_charge(job.arriving_bytes, 0);
   uses_ -= job.usage.size();
   keep_open(job, {});
+  for (const auto& [file, write] : job.long_writes) kept_files_ -= write.is_kept;
   if (job.warmer) std::exchange(job.warmer, {})->stop();
   if (!job.stream) return;
   engine_.job_deadlines().remove(*job.stream);
@@ -208,6 +212,9 @@ void JobServer::handle(const JobPtr& job, JobHello hello) {
   if (!is_served || std::exchange(job->greeted, true)) {
     return send(*job, JobRefused{"the client is of another version: restart it"});
   }
+  if (recoveries_ >= kMaxRecoveriesOfUser && !hello.former_stream)
+    return send(
+        *job, JobRefused{"too many of your jobs have left a $TMPDIR that is yet to be recovered"});
   const Result<Fd> index = open_file(engine_.cache().index().path(), O_RDONLY);
   if (!index || !job->socket->send_descriptor(index->get()))
     return send(*job, JobRefused{"the client has too many files open to start a job"});
@@ -302,17 +309,19 @@ void JobServer::handle(const JobPtr& job, Batch batch) {
   }
   batch.guards = job->guards = locks.still_held(std::move(job->guards));
   if (job->is_under_lock != locks.does_mount_hold_any(job->guards)) handle(job, AskLink{});
-  Charge charged = charge(job, kQuestionBytes + batch.steps.size());
-  UnsentBatch unsent{std::move(batch), std::move(charged), locks.note_jobs_batch(job->guards)};
+  size_t bytes = kQuestionBytes + batch.steps.size();
+  UnsentBatch unsent{std::move(batch), {}, locks.note_jobs_batch(job->guards)};
   unsent.follows_writes = last_serial_;
   for (StepReader reader(unsent.batch.steps); const Step* step = reader.next();) {
     const auto* lock = std::get_if<Mutation>(step);
     // It has expired already, unless it gets another date as it is sent: see job_deadlines.h.
     if (lock) unsent.batch.expires = Expiry{};
+    if (lock) bytes += kMutationBytes;
     if (!lock || lock->verb != Verb::lock || lock->has(Mutation::kOnlyTests)) continue;
     unsent.takes_lock |= lock->mode != F_UNLCK;
     if (lock->mode != F_WRLCK) unsent.follows = locks.last_batch();
   }
+  unsent.charge = charge(job, bytes);
   job->unsent.push_back(std::move(unsent));
   send_unsent(job);
 }
@@ -368,19 +377,6 @@ void JobServer::send_unsent(const JobPtr& job) {
   if (!job->socket) end_stream(*job->stream, job->temp_place);
 }
 
-// The servers must remember the stream until its job's $TMPDIR has been brought up to date.
-void JobServer::end_stream(StreamId stream, const std::optional<SeenPlace>& temp_place) {
-  if (!temp_place) return forget_stream(stream);
-  temp_recovery_.recover(*temp_place, [this, stream, temp_place](const Status& outcome) {
-    const auto timer = std::make_shared<asio::steady_timer>(retry_.get_executor());
-    if (!outcome)
-      timer->expires_after(outcome.error().code == EBUSY ? kPauseForBatches : kPauseAfterFailure);
-    timer->async_wait([this, timer, stream, left = outcome ? std::nullopt : temp_place](auto) {
-      end_stream(stream, left);
-    });
-  });
-}
-
 bool JobServer::may_send_more(StreamId stream) const {
   const auto is_it = [&](const JobPtr& job) { return job->stream == stream; };
   return std::ranges::any_of(jobs_, is_it) || std::ranges::any_of(barred_jobs_, is_it);
@@ -398,11 +394,15 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
     // The very last part may have neither flag.
     const auto begun = job->long_writes.find(write->ino);
     if (write->has(Mutation::kUnfinished) || write->has(Mutation::kContinues) ||
-        parts.contains(write->ino) || (begun != job->long_writes.end() && begun->second))
+        parts.contains(write->ino) ||
+        (begun != job->long_writes.end() && begun->second.expects_part))
       parts[write->ino] = write->has(Mutation::kUnfinished);
   }
-  job->unjudged_parts += parts.size();
-  for (const auto& [file, is_unfinished] : parts) job->long_writes[file] = is_unfinished;
+  for (const auto& [file, is_unfinished] : parts) {
+    LongWrite& write = job->long_writes[file];
+    write.unjudged_parts++;
+    write.expects_part = is_unfinished;
+  }
   engine_.submit(
       std::move(unsent.batch), job->socket && uses_ < kMostUses ? &job->usage : &unnoted,
       [this, job, parts, spoiled, changes, charged = unsent.charge, number = unsent.number,
@@ -410,16 +410,7 @@ void JobServer::submit(const JobPtr& job, UnsentBatch unsent) {
         mapped_files_.note_verdict(changes,
                                    verdict && verdict->outcome == Verdict::Outcome::passed);
         engine_.held_locks().note_verdict(number);
-        job->unjudged_parts -= parts.size();
-        for (const auto& [file, is_unfinished] : parts) {
-          if (verdict && verdict->outcome == Verdict::Outcome::passed) {
-            is_unfinished ? void(job->kept_files.insert(file)) : void(job->kept_files.erase(file));
-          } else {
-            job->long_writes[file] = true;
-            asio::post(retry_.get_executor(), [this] { send_barred(); });
-          }
-        }
-        if (job->unjudged_parts == 0 && job->kept_files.empty()) job->long_writes.clear();
+        note_judged_parts(*job, parts, verdict && verdict->outcome == Verdict::Outcome::passed);
         if (takes_lock && job->socket && verdict && verdict->outcome == Verdict::Outcome::passed)
           engine_.held_locks().add_job(job->status.pid, *job->stream);
         job->status.open_batches--;

@@ -85,8 +85,16 @@ class JobServer {
     std::vector<std::function<void()>> next;
   };
 
+  // It is forgotten once the file is not kept, and no part is unjudged.
+  struct LongWrite {
+    size_t unjudged_parts = 0;
+    bool expects_part = false;  // one may be yet to be submitted
+    bool is_kept = false;
+  };
+
   struct Job {
     std::shared_ptr<PlainSocket> socket;
+    LocalUser user;
     JobHello hello;
     std::optional<Space> space;  // that it has yet to hear of
     JobStatus status;
@@ -105,9 +113,7 @@ class JobServer {
     uint64_t earlier_writes = 0;  // the last UnsavedWrites::serial when it connected
     std::deque<UnsentBatch> unsent;
     // The servers keep the file for it between the parts of a write, and the mount's writes wait.
-    std::map<Ino, bool> long_writes;  // whether a part may be yet to be submitted
-    size_t unjudged_parts = 0;
-    std::set<Ino> kept_files;
+    std::map<Ino, LongWrite> long_writes;
     size_t unanswered_bytes = 0, arriving_bytes = 0, unread_bytes = 0;
     bool is_paused = false;
     bool has_expired = false;  // one of its batches has, for good
@@ -135,7 +141,9 @@ class JobServer {
   void send_unsent(const JobPtr& job);
   void send_barred();
   void end_stream(StreamId stream, const std::optional<SeenPlace>& temp_place);
+  void recover_temp_folder(StreamId stream, const SeenPlace& place, unsigned failures);
   void submit(const JobPtr& job, UnsentBatch unsent);
+  void note_judged_parts(Job& job, const std::map<Ino, bool>& parts, bool have_passed);
   void keep_open(Job& job, std::vector<Ino> inos);
   void repeat_verdict(const JobPtr& job, Batch batch);
   bool asks_again(const JobPtr& job, int error, ToDaemon question);
@@ -150,9 +158,7 @@ class JobServer {
   void handle(const JobPtr& job, AskLock ask);
   void handle(const JobPtr& job, JobReport report) { job->status.report = std::move(report); }
   void handle(const JobPtr& job, OpenFiles files);
-  void handle(const JobPtr& job, GuardedFolder folder) {
-    job->temp_place.emplace(TempPlace{std::move(folder.place)}, job->status.pid);
-  }
+  void handle(const JobPtr& job, GuardedFolder folder);
   void handle(const JobPtr& job, AskWarnings wish) {
     if (wish.stream == job->stream) engine_.warnings().ask(std::move(wish));
   }
@@ -186,7 +192,8 @@ class JobServer {
   const std::shared_ptr<JobServer*> self_ = std::make_shared<JobServer*>(this);
   size_t charged_bytes_ = 0, unread_bytes_ = 0;
   bool has_paused_ = false;
-  size_t open_files_ = 0;
+  size_t recoveries_ = 0;  // of ended jobs' $TMPDIRs
+  size_t open_files_ = 0, kept_files_ = 0;
   size_t uses_ = 0;  // in all the jobs' Usages
   std::atomic<uint64_t> running_ = 0;
   std::optional<Space> space_;

@@ -22,8 +22,24 @@ bool concerns_bytes_or_times(const Step& step) {
 // A last part that has been submitted may yet be refused, and have to be sent again.
 bool JobServer::may_hold_up_mount(const Job& job) const {
   return std::ranges::any_of(job.long_writes, [&](const auto& write) {
-    return write.second || unsaved_writes_.contains(write.first);
+    return write.second.expects_part || unsaved_writes_.contains(write.first);
   });
+}
+
+void JobServer::note_judged_parts(Job& job, const std::map<Ino, bool>& parts, bool have_passed) {
+  const size_t before = kept_files_;
+  for (const auto& [file, is_unfinished] : parts) {
+    LongWrite& write = job.long_writes.at(file);
+    if (have_passed && std::exchange(write.is_kept, is_unfinished) != is_unfinished && job.socket)
+      is_unfinished ? kept_files_++ : kept_files_--;
+    write.expects_part |= !have_passed;
+    if (--write.unjudged_parts == 0 && !write.is_kept) job.long_writes.erase(file);
+  }
+  if (!have_passed && !parts.empty()) asio::post(retry_.get_executor(), [this] { send_barred(); });
+  if (kept_files_ <= std::max(before, kMaxLongWritesOfUser)) return;
+  send(job, JobRefused{"your jobs have left too many writes unfinished"});
+  cut_off_.insert(*job.stream);
+  if (job.socket) job.socket->close();
 }
 
 bool JobServer::overtakes_writes(const Step& step, const UnsentBatch& unsent) const {

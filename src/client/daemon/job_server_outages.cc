@@ -1,9 +1,17 @@
-// How a job outlasts the servers' absence, and its earlier daemon.
+// How a job outlasts the servers' absence, and its earlier daemon, and its $TMPDIR the job.
 #include <asio/post.hpp>
 
+#include "base/log.h"
 #include "client/daemon/job_server.h"
 
 namespace ahead::client {
+namespace {
+
+// The pause between tries at a recovery doubles up to ten seconds. They end after ten minutes.
+constexpr std::chrono::milliseconds kFirstPause(20);
+constexpr unsigned kDoublings = 9, kMostTries = 68;
+
+}  // namespace
 
 // A fetch may serve the mount too, so it fails once the client's patience has run out.
 bool JobServer::asks_again(const JobPtr& job, int error, ToDaemon question) {
@@ -32,6 +40,35 @@ void JobServer::handle(const JobPtr& job, OutdatedInodes outdated) {
   const Charge charged = charge(job, outdated.inos.size() * sizeof(Inode));
   engine_.fetcher().fetch({.question = FetchInodes{std::move(outdated.inos)}, .lane = Lane::bulk},
                           [charged](Fetcher::Outcome&) {});
+}
+
+void JobServer::handle(const JobPtr& job, GuardedFolder folder) {
+  job->temp_place =
+      SeenPlace::by(static_cast<pid_t>(job->status.pid), job->user, {std::move(folder.place)});
+}
+
+// The servers must remember the stream until its job's $TMPDIR has been brought up to date.
+void JobServer::end_stream(StreamId stream, const std::optional<SeenPlace>& temp_place) {
+  if (!temp_place) return forget_stream(stream);
+  recoveries_++;
+  recover_temp_folder(stream, *temp_place, 0);
+}
+
+void JobServer::recover_temp_folder(StreamId stream, const SeenPlace& place, unsigned failures) {
+  const auto go_on = [=, this](const Status& outcome) {
+    if (!outcome && failures == kDoublings)
+      log_warning("cannot yet open ", place.as_named.shown(), ": ", outcome.error().message);
+    if (!outcome && (failures < kMostTries || !engine_.router().trouble().empty()))
+      return recover_temp_folder(stream, place, failures + 1);
+    if (!outcome) cut_off_.insert(stream);  // its next visitor has the gate try again
+    recoveries_--;
+    forget_stream(stream);
+  };
+  temp_recovery_.recover(place, [this, failures, go_on](const Status& outcome) {
+    const auto timer = std::make_shared<asio::steady_timer>(retry_.get_executor());
+    if (!outcome) timer->expires_after(kFirstPause * (1 << std::min(failures, kDoublings)));
+    timer->async_wait([timer, go_on, outcome](auto) { go_on(outcome); });
+  });
 }
 
 // A job that has been cut off may ask the next daemon which of its batches were saved.

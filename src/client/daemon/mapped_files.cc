@@ -25,12 +25,16 @@ void MappedFiles::remove(Ino file) {
   if (--listed->second.count == 0) files_.erase(listed);
 }
 
-bool MappedFiles::try_to_close(Ino file) {
-  // A write that never ends is given up as the servers do. Any later part is refused.
+// A write that never ends is given up as the servers do. Any later part is refused.
+void MappedFiles::forget_abandoned_writes() {
   std::erase_if(long_writes_, [this](const auto& write) {
     return !unjudged_.contains(write.first) &&
            Clock::now() > write.second + std::chrono::nanoseconds(kLongWritePatienceNanoseconds);
   });
+}
+
+bool MappedFiles::try_to_close(Ino file) {
+  forget_abandoned_writes();
   if (unjudged_.contains(file) || long_writes_.contains(file)) return false;
   return files_.at(file).is_closed = true;
 }
@@ -54,6 +58,7 @@ void MappedFiles::note_verdict(const Changes& changes, bool has_passed) {
       long_writes_[file] = Clock::now();
     }
   }
+  if (long_writes_.size() > kMaxLongWritesOfUser) forget_abandoned_writes();
 }
 
 bool MappedFiles::would_be_undone(const Step& step) const {

@@ -47,6 +47,8 @@ class MappedFiles {
     Client::SaveStores save_stores;
   };
 
+  void forget_abandoned_writes();
+
   std::map<Ino, File> files_;
   std::multiset<Ino> unjudged_;
   // Those whose last part has yet to pass, each with the time of its latest. Any part may expire,

@@ -1,78 +1,41 @@
 // Opens the guarded $TMPDIRs of jobs whose supervisors have died: see wire/local/redo_replay.h.
 #pragma once
 
+#include <condition_variable>
 #include <deque>
 #include <future>
-#include <memory>
 #include <mutex>
 
-#include "wire/local/redo_replay.h"
+#include "client/daemon/temp_errand.h"
 
 namespace ahead::client {
-
-// While it lives, this thread of a shared host's daemon has only that user's rights to files. In a
-// user's own daemon it changes nothing.
-class FileRightsOf {
- public:
-  explicit FileRightsOf(uid_t user);
-  FileRightsOf(const FileRightsOf&) = delete;
-  ~FileRightsOf();
-
-  // The group is not known beforehand. New files get that of the folder that the job made.
-  void join_group_of(const TempPlace& place) const;
-
- private:
-  uid_t user_;
-};
-
-// A place as some process sees it, which may have a /tmp of its own.
-class SeenPlace {
- public:
-  // The same place under a path that means it for us, as long as this lives.
-  struct Reached {
-    Fd parent;
-    TempPlace place;
-    uid_t owner = 0;
-  };
-
-  // It touches no file system but /proc. The process may end afterwards.
-  SeenPlace(TempPlace place, pid_t process);
-
-  const TempPlace& as_named() const { return place_; }
-  // With this thread's rights. It follows no link, and looks up no name on the device `barred`.
-  Result<Reached> reach(dev_t barred = 0) const;
-
- private:
-  // An open namespace keeps its mounts attached.
-  struct View {
-    Fd root, mounts;
-  };
-
-  TempPlace place_;
-  std::shared_ptr<View> view_;  // null if it is ours, or closed to us
-};
 
 // One at a time, on a thread that lives only while there is work. Any thread may call it.
 class TempRecovery {
  public:
   using Done = std::function<void(Status)>;
 
-  TempRecovery(uid_t user, FenceStreamIn fence) : user_(user), fence_(std::move(fence)) {}
+  TempRecovery(bool is_on_shared_host, FenceStreamIn fence)
+      : is_on_shared_host_(is_on_shared_host), fence_(std::move(fence)) {}
 
-  // `done` must not wait.
+  // `done` must not wait. After EBUSY it is worth trying again soon.
   void recover(SeenPlace place, Done done);
   // Waits for the present one, whose fence must be failing by now. No `done` is called afterwards.
   void stop();
 
  private:
   void work();
-  Status recover_now(const SeenPlace& seen, const FileRightsOf& rights) const;
+  bool await_work(std::unique_lock<std::mutex>& lock);
+  Result<TempSight> run(const TempErrand& errand);
 
-  const uid_t user_;
+  const bool is_on_shared_host_;
   const FenceStreamIn fence_;
+  ErrandRunner runner_;
   std::mutex mutex_;
+  std::condition_variable changed_;
   std::deque<std::pair<SeenPlace, Done>> queue_;  // the first is under way
-  bool is_stopped_ = false;
+  bool is_working_ = false;
+  std::atomic<bool> is_stopped_ = false;
   std::future<void> worker_;
 };
 

@@ -152,6 +152,8 @@ void CacheFiller::keep_written(const Batch& batch, BlockHashes& hashes) {
   while (const auto step = reader.next()) {
     const auto* mutation = std::get_if<Mutation>(&*step);
     if (!mutation || !(mutation->changes_bytes() || mutation->verb == Verb::create)) continue;
+    // The servers pass a repeated batch without a look at its steps, so it may hold anything.
+    if (mutation->offset > kMaxFileSize - mutation->data.size()) return;
     const auto [draft, first] = drafts.try_emplace(mutation->ino);
     if (first && mutation->verb != Verb::create) {
       const Inode before = index_.last_known(mutation->ino).value_or(Inode{});
@@ -159,17 +161,28 @@ void CacheFiller::keep_written(const Batch& batch, BlockHashes& hashes) {
     }
     draft->second.apply(*mutation);
   }
+  uint64_t to_hash = 0;
+  for (const auto& [ino, draft] : drafts) {
+    if (draft.size() > kMaxFileSize) return;
+    to_hash += draft.bytes_to_hash();
+  }
+  if (to_hash > kMaxBatchContentBytes) return;
   std::deque<std::string> bytes;
   std::vector<ChunkBytes> chunks;
-  for (const auto& [ino, draft] : drafts) {
-    std::ignore =
-        draft.finish([&](const Hash& hash) { return cache_.read_chunk(hash); },
-                     [&](const Hash& hash, Chunk chunk, const Hash&) {
-                       chunks.push_back({hash, bytes.emplace_back(std::move(chunk.bytes))});
-                     },
-                     &hashes);
-  }
-  std::ignore = cache_.segments().store(chunks);
+  size_t held = 0;
+  const auto store = [&] {
+    std::ignore = cache_.segments().store(chunks);
+    chunks.clear(), bytes.clear(), held = 0;
+  };
+  const auto take_chunk = [&](const Hash& hash, Chunk chunk, const Hash&) {
+    held += chunk.bytes.capacity();
+    chunks.push_back({hash, bytes.emplace_back(std::move(chunk.bytes))});
+    if (held >= kMaxMessageBytes) store();
+  };
+  for (const auto& [ino, draft] : drafts)
+    std::ignore = draft.finish([&](const Hash& hash) { return cache_.read_chunk(hash); },
+                               take_chunk, &hashes);
+  store();
 }
 
 void CacheFiller::take_xattrs(Ino ino, Version access_version, std::string_view bytes) {

@@ -13,7 +13,6 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "client/daemon/job_server.h"
-#include "client/daemon/temp_recovery.h"
 #include "client/fuse/system_call.h"
 #include "wire/local/mount_table.h"
 
@@ -22,20 +21,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kMillisecondsBetweenLooks = 2;
+constexpr auto kBetweenLooks = 2ms, kBetweenIdleLooks = 1000ms;
 
-struct stat status_of(fuse_ino_t node, uid_t owner) {
+struct stat status_of(fuse_ino_t node) {
   const mode_t mode = node <= Gate::kLinksNode ? S_IFDIR | 0555 : S_IFLNK | 0777;
-  return {.st_ino = node, .st_nlink = 1, .st_mode = mode, .st_uid = owner};
-}
-
-Result<uid_t> find_owner(const TempPlace& place, dev_t gate, const fuse_ctx& caller) {
-  const SeenPlace seen(place, caller.pid);
-  const FileRightsOf rights(caller.uid);
-  const auto reached = seen.reach(gate);
-  AHEAD_TRY(reached);
-  if (caller.uid != 0 && caller.uid != reached->owner) return Error{EACCES};
-  return reached->owner;
+  return {.st_ino = node, .st_nlink = 1, .st_mode = mode, .st_uid = ::geteuid()};
 }
 
 // The supervisor is the real parent of all of them, but also of plain programs such as gdb.
@@ -48,17 +38,7 @@ bool is_of_job(pid_t thread, pid_t supervisor) {
              concat("/memfd:", kJobMemoryName, " (deleted)");
 }
 
-Status knock(const TempPlace& place) {
-  // With a reader of our own, the supervisor's death raises no SIGPIPE. A full FIFO will do as
-  // well.
-  const auto door = open_file(place.door(), O_RDWR | O_NONBLOCK | O_NOFOLLOW);
-  AHEAD_TRY(door);
-  return ::write(door->get(), "", 1) < 0 && errno != EAGAIN ? system_error(place.door()) : Status();
-}
-
 }  // namespace
-
-thread_local std::list<Gate::Visitor> Gate::visitors_;
 
 Result<std::unique_ptr<Gate>> Gate::start(const std::string& folder, bool is_shared,
                                           FindClient find_client) {
@@ -76,21 +56,12 @@ Result<std::unique_ptr<Gate>> Gate::start(const std::string& folder, bool is_sha
   const fuse_lowlevel_ops operations = {
       .lookup = [](fuse_req_t request, fuse_ino_t folder,
                    const char* name) { of(request).look_up(request, folder, name); },
-      .forget =
-          [](fuse_req_t request, fuse_ino_t node, uint64_t lookups) {
-            of(request).forget(node, lookups);
-            fuse_reply_none(request);
-          },
       .getattr =
           [](fuse_req_t request, fuse_ino_t node, fuse_file_info*) {
-            const struct stat status =
-                status_of(node, node <= kLinksNode ? ::geteuid() : of(request).link_of(node).owner);
+            const struct stat status = status_of(node);
             fuse_reply_attr(request, &status, 0);
           },
-      .readlink =
-          [](fuse_req_t request, fuse_ino_t node) {
-            visitors_.push_back({request, of(request).link_of(node)});
-          },
+      .readlink = [](fuse_req_t request, fuse_ino_t node) { of(request).admit(request, node); },
       .readdir = [](fuse_req_t request, fuse_ino_t, size_t, off_t,
                     fuse_file_info*) { fuse_reply_buf(request, nullptr, 0); }};
   // fusermount3 removes the mount if we are killed, so that the client's folder can be.
@@ -99,7 +70,7 @@ Result<std::unique_ptr<Gate>> Gate::start(const std::string& folder, bool is_sha
   char program[] = "ahead-client";
   char* words[] = {program, options.data()};
   fuse_args arguments = FUSE_ARGS_INIT(2, words);
-  std::unique_ptr<Gate> gate(new Gate(std::move(find_client)));
+  std::unique_ptr<Gate> gate(new Gate(is_shared, std::move(find_client)));
   gate->session_ = fuse_session_new(&arguments, &operations, sizeof operations, gate.get());
   fuse_opt_free_args(&arguments);
   if (!gate->session_ || fuse_session_mount(gate->session_, path.c_str()) != 0)
@@ -110,92 +81,141 @@ Result<std::unique_ptr<Gate>> Gate::start(const std::string& folder, bool is_sha
   gate->stopping_ = Fd(::eventfd(0, EFD_CLOEXEC));
   if (!gate->stopping_ || ::fcntl(fuse_session_fd(gate->session_), F_SETFL, O_NONBLOCK) < 0)
     return system_error(path);
-  for (size_t i = 0; i < (is_shared ? kSharedGateThreads : 1); i++)
-    gate->threads_.emplace_back(&Gate::serve, gate.get());
+  gate->thread_ = std::thread(&Gate::serve, gate.get());
   return gate;
 }
 
 Gate::~Gate() {
   ::eventfd_write(stopping_.get(), 1);
-  for (std::thread& thread : threads_) thread.join();
+  if (thread_.joinable()) thread_.join();
   if (!session_) return;
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
 
+bool Gate::await_events() const {
+  std::vector<pollfd> sources{{stopping_.get(), POLLIN}, {fuse_session_fd(session_), POLLIN}};
+  auto longest = parties_.empty() ? -1ms : kBetweenIdleLooks;
+  for (const auto& [user, party] : parties_) {
+    if (party.served) sources.push_back({party.runner.socket(), POLLIN});
+    if (party.served || !party.waiting.empty()) longest = kBetweenLooks;
+  }
+  ::poll(sources.data(), sources.size(), static_cast<int>(longest.count()));
+  return !sources[0].revents;
+}
+
 void Gate::serve() {
   pthread_setname_np(pthread_self(), "ahead-gate");
   fuse_buf buffer{};
-  while (!fuse_session_exited(session_)) {
-    pollfd sources[] = {{fuse_session_fd(session_), POLLIN}, {stopping_.get(), POLLIN}};
-    ::poll(sources, std::size(sources), visitors_.empty() ? -1 : kMillisecondsBetweenLooks);
-    if (sources[1].revents) break;
-    if (sources[0].revents && fuse_session_receive_buf(session_, &buffer) > 0)
+  while (!fuse_session_exited(session_) && await_events()) {
+    if (fuse_session_receive_buf(session_, &buffer) > 0)
       fuse_session_process_buf(session_, &buffer);
-    visitors_.remove_if([this](Visitor& visitor) { return try_to_answer(visitor); });
+    for (auto at = parties_.begin(); at != parties_.end();) {
+      Party& party = at->second;
+      advance(party);
+      const bool is_idle = !party.served && party.waiting.empty() &&
+                           Clock::now() > party.last_served + ErrandRunner::kKeptFor;
+      at = is_idle && party.runner.end() ? parties_.erase(at) : std::next(at);
+    }
   }
-  for (const Visitor& visitor : std::exchange(visitors_, {}))
-    fuse_reply_err(visitor.request, ENOTCONN);
+  for (auto& [user, party] : parties_) {
+    if (party.served) refuse(*party.served, ENOTCONN);
+    for (Visitor& visitor : party.waiting) refuse(visitor, ENOTCONN);
+  }
   std::free(buffer.mem);
 }
 
 void Gate::look_up(fuse_req_t request, fuse_ino_t folder, const char* name) {
   if (folder == FUSE_ROOT_ID) {
-    const fuse_entry_param links{.ino = kLinksNode, .attr = status_of(kLinksNode, ::geteuid())};
+    const fuse_entry_param links{.ino = kLinksNode, .attr = status_of(kLinksNode)};
     return void(std::string_view(name) == kGateLinks ? fuse_reply_entry(request, &links)
                                                      : fuse_reply_err(request, ENOENT));
   }
   const std::optional<TempPlace> place = TempPlace::from_gate_name(name);
-  const Result<uid_t> owner =
-      place ? find_owner(*place, device_, *fuse_req_ctx(request)) : Error{ENOENT};
-  if (!owner) return void(fuse_reply_err(request, owner.error().code));
-  fuse_entry_param entry{};
-  {
-    const std::lock_guard lock(mutex_);
-    entry.ino = nodes_.try_emplace({place->path, *owner}, ++last_node_).first->second;
-    links_.try_emplace(entry.ino, Link{*place, *owner}).first->second.lookups++;
+  if (!place) return void(fuse_reply_err(request, ENOENT));
+  const auto [node, is_new] = nodes_.try_emplace(place->path, last_node_ + 1);
+  if (is_new) {
+    std::deque<fuse_ino_t>& own = nodes_of_user_[fuse_req_ctx(request)->uid];
+    places_[own.emplace_back(++last_node_)] = *place;
+    for (; own.size() > kMaxJobsOfUser; own.pop_front())
+      nodes_.erase(places_.extract(own.front()).mapped().path);
   }
-  entry.attr = status_of(entry.ino, *owner);
-  if (fuse_reply_entry(request, &entry) != 0) forget(entry.ino, 1);
+  const fuse_entry_param entry{.ino = node->second, .attr = status_of(node->second)};
+  fuse_reply_entry(request, &entry);
 }
 
-void Gate::forget(fuse_ino_t node, uint64_t lookups) {
-  const std::lock_guard lock(mutex_);
-  const auto link = links_.find(node);
-  if (link == links_.end() || (link->second.lookups -= lookups) > 0) return;
-  nodes_.erase({link->second.place.path, link->second.owner});
-  links_.erase(link);
+void Gate::admit(fuse_req_t request, fuse_ino_t node) {
+  const fuse_ctx& caller = *fuse_req_ctx(request);
+  const auto place = places_.find(node);
+  if (place == places_.end()) return void(fuse_reply_err(request, ESTALE));
+  // The kernel lets everybody into the gate of root's own daemon.
+  if (!is_shared_ && caller.uid != ::geteuid()) return void(fuse_reply_err(request, EACCES));
+  parties_[caller.uid].waiting.push_back(
+      {request, caller, place->second,
+       is_shared_ ? LocalUser::of_thread(caller.uid, caller.gid, caller.pid)
+                  : LocalUser{caller.uid}});
 }
 
-Gate::Link Gate::link_of(fuse_ino_t node) {
-  const std::lock_guard lock(mutex_);
-  return links_.at(node);
-}
-
-Result<std::optional<std::string>> Gate::find_way(Visitor& visitor) {
-  using Way = std::optional<std::string>;
-  const fuse_ctx& caller = *fuse_req_ctx(visitor.request);
-  if (caller.uid != 0 && caller.uid != visitor.link.owner) return Error{EACCES};
-  const TempPlace& named = visitor.link.place;
-  if (!visitor.seen) visitor.seen.emplace(named, caller.pid);
-  {
-    const FileRightsOf rights(visitor.link.owner);
-    const auto reached = visitor.seen->reach(device_);
-    AHEAD_TRY(reached);
-    const TempPlace& place = reached->place;
-    const Result<pid_t> supervisor = RedoLog::find_supervisor(place);
-    Status knocked;
-    if (supervisor && *supervisor != 0 && !std::exchange(visitor.has_knocked, true)) {
-      if (is_of_job(caller.pid, *supervisor) && place.is_guarded()) return Way(named.hidden());
-      knocked = knock(place);
+void Gate::advance(Party& party) {
+  const auto take_next = [&] {
+    Visitor next = std::move(party.waiting.front());
+    party.waiting.pop_front();
+    dismiss_if_killed(next);
+    return next;
+  };
+  if (party.served) {
+    dismiss_if_killed(*party.served);
+    if (const auto sight = party.runner.advance({})) {
+      go_on(*std::exchange(party.served, {}), *sight);
+    } else if (!party.waiting.empty()) {
+      if (Visitor next = take_next(); next.request) party.waiting.push_back(std::move(next));
     }
-    // Last, since opening the folder removes what those two look for.
-    if (!place.is_guarded()) return Way(named.shown());
-    AHEAD_TRY(supervisor);
-    AHEAD_TRY(knocked);
-    if (*supervisor != 0) return Way();
   }
-  AHEAD_TRY(recover(visitor));
+  const Clock::time_point now = Clock::now();
+  while (!party.served && !party.waiting.empty() && party.waiting.front().due <= now) {
+    Visitor next = take_next();
+    if (!next.request) return;
+    party.last_served = now;
+    const TempErrand errand{next.next_errand, SeenPlace::by(next.caller.pid, next.user, next.place),
+                            device_};
+    if (!is_shared_) {
+      go_on(std::move(next), run_errand(errand, {}));
+    } else if (const Status begun = party.runner.begin(errand)) {
+      party.served = std::move(next);
+    } else {
+      return go_on(std::move(next), begun.error());
+    }
+  }
+}
+
+void Gate::go_on(Visitor visitor, const Result<TempSight>& sight) {
+  if (!visitor.request) return;
+  visitor.due = Clock::now() + kBetweenLooks;
+  const auto way = find_way(visitor, sight);
+  if (!way) return refuse(visitor, way.error().code);
+  if (*way) return void(fuse_reply_readlink(visitor.request, (*way)->c_str()));
+  Party& party = parties_[visitor.user.uid];
+  party.waiting.push_back(std::move(visitor));
+}
+
+Result<std::optional<std::string>> Gate::find_way(Visitor& visitor,
+                                                  const Result<TempSight>& sight) {
+  using Way = std::optional<std::string>;
+  if (!sight && sight.error().code == EBUSY) return Way();
+  AHEAD_TRY(sight);
+  visitor.next_errand = TempErrand::Kind::look;
+  if (sight->owner != visitor.user.uid) {
+    if (!is_shared_ || visitor.user.uid != 0) return Error{EACCES};
+    visitor.user = {sight->owner};
+  } else if (!sight->is_guarded) {
+    return Way(visitor.place.shown());
+  } else if (sight->supervisor == 0) {
+    AHEAD_TRY(recover(visitor));
+  } else if (!std::exchange(visitor.has_knocked, true)) {
+    if (is_of_job(visitor.caller.pid, sight->supervisor)) return Way(visitor.place.hidden());
+    visitor.next_errand = TempErrand::Kind::knock;
+    visitor.due = {};
+  }
   return Way();
 }
 
@@ -203,25 +223,30 @@ Status Gate::recover(Visitor& visitor) {
   if (visitor.recovery.valid()) {
     if (visitor.recovery.wait_for(0s) != std::future_status::ready) return {};
     const Status outcome = visitor.recovery.get();
-    return outcome || outcome.error().code == EBUSY ? Status() : Error{EIO};
+    if (outcome || outcome.error().code == EBUSY) return {};
+    log_warning("cannot yet open ", visitor.place.shown(), ": ", outcome.error().message);
+    return Error{EIO};
   }
-  const auto client = find_client_(visitor.link.owner, fuse_req_ctx(visitor.request)->pid);
+  const auto client = find_client_(visitor.user);
   AHEAD_TRY(client);
+  if (!*client) return {};
   const auto outcome = std::make_shared<std::promise<Status>>();
   visitor.recovery = outcome->get_future();
   (*client)->recover_temp_folder(
-      *visitor.seen, [outcome](Status status) { outcome->set_value(std::move(status)); });
+      SeenPlace::by(visitor.caller.pid, visitor.user, visitor.place),
+      [outcome](Status status) { outcome->set_value(std::move(status)); });
   return {};
 }
 
+void Gate::refuse(Visitor& visitor, int error) {
+  if (visitor.request) fuse_reply_err(std::exchange(visitor.request, nullptr), error);
+}
+
 // As on a local disk, no signal but a fatal one ends the wait.
-bool Gate::try_to_answer(Visitor& visitor) {
-  const auto way = find_way(visitor);
-  if (way && *way) return fuse_reply_readlink(visitor.request, (*way)->c_str()), true;
-  const bool is_killed = way && fuse_req_interrupted(visitor.request) &&
-                         pending_signals(fuse_req_ctx(visitor.request)->pid) & 1 << (SIGKILL - 1);
-  if (way && !is_killed) return false;
-  return fuse_reply_err(visitor.request, way ? EINTR : way.error().code), true;
+void Gate::dismiss_if_killed(Visitor& visitor) {
+  if (visitor.request && fuse_req_interrupted(visitor.request) &&
+      pending_signals(visitor.caller.pid) & 1 << (SIGKILL - 1))
+    refuse(visitor, EINTR);
 }
 
 }  // namespace ahead::client::mount

@@ -4,18 +4,21 @@
 //
 // All happens when a link is read. The job's own processes are led to the hidden folder. Anybody
 // else waits until the supervisor has opened it, or the daemon has in its place.
+//
+// Its one thread waits for nobody: not for a supervisor, which may have to pass the gate itself,
+// and on a shared host not for a user's files (client/daemon/temp_errand.h).
 #pragma once
 
 #include <fuse_lowlevel.h>
 
+#include <deque>
 #include <future>
-#include <list>
 #include <map>
-#include <mutex>
 #include <thread>
 
+#include "base/clock.h"
 #include "client/daemon/client.h"
-#include "wire/local/temp_folder.h"
+#include "client/daemon/temp_errand.h"
 
 namespace ahead::client::mount {
 
@@ -23,8 +26,8 @@ class Gate {
  public:
   static constexpr fuse_ino_t kLinksNode = FUSE_ROOT_ID + 1;
 
-  // It may wait for that user's client to start.
-  using FindClient = std::function<Result<Client*>(uid_t user, pid_t caller)>;
+  // Null while that user's client is starting.
+  using FindClient = std::function<Result<Client*>(const LocalUser& user)>;
 
   // `folder` is the client's. On a shared host every user may pass.
   static Result<std::unique_ptr<Gate>> start(const std::string& folder, bool is_shared,
@@ -33,44 +36,54 @@ class Gate {
   ~Gate();
 
  private:
-  struct Link {
-    TempPlace place;
-    uid_t owner = 0;
-    uint64_t lookups = 0;  // that the kernel has yet to forget
-  };
   // Somebody who is reading a link.
   struct Visitor {
-    fuse_req_t request;
-    Link link;
-    std::optional<SeenPlace> seen;
+    fuse_req_t request;  // null once it has been answered
+    fuse_ctx caller;
+    TempPlace place;
+    LocalUser user;  // the caller, or for root the place's owner
+    TempErrand::Kind next_errand = TempErrand::Kind::look;
+    Clock::time_point due;
     bool has_knocked = false;
     std::future<Status> recovery;
   };
+  // What is done with one user's rights, and at that user's cost.
+  struct Party {
+    ErrandRunner runner;
+    std::optional<Visitor> served;  // whose errand is under way
+    std::deque<Visitor> waiting;
+    Clock::time_point last_served;
+  };
 
-  explicit Gate(FindClient find_client) : find_client_(std::move(find_client)) {}
+  Gate(bool is_shared, FindClient find_client)
+      : is_shared_(is_shared), find_client_(std::move(find_client)) {}
 
   static Gate& of(fuse_req_t request) { return *static_cast<Gate*>(fuse_req_userdata(request)); }
+  static void refuse(Visitor& visitor, int error);
+  static void dismiss_if_killed(Visitor& visitor);
   void serve();
+  // False if it is time to stop.
+  bool await_events() const;
   void look_up(fuse_req_t request, fuse_ino_t folder, const char* name);
-  void forget(fuse_ino_t node, uint64_t lookups);
-  Link link_of(fuse_ino_t node);
+  void admit(fuse_req_t request, fuse_ino_t node);
+  void advance(Party& party);
+  void go_on(Visitor visitor, const Result<TempSight>& sight);
   // The link's text, or nothing if the visitor has to go on waiting.
-  Result<std::optional<std::string>> find_way(Visitor& visitor);
+  Result<std::optional<std::string>> find_way(Visitor& visitor, const Result<TempSight>& sight);
   Status recover(Visitor& visitor);
-  bool try_to_answer(Visitor& visitor);
 
+  const bool is_shared_;
   const FindClient find_client_;
   fuse_session* session_ = nullptr;
   dev_t device_ = 0;  // a path that led back here would have us wait for ourselves
   Fd stopping_;       // an eventfd
-  std::vector<std::thread> threads_;
-  // Those that this thread has taken on. No thread ever waits for one, since the supervisor that it
-  // would wait for may have to pass the gate itself.
-  static thread_local std::list<Visitor> visitors_;
+  std::thread thread_;
+  std::map<uid_t, Party> parties_;
 
-  std::mutex mutex_;
-  std::map<fuse_ino_t, Link> links_;
-  std::map<std::pair<std::string, uid_t>, fuse_ino_t> nodes_;
+  // The kernel looks a link up before each use, so only each user's latest are needed.
+  std::map<fuse_ino_t, TempPlace> places_;
+  std::map<std::string, fuse_ino_t> nodes_;
+  std::map<uid_t, std::deque<fuse_ino_t>> nodes_of_user_;
   fuse_ino_t last_node_ = kLinksNode;
 };
 

@@ -63,12 +63,13 @@ Status run(const Arguments& arguments) {
     return await_end();
   }
   // Before the mount, so that the first job finds it. It is gone first, too.
-  auto gate = Gate::start(
-      config->folder, host != nullptr, [&](uid_t user, pid_t caller) -> Result<Client*> {
+  auto gate =
+      Gate::start(config->folder, host != nullptr, [&](const LocalUser& user) -> Result<Client*> {
         if (!host) return client.get();
-        const Result<MountState*> found = host->find({.uid = user, .pid = caller}, 0);
+        if (user.uid == 0) return &host->roots_client();
+        const Result<MountState*> found = host->try_find(user);
         AHEAD_TRY(found);
-        return &(*found)->share.client();
+        return *found ? &(*found)->share.client() : nullptr;
       });
   if (!gate)
     log_warning(gate.error().message, ", so builds will wait for changes to their $TMPDIR");
@@ -87,6 +88,8 @@ int main(int argc, char** argv) {
     ahead::client::mount::run_sync_helper();
   if (argc == 2 && std::string_view(argv[0]) == ahead::client::mount::kExitKeeperName)
     ahead::client::mount::run_exit_keeper(argv[1]);
+  if (argc == 1 && std::string_view(argv[0]) == ahead::client::ErrandRunner::kName)
+    ahead::client::ErrandRunner::serve();
   const ahead::Command command = {
       "client",
       "Run your client daemon, or a shared host's, and mount the share",

@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "base/durable.h"
 #include "base/log.h"
+#include "base/program.h"
 #include "client/fuse/system_call.h"
 #include "wire/protocol/by_inode.h"
 
@@ -36,14 +37,6 @@ const std::string& private_folder() {
     return concat(kByInodeFolder, "-", random(), "-", random(), "-", random());
   }();
   return name;
-}
-
-void close_other_descriptors() {
-  const auto descriptors = list_folder("/proc/thread-self/fd");
-  AHEAD_CHECK(descriptors);
-  for (const std::string& name : *descriptors) {
-    if (const int descriptor = std::stoi(name); descriptor > STDERR_FILENO) close(descriptor);
-  }
 }
 
 SelfAccess::SelfAccess() {

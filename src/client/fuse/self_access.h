@@ -27,9 +27,6 @@ namespace ahead::client::mount {
 // kernel's lock on the public one for as long as a volume is down.
 const std::string& private_folder();
 
-// All of the calling thread's but the three standard ones, and so any /dev/fuse.
-void close_other_descriptors();
-
 class SelfAccess {
  public:
   SelfAccess();

@@ -62,21 +62,13 @@ Status make_passable_folder(const std::string& path) {
 
 // As this machine knows the user. The servers go by their own directory if they can, and take the
 // host's word only under HostPolicy::has_local_users.
-Identity local_identity(uid_t uid, pid_t caller) {
-  if (const auto account = look_up_account(uid)) return account->user;
-  Identity user{uid, kNobody.gid};
-  if (MountState::is_exported) return user;  // /proc gives the NFS server's threads root's groups
-  const Result<std::string> text = read_file(concat("/proc/", caller, "/status"));
-  std::istringstream status(text ? *text : "");
-  for (std::string line, label; std::getline(status, line);) {
-    std::istringstream words(line);
-    words >> label;
-    if (label == "Gid:") words >> user.gid;
-    while (label == "Groups:" && user.group_count < kMaxGroups &&
-           words >> user.groups[user.group_count]) {
-      user.group_count++;
-    }
-  }
+Identity local_identity(const LocalUser& caller) {
+  if (const auto account = look_up_account(caller.uid)) return account->user;
+  // /proc gives the NFS server's threads root's groups.
+  if (MountState::is_exported || caller.groups.empty()) return {caller.uid, kNobody.gid};
+  Identity user{caller.uid, caller.groups[0],
+                static_cast<uint32_t>(std::min(caller.groups.size() - 1, kMaxGroups))};
+  std::copy_n(caller.groups.begin() + 1, user.group_count, user.groups.begin());
   return user;
 }
 
@@ -96,8 +88,9 @@ std::string folder_of(const ClientConfig& host, uid_t uid) {
   return concat(host.folder, "/users/", uid);
 }
 
-Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials host, uid_t uid,
-                                             pid_t caller) {
+Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials host,
+                                             const LocalUser& caller) {
+  const uid_t uid = caller.uid;
   AHEAD_TRY(take_place_if_without_account(uid));
   // They may have been renewed since the daemon started.
   if (const auto now = Credentials::load(config.credentials);
@@ -109,10 +102,12 @@ Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials ho
   AHEAD_CHECK(holder->host);
   const Identity user = !holder->host->may_act_as(uid) ? kNobody
                         : uid == 0                     ? Identity{}
-                                                       : local_identity(uid, caller);
+                                                       : local_identity(caller);
   const auto proxy = issue_proxy(host, user);
   AHEAD_TRY(proxy);
-  config.guest = {uid, *proxy};
+  const auto tls = Tls::create(*proxy);
+  AHEAD_TRY(tls);
+  config.guest = {uid, *tls};
   config.folder = folder_of(config, uid);
   config.cache_bytes = config.user_cache_bytes;
   AHEAD_TRY(make_passable_folder(config.folder));
@@ -136,7 +131,7 @@ Result<std::unique_ptr<SharedHost>> SharedHost::start(const ClientConfig& config
     const auto keep_running = asio::make_work_guard(io);
     io.run();
   });
-  AHEAD_TRY(assign(host->roots_client_, start_client(host->config_, credentials, 0, 0)));
+  AHEAD_TRY(assign(host->roots_client_, start_client(host->config_, credentials, {})));
   return host;
 }
 
@@ -173,6 +168,7 @@ Status SharedHost::start_office_cache() {
 }
 
 Status SharedHost::serve(MountState& own, const std::string& path) {
+  const std::lock_guard lock(mutex_);
   mount_path_ = path;
   own.host = this;
   arrived_ = {&own};
@@ -199,21 +195,24 @@ Result<MountState*> SharedHost::find(const fuse_ctx& caller, uint64_t handle) {
     const auto user = users_.find(caller.uid);
     if (user != users_.end() && user->second.mount) return user->second.mount.get();
   }
+  const LocalUser local = LocalUser::of_thread(caller.uid, caller.gid, caller.pid);
   for (;; std::this_thread::sleep_for(kPause)) {
-    const Result<MountState*> found = try_find(caller.uid, caller.pid);
+    const Result<MountState*> found = try_find(local);
     if (!found || *found) return found;
     if (pending_signals(caller.pid) & uint64_t{1} << (SIGKILL - 1)) return Error{EINTR};
   }
 }
 
-Result<MountState*> SharedHost::try_find(uid_t uid, pid_t caller) {
+Result<MountState*> SharedHost::try_find(const LocalUser& caller) {
+  const uid_t uid = caller.uid;
   const std::lock_guard lock(mutex_);
+  if (arrived_.empty()) return nullptr;  // the gate is served before the share is mounted
   if (uid == 0) return arrived_.front();
   User& user = users_[uid];
   if (user.mount) return user.mount.get();
   if (is_stopped_) return Error{EIO, "the client daemon is stopping"};
   try {
-    return try_to_start(user, uid, caller);
+    return try_to_start(user, caller);
   } catch (const std::system_error& failure) {  // one of the user's threads could not be started
     log_warning("cannot start a client for uid ", uid, ": ", failure.what());
     user = {};
@@ -222,14 +221,15 @@ Result<MountState*> SharedHost::try_find(uid_t uid, pid_t caller) {
   }
 }
 
-Result<MountState*> SharedHost::try_to_start(User& user, uid_t uid, pid_t caller) {
+Result<MountState*> SharedHost::try_to_start(User& user, const LocalUser& caller) {
+  const uid_t uid = caller.uid;
   if (!user.starting.valid()) {
     if (Clock::now() < user.next_try) return user.error;
     // Both the name service and the servers can take minutes, and must hold up nobody else. The
     // daemon does not wait for this thread when it stops, so it is given copies.
     std::packaged_task<Started()> start(
         [config = config_, credentials = credentials_, uid, caller]() -> Started {
-          auto client = start_client(config, credentials, uid, caller);
+          auto client = start_client(config, credentials, caller);
           AHEAD_TRY(client);
           auto replay = std::make_unique<SpoolReplay>(**client, folder_of(config, uid));
           return std::pair(std::move(*client), std::move(replay));
@@ -263,14 +263,15 @@ void SharedHost::accept_jobs() {
     ucred peer{};
     socklen_t size = sizeof peer;
     if (::getsockopt(socket->get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) return;
-    if (waiting_jobs_[peer.uid] == kMaxJobsOfUser) return;
+    const Result<LocalUser> user = LocalUser::of_peer(socket->get());
+    if (!user || waiting_jobs_[peer.uid] == kMaxJobsOfUser) return;
     waiting_jobs_[peer.uid]++;
-    place_job(socket, peer);
+    place_job(socket, *user, peer.pid);
   });
 }
 
-void SharedHost::place_job(const std::shared_ptr<Fd>& socket, ucred peer) {
-  const Result<MountState*> user = try_find(peer.uid, peer.pid);
+void SharedHost::place_job(const std::shared_ptr<Fd>& socket, const LocalUser& peer, pid_t pid) {
+  const Result<MountState*> user = try_find(peer);
   if (!user) {
     const auto refusing = std::make_shared<PlainSocket>(
         Socket(io_, asio::local::stream_protocol(), socket->release()));
@@ -280,10 +281,10 @@ void SharedHost::place_job(const std::shared_ptr<Fd>& socket, ucred peer) {
       waiting_jobs_[peer.uid]--;
     });
   } else if (*user) {
-    (*user)->share.client().serve_job(std::move(*socket), peer.pid);
+    (*user)->share.client().serve_job(std::move(*socket), pid);
     waiting_jobs_[peer.uid]--;
   } else {
-    after(io_.get_executor(), kPause, [this, socket, peer] { place_job(socket, peer); });
+    after(io_.get_executor(), kPause, [this, socket, peer, pid] { place_job(socket, peer, pid); });
   }
 }
 

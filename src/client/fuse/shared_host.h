@@ -38,6 +38,8 @@ class SharedHost {
   // Whose request it is. One that names an open file, `handle`, is its opener's, whoever makes it:
   // the kernel writes pages back and closes files in nobody's name.
   Result<MountState*> find(const fuse_ctx& caller, uint64_t handle);
+  // Null while the user's client is starting.
+  Result<MountState*> try_find(const LocalUser& caller);
   // All who have come so far. They stay for as long as the daemon.
   std::vector<MountState*> users() const;
   Programs& programs() { return programs_; }
@@ -58,11 +60,9 @@ class SharedHost {
 
   Status open_folder();
   Status start_office_cache();
-  // Null while the user's client is starting.
-  Result<MountState*> try_find(uid_t uid, pid_t caller);
-  Result<MountState*> try_to_start(User& user, uid_t uid, pid_t caller);
+  Result<MountState*> try_to_start(User& user, const LocalUser& caller);
   void accept_jobs();
-  void place_job(const std::shared_ptr<Fd>& socket, ucred peer);
+  void place_job(const std::shared_ptr<Fd>& socket, const LocalUser& peer, pid_t pid);
 
   ClientConfig config_;
   const Credentials credentials_;

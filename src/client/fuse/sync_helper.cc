@@ -14,6 +14,7 @@
 
 #include "base/fd.h"
 #include "base/log.h"
+#include "base/program.h"
 #include "client/fuse/self_access.h"
 
 namespace ahead::client::mount {

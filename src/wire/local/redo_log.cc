@@ -20,6 +20,14 @@ struct flock whole_file() {
 
 }  // namespace
 
+Result<uint64_t> boot_number() {
+  constexpr size_t kDigits = 16;
+  Result<std::string> id = read_file("/proc/sys/kernel/random/boot_id");
+  AHEAD_TRY(id);
+  std::erase(*id, '-');
+  return std::strtoull(id->substr(0, kDigits).c_str(), nullptr, 16);
+}
+
 Result<uint64_t> write_redo_frame(int log, uint64_t offset, const RedoFrame& frame) {
   const std::string bytes = encode(frame);
   const uint64_t size = bytes.size();
@@ -32,6 +40,8 @@ Result<uint64_t> write_redo_frame(int log, uint64_t offset, const RedoFrame& fra
 void RedoLog::Unmap::operator()(RedoHeader* header) const { ::munmap(header, sizeof *header); }
 
 Result<RedoLog> RedoLog::create(const TempPlace& place, StreamId stream) {
+  const Result<uint64_t> boot = boot_number();
+  AHEAD_TRY(boot);
   auto file = open_file(place.redo(), O_RDWR | O_CREAT | O_EXCL);
   AHEAD_TRY(file);
   const struct flock lock = whole_file();
@@ -42,7 +52,7 @@ Result<RedoLog> RedoLog::create(const TempPlace& place, StreamId stream) {
   if (header == MAP_FAILED) return system_error(place.redo());
   RedoLog log;
   log.file_ = std::move(*file);
-  log.header_.reset(new (header) RedoHeader{stream, 0, kFirstFrame, kFirstFrame});
+  log.header_.reset(new (header) RedoHeader{stream, 0, kFirstFrame, kFirstFrame, 0, *boot});
   return log;
 }
 
@@ -89,5 +99,13 @@ void RedoLog::change_stream(StreamId stream, uint64_t last_saved) {
 }
 
 void RedoLog::note_made(uint64_t at) { header_->made = at; }
+
+Status RedoLog::sync_made() {
+  const std::atomic_ref synced(synced_through_);
+  const uint64_t made = header_->made;
+  if (made != synced && ::fdatasync(fd()) < 0) return system_error("the redo log");
+  synced = made;
+  return {};
+}
 
 }  // namespace ahead::inline wire

@@ -5,8 +5,9 @@
 // supervisor writes down the folder's changes that have yet to be made. If it dies, the servers say
 // which batch was the last to apply, and the changes are made exactly that far.
 //
-// The log is never synced. If the machine loses power, a run that waited would have lost the copy
-// too, unless it had called fsync, which later changes to the share do wait for.
+// If the machine loses power, a run that waited would have lost the copy too, unless it had called
+// fsync, which later changes to the share do wait for. So the log is synced only along with a file
+// of its disk, lest old changes be made over that, and one of an earlier boot is not believed.
 #pragma once
 
 #include <atomic>
@@ -59,7 +60,11 @@ struct RedoHeader {
   std::atomic<uint64_t> made;        // every change up to this place has been
   std::atomic<uint64_t> start, end;  // of the frames, each of which follows its length
   std::atomic<uint64_t> applied;     // the last batch to be saved on the job's earlier streams
+  uint64_t boot = 0;                 // in which it is true, or 0 once it is final and synced
 };
+
+// A number for this run of the kernel.
+Result<uint64_t> boot_number();
 
 // Writes a frame at that offset, and returns where it ends. It counts once the header says so.
 Result<uint64_t> write_redo_frame(int log, uint64_t offset, const RedoFrame& frame);
@@ -80,6 +85,8 @@ class RedoLog {
   void trim(uint64_t released);
   // Every change up to here has been made. Any thread may call it.
   void note_made(uint64_t at);
+  // Before a file on its disk is synced. Any thread may call it.
+  Status sync_made();
   // The old one has been fenced.
   void change_stream(StreamId stream, uint64_t last_saved);
 
@@ -94,7 +101,7 @@ class RedoLog {
   Fd file_;
   std::unique_ptr<RedoHeader, Unmap> header_;
   std::deque<Extent> frames_;
-  uint64_t freed_through_ = 0;
+  uint64_t freed_through_ = 0, synced_through_ = 0;
 };
 
 }  // namespace ahead::inline wire

@@ -9,6 +9,7 @@
 
 #include "base/durable.h"
 #include "base/limits.h"
+#include "fs/rules.h"
 #include "wire/local/local_attributes.h"
 #include "wire/protocol/codec.h"
 
@@ -16,7 +17,21 @@ namespace ahead::inline wire {
 namespace {
 
 Status check(long result) { return result < 0 ? system_error("a change to $TMPDIR") : Status(); }
+Error damaged() { return {kRedoLogUnusable, "its redo log is damaged"}; }
 std::string link_to(const Fd& file) { return "/proc/self/fd/" + std::to_string(file.get()); }
+
+bool is_well_formed(const RedoChange& change) {
+  if (change.verb > Verb::rename) return change.verb <= Verb::write;
+  return check_name(change.name) == 0 &&
+         (change.verb != Verb::rename || check_name(change.to_name) == 0);
+}
+
+Result<struct stat> status_of_own(const Fd& file, mode_t type) {
+  struct stat status;
+  AHEAD_TRY(check(::fstat(file.get(), &status)));
+  if ((status.st_mode ^ type) & S_IFMT || status.st_uid != ::geteuid()) return damaged();
+  return status;
+}
 
 // Adds to its owner's rights to a file for as long as it lives. `cp` makes a read-only file first
 // and writes it afterwards.
@@ -44,10 +59,11 @@ class Replay {
   // so, in case this is cut short as well.
   using NoteNumber = std::function<Status(uint64_t in_job, uint64_t real)>;
 
-  explicit Replay(NoteNumber note_number) : note_number_(std::move(note_number)) {}
+  // Empty unless a change names that file.
+  using NumberInJob = std::function<std::optional<uint64_t>(uint64_t real)>;
 
-  // Comes first, for each file that a change names.
-  void want(uint64_t in_job, uint64_t real) { wanted_[real] = in_job; }
+  Replay(NoteNumber note_number, NumberInJob number_in_job)
+      : note_number_(std::move(note_number)), number_in_job_(std::move(number_in_job)) {}
 
   Status find_files(Fd file, int depth = 0) {
     struct stat status;
@@ -62,8 +78,7 @@ class Replay {
         AHEAD_TRY(find_files(std::move(*below), depth + 1));
       }
     }
-    if (const auto wanted = wanted_.find(status.st_ino); wanted != wanted_.end())
-      files_[wanted->second] = std::move(file);
+    if (const auto number = number_in_job_(status.st_ino)) files_[*number] = std::move(file);
     return {};
   }
 
@@ -108,12 +123,12 @@ class Replay {
     if (made < 0 && errno != EEXIST) return check(made);
     auto file = open_in(folder, change.name);
     AHEAD_TRY(file);
+    const auto status = status_of_own(*file, change.mode);
+    AHEAD_TRY(status);
     // The mode has been through the job's umask, and ours must not count.
     if (!S_ISLNK(change.mode)) AHEAD_TRY(check(::chmod(link_to(*file).c_str(), change.mode)));
-    struct stat status;
-    AHEAD_TRY(check(::fstat(file->get(), &status)));
     files_[change.file] = std::move(*file);
-    return note_number_(change.file, status.st_ino);
+    return note_number_(change.file, status->st_ino);
   }
 
   Status change_names(const Fd& file, const RedoChange& change) {
@@ -135,6 +150,9 @@ class Replay {
   }
 
   static Status change_bytes(const Fd& file, const RedoChange& change) {
+    struct stat status;
+    AHEAD_TRY(check(::fstat(file.get(), &status)));
+    if (!S_ISREG(status.st_mode)) return damaged();
     const MoreRights rights(file, S_IWUSR);
     const auto writer = open_file(link_to(file), O_WRONLY | O_NONBLOCK);
     AHEAD_TRY(writer);
@@ -153,44 +171,27 @@ class Replay {
   }
 
   NoteNumber note_number_;
-  std::map<uint64_t, uint64_t> wanted_;  // by the real number
-  std::map<uint64_t, Fd> files_;         // by the number in the job
+  NumberInJob number_in_job_;
+  std::map<uint64_t, Fd> files_;  // by the number in the job
 };
 
-// Unlike the supervisor, this does not map the header. On a shared host the file is a user's, who
-// could cut it short and so end everybody's daemon.
+// The log may be far larger than is fair to hold, so this keeps only where each change is.
 class Recovery {
  public:
-  explicit Recovery(int log) : log_(log) {}
+  explicit Recovery(const Fd& log) : file_(log), log_(log.get()) {}
 
   Status run(const TempPlace& place, const FenceStreamIn& fence) {
-    AHEAD_TRY(read_frames());
-    uint64_t applied = header_.applied;
-    for (const VolumeId volume : volumes_in_doubt()) {
-      const auto last = fence(header_.stream, volume);
-      AHEAD_TRY(last);
-      applied = std::max(applied, *last);
-    }
-    const std::map<uint64_t, const RedoChange*> changes = changes_through(applied);
-    if (changes.empty()) return {};
-
-    Replay replay([this](uint64_t in_job, uint64_t real) { return note_number(in_job, real); });
-    for (const auto& [at, change] : changes) {
-      for (const uint64_t file : {change->file, change->folder, change->to_folder})
-        if (!renumbered_.contains(file)) replay.want(file, file);
-    }
-    for (const RedoFrame& frame : frames_) {
-      if (frame.batch == kRenumbering) replay.want(frame.from, frame.released);
-    }
-    auto top = open_file(place.hidden(), O_PATH | O_DIRECTORY | O_NOFOLLOW);
-    AHEAD_TRY(top);
-    AHEAD_TRY(replay.find_files(std::move(*top)));
-    for (const auto& [at, change] : changes) {
-      AHEAD_TRY(replay.make(*change));
-      header_.made = at;
+    AHEAD_TRY(read_header());
+    if (header_.start >= header_.end) return {};
+    const Status outcome = catch_up(place, fence);
+    // The next try may come after a reboot, as when a laptop is shut down out of the servers'
+    // reach.
+    if (!outcome && outcome.error().code != kRedoLogUnusable && header_.boot != 0) {
+      AHEAD_TRY(check(::fdatasync(log_)));
+      header_.boot = 0;
       AHEAD_TRY(save_header());
     }
-    return {};
+    return outcome;
   }
 
  private:
@@ -198,50 +199,135 @@ class Recovery {
   // the number that the file has now.
   static constexpr uint64_t kRenumbering = 0;
 
-  Status read_frames() {
-    const Error damaged{EIO, "the redo log of $TMPDIR is damaged"};
+  struct Entry {
+    uint64_t at, after;     // as in its RedoChange
+    uint64_t offset, size;  // in the log
+  };
+  // The frame comes without its changes.
+  using VisitFrame = std::function<void(const RedoFrame&, const std::vector<Entry>&)>;
+
+  Status read_header() {
+    const auto status = status_of_own(file_, S_IFREG);
+    AHEAD_TRY(status);
     // It is shorter only if the job never began.
     const ssize_t got = ::read(log_, static_cast<void*>(&header_), sizeof header_);
     AHEAD_TRY(check(got));
-    const uint64_t start = header_.start, end = header_.end;
-    if (got != sizeof header_ || start >= end) return {};
-    if (end - start > kMaxRedoBytes) return damaged;
-    AHEAD_TRY(check(::lseek(log_, static_cast<off_t>(start), SEEK_SET)));
-    for (uint64_t left = end - start, size = 0; left > 0; left -= sizeof size + size) {
-      AHEAD_TRY(read_exactly(log_, {reinterpret_cast<char*>(&size), sizeof size}));
-      if (left < sizeof size || size > left - sizeof size) return damaged;
-      std::string bytes(size, '\0');
-      AHEAD_TRY(read_exactly(log_, bytes));
-      std::optional<RedoFrame> frame = decode<RedoFrame>(bytes);
-      if (!frame) return damaged;
-      if (frame->batch == kRenumbering) renumbered_.insert(frame->from);
-      frames_.push_back(std::move(*frame));
+    if (got != sizeof header_) header_.end = 0;
+    if (header_.start >= header_.end) return {};
+    const Result<uint64_t> boot = boot_number();
+    AHEAD_TRY(boot);
+    if (header_.boot != 0 && header_.boot != *boot)
+      return Error{kRedoLogUnusable, "its redo log is from before the machine last started"};
+    const bool fits = header_.end <= static_cast<uint64_t>(status->st_size) &&
+                      header_.end - header_.start <= kMaxRedoBytes;
+    return fits ? Status() : damaged();
+  }
+
+  Result<std::string> read_at(uint64_t offset, uint64_t size) const {
+    if (size > std::min(kMaxJournalBytes, header_.end - offset)) return damaged();
+    std::string bytes(size, '\0');
+    AHEAD_TRY(check(::lseek(log_, static_cast<off_t>(offset), SEEK_SET)));
+    AHEAD_TRY(read_exactly(log_, bytes));
+    return bytes;
+  }
+
+  Result<RedoChange> read_change(const Entry& entry) const {
+    const auto bytes = read_at(entry.offset, entry.size);
+    AHEAD_TRY(bytes);
+    std::optional<RedoChange> change = decode<RedoChange>(*bytes);
+    if (!change || !is_well_formed(*change)) return damaged();
+    return std::move(*change);
+  }
+
+  Status for_each_frame(const VisitFrame& visit) const {
+    for (uint64_t end = header_.start, size = 0, total = 0; end < header_.end;) {
+      const auto length = read_at(end, sizeof size);
+      AHEAD_TRY(length);
+      std::memcpy(&size, length->data(), sizeof size);
+      const auto bytes = read_at(end + sizeof size, size);
+      AHEAD_TRY(bytes);
+      end += sizeof size + size;
+      Decoder decode(*bytes);
+      RedoFrame frame;
+      uint64_t count = 0;
+      decode(frame.batch, frame.volume, frame.from, frame.released, count);
+      decode.require(static_cast<uint32_t>(frame.volume) < kMaxVolumes);
+      std::vector<Entry> entries;
+      for (RedoChange change;
+           ++total <= kMaxRedoEntries && entries.size() < count && decode.ok();) {
+        const size_t left = decode.rest().size();
+        decode(change);
+        decode.require(is_well_formed(change));
+        entries.push_back({change.at, change.after, end - left, left - decode.rest().size()});
+      }
+      if (!decode.ok() || total > kMaxRedoEntries) return damaged();
+      visit(frame, entries);
     }
     return {};
   }
 
-  std::set<VolumeId> volumes_in_doubt() const {
-    std::set<VolumeId> volumes;
+  Status catch_up(const TempPlace& place, const FenceStreamIn& fence) {
+    std::set<VolumeId> volumes_in_doubt;
     bool is_in_doubt = false;
-    for (const RedoFrame& frame : frames_) {
-      is_in_doubt |= !frame.changes.empty() && frame.changes.back().at > header_.made;
-      if (is_in_doubt && frame.batch != kRenumbering) volumes.insert(frame.volume);
+    AHEAD_TRY(for_each_frame([&](const RedoFrame& frame, const std::vector<Entry>& entries) {
+      is_in_doubt |= !entries.empty() && entries.back().at > header_.made;
+      if (frame.batch == kRenumbering) {
+        renumbered_[frame.released] = frame.from;
+      } else if (is_in_doubt) {
+        volumes_in_doubt.insert(frame.volume);
+      }
+    }));
+    uint64_t applied = header_.applied;
+    for (const VolumeId volume : volumes_in_doubt) {
+      const auto last = fence(header_.stream, volume);
+      AHEAD_TRY(last);
+      applied = std::max(applied, *last);
     }
-    return volumes;
+    const auto changes = changes_through(applied);
+    AHEAD_TRY(changes);
+    return changes->empty() ? Status() : make(*changes, place);
   }
 
   // Those that this batch may follow from, and that have yet to be made.
-  std::map<uint64_t, const RedoChange*> changes_through(uint64_t batch) const {
-    std::map<uint64_t, const RedoChange*> changes;
-    for (const RedoFrame& frame : frames_) {
-      if (frame.batch == kRenumbering) break;
-      changes.erase(changes.upper_bound(frame.from), changes.end());
-      for (const RedoChange& change : frame.changes) changes[change.at] = &change;
-      if (frame.batch != batch) continue;
-      std::erase_if(changes, [&](const auto& one) {
-        return one.first <= header_.made || one.second->after > frame.released;
-      });
-      return changes;
+  Result<std::deque<Entry>> changes_through(uint64_t batch) const {
+    std::deque<Entry> changes;
+    std::optional<uint64_t> released;
+    AHEAD_TRY(for_each_frame([&](const RedoFrame& frame, const std::vector<Entry>& entries) {
+      if (released || frame.batch == kRenumbering) return;
+      while (!changes.empty() && changes.back().at > frame.from) changes.pop_back();
+      changes.insert(changes.end(), entries.begin(), entries.end());
+      if (frame.batch == batch) released = frame.released;
+    }));
+    std::erase_if(changes, [&](const Entry& one) {
+      return !released || one.at <= header_.made || one.after > *released;
+    });
+    return changes;
+  }
+
+  Status make(const std::deque<Entry>& changes, const TempPlace& place) {
+    std::set<uint64_t> unchanged_numbers;
+    for (const Entry& entry : changes) {
+      const auto change = read_change(entry);
+      AHEAD_TRY(change);
+      unchanged_numbers.insert({change->file, change->folder, change->to_folder});
+      if (unchanged_numbers.size() > kMaxRedoEntries) return damaged();
+    }
+    for (const auto& [real, in_job] : renumbered_) unchanged_numbers.erase(in_job);
+    Replay replay([this](uint64_t in_job, uint64_t real) { return note_number(in_job, real); },
+                  [&](uint64_t real) -> std::optional<uint64_t> {
+                    if (renumbered_.contains(real)) return renumbered_[real];
+                    return unchanged_numbers.contains(real) ? std::optional(real) : std::nullopt;
+                  });
+    auto top = open_file(place.hidden(), O_PATH | O_DIRECTORY | O_NOFOLLOW);
+    AHEAD_TRY(top);
+    AHEAD_TRY(status_of_own(*top, S_IFDIR));
+    AHEAD_TRY(replay.find_files(std::move(*top)));
+    for (const Entry& entry : changes) {
+      const auto change = read_change(entry);
+      AHEAD_TRY(change);
+      AHEAD_TRY(replay.make(*change));
+      header_.made = entry.at;
+      AHEAD_TRY(save_header());
     }
     return {};
   }
@@ -256,10 +342,10 @@ class Recovery {
 
   Status save_header() const { return check(::pwrite(log_, &header_, sizeof header_, 0)); }
 
-  int log_;
+  const Fd& file_;
+  const int log_;
   RedoHeader header_;
-  std::vector<RedoFrame> frames_;
-  std::set<uint64_t> renumbered_;
+  std::map<uint64_t, uint64_t> renumbered_;  // the number in the job, by the real one
 };
 
 }  // namespace
@@ -272,12 +358,16 @@ Status recover_temp_folder(const TempPlace& place, const FenceStreamIn& fence) {
   if (log && ::fcntl(log->get(), F_OFD_SETLK, &whole_file) < 0)
     return Error{EBUSY, place.redo() + " is in use"};
   // Without a log the job never began, or somebody has just opened the folder.
+  Status outcome;
   if (place.is_guarded()) {
-    if (log) AHEAD_TRY(Recovery(log->get()).run(place, fence));
+    if (log) outcome = Recovery(*log).run(place, fence);
+    if (!outcome && outcome.error().code != kRedoLogUnusable) return outcome;
+    if (!outcome)
+      AHEAD_TRY(check(::rename(place.redo().c_str(), (place.redo() + ".set-aside").c_str())));
     AHEAD_TRY(place.open());
   }
   place.clean_up();
-  return {};
+  return outcome;
 }
 
 }  // namespace ahead::inline wire

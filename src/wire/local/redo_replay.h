@@ -11,6 +11,9 @@ namespace ahead::inline wire {
 // ever will.
 using FenceStreamIn = std::function<Result<uint64_t>(StreamId stream, VolumeId volume)>;
 
+// Not a failure to try again after: the folder has been opened as it was, and its log set aside.
+inline constexpr int kRedoLogUnusable = ENOTRECOVERABLE;
+
 // Makes what is missing, opens the folder and cleans up. `fence` is called only if a change is in
 // doubt. After a failure or a crash it can be run again. It needs the rights of the job's user, and
 // must have no more.

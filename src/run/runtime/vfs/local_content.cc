@@ -6,6 +6,7 @@
 
 #include "run/runtime/kernel/originals.h"
 #include "run/runtime/kernel/pointers.h"
+#include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/kernel/stall.h"
 #include "run/runtime/vfs/direct_write.h"
 #include "run/runtime/vfs/local_view.h"
@@ -23,6 +24,15 @@ constexpr uint64_t kSizeThatAnyDiskAllows = UINT32_MAX;  // FAT's limit
 
 // open() has checked the right to write, so the rules need not ask who the user is.
 constexpr Identity kAnybody{};
+
+// As RedoLog::sync_made(). The log is gone once $TMPDIR has been opened.
+long sync_redo_log() {
+  Path path = job().settings.hidden_folder;
+  path.append("/../redo");
+  const OwnedFd log(open_own(path.c_str(), O_RDONLY));
+  if (log.get() < 0) return log.get() == -ENOENT ? 0 : log.get();
+  return sys(SYS_fdatasync, log.get());
+}
 
 long observe_file(Overlay::Node& node) REQUIRES_JOB_LOCK {
   return node.outdated ? need_progress("a file that is written in two ways") : observe(node);
@@ -468,6 +478,7 @@ long sync_local(int fd, const Descriptor& file) {
     AHEAD_PASS(wait_until_files_committed("fsync"));
   }
   AHEAD_PASS(replace_stand_in(fd));
+  if (file.zone == Zone::temporary) AHEAD_PASS(sync_redo_log());
   return call_unlocked(syscall_args(SYS_fsync, fd));
 }
 

@@ -57,6 +57,10 @@ int Outside::make(Output& output) {
   } else if (output.risk != Risk::none) {
     streams_.flush();
   }
+  if (output.action == Output::Action::sync_local && redo_log_ &&
+      output.sink->id.device == job().settings.temp_folder_id.device) {
+    if (const Status synced = redo_log_->sync_made(); !synced) return synced.error().code;
+  }
   int error = local_.make(output);
   if (counts_folders_ && output.group == output.at && output.risk != Risk::check)
     count_folder_of(output);
