@@ -4,16 +4,10 @@ import tomllib
 from harness import ahead, local
 
 
-@pytest.mark.known_bug("tools4", controls=["control"])
-@pytest.mark.parametrize("flag", ["--destroy=false", "--destroy=no", "--destroy=0", ""], ids=["false", "no", "0", "control"])
+@pytest.mark.parametrize("flag", ["--destroy=false", "--destroy=no", "--destroy=0", "--destroy=", "--destroy=never",
+                                  "--destroy=OFF", "--destroy --destroy=false", ""])
 def test_a_flag_that_is_set_to_false_is_off(lab, flag):
-    """volumes.md: a volume that has files is deleted only "with --destroy". security.md: a host's root is root only with
-    --root.
-
-    `--destroy=false` destroys the volume, with its snapshots, and exits with 0. So `--mirror=no` deletes, and `host add
-    --root=false` issues credentials for root. The command should obey the value, or refuse it.
-
-    CLI11 lets a flag have a value, and Arguments::has (src/base/config/command_line.h) asks only whether there is any."""
+    """As in a script that says `--destroy=$FORCE`."""
     client = lab.client("client")
     lab.volume("create", "chip")
     client.plain("echo precious >chip/f; mkdir kept; touch kept/{1,2,3}")
@@ -24,17 +18,9 @@ def test_a_flag_that_is_set_to_false_is_off(lab, flag):
     assert ((client.mount / "chip/f").exists(), (client.mount / "kept/3").exists(), ";root" in issued) == (True, True, False)
 
 
-@pytest.mark.known_bug("tools5", controls=["control"])
 @pytest.mark.parametrize("command", ["backup", "restore", "control"])
 def test_an_option_that_is_given_twice_is_obeyed_or_refused(lab, command):
-    """A tool that exits with 0 has done what it was told.
-
-    `ahead backup --volume a --volume b` saves only b, and `ahead restore --path x --path y` restores only y. Both exit with 0,
-    and neither says what it has left out. `--exclude` is repeated in just that way. `quota set --user` and `host add --users`
-    drop values too.
-
-    add_parameter (src/base/config/command_line.cc) calls take_all() for every option, and Arguments::text takes the last
-    value."""
+    """A tool that exits with 0 has done all that it was told."""
     client = lab.client("client")
     lab.volume("create", "a"), lab.volume("create", "b")
     client.plain("echo 1 >a/f; echo 2 >b/f")
@@ -48,16 +34,35 @@ def test_an_option_that_is_given_twice_is_obeyed_or_refused(lab, command):
     assert client.plain("cat a/f b/f").output == "1\n2\n"
 
 
-@pytest.mark.known_bug("tools9", controls=["control"])
 @pytest.mark.parametrize("host", ["[fd00::17]", "[fd00::17]:7440"], ids=["trigger", "control"])
 def test_a_server_may_be_given_by_its_ipv6_address(tmp_path, host):
-    """install.md: give `cluster init` "names or addresses", with a port only if it is not 7440.
-
-    `ahead cluster init site '[fd00::17]'` exits with 0, and writes a server.toml, a certificate and an address for the host
-    `fd00:` and the port 17. `group add` takes its hosts in the same way.
-
-    For `HOST...`, add_parameter (src/base/config/command_line.cc) calls allow_extra_args(), with which CLI11 takes `[...]` for
-    a list and strips the brackets. peer_address_for (src/tools/admin/cluster_commands.cc) then takes the last group for a
-    port."""
+    """The port may be left out."""
     ahead(f"cluster init site '{host}'", tmp_path)
     assert tomllib.loads((tmp_path / "site/server-1/server.toml").read_text())["listen"] == "[fd00::17]:7440"
+
+
+def test_each_of_several_addresses_keeps_its_brackets(tmp_path):
+    ahead("cluster init site '[fd00::1]' '[fd00::2]' '[fd00::3]'", tmp_path)
+    assert tomllib.loads((tmp_path / "site/server-3/server.toml").read_text())["listen"] == "[fd00::3]:7440"
+
+
+def test_a_flag_that_is_set_to_true_is_on(lab):
+    lab.volume("create", "chip")
+    lab.client("client").plain("touch chip/f")
+    ahead(f"volume delete {lab.folder} chip --destroy=yes")
+    assert "/chip" not in ahead(f"volume list {lab.folder}").output
+
+
+@pytest.mark.parametrize("words, cause", [
+    ("cluster init site fd00::17", "brackets"),
+    ("cluster init site fs1 fs2 --fs3", "--fs3"),
+    ("backup site file --volume ''", "--volume: its value is empty"),
+    ("backup site --volume= file other", "--volume=: its value is empty"),
+    ("import '' there", "FROM: its value is empty"),
+    ("host add site farm --users 1000 --users 2000", "--users: it is given twice"),
+    ("run --patience 5s --patience 9s -- true", "--patience is given twice"),
+])
+def test_what_could_mean_two_things_is_refused(tmp_path, words, cause):
+    done = ahead(words, tmp_path, status=None)
+    assert done.status in (1, 2) and cause in done.errors
+    assert list(tmp_path.iterdir()) == []

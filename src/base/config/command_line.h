@@ -15,6 +15,7 @@ namespace ahead::inline base {
 //
 //   DIR    [DIR]    HOST...      required, optional, and one or more, by position
 //   --cut  --rtt TIME            a flag, and an option with a value
+//   --set LINE...                an option that may be repeated
 struct Parameter {
   std::string usage;
   std::string help;
@@ -26,6 +27,8 @@ struct Parameter {
   }
   bool is_option() const { return usage.starts_with("--"); }
   bool is_flag() const { return is_option() && usage == name(); }
+  bool is_repeatable() const { return usage.find("...") != usage.npos; }
+  bool takes_the_rest() const { return is_repeatable() && !is_option(); }
 };
 
 // What was given, or preset, by each parameter's name. An error names the parameter.

@@ -42,7 +42,7 @@ Result<std::string> peer_address_for(const std::string& word) {
       word.find_first_of("'\"/, \n") == word.npos) {
     return address->text();
   }
-  return Error{EINVAL, "'" + word + "' is not HOST or HOST:PORT"};
+  return Error{EINVAL, "'" + word + "' is not HOST or HOST:PORT; an IPv6 address goes in brackets"};
 }
 
 Result<std::vector<std::string>> peer_addresses_for(const std::vector<std::string>& words) {

@@ -150,7 +150,7 @@ Command command(std::string name, std::string summary, Direction direction) {
            // Off for the same reason. Give it while a filer is still the master copy. See
            // journal/cut-over.md.
            {"--mirror", "As --overwrite, and delete what FROM lacks; verify both ways"},
-           {"--exclude PATTERN",
+           {"--exclude PATTERN...",
             "Neither copy nor delete what matches, as '*.o' or /scratch; repeatable"},
            {"--max-delete N",
             "Let --mirror delete up to N entries; by default it refuses if FROM looks unmounted"},

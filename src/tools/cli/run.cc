@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cstdio>
 #include <filesystem>
+#include <map>
 
 #include "base/program.h"
 #include "base/units.h"
@@ -48,6 +49,7 @@ bool* find_flag(std::string_view name, JobOptions& options) {
 
 Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
   JobOptions options{.is_shell = command == "shell"};
+  std::map<std::string_view, std::string_view> given;
   while (!words.empty() && words[0][0] == '-') {
     const std::string_view word = words[0], name = word.substr(0, word.find('='));
     words = words.subspan(1);
@@ -65,6 +67,8 @@ Result<JobOptions> parse(std::string_view command, std::span<char*> words) {
                                    : words.empty() ? ""
                                                    : words[0];
     if (value.empty()) return Error{EINVAL, std::string(name) + " needs a value"};
+    if (given.emplace(name, value).first->second != value && name != "--private")
+      return Error{EINVAL, std::string(name) + " is given twice, and takes only one value"};
     AHEAD_TRY(set_option(name, value, options));
     if (!joined) words = words.subspan(1);
   }

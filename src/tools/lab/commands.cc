@@ -165,7 +165,7 @@ std::vector<Command> lab_commands() {
   const Parameter which = {
       "WHICH",
       "all, leader (the sequencer), leader:PATH (a volume's), or numbers such as 2 or 1,3"};
-  const Parameter setting = {"--set LINE", "A further line for the TOML file; may be repeated"};
+  const Parameter setting = {"--set LINE...", "A further line for the TOML file; may be repeated"};
   return {
       {"up",
        "Create a lab and start its servers",
