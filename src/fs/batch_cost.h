@@ -48,12 +48,16 @@ class BatchCost {
       if (is_new(mutation.ino, block, block_bytes)) content_bytes_ += block_bytes;
     }
   }
-  // For a client that writes each file from its start, and does not count its hard links.
-  void add(const Mutation& mutation) {
-    constexpr uint64_t kManyLinks = 2000;
+  // For a client that writes each file from its start. `file` is the one that gains or loses a
+  // name, or changes, with all the links that it will have. Its row is copied once for each batch.
+  void add_for(const Inode& file, const Mutation& mutation) {
+    constexpr uint64_t kRow = UINT64_MAX;  // in place of a block's number
+    const bool is_linked = file.links > 1 && !file.is_folder();
+    const bool has_lists = file.has_list(ListKind::access) || file.has_list(ListKind::defaults);
     add(mutation, {.offset = mutation.offset,
                    .size = mutation.offset + mutation.data.size(),
-                   .links = mutation.verb == Verb::link ? kManyLinks : 0});
+                   .links = is_linked && is_new(file.ino, kRow, file.links) ? file.links : 0,
+                   .listed = has_lists});
   }
 
   void charge(uint64_t work) { work_ += work; }

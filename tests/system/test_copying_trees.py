@@ -14,18 +14,9 @@ MODES = "find . -mindepth 1 -printf '%p %y %m %U:%G %n\\n' | sort; find . -type 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 
 
-@pytest.mark.known_bug("tools10", controls=["control"])
 @pytest.mark.parametrize("tool", ["overwrite", "mirror", "export", "control"])
 def test_a_disk_that_is_mounted_inside_the_share_is_not_taken_for_its_root(lab, tool):
-    """P54: an import "overwrites nothing unasked". moving-in.md: it "makes the second folder hold what the first holds", and
-    exits with 0 only if all is equal. limits.md and system-calls.md allow for things that are mounted inside the share.
-
-    A tmpfs is mounted on the share's folder `scratch`. `ahead import filer SHARE/scratch --overwrite` replaces the files in the
-    share's ROOT, puts nothing in `scratch`, says "Verified" and exits with 0. With `--mirror` it deletes there too. `ahead
-    export SHARE/scratch` copies the whole share, and `ahead clone` goes wrong alike. Each should refuse the folder, or use it.
-
-    ShareTree::top (src/tools/transfer/share_tree.cc) and find_on_share (conveyor.cc) take the path's st_ino for an inode of the
-    share, and do not look at st_dev. The root of a tmpfs, as of any FUSE file system, is inode 1, and so is the share's."""
+    """P54. The root of a tmpfs is inode 1, and so is the share's."""
     client = lab.client("client")
     client.plain("mkdir scratch tools; echo precious | tee notes >tools/cc")
     local("mkdir -p filer/{scratch,tools}; echo other >filer/notes", lab.scratch)
@@ -39,48 +30,49 @@ def test_a_disk_that_is_mounted_inside_the_share_is_not_taken_for_its_root(lab, 
     assert lab.client("other").plain("cat notes tools/cc", status=None).output == "precious\nprecious\n"
 
 
-@pytest.mark.known_bug("tools12", controls=["control"])
 @TRIGGER_AND_CONTROL
 def test_an_export_that_loses_its_servers_keeps_the_older_copies(lab, trigger):
-    """moving-in.md: a mirror "deletes only once all that is new has been saved, and not at all in a run that could not read or
-    copy something". transfer.cc: "An older copy is better than none".
-
-    A nightly `export --mirror` begins by removing the older copy of every file that has changed, in up to 512 folders, and
-    leaves an empty file in its place. If the servers are lost before the content has come, the local copy has neither version
-    of any of them.
-
-    Pass::visit (src/tools/transfer/transfer.cc) calls make_way at once, and fills the files later. Its guard, root_of(source),
-    reads a local source through, but of one on the share it only returns the hash."""
+    """P54. Each file is the old one or the new one, and the next run leaves nothing else behind."""
     near, far, copy = lab.client("near"), lab.client("far", mbit=40), lab.scratch / "copy"
     write = "mkdir -p tree; for n in {1..20}; do head -c 1M /dev/urandom >tree/$n; done"
     near.plain(write)
     ahead(f"export {near.mount}/tree {copy} --mirror")
-    before = {file: file.stat().st_mtime_ns for file in copy.iterdir()}
+    before, last_change = list(copy.iterdir()), copy.stat().st_mtime_ns
     near.plain(write)
     export = lab.adopt(Job(f"{BIN}/ahead export {far.mount}/tree {copy} --mirror", lab.scratch))
     if trigger:
-        eventually(lambda: {file: file.stat().st_mtime_ns for file in before if file.exists()} != before)
+        eventually(lambda: copy.stat().st_mtime_ns != last_change)
         lab.server(1, "kill")
         time.sleep(1)
         export.kill()
     export.finish(None)
-    assert sum(file.exists() and file.stat().st_size == 1 << 20 for file in before) >= 19
+    assert sum(file.exists() and file.stat().st_size == 1 << 20 for file in before) == 20
+    if trigger:
+        lab.server(1, "start")
+    ahead(f"export {near.mount}/tree {copy} --mirror --max-delete 0")
+    local(f"diff -r {near.mount}/tree {copy}")
 
 
-@pytest.mark.known_bug("tools3", controls=["control"])
+def test_an_import_that_meets_the_quota_keeps_the_older_copies(lab):
+    client = lab.client("client")
+    lab.volume("create", "chip")
+    local("mkdir filer; echo old | tee filer/a >filer/b", lab.scratch)
+    words = f"import filer {client.mount}/chip --mirror"
+    ahead(words, lab.scratch)
+    local("head -c 3M /dev/urandom >filer/a; ln -f filer/a filer/b", lab.scratch)
+    ahead(f"quota set {lab.folder} chip 2MiB")
+    assert "quota" in ahead(words, lab.scratch, status=1).errors
+    assert client.plain("head -qc 9 chip/a chip/b").output == "old\nold\n"
+    ahead(f"quota set {lab.folder} chip 9MiB")
+    ahead(words, lab.scratch)
+    assert local(MODES, client.mount / "chip").output == local(MODES, lab.scratch / "filer").output
+
+
+@needs_root
 @pytest.mark.parametrize("change", ["chmod 2770 projects", "chown 1001:500 projects", "setfattr -n user.a -v b projects", ":"],
                          ids=["mode", "owner", "xattr", "control"])
 def test_an_import_copies_a_folder_that_has_a_volume_below_it(lab, change):
-    """moving-in.md: an import "makes the second folder hold what the first holds", with owners, modes and xattrs, and is
-    resumable. volumes.md: `chmod`, `chown` or `setxattr` of a folder that has a volume below it "works".
-
-    If such a folder's mode, owner or xattrs differ on the filer, the whole import ends with "projects: Level 2 not
-    synchronized", each time. Folders that it has made elsewhere stay unfinished (1700, root's), and so closed to their users. A
-    nightly mirror stops working on the day on which somebody changes that folder on the filer.
-
-    ShareTree::set_attributes and set_xattrs (src/tools/transfer/share_tree.cc) send the change in a batch, with no WallChange
-    before it. The sequencer answers kWallIsChanging, and any refusal ends the conveyor. Only set_list goes through the
-    mount."""
+    """P54. The volumes below such a folder must agree to a change of its owner, mode or xattrs."""
     source, copy = lab.scratch / "filer", lab.client("client").mount / "site"
     local(f"mkdir -p filer/projects/chip filer/tools; cd filer; echo a >projects/chip/a; echo b >tools/b; {change}", lab.scratch)
     (copy / "projects").mkdir(parents=True)
@@ -91,18 +83,12 @@ def test_an_import_copies_a_folder_that_has_a_volume_below_it(lab, change):
     assert local(MODES, copy).output == local(MODES, source).output
 
 
-@pytest.mark.known_bug("rights3", controls=["control"])
 @needs_root
 @pytest.mark.parametrize(
     "change", ["chmod 750 filer/projects", "chown 1001:500 filer/projects", "true"], ids=["mode", "owner", "control"]
 )
 def test_a_mirror_changes_the_rights_of_a_folder_above_a_volume(lab, root, change):  # noqa: F811
-    """P230, P54. A folder that has a volume below it gets another mode or owner on the filer. Every later `ahead import` then
-    ends with "Level 2 not synchronized". The folder stays open, and nothing more is copied, however often the command is run
-    again.
-
-    ShareTree::set_attributes() sends the change by the conveyor, which takes kWallIsChanging for a fatal refusal. Only
-    set_list() goes through the mount."""
+    """P230, P54. The filer changes that folder between two nights."""
     local("umask 022; mkdir -p filer/projects/chip; echo old >filer/projects/chip/old", lab.scratch)
     root.plain("mkdir -m 755 projects")
     lab.volume("create", "projects/chip")
@@ -122,21 +108,11 @@ def link_farm(folder, files, copies):
             os.link(f"{folder}/w0/{file}", f"{folder}/w{copy}/{file}") if copy else (folder / f"w0/{file}").touch()
 
 
-@pytest.mark.known_bug("tools2", controls=["delete-control", "mirror-control"])
 @pytest.mark.lab(seconds=115)
 @pytest.mark.parametrize("copies", [64, 10], ids=["trigger", "control"])
 @pytest.mark.parametrize("tool", ["delete", "mirror"])
 def test_workspaces_that_were_made_with_cp_al_can_be_deleted(lab, tool, copies):
-    """volumes.md: "If [`volume delete`] is interrupted, run it again". moving-in.md: a mirror deletes what the source lacks.
-    server.md: "Our own clients never meet E2BIG".
-
-    With 5,000 files that have 64 names each, both commands fail with "Argument list too long", and fail alike each time that
-    they are run again. The volume has lost its name by then, so its files can be neither reached nor removed, and their room
-    never returns.
-
-    BatchCost::add(mutation) in src/fs/batch_cost.h counts no links for a removal, so 5,000 removals share a batch. The
-    sequencer charges 8 for each folder that holds a name of each file (work_to_copy in state_cache.h), which takes that batch
-    over kMaxBatchWork."""
+    """P232. A removal costs the sequencer more for each folder that holds a name of the file, so fewer fit in a batch."""
     source, mount = lab.scratch / "filer", lab.client("client").mount
     link_farm(source, 5000, copies)
     lab.volume("create", "chip")
@@ -147,23 +123,15 @@ def test_workspaces_that_were_made_with_cp_al_can_be_deleted(lab, tool, copies):
         ahead(words)
 
 
-@pytest.mark.known_bug("tools6", controls=["control"])
 @TRIGGER_AND_CONTROL
 def test_one_hard_link_between_two_volumes_does_not_stop_an_import(lab, trigger):
-    """moving-in.md: what the share cannot hold is left out with a warning, and an import can be run again to resume.
-
-    If the filer has one file with a name in each of two folders that are volumes on the share, every run ends at that name with
-    "Invalid cross-device link". The rest of that batch and all that follows it is never copied: here, not one file.
-
-    Pass::visit (src/tools/transfer/transfer.cc) links to the first copy whatever its volume, and the refusal ends the
-    conveyor."""
+    """P54. Each volume gets a copy, and the user is told."""
     source, copy = lab.scratch / "filer", lab.client("client").mount
     local(f"mkdir -p filer/{{board,chip/rtl}}; cd filer; echo lib >board/lib; {'ln' if trigger else 'cp'} board/lib chip/lib; "
           "echo alu >chip/rtl/alu.v", lab.scratch)
     lab.volume("create", "board"), lab.volume("create", "chip")
-    for _ in range(3):
-        ahead(f"import {source} {copy} --mirror", status=None)
-    assert local("cat board/lib chip/rtl/alu.v", copy).output == "lib\nalu\n"
+    assert ("Left out hard links" in ahead(f"import {source} {copy} --mirror").errors) == trigger
+    assert local("cat board/lib chip/lib chip/rtl/alu.v", copy).output == "lib\nlib\nalu\n"
 
 
 @pytest.mark.known_bug("tools7", controls=["control"])
@@ -186,15 +154,10 @@ def test_a_colleagues_tree_can_be_cloned_while_they_save_files(lab, save):
     assert {f"f{n}" for n in range(50)} <= set(os.listdir(colleague.mount / "mine"))
 
 
-@pytest.mark.known_bug("rights9", controls=["control"])
 @needs_root
 @pytest.mark.parametrize("mode", ["600", "644"], ids=["private", "control"])
 def test_a_colleagues_private_socket_or_fifo_does_not_stop_a_clone(lab, root, mode):  # noqa: F811
-    """P111. A tree holds a FIFO or a socket of mode 0600, as tools leave them. No colleague can clone that tree, even with
-    --skip-unreadable, though `cp -a` copies it.
-
-    Cloner::add_children() goes by kHiddenContent, which only regular files get, while Transaction::check_original() asks for
-    the right to read any kind."""
+    """P111. `cp -a` copies those too."""
     root.plain(f"umask 022; mkdir golden; mkdir -m 777 work; echo text >golden/file; mkfifo -m {mode} golden/pipe")
     bob = lab.client("bob", user="1002:1002")
     bob.plain("cp -a --no-preserve=owner golden work/copy")

@@ -84,18 +84,12 @@ def test_a_failed_fsync_fails_again_after_a_wrong_guess(lab, colleague):
     assert len(list(client.mount.glob("f*"))) == 60
 
 
-@pytest.mark.known_bug("review5", controls=["control"])
 @needs_root
 @pytest.mark.lab(leases=False, seconds=100)
 @pytest.mark.parametrize("disk_was", ["failing", "control"])
 def test_an_export_that_is_run_again_after_a_failed_sync_is_on_the_disk(lab, disk_was):
-    """P54: export keeps everything, verifies it and resumes; status 0 means that the copy is equal.
-
-    The target's write-back fails for a while, as when a thin pool is full, and the export says so. The operator mends that and
-    runs it again: "Verified 3 entries; copied 0 B", status 0. The files on the disk are zeros.
-
-    After a failed write-back Linux keeps the pages, marked clean, and reports the error once. The second run compares the share
-    with those pages, and the first has left nothing that marks its files as doubtful (LocalTree::save)."""
+    """P54. The target's write-back fails for a while, as when a thin pool is full. Linux keeps those pages, marked clean, and
+    reports the error only once."""
     client = lab.client("client")
     client.plain("mkdir tree; for n in 1 2 3; do head -c 1M /dev/urandom >tree/$n; done")
     with Disk(lab, lab.scratch / "thin") as disk:

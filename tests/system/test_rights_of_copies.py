@@ -9,7 +9,6 @@ from test_nfs4_import import xdr
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 
 
-@pytest.mark.known_bug("rights13", controls=["control"])
 @needs_root
 @pytest.mark.parametrize(
     "source, closing",
@@ -17,12 +16,7 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
     ids=["snapshot", "unsearchable", "control"],
 )
 def test_an_export_gives_only_what_cat_would(lab, root, source, closing):  # noqa: F811
-    """P80, P90, P54, P39. A user has listed a folder. Then a file in it is closed to them, and changed. `cat` is refused, but
-    `ahead export` writes the file out, says "Verified" and exits with 0. From a live folder, the bytes are those from before
-    the change.
-
-    A listing leaves out the inodes that the user cannot reach, without calling them gone. ShareTree::entry_of() then takes them
-    from the cache unchecked, and the pass that verifies does the same."""
+    """P80, P90, P54, P39. A file is in the cache, and has since been closed to the user, and changed."""
     root.plain("umask 022; mkdir tree; echo old >tree/file")
     ahead(f"snapshot create {lab.folder} / then")
     ann = lab.client("ann", user="1001:1001")
@@ -32,16 +26,11 @@ def test_an_export_gives_only_what_cat_would(lab, root, source, closing):  # noq
     assert local("cat out/file", lab.scratch, status=None).output == ann.plain(f"cat {source}/file", status=None).output
 
 
-@pytest.mark.known_bug("rights19", controls=["control"])
 @needs_root
 @pytest.mark.unsanitized
 @pytest.mark.parametrize("login", ["10234", "e10234"], ids=["digits", "control"])
 def test_an_nfs4_entry_for_a_login_of_digits_goes_to_that_user(lab, root, login):  # noqa: F811
-    """P122. A firm's logins are employee numbers. The filer's entry for 10234@example.com, whose uid is 1002, is given to uid
-    10234. So the user whom it denies reads the copy, a stranger gets what it allows, and nothing is reported.
-
-    LocalNames::id_of() takes the domain off, and look_up() then reads what is left as a number. Only a name without a domain is
-    one."""
+    """P122. Some firms' logins are employee numbers."""
     local(
         (
             "mkdir filer; echo secret | tee filer/denied >filer/allowed; cc -shared -fPIC -o filer.so"
@@ -65,16 +54,11 @@ def test_an_nfs4_entry_for_a_login_of_digits_goes_to_that_user(lab, root, login)
     assert readable == {1002: "./allowed\n", 10234: "./denied\n"}
 
 
-@pytest.mark.known_bug("rights4", controls=["control"])
 @needs_root
 @pytest.mark.unsanitized
 @pytest.mark.parametrize("denied", ["rwa", "rwax"], ids=["may_traverse", "control"])
 def test_a_group_that_a_filer_denies_cannot_read_new_files(lab, root, denied):  # noqa: F811
-    """P122. A filer's folder denies a group reading and writing, by an entry that all below inherits, and lets everybody else
-    read. After the import, that group reads every file that is made there, while the owning group cannot.
-
-    The default list gets the mask --x. A file that is made with mode 0666 so gets an empty one, under which Linux ignores the
-    named entries. Converter::convert() guards only against a mask that is empty already."""
+    """P122. Linux ignores a list whose mask is empty, so a new file's must not be."""
     local(f"mkdir -p filer/team; cc -shared -fPIC -o filer.so {ROOT}/tests/system/programs/nfs4_lists.c", lab.scratch)
     team = lab.scratch / "filer/team"
     os.setxattr(team, "user.nfs4", xdr(["A:fd:OWNER@:rwaxD", f"D:fdg:600:{denied}", "A:fd:EVERYONE@:rx"]))
@@ -84,16 +68,10 @@ def test_a_group_that_a_filer_denies_cannot_read_new_files(lab, root, denied):  
     assert lab.client("contractor", user="1003:600").plain("cat team/new", status=None).output == ""
 
 
-@pytest.mark.known_bug("rights20", controls=["control"])
 @needs_root
 @pytest.mark.parametrize("mode", ["705", "700"], ids=["denies_a_group", "control"])
 def test_an_import_does_not_fill_a_folder_that_lets_in_a_group_which_its_source_denies(lab, root, mode):  # noqa: F811
-    """P54; moving-in.md says that a folder which is more open than its source is closed before it is filled, or else left
-    empty. The source shuts one group out by the mode 0705, and the share has that folder already, with 0755 and another group.
-    The import fills it, only then refuses to change its group, and leaves the files open to those who were shut out.
-
-    Pass::close_before_filling() lets the others' bits stand when the groups differ, though the source's group then counts as
-    others."""
+    """P54. The share has that folder already, with another group, so there the denied group counts as others."""
     local(
         f"umask 022; mkdir -p filer/team; echo secret >filer/team/file; chgrp 600 filer/team; chmod {mode} filer/team",
         lab.scratch,
@@ -103,22 +81,26 @@ def test_an_import_does_not_fill_a_folder_that_lets_in_a_group_which_its_source_
     assert lab.client("contractor", user="1003:600").plain("cat team/file", status=None).output == ""
 
 
-@pytest.mark.known_bug("rights10", controls=["control"])
 @needs_root
 @pytest.mark.parametrize("change", ["setfacl -b", "getfacl"], ids=["meanwhile", "control"])
 def test_a_clone_never_has_rights_that_its_original_never_had(lab, root, change):  # noqa: F811
-    """P81, P122; snapshots.md says that each file is copied as it is at some moment, and that those which changed are named.
-    Files are closed to their group, and a list lets one user write. Their owner removes the lists one by one while a clone is
-    made. In the clone, the whole group can read and write some of them, which it never could, and none is named.
-
-    Cloner::make_one() takes the mode, with the mask, from the earlier listing, and Transaction::copy() takes the list as it is
-    now. Cloner::compare() looks at neither."""
+    """P81, P122. A list lets one user write to files that are closed to their group. Their owner removes the lists while a
+    clone is made."""
     root.plain("umask 077; mkdir -m 755 golden; cd golden; touch {1..60}; chgrp 500 *; setfacl -m u:1002:rw *")
     far = lab.client("far", user="0:0", rtt="200ms")
     owner = root.start_plain(f"for file in golden/*; do {change} $file; sleep 0.05; done")
-    clone = ahead("clone golden clone", far.mount)
+    ahead("clone golden clone", far.mount)
     owner.finish()
     member = lab.client("member", user="1003:500")
     assert member.plain("find golden -type f -readable").output == ""
-    assert [name for name in member.plain("find clone -type f -readable -printf '%f\\n'").output.split()
-            if f"golden/{name}\n" not in clone.errors] == []
+    assert member.plain("find clone -type f -readable").output.split() == []
+
+
+@needs_root
+def test_a_clone_does_not_show_what_was_written_after_its_original_was_closed(lab, root):  # noqa: F811
+    root.plain("umask 022; mkdir golden; cd golden; touch {1..60}")
+    far = lab.client("far", user="0:0", rtt="200ms")
+    owner = root.start_plain("for file in golden/*; do chmod 600 $file; echo secret >$file; sleep 0.05; done")
+    ahead("clone golden clone", far.mount)
+    owner.finish()
+    assert lab.client("stranger", user="1003:1003").plain("cat clone/*", status=None).output == ""

@@ -38,20 +38,10 @@ def test_a_resumed_restore_fills_a_volume_that_was_deleted_and_made_again(lab, t
             assert root.plain("ls chip").output == "a\nbig\nz\n"
 
 
-@pytest.mark.known_bug("tools1", controls=["control"])
 @pytest.mark.lab(seconds=170)
 @pytest.mark.parametrize("runs", [5800, 500], ids=["trigger", "control"])
 def test_a_backup_that_verifies_is_restored_though_files_have_many_names(lab, runs):
-    """P83: a restore brings back hard links, and P85: it resumes. security.md: no user can "store what cannot be restored".
-
-    An ordinary user has 57 input files, each with a hard link in 5,800 folders of regression runs. `backup` and `verify-backup`
-    exit with 0. `restore` ends with "the servers refused a change: Argument list too long", and so does each further run. That
-    volume stays closed to all users, and no later one is restored. (If every run has all 57, it fails alike, but takes minutes
-    to get there.)
-
-    BatchCost::add(mutation) in src/fs/batch_cost.h takes every linked file to have 2,000 names, so 55 links share a batch. The
-    sequencer charges 8 for each folder that holds a name of each file (work_to_copy in state_cache.h), which is over
-    kMaxBatchWork from 5,600 names on."""
+    """P83, P85. Each of 55 files has a name in thousands of folders, so few links fit in a batch."""
     lab.volume("create", "chip")
     ahead(f"backup {lab.folder} sunday", lab.scratch)
     lab.client("ann", user="1001:1001").run(f"""{PYTHON} -c '

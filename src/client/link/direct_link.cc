@@ -84,8 +84,8 @@ Result<Ino> DirectLink::lease() {
   return reply->lease.value_or(Ino::none);
 }
 
-Status DirectLink::make(const Mutation& mutation) {
-  add(mutation);
+Status DirectLink::make(const Mutation& mutation, const Inode& file) {
+  add(mutation, file);
   return batch_is_full() ? send_batch() : refused_;
 }
 

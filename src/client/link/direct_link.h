@@ -28,11 +28,12 @@ class DirectLink {
   Result<Ino> lease();
 
   // Mutations are sent in order without waiting. Once one is refused, every call fails.
-  Status make(const Mutation& mutation);
+  // `file` is as for BatchCost::add_for().
+  Status make(const Mutation& mutation, const Inode& file = {});
   // These are the parts of make(), for a caller that chooses which mutations pass together.
-  void add(const Mutation& mutation) {
+  void add(const Mutation& mutation, const Inode& file = {}) {
     steps_.add(mutation);
-    cost_.add(mutation);
+    cost_.add_for(file, mutation);
   }
   bool batch_is_full() const { return steps_.size() >= kBatchTargetBytes || cost_.is_full(); }
   Status send_batch();

@@ -290,7 +290,8 @@ int Transaction::check_original(const Mutation& mutation) {
   if (!row) return ESTALE;
   const Inode& original = row->inode;
   if ((original.mode & S_IFMT) != (mutation.mode & S_IFMT)) return EINVAL;
-  if (!may_read_content(user_, *row)) return EACCES;
+  // A FIFO or a socket holds nothing that `stat` does not show.
+  if ((original.is_file() || original.is_folder()) && !may_read_content(user_, *row)) return EACCES;
   // What this batch has written to it has no hash yet.
   return drafts_.contains(original.ino) ? EINVAL : 0;
 }

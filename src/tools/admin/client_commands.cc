@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "tools/admin/commands.h"
 #include "tools/admin/status_text.h"
+#include "tools/transfer/conveyor.h"
 #include "wire/local/daemon_socket.h"
 #include "wire/local/mount_table.h"
 
@@ -88,15 +89,12 @@ std::string describe(const WarmProgress& progress) {
 }
 
 Status warm_path(const std::string& path) {
-  std::error_code ignored;
-  struct stat file;
-  if (::stat(path.c_str(), &file) < 0 || ::access(path.c_str(), R_OK) < 0)
-    return system_error(path);
-  const auto mount = find_mount(std::filesystem::canonical(path, ignored));
-  AHEAD_TRY(mount);
-  auto daemon = DaemonSocket::connect(mount->client_folder);
+  if (::access(path.c_str(), R_OK) < 0) return system_error(path);
+  const auto place = find_on_share(path);
+  AHEAD_TRY(place);
+  auto daemon = DaemonSocket::connect(place->client_folder);
   AHEAD_TRY(daemon);
-  AHEAD_TRY(daemon->send(Warm{Ino{file.st_ino}}));
+  AHEAD_TRY(daemon->send(Warm{place->ino}));
 
   const bool terminal = isatty(STDERR_FILENO);
   const Clock::time_point began = Clock::now();

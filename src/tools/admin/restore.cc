@@ -113,9 +113,9 @@ class ResumableStream final : public MutationSink {
     return in_volume(volume_of(root_), next_ino_++);
   }
 
-  Status make(const Mutation& mutation) override {
+  Status make(const Mutation& mutation, const Inode& old) override {
     if (++made_ <= recorded_) return {};
-    link_.add(mutation);
+    link_.add(mutation, old);
     if (!link_.batch_is_full()) return {};
     record_count();
     return link_.send_batch();

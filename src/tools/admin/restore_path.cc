@@ -56,11 +56,11 @@ class PathRestore final : private MutationSink {
     AHEAD_TRY(remove_unfinished());
     const auto hidden = next_ino();
     AHEAD_TRY(hidden);
-    AHEAD_TRY(make(now({.verb = Verb::create,
-                        .ino = *hidden,
-                        .folder = parent_,
-                        .name = hidden_name_,
-                        .mode = S_IFDIR | 0700})));
+    AHEAD_TRY(link_.make(now({.verb = Verb::create,
+                              .ino = *hidden,
+                              .folder = parent_,
+                              .name = hidden_name_,
+                              .mode = S_IFDIR | 0700})));
     Restorer restorer(backup, *this);
     AHEAD_TRY(restorer.make_tree(*hidden, kItem, top));
     link_.add(now({.verb = Verb::rename,
@@ -91,18 +91,19 @@ class PathRestore final : private MutationSink {
     const auto item = look_up(link_, left->ino, std::string(kItem));
     AHEAD_TRY(item);
     if (item->ino != Ino::none) {
-      AHEAD_TRY(make(now({.verb = Verb::rename,
-                          .folder = left->ino,
-                          .name = kItem,
-                          .to_folder = left->ino,
-                          .to_name = kAbandonedItem})));
+      AHEAD_TRY(link_.make(now({.verb = Verb::rename,
+                                .folder = left->ino,
+                                .name = kItem,
+                                .to_folder = left->ino,
+                                .to_name = kAbandonedItem})));
       AHEAD_TRY(link_.save());
     }
     FetchedTree tree(left->ino);
     AHEAD_TRY(link_.ask(tree.question(),
                         [&](Reply reply, bool) { return tree.take(std::move(reply)), Status(); }));
-    AHEAD_TRY(tree.remove_all([this](const Mutation& removal) { return make(now(removal)); }));
-    return make(removal_of_hidden());
+    AHEAD_TRY(tree.remove_all(
+        [this](const Mutation& removal, const Inode& file) { return make(now(removal), file); }));
+    return link_.make(removal_of_hidden());
   }
 
  private:
@@ -125,7 +126,9 @@ class PathRestore final : private MutationSink {
     }
     return in_volume(volume_of(parent_), next_number_++);
   }
-  Status make(const Mutation& mutation) override { return link_.make(mutation); }
+  Status make(const Mutation& mutation, const Inode& file) override {
+    return link_.make(mutation, file);
+  }
 
   client::DirectLink& link_;
   const Ino parent_;

@@ -142,7 +142,7 @@ Status Restorer::make_name(Ino folder, std::string_view name, const Inode& old) 
   Mutation naming{.verb = Verb::link, .time = old.ctime, .folder = folder, .name = name};
   if (const auto made = made_.find(old.ino); made != made_.end()) {
     naming.ino = made->second;
-    return sink_.make(naming);
+    return sink_.make(naming, old);
   }
   const auto ino = sink_.next_ino();
   AHEAD_TRY(ino);
@@ -151,7 +151,7 @@ Status Restorer::make_name(Ino folder, std::string_view name, const Inode& old) 
   naming.ino = *ino;
   naming.mode = old.mode & S_IFMT;  // closed to all until it has its owner
   if (old.is_symlink()) naming.data = target_of(old);
-  AHEAD_TRY(sink_.make(naming));
+  AHEAD_TRY(sink_.make(naming, old));
   if (old.links > 1) made_.emplace(old.ino, naming.ino);
   if (old.is_folder()) {
     folders_.push_back(old);
@@ -176,9 +176,10 @@ Status Restorer::write_content(Ino ino, const Inode& old) {
       continue;
     }
     progress_.advance({.bytes = chunk.size()});
-    AHEAD_TRY(sink_.make({.verb = Verb::write, .ino = ino, .offset = node->offset, .data = chunk}));
+    AHEAD_TRY(
+        sink_.make({.verb = Verb::write, .ino = ino, .offset = node->offset, .data = chunk}, old));
   }
-  return sink_.make({.verb = Verb::resize, .ino = ino, .offset = old.size});
+  return sink_.make({.verb = Verb::resize, .ino = ino, .offset = old.size}, old);
 }
 
 // They also took any bytes as extended attributes. Clients read malformed ones as none.
@@ -186,7 +187,7 @@ Status Restorer::set_xattrs(Ino ino, const Inode& old) {
   if (!old.has_xattrs || (!old.is_file() && !old.is_folder())) return {};
   const Xattrs xattrs = only_valid(decode_xattrs(xattrs_[old.ino]));
   if (xattrs.empty()) return {};
-  return sink_.make({.verb = Verb::set_xattrs, .ino = ino, .data = encode_xattrs(xattrs)});
+  return sink_.make({.verb = Verb::set_xattrs, .ino = ino, .data = encode_xattrs(xattrs)}, old);
 }
 
 // The access list stays closed until the mode is set, with the owner.
@@ -196,7 +197,7 @@ Status Restorer::set_lists(Ino ino, const Inode& old) {
   AccessLists lists = found->second;
   if (!lists.access.empty()) give_mode(lists.access, S_IRWXU);
   for (const ListKind kind : kListKinds) {
-    if (!lists[kind].empty()) AHEAD_TRY(sink_.make(setting_of_list(ino, kind, lists[kind])));
+    if (!lists[kind].empty()) AHEAD_TRY(sink_.make(setting_of_list(ino, kind, lists[kind]), old));
   }
   return {};
 }
@@ -204,7 +205,7 @@ Status Restorer::set_lists(Ino ino, const Inode& old) {
 Status Restorer::set_attributes(Ino ino, const Inode& old) {
   AHEAD_TRY(set_xattrs(ino, old));
   AHEAD_TRY(set_lists(ino, old));
-  return sink_.make(attributes_like(ino, old));
+  return sink_.make(attributes_like(ino, old), old);
 }
 
 }  // namespace ahead::tools

@@ -12,7 +12,8 @@ namespace ahead::tools {
 class MutationSink {
  public:
   virtual Result<Ino> next_ino() = 0;
-  virtual Status make(const Mutation& mutation) = 0;
+  // `old` is the backup's inode of the file that it concerns.
+  virtual Status make(const Mutation& mutation, const Inode& old) = 0;
 
  protected:
   ~MutationSink() = default;

@@ -3,8 +3,8 @@
 #include <dirent.h>
 
 #include "fs/sealed_volume.h"
-#include "tools/admin/look_up.h"
 #include "tools/admin/snapshots.h"
+#include "tools/transfer/fetched_tree.h"
 #include "tools/transfer/progress.h"
 
 namespace ahead::tools {
@@ -22,10 +22,22 @@ Status give_root(DirectLink& link, uint32_t uid, uint32_t mode) {
   return link.save();
 }
 
-Result<std::vector<Name>> users_names_in(DirectLink& link, Ino folder) {
-  auto names = names_in(link, folder);
-  if (names) std::erase_if(*names, [](const Name& name) { return is_snapshots_folder(name.ino); });
-  return names;
+struct NamedFile : Name {
+  Inode inode;
+};
+
+Result<std::vector<NamedFile>> users_names_in(DirectLink& link, Ino folder) {
+  FetchedTree listing(folder);
+  AHEAD_TRY(link.ask(FetchListing{folder}, [&](Reply reply, bool) {
+    listing.take(std::move(reply));
+    return Status();
+  }));
+  std::vector<NamedFile> files;
+  for (const Name& name : *listing.names_in(folder)) {
+    const Inode* const inode = listing.inode(name.ino);
+    if (!is_snapshots_folder(name.ino)) files.push_back({name, inode ? *inode : Inode{}});
+  }
+  return files;
 }
 
 Status remove_snapshots(DirectLink& link, Ino root) {
@@ -43,7 +55,7 @@ Status remove_snapshots(DirectLink& link, Ino root) {
 Status remove_files(DirectLink& link, Ino root, Progress& progress) {
   struct Level {
     Ino folder{};
-    std::vector<Name> left;
+    std::vector<NamedFile> left;
   };
   std::vector<Level> path = {{root}};
   AHEAD_TRY(assign(path.back().left, users_names_in(link, root)));
@@ -63,7 +75,8 @@ Status remove_files(DirectLink& link, Ino root, Progress& progress) {
                          .flags = left.back().type == DT_DIR ? Mutation::kFolder : 0U,
                          .time = wall_time().count(),
                          .folder = folder,
-                         .name = left.back().name}));
+                         .name = left.back().name},
+                        left.back().inode));
     left.pop_back();
     progress.advance({1});
   }

@@ -84,8 +84,9 @@ Status remove_unfinished(const Destination& to) {
     }
     FetchedTree tree(top->ino);
     AHEAD_TRY(fetch(conveyor, tree));
-    AHEAD_TRY(
-        tree.remove_all([&](const Mutation& removal) { return conveyor.add(removal, path); }));
+    AHEAD_TRY(tree.remove_all([&](const Mutation& removal, const Inode& file) {
+      return conveyor.add(removal, path, file);
+    }));
     AHEAD_TRY(conveyor.add({.verb = Verb::remove,
                             .flags = Mutation::kFolder,
                             .folder = to.folder.ino,
@@ -120,18 +121,10 @@ class Cloner {
       if (is_top) AHEAD_TRY(conveyor.add(lock_on(entry.made), to.path));
       progress.advance({1, entry.source->is_file() ? entry.source->size : 0});
     }
-    // Filling a folder changes its times, so they are set last.
-    for (const Entry& entry : entries_ | std::views::reverse) {
-      if (!entry.source->is_folder()) continue;
-      AHEAD_TRY(
-          conveyor.add({.verb = Verb::set_attributes,
-                        .flags = Mutation::kSetMode | Mutation::kSetAtime | Mutation::kSetMtime,
-                        .ino = entry.made,
-                        .mode = entry.source->mode | (entry.passes_on_gid ? S_ISGID : 0),
-                        .atime = entry.source->atime,
-                        .mtime = entry.source->mtime},
-                       entry.path));
-    }
+    AHEAD_TRY(conveyor.save());
+    AHEAD_TRY(doubt_rights_of_changed_files(conveyor));
+    // Deepest first, so that the top keeps everybody out until the rest is right.
+    for (const Entry& entry : entries_ | std::views::reverse) AHEAD_TRY(finish(conveyor, entry));
     AHEAD_TRY(conveyor.add({.verb = Verb::rename,
                             .flags = Mutation::kNoReplace,
                             .folder = parent.ino,
@@ -153,6 +146,8 @@ class Cloner {
     Ino made{};
     uint32_t gid = 0;
     bool passes_on_gid = false;
+    uint32_t mode = 0;            // in the end
+    std::vector<ListKind> lists;  // that the original had, when it was listed or when it was copied
   };
 
   void add_children(size_t folder, Ino unfinished) {
@@ -182,13 +177,13 @@ class Cloner {
     if (const auto twin = linked_.find(source.ino); twin != linked_.end()) {
       return conveyor.add(
           {.verb = Verb::link, .ino = twin->second, .folder = folder.made, .name = entry.name},
-          entry.path);
+          entry.path, source);
     }
     const Result<Ino> ino = conveyor.new_ino(folder.made);
     AHEAD_TRY(ino);
     entry.made = *ino;
     if (!source.is_folder() && source.links > 1) linked_.emplace(source.ino, *ino);
-    if (source.is_file()) unsaved_.emplace(*ino, &entry);
+    unsaved_.emplace(*ino, &entry);
 
     const uint32_t given_gid = folder.passes_on_gid ? folder.gid : user.gid;
     entry.gid = user.is_root() || user.in_group(source.gid) ? source.gid : given_gid;
@@ -199,6 +194,7 @@ class Cloner {
     if (&entry == entries_.data()) mode |= kUnfinishedMode;
     if (!source.is_folder() && (source.uid != user.uid || source.gid != entry.gid))
       mode &= ~(S_ISUID | S_ISGID);
+    entry.mode = source.is_folder() ? source.mode | (mode & S_ISGID) : mode;
     if (source.has_xattrs) conveyor.charge(kMaxXattrBytes / kXattrBytesCopiedPerWork);
     AHEAD_TRY(conveyor.add({.verb = Verb::create,
                             .flags = Mutation::kCopies,
@@ -208,7 +204,7 @@ class Cloner {
                             .to_folder = source.ino,
                             .mode = mode,
                             .data = source.is_symlink() ? tree_.target_of(source) : ""},
-                           entry.path));
+                           entry.path, source));
     const bool inherits_bit = source.is_folder() && folder.passes_on_gid && !entry.passes_on_gid;
     if (entry.gid == given_gid && !inherits_bit) return {};
     return conveyor.add({.verb = Verb::set_attributes,
@@ -222,16 +218,60 @@ class Cloner {
   void compare(const Inode& saved) {
     const auto found = unsaved_.find(saved.ino);
     if (found == unsaved_.end()) return;
-    const Inode& listed = *found->second->source;
-    if (saved.content != listed.content || saved.size != listed.size || saved.mtime != listed.mtime)
-      report_.changed.push_back(found->second->path);
+    Entry& entry = *found->second;
     unsaved_.erase(found);
+    const Inode& listed = *entry.source;
+    for (const ListKind kind : kListKinds) {
+      if (listed.has_list(kind) || saved.has_list(kind)) entry.lists.push_back(kind);
+    }
+    if (listed.is_file() && (saved.content != listed.content || saved.size != listed.size ||
+                             saved.mtime != listed.mtime))
+      changed_.push_back(&entry);
+  }
+
+  // After `chmod 600 plan; vi plan`, the listed mode must not open the new bytes to anybody.
+  Status doubt_rights_of_changed_files(Conveyor& conveyor) {
+    std::vector<Ino> originals;
+    for (const Entry* entry : changed_) originals.push_back(entry->source->ino);
+    const auto refused = conveyor.refresh(originals);
+    AHEAD_TRY(refused);
+    for (Entry* entry : changed_) {
+      report_.changed.push_back(entry->path);
+      const Inode& listed = *entry->source;
+      if (Inode now; refused->contains(listed.ino) ||
+                     !conveyor.cache().find_inode(listed.ino, now) ||
+                     now.access_version != listed.access_version)
+        entry->mode &= S_IRWXU;
+    }
+    return {};
+  }
+
+  // A copy is made with the lists that its original has by then. Under the listed mode those could
+  // grant what the original never did, so it gets the listed ones. Filling a folder has changed its
+  // times.
+  Status finish(Conveyor& conveyor, const Entry& entry) const {
+    if (entry.made == Ino::none) return {};  // it is a further name of a file
+    const Inode& source = *entry.source;
+    for (const ListKind kind : entry.lists) {
+      AHEAD_TRY(conveyor.add(setting_of_list(entry.made, kind, tree_.list_of(source, kind)),
+                             entry.path, source));
+    }
+    if (!source.is_folder() && entry.lists.empty() && entry.mode == source.mode) return {};
+    const uint32_t times = source.is_folder() ? Mutation::kSetAtime | Mutation::kSetMtime : 0;
+    return conveyor.add({.verb = Verb::set_attributes,
+                         .flags = Mutation::kSetMode | times,
+                         .ino = entry.made,
+                         .mode = entry.mode,
+                         .atime = source.atime,
+                         .mtime = source.mtime},
+                        entry.path, source);
   }
 
   const FetchedTree& tree_;
   std::vector<Entry> entries_;           // breadth first
   std::unordered_map<Ino, Ino> linked_;  // the copy of each file that has several names
-  std::unordered_map<Ino, const Entry*> unsaved_;
+  std::unordered_map<Ino, Entry*> unsaved_;
+  std::vector<Entry*> changed_;
   CloneReport report_;
 };
 

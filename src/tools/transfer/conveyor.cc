@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/sysmacros.h>
 
 #include <chrono>
 #include <filesystem>
@@ -22,12 +23,20 @@ Result<PlaceOnShare> find_on_share(const std::string& path) {
   const std::string real =
       std::filesystem::read_symlink(concat("/proc/self/fd/", file->get()), error);
   if (error) return system_error(path, error);
-  const Result<MountEntry> mount = find_mount(real);
-  AHEAD_TRY(mount);
   struct statx status {};
   if (::statx(file->get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0)
     return system_error(path);
-  return PlaceOnShare{mount->client_folder, real, Ino{status.stx_ino}};
+  // The path does not tell, since a tmpfs can be mounted inside the share, and has inodes of its
+  // own.
+  auto mounts = list_mounts();
+  AHEAD_TRY(mounts);
+  std::erase_if(*mounts, [&](const MountEntry& mount) {
+    return mount.device != makedev(status.stx_dev_major, status.stx_dev_minor) ||
+           !is_within(real, mount.point);
+  });
+  if (mounts->empty()) return Error{EXDEV, real + " is not on an AheadFS mount"};
+  const MountEntry& mount = mounts->back();
+  return PlaceOnShare{mount.client_folder, mount.point, real, Ino{status.stx_ino}};
 }
 
 Result<std::unique_ptr<Conveyor>> Conveyor::open(const std::string& client_folder, JobHello hello) {
@@ -74,6 +83,20 @@ Status Conveyor::await(uint64_t ticket) {
   return error == 0 ? Status() : Error{error, strerror(error)};
 }
 
+Result<std::map<Ino, Error>> Conveyor::refresh(std::span<const Ino> inos) {
+  std::map<Ino, Error> refused;
+  std::vector<uint64_t> tickets;
+  for (size_t next = 0; next < inos.size(); next++) {
+    while (tickets.size() < std::min(inos.size(), next + kTransferFoldersAtOnce))
+      tickets.push_back(
+          ask({.kind = Want::Kind::inode, .fresh = true, .ino = inos[tickets.size()]}));
+    if (const Status supplied = await(tickets[next]); !supplied)
+      refused.emplace(inos[next], supplied.error());
+    AHEAD_TRY(broken_);
+  }
+  return refused;
+}
+
 Status Conveyor::ask_servers(Request::Question question, std::function<void(Reply)> take) {
   std::optional<int> outcome;
   take_reply_ = [&](Reply reply) {
@@ -101,14 +124,14 @@ Result<Ino> Conveyor::new_ino(Ino folder) {
   return in_volume(volume_of(folder), inos_.first++);
 }
 
-Status Conveyor::add(Mutation mutation, const std::string& path) {
+Status Conveyor::add(Mutation mutation, const std::string& path, const Inode& file) {
   mutation.time = wall_time().count() + welcome_.clock_offset;
   // A batch changes one volume.
   if (std::exchange(volume_, volume_of(mutation)) != volume_of(mutation) && steps_.count() > 0)
     send_batch();
   steps_.add(mutation);
   paths_.push_back(path);
-  cost_.add(mutation);
+  cost_.add_for(file, mutation);
   if (steps_.size() >= kBatchTargetBytes || cost_.is_full()) send_batch();
   return receive_until([&] { return sent_bytes_ < kTransferWindowBytes; });
 }

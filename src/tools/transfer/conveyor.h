@@ -15,7 +15,8 @@ namespace ahead::tools {
 
 struct PlaceOnShare {
   std::string client_folder;
-  std::string path;  // absolute, and free of symlinks
+  std::string mount_point;  // of the whole share
+  std::string path;         // absolute, and free of symlinks
   Ino ino{};
 };
 
@@ -36,6 +37,8 @@ class Conveyor {
   uint64_t ask(Want want);
   Status await(uint64_t ticket);
   void dismiss(uint64_t ticket) { tickets_.erase(ticket); }
+  // Has the cache take these from the servers. Returns why, for each that the user cannot have.
+  Result<std::map<Ino, Error>> refresh(std::span<const Ino> inos);
 
   // Gives `take` each Reply. See AskServers for what can be asked.
   Status ask_servers(Request::Question question, std::function<void(Reply)> take);
@@ -45,7 +48,8 @@ class Conveyor {
 
   Result<Ino> new_ino(Ino folder);
   // Waits only if much is unsaved. A refusal, which names `path`, shows in some later call.
-  Status add(Mutation mutation, const std::string& path);
+  // `file` is as for BatchCost::add_for().
+  Status add(Mutation mutation, const std::string& path, const Inode& file = {});
   Status save();
   // For a mutation that costs the sequencer more than BatchCost can tell from it.
   void charge(uint64_t work) { cost_.charge(work); }

@@ -10,10 +10,14 @@ namespace ahead::tools {
 
 void FetchedTree::take(Reply reply) {
   for (Names& page : reply.facts.names) {
-    if (page.folder == top_ && page.first_page) names_.clear(), inodes_.clear();
+    if (page.folder == top_ && page.first_page) names_.clear(), inodes_.clear(), lists_.clear();
     std::ranges::move(page.names, std::back_inserter(names_[page.folder]));
   }
-  for (const Inode& inode : reply.facts.inodes) inodes_.insert_or_assign(inode.ino, inode);
+  for (const Inode& inode : reply.facts.inodes) {
+    inodes_.insert_or_assign(inode.ino, inode);
+    lists_.erase(inode.ino);
+  }
+  for (ListsOf& of : reply.facts.lists) lists_.insert_or_assign(of.ino, std::move(of.lists));
   for (Chunk& chunk : reply.facts.chunks) {
     const Hash hash = hash_chunk(chunk.bytes);
     targets_.emplace(hash, std::move(chunk.bytes));
@@ -30,12 +34,17 @@ const std::vector<Name>* FetchedTree::names_in(Ino folder) const {
   return found == names_.end() ? nullptr : &found->second;
 }
 
+std::string_view FetchedTree::list_of(const Inode& file, ListKind kind) const {
+  const auto found = lists_.find(file.ino);
+  return found == lists_.end() ? std::string_view() : found->second[kind];
+}
+
 std::string_view FetchedTree::target_of(const Inode& symlink) const {
   const auto found = targets_.find(symlink.content);
   return found == targets_.end() ? std::string_view() : found->second;
 }
 
-Status FetchedTree::remove_all(const std::function<Status(const Mutation&)>& make) const {
+Status FetchedTree::remove_all(const Make& make) const {
   std::vector<Ino> folders = {top_};
   for (size_t index = 0; index < folders.size(); index++) {
     if (!names_in(folders[index])) return Error{EACCES, "it holds a folder that cannot be listed"};
@@ -48,13 +57,16 @@ Status FetchedTree::remove_all(const std::function<Status(const Mutation&)>& mak
       AHEAD_TRY(make({.verb = Verb::set_attributes,
                       .flags = Mutation::kSetMode,
                       .ino = folder,
-                      .mode = S_IRWXU}));
+                      .mode = S_IRWXU},
+                     *found));
     }
     for (const Name& name : *names_in(folder)) {
+      const Inode* const file = inode(name.ino);
       AHEAD_TRY(make({.verb = Verb::remove,
                       .flags = name.type == DT_DIR ? Mutation::kFolder : 0u,
                       .folder = folder,
-                      .name = name.name}));
+                      .name = name.name},
+                     file ? *file : Inode{}));
     }
   }
   return {};

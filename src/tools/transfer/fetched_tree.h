@@ -23,15 +23,18 @@ class FetchedTree {
   const Inode* inode(Ino ino) const;
   const std::vector<Name>* names_in(Ino folder) const;
   std::string_view target_of(const Inode& symlink) const;
+  std::string_view list_of(const Inode& file, ListKind kind) const;  // empty if it has none
 
   // Gives `make` the mutations that remove everything below the top, which must be the user's own.
-  Status remove_all(const std::function<Status(const Mutation&)>& make) const;
+  using Make = std::function<Status(const Mutation&, const Inode& file)>;
+  Status remove_all(const Make& make) const;
 
  private:
   const Ino top_;
   std::unordered_map<Ino, Inode> inodes_;
   std::unordered_map<Ino, std::vector<Name>> names_;
   std::unordered_map<Hash, std::string> targets_;
+  std::unordered_map<Ino, AccessLists> lists_;
 };
 
 // Where a tree is put together before it gets its name, as in ".NAME.cloning".

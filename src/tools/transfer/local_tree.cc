@@ -159,6 +159,35 @@ Result<Xattrs> read_xattrs(const TreeEntry& entry, const std::string& route) {
   return all;
 }
 
+Status write_xattrs(const TreeEntry& entry, const std::string& route, const Xattrs& xattrs) {
+  const Result<Xattrs> old = entry.inode.has_xattrs ? read_xattrs(entry, route) : Xattrs{};
+  AHEAD_TRY(old);
+  for (const Xattr& one : *old) {
+    if (std::ranges::count(xattrs, one.name, &Xattr::name) == 0)
+      AHEAD_TRY(checked(removexattr(route.c_str(), one.name.c_str()), entry.path));
+  }
+  for (const auto& [name, value] : xattrs) {
+    AHEAD_TRY(
+        checked(setxattr(route.c_str(), name.c_str(), value.data(), value.size(), 0), entry.path));
+  }
+  return {};
+}
+
+Status write_owner_and_mode(const TreeEntry& entry, const std::string& route, const Inode& like) {
+  const Inode& has = entry.inode;
+  const auto set_mode = [&](uint32_t mode) {
+    return like.is_symlink() ? Status() : checked(chmod(route.c_str(), mode & 07777), entry.path);
+  };
+  // The new group must not have the old one's rights for a moment. Under an empty mask, Linux takes
+  // those whom a list denies for others.
+  if (has.gid != like.gid && (has.mode & ~like.mode & (S_IRWXG | S_IRWXO))) {
+    const uint32_t both = has.mode & like.mode;
+    AHEAD_TRY(set_mode(both & S_IRWXG ? both : both & ~S_IRWXO));
+  }
+  AHEAD_TRY(checked(chown(route.c_str(), like.uid, like.gid), entry.path));
+  return set_mode(like.mode);
+}
+
 Status write_list(const TreeEntry& entry, const std::string& route, ListKind kind,
                   std::string_view list) {
   const std::string name(xattr_of(kind));
@@ -210,7 +239,7 @@ Identity LocalTree::user() const { return own_identity(); }
 Result<TreeEntry> LocalTree::top() { return entry_of(open_path(path_, O_PATH), path_, is_source_); }
 
 Result<TreeEntries> LocalTree::list_one(const TreeEntry& folder) {
-  const Result<Fd> opened = open_to_read(folder, O_RDONLY | O_DIRECTORY);
+  Result<Fd> opened = open_to_read(folder, O_RDONLY | O_DIRECTORY);
   AHEAD_TRY(opened);
   const auto names = list_folder(route_to(*opened));
   if (!names) return Error{names.error().code, folder.path + ": " + strerror(names.error().code)};
@@ -220,6 +249,7 @@ Result<TreeEntries> LocalTree::list_one(const TreeEntry& folder) {
     AHEAD_TRY(assign(entries.emplace_back(),
                      entry_of(open_in(*opened, name, O_PATH, path), path, is_source_)));
   }
+  if (!is_source_) file_systems_.try_emplace(folder.device, std::move(*opened));
   return entries;
 }
 
@@ -237,6 +267,8 @@ Result<Hash> LocalTree::root_of(const TreeEntry& file, uint64_t length) {
   }
   Result<Fd> opened = open_to_read(file, O_RDONLY | O_NONBLOCK);
   AHEAD_TRY(opened);
+  // Linux keeps the pages of a write that the disk has failed, as if they were on it.
+  if (!is_source_) posix_fadvise(opened->get(), 0, 0, POSIX_FADV_DONTNEED);
   return Blocks{file.path, std::move(*opened), length}.hash(height_for(length), 0);
 }
 
@@ -314,6 +346,13 @@ Status LocalTree::remove(const TreeEntry& folder, const TreeEntry& file) {
   return checked(unlinkat(parent->get(), std::string(file.name()).c_str(), flags), file.path);
 }
 
+Status LocalTree::rename(const TreeEntry& folder, const TreeEntry& file, const TreeEntry& old) {
+  const Result<Fd> parent = open(folder, O_PATH);
+  AHEAD_TRY(parent);
+  const std::string from(file.name()), to(old.name());
+  return checked(renameat(parent->get(), from.c_str(), parent->get(), to.c_str()), old.path);
+}
+
 Status LocalTree::open_for_writing(const TreeEntry& file) {
   if (writing_ && writing_id_ == std::pair(file.device, file.inode.ino)) return {};
   AHEAD_TRY(assign(writing_, open(file, O_WRONLY | O_NONBLOCK)));
@@ -337,18 +376,7 @@ Status LocalTree::resize(const TreeEntry& file, uint64_t size) {
 Status LocalTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
   const Result<Fd> opened = open(entry, O_PATH);
   AHEAD_TRY(opened);
-  const std::string route = route_to(*opened);
-  const Result<Xattrs> old = entry.inode.has_xattrs ? read_xattrs(entry, route) : Xattrs{};
-  AHEAD_TRY(old);
-  for (const Xattr& one : *old) {
-    if (std::ranges::count(xattrs, one.name, &Xattr::name) == 0)
-      AHEAD_TRY(checked(removexattr(route.c_str(), one.name.c_str()), entry.path));
-  }
-  for (const auto& [name, value] : xattrs) {
-    AHEAD_TRY(
-        checked(setxattr(route.c_str(), name.c_str(), value.data(), value.size(), 0), entry.path));
-  }
-  return {};
+  return write_xattrs(entry, route_to(*opened), xattrs);
 }
 
 bool LocalTree::keeps_lists(const TreeEntry& entry) {
@@ -373,18 +401,16 @@ Status LocalTree::set_list(const TreeEntry& entry, ListKind kind, std::string_vi
 Status LocalTree::set_attributes(const TreeEntry& entry, const Inode& like) {
   const Result<Fd> opened = open(entry, O_PATH);
   AHEAD_TRY(opened);
-  const std::string route = route_to(*opened);
   const struct stat wanted = to_stat(like, 0);
   const timespec times[] = {wanted.st_atim, wanted.st_mtim};
-  AHEAD_TRY(checked(fchownat(opened->get(), "", like.uid, like.gid, AT_EMPTY_PATH), entry.path));
-  if (!like.is_symlink()) AHEAD_TRY(checked(chmod(route.c_str(), like.mode & 07777), entry.path));
+  AHEAD_TRY(write_owner_and_mode(entry, route_to(*opened), like));
   return checked(utimensat(opened->get(), "", times, AT_EMPTY_PATH), entry.path);
 }
 
 Status LocalTree::save() {
-  const Result<Fd> folder = open_path(path_, O_RDONLY | O_DIRECTORY);
-  AHEAD_TRY(folder);
-  return checked(syncfs(folder->get()), path_);
+  for (const auto& [device, folder] : file_systems_)
+    AHEAD_TRY(checked(syncfs(folder.get()), path_));
+  return {};
 }
 
 }  // namespace ahead::tools

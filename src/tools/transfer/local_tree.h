@@ -27,12 +27,14 @@ class LocalTree : public Tree {
                            std::string_view target) override;
   Status link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) override;
   Status remove(const TreeEntry& folder, const TreeEntry& file) override;
+  Status rename(const TreeEntry& folder, const TreeEntry& file, const TreeEntry& old) override;
   Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) override;
   Status resize(const TreeEntry& file, uint64_t size) override;
   Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) override;
   bool keeps_lists(const TreeEntry& entry) override;
   Status set_list(const TreeEntry& entry, ListKind kind, std::string_view list) override;
   Status set_attributes(const TreeEntry& entry, const Inode& like) override;
+  Status barrier() override { return save(); }
   Status save() override;
 
  private:
@@ -52,6 +54,8 @@ class LocalTree : public Tree {
   std::pair<dev_t, Ino> writing_id_;
   Fd writing_;
   std::map<dev_t, bool> keeps_lists_;
+  // A folder on each, opened before the first write, since syncfs() tells only of later errors.
+  std::map<dev_t, Fd> file_systems_;
 };
 
 }  // namespace ahead::tools

@@ -65,10 +65,14 @@ class XdrReader {
   bool is_sound_ = true;
 };
 
-std::optional<uint32_t> look_up(const std::string& name, bool is_group) {
+std::optional<uint32_t> as_number(const std::string& name) {
   uint32_t number = 0;
   const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), number);
   if (error == std::errc() && end == name.data() + name.size()) return number;
+  return std::nullopt;
+}
+
+std::optional<uint32_t> look_up(const std::string& name, bool is_group) {
   if (is_group) {
     const group* const found = getgrnam(name.c_str());
     return found != nullptr ? std::optional(found->gr_gid) : std::nullopt;
@@ -139,6 +143,8 @@ class Converter {
       if (people != kOwner && people != kOthers) mask |= entries.back().rights;
     }
     // Linux would ignore the named entries under an empty mask, and so those that deny.
+    // A new file's mask loses what its mode lacks, as --x does under 0666.
+    if (is_handed_on_) mask |= R_OK | entries.back().rights;
     if (entries.size() > 3)
       entries.insert(entries.end() - 1, {ACL_MASK, mask != 0 ? mask : uint16_t{R_OK}});
     return list_of(entries);
@@ -187,6 +193,8 @@ class Converter {
 }  // namespace
 
 std::optional<uint32_t> LocalNames::id_of(const std::string& name, bool is_group) {
+  // Only a bare number is an id. 10234@example.com is a login, such as an employee's number.
+  if (const std::optional<uint32_t> number = as_number(name)) return number;
   const auto [known, is_new] = ids_.try_emplace({name, is_group});
   if (!is_new) return known->second;
   // bob@elsewhere is not this machine's bob. A directory may know him by his whole name.

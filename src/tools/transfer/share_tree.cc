@@ -1,5 +1,7 @@
 #include "tools/transfer/share_tree.h"
 
+#include <dirent.h>
+
 #include <algorithm>
 
 #include "fs/blocks.h"
@@ -29,13 +31,16 @@ Want content_of(const Inode& file, uint64_t offset, uint64_t length) {
 }  // namespace
 
 Result<std::unique_ptr<ShareTree>> ShareTree::open(const std::string& path, std::string command) {
-  const Result<MountEntry> mount = find_mount(path);
-  AHEAD_TRY(mount);
-  const std::string folder = path.substr(std::min(path.size(), mount->point.size() + 1));
+  std::filesystem::path existing = path;
+  Result<PlaceOnShare> place = find_on_share(path);
+  while (!place && place.error().code == ENOENT && existing.has_relative_path())
+    place = find_on_share(existing = existing.parent_path());
+  AHEAD_TRY(place);
+  const std::string folder = path.substr(std::min(path.size(), place->mount_point.size() + 1));
   auto conveyor =
-      Conveyor::open(mount->client_folder, {.folder = folder, .command = std::move(command)});
+      Conveyor::open(place->client_folder, {.folder = folder, .command = std::move(command)});
   AHEAD_TRY(conveyor);
-  return std::unique_ptr<ShareTree>(new ShareTree(path, mount->point, std::move(*conveyor)));
+  return std::unique_ptr<ShareTree>(new ShareTree(path, place->mount_point, std::move(*conveyor)));
 }
 
 Status ShareTree::fetch(Want want, const std::string& path) {
@@ -72,10 +77,11 @@ Result<TreeEntry> ShareTree::entry_of(Ino ino, std::string path) {
 }
 
 Result<TreeEntry> ShareTree::top() {
-  struct stat status;
-  if (stat(path_.c_str(), &status) != 0) return system_error(path_);
-  AHEAD_TRY(conveyor_->report_read_of_tree(Ino{status.st_ino}));
-  return entry_of(Ino{status.st_ino}, path_);
+  const Result<PlaceOnShare> place = find_on_share(path_);
+  AHEAD_TRY(place);
+  AHEAD_TRY(conveyor_->report_read_of_tree(place->ino));
+  AHEAD_TRY(fetch({.kind = Want::Kind::inode, .fresh = true, .ino = place->ino}, path_));
+  return entry_of(place->ino, path_);
 }
 
 std::vector<Result<TreeEntries>> ShareTree::list(std::span<const TreeEntry> folders) {
@@ -89,7 +95,37 @@ std::vector<Result<TreeEntries>> ShareTree::list(std::span<const TreeEntry> fold
     const Status supplied = conveyor_->await(tickets[listings.size()]);
     listings.push_back(supplied ? cached_listing(folder) : about(folder.path, supplied.error()));
   }
+  if (const Status added = add_inodes(folders, listings); !added)
+    std::ranges::fill(listings, Result<TreeEntries>(added.error()));
   return listings;
+}
+
+// A listing brings no inode from a folder that cannot be searched, none of another volume, and none
+// in a snapshot that is closed to the user today. What the cache has of those may be of any age.
+Status ShareTree::add_inodes(std::span<const TreeEntry> folders,
+                             std::span<Result<TreeEntries>> listings) {
+  std::vector<Ino> doubtful;
+  for (size_t i = 0; i < folders.size(); i++) {
+    if (!listings[i]) continue;
+    Inode folder;
+    const bool is_searchable =
+        conveyor_->cache().find_inode(folders[i].inode.ino, folder) && user().may(X_OK, folder);
+    const bool are_all_brought = is_searchable && (!in_snapshot(folder.ino) || user().is_root());
+    for (const TreeEntry& entry : *listings[i]) {
+      if (!are_all_brought || is_volume_root(entry.inode.ino)) doubtful.push_back(entry.inode.ino);
+    }
+  }
+  const auto refused = conveyor_->refresh(doubtful);
+  AHEAD_TRY(refused);
+  for (Result<TreeEntries>& listing : listings) {
+    if (!listing) continue;
+    for (TreeEntry& entry : *listing) {
+      entry.reached = refused->contains(entry.inode.ino)
+                          ? about(entry.path, refused->at(entry.inode.ino))
+                          : assign(entry, entry_of(entry.inode.ino, entry.path));
+    }
+  }
+  return {};
 }
 
 Result<TreeEntries> ShareTree::cached_listing(const TreeEntry& folder) {
@@ -107,10 +143,11 @@ Result<TreeEntries> ShareTree::cached_listing(const TreeEntry& folder) {
     const auto& listed = *reinterpret_cast<const ListedName*>(&names[at]);
     at += listed.bytes();
     if (is_snapshots_folder(listed.ino)) continue;
-    if (is_volume_root(listed.ino)) AHEAD_TRY(conveyor_->report_read_of_tree(listed.ino));
-    Result<TreeEntry> entry = entry_of(listed.ino, folder.path_of(listed.name()));
-    AHEAD_TRY(entry);
-    entries.push_back(std::move(*entry));
+    entries.push_back({folder.path_of(listed.name()),
+                       {.ino = listed.ino, .mode = DTTOIF(uint32_t{listed.type})}});
+    if (!is_volume_root(listed.ino)) continue;
+    volumes_.insert(entries.back().path);
+    AHEAD_TRY(conveyor_->report_read_of_tree(listed.ino));
   }
   return entries;
 }
@@ -208,7 +245,7 @@ Result<TreeEntry> ShareTree::create(const TreeEntry& folder, std::string_view na
 Status ShareTree::link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) {
   return conveyor_->add(
       {.verb = Verb::link, .ino = file.inode.ino, .folder = folder.inode.ino, .name = name},
-      folder.path_of(name));
+      folder.path_of(name), file.inode);
 }
 
 Status ShareTree::remove(const TreeEntry& folder, const TreeEntry& file) {
@@ -216,23 +253,46 @@ Status ShareTree::remove(const TreeEntry& folder, const TreeEntry& file) {
                          .flags = file.inode.is_folder() ? Mutation::kFolder : 0U,
                          .folder = folder.inode.ino,
                          .name = file.name()},
-                        file.path);
+                        file.path, file.inode);
+}
+
+Status ShareTree::rename(const TreeEntry& folder, const TreeEntry& file, const TreeEntry& old) {
+  return conveyor_->add({.verb = Verb::rename,
+                         .folder = folder.inode.ino,
+                         .name = file.name(),
+                         .to_folder = folder.inode.ino,
+                         .to_name = old.name()},
+                        old.path, std::ranges::max(file.inode, old.inode, {}, &Inode::links));
 }
 
 Status ShareTree::write(const TreeEntry& file, uint64_t offset, std::string_view bytes) {
   return conveyor_->add(
-      {.verb = Verb::write, .ino = file.inode.ino, .offset = offset, .data = bytes}, file.path);
+      {.verb = Verb::write, .ino = file.inode.ino, .offset = offset, .data = bytes}, file.path,
+      file.inode);
 }
 
 Status ShareTree::resize(const TreeEntry& file, uint64_t size) {
-  return conveyor_->add({.verb = Verb::resize, .ino = file.inode.ino, .offset = size}, file.path);
+  return conveyor_->add({.verb = Verb::resize, .ino = file.inode.ino, .offset = size}, file.path,
+                        file.inode);
+}
+
+// Such a folder's owner, mode, lists and xattrs can change only through the mount, which has the
+// volumes below it agree. Any folder that was there before may have one where no listing went.
+bool ShareTree::may_be_above_a_volume(const TreeEntry& entry) const {
+  if (!entry.inode.is_folder()) return false;
+  const auto below = volumes_.lower_bound(entry.path_of(""));
+  return !is_unfinished(entry.inode) || (below != volumes_.end() && is_within(*below, entry.path));
 }
 
 Status ShareTree::set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) {
   const std::string bytes = encode_xattrs(xattrs);
   if (bytes.size() > kMaxXattrBytes) return Error{ENOSPC, entry.path + ": too many xattrs"};
+  if (may_be_above_a_volume(entry)) {
+    AHEAD_TRY(conveyor_->save());
+    return write_xattrs(entry, route_to(entry), xattrs);
+  }
   return conveyor_->add({.verb = Verb::set_xattrs, .ino = entry.inode.ino, .data = bytes},
-                        entry.path);
+                        entry.path, entry.inode);
 }
 
 bool ShareTree::keeps_lists(const TreeEntry& entry) {
@@ -241,12 +301,12 @@ bool ShareTree::keeps_lists(const TreeEntry& entry) {
 }
 
 // A volume's first list goes through the mount, since its servers may be too old for lists, and a
-// refusal would end the conveyor. So does that of a folder which may have volumes below it.
+// refusal would end the conveyor.
 Status ShareTree::set_list(const TreeEntry& entry, ListKind kind, std::string_view list) {
   const Inode& inode = entry.inode;
   const VolumeId volume = volume_of(inode.ino);
-  if (keeps_lists_.contains(volume) && (!inode.is_folder() || is_unfinished(inode)))
-    return conveyor_->add(setting_of_list(inode.ino, kind, list), entry.path);
+  if (keeps_lists_.contains(volume) && !may_be_above_a_volume(entry))
+    return conveyor_->add(setting_of_list(inode.ino, kind, list), entry.path, inode);
   AHEAD_TRY(conveyor_->save());
   Status written = write_list(entry, route_to(entry), kind, list);
   if (written || written.error().code == EOPNOTSUPP) keeps_lists_[volume] = bool(written);
@@ -254,22 +314,22 @@ Status ShareTree::set_list(const TreeEntry& entry, ListKind kind, std::string_vi
 }
 
 Status ShareTree::set_attributes(const TreeEntry& entry, const Inode& like) {
-  // A folder with volumes below it can get another mode or owner only through the mount.
   const Inode& now = entry.inode;
-  const bool keeps_wall =
-      now.is_folder() &&
-      std::tie(now.mode, now.uid, now.gid) == std::tie(like.mode, like.uid, like.gid) &&
-      now.links > 0;
-  return conveyor_->add({.verb = Verb::set_attributes,
-                         .flags = keeps_wall ? Mutation::kSetAtime | Mutation::kSetMtime
-                                             : uint32_t{Mutation::kSetAll},
-                         .ino = entry.inode.ino,
-                         .mode = like.mode,
-                         .uid = like.uid,
-                         .gid = like.gid,
-                         .atime = like.atime,
-                         .mtime = like.mtime},
-                        entry.path);
+  const bool is_wall = may_be_above_a_volume(entry);
+  if (is_wall && std::tie(now.mode, now.uid, now.gid) != std::tie(like.mode, like.uid, like.gid)) {
+    AHEAD_TRY(conveyor_->save());
+    AHEAD_TRY(write_owner_and_mode(entry, route_to(entry), like));
+  }
+  return conveyor_->add(
+      {.verb = Verb::set_attributes,
+       .flags = is_wall ? Mutation::kSetAtime | Mutation::kSetMtime : uint32_t{Mutation::kSetAll},
+       .ino = entry.inode.ino,
+       .mode = like.mode,
+       .uid = like.uid,
+       .gid = like.gid,
+       .atime = like.atime,
+       .mtime = like.mtime},
+      entry.path, entry.inode);
 }
 
 }  // namespace ahead::tools

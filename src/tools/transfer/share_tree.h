@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "tools/transfer/conveyor.h"
 #include "tools/transfer/tree.h"
@@ -11,7 +12,7 @@ namespace ahead::tools {
 // A folder on the share, reached through the client's daemon rather than its mount.
 class ShareTree : public Tree {
  public:
-  // `path` is a folder on a mount, absolute and without symlinks.
+  // `path` is a folder on a mount, or is to be one. It is absolute and without symlinks.
   static Result<std::unique_ptr<ShareTree>> open(const std::string& path, std::string command);
 
   Identity user() const override { return conveyor_->welcome().user; }
@@ -27,12 +28,14 @@ class ShareTree : public Tree {
                            std::string_view target) override;
   Status link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) override;
   Status remove(const TreeEntry& folder, const TreeEntry& file) override;
+  Status rename(const TreeEntry& folder, const TreeEntry& file, const TreeEntry& old) override;
   Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) override;
   Status resize(const TreeEntry& file, uint64_t size) override;
   Status set_xattrs(const TreeEntry& entry, const Xattrs& xattrs) override;
   bool keeps_lists(const TreeEntry& entry) override;
   Status set_list(const TreeEntry& entry, ListKind kind, std::string_view list) override;
   Status set_attributes(const TreeEntry& entry, const Inode& like) override;
+  Status barrier() override { return {}; }  // a batch passes only after all before it
   Status save() override { return conveyor_->save(); }
 
  private:
@@ -56,7 +59,10 @@ class ShareTree : public Tree {
   std::string route_to(const TreeEntry& entry) const;
   std::optional<AccessLists> cached_lists(const Inode& inode);
   Result<TreeEntry> entry_of(Ino ino, std::string path);
+  // With only the number and type of each inode.
   Result<TreeEntries> cached_listing(const TreeEntry& folder);
+  Status add_inodes(std::span<const TreeEntry> folders, std::span<Result<TreeEntries>> listings);
+  bool may_be_above_a_volume(const TreeEntry& entry) const;
   Result<std::string> chunk(const TreeEntry& file, const Hash& hash, uint64_t offset);
   Status catch_up(Ino ino, uint64_t offset);
 
@@ -67,6 +73,7 @@ class ShareTree : public Tree {
   std::deque<Asked> asked_;        // not read yet
   uint64_t asked_cost_ = 0;
   std::map<VolumeId, bool> keeps_lists_;  // for those that have been given one
+  std::set<std::string> volumes_;         // the path of each that a listing has shown
 };
 
 }  // namespace ahead::tools

@@ -49,6 +49,8 @@ Status Surplus::compare(const TreeEntry& original, const TreeEntry& folder,
   uint64_t surplus = 0;
   for (const TreeEntry& entry : present) {
     const TreeEntry* const source = sources[entry.name()];
+    AHEAD_TRY(entry.reached);
+    if (!source && is_staged(entry)) continue;
     if (source && (source->inode.is_folder() || !entry.inode.is_folder())) {
       part.entries += !is_protected(entry, folder);
       continue;
@@ -74,8 +76,10 @@ Result<uint64_t> Surplus::add_branch(const TreeEntry& folder, const TreeEntry& e
     const auto listings = copy_.list(folders);
     for (size_t i = 0; i < folders.size(); i++) {
       AHEAD_TRY(listings[i]);
-      for (const TreeEntry& entry : *listings[i])
+      for (const TreeEntry& entry : *listings[i]) {
+        AHEAD_TRY(entry.reached);
         branch.push_back({entry, indices[i], is_protected(entry, folders[i])});
+      }
     }
   }
   for (size_t i = branch.size() - 1; i > 0; i--) branch[branch[i].folder].stays |= branch[i].stays;

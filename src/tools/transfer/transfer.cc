@@ -8,7 +8,8 @@
 
 #include "base/log.h"
 #include "base/units.h"
-#include "tools/transfer/lists.h"
+#include "fs/content/chunk.h"
+#include "tools/transfer/copy_rights.h"
 #include "tools/transfer/surplus.h"
 #include "wire/local/mount_table.h"
 
@@ -52,6 +53,22 @@ struct Pair {
   TreeEntry copy;
   bool is_new = false;  // the copy was not there before
 };
+
+// A name that is being given its copy.
+struct Making : Pair {
+  TreeEntry folder;              // that holds it
+  std::optional<TreeEntry> old;  // what has the name until the copy is whole
+};
+
+std::string staging_name(const TreeEntry& source) {
+  return concat(kStagingPrefix, to_hex(hash_chunk(source.name())).substr(0, 32));
+}
+
+// A hard link cannot leave its volume or disk, so a source has one copy on each.
+using LinkKey = std::tuple<dev_t, Ino, dev_t>;
+LinkKey link_key(const TreeEntry& source, const TreeEntry& folder) {
+  return {source.device, source.inode.ino, folder.device};
+}
 
 // Gives `visit` each pair of folders, with the listings of its source and of its copy.
 Status list_both(Tree& from, Tree& to, const std::vector<Pair>& group, const auto& visit) {
@@ -153,8 +170,55 @@ class Pass {
   }
 
   Status fill_files() {
-    for (const Pair& file : std::exchange(unfilled_, {})) AHEAD_TRY(progress_.absorb(fill(file)));
+    uint64_t bytes = 0;
+    for (Making& file : std::exchange(unfilled_, {})) {
+      if (const Status filled = fill(file); !filled) {
+        AHEAD_TRY(progress_.absorb(filled));
+        first_links_.erase(link_key(file.source, file.folder));
+        if (file.old) AHEAD_TRY(progress_.absorb(to_.remove(file.folder, file.copy)));
+        continue;
+      }
+      bytes += bytes_in(file.source.inode);
+      filled_.push_back(std::move(file));
+      // Until then, the older copies take room too.
+      if (bytes < kTransferWindowBytes) continue;
+      bytes = 0;
+      AHEAD_TRY(finish_files());
+    }
+    AHEAD_TRY(finish_files());
+    for (const Making& name : std::exchange(unlinked_, {})) AHEAD_TRY(progress_.absorb(link(name)));
     return {};
+  }
+
+  // A file replaces its older copy, and stops looking unfinished, only once its bytes are safe.
+  Status finish_files() {
+    if (!filled_.empty()) AHEAD_TRY(to_.barrier());
+    for (Making& file : std::exchange(filled_, {})) AHEAD_TRY(progress_.absorb(finish(file)));
+    return {};
+  }
+
+  Status finish(Making& file) {
+    if (file.old) {
+      AHEAD_TRY(to_.rename(file.folder, file.copy, *file.old));
+      file.copy.path = file.old->path;
+      note_first_link(file, file.folder);
+    }
+    return match_attributes(file, true);
+  }
+
+  // A further name of a file that has been copied, unless that has failed.
+  Status link(const Making& name) {
+    const auto first = first_links_.find(link_key(name.source, name.folder));
+    if (first == first_links_.end()) return {};
+    if (!name.old) return to_.link(name.folder, name.source.name(), first->second);
+    TreeEntry staged = first->second;
+    staged.path = name.folder.path_of(staging_name(name.source));
+    AHEAD_TRY(to_.link(name.folder, staged.name(), first->second));
+    return to_.rename(name.folder, staged, *name.old);
+  }
+
+  void note_first_link(const Pair& file, const TreeEntry& folder) {
+    if (file.source.inode.links > 1) first_links_[link_key(file.source, folder)] = file.copy;
   }
 
   Status visit_folder(const TreeEntry& folder, const Result<TreeEntries>& wanted,
@@ -162,11 +226,18 @@ class Pass {
     AHEAD_TRY(wanted);
     AHEAD_TRY(present);
     auto copies = by_name(*present);
+    const auto sources = by_name(*wanted);
+    for (const TreeEntry& copy : *present) {
+      if (is_staged(copy) && !sources.contains(copy.name()) && !options_.verify_only)
+        leftovers_.insert(copies.extract(copy.name()));
+    }
     for (const TreeEntry& source : *wanted) {
       const auto copy = copies.extract(source.name());
       if (!task_.is_excluded(source))
         AHEAD_TRY(progress_.absorb(visit(source, folder, copy ? copy.mapped() : nullptr)));
     }
+    for (const auto& [name, leftover] : std::exchange(leftovers_, {}))
+      AHEAD_TRY(progress_.absorb(to_.remove(folder, *leftover)));
     for (const auto& [name, extra] : copies) AHEAD_TRY(progress_.absorb(visit_extra(*extra)));
     return {};
   }
@@ -240,56 +311,90 @@ class Pass {
       leave_out(is_device(source.inode) ? "devices" : "a filer's snapshots", source);
       return {};
     }
+    AHEAD_TRY(source.reached);
+    if (present) AHEAD_TRY(present->reached);
     if (present && present->inode.is_folder() && !source.inode.is_folder() &&
         !options_.verify_only && task_.surplus.goes_whole(present->path)) {
       extras_.push_back(present->path);
       blocked_.push_back({source, folder});
       return {};
     }
-    const bool was_there = present != nullptr;
-    const auto linked = first_links_.find({source.device, source.inode.ino});
+    const auto linked = first_links_.find(link_key(source, folder));
     const TreeEntry* first_link = linked == first_links_.end() ? nullptr : &linked->second;
+    Making file = {{source}, folder};
     if (present) {
       const bool is_anothers = linked_copies_.contains({present->device, present->inode.ino});
       const Result<bool> fits = first_link    ? present->inode.ino == first_link->inode.ino
                                 : is_anothers ? false
                                               : is_start_of(*present, source);
       AHEAD_TRY(fits);
-      // An older copy is better than none.
-      if (!*fits && options_.overwrite && !first_link && source.inode.is_file())
-        AHEAD_TRY(from_.root_of(source, options_.dry_run ? 0 : source.inode.size));
-      if (!*fits) AHEAD_TRY(make_way(folder, *std::exchange(present, nullptr)));
+      if (!*fits) {
+        AHEAD_TRY(may_replace(*present, source));
+        file.old = *std::exchange(present, nullptr);
+      }
     } else if (options_.verify_only) {
       return Error{ENOENT, source.path + ": it has no copy"};
     }
-    if (!present) {
-      announce(was_there ? "replace" : "add", {folder.path_of(source.name()), source.inode});
+    file.is_new = !present;
+    if (file.is_new) {
+      announce(file.old ? "replace" : "add", {folder.path_of(source.name()), source.inode});
       AHEAD_TRY(make_writable(folder));
     }
     if (first_link) {
       progress_.advance({1, bytes_in(source.inode)});
-      return present ? Status() : to_.link(folder, source.name(), *first_link);
-    }
-
-    const Result<TreeEntry> copy = present ? *present : create_like(source, folder);
-    AHEAD_TRY(copy);
-    Pair pair = {source, *copy, !present};
-    if (source.inode.links > 1 && !source.inode.is_folder()) {
-      first_links_[{source.device, source.inode.ino}] = *copy;
-    }
-    if (copy->inode.links > 1 && !copy->inode.is_folder())
-      linked_copies_.emplace(copy->device, copy->inode.ino);
-    if (bytes_in(copy->inode) < bytes_in(source.inode)) {
-      if (!options_.dry_run) from_.expect(source, copy->inode.size);
-      unfilled_.push_back(pair);
+      if (file.is_new) unlinked_.push_back(std::move(file));
       return {};
     }
-    progress_.advance({1, bytes_in(source.inode)});
-    if (!source.inode.is_folder()) return match_attributes(pair);
-    if (!pair.is_new && !options_.verify_only) AHEAD_TRY(close_before_filling(pair));
-    folders_.push_back(pair);
-    unfinished_folders_.push_back(pair);
+    AHEAD_TRY(assign(file.copy, present ? *present : begin_copy(file)));
+    if (!source.inode.is_folder()) return visit_file(std::move(file));
+    progress_.advance({1});
+    if (!file.is_new && !options_.verify_only)
+      AHEAD_TRY(rights_.close_before_filling(source, file.copy));
+    folders_.push_back(file);
+    unfinished_folders_.push_back(file);
     return {};
+  }
+
+  Status visit_file(Making file) {
+    const Inode& source = file.source.inode;
+    Inode& copy = file.copy.inode;
+    if (copy.links > 1) linked_copies_.emplace(file.copy.device, copy.ino);
+    copy.links = std::max(copy.links, source.links);  // for what its changes will cost
+    if (source.links > 1 &&
+        linked_sources_.try_emplace({file.source.device, source.ino}, file.folder.device)
+                .first->second != file.folder.device)
+      leave_out("hard links between its volumes or disks", file.source);
+    note_first_link(file, file.folder);
+    if (options_.verify_only || (!file.is_new && !is_unfinished(copy))) {
+      progress_.advance({1, bytes_in(source)});
+      return match_attributes(file);
+    }
+    if (!options_.dry_run && source.is_file()) from_.expect(file.source, copy.size);
+    unfilled_.push_back(std::move(file));
+    return {};
+  }
+
+  Result<TreeEntry> begin_copy(const Making& file) {
+    const auto& [source, folder] = std::tie(file.source, file.folder);
+    if (!file.old || source.inode.is_folder()) {
+      if (file.old) AHEAD_TRY(to_.remove(folder, *file.old));
+      return create_like(source, folder, source.name());
+    }
+    const std::string name = staging_name(source);
+    if (const auto leftover = leftovers_.extract(name)) {
+      const TreeEntry& start = *leftover.mapped();
+      const bool is_ours = is_own_attempt(start, source) && start.inode.links == 1;
+      const Result<bool> fits = is_ours ? is_start_of(start, source) : false;
+      AHEAD_TRY(fits);
+      if (*fits) return start;
+      AHEAD_TRY(to_.remove(folder, start));
+    }
+    return create_like(source, folder, name);
+  }
+
+  bool is_own_attempt(const TreeEntry& copy, const TreeEntry& source) const {
+    return is_unfinished(copy.inode) && copy.inode.uid == user_.uid && source.inode.is_file() &&
+           !is_unfinished(source.inode);
   }
 
   // An interrupted transfer leaves the start of a file. Any other shorter file merely differs.
@@ -300,38 +405,39 @@ class Pass {
     const bool may_grow = whole.is_file() && is_unfinished(part) && !options_.verify_only;
     if (may_grow ? part.size > whole.size : part.size != whole.size) return false;
     const Result<Hash> has = to_.root_of(copy, part.size), needs = from_.root_of(source, part.size);
-    AHEAD_TRY(has);
     AHEAD_TRY(needs);
+    if (!has && may_grow && is_own_attempt(copy, source))
+      return false;  // the disk failed its writes
+    AHEAD_TRY(has);
     return *has == *needs;
   }
 
-  Status make_way(const TreeEntry& folder, const TreeEntry& copy) {
+  Status may_replace(const TreeEntry& copy, const TreeEntry& source) const {
     if (options_.verify_only) return Error{EIO, copy.path + ": it differs from its source"};
     if (copy.inode.is_folder()) return Error{EISDIR, copy.path + ": a folder is in the way"};
-    if (!options_.overwrite)
-      return Error{EEXIST, copy.path + ": it exists and differs; --overwrite would replace it"};
-    AHEAD_TRY(make_writable(folder));
-    return to_.remove(folder, copy);
+    if (options_.overwrite || is_own_attempt(copy, source)) return {};
+    return Error{EEXIST, copy.path + ": it exists and differs; --overwrite would replace it"};
   }
 
   // Closed to others until it is complete.
-  Result<TreeEntry> create_like(const TreeEntry& source, const TreeEntry& folder) {
+  Result<TreeEntry> create_like(const TreeEntry& source, const TreeEntry& folder,
+                                std::string_view name) {
     const Inode& model = source.inode;
     const Result<std::string> target = model.is_symlink() ? from_.target_of(source) : std::string();
     AHEAD_TRY(target);
     const uint32_t rights = model.is_symlink()  ? 0777
                             : model.is_folder() ? kUnfinishedFolder
                                                 : kUnfinishedFile;
-    return to_.create(folder, source.name(), (model.mode & S_IFMT) | rights, *target);
+    return to_.create(folder, name, (model.mode & S_IFMT) | rights, *target);
   }
 
-  Status fill(Pair file) {
-    const uint64_t size = file.source.inode.size;
-    uint64_t end = file.copy.inode.size;
-    if (options_.dry_run) {
+  Status fill(const Pair& file) {
+    const uint64_t size = bytes_in(file.source.inode);
+    uint64_t end = bytes_in(file.copy.inode);
+    if (options_.dry_run || end == size) {
       report_.bytes_copied += size - end;
       progress_.advance({1, size});
-      return match_attributes(file, true);
+      return {};
     }
     progress_.advance({0, end});
     AHEAD_TRY(from_.read(file.source, end, [&](uint64_t offset, std::string_view bytes) {
@@ -342,7 +448,7 @@ class Pass {
     }));
     if (end < size) AHEAD_TRY(to_.resize(file.copy, size));
     progress_.advance({1, size - end});
-    return match_attributes(file, true);
+    return {};
   }
 
   static Result<Xattrs> xattrs_of(Tree& tree, const TreeEntry& entry) {
@@ -354,126 +460,14 @@ class Pass {
     if (omitted.entries++ == 0) omitted.first_path = source.path;
   }
 
-  bool loses_group(const TreeEntry& source) const {
-    return !user_.is_root() && !user_.in_group(source.inode.gid);
-  }
-
-  // What the copy can have. Without its owner or group, a file must not keep the privilege of
-  // either, and the group that it gets instead must have no more rights than anybody had.
-  TreeEntry attainable(const TreeEntry& source, const TreeEntry& copy) const {
-    TreeEntry attained = source;
-    Inode& wanted = attained.inode;
-    const bool loses_uid = !user_.is_root() && wanted.uid != copy.inode.uid;
-    if (loses_uid) {
-      wanted.uid = copy.inode.uid;
-      wanted.mode &= ~S_ISUID;
-    }
-    if (loses_group(source)) {
-      wanted.gid = user_.gid;
-      wanted.mode = (wanted.mode & ~(S_ISGID | 0777U)) |
-                    mode_of_list(for_another_group(list_under(wanted.mode, "")));
-    }
-    if (!source.lists.empty()) fit_lists(attained, copy, loses_group(source));
-    return attained;
-  }
-
-  void fit_lists(TreeEntry& wanted, const TreeEntry& copy, bool has_another_group) const {
-    const auto fits = [&](const std::string& list) {
-      return list.size() <= kMaxListBytes && to_.keeps_lists(copy);
-    };
-    auto& [access, defaults] = wanted.lists;
-    if (!defaults.empty() && !fits(defaults)) {
-      wanted.left_out.emplace_back("default access lists (ACLs)");
-      defaults.clear();
-    }
-    if (has_another_group && !defaults.empty()) defaults = for_another_group(defaults);
-    if (access.empty()) return;
-    if (has_another_group) access = for_another_group(access);
-    const bool is_kept = is_extended(access) && fits(access);
-    if (is_extended(access) && !is_kept) wanted.left_out.emplace_back("access lists (ACLs)");
-    wanted.inode.mode =
-        (wanted.inode.mode & ~0777U) | (is_kept ? mode_of_list(access) : mode_in_place_of(access));
-    if (!is_kept) access.clear();
-  }
-
-  static std::string list_in_force(const TreeEntry& entry) {
-    return list_under(entry.inode.mode, entry.lists.access);
-  }
-
-  static bool lets_more_people_in(const TreeEntry& copy, const TreeEntry& attained) {
-    const Inode &has = copy.inode, &wanted = attained.inode;
-    if (has.is_symlink() || is_unfinished(has)) return false;
-    const bool adds_rights = wanted.mode & ~has.mode & (S_ISUID | S_ISGID) ||
-                             may_grant_more(list_in_force(attained), list_in_force(copy)) ||
-                             attained.lists.defaults != copy.lists.defaults;
-    const bool ends_stickiness = has.mode & ~wanted.mode & S_ISVTX;
-    return adds_rights || ends_stickiness || has.uid != wanted.uid || has.gid != wanted.gid;
-  }
-
-  // The modes of the files in a closed folder often let anybody read them. So a folder that was
-  // there before is made as closed as its source before any goes in, or else is not filled.
-  Status close_before_filling(Pair& folder) {
-    Inode& has = folder.copy.inode;
-    TreeEntry closed = attainable(folder.source, folder.copy);
-    const Inode wanted = closed.inode;
-    constexpr uint32_t kLooks = S_IROTH | S_IXOTH;
-    const uint32_t others = wanted.mode & kLooks;
-    const uint32_t allowed =
-        others | (has.gid == wanted.gid ? wanted.mode & kLooks << 3 : others << 3);
-    const bool is_strangers =
-        has.uid != folder.source.inode.uid && has.uid != user_.uid && has.uid != 0;
-    const bool has_lists = !closed.lists.access.empty() || !folder.copy.lists.access.empty();
-    const bool is_opened_by_list =
-        has_lists && may_grant_more(list_in_force(folder.copy), list_in_force(closed));
-    if (!(has.mode & ~allowed & (kLooks | kLooks << 3)) && !(is_strangers && others != kLooks) &&
-        !is_opened_by_list)
-      return {};
-    if (!user_.owns(has) || (!options_.overwrite && lets_more_people_in(folder.copy, closed))) {
-      return Error{EEXIST,
-                   folder.copy.path +
-                       ": it exists and lets in people whom its source does not, so nothing was "
-                       "put into it" +
-                       (user_.owns(has) ? "; --overwrite would change its owner and mode" : "")};
-    }
-    closed.inode = has;
-    const uint32_t rights = wanted.mode & (has_lists ? UINT32_MAX : has.mode) & (S_IRWXG | S_IRWXO);
-    closed.inode.mode = (has.mode & ~(S_IRWXG | S_IRWXO)) | rights;
-    closed.inode.uid = wanted.uid, closed.inode.gid = wanted.gid;
-    const Status given = give_rights(folder.copy, closed);
-    return is_refusal_of_lists(given, folder.copy, closed) ? close_before_filling(folder) : given;
-  }
-
-  // A list comes before the owner, since its maker might not own the file afterwards. Until the
-  // mode follows, it lets in neither the wrong group nor anybody to an unfinished file.
-  Status give_rights(TreeEntry& copy, const TreeEntry& wanted) {
-    Inode& has = copy.inode;
-    if (copy.lists.defaults != wanted.lists.defaults)
-      AHEAD_TRY(to_.set_list(copy, ListKind::defaults, wanted.lists.defaults));
-    if (copy.lists.access != wanted.lists.access) {
-      const bool stays_closed = is_unfinished(has) || has.gid != wanted.inode.gid;
-      const uint32_t rights = stays_closed ? has.mode & S_IRWXU : wanted.inode.mode & 0777;
-      AHEAD_TRY(to_.set_list(copy, ListKind::access, list_under(rights, wanted.lists.access)));
-      has.mode = (has.mode & ~0777U) | rights;
-    }
-    AHEAD_TRY(to_.set_attributes(copy, wanted.inode));
-    has.mode = wanted.inode.mode, has.uid = wanted.inode.uid, has.gid = wanted.inode.gid;
-    copy.lists = wanted.lists;
-    if (!copy.lists.access.empty()) give_mode(copy.lists.access, has.mode);
-    return {};
-  }
-
-  // The copy can then attain less than was thought.
-  bool is_refusal_of_lists(const Status& given, const TreeEntry& copy, const TreeEntry& wanted) {
-    return !given && !wanted.lists.empty() && !to_.keeps_lists(copy);
-  }
-
   Status match_attributes(Pair pair, bool written = false) {
-    const TreeEntry attained = attainable(pair.source, pair.copy);
+    const TreeEntry attained = rights_.attainable(pair.source, pair.copy);
     Status matched = match_attributes(pair, attained, written);
-    if (is_refusal_of_lists(matched, pair.copy, attained)) return match_attributes(pair, written);
+    if (rights_.is_refusal_of_lists(matched, pair.copy, attained))
+      return match_attributes(pair, written);
     for (const std::string& what : attained.left_out) leave_out(what, pair.source);
     report_.owners_changed +=
-        attained.inode.uid != pair.source.inode.uid || loses_group(pair.source);
+        attained.inode.uid != pair.source.inode.uid || rights_.loses_group(pair.source);
     if (!options_.verify_only && !pair.source.narrowed.empty()) {
       report_.narrowed++;
       for (const std::string& loss : pair.source.narrowed)
@@ -509,7 +503,7 @@ class Pass {
     }
     if (!same && !pair.is_new) announce("update", pair.copy);
     if (!same_xattrs) AHEAD_TRY(to_.set_xattrs(pair.copy, merged));
-    return give_rights(pair.copy, attained);
+    return rights_.give_rights(pair.copy, attained);
   }
 
   Task& task_;
@@ -517,16 +511,20 @@ class Pass {
   Tree& to_ = task_.to;
   const Identity user_ = to_.user();
   const TransferOptions options_;
+  CopyRights rights_{to_, options_.overwrite};
   Progress& progress_ = task_.progress;
   TransferReport report_;
   std::deque<Pair> folders_;
   std::vector<Pair> unfinished_folders_;
-  std::vector<Pair> unfilled_;
+  std::vector<Making> unfilled_, filled_, unlinked_;
+  // What an interrupted run has staged in the folder that is being visited.
+  std::map<std::string_view, const TreeEntry*> leftovers_;
   std::vector<std::string> extras_;  // paths that this pass, too, has found only in the copy
   std::vector<Blocked> blocked_;
   std::map<std::string, TreeEntry> read_only_folders_;  // as they were, by path
-  std::map<std::pair<dev_t, Ino>, TreeEntry> first_links_;
-  std::set<std::pair<dev_t, Ino>> linked_copies_;  // each stands for one source only
+  std::map<LinkKey, TreeEntry> first_links_;
+  std::map<std::pair<dev_t, Ino>, dev_t> linked_sources_;  // with where the first copy of each is
+  std::set<std::pair<dev_t, Ino>> linked_copies_;          // each stands for one source only
 };
 
 }  // namespace

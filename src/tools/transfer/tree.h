@@ -23,6 +23,7 @@ struct TreeEntry {
   // If it has an access list, a copy gets that one's rights, whatever its mode says.
   AccessLists lists;
   std::vector<std::string> narrowed;  // who has lost what as an NFSv4 list became these
+  Status reached;                     // after an error, only its name and type are known
 
   std::string_view name() const { return std::string_view(path).substr(path.rfind('/') + 1); }
   std::string path_of(std::string_view child) const { return std::filesystem::path(path) / child; }
@@ -38,6 +39,13 @@ inline constexpr uint32_t kUnfinishedFile = S_ISVTX | 0600, kUnfinishedFolder = 
 inline bool is_unfinished(const Inode& inode) {
   // A folder that is made in a setgid folder inherits that bit.
   return (inode.mode & 01777) == (inode.is_folder() ? kUnfinishedFolder : kUnfinishedFile);
+}
+
+// A file that is to replace another is put together under such a name, beside that one.
+inline constexpr std::string_view kStagingPrefix = ".ahead-copying-";
+
+inline bool is_staged(const TreeEntry& entry) {
+  return !entry.inode.is_folder() && entry.name().starts_with(kStagingPrefix);
 }
 
 // An error with this code ends the transfer. Any other concerns one entry.
@@ -68,6 +76,8 @@ class Tree {
   virtual Status link(const TreeEntry& folder, std::string_view name, const TreeEntry& file) = 0;
   // A folder must be empty.
   virtual Status remove(const TreeEntry& folder, const TreeEntry& file) = 0;
+  // `file` takes the place of `old`. Both are in `folder`.
+  virtual Status rename(const TreeEntry& folder, const TreeEntry& file, const TreeEntry& old) = 0;
   virtual Status write(const TreeEntry& file, uint64_t offset, std::string_view bytes) = 0;
   virtual Status resize(const TreeEntry& file, uint64_t size) = 0;
   // In place of those that xattrs_of() gives.
@@ -78,13 +88,17 @@ class Tree {
   virtual Status set_list(const TreeEntry& entry, ListKind kind, std::string_view list) = 0;
   // Owner, mode and times.
   virtual Status set_attributes(const TreeEntry& entry, const Inode& like) = 0;
+  // No change after this is kept, at a crash or a failed write, unless all before it are.
+  virtual Status barrier() = 0;
   // Returns once every change is durable.
   virtual Status save() = 0;
 };
 
 // Those that the share can hold, by name. `route` leads to the entry, and is followed to its end.
 Result<Xattrs> read_xattrs(const TreeEntry& entry, const std::string& route);
+Status write_xattrs(const TreeEntry& entry, const std::string& route, const Xattrs& xattrs);
 Status write_list(const TreeEntry& entry, const std::string& route, ListKind kind,
                   std::string_view list);
+Status write_owner_and_mode(const TreeEntry& entry, const std::string& route, const Inode& like);
 
 }  // namespace ahead::tools

@@ -32,20 +32,22 @@ class UntouchedTree : public Tree {
 
   Result<TreeEntry> create(const TreeEntry& folder, std::string_view name, uint32_t mode,
                            std::string_view) override {
-    return imagine(folder.path_of(name), mode);
+    return imagine(folder.path_of(name), mode, folder.device);
   }
   Status link(const TreeEntry&, std::string_view, const TreeEntry&) override { return {}; }
   Status remove(const TreeEntry&, const TreeEntry&) override { return {}; }
+  Status rename(const TreeEntry&, const TreeEntry&, const TreeEntry&) override { return {}; }
   Status write(const TreeEntry&, uint64_t, std::string_view) override { return {}; }
   Status resize(const TreeEntry&, uint64_t) override { return {}; }
   Status set_xattrs(const TreeEntry&, const Xattrs&) override { return {}; }
   Status set_list(const TreeEntry&, ListKind, std::string_view) override { return {}; }
   Status set_attributes(const TreeEntry&, const Inode&) override { return {}; }
+  Status barrier() override { return {}; }
   Status save() override { return {}; }
 
  private:
-  TreeEntry imagine(std::string path, uint32_t mode) const {
-    return {std::move(path), {.mode = mode, .uid = user_.uid, .gid = user_.gid}};
+  TreeEntry imagine(std::string path, uint32_t mode, dev_t device = 0) const {
+    return {std::move(path), {.mode = mode, .uid = user_.uid, .gid = user_.gid}, device};
   }
 
   Tree& tree_;

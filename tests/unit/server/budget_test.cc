@@ -122,7 +122,7 @@ TEST_F(BudgetTest, TheCostliestRenamesFitBesideAllTheGuessesThatAJobMayAdd) {
                            .to_folder = folders.at(next + 1),
                            .to_name = "f"};
     steps.emplace_back(replace);
-    cost.add(replace);
+    cost.add_for({}, replace);
   }
   EXPECT_TRUE(passes(ann, steps));
 }
