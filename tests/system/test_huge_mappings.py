@@ -1,13 +1,13 @@
-"""A read-only mapping of gigabytes has a lease of its first part (Region::reach in run/state/regions.h)."""
+"""Shared mappings of gigabytes, as LMDB makes."""
 import pytest
-from harness import PYTHON, eventually, local
-from harness.stale import NEW, OLD, Stale, proc_file, processes
+from harness import PYTHON, local
+from harness.stale import NEW, OLD, Stale
 from outsider_rig import python
 from process_rig import PROGRAMS
 
 
 @pytest.mark.parametrize("chaos", ["0", "25"])
-@pytest.mark.parametrize("mebibytes", [8, 64], ids=["within the lease", "beyond it"])
+@pytest.mark.parametrize("mebibytes", [8, 64])
 @pytest.mark.parametrize("how", ["read", "write"])
 def test_it_agrees_with_calls_and_with_other_processes(lab, how, mebibytes, chaos):
     script, saved = f"{PYTHON} {PROGRAMS}/huge_map.py {how} {chaos} {mebibytes}", f"head -c {mebibytes}M db | cksum"
@@ -15,8 +15,8 @@ def test_it_agrees_with_calls_and_with_other_processes(lab, how, mebibytes, chao
     assert lab.client("client", "4ms").run(script, "--chaos", chaos).output + lab.client("centre").plain(saved).output == expected
 
 
-def test_it_runs_ahead_and_goes_back(lab):
-    stale = Stale(lab, python("""import ctypes, mmap, os
+def test_it_gets_nothing_of_a_wrong_guess(lab):
+    stale = Stale(lab, python("""import mmap, os
 print("ready"), input()
 value, fd = open("header", "rb").read().strip() + b"!", os.open("db", os.O_RDWR | os.O_CREAT)
 os.ftruncate(fd, 1 << 30)
@@ -27,8 +27,7 @@ for at in places:
     os.pwrite(fd, value, at)
     os.fsync(fd)
 print(*(pages[at:at + len(value)].decode() for at in places))
-ctypes.CDLL(None).prctl(15, b"finished"), input()"""))
-    eventually(lambda: any("finished" in proc_file(pid, "comm") for pid in processes(stale.job)))
+input()"""))
     stale.job.tell()
     assert stale.heal().output == f"{NEW}! {NEW}! {NEW}!\n"
     assert stale.centre.plain("head -c 6M db | tr -d '\\0'").output == f"{NEW}!" * 3 and not lab.on_server_disk(f"{OLD}!")

@@ -1,4 +1,4 @@
-"""Mappings: copies, leases of files of the share, and real ones that are write-protected under a guess."""
+"""Mappings: copies, and real ones that are write-protected under a guess."""
 import mmap
 import os
 import signal
@@ -30,9 +30,8 @@ def path_in(place, lab):
 def test_stores_under_a_wrong_guess_are_undone(lab, place, ending):
     path = path_in(place, lab)
     stale = Stale(lab, f"{MAPS} stores_a_guess {path} {ending} || [ $? = 143 ]")
-    # A store to a local file waits; one to a leased file runs ahead.
-    reached = "stored" if place == "share" else "guessed"
-    eventually(lambda: any(reached in proc_file(pid, "comm") for pid in processes(stale.job)))
+    if place == "local disk":  # With a file of the share mapped, the guess itself waits.
+        eventually(lambda: any("guessed" in proc_file(pid, "comm") for pid in processes(stale.job)))
     assert stale.heal().output == f"{NEW}\n"
     assert stale.centre.plain(f"tr -d '\\0' <{path}").output == f"first{NEW}last" and not lab.on_server_disk(f"{OLD}!")
 
@@ -49,9 +48,6 @@ def test_an_outsider_on_the_same_machine_gets_to_share_the_pages(lab, place, mea
     client, path = lab.client("client", "4ms"), path_in(place, lab)
     job = client.start(f"{MAPS} answers {path} {meanwhile}", stdin=subprocess.PIPE)
     assert job.read_line() == "ready\n"
-    is_leased = any("rw-s" in line and "ahead-job" in line for pid in processes(job)
-                    for line in proc_file(pid, "maps").splitlines() if line.startswith("552"))
-    assert is_leased == (place == "share")
     with open(client.mount / path, "r+b") as file, mmap.mmap(file.fileno(), 0) as pages:
         assert pages[:5] == b"first"
         pages[100] = 1
@@ -87,14 +83,14 @@ def test_stores_reach_the_file_without_a_call(lab, place):
     job.finish(None)
 
 
-def test_a_database_with_a_shared_index_runs_ahead(lab):
-    client = lab.client("client", "20ms")
+def test_a_database_with_a_shared_index_loses_no_row(lab):
+    client = lab.client("client", "2ms")
     script = """rm -f db*; sqlite3 db 'pragma journal_mode = wal; create table t(n)'
-        for n in 1 2 3; do seq -f 'insert into t values (%g);' 500 | sqlite3 db; done; sqlite3 db 'select sum(n) from t'"""
+        for n in 1 2 3; do seq -f 'insert into t values (%g);' 20 | sqlite3 db; done; sqlite3 db 'select sum(n) from t'"""
     job = client.run(script)
-    assert job.output == "wal\n375750\n" and not {WAITED, "a mapped file", "testing a lock"} & set(job.stats["waits"])
+    assert job.output == "wal\n630\n"
     assert client.run(script, "--chaos", "20").output == job.output
-    assert lab.client("other").plain("sqlite3 db 'pragma integrity_check; select count(*) from t'").output == "ok\n1500\n"
+    assert lab.client("other").plain("sqlite3 db 'pragma integrity_check; select count(*) from t'").output == "ok\n60\n"
 
 
 @PLACES

@@ -26,8 +26,8 @@ class Busy(Stale):
         self.job.tell()
 
 
-@pytest.mark.parametrize("kind, how", [*((kind, "semaphore") for kind in KINDS), ("anonymous", "spins"), ("anonymous", "spawns"),
-                                       ("unlinked", "sleeps"), ("share", "spins")])
+@pytest.mark.parametrize("kind, how", [*((kind, "semaphore") for kind in KINDS[:3]), ("anonymous", "spins"),
+                                       ("unlinked", "sleeps"), ("anonymous", "spawns")])
 def test_a_wrong_guess_that_passed_through_memory_is_undone_and_only_that(lab, kind, how):
     stale = Busy(lab, f"exec {REGIONS} passes_a_guess {kind} {how}")
     eventually(lambda: has_process_named(stale.job, "heard"))
@@ -108,10 +108,11 @@ def test_workers_finish_while_the_link_is_cut(lab, what, answer, chaos):
     client.run("for n in $(seq 40); do echo $n >$n; done; ls")
     job = client.start(f"{REGIONS} {what}", "--chaos", chaos, stdin=subprocess.PIPE)
     job.read_line()
-    if chaos == "0":
+    is_cut = chaos == "0" and what == "pool"  # The others map files of the share, and so wait.
+    if is_cut:
         client.link("--cut")
     job.tell()
-    if chaos == "0":
+    if is_cut:
         eventually(lambda: has_process_named(job, "finished")), client.link("--heal")
     job.tell()
     assert job.finish(timeout=100).output == answer

@@ -30,8 +30,7 @@ uint32_t bytes_kept_for(const Description& description) {
     bytes += std::bit_ceil(sizeof(Pipe)) + std::bit_ceil(sizeof(Piece));
     if (pipe->socket) bytes += std::bit_ceil(sizeof(Socket));
   }
-  // A lease's pages are bounded by kMaxLeasedBytesInJob.
-  if (const Region* region = description.region; region && !region->is_lease())
+  if (const Region* region = description.region)
     bytes += std::bit_ceil(sizeof(Region)) + region->length;
   return std::min(bytes, 2 * kMaxJournalBytes);
 }
@@ -178,7 +177,6 @@ void sweep_descriptions() {
       sys(SYS_close, description.kernel_fd.load());
     if (description.pipe) description.pipe->forget(description);
     if (description.mapped != Ino::none) job().overlay.unmap(description.mapped);
-    if (description.copy) job().regions.end(*description.copy);
     if (description.region) job().regions.end(*description.region);
     // It was lent for a lock that has been undone, or its last holder was killed in a hand-over.
     if ((description.is_lent || description.is_kernel_file) && description.kernel_fd >= 0)

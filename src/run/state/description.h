@@ -11,7 +11,6 @@ struct Hold;
 struct LocalChange;
 class Pipe;
 struct Region;
-struct SharedCopy;
 
 // An open file description that several descriptors share. The kernel's own would be shared with
 // checkpoints too, so the offset and flags are kept here, where they can be undone.
@@ -76,14 +75,7 @@ struct Description {
   WriterStamp released;
 
   // Some things that are not descriptors end as they do, and are kept the same way.
-  enum class Role : uint8_t {
-    descriptor,
-    shared_mapping,
-    process_locks,
-    region,
-    shared_copy
-  } role{};
-  SharedCopy* copy = nullptr;
+  enum class Role : uint8_t { descriptor, shared_mapping, process_locks, region } role{};
   Region* region = nullptr;
   Pipe* pipe = nullptr;
   Description* next_end = nullptr;  // of its FIFO or its terminal

@@ -275,7 +275,6 @@ struct Job {
   Processes processes;
   Table<Zygote> zygotes;
   Regions regions;
-  std::atomic<bool> has_shared_copies;  // some process has had one: see Process
   OwnLocks locks;
   LocalLocks local_locks;
   Overlay overlay;

@@ -251,12 +251,7 @@ void Overlay::drop_unchanged() {
 }
 
 bool Overlay::is_mapped(Ino ino) const {
-  return std::find(mapped_, mapped_ + mapped_end_, ino) != mapped_ + mapped_end_;
-}
-
-bool Overlay::has_mappings() const {
-  return std::count(mapped_, mapped_ + kMaxMapped, Ino::none) <
-         std::ranges::count(kept_, Ino::none);
+  return on_mount_.might_have(key_of(ino, Aspect::content));
 }
 
 bool Overlay::is_paged(Ino ino) const {
@@ -265,7 +260,7 @@ bool Overlay::is_paged(Ino ino) const {
 
 bool Overlay::announce_write(Ino ino) {
   if (const Node* node = find(ino); node && node->is_announced) return true;
-  job().regions.last_locked = ino;
+  last_announced = ino;
   // The daemon lists the file first and looks for the lock afterwards.
   if (set_written_lock(ino, F_RDLCK) && !lease_table().mapped.might_have(ino)) return true;
   return withdraw_unused_announcement(ino), false;
@@ -281,30 +276,40 @@ void Overlay::withdraw_unused_announcement(Ino ino) {
   if (const Node* node = find(ino); !node || !node->is_announced) set_written_lock(ino, F_UNLCK);
 }
 
-bool Overlay::map(Ino ino) {
-  auto* slot = std::find(mapped_, mapped_ + kMaxMapped, Ino::none);
-  if (slot == mapped_ + kMaxMapped) return false;
-  *slot = ino;
-  mapped_end_ = std::max<int>(mapped_end_, slot - mapped_ + 1);
-  return true;
+Overlay::MountFile* Overlay::find_on_mount(Ino ino) const {
+  return on_mount_.find(key_of(ino, Aspect::content),
+                        [&](const MountFile& one) { return one.ino == ino; });
 }
 
-bool Overlay::keep_on_mount_if_spare(Ino ino) {
-  const bool is_spare = kept_[kMaxMapped / 2 - 1] == Ino::none;
-  return (is_spare || std::ranges::count(kept_, ino) > 0) && keep_on_mount(ino);
+Overlay::MountFile& Overlay::put_on_mount(Ino ino) {
+  if (MountFile* const known = find_on_mount(ino)) return *known;
+  MountFile& added = job().heap.make<MountFile>();
+  added.ino = ino;
+  on_mount_.add(key_of(ino, Aspect::content), added);
+  return added;
 }
 
-bool Overlay::keep_on_mount(Ino ino) {
-  if (std::ranges::count(kept_, ino) > 0) return true;
-  if (!map(ino)) return false;
-  *std::ranges::find(kept_, Ino::none) = ino;
-  return true;
+void Overlay::map(Ino ino) {
+  put_on_mount(ino).mappers++;
+  mappings_++;
 }
 
 void Overlay::unmap(Ino ino) {
-  auto* slot = std::find(mapped_, mapped_ + kMaxMapped, ino);
-  AHEAD_CHECK(slot != mapped_ + kMaxMapped);
-  *slot = Ino::none;
+  MountFile* const file = find_on_mount(ino);
+  AHEAD_CHECK(file && file->mappers > 0);
+  mappings_--;
+  if (--file->mappers > 0 || file->is_kept) return;
+  on_mount_.remove(*file);
+  job().heap.destroy(*file);
+}
+
+void Overlay::keep_on_mount(Ino ino) { kept_ += !std::exchange(put_on_mount(ino).is_kept, true); }
+
+bool Overlay::keep_on_mount_if_spare(Ino ino) {
+  constexpr size_t kMostKept = 128;
+  const MountFile* const file = find_on_mount(ino);
+  if (kept_ >= kMostKept && !(file && file->is_kept)) return false;
+  return keep_on_mount(ino), true;
 }
 
 }  // namespace ahead::run

@@ -129,24 +129,35 @@ class Overlay {
   void drop_unchanged() REQUIRES_JOB_LOCK;
 
   // A file that some process has mapped through the mount is read and written through it by all.
+  // Needs no lock, and may say yes without cause.
   bool is_mapped(Ino ino) const;
   // That, or a program outside the job may have mapped it: see client/daemon/mapped_files.h.
   bool is_paged(Ino ino) const;
   // Before a write that no checkpoint can take back, and Node::is_announced is to be set after it.
   // False if the file may be paged by then, so that the write may be refused.
   bool announce_write(Ino ino) REQUIRES_JOB_LOCK;
-  bool has_mappings() const REQUIRES_JOB_LOCK;     // on the mount
-  void announce_writes_again() REQUIRES_JOB_LOCK;  // to a new daemon
+  bool has_mappings() const REQUIRES_JOB_LOCK { return mappings_ > 0; }  // on the mount
+  void announce_writes_again() REQUIRES_JOB_LOCK;                        // to a new daemon
   void withdraw_unused_announcement(Ino ino) REQUIRES_JOB_LOCK;
-  bool map(Ino ino);
-  // The same for the rest of the job, and for a file that it has inherited for writing.
-  bool keep_on_mount(Ino ino) REQUIRES_JOB_LOCK;
-  // The same, unless that would leave mappings less than half of the room.
+  void map(Ino ino) REQUIRES_JOB_LOCK;
+  void unmap(Ino ino) REQUIRES_JOB_LOCK;
+  // Like map() for the rest of the job, and for a file that it has inherited for writing.
+  void keep_on_mount(Ino ino) REQUIRES_JOB_LOCK;
+  // The same, unless many are kept already.
   bool keep_on_mount_if_spare(Ino ino) REQUIRES_JOB_LOCK;
-  void unmap(Ino ino);
+
+  Ino last_announced;  // by a process that may have been killed before it had noted its lock
 
  private:
-  static constexpr int kMaxMapped = 256;
+  struct MountFile {
+    Entry<MountFile> entry;
+    Ino ino{};
+    uint32_t mappers = 0;
+    bool is_kept = false;
+  };
+
+  MountFile* find_on_mount(Ino ino) const REQUIRES_JOB_LOCK;
+  MountFile& put_on_mount(Ino ino) REQUIRES_JOB_LOCK;
 
   static constexpr size_t kNameSlots = 4096;
 
@@ -179,9 +190,8 @@ class Overlay {
   std::atomic<uint32_t> local_path_names_;       // those of them that move paths
   alignas(64) List<LocalChange> local_changes_;  // that have been applied and not retired
   std::atomic<uint32_t> local_name_counts_[kNameSlots];
-  std::atomic<int> mapped_end_;
-  std::atomic<Ino> mapped_[kMaxMapped];
-  Ino kept_[kMaxMapped];  // those of them that stay
+  Table<MountFile> on_mount_;
+  size_t mappings_, kept_;
   size_t shown_time_count_;
   Table<ShownTime> shown_times_;
 };

@@ -351,10 +351,9 @@ struct Process {
   uint32_t back_off_for = 0;
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
-  std::atomic<int> calls_on_mount = 0;          // see MayWaitOnMount
-  std::atomic<bool> reminded = false;           // by a kFreezeSignal that it has yet to take
-  std::atomic<bool> has_shared_copies = false;  // read-only mappings that must follow their files
-  std::atomic<bool> has_recalls = false;  // others want its grants or copies: run/state/regions.h
+  std::atomic<int> calls_on_mount = 0;    // see MayWaitOnMount
+  std::atomic<bool> reminded = false;     // by a kFreezeSignal that it has yet to take
+  std::atomic<bool> has_recalls = false;  // others want its grants: run/state/regions.h
   // It is stopped, and each of its threads will see to those before it runs on.
   std::atomic<bool> is_bound_to_heed = false;
   EventCount came_to_rest;  // notified when it falls asleep or ends

@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
-#include "fs/advisory_locks.h"
 #include "run/supervisor/dying_processes.h"
 #include "run/supervisor/lost_locks.h"
 
@@ -137,10 +136,6 @@ void DaemonLine::move_to_new_cache() {
   job().local.folders_changed++;
 
   job().overlay.announce_writes_again();
-  for (const Region& region : job().regions.all()) {
-    struct flock lock = lock_for(AdvisoryLock::leased, region.file.ino, F_RDLCK);
-    if (region.file.ino != Ino::none && !region.is_revoked) ::fcntl(kIndexFd, F_OFD_SETLK, &lock);
-  }
 }
 
 void DaemonLine::move_job_over() {

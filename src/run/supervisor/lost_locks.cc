@@ -43,8 +43,7 @@ LockHolders LockHolders::find() {
   });
   // Stores to a mapping are saved as their process dies, and output to the mount once it is
   // released.
-  if (job().regions.has_leases() || job().overlay.has_mappings() ||
-      journal.last_on_mount > journal.released)
+  if (job().overlay.has_mappings() || journal.last_on_mount > journal.released)
     holders.can_end_alone = false;
   return holders;
 }

@@ -37,7 +37,7 @@ void answer_for_stopped(Process& process) REQUIRES_JOB_LOCK {
   for (const Hold& hold : process.holds) {
     Region* const region = hold.description->region;
     Grant* const grant = region ? region->grant_of(process) : nullptr;
-    if (!grant || grant->is_filling) continue;
+    if (!grant) continue;
     if (grant->access == Access::write) {
       grant->is_refused = true;
     } else {
@@ -47,49 +47,18 @@ void answer_for_stopped(Process& process) REQUIRES_JOB_LOCK {
   job().regions.changes.notify();
 }
 
-// Others may have the file once its last stores are saved.
-void break_if_wanted(Region& lease) REQUIRES_JOB_LOCK {
-  Regions& regions = job().regions;
-  if (lease.is_revoked || !(lease.is_breaking || regions.is_wanted_outside(lease))) return;
-  regions.break_leases(lease.file.ino, nullptr);
-  if (!lease.grants.empty()) return;
-  if (lease.last_write <= job().journal.released) return regions.revoke(lease);
-  job().journal.ask_to_close_batch(Journal::Urgency::urgent);
-}
-
 }  // namespace
 
-bool regions_need_watching() {
-  return job().regions.has_leases() || job().regions.has_open_recalls;
-}
+bool regions_need_watching() { return job().regions.has_open_recalls; }
 
 void watch_regions() {
   const JobLock lock;
-  for (Region& region : job().regions.all()) {
-    if (region.is_lease()) break_if_wanted(region);
-  }
   if (!job().regions.has_open_recalls.exchange(false)) return;
   job().processes.for_each([](Process& process) REQUIRES_JOB_LOCK {
     if (process.has_recalls && process.real_pid && bind_to_heed(process))
       answer_for_stopped(process);
   });
   job().regions.changes.notify();  // so that those who still wait ask again
-}
-
-void remind_busy_processes() {
-  if (!job().regions.has_leases() && !job().has_shared_copies) return;
-  const JobLock lock;
-  job().unseen_writes++;  // others may have changed the files, so each is compared again
-  for (Region& region : job().regions.all()) {
-    if (!region.is_lease() || region.was_written.exchange(false)) continue;
-    for (const Grant& grant : region.grants) {
-      if (!grant.process->asleep) remind(*grant.process);
-    }
-  }
-  if (!job().has_shared_copies) return;
-  job().processes.for_each([](Process& process) REQUIRES_JOB_LOCK {
-    if (process.has_shared_copies && !process.asleep) remind(process);
-  });
 }
 
 }  // namespace ahead::run

@@ -7,14 +7,10 @@
 
 namespace ahead::run {
 
-// How soon an outsider who waits for a leased file is noticed, and a stopped process that has a
-// region which another wants.
+// How soon a stopped process is noticed that has a region which another wants.
 inline constexpr Time kRegionWatch = 20 * kMillisecond;
 
 bool regions_need_watching();
 void watch_regions();
-// Every so often: reminds each process that has neither made a call nor slept since the last time,
-// so that its stores reach the file and other clients' changes reach its pages.
-void remind_busy_processes();
 
 }  // namespace ahead::run

@@ -193,7 +193,6 @@ void Supervisor::keep_house(Time now) {
   job().wakeups_under_way.flush(kLongestWakeup);
   next_housekeeping_ = now + kHousekeeping;
   pipeline_.cool(now);
-  remind_busy_processes();
   outside_.reserves().drop_idle();
   declared_.review();
   temp_.keep_fresh();

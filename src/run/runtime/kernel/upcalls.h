@@ -37,13 +37,8 @@ void heed_reminder();
 void keep_description_for_mappings(int fd);
 bool is_held_by_mapping(const Description& description);
 
-// ---- Shared memory: mm/access.h and mm/leases.h.
+// ---- Shared memory: mm/access.h.
 
-// Before a file of the share is read or written by a call, so that its mappings agree with that.
-long before_reading(Ino ino);
-long before_writing(Ino ino) REQUIRES_JOB_LOCK;
-// In the same attempt. `write` is null for any other change of the file's bytes.
-void after_writing(const Inode& before, const Mutation* write) REQUIRES_JOB_LOCK;
 // Gives up whatever other processes have asked for.
 void heed_recalls();
 // Before a stall, during which the process could heed none.

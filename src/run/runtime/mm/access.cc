@@ -6,7 +6,6 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
-#include "run/runtime/mm/leases.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/vfs/local.h"
 
@@ -161,6 +160,14 @@ long open_piece(Mapping& mapping, char* address) {
   return sys(SYS_mprotect, start, length, mapping.protection) < 0 ? kMustCommit : 0;
 }
 
+// As a process is about to take a region. Returns Region::idle_transfers.
+uint32_t note_transfer(Region& region) {
+  const JobLock lock;
+  if (std::exchange(program().mappings->has_made_call, false)) return region.idle_transfers = 0;
+  const bool is_first_try = thread().pauses == 0;
+  return region.idle_transfers += is_first_try;
+}
+
 long gain_memory(Mapping& mapping, char* address, bool to_store) {
   Region& memory = *mapping.region;
   const bool is_new = mapping.access == Access::none;
@@ -197,14 +204,7 @@ void commit_owned_memory() {
   }
 }
 
-// One step of opening everything. Leases come first, since they take guesses.
-long open_next_mapping(bool can_fault) {
-  for (Mapping& mapping : all_mappings()) {
-    if (!can_fault && mapping.is_partly_leased())
-      return map_lease_for_real(*mapping.region) ?: kRestart;
-    if (mapping.state == Mapping::State::leased && mapping.access != Access::own)
-      return gain_lease(*mapping.region, Access::own) ?: kRestart;
-  }
+long open_each_mapping() {
   for (Mapping& mapping : all_mappings()) {
     if (!mapping.is_guarded() || mapping.state != Mapping::State::real) continue;
     AHEAD_PASS(wait_until_committed(kReason));
@@ -216,35 +216,18 @@ long open_next_mapping(bool can_fault) {
   return 0;
 }
 
-// The holder of a robust mutex can fault, and has touched the only page that the kernel will.
-void open_mappings(bool can_fault) {
-  const ParentsTable table;
-  if (!mapping_summary().is_guarded) return;
-  const Pin pin;
-  stop_lock_free_stats();
-  retry_on_restart([&] { return open_next_mapping(can_fault); });
-}
-
 }  // namespace
 
 bool is_pinned() { return cannot_fault() || any_holds_robust_mutex(); }
 
 void protect(Mapping& mapping, Access access) {
-  const bool stores =
-      access == Access::write || (access == Access::own && mapping.state == Mapping::State::leased);
   const int read_only = mapping.protection & PROT_WRITE
                             ? (mapping.protection & ~PROT_WRITE) | PROT_READ
                             : mapping.protection;
-  const int protection = access == Access::none ? PROT_NONE
-                         : stores               ? mapping.protection
-                                                : read_only;
-  const bool is_leased = mapping.state == Mapping::State::leased;
-  if (is_leased && protection & PROT_WRITE) mapping.region->was_writable = true;
-  const size_t open = mapping.open_bytes =
-      is_leased && access != Access::none ? backed_bytes(mapping) : mapping.length;
-  if (sys(SYS_mprotect, mapping.start, open, protection) < 0 ||
-      (open < mapping.length &&
-       sys(SYS_mprotect, mapping.start + open, mapping.length - open, PROT_NONE) < 0))
+  const int protection = access == Access::none    ? PROT_NONE
+                         : access == Access::write ? mapping.protection
+                                                   : read_only;
+  if (sys(SYS_mprotect, mapping.start, mapping.length, protection) < 0)
     die("cannot change the protection of shared memory");
   mapping.access = access;
 }
@@ -278,17 +261,6 @@ long gain_access(char* address, bool to_store) {
   heed_recalls();
   Mapping* const mapping = guarded_at(address);
   if (!mapping) return 0;
-  if (mapping->state == Mapping::State::leased) {
-    const bool has_it = mapping->access >= (to_store ? Access::own : Access::read);
-    if (has_it && address < mapping->start + mapping->open_bytes) return 0;
-    Region& lease = *mapping->region;
-    const Access wanted = std::max(mapping->access, to_store ? Access::own : Access::read);
-    AHEAD_PASS(gain_lease(lease, wanted));
-    // Only the kernel can give the SIGBUS for a page beyond the end of the file.
-    const bool is_beyond = mapping->region && address >= mapping->start + mapping->open_bytes;
-    if (is_beyond && extend_reach(*mapping, address)) return gain_access(address, to_store);
-    return is_beyond ? map_lease_for_real(lease) : 0;
-  }
   if (mapping->access == Access::write || (!to_store && mapping->access != Access::none)) return 0;
   if (mapping->region) return gain_memory(*mapping, address, to_store);
   AHEAD_PASS(wait_until_committed(kReason));
@@ -306,7 +278,6 @@ bool handle_memory_fault(int signal, const siginfo_t& info) {
                      : frame[REG_ERR] & kWasFetch ? PROT_EXEC
                                                   : PROT_READ | PROT_WRITE;
   const std::span<Mapping> found = mappings_in(info.si_addr, 1);
-  // Another thread may have broken its lease since the fault.
   if (found.empty() || !found[0].is_shared || !(found[0].protection & needed)) return false;
   const Region* const region = found[0].region;
   if ((to_store || found[0].shows_outsiders()) && (!region || region->privacy == Privacy::exposed))
@@ -318,7 +289,13 @@ bool handle_memory_fault(int signal, const siginfo_t& info) {
   return true;
 }
 
-void open_shared_memory() { open_mappings(false); }
+void open_shared_memory() {
+  const ParentsTable table;
+  if (!mapping_summary().is_guarded) return;
+  const Pin pin;
+  stop_lock_free_stats();
+  retry_on_restart(open_each_mapping);
+}
 
 // The program's next store could tell others of its last call, before that call's output has left.
 // And its next load could be of a counter whose lock it has only guessed to be free.
@@ -333,7 +310,7 @@ void settle_shared_memory() {
     retry_on_restart([] { return wait_until_committed("shared memory"); });
   if (!program().mappings || !program().shares_memory) return;
   if (mapping_summary().has_closed && (cannot_fault() || holds_robust_mutex(thread())))
-    open_mappings(!cannot_fault());
+    open_shared_memory();
   if (is_committed()) return;
   const auto shows_stores = [](const Mapping& one) { return one.access == Access::write; };
   const auto shows_outsiders = [](const Mapping& one) { return one.shows_outsiders(); };
@@ -348,18 +325,14 @@ void heed_recalls() {
   AHEAD_CHECK(!thread().waits_at_end);
   const bool was_stopped = me.is_bound_to_heed.exchange(false);
   if (!program().mappings) return;
-  replace_breaking_copies();
   for (size_t i = 0; i < all_mappings().size(); i++) {
     Region* const region = all_mappings()[i].region;
     if (!region || all_mappings()[i].access == Access::none) continue;
     Grant grant;
     if (const JobLock lock; const Grant* mine = region->grant_of(me)) grant = *mine;
     if (grant.access == Access::none) set_access(*region, Access::none);  // by the supervisor
-    if (grant.wanted_since == 0 || grant.is_filling) continue;
+    if (grant.wanted_since == 0) continue;
     if (close_region(*region)) continue;
-    // Most pins end with their call. The asker repeats its recall.
-    if (region->is_lease() && read_clock() - grant.wanted_since > kLongestPin) break_own_leases();
-    if (region->is_lease()) continue;
     commit_owned_memory();
     const JobLock lock;
     if (Grant* mine = region->grant_of(me)) mine->is_refused = true, mine->wanted_since = 0;
@@ -371,9 +344,9 @@ void heed_recalls() {
 void give_up_regions() {
   // A call without a clone may be undone, and would take the record of earlier stores with it.
   if (thread().waits_at_end || thread().awaits_verdict) return;
-  if (!program().mappings || program().mappings->is_writing_stores) return;
+  if (!program().mappings) return;
   const bool is_done = lower_access(Access::none, [](const Mapping& one) {
-    return one.region && one.region->description->holders > 1 && !is_being_filled(*one.region);
+    return one.region && one.region->description->holders > 1;
   });
   if (is_done) return;
   const JobLock lock;
@@ -384,17 +357,13 @@ void give_up_regions() {
   job().regions.changes.notify();
 }
 
-// A lease's pages are read from the file again after a rollback, so a lone thread can keep them.
 bool close_for_checkpoint() {
   if (!program().shares_memory) return true;
   if (!program().mappings) return false;
-  const bool is_closed = lower_access(Access::read, [](const Mapping& one) {
-    return one.state == Mapping::State::real ||
-           (program().is_threaded() && !is_being_filled(*one.region));
-  });
+  const bool is_closed = lower_access(
+      Access::read, [](const Mapping& one) { return one.state == Mapping::State::real; });
   // Other threads must make no store that the rollback of this one call would undo.
   commit_owned_memory();
-  write_stores();
   return is_closed && !mapping_summary().has_real_share_files && !thread().pins_memory;
 }
 

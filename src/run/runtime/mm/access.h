@@ -14,7 +14,7 @@
 // A read-only mapping that outsiders can store to is not guarded. Its process waits at every guess.
 //
 // Some accesses cannot fault. While one of them is possible the process is *pinned*: it has `write`
-// to all its memory and owns all its leases, gives up none of that, and so waits at every guess.
+// to all its memory, gives up none of that, and so waits at every guess.
 //  - A call is given a pointer into a guarded mapping. The filter traps even the harmless ones if
 //  they
 //    point into the arena. `read` and `write` go through a buffer instead, and pin nothing.
@@ -89,5 +89,8 @@ bool is_job_only(Region& memory);
 // them from then on.
 long expose(Region& memory);
 long expose(FileId file, bool leaves_job = false);
+inline long before_kernel_uses(const Descriptor& file, bool leaves_job = false) {
+  return file.kind == Descriptor::Kind::local ? expose(file.id, leaves_job) : 0;
+}
 
 }  // namespace ahead::run

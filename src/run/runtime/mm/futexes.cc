@@ -4,7 +4,6 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/mm/access.h"
-#include "run/runtime/mm/leases.h"
 #include "run/runtime/mm/mappings.h"
 
 namespace ahead::run {
@@ -20,15 +19,8 @@ struct Futex {
   uint32_t bits;
 };
 
-// Leases that overlap have separate pages, and so could not share a queue.
 bool has_own_queue(const Region& region) REQUIRES_JOB_LOCK {
-  if (!region.is_lease()) return region.privacy == Region::Privacy::job_only;
-  bool is_alone = !region.is_breaking;
-  job().regions.for_each_lease(region.file.ino, [&](const Region& other) {
-    is_alone &= &other == &region || other.description->holders == 0 ||
-                !other.overlaps(region.offset, region.length);
-  });
-  return is_alone;
+  return region.privacy == Region::Privacy::job_only;
 }
 
 FutexWaiter* own_waiter(const Futex& futex) REQUIRES_JOB_LOCK {
@@ -155,7 +147,7 @@ long futex_in_shared_memory(const SyscallArgs& call, long (*by_kernel)(const Sys
                     has_bits ? static_cast<uint32_t>(call.arguments[5]) : FUTEX_BITSET_MATCH_ANY};
   if (as_word(word) % sizeof(uint32_t) != 0 || futex.bits == 0) return -EINVAL;
   const bool is_plain = has_bits || command == FUTEX_WAIT || command == FUTEX_WAKE;
-  if (is_plain && !region->is_lease()) is_job_only(*region);
+  if (is_plain) is_job_only(*region);
   const bool is_ours = is_plain && [&] {
     const JobLock lock;
     const bool has_queue = has_own_queue(*region);
@@ -165,7 +157,6 @@ long futex_in_shared_memory(const SyscallArgs& call, long (*by_kernel)(const Sys
   if (is_ours && (command == FUTEX_WAIT || command == FUTEX_WAIT_BITSET)) return wait(futex, call);
   if (is_ours) {
     // The kernel fails on a word that cannot be read, as when its file has been cut short.
-    if (region->is_lease()) AHEAD_PASS(gain_access(word, false));
     if (!guarded_at(word)) return kRestart;
     if (guarded_at(word)->protection == PROT_NONE) return -EFAULT;
     const int most = std::max(static_cast<int>(call.arguments[2]), 1);
@@ -176,7 +167,6 @@ long futex_in_shared_memory(const SyscallArgs& call, long (*by_kernel)(const Sys
     rest.arguments[2] = most - woken;
     return woken + std::max(0L, retry_on_restart([&] { return call_pinned(rest, by_kernel); }));
   }
-  if (region->is_lease()) return map_lease_for_real(*region) ?: kRestart;
   if (!is_plain) return expose(*region) ?: call_pinned(call, by_kernel);
   const long result = call_pinned(call, by_kernel);
   // Another thread may have unmapped it meanwhile.

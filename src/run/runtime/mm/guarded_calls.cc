@@ -25,7 +25,6 @@ long copy_guarded(char* shared, char* buffer, size_t size, bool to_store) {
       const std::span<Mapping> found = mappings_in(at, 1);
       if (found.empty()) return -EFAULT;
       step = std::min(size - done, kStep - (at - found[0].start) % kStep);
-      if (found[0].is_partly_leased()) AHEAD_PASS(gain_access(at + step - 1, to_store));
       if ((to_store ? writable_bytes(at, step) : readable_bytes(at, step)) < step) return -EFAULT;
       const JobLock lock;
       if (found[0].region && !found[0].region->grant_of(actor())) return kRestart;

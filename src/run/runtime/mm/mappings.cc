@@ -1,11 +1,8 @@
 #include "run/runtime/mm/mappings.h"
 
-#include "fs/snapshot.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/access.h"
-#include "run/runtime/mm/leases.h"
-#include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/path.h"
 #include "wire/protocol/by_inode.h"
 
@@ -19,15 +16,13 @@ uint64_t count_of_writes() {
   return 1 + job().journal.last_change + job().journal.last_local + job().unseen_writes;
 }
 
-// Whether the call tells nobody anything, and does not read a leased file. SQLite makes such calls
-// between its stores, and each comparison of the pages costs as much as the call itself.
+// Whether the call tells the process nothing about who holds a lock.
 bool only_looks(const SyscallArgs& call) {
   constexpr long kLooks[] = {SYS_access, SYS_getpid, SYS_rt_sigprocmask, SYS_clock_gettime};
   if (call.number == SYS_lseek) return static_cast<int>(call.arguments[2]) < SEEK_DATA;
   if (call.number != SYS_read && call.number != SYS_pread64)
     return std::ranges::count(kLooks, call.number) > 0;
-  const int fd = static_cast<int>(call.arguments[0]);
-  return is_file(fd) && !has_lease_on(descriptor(fd).ino);
+  return is_file(static_cast<int>(call.arguments[0]));
 }
 
 // Whose table is in use. A vfork child that touches shared memory acts for its parent, which keeps
@@ -51,59 +46,15 @@ long open_through_mount(Ino ino, int access) {
   return open_own(path.c_str(), access | kKeepsLocks);
 }
 
-// The writer and the reader then take turns at the pages, and neither waits for the server.
-bool replace_by_lease(Mapping& copy) {
-  Inode file;
-  {
-    const JobLock lock;
-    const Overlay::Node* node = job().overlay.find(copy.ino);
-    if (!node && !program().cache.find_inode(copy.ino, file)) return false;
-    if (node) file = node->now;
+long await_held_writes() {
+  for (const Mapping& mapping : all_mappings()) {
+    if (mapping.state != State::real || !mapping.is_of_local_file() ||
+        !job().sinks.might_have(mapping.id))
+      continue;
+    if (const JobLock lock; !job().sinks.find(mapping.id)) continue;
+    AHEAD_PASS(wait_until_files_committed("a mapped file"));
   }
-  if (copy.must_stay_open || is_pinned() || map_leased(copy, file) < 0) return false;
-  give_up(*copy.region, Access::none);  // it may have had the lease through another mapping
-  release_unmapped_files();
-  return true;
-}
-
-long replace_copy(Mapping& copy) {
-  AHEAD_PASS(hold_real_file(copy.ino));
-  AHEAD_PASS(wait_until_files_committed("a mapped file"));
-  if (copy.only_seems_shared()) map_through_mount(copy);
-  note_real_mapping();
-  release_unmapped_files();
   return 0;
-}
-
-// With `confirm`, the cache's word is not enough: other clients' writes must show too.
-long follow_file(Mapping& mapping, bool confirm) {
-  if (mapping.state == State::leased) return follow_leased_file(mapping, confirm);
-  if (mapping.state == State::real && mapping.is_of_local_file()) {
-    if (!job().sinks.might_have(mapping.id)) return 0;
-    if (const JobLock lock; !job().sinks.find(mapping.id)) return 0;
-    return wait_until_files_committed("a mapped file");
-  }
-  if (!mapping.only_seems_shared() || is_frozen(mapping.ino)) return 0;
-  Inode inode;
-  const long known = confirm ? read_and_guess(mapping.ino, Aspect::content, inode)
-                             : read_unguessed(mapping.ino, inode);
-  if (known < 0) return known == kRestart ? known : 0;  // a file that is gone changes no more
-  const bool has_changed =
-      inode.content_version != mapping.validated.version || job().overlay.is_paged(mapping.ino);
-  if (!has_changed) return 0;
-  return await_verdict() ?: replace_by_lease(mapping) ? 0 : replace_copy(mapping);
-}
-
-// Changing a mapping's state moves no entry, and the Program's lock is kept throughout.
-long follow_files(auto confirm) {
-  for (Mapping& mapping : all_mappings()) AHEAD_PASS(follow_file(mapping, confirm(mapping)));
-  return 0;
-}
-
-// An open shows what other clients had saved before, through mappings too.
-Ino file_opened_by(const SyscallArgs& call, long result) {
-  const bool opens = call.number == SYS_open || call.number == SYS_openat;
-  return opens && result >= 0 ? descriptor(static_cast<int>(result)).ino : Ino::none;
 }
 
 std::span<Mapping> mappings_ended_by(const SyscallArgs& call) {
@@ -140,8 +91,7 @@ void save_real_stores(const SyscallArgs& call) {
 // The lock may be on local disk, or a child may have taken it, as `flock 9` does for a shell.
 void follow_locks(const SyscallArgs& call) {
   MappingTable& table = *program().mappings;
-  const MappingTable::Summary& summary = table.summary;
-  if (!summary.has_leases && !summary.has_shared_copies && !summary.has_real_share_files) return;
+  if (!table.summary.has_real_share_files) return;
   const uint64_t taken = job().locks_taken;
   if (only_looks(call) || std::exchange(table.locks_followed, taken) == taken) return;
   // The call is over, so it cannot fail. The next one tries again.
@@ -166,41 +116,30 @@ void mappings_before_call(const SyscallArgs& call) {
   MappingTable& table = *program().mappings;
   table.has_made_call |= call.number != SYS_futex;
   heed_recalls();
-  if (table.summary.has_leases && !only_looks(call)) write_stores();
   if (table.summary.has_real_share_files) save_real_stores(call);
 }
 
 void mappings_after_call(const SyscallArgs& call, long result) {
   heed_recalls();
   follow_writes();
-  if (const Ino opened = file_opened_by(call, result);
-      opened != Ino::none && mapping_summary().has_shared_copies) {
-    retry_on_restart([&] { return follow_files([&](auto& one) { return one.ino == opened; }); });
-  }
   follow_locks(call);
   settle_shared_memory();
 }
 
 bool has_writes_to_follow() {
   const MappingTable* table = program().mappings;
-  if (!table) return false;
-  const MappingTable::Summary& summary = table->summary;
-  return (summary.has_leases || summary.has_shared_copies || summary.has_real_local_files) &&
+  return table && table->summary.has_real_local_files &&
          table->writes_followed != count_of_writes();
 }
 
 void follow_writes() {
   if (!has_writes_to_follow()) return;
   program().mappings->writes_followed = count_of_writes();
-  if (retry_on_restart([] { return follow_files([](auto&) { return false; }); }) < 0)
-    die("cannot bring a shared mapping up to date");
+  if (retry_on_restart(await_held_writes) < 0) die("cannot bring a shared mapping up to date");
 }
 
 void heed_reminder() {
-  // The owner of a lease that is asked for nothing has merely been silent for a while.
-  const bool has_recalls = process().has_recalls;
   heed_recalls();
-  if (!has_recalls) write_stores();
   follow_writes();
 }
 
@@ -223,9 +162,7 @@ long save_real_mappings() {
 }
 
 // A lock often stands for other files than its own, as SQLite's does for its index.
-long refresh_mappings() {
-  return follow_files([](const Mapping&) { return true; }) ?: save_real_mappings();
-}
+long refresh_mappings() { return save_real_mappings(); }
 
 void note_lock_taken(bool has_refreshed) {
   const uint64_t before = job().locks_taken++;
@@ -258,13 +195,12 @@ void begin_mappings_of_child() {
 
 void release_mappings_at_exec() {
   using Role = Description::Role;
-  process().has_shared_copies = false;
   job().regions.leave(process());
   for (const Hold& hold : process().holds) {
     Description& held = *hold.description;
     const bool kept_by_mapping =
         held.role == Role::descriptor && held.locked != Ino::none && !is_held(held);
-    if (kept_by_mapping || held.role == Role::shared_mapping || held.region || held.copy)
+    if (kept_by_mapping || held.role == Role::shared_mapping || held.region)
       held.release(actor(), process());
   }
 }
@@ -295,101 +231,36 @@ bool is_held_by_mapping(const Description& description) {
          std::ranges::count(all_mappings(), &description, &Mapping::description) > 0;
 }
 
-long hold_real_file_locked(Ino ino) {
-  if (find_real_file(ino)) return 0;
-  if (!job().overlay.map(ino)) return -ENFILE;
-  Description& hold = Description::open(actor(), mapper(), {});
-  hold.role = Description::Role::shared_mapping;
-  hold.mapped = ino;
-  return 0;
-}
-
 long hold_real_file(Ino ino) {
-  return with_job_lock(
-      [&]() REQUIRES_JOB_LOCK { return break_leases(ino) ?: hold_real_file_locked(ino); });
-}
-
-long hold_shared_copy(Ino ino) {
-  // A vfork child has no table that could outlive it.
-  if (program().borrows_memory) return kUseMount;
-  return with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    bool is_leased = false;
-    job().regions.for_each_lease(
-        ino, [&](const Region& one) { is_leased |= one.description->holders > 0; });
-    if (is_leased || job().overlay.is_paged(ino)) return kUseMount;
-    for (const Hold& hold : process().holds) {
-      if (hold.description->copy && hold.description->copy->ino == ino) return 0;
-    }
-    job().regions.add_copy(process(), ino);
+  return with_job_lock([&]() REQUIRES_JOB_LOCK {
+    if (job().overlay.is_mapped(ino) && find_real_file(ino)) return 0;
+    job().overlay.map(ino);
+    Description& hold = Description::open(actor(), mapper(), {});
+    hold.role = Description::Role::shared_mapping;
+    hold.mapped = ino;
     return 0;
   });
-}
-
-void replace_breaking_copies() {
-  const auto is_breaking = [](const Mapping& one) {
-    if (one.state != State::copy || !one.is_shared) return false;
-    const JobLock lock;
-    for (const Hold& hold : process().holds) {
-      const SharedCopy* copy = hold.description->copy;
-      if (copy && copy->ino == one.ino && copy->is_breaking) return true;
-    }
-    return false;
-  };
-  if (!mapping_summary().has_shared_copies) return release_unmapped_files();
-  for (Mapping& mapping : all_mappings()) {
-    if (!is_breaking(mapping) || replace_by_lease(mapping)) continue;
-    // It must not wait for the other copies, whose holders would wait for this one.
-    const long result = retry_on_restart([&] {
-      return with_job_lock([&]() REQUIRES_JOB_LOCK {
-        return job().regions.break_leases(mapping.ino, nullptr)
-                   ? need_recall()
-                   : hold_real_file_locked(mapping.ino);
-      })
-                 ?: wait_until_files_committed("a mapped file");
-    });
-    if (result < 0) die("the job has too many files of the share mapped");
-    if (mapping.only_seems_shared()) map_through_mount(mapping);
-    note_real_mapping();
-  }
-  release_unmapped_files();
 }
 
 void release_unmapped_files() {
   const JobLock lock;
   for (const Hold& hold : mapper().holds) {
     Description& held = *hold.description;
-    const Ino ino = held.copy ? held.copy->ino : held.mapped;
+    const Ino ino = held.mapped;
     const auto maps_it = [&](const Mapping& one) {
       if (held.region) return one.region == held.region;
-      return one.is_shared && one.state == (held.copy ? State::copy : State::real) &&
-             one.ino == ino;
+      return one.state == State::real && one.ino == ino;
     };
     if ((ino == Ino::none && !held.region) || std::ranges::any_of(all_mappings(), maps_it))
       continue;
     if (Grant* mine = held.region ? held.region->grant_of(mapper()) : nullptr)
       held.region->lower(*mine, Access::none);
-    if (held.copy) job().regions.changes.notify();
     held.release(actor(), mapper());
   }
 }
 
-void map_through_mount(Mapping& mapping) {
-  AHEAD_CHECK(mapping.only_seems_shared() && find_real_file(mapping.ino));
-  const int access = mapping.may_write ? O_RDWR : O_RDONLY;
-  const MayWaitOnMount waiting;
-  const OwnedFd file(open_through_mount(mapping.ino, access));
-  const long result = sys(SYS_mmap, mapping.start, mapping.length, mapping.protection,
-                          MAP_SHARED | MAP_FIXED, file.get(), mapping.offset);
-  if (result < 0) die("cannot map a file of the share through the mount");
-  mapping.state = State::real;
-  mapping.region = nullptr;
-  mapping.access = Access::write;
-}
-
 long make_real(char* start, size_t length) {
   for (Mapping& mapping : mappings_in(start, length)) {
-    if (mapping.state == State::leased) AHEAD_PASS(map_lease_for_real(*mapping.region));
-    if (mapping.only_seems_shared()) AHEAD_PASS(replace_copy(mapping));
     if (mapping.region) AHEAD_PASS(expose(*mapping.region));
   }
   return 0;

@@ -1,23 +1,17 @@
 // Memory mappings, for files of the share and local ones alike.
 //
 // A load or a store is no system call, so the runtime can neither answer it from a guess nor hold
-// it back. Each mapping is therefore in one of three states, which one table records (table.h):
+// it back. Each mapping is therefore in one of two states, which one table records (table.h):
 //
-//   copy    Private memory that holds the file as the job sees it. Private mappings of the share
-//           are copies, and so are read-only shared ones, until somebody writes their file.
-//   leased  A shared mapping of a file of the share that nobody outside the job has. Its stores
-//           become ordinary writes, which a rollback undoes: see leases.h.
+//   copy    Private memory that holds the file as the job saw it. Only private mappings are copies.
 //   real    The kernel's own. Page protection decides who may store to it: see access.h. A file of
 //           the share is mapped through the mount, and the whole job then reads and writes it
-//           there.
-//
-// A mapping may move down this list, and never back.
+//           there. Only the kernel knows which pages have been stored to, and only its pages are
+//           the same for every program on the machine.
 //
 // Invariants, whenever the program's code runs:
 //  - If others can see its stores and no rollback can undo them, its process is committed.
 //  - If a file of the share is mapped for real, the process is committed, and has no checkpoint.
-//  - A shared mapping of the share shows every write of the job. Other clients' follow within a
-//    second of reaching the cache.
 //
 // Lock order: the Program's lock, then the job's. Threads are frozen only under the first.
 //
@@ -52,16 +46,9 @@ void release_mappings_at_exec() REQUIRES_JOB_LOCK;
 // The rest is for the calls, and for this folder.
 
 // Before a file of the share is mapped for real. release_unmapped_files() undoes it, and lets go of
-// the regions and copies that are no longer mapped.
+// the regions that are no longer mapped.
 long hold_real_file(Ino ino);
-long hold_real_file_locked(Ino ino) REQUIRES_JOB_LOCK;
 void release_unmapped_files();
-// Before a read-only shared mapping is made as a copy. kUseMount if it must be real.
-long hold_shared_copy(Ino ino);
-// Replaces the copies whose files another process is about to write.
-void replace_breaking_copies();
-// Replaces a mapping of the share by the kernel's. The process is committed, and holds the file.
-void map_through_mount(Mapping& mapping);
 // Before the kernel is left to rearrange the range: all that is shared there becomes its own.
 long make_real(char* start, size_t length);
 // After any mapping has become real, or writable.

@@ -48,8 +48,6 @@ void MappingTable::split_at(char* address) {
   found[0].length = address - rest.start;
   rest.start = address;
   rest.length -= found[0].length;
-  found[0].open_bytes = std::min(rest.open_bytes, found[0].length);
-  rest.open_bytes -= found[0].open_bytes;
   rest.offset += found[0].length;
   insert(rest);
 }
@@ -85,9 +83,7 @@ void MappingTable::summarise() {
   summary = {};
   program().sees_outsiders = program().maps_temporaries = program().maps_jobs_memory = false;
   for (const Mapping& one : all()) {
-    summary.has_leases |= one.state == leased;
     program().maps_jobs_memory |= one.region || (one.state == real && one.is_of_share());
-    summary.has_shared_copies |= one.state == copy && one.is_shared;
     summary.has_real_share_files |= one.state == real && one.is_of_share();
     summary.has_real_local_files |= one.state == real && one.is_of_local_file();
     program().sees_outsiders |= !one.is_guarded() && one.shows_outsiders();
@@ -99,14 +95,10 @@ void MappingTable::summarise() {
     summary.is_guarded = true;
     summary.shows_stores |= one.shows_stores() && one.access == Access::write;
     summary.must_stay_open |= one.must_stay_open;
-    summary.has_closed |= one.is_partly_leased();
-    summary.has_closed |=
-        one.state == leased ? one.access != Access::own : one.access != Access::write;
+    summary.has_closed |= one.access != Access::write;
   }
   program().logs_loads = summary.has_logged_files;
   program().shares_memory = summary.is_guarded || summary.has_real_share_files;
-  actor().has_shared_copies = summary.has_shared_copies;
-  if (summary.has_shared_copies) job().has_shared_copies = true;
 }
 
 // Addresses rise and then start again, so an entry is nearly always added at the table's end.

@@ -23,10 +23,9 @@ inline size_t whole_pages(size_t length) { return (length + kPage - 1) / kPage *
 
 struct Mapping {
   enum class State : uint8_t {
-    plain,   // private memory of the kernel's, listed only for its advice about fork
-    copy,    // private memory that holds the file as the job saw it
-    leased,  // pages of the job's memory, whose stores become writes
-    real,    // the kernel's own shared mapping
+    plain,  // private memory of the kernel's, listed only for its advice about fork
+    copy,   // private memory that holds the file as the job saw it
+    real,   // the kernel's own shared mapping
   };
 
   char* end() const { return start + length; }
@@ -43,12 +42,6 @@ struct Mapping {
   }
   // Whether the runtime decides how far it may be touched: see access.h.
   bool is_guarded() const { return region || (shows_stores() && !is_of_share()); }
-  // Some of its file may stay closed until a fault, whatever its access: see Region::reach.
-  bool is_partly_leased() const {
-    return state == State::leased && (region->is_first_part || !region->covers(offset, length));
-  }
-  // It was asked for as MAP_SHARED, and is not the kernel's yet.
-  bool only_seems_shared() const { return is_shared && state != State::real; }
 
   char* start = nullptr;
   size_t length = 0;  // in whole pages
@@ -73,7 +66,6 @@ struct Mapping {
   ValidatedVersion validated;  // of the content that a copy shows
   uint32_t pieces = 0;         // of the cache that it was made of, before any split
   Region* region = nullptr;
-  size_t open_bytes = 0;  // how much of a lease has that access; the rest lies beyond the file
   // A mapping keeps its open file description, and so a flock, after the last close. This has the
   // descriptor until it is closed, and the description afterwards.
   int fd = -1;
@@ -85,8 +77,6 @@ class MappingTable {
  public:
   // What the mappings that are shared amount to, for the checks that every call makes.
   struct Summary {
-    bool has_leases = false;
-    bool has_shared_copies = false;
     bool has_real_share_files = false;
     bool has_real_local_files = false;
     bool has_logged_files = false;
@@ -118,8 +108,6 @@ class MappingTable {
   uint64_t writes_followed = 0;  // see follow_writes()
   uint64_t locks_followed = 0;   // of Job::locks_taken
   bool has_made_call = false;    // since it last took a region from another process
-  bool is_writing_stores = false;
-  const Region* filling = nullptr;  // the lease that is being brought up to date
 
  private:
   void split_at(char* address);

@@ -132,7 +132,7 @@ class ShareOps final : public SeekableOps {
   long load(int fd, std::span<char> bytes, uint64_t offset) const override {
     Descriptor& file = descriptor(fd);
     if (!job().overlay.is_paged(file.ino))
-      return before_reading(file.ino) ?: read_share(file.ino, file.validated, bytes, offset);
+      return read_share(file.ino, file.validated, bytes, offset);
     return pass(syscall_args(SYS_pread64, fd, bytes.data(), bytes.size(), offset), "f",
                 "a mapped file");
   }

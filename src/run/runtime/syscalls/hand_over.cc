@@ -1,7 +1,7 @@
 #include "run/runtime/syscalls/hand_over.h"
 
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/local_locks.h"

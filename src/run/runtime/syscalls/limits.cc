@@ -4,7 +4,6 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/mm/leases.h"
 #include "run/runtime/syscalls/processes.h"
 #include "run/runtime/syscalls/signals.h"
 
@@ -43,7 +42,6 @@ void unblock_faults() {
 long sys_prlimit64(pid_t pid, int resource, const rlimit* wanted, rlimit* before) {
   const bool own = pid == 0 || find_thread(pid);
   if (wanted && !readable(wanted)) return -EFAULT;
-  if (resource == RLIMIT_NOFILE && wanted && wanted->rlim_cur < kHiddenFdEnd) break_own_leases();
   if (own && resource == RLIMIT_NOFILE) return change_file_limit(wanted, before);
   const auto find_kept = [&] { return own ? process().limits : kept_limits_of(pid); };
   const rlimit asked = wanted ? *wanted : rlimit{};

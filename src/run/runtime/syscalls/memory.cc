@@ -4,7 +4,6 @@
 #include "fs/snapshot.h"
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/mm/access.h"
-#include "run/runtime/mm/leases.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/mm/patch.h"
 #include "run/runtime/syscalls/io.h"
@@ -112,7 +111,6 @@ long fill_copy(Mapping& mapping, int fd, int flags = 0, uint64_t most_read = UIN
   const std::span memory(mapping.start, mapping.length);
   AHEAD_PASS(clear(mapping, flags));
   const bool is_cached = mapping.is_of_share() && (fd < 0 || !job().overlay.is_paged(mapping.ino));
-  if (mapping.is_of_share()) AHEAD_PASS(before_reading(mapping.ino));
   AHEAD_PASS(is_cached ? fill_from_cache(mapping, flags, most_read)
                        : read_all(fd, memory, mapping.offset));
   AHEAD_PASS(await_verdict());
@@ -194,23 +192,11 @@ long establish(Mapping& mapping, const SyscallArgs& call, int fd) {
     return 0;
   }
   constexpr int kHarmless = MAP_NORESERVE | MAP_POPULATE | kPlacing;
-  const bool is_ordinary = mapping.is_of_share() && descriptor(fd).kind == Kind::share &&
-                           (flags & ~kHarmless) == MAP_SHARED;
-  if (is_ordinary && !mapping.may_write && mapping.length <= kMaxCopiedMapping &&
-      !mapping_summary().has_real_share_files) {
-    if (const long held = hold_shared_copy(mapping.ino); held != kUseMount) {
-      const long filled = held ?: fill_copy(mapping, fd, flags, kMaxReadMapping);
-      if (filled != kUseMount) return filled;
-      AHEAD_PASS(await_verdict());
-      release_unmapped_files();
-      return map_real(mapping, call);
-    }
-  }
-  if (is_ordinary) {
-    Inode file;
-    AHEAD_PASS(read_and_guess(mapping.ino, Aspect::access, file));
-    AHEAD_PASS(await_verdict());
-    if (const long leased = map_leased(mapping, file); leased != kUseMount) return leased;
+  // Nobody can write a snapshot's file, so a copy shows all that the kernel's pages would.
+  if (mapping.is_of_share() && is_frozen(mapping.ino) && descriptor(fd).kind == Kind::share &&
+      (flags & ~kHarmless) == MAP_SHARED && mapping.length <= kMaxCopiedMapping) {
+    const long filled = fill_copy(mapping, fd, flags, kMaxReadMapping);
+    if (filled != kUseMount) return filled;
   }
   return map_real(mapping, call);
 }
@@ -344,21 +330,6 @@ long advise_about_fork(char* start, size_t length, int advice) {
   return 0;
 }
 
-// The kernel's mapping of an inherited file shows only writes that pass through the mount.
-long keep_inherited_on_mount(Ino ino, Mapping& mapping) {
-  if (is_frozen(ino)) return 0;
-  bool is_kept = false;
-  AHEAD_PASS(with_job_lock([&]() REQUIRES_JOB_LOCK -> long {
-    AHEAD_PASS(break_leases(ino));
-    is_kept = job().overlay.keep_on_mount_if_spare(ino);
-    return 0;
-  }));
-  if (is_kept) return 0;
-  // Otherwise it stays there for as long as it is mapped, like a file that the job has opened.
-  mapping.ino = ino;
-  return hold_real_file(ino);
-}
-
 }  // namespace
 
 long sys_mmap(void* address, size_t length, int protection, int flags, int fd, int64_t offset) {
@@ -383,8 +354,8 @@ long sys_mmap(void* address, size_t length, int protection, int flags, int fd, i
     return -EACCES;
   if (is_shared && file.may_write()) AHEAD_PASS(stop_relaying_before_unseen_writes(fd));
   if (file.kind == Kind::inherited && S_ISREG(file.stream_type)) {
-    if (is_shared && is_inherited_from_share(file))
-      AHEAD_PASS(keep_inherited_on_mount(Ino{file.id.inode}, mapping));
+    if (is_shared && is_inherited_from_share(file) && !is_frozen(Ino{file.id.inode}))
+      mapping.ino = Ino{file.id.inode};
     if (job().sinks.might_have(file.id))
       AHEAD_PASS(wait_until_files_committed("mapping an inherited file"));
     if (struct stat status; is_inherited_from_share(file))
@@ -478,9 +449,6 @@ long sys_mprotect(const SyscallArgs& call) {
   const int protection = static_cast<int>(call.arguments[2]) & (kReadWrite | PROT_EXEC);
   if (as_word(start) % kPage != 0 || mappings_in(start, length).empty()) return call_now(call);
   if (!MappingTable::with_room()) return -ENOMEM;
-  if (protection & PROT_WRITE &&
-      std::ranges::any_of(mappings_in(start, length), &Mapping::is_partly_leased))
-    AHEAD_PASS(make_real(start, length));  // see leasable_bytes()
   bool is_real = false;
   for (const Mapping& mapping : mappings_in(start, length)) {
     if (mapping.is_shared && !mapping.may_write && protection & PROT_WRITE) return -EACCES;

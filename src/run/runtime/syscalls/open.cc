@@ -4,7 +4,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/fifos.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"

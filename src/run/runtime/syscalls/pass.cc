@@ -11,7 +11,7 @@
 #include "run/runtime/kernel/signal_log.h"
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"

@@ -5,7 +5,7 @@
 
 #include <array>
 #include "run/runtime/kernel/pointers.h"
-#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/early_input.h"
 #include "run/runtime/syscalls/epoll.h"
 #include "run/runtime/syscalls/hand_over.h"

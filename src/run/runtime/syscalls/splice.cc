@@ -7,7 +7,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
-#include "run/runtime/mm/leases.h"
+#include "run/runtime/mm/access.h"
 #include "run/runtime/syscalls/io.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pass.h"

@@ -61,11 +61,8 @@ void adopt_inherited(int fd, bool is_standard) {
   adopted.stream_type = status.st_mode & S_IFMT;
   if (S_ISREG(status.st_mode)) adopted.description = number_description(fd, adopted.id);
   if (is_inherited_from_share(adopted) && adopted.may_write()) {
-    const bool has_room = [&] {
-      const JobLock lock;
-      return job().overlay.keep_on_mount(Ino{status.st_ino});
-    }();
-    if (!has_room) die("the job has inherited too many files of the share");
+    const JobLock lock;
+    job().overlay.keep_on_mount(Ino{status.st_ino});
   }
   OwnedFd kept(fd);
   install(kept, adopted);

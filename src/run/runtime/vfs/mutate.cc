@@ -178,8 +178,6 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     AHEAD_PASS(take_refusal(mutation));
     if (job().writes_refused_until && may_take_room(mutation)) AHEAD_PASS(wait_if_short_of_room());
     if (mutation.changes_bytes()) AHEAD_PASS(await_long_write(mutation.ino));
-    if (mutation.changes_bytes()) AHEAD_PASS(before_writing(mutation.ino));
-    if (mutation.changes_bytes()) after_writing({.ino = mutation.ino}, nullptr);
     if (mutation.verb == Verb::create) {
       mutation.ino = job().inos.peek();
       if (mutation.ino == Ino::none) return need_progress("inode numbers");
@@ -264,7 +262,6 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     if (through &&
         (appends ? !(file.flags() & O_APPEND) : through->state.offset == Description::kAtEnd))
       return kRestart;
-    AHEAD_PASS(before_writing(file.ino));
     TrustingView view;
     Plan planned;
     write.offset = through && !appends ? through->state.offset : start;
@@ -275,12 +272,9 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
     const bool is_guess = actor().may_guess();
     write.time = share_time();
-    const Mutation whole = write;
-    Inode before{.ino = file.ino};
-    if (job().regions.might_have(file.ino)) AHEAD_PASS(read_unguessed_locked(file.ino, before));
     const auto finish = [&]() REQUIRES_JOB_LOCK {
       if (!is_guess && !appends) job().overlay.find(file.ino)->is_announced = true;
-      return after_writing(before, &whole), 0L;
+      return 0L;
     };
     if (!piece && merge_write(actor(), write, through)) return finish();
     const bool comparable = file.validated.in_overlay || !job().overlay.find(file.ino);

@@ -27,8 +27,7 @@ bool stays(const void* place) {
                  all.has_changed_signalfd, all.has_run_out_of_signals, all.questions,
                  all.untracked_state_tags, all.unseen_writes, all.lost_stores, all.statistics.waits,
                  all.leases_paused_until, all.has_output_on_share, all.patched_code, all.contended,
-                 all.has_shared_copies, all.overlay.counts(), all.local, all.looks.last_look,
-                 all.mounts);
+                 all.overlay.counts(), all.local, all.looks.last_look, all.mounts);
 }
 
 }  // namespace
@@ -37,12 +36,9 @@ bool take_back_unfinished_section() {
   Job& all = job();
   const Position tail = all.journal.tail();
   const uint64_t deliveries = all.deliveries;
-  const Ino last_locked = all.regions.last_locked;
+  const Ino announced = all.overlay.last_announced;
   if (!all.stores.put_back(stays)) return false;
-  if (last_locked != Ino::none) {
-    all.regions.unlock_if_free(last_locked);
-    all.overlay.withdraw_unused_announcement(last_locked);
-  }
+  if (announced != Ino::none) all.overlay.withdraw_unused_announcement(announced);
   if (deliveries != all.deliveries) deliveries_taken_back.push_back({all.deliveries, deliveries});
   all.deliveries = deliveries;
   // Somebody may have seen one of its positions, and be waiting for that to be released.
