@@ -315,7 +315,10 @@ Status synchronise(Request& request, fuse_ino_t, int, fuse_file_info* file) {
     if (!request.interrupted()) (*handle)->inode->note_told_of_loss((*handle)->id);
     return saved;
   }
-  AHEAD_TRY((*handle)->inode->report_loss_since((*handle)->all_earlier_losses, (*handle)->id));
+  // A job opens a handle just for this call, which stands for a descriptor of any age.
+  const bool stands_in = (*handle)->keeps_locks && !((*handle)->reads && (*handle)->writes);
+  AHEAD_TRY((*handle)->inode->report_loss_since(stands_in ? 0 : (*handle)->all_earlier_losses,
+                                                (*handle)->id));
   show_to_other_users(request.mount, *(*handle)->inode);
   return {};
 }

@@ -35,6 +35,15 @@ struct PageKeeper::Grip {
   std::atomic<bool> are_jobs_kept = false;
 };
 
+static void start_sending(SelfAccess& self_access, const PageKeeper::Grip& grip, off_t from) {
+  if (grip.is_sending_rest->exchange(true)) return;
+  self_access.start([descriptor = grip.descriptor, is_sending = grip.is_sending_rest, from] {
+    // If it has been closed meanwhile, this at worst starts another file's writing.
+    if (descriptor.get()) sync_file_range(*descriptor.get(), from, 0, SYNC_FILE_RANGE_WRITE);
+    *is_sending = false;
+  });
+}
+
 PageKeeper::~PageKeeper() {
   const std::lock_guard lock(self_->in_use);
   self_->keeper = nullptr;
@@ -77,6 +86,29 @@ void PageKeeper::keep_jobs_to_pages(Ino file) {
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
   grip->are_jobs_kept = true;
+  if (const std::lock_guard all(mutex_); std::exchange(is_writing_back_, true)) return;
+  keep_writing_back();
+}
+
+// The kernel would leave stores for half a minute. A store to a page that is being sent waits, so a
+// large file, which may take longer than that to send, is left to the kernel's pace.
+void PageKeeper::keep_writing_back() {
+  client_.after(std::chrono::seconds(1), [this, self = self_] {
+    constexpr uint64_t kLargestFile = 32 * kMiB;
+    const std::shared_lock in_use(self->in_use);
+    if (!self->keeper) return;
+    std::unique_lock lock(mutex_);
+    const auto all = grips_;
+    is_writing_back_ = !all.empty();
+    lock.unlock();
+    for (const auto& [file, weak] : all) {
+      const std::shared_ptr<Grip> grip = weak.lock();
+      if (Inode inode; grip && grip->are_jobs_kept && !client_.is_cut_off() &&
+                       client_.cache().find_inode(file, inode) && inode.size <= kLargestFile)
+        start_sending(self_access_, *grip, 0);
+    }
+    if (!all.empty()) keep_writing_back();
+  });
 }
 
 bool PageKeeper::are_jobs_kept_to_pages(Ino file) {
@@ -139,16 +171,9 @@ Status PageKeeper::await_page_writes(Ino file) {
 
 void PageKeeper::note_page_write(Ino file, uint64_t offset, size_t size) {
   const std::shared_ptr<Grip> grip = size == kPage ? find(file) : nullptr;
-  if (!grip || grip->last_single_page.exchange(offset) >= offset ||
-      grip->is_sending_rest->exchange(true))
-    return;
   // This page itself stays locked until it has its answer.
-  self_access_.start([descriptor = grip->descriptor, is_sending = grip->is_sending_rest,
-                      rest = static_cast<off_t>(offset + size)] {
-    // If it has been closed meanwhile, this at worst starts another file's writing.
-    if (descriptor.get()) sync_file_range(*descriptor.get(), rest, 0, SYNC_FILE_RANGE_WRITE);
-    *is_sending = false;
-  });
+  if (grip && grip->last_single_page.exchange(offset) < offset)
+    start_sending(self_access_, *grip, static_cast<off_t>(offset + size));
 }
 
 std::unique_lock<std::mutex> PageKeeper::turn_to_read() {

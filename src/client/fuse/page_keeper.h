@@ -67,6 +67,7 @@ class PageKeeper {
   Status write_back(Ino file, const Result<int>& descriptor);
   Status await_page_writes(Ino file);
   Client::SaveStores saver_of(Ino file);
+  void keep_writing_back();
 
   // For threads that may outlast the keeper.
   struct Self {
@@ -85,6 +86,7 @@ class PageKeeper {
   std::condition_variable answered_;
   std::unordered_map<Ino, std::weak_ptr<Grip>> grips_;
   std::map<uint64_t, Ino> page_writes_;  // that have yet to be answered, by their requests' ids
+  bool is_writing_back_ = false;  // keep_writing_back() is due
 };
 
 }  // namespace ahead::client::mount

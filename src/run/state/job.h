@@ -185,6 +185,10 @@ struct PatchedCode {
 struct Job {
   uint64_t undo_bytes() const { return journal.bytes() + checkpoint_bytes; }
   // Before it falls.
+  void note_lost_stores(Ino file, int error) REQUIRES_JOB_LOCK {
+    lost_stores.latest[lost_stores.count % std::size(lost_stores.latest)] = {file, error};
+    lost_stores.count++;
+  }
   void note_undo_peak() {
     statistics.peak_undo_bytes = std::max(statistics.peak_undo_bytes, undo_bytes());
   }
@@ -194,6 +198,9 @@ struct Job {
   struct {
     std::atomic<uint32_t> restarts;
     std::atomic<bool> is_away;
+    // It rises before `restarts`, and the job's mappings move to the new mount in between.
+    std::atomic<uint32_t> mounts;
+    std::atomic<bool> is_moving_mappings;
     std::atomic<uint64_t> exit_ticket;  // 0 if it has no exit keeper
   } daemon;
   std::atomic<bool> has_exit_holds;  // see run/supervisor/dying_processes.h

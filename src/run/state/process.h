@@ -353,6 +353,9 @@ struct Process {
   std::atomic<bool> asleep = false;
   std::atomic<int> calls_on_mount = 0;    // see MayWaitOnMount
   std::atomic<bool> reminded = false;     // by a kFreezeSignal that it has yet to take
+  // Which of the job's mounts it has mapped for writing: see runtime/mm/dead_mount.h.
+  static constexpr uint32_t kNoMount = UINT32_MAX;
+  std::atomic<uint32_t> mount_of_stores = kNoMount;
   std::atomic<bool> has_recalls = false;  // others want its grants: run/state/regions.h
   // It is stopped, and each of its threads will see to those before it runs on.
   std::atomic<bool> is_bound_to_heed = false;

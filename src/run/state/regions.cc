@@ -128,6 +128,14 @@ void Regions::end(Region& region) {
 }
 
 void Regions::leave(Process& process) {
+  // It has been killed before it could take its stores to the new mount.
+  const uint32_t mount = process.mount_of_stores.exchange(Process::kNoMount);
+  if (mount != Process::kNoMount && (job().daemon.is_away || mount != job().daemon.mounts)) {
+    for (const Hold& hold : process.holds) {
+      if (hold.description->mapped != Ino::none)
+        job().note_lost_stores(hold.description->mapped, ENOTCONN);
+    }
+  }
   if (all_.empty()) return;
   drop_waiters_of(process);
   for (const Hold& hold : process.holds) {

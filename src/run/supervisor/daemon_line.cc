@@ -5,6 +5,7 @@
 
 #include "run/supervisor/dying_processes.h"
 #include "run/supervisor/lost_locks.h"
+#include "run/supervisor/mappers.h"
 
 namespace ahead::run {
 namespace {
@@ -86,6 +87,7 @@ std::optional<ToJob> DaemonLine::receive() {
     send(GuardedFolder{});  // which is not to be opened when this socket closes
   }
   job().daemon.is_away = is_down_ = true;
+  if (const JobLock lock; has_gone) remind_mappers();
   Parting parting{client_.mount, client_.hello, client_.welcome, !has_gone};
   // Their verdicts would tell the job nothing.
   std::erase_if(unanswered_, [](const Unanswered& one) { return one.is_doomed; });
@@ -111,6 +113,11 @@ bool DaemonLine::has_found_successor() {
   client_ = std::move(joined->client);
   passed_ = std::move(joined->passed);
   news_ = std::move(joined->news);
+  if (const JobLock lock; !is_same_daemon_) {
+    job().daemon.is_moving_mappings = true;
+    job().daemon.mounts++;
+    remind_mappers();
+  }
   return true;
 }
 
@@ -155,7 +162,7 @@ void DaemonLine::move_job_over() {
     groups_doubted_through_ = job().journal.close_batch().at;
     job().journal.ask_to_close_batch(Journal::Urgency::due);
   }
-  job().daemon.is_away = false;
+  job().daemon.is_away = job().daemon.is_moving_mappings = false;
   job().journal.progress.notify();
 }
 

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include "run/supervisor/mappers.h"
 #include "run/supervisor/reaper.h"
 #include "run/supervisor/regions.h"
 #include "run/supervisor/shown_folder.h"
@@ -280,11 +281,16 @@ void Supervisor::look_for_daemon() {
       abandon_job("cannot tell `ahead run` of the new client daemon");
     awaits_front_ = true;
   }
-  if (awaits_front_ && !front_) resume();
+  if ((awaits_front_ && !front_) || awaits_mappers_) resume();
 }
 
 void Supervisor::resume() {
   awaits_front_ = false;
+  {
+    const JobLock lock;
+    awaits_mappers_ = !have_mappers_moved(options_.is_shell);
+  }
+  if (awaits_mappers_) return;
   asked_for_inos_ = true;  // some follow the welcome
   const std::vector<ToJob> news = daemon_.resume([this] { dying_.fence_after_restart(); });
   if (temp_.redo_log() && temp_.place()) send(GuardedFolder{temp_.place()->path});

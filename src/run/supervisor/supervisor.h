@@ -94,6 +94,7 @@ class Supervisor {
   bool awaits_link_report_ = false;  // and has heard nothing else since it asked
   Notice notice_;
   int plain_programs_loss_ = 0;  // see LinkReport::loss
+  bool awaits_mappers_ = false;  // which are moving to a new daemon's mount
   bool awaits_front_ = false;    // see NewExitFile
   struct {
     int signal = 0;

@@ -6,6 +6,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/signals.h"
+#include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/vfs/local.h"
 
@@ -325,6 +326,7 @@ void heed_recalls() {
   AHEAD_CHECK(!thread().waits_at_end);
   const bool was_stopped = me.is_bound_to_heed.exchange(false);
   if (!program().mappings) return;
+  follow_mount();
   for (size_t i = 0; i < all_mappings().size(); i++) {
     Region* const region = all_mappings()[i].region;
     if (!region || all_mappings()[i].access == Access::none) continue;

@@ -3,6 +3,7 @@
 #include "run/runtime/kernel/signals.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/vfs/path.h"
 #include "wire/protocol/by_inode.h"
 
@@ -74,17 +75,14 @@ void save_real_stores(const SyscallArgs& call) {
   const bool is_about_file = call.number == SYS_fsync || call.number == SYS_fdatasync ||
                              (call.number == SYS_close && file.may_write());
   for (const Mapping& mapping : is_about_file ? all_mappings() : mappings_ended_by(call)) {
-    if (mapping.state != State::real || !mapping.is_of_share() || !mapping.may_write) continue;
+    if (!mapping.is_on_mount() || !mapping.was_writable) continue;
     if (is_about_file && mapping.ino != file.ino) continue;
-    const MayWaitOnMount waiting;
     long saved;
-    do saved = sys(SYS_msync, mapping.start, mapping.length, MS_SYNC);
+    do saved = sync_mapping(mapping.start, mapping.length, MS_SYNC);
     while (saved == -EINTR);
     if (saved == 0 || saved == -ENOMEM) continue;
     const JobLock lock;
-    auto& [count, latest] = job().lost_stores;
-    latest[count % std::size(latest)] = {mapping.ino, static_cast<int>(-saved)};
-    count++;
+    job().note_lost_stores(mapping.ino, static_cast<int>(-saved));
   }
 }
 
@@ -115,11 +113,13 @@ long lost_stores_of(const Descriptor& file) {
 void mappings_before_call(const SyscallArgs& call) {
   MappingTable& table = *program().mappings;
   table.has_made_call |= call.number != SYS_futex;
+  follow_mount();
   heed_recalls();
   if (table.summary.has_real_share_files) save_real_stores(call);
 }
 
-void mappings_after_call(const SyscallArgs& call, long result) {
+void mappings_after_call(const SyscallArgs& call) {
+  follow_mount();
   heed_recalls();
   follow_writes();
   follow_locks(call);
@@ -195,6 +195,7 @@ void begin_mappings_of_child() {
 
 void release_mappings_at_exec() {
   using Role = Description::Role;
+  process().mount_of_stores = Process::kNoMount;
   job().regions.leave(process());
   for (const Hold& hold : process().holds) {
     Description& held = *hold.description;

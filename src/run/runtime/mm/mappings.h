@@ -26,7 +26,7 @@ namespace ahead::run {
 // Around each call of a program that has a table. The second restores the invariants, once the call
 // has its result.
 void mappings_before_call(const SyscallArgs& call);
-void mappings_after_call(const SyscallArgs& call, long result);
+void mappings_after_call(const SyscallArgs& call);
 
 // Before a lock on the share is given up: stores to real mappings are saved.
 long save_real_mappings();

@@ -82,9 +82,11 @@ void MappingTable::summarise() {
   if (summary.has_logged_files) looks.forget_uses();
   summary = {};
   program().sees_outsiders = program().maps_temporaries = program().maps_jobs_memory = false;
-  for (const Mapping& one : all()) {
-    program().maps_jobs_memory |= one.region || (one.state == real && one.is_of_share());
-    summary.has_real_share_files |= one.state == real && one.is_of_share();
+  for (Mapping& one : all()) {
+    one.was_writable |= (one.protection & PROT_WRITE) != 0;
+    summary.may_have_stores |= one.is_on_mount() && one.was_writable;
+    program().maps_jobs_memory |= one.region || one.is_on_mount();
+    summary.has_real_share_files |= one.is_on_mount();
     summary.has_real_local_files |= one.state == real && one.is_of_local_file();
     program().sees_outsiders |= !one.is_guarded() && one.shows_outsiders();
     program().maps_temporaries |=
@@ -99,6 +101,7 @@ void MappingTable::summarise() {
   }
   program().logs_loads = summary.has_logged_files;
   program().shares_memory = summary.is_guarded || summary.has_real_share_files;
+  actor().mount_of_stores = summary.may_have_stores ? mount : Process::kNoMount;
 }
 
 // Addresses rise and then start again, so an entry is nearly always added at the table's end.

@@ -31,6 +31,7 @@ struct Mapping {
   char* end() const { return start + length; }
   bool contains(const void* address) const { return address >= start && address < end(); }
   bool is_of_share() const { return ino != Ino::none; }
+  bool is_on_mount() const { return state == State::real && is_of_share(); }
   bool is_of_local_file() const { return id != FileId{}; }
   // Whether others could see a store at once.
   bool shows_stores() const { return state == State::real && protection & PROT_WRITE; }
@@ -48,6 +49,7 @@ struct Mapping {
   State state{};
   bool is_shared = false;
   bool may_write = false;           // its descriptor allowed that
+  bool was_writable = false;  // at any time
   bool must_stay_open = false;      // see access.h
   bool is_being_lowered = false;    // between the two passes of lower_access()
   bool made_its_file = false;       // its descriptor came from the open() that created the file
@@ -78,6 +80,7 @@ class MappingTable {
   // What the mappings that are shared amount to, for the checks that every call makes.
   struct Summary {
     bool has_real_share_files = false;
+    bool may_have_stores = false;  // to one of those
     bool has_real_local_files = false;
     bool has_logged_files = false;
     bool is_guarded = false;
@@ -107,6 +110,10 @@ class MappingTable {
   size_t open_descriptors = 0;   // how many entries have an `fd`
   uint64_t writes_followed = 0;  // see follow_writes()
   uint64_t locks_followed = 0;   // of Job::locks_taken
+  // See dead_mount.h. The first is Job::daemon.mounts when its files of the share were mapped.
+  uint32_t mount = 0;
+  size_t pages_at_standstill = 0;
+  bool stands_still = false;
   bool has_made_call = false;    // since it last took a region from another process
 
  private:

@@ -144,7 +144,7 @@ static long run_call(const SyscallArgs& call) {
   if (program().held_signal_count) release_held_signals(~thread().shared_signals.blocked);
   if (job().lists_open_files && has_trait(call, kChangesOpenFiles)) list_open_files();
   if (actor().refusal.is_fresh) actor().refusal = {};
-  program().mappings ? mappings_after_call(call, result) : settle_shared_memory();
+  program().mappings ? mappings_after_call(call) : settle_shared_memory();
   return result;
 }
 

@@ -178,7 +178,9 @@ class ShareOps final : public SeekableOps {
   // It returns at once: nobody can learn that it has returned until the write is saved.
   long sync(int fd) const override {
     const Descriptor& file = descriptor(fd);
-    if (job().overlay.is_paged(file.ino)) AHEAD_PASS(FileOps::sync(fd));
+    // Only the mount knows what becomes of the writes that it has taken.
+    if (job().overlay.is_paged(file.ino) || lease_table().unsaved.might_have(file.ino))
+      AHEAD_PASS(FileOps::sync(fd));
     // If it were killed, the kernel would free its locks at once.
     if (program().took_local_locks) AHEAD_PASS(await_saving_before_exit());
     return file.flags() & O_PATH ? -EBADF : lost_stores_of(file);

@@ -4,6 +4,7 @@
 #include "fs/snapshot.h"
 #include "run/runtime/checkpoint/checkpoint.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/dead_mount.h"
 #include "run/runtime/mm/mappings.h"
 #include "run/runtime/mm/patch.h"
 #include "run/runtime/syscalls/io.h"
@@ -170,6 +171,8 @@ long map_real(Mapping& mapping, SyscallArgs call) {
   }
   if (mapping.is_of_local_file() && !mapping.may_write) return call_now(call);
   if (mapping.is_of_share()) AHEAD_PASS(hold_real_file(mapping.ino));
+  // If the daemon is replaced during the call, the mapping is at worst moved without need.
+  if (!mapping_summary().has_real_share_files) program().mappings->mount = job().daemon.mounts;
   const long result = pass(call, is_anonymous ? "" : "----f", "shared memory");
   if (!mapping.is_of_share()) return result;
   // Another thread may have unmapped the same file meanwhile, and so have let go of it.
@@ -403,7 +406,10 @@ long sys_munmap(char* address, size_t length) {
 
 long sys_msync(const SyscallArgs& call) {
   const MayWaitOnMount waiting;
-  return call_now(call);
+  const long result = call_now(call);
+  if (result != -ENOTCONN && result != -ECONNABORTED) return result;
+  return sync_mapping(reinterpret_cast<char*>(call.arguments[0]), call.arguments[1],
+                      static_cast<int>(call.arguments[2]));
 }
 
 long sys_mremap(const SyscallArgs& call) {

@@ -1,0 +1,191 @@
+#include "run/runtime/mm/dead_mount.h"
+
+#include <charconv>
+#include <cstring>
+
+#include "run/runtime/kernel/signals.h"
+#include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/vfs/path.h"
+#include "wire/protocol/by_inode.h"
+
+namespace ahead::run {
+namespace {
+
+constexpr const char* kStoresLost =
+    "the client daemon has stopped, and stores to a mapped file may have gone with it";
+constexpr const char* kCannotMap = "cannot map a file of the share on the new daemon's mount";
+
+// Keeps the process's other threads from their mappings. It may be nested.
+class Standstill {
+ public:
+  Standstill() {
+    if (was_still_) return;
+    block_signals();
+    if (!freeze_other_threads()) die(kCannotFreeze);
+    program().mappings->pages_at_standstill = 0;
+  }
+  Standstill(const Standstill&) = delete;
+  ~Standstill() {
+    program().mappings->stands_still = was_still_;
+    if (!was_still_) thaw_other_threads();
+  }
+
+ private:
+  const bool was_still_ = std::exchange(program().mappings->stands_still, true);
+};
+
+// A dead mount can fill no other page, so touching one gives SIGBUS.
+void for_each_resident_page(const Mapping& mapping, size_t length, auto visit) {
+  unsigned char resident[1024];
+  for (size_t done = 0; done < length; done += sizeof resident * kPage) {
+    const size_t pages = std::min(sizeof resident, (length - done) / kPage);
+    if (sys(SYS_mincore, mapping.start + done, pages * kPage, resident) < 0) die(kStoresLost);
+    for (size_t i = 0; i < pages; i++) {
+      if (resident[i] & 1) visit(done + i * kPage);
+    }
+  }
+}
+
+size_t count_writable_pages() {
+  size_t count = 0;
+  for (const Mapping& mapping : all_mappings()) {
+    if (mapping.is_on_mount() && mapping.was_writable)
+      for_each_resident_page(mapping, mapping.length, [&](size_t) { count++; });
+  }
+  return count;
+}
+
+// Of those that the process has touched. Only smaps tells.
+bool has_clean_pages(const Mapping& mapping) {
+  const OwnedFd file(open_own("/proc/thread-self/smaps", O_RDONLY));
+  char text[1024], room[64];
+  size_t length = 0;
+  bool is_within = false;
+  for (long got; (got = sys(SYS_read, file.get(), text, sizeof text)) != 0;) {
+    if (got < 0) return true;
+    for (const char next : std::span(text, got)) {
+      if (next != '\n' && length < sizeof room) room[length++] = next;
+      if (next != '\n') continue;
+      const std::string_view line(room, std::exchange(length, 0));
+      uintptr_t start = 0, end = 0;
+      const char* const dash = std::from_chars(line.begin(), line.end(), start, 16).ptr;
+      if (dash != line.end() && *dash == '-') {
+        std::from_chars(dash + 1, line.end(), end, 16);
+        is_within = start < reinterpret_cast<uintptr_t>(mapping.end()) &&
+                    end > reinterpret_cast<uintptr_t>(mapping.start);
+      }
+      const bool counts = line.starts_with("Shared_Clean:") || line.starts_with("Private_Clean:");
+      if (is_within && counts && !line.ends_with(" 0 kB")) return true;
+    }
+  }
+  return false;
+}
+
+// A page that differs from the file has either stores or stale bytes. It is known to be stores if
+// it is dirty, and nobody has changed the file since the old daemon's cache last showed it.
+void copy_stores(const Mapping& mapping, char* fresh, const struct stat& file) {
+  const size_t size = whole_pages(file.st_size);
+  const size_t length = std::min(mapping.length, size - std::min<size_t>(size, mapping.offset));
+  const auto differs = [&](size_t at) {
+    return memcmp(mapping.start + at, fresh + at, kPage) != 0;
+  };
+  if (sys(SYS_mprotect, mapping.start, mapping.length, PROT_READ) < 0) die(kStoresLost);
+  bool any_differs = false;
+  for_each_resident_page(mapping, length, [&](size_t at) { any_differs |= differs(at); });
+  if (!any_differs) return;
+  for_each_resident_page(mapping, length, [&](size_t at) {
+    if (!differs(at)) sys(SYS_madvise, mapping.start + at, kPage, MADV_DONTNEED);
+  });
+  Inode known;
+  if (has_clean_pages(mapping) || !program().cache.find_inode(mapping.ino, known) ||
+      to_time(job().settings.status_of(known).st_mtim) != to_time(file.st_mtim))
+    die(kStoresLost);
+  // A sibling may still be storing to the page, and copying it too.
+  for_each_resident_page(mapping, length, [&](size_t at) {
+    while (differs(at)) memcpy(fresh + at, mapping.start + at, kPage);
+  });
+}
+
+void move(const Mapping& mapping) {
+  Path path;
+  {
+    const JobLock lock;  // or it would wait for the very move that this is part of
+    set_path_by_inode(path, mapping.ino);
+  }
+  const OwnedFd file(open_own(path.c_str(), (mapping.may_write ? O_RDWR : O_RDONLY) | kKeepsLocks));
+  // A file that has gone for good changes no more.
+  if (!mapping.may_write && (file.get() == -ENOENT || file.get() == -ESTALE)) return;
+  struct stat status;
+  if (sys(SYS_fstat, file.get(), &status) < 0) die(kCannotMap);
+  const long fresh = sys(SYS_mmap, 0, mapping.length,
+                         mapping.was_writable ? PROT_READ | PROT_WRITE : PROT_READ, MAP_SHARED,
+                         file.get(), mapping.offset);
+  if (fresh < 0) die(kCannotMap);
+  if (mapping.was_writable) copy_stores(mapping, reinterpret_cast<char*>(fresh), status);
+  if (sys(SYS_mprotect, fresh, mapping.length, mapping.protection) < 0 ||
+      sys(SYS_mremap, fresh, mapping.length, mapping.length, MREMAP_MAYMOVE | MREMAP_FIXED,
+          mapping.start) < 0)
+    die(kCannotMap);
+}
+
+bool is_on_newest_mount() { return program().mappings->mount == job().daemon.mounts; }
+
+void stand_still_until(auto is_over) {
+  const Standstill standstill;
+  program().mappings->pages_at_standstill = count_writable_pages();
+  const MayWaitOnMount waiting;
+  move_to_new_mount();
+  retry_on_restart([&] {
+    return retry_until_ready([&] {
+      const JobLock lock;
+      return is_over() ? 0 : need_progress("the client daemon", job().journal.progress);
+    });
+  });
+}
+
+}  // namespace
+
+void move_to_new_mount() {
+  if (!mapping_summary().has_real_share_files || is_on_newest_mount()) return;
+  const Standstill standstill;
+  const MayWaitOnMount waiting;
+  MappingTable& table = *program().mappings;
+  table.mount = job().daemon.mounts;
+  // The kernel may drop a page once it has failed to write it back.
+  if (count_writable_pages() < table.pages_at_standstill) die(kStoresLost);
+  for (const Mapping& mapping : all_mappings()) {
+    if (mapping.is_on_mount()) move(mapping);
+  }
+  table.pages_at_standstill = 0;
+  {
+    const JobLock lock;
+    process().mount_of_stores = table.summary.may_have_stores ? table.mount : Process::kNoMount;
+    job().wakeups.supervisor = true;
+  }
+  // Until then a sibling may copy old pages over whatever is stored now.
+  constexpr timespec kPause = to_span(10 * kMillisecond);
+  while (job().daemon.is_moving_mappings) sys(SYS_nanosleep, &kPause, 0);
+}
+
+void follow_mount() {
+  if (!mapping_summary().has_real_share_files || program().mappings->stands_still) return;
+  const auto is_alive = [] {
+    return !job().daemon.is_away && !lease_table().has_stopped && is_on_newest_mount();
+  };
+  if (!is_alive()) stand_still_until(is_alive);
+}
+
+long sync_mapping(char* start, size_t length, int flags) {
+  const MayWaitOnMount waiting;
+  for (;;) {
+    const uint32_t mount = program().mappings ? program().mappings->mount : 0;
+    const long result = sys(SYS_msync, start, length, flags);
+    const bool has_died = (result == -ENOTCONN || result == -ECONNABORTED) &&
+                          std::ranges::any_of(mappings_in(start, length), &Mapping::is_on_mount);
+    if (!has_died) return result;
+    stand_still_until([&] { return program().mappings->mount != mount; });
+  }
+}
+
+}  // namespace ahead::run

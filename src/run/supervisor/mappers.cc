@@ -1,0 +1,34 @@
+#include "run/supervisor/mappers.h"
+
+#include "run/supervisor/start/region.h"
+
+namespace ahead::run {
+
+void remind_mappers() {
+  job().processes.for_each([](Process& process) REQUIRES_JOB_LOCK {
+    for (const Hold& hold : process.holds) {
+      if (hold.description->mapped == Ino::none || process.is_outside) continue;
+      process.has_recalls = true;
+      return remind(process);
+    }
+  });
+  job().journal.progress.notify();
+}
+
+bool have_mappers_moved(bool is_shell) {
+  bool have_all = true;
+  job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {
+    if (process.state != Process::State::running || process.is_outside || process.mount_of_stores >= job().daemon.mounts)
+      return;
+    have_all = false;
+    // It sleeps until that child has found its program, for which the child needs the daemon.
+    for (const Process& child : process.children) {
+      if (child.spawning && child.waiting_for)
+        abandon_job("the client daemon has stopped while a mapper was starting a program");
+    }
+    if (is_shell && process.is_stopped) process.send(SIGKILL);
+  });
+  return have_all;
+}
+
+}  // namespace ahead::run
