@@ -13,15 +13,9 @@ from operator_rig import ends_within
 from test_ended_jobs import check_that_a_later_save_stands, exit_keeper, has_no_batches, is_gone, prepare
 
 
-@pytest.mark.known_bug("known1", controls=["control"])
 @trigger("SIGKILL", "SIGTERM", "a child")
 def test_a_killed_process_of_a_running_job_changes_nothing_once_it_has_gone(lab, case):
-    """P1, P12. A simulator in a running job, such as `ahead shell`, hangs in an outage. Its user kills it from another
-    terminal, sees it gone, and runs it again elsewhere. When the link is back, however much later, the dead process's write
-    lands on the new result.
-
-    Only processes that have outlived their command hold the exit keeper (run/supervisor/dying_processes.h), and a living job
-    sends an expired batch again. The control is the same program on the plain mount, where every call waits."""
+    """P1, P12: a user kills a command that hangs in an outage, sees it gone, and runs it again elsewhere."""
     office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
     centre.plain("echo start >result")
     os.mkfifo(go := lab.scratch / "go")
@@ -44,11 +38,9 @@ open("{go}").readline(); os.write(file, b"old  \\n"); os.fsync(file); time.sleep
     assert centre.plain("cat result").output == "new\n"
 
 
-@pytest.mark.known_bug("known1", controls=["control"])
 @trigger("in a job")
 def test_nor_does_it_on_a_good_link(lab, case):
-    """P1, P12. It takes no fault: a script kills a writer, waits until it has gone, and has a machine near the servers save the
-    file."""
+    """P1, P12: a script kills a writer, waits until it has gone, and has a machine near the servers save the file."""
     office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
     centre.plain("echo start >result")
     program = script_file(lab, """import os, time
@@ -63,14 +55,29 @@ while True: os.pwrite(file, b"old\\n", 0), time.sleep(0.005)""")
         assert (centre.mount / "result").read_text() == "new\n"
 
 
-@pytest.mark.known_bug("known2", controls=["control"])
+@pytest.mark.parametrize("case", ["is read all the time", "is written all the time", "has a very large writer"])
+def test_nor_does_it_where_changes_go_without_a_date(lab, case):
+    office, centre = lab.client("office", rtt="60ms"), lab.client("centre")
+    centre.plain("echo start >result")
+    program = script_file(lab, f"""import os, time
+ballast = b"x" * {200 << 20 if "large" in case else 1}
+file = os.open("result", os.O_WRONLY); print(os.getpid(), flush=True)
+for n in range(10 ** 6): os.pwrite(file, b"%6d" % n, 0), time.sleep(0.005)""")
+    job = office.start(f"{PYTHON} {program} || :; read", stdin=subprocess.PIPE)
+    pid = int(job.read_line())
+    busy = {"is read all the time": "cat result >/dev/null", "is written all the time": "echo more >>result"}.get(case, "sleep 0.1")
+    colleague = centre.start_plain(f"until [[ -e {lab.scratch}/stop ]]; do {busy}; done")
+    eventually(lambda: (count := centre.plain("head -c 6 result").output.strip()).isdigit() and int(count) > 200)
+    os.kill(pid, signal.SIGKILL), eventually(lambda: is_gone(pid))
+    with open(centre.mount / "result", "r+") as file:
+        file.write("newest")
+    job.tell(), job.finish(), (lab.scratch / "stop").touch(), colleague.finish()
+    assert centre.plain("head -c 6 result").output == "newest"
+
+
 @trigger("with its exit keeper")
 def test_a_call_that_failed_as_the_whole_client_was_killed_has_no_later_effect(lab, case):
-    """P185, P10. `systemctl kill -s KILL`, systemd's last signal and the OOM killer of a control group end the daemon together
-    with `ahead-exits`. The caller gets its error at once, a colleague saves the file, and the dead daemon's truncation then
-    lands on that.
-
-    Nothing but the keeper's wait guards this: the batch is still good at the sequencer (client/fuse/exit_keeper.h)."""
+    """P10, P185: a control group's end takes the exit keeper with the daemon, so the caller gets its error at once."""
     office, centre = lab.client("office", rtt="3s"), lab.client("centre")
     centre.plain("echo start >result")
     program = script_file(
@@ -90,14 +97,10 @@ def test_a_call_that_failed_as_the_whole_client_was_killed_has_no_later_effect(l
     assert centre.plain("cat result").output == "new\n"
 
 
-@pytest.mark.known_bug("known21", controls=["control"])
 @pytest.mark.unsanitized
 @trigger("its clock stands still")
 def test_an_ended_job_changes_nothing_after_its_server_was_paused(lab, case):
-    """P130, P113. A server's virtual machine is paused for some seconds, as for a snapshot or a migration, with its clocks
-    standing still. A job that was ended meanwhile has waited for its batch to expire, but by that server's steady clock it has
-    not (server/sequencer/expiry.cc), so it lands on a later save. The documents ask for a running clock only of clients with
-    leases."""
+    """P113, P130: a paused virtual machine's clock stands still, so by that clock the batch has not expired."""
     pause = lab.scratch / "pause"
     local(f"cc -shared -fPIC -o clock.so {Path(__file__).with_name('programs')}/paused_clock.c", lab.scratch)
     (lab.folder / "server-1/environment").write_text(f"LD_PRELOAD={lab.scratch}/clock.so\nSTOOD_STILL={pause}\n")
@@ -115,18 +118,10 @@ def test_an_ended_job_changes_nothing_after_its_server_was_paused(lab, case):
     check_that_a_later_save_stands(office, centre)
 
 
-@pytest.mark.known_bug("core10", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("flags", [[], ["--wait"]], ids=["running_ahead", "control"])
 def test_a_script_that_sigint_has_killed_in_an_outage_does_not_carry_on(lab, flags):
-    """P1, P25, and jobs.md: a process that SIGINT ends goes back to its first unconfirmed guess, and nothing that it did from
-    there on is saved.
-
-    On a cut link, `kill -INT` of the process group of `bash -c 'cat file; LAST'`, as by a CI runner or an editor's stop button,
-    is swallowed: LAST runs to its end, its changes are saved, and the job exits with 0. The signal kills LAST, which bash has
-    become by execve. That process alone is rolled back, to its wait for `cat`, and gets the signal there. But `cat`, which had
-    ended on a guess, is not taken back and given it too, as it would be for a key. So bash sees a child that ended well, takes
-    it that the child has handled the signal, and goes on."""
+    """P1, P25: bash ignores a SIGINT that its child has outlived, so a child that had ended on a guess must get it too."""
     ann = lab.client("ann", "20ms")
     ann.plain("echo ready >file; touch precious")
     job = ann.start("cat file; read; cat file; perl -e 'sleep 5; unlink q(precious)'", *flags, stdin=subprocess.PIPE)
@@ -148,17 +143,10 @@ echo rolled back; read
 exec perl -e 'rename "draft", "result"'"""
 
 
-@pytest.mark.known_bug("core11", controls=["control"])
 @pytest.mark.lab(servers=2, groups=2, leases=False, seconds=60)
 @pytest.mark.parametrize("is_verdict_late", [True, False], ids=["late_verdict", "control"])
 def test_a_killed_job_that_spans_volumes_does_not_overwrite_a_later_save(lab, is_verdict_late):
-    """P130: a job that has ended, even by SIGKILL in an outage, changes nothing afterwards. P12: saved data is never lost.
-
-    A job that writes two volumes guesses wrong. Its batch for the second is skipped, but that verdict comes late, as in a
-    failover of that group, when the job has gone back and has sent a new change to the first. The daemon takes any verdict but
-    "passed" to mean that all later batches will be skipped, and forgets their deadlines. So when the job is killed in an outage
-    it ends at once, while its rename is still on its way and has not expired. That then lands on what a colleague has saved
-    since the job ended."""
+    """P12, P130: also if one volume's verdict comes when the job has gone back, and has sent a new change to another."""
     lab.volume("create", "logs", group=2)
     ann, bob = lab.client("ann", "10ms"), lab.client("bob")
     ann.plain("mkdir work; cd work; echo old >header; echo draft >draft; echo first >result; touch object ../logs/log")

@@ -8,6 +8,10 @@ namespace {
 // Less would tell nothing of the link's rate.
 constexpr size_t kLeastWindow = kMiB;
 
+std::optional<VolumeId> volume_of(const std::optional<Date>& clock) {
+  return clock && clock->epoch != 0 ? std::optional(clock->volume) : std::nullopt;
+}
+
 }  // namespace
 
 std::shared_ptr<void> MountDeadlines::add(std::chrono::nanoseconds life) {
@@ -47,7 +51,12 @@ void JobDeadlines::detach(StreamId job) { jobs_.at(job).sender->is_detached = tr
 
 std::optional<Expiry> JobDeadlines::expiry_for(const Batch& batch, std::optional<Date> clock,
                                                Time round_trip, size_t queued_bytes) {
-  if (!batch.expires || !jobs_.contains(batch.stream)) return batch.expires;
+  if (!batch.expires) return std::nullopt;
+  if (!jobs_.contains(batch.stream)) {
+    Expiry own = *batch.expires;
+    if (clock && clock->epoch == own.date.epoch && clock->time > own.date.time) own.date = {};
+    return own;
+  }
   Job& job = jobs_.at(batch.stream);
   if (!job.sender->may_send()) return batch.expires;
   const Clock::duration queueing = time_per_kib_ * static_cast<int64_t>(queued_bytes / kKiB);
@@ -56,7 +65,7 @@ std::optional<Expiry> JobDeadlines::expiry_for(const Batch& batch, std::optional
   // An earlier copy may still be on its way.
   Sending& sending = job.unjudged[batch.id];
   sending = {Clock::now(), std::max(sending.expired_by, surely_after(life)), queued_bytes,
-             std::chrono::nanoseconds(round_trip)};
+             std::chrono::nanoseconds(round_trip), volume_of(clock)};
   job.publish();
   if (!job.sender->may_send()) return batch.expires;
   if (!clock) return std::nullopt;
@@ -83,9 +92,13 @@ bool JobDeadlines::note_verdict(const Verdict& verdict) {
       time_per_kib_ = std::max(queueing / static_cast<int64_t>(sending.queued_bytes / kKiB),
                                Clock::duration(1));
   }
-  // Those behind it will be skipped.
-  if (verdict.outcome != Verdict::Outcome::passed)
-    job.unjudged.erase(job.unjudged.upper_bound(verdict.id), job.unjudged.end());
+  // Those behind it in its volume will be skipped. The job may have gone on in another volume.
+  if (verdict.outcome != Verdict::Outcome::passed) {
+    std::erase_if(job.unjudged, [&](const auto& other) {
+      const std::optional<VolumeId>& volume = other.second.volume;
+      return other.first > verdict.id && (!volume || volume == volume_of(verdict.clock));
+    });
+  }
   job.publish();
   return verdict.has_expired() && job.sender->may_send();
 }

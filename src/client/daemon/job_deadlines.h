@@ -55,7 +55,9 @@ class JobDeadlines {
   void detach(StreamId job);
 
   // For a batch that is being sent now, behind `queued_bytes` of others. `clock` is its
-  // sequencer's. One that is not of a living job keeps the expiry that it has.
+  // sequencer's. One that is not of a living job keeps the expiry that it has,
+  // and stays expired once it is so by our reckoning, even if the sequencer's clock has stood
+  // still.
   std::optional<Expiry> expiry_for(const Batch& batch, std::optional<Date> clock, Time round_trip,
                                    size_t queued_bytes);
   // How much of the stream may be on its way. More would need a longer life, for which a job that
@@ -69,6 +71,7 @@ class JobDeadlines {
     Clock::time_point sent, expired_by;
     size_t queued_bytes = 0;
     Clock::duration round_trip{};
+    std::optional<VolumeId> volume;  // unknown for servers that tell no clock
   };
   struct Job {
     std::map<uint64_t, Sending> unjudged;  // by batch

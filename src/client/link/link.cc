@@ -24,12 +24,10 @@ Time nanoseconds(auto moment) { return moment.time_since_epoch() / 1ns; }
 Link::Link(asio::io_context& io, Options options)
     : io_(io),
       options_(std::move(options)),
-      session_(
-          [this](std::string message, Lane lane) {
-            current_->connection->send(std::move(message), lane);
-          },
-          std::bind_front(&Link::send_bulk, this), options_.handles_for, options_.doubts_about,
-          options_.deadlines_in ? options_.deadlines_in(options_.volume) : Session::Deadlines{}),
+      session_([this](std::string message,
+                      Lane lane) { current_->connection->send(std::move(message), lane); },
+               std::bind_front(&Link::send_bulk, this), options_.handles_for, options_.doubts_about,
+               options_.deadlines_in ? deadlines() : Session::Deadlines{}),
       timer_(io),
       replica_(io, {options_.tls, std::bind_front(&Link::addresses_for_reading, this), timing_,
                     std::bind_front(&Link::ask_sequencer, this), std::bind_front(&Link::tell, this),
@@ -298,7 +296,19 @@ void Link::on_welcome(Line& line, const Welcome& welcome) {
     return stop(accepted.error());
   }
   last_contact_ = Clock::now();
+  reading_ = {};
+  reading_.note(welcome.clock);
   session_.connected();
+}
+
+Session::Deadlines Link::deadlines() {
+  Session::Deadlines all = options_.deadlines_in(options_.volume);
+  all.alive_at = [this] { return reading_.at(current_->connection->last_heard()); };
+  all.is_to_be_sent_again = [this, hear = all.is_to_be_sent_again](const Verdict& verdict) {
+    reading_.note(verdict.clock);
+    return hear(verdict);
+  };
+  return all;
 }
 
 Status Link::follow_history(const Line& line, const Welcome& welcome) {

@@ -15,6 +15,7 @@
 
 #include "base/clock.h"
 #include "base/setback.h"
+#include "client/link/last_reading.h"
 #include "client/link/packer.h"
 #include "client/link/replica.h"
 #include "client/link/session.h"
@@ -133,6 +134,7 @@ class Link {
 
   void route(const std::shared_ptr<Asking>& asking);
   void on_reply(const std::shared_ptr<Asking>& asking, Reply reply);
+  Session::Deadlines deadlines();
   void send_bulk(std::function<std::string()> make);
   void ask_sequencer(Request request, Session::OnReply on_reply);
   void dial_server(Server& server);
@@ -172,6 +174,7 @@ class Link {
   Replica replica_;
   std::list<Server> servers_;
   std::list<Line> lines_;
+  LastReading reading_;
   Line* current_ = nullptr;  // the sequencer's
   uint64_t epoch_ = 0;
   FormatVersion version_ = 0;

@@ -7,6 +7,8 @@ namespace {
 
 // All that was sent behind a batch that fails is sent again, which a busy server cannot afford.
 constexpr size_t kBusyWindow = 3;
+// Others may change a file more often than once a round trip. Only its expiry guards a batch then.
+constexpr int kMostTimesOvertaken = 2;
 
 // Encodes `message` as a ToServer without copying it into one.
 template <class T>
@@ -18,8 +20,17 @@ std::string to_server(const T& message) {
 
 }  // namespace
 
-std::string Session::Content::message(uint64_t after, const std::vector<uint32_t>& doubted_groups,
-                                      const std::optional<Expiry>& expires, bool deduplicates) {
+void Session::Envelope::address(Batch& batch) const {
+  batch.after = after;
+  batch.doubted_groups = doubted_groups;
+  batch.expires = expires;
+  batch.alive_at = alive_at;
+  if (!floor) return;
+  if (!batch.crossing) batch.crossing.emplace();
+  if (!batch.crossing->floor) batch.crossing->floor = floor;
+}
+
+std::string Session::Content::message(const Envelope& envelope, bool deduplicates) {
   if (const auto& [find_origin, pins, hashes] = deduplication; deduplicates && find_origin) {
     BlockHashes own;
     std::optional<DeduplicatedBatch> shorter =
@@ -27,18 +38,16 @@ std::string Session::Content::message(uint64_t after, const std::vector<uint32_t
     deduplicated = shorter.has_value();
     if (!shorter && !pins.empty()) shorter = {batch};
     if (shorter) {
-      shorter->batch.after = after;
-      shorter->batch.doubted_groups = doubted_groups;
-      shorter->batch.expires = expires;
+      envelope.address(shorter->batch);
       shorter->pins = pins;
       return to_server(*shorter);
     }
   }
-  if (after == batch.after && doubted_groups.empty() && !batch.expires) return to_server(batch);
+  if (envelope.after == batch.after && envelope.doubted_groups.empty() && !batch.expires &&
+      !envelope.floor)
+    return to_server(batch);
   Batch changed = batch;
-  changed.after = after;
-  changed.doubted_groups = doubted_groups;
-  changed.expires = expires;
+  envelope.address(changed);
   return to_server(changed);
 }
 
@@ -72,6 +81,7 @@ void Session::advance(StreamId id) {
   for (auto found = streams_.find(id); found != streams_.end(); found = streams_.find(id)) {
     Stream& stream = found->second;
     if (stream.open.empty()) {
+      stream.times_overtaken = 0;
       if (!stream.ended) return;
       streams_.erase(found);
       return send_ending(endings_.emplace_back(Ending{id}));
@@ -125,13 +135,17 @@ void Session::send_batch(Stream& stream, OpenBatch& open) {
   for (auto it = endings_.rbegin(); it != endings_.rend() && !it->witness; ++it) {
     it->witness = {batch.stream, batch.id};
   }
-  std::vector<uint32_t> doubted;
-  if (doubts_about_ && batch.assumed_groups) doubted = doubts_about_(*batch.assumed_groups);
-  std::optional<Expiry> expires = batch.expires;
-  if (expires && deadlines_.expiry_for)
-    expires = deadlines_.expiry_for(batch, bulk ? bulk_bytes() + batch.steps.size() : 0);
-  auto make = [content = open.content, after = open.after, doubted, expires, deduplicates] {
-    return content->message(after, doubted, expires, deduplicates);
+  Envelope envelope{.after = open.after, .expires = batch.expires, .alive_at = batch.alive_at};
+  if (doubts_about_ && batch.assumed_groups)
+    envelope.doubted_groups = doubts_about_(*batch.assumed_groups);
+  if (batch.expires && deadlines_.expiry_for) {
+    envelope.expires = deadlines_.expiry_for(batch, bulk ? bulk_bytes() + batch.steps.size() : 0);
+    if (!batch.alive_at && stream.times_overtaken < kMostTimesOvertaken)
+      envelope.alive_at = deadlines_.alive_at();
+  }
+  if (!stream.is_floor_known) envelope.floor = stream.floor;
+  auto make = [content = open.content, envelope = std::move(envelope), deduplicates] {
+    return content->message(envelope, deduplicates);
   };
   if (bulk && send_bulk_) return send_bulk_(std::move(make));
   send_(make(), bulk ? Lane::bulk : Lane::urgent);
@@ -165,8 +179,13 @@ void Session::receive(Judgement judgement) {
   if (stream.sent == 0 || stream.open.front().id != batch) return;
   if (!judgement.busy) stream.window = SIZE_MAX;
   if (judgement.busy && !judgement.verdict.conflicts.empty()) stream.window = kBusyWindow;
+  // It is sent again with a new date, and has then expired if its sender has gone.
+  const bool is_overtaken =
+      judgement.verdict.was_overtaken() && !stream.open.front().content->batch.alive_at;
+  stream.times_overtaken += is_overtaken;
   const bool is_late =
-      deadlines_.is_to_be_sent_again && deadlines_.is_to_be_sent_again(judgement.verdict);
+      (deadlines_.is_to_be_sent_again && deadlines_.is_to_be_sent_again(judgement.verdict)) ||
+      is_overtaken;
   if (judgement.fenced) {
     stream.broken = Error{ENOLCK, "its locks were lost while the servers could not be reached"};
   } else if (judgement.deferred) {
@@ -180,7 +199,10 @@ void Session::receive(Judgement judgement) {
     stream.obsolete = std::exchange(stream.sent, 0) - 1;
     stream.is_draining = is_late;
   } else {
-    if (judgement.verdict.outcome == Verdict::Outcome::passed) stream.last_passed = batch;
+    if (judgement.verdict.outcome == Verdict::Outcome::passed) {
+      stream.last_passed = batch;
+      if (judgement.floor) stream.floor = judgement.floor, stream.is_floor_known = true;
+    }
     judgement.was_sent_again = stream.open.front().sendings > 1;
     finish_first(stream, std::move(judgement));
   }
@@ -230,6 +252,7 @@ void Session::disconnected() {
   connected_ = false;
   for (auto& [id, stream] : streams_) {
     stream.sent = stream.obsolete = stream.last_bulk = 0;
+    stream.is_floor_known = false;
     for (OpenBatch& open : stream.open) open.presented.reset();
   }
 }

@@ -45,6 +45,8 @@ class Session {
     std::function<size_t(StreamId)> window_for;
     // Hears each verdict as it arrives.
     std::function<bool(const Verdict&)> is_to_be_sent_again;
+    // Gives Batch::alive_at, each time that a batch is sent which expires and has none of its own.
+    std::function<std::optional<Date>()> alive_at;
   };
 
   explicit Session(Send send, SendBulk send_bulk = {}, HandlesFor handles_for = {},
@@ -76,11 +78,20 @@ class Session {
   bool waiting() const { return open_batches_ > 0 || !requests_.empty(); }
 
  private:
+  // What replaces a batch's own fields in one sending.
+  struct Envelope {
+    void address(Batch& batch) const;
+
+    uint64_t after = 0;
+    std::vector<uint32_t> doubted_groups;
+    std::optional<Expiry> expires;
+    std::optional<Date> alive_at;
+    std::optional<TimeFloor> floor;
+  };
+
   // What another thread may be making a message of.
   struct Content {
-    // `after`, `doubted_groups` and `expires` replace the batch's own.
-    std::string message(uint64_t after, const std::vector<uint32_t>& doubted_groups,
-                        const std::optional<Expiry>& expires, bool deduplicates);
+    std::string message(const Envelope& envelope, bool deduplicates);
 
     const Batch batch;
     const Deduplication deduplication;
@@ -108,6 +119,10 @@ class Session {
     uint64_t last_bulk = 0;    // and of the latest in the bulk lane, which none may overtake
     size_t window = SIZE_MAX;  // the most to have sent at once
     std::optional<Error> broken;
+    // As its last verdict gave it. A new sequencer does not know it until a batch has brought it.
+    std::optional<TimeFloor> floor;
+    bool is_floor_known = false;
+    int times_overtaken = 0;  // since it was last idle
     bool ended = false;
     bool is_draining = false;  // sent again behind the obsolete ones, a batch would expire again
     bool deduplicates = true;  // until the server has lacked a chunk, as it then will others

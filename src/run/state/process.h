@@ -213,6 +213,8 @@ struct Process {
   struct {
     uint64_t ticket = 0, first_ticket = 0;
     pid_t real_pid = 0;
+    bool is_wanted = false;  // even while the command runs: it has made a change with no date
+    pid_t given_up_by = 0;  // the real process that has ended in good order during the command
   } exit_hold;
   pid_t group = 0;
   bool is_in_own_group = false;  // the job has made that group, so no outsider is in it

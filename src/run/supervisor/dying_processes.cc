@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "run/supervisor/reaper.h"
 #include "run/supervisor/start/region.h"
 #include "run/supervisor/undo/signal_harvest.h"
 
@@ -71,7 +72,36 @@ Position last_undated_of(const Process& process) REQUIRES_JOB_LOCK {
   return last;
 }
 
+// With the commands that a killed script had run to their end.
+void take_back_ended(Process& process, Blame& blame) REQUIRES_JOB_LOCK {
+  if (const Checkpoint* target = process.first_in_doubt())
+    blame.wrong.push_back({.at = target->at, .process = &process});
+  for (const auto* children : {&process.zombies, &process.former_children}) {
+    for (Process& child : *children) take_back_ended(child, blame);
+  }
+}
+
 }  // namespace
+
+bool was_killed(const Process& process) {
+  if (process.state == Process::State::running) {
+    // The reaper has yet to hear of it.
+    const int signal = process.real_pid && is_dead(process.real_pid) ? await_death(process.real_pid) : 0;
+    return signal != 0 && !is_own_doing(process, signal);
+  }
+  for (const Checkpoint* one = process.checkpoint; one; one = one->earlier) {
+    if (one->signals_due & ~process.raised) return true;
+  }
+  return false;
+}
+
+void blame_the_killed(Blame& blame) {
+  job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {
+    if (!was_killed(process) || last_change_of_family(process) <= job().journal.confirmed) return;
+    take_back_ended(process, blame);
+    blame.add_cause({process.name, "was killed"});
+  });
+}
 
 void offer_exit_file(const JobClient& client) {
   if (client.welcome.exit_ticket == 0) return;
@@ -133,7 +163,7 @@ void DyingProcesses::find_last_changes(Dying& dying) NO_LOCK_ANALYSIS {
                               take_job_lock_from(real_pid);
   if (!has_taken_over && !job().lock.acquire(job().settings.supervisor, kLookAgain / 8)) return;
   Process* const process = job().processes.find(static_cast<pid_t>(dying.process.pid));
-  if (!process) {
+  if (!process || process->exit_hold.given_up_by == real_pid) {
     dying.last_change = 0;
   } else if (real_pid != process->pid || !pass_on_kill_of_relay(*process)) {
     const bool is_killed = process->state == Process::State::running

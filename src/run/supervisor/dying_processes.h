@@ -11,6 +11,10 @@
 //    process goes once they have. When the verdicts say what was saved, the job goes back to its
 //    first open guesses, where the killed process dies, and the fence is lifted.
 //  - A very large process writes without checkpoints. Nothing can undo that, so it stays on.
+// The same goes for any process whose changes go without a date. Those that have one need no hold:
+// the sequencer refuses them once somebody else has used the file, and a killed process gets no new
+// date. See blame_the_killed().
+//
 // An exit in good order loses nothing: see outlast_own_changes().
 #pragma once
 
@@ -25,6 +29,12 @@ namespace ahead::run {
 
 // Lets the job's processes reach this daemon's keeper.
 void offer_exit_file(const JobClient& client);
+
+// Whether a signal from outside has ended it, so that its end may have been seen.
+bool was_killed(const Process& process) REQUIRES_JOB_LOCK;
+// Before unconfirmed steps get a later date. The killed go back to their first open guess, and die
+// there.
+void blame_the_killed(Blame& blame) REQUIRES_JOB_LOCK;
 
 class DyingProcesses {
  public:

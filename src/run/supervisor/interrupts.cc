@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "run/supervisor/start/region.h"
+#include "run/supervisor/undo/signal_harvest.h"
 
 namespace ahead::run {
 namespace {
@@ -21,6 +22,19 @@ void add_to(Blame& blame, const Checkpoint& checkpoint, int signal) REQUIRES_JOB
   blame.wrong.push_back({.at = checkpoint.at, .process = &process});
   if (blame.causes.empty())
     blame.causes.push_back({process.name, std::string("was cancelled: ") + ::strsignal(signal)});
+}
+
+// If the signal was for a whole group, it would have found those still running that have ended on a
+// guess. bash ignores a SIGINT that its child has outlived.
+void cancel_ended_members(uint64_t signals, Blame& blame) REQUIRES_JOB_LOCK {
+  job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {
+    if (process.state == Process::State::running || process.was_cancelled_after_end) return;
+    const Checkpoint* target = process.first_in_doubt();
+    if (!target) return;
+    const uint64_t got = pending_signals(target->zygote ? target->zygote->pid : target->pid) & signals;
+    if (got) add_to(blame, *target, std::countr_zero(got) + 1);
+    process.was_cancelled_after_end = got != 0;
+  });
 }
 
 }  // namespace
@@ -59,6 +73,7 @@ void Interrupts::cancel_killed(Time now) {
   if (!pipeline_.is_waiting_since(now - kOverdue) || !pipeline_.may_cancel()) return;
   const JobLock lock;
   Blame blame;
+  uint64_t signals = 0;
   for (const Checkpoint& checkpoint : job().checkpoints) {
     Process& process = *checkpoint.process;
     const uint64_t due = checkpoint.signals_due & kInterrupts & ~bit_of(SIGTSTP);
@@ -68,7 +83,9 @@ void Interrupts::cancel_killed(Time now) {
     const Checkpoint* target = process.first_in_doubt();
     if (target) add_to(blame, *target, std::countr_zero(due) + 1);
     process.was_cancelled_after_end = target != nullptr;
+    if (target) signals |= due;
   }
+  if (signals) cancel_ended_members(signals, blame);
   pipeline_.cancel(std::move(blame));
 }
 

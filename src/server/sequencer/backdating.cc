@@ -64,7 +64,7 @@ Time Backdating::last(Use use, Ino ino, std::string_view name, StreamId except) 
 }
 
 DateCheck::DateCheck(Backdating& backdating, const Batch& batch, std::optional<Time> converted)
-    : all_(backdating), stream_(batch.stream) {
+    : all_(backdating), stream_(batch.stream), alive_at_(batch.alive_at) {
   if (!batch.date || batch.dated_steps == 0) return;
   const bool is_ours =
       batch.date->volume == all_.now_.volume && batch.date->epoch == all_.now_.epoch;
@@ -149,6 +149,19 @@ Time DateCheck::last_touch(const Mutation& mutation, const Plan& plan) const {
   return latest;
 }
 
+bool DateCheck::is_overtaken(const Mutation& mutation, const Plan& plan) const {
+  if (!alive_at_ || !all_.uses_ || mutation.verb == Verb::lock || mutation.is_append())
+    return false;
+  // A date lies in the future if this clock has stood still since the client last read it.
+  const Date& now = all_.now_;
+  const bool can_judge = alive_at_->volume == now.volume && alive_at_->epoch == now.epoch &&
+                         alive_at_->time <= now.time;
+  return std::any_of(plan.touches, plan.touches + plan.touch_count, [&](const Touch& touch) {
+    return touch.role != Touch::Role::created && touch.role != Touch::Role::folder &&
+           (!can_judge || last(Use::change, touch.ino) > alive_at_->time);
+  });
+}
+
 Time DateCheck::last_read_of_a_tree_above(const Plan& plan, StateCache& state) {
   if (all_.last_tree_ <= date_) return 0;
   std::vector<Ino> unvisited;
@@ -172,6 +185,8 @@ void DateCheck::check(uint32_t step, const Mutation& mutation, const Plan& plan,
                       StateCache& state) {
   if (step < dated_steps_ && !mutation.has(Mutation::kUndated))
     judge(step, std::max(last_touch(mutation, plan), last_read_of_a_tree_above(plan, state)));
+  if (overtaken_.size() < kMaxFactsPerVerdict && is_overtaken(mutation, plan))
+    overtaken_.push_back({step, Conflict::kOvertaken});
   if (mutation.verb == Verb::lock) return note(Use::lock, mutation.ino);
   for (const Touch& touch : std::span(plan.touches, plan.touch_count)) {
     if (touch.role != Touch::Role::created && touch.role != Touch::Role::folder)

@@ -8,6 +8,8 @@
 //    names, such as that of a lock folder which has come and gone, and the right to search for
 //    them.
 //
+// Batch::alive_at asks for less: only that a mutation lands on top of no change made since then.
+//
 // Most reads are known to Timestamps already. This keeps a second table of the same kind, for what
 // cannot mislead `make` but could tell of a step's true time: uses of a mode, writes that read
 // nothing, locks, and a `stat` of a folder. Both tables err only towards later times, which costs a
@@ -89,13 +91,14 @@ class DateCheck {
   // very batches that it is waiting for.
   void commit();
 
-  // The late steps, in order. See Conflict::kLate and Conflict::kTooEarly.
-  std::vector<Conflict>& conflicts() { return late_; }
+  // The late steps, in order. See Conflict::kLate and the errors beside it.
+  std::vector<Conflict>& conflicts() { return late_.empty() ? overtaken_ : late_; }
 
  private:
   using Use = Backdating::Use;
 
   Time last_touch(const Mutation& mutation, const Plan& plan) const;
+  bool is_overtaken(const Mutation& mutation, const Plan& plan) const;
   Time last_read_of_a_tree_above(const Plan& plan, StateCache& state);
   Time last_touch_of_name(Ino folder, std::string_view name) const;
   void note(Use use, Ino ino, std::string_view name = {}) { all_.note(use, ino, name, stream_); }
@@ -107,6 +110,7 @@ class DateCheck {
 
   Backdating& all_;
   const StreamId stream_;
+  const std::optional<Date> alive_at_;
   Time date_ = 0;
   uint32_t dated_steps_ = 0;
   Ino searched_{};  // by the last guess of a name
@@ -114,7 +118,7 @@ class DateCheck {
   Time searched_has_its_mode_since_ = 0;
   absl::flat_hash_set<Ino> climbed_;  // one late step is enough for each
   std::vector<ReadTimes::Fact> changes_;
-  std::vector<Conflict> late_;
+  std::vector<Conflict> late_, overtaken_;
 };
 
 }  // namespace ahead::server

@@ -25,7 +25,12 @@ int LongWrites::admit(const Caller& caller, StreamId stream, const Mutation& mut
     }
     const StreamRow* const writer =
         file.writer == StreamId{} ? nullptr : state_.find(stream_key(file.writer));
-    if (writer && !writer->fenced && can_wait) {
+    // Only a job names an author, and only a job can finish a write on another stream.
+    if (mutation.has(Mutation::kContinues) && can_wait && mutation.author != 0) {
+      const bool takes_over = file.writer != StreamId{} &&
+                              (!writer || (writer->fenced && writer->uid == caller.user.uid));
+      if (!takes_over) return EIO;
+    } else if (writer && can_wait) {
       if (wait_for_writer(file, stream)) return kDeferred;
       state_.change(stream_key(file.writer))->interrupted = mutation.ino;
     }

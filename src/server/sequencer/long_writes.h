@@ -11,6 +11,9 @@
 // A writer that sends nothing for kLongWritePatienceNanoseconds while somebody waits loses the
 // file. If it does come back, its next part is refused with EIO, so its write ends short, as it
 // would have if the program had been killed.
+//
+// A job that outlasts its daemon sends the rest on a new stream, once the old one is fenced. That
+// is accepted only if nobody has changed the file in between.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

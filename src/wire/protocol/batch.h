@@ -125,28 +125,25 @@ struct Batch {
   // What the client has seen of each other volume that it guesses about, as in a Hello. One whose
   // history lacks that counts as unreachable, since its versions mean other things by now.
   std::vector<VolumePoint> seen;
+  // Its makers were alive at this date. It fails with Conflict::kOvertaken if it would overwrite
+  // what another stream has changed since, as that may have been done because they were seen to be
+  // dead.
+  std::optional<Date> alive_at;
 
   AHEAD_FIELDS(stream, id, after, steps, guards)
   AHEAD_ADDED_FIELDS(leases, date, dated_steps, crossing, leased_reads, hold, expires,
-                     assumed_groups, doubted_groups, seen)
+                     assumed_groups, doubted_groups, seen, alive_at)
 };
 
 inline Batch without_steps(const Batch& batch) {
-  return {batch.stream,
-          batch.id,
-          batch.after,
-          {},
-          batch.guards,
-          batch.leases,
-          batch.date,
-          batch.dated_steps,
-          batch.crossing,
-          batch.leased_reads,
-          batch.hold,
-          batch.expires,
-          batch.assumed_groups,
-          batch.doubted_groups,
-          batch.seen};
+  return {batch.stream,         batch.id,
+          batch.after,          {},
+          batch.guards,         batch.leases,
+          batch.date,           batch.dated_steps,
+          batch.crossing,       batch.leased_reads,
+          batch.hold,           batch.expires,
+          batch.assumed_groups, batch.doubted_groups,
+          batch.seen,           batch.alive_at};
 }
 
 // A step that the server would not accept.
@@ -155,9 +152,10 @@ struct Conflict {
   // could tell that the step did not happen at the date. With the second, the sequencer cannot say
   // as yet, or not of that date. Either way the batch may pass with a later one.
   static constexpr int32_t kLate = ETIME, kTooEarly = ETIMEDOUT;
-  static constexpr int32_t kExpired = EKEYEXPIRED;  // see Batch::expires
+  static constexpr int32_t kExpired = EKEYEXPIRED;    // see Batch::expires
+  static constexpr int32_t kOvertaken = EKEYREVOKED;  // see Batch::alive_at
 
-  bool is_about_date() const { return error == kLate || error == kTooEarly; }
+  bool is_about_date() const { return error == kLate || error == kTooEarly || error == kOvertaken; }
 
   uint32_t step = 0;  // its index in the batch
   int32_t error = 0;  // a mutation's errno (EAGAIN for a lock that is taken); 0 for a wrong guess
@@ -171,6 +169,9 @@ struct Verdict {
 
   bool has_expired() const {
     return !conflicts.empty() && conflicts.front().error == Conflict::kExpired;
+  }
+  bool was_overtaken() const {
+    return !conflicts.empty() && conflicts.front().error == Conflict::kOvertaken;
   }
 
   StreamId stream{};

@@ -39,14 +39,19 @@ void take_exit_hold() {
     have_relay_hold_exit(ticket);
 }
 
+long require_exit_hold() {
+  return std::exchange(process().exit_hold.is_wanted, true) ? 0 : need_nothing();
+}
+
 void hold_exit_of_relay(pid_t supervisor, uint64_t ticket) {
   sys(SYS_close, kExitHoldFd);
   hold_by(open_exit_file(supervisor), ticket, static_cast<pid_t>(sys(SYS_getpid)));
 }
 
 long outlast_own_changes() {
-  const Process& me = process();
+  Process& me = process();
   if (me.exit_hold.ticket == 0 || program().borrows_memory) return 0;
+  if (const JobLock lock; is_command_running()) return me.exit_hold.given_up_by = program().real_pid, 0;
   const Position confirmed = job().journal.confirmed;
   // It stays for as long as the process has a checkpoint.
   const bool leaves_relay =

@@ -2,6 +2,7 @@
 
 #include "fs/volume.h"
 #include "run/runtime/kernel/upcalls.h"
+#include "run/runtime/kernel/exit_hold.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/state/merge.h"
 
@@ -103,6 +104,7 @@ long guard_write(const Mutation& write, bool would_fork) REQUIRES_JOB_LOCK {
   const bool needs_checkpoint =
       would_fork || thread().cautious || !knows_quota || !share_has_room();
   if (me.may_guess()) return 0;
+  if (!needs_checkpoint && !write.is_append()) AHEAD_PASS(require_exit_hold());
   const bool may_go_without =
       !needs_checkpoint && (write.is_append() || job().overlay.announce_write(write.ino));
   return may_go_without ? 0 : need_checkpoint();
@@ -199,6 +201,8 @@ long mutate(Mutation& mutation, bool insist, std::optional<Version> access_versi
     if (planned.touch_count == 0 && mutation.verb != Verb::lock) return 0;
     AHEAD_PASS(admit_change(mutation, planned));
     if (!actor().may_guess()) return need_checkpoint();
+    if (!job().looks.dates_batches && mutation.verb != Verb::create && mutation.verb != Verb::lock)
+      AHEAD_PASS(require_exit_hold());
     AHEAD_PASS(adopt_inodes(planned));
     if (mutation.verb == Verb::create) job().inos.current.next++;
     mutation.time = share_time();
@@ -271,6 +275,7 @@ long write_share(Descriptor& file, std::span<const char> bytes, std::optional<ui
     if (!would_fork && !actor().may_guess()) return kIsForkCheap;
     AHEAD_PASS(guard_write(write, would_fork.value_or(true)));
     const bool is_guess = actor().may_guess();
+    if (!appends && !job().looks.dates_batches) AHEAD_PASS(require_exit_hold());
     write.time = share_time();
     const auto finish = [&]() REQUIRES_JOB_LOCK {
       if (!is_guess && !appends) job().overlay.find(file.ino)->is_announced = true;

@@ -2,6 +2,7 @@
 
 #include <unordered_set>
 
+#include "run/supervisor/dying_processes.h"
 #include "run/supervisor/start/region.h"
 
 namespace ahead::run {
@@ -16,11 +17,11 @@ constexpr Time kLongestTooEarly = 5 * kSecond;
 constexpr Time kLongestTry = 250 * kMillisecond;
 constexpr int kMostDoublings = 5;
 
-bool has_running_processes() REQUIRES_JOB_LOCK {
+bool has_running_or_killed_processes() REQUIRES_JOB_LOCK {
   if (job().first_process && job().first_process->state == Process::State::running) return true;
   bool any = false;
   job().processes.for_each(
-      [&](const Process& process) { any |= process.state == Process::State::running; });
+      [&](const Process& process) REQUIRES_JOB_LOCK { any |= process.state == Process::State::running || was_killed(process); });
   return any;
 }
 
@@ -110,7 +111,7 @@ void Dates::observe(Date clock) {
 // So the `touch done` at the end of a job is never late, however many machines are waiting for it.
 Position Dates::last_to_need_date() {
   const JobLock lock;
-  return has_running_processes() ? UINT64_MAX : job().looks.last_look.load();
+  return has_running_or_killed_processes() ? UINT64_MAX : job().looks.last_look.load();
 }
 
 // True if no look has followed the late steps. Those that follow from now on are checked.
@@ -132,7 +133,7 @@ std::vector<JournalStep> Dates::find_hopeless(const Verdict& verdict,
   std::unordered_set<const Process*> late;
   std::vector<JournalStep> hopeless;
   for (const Conflict& conflict : verdict.conflicts) {
-    if (conflict.error != Conflict::kLate) continue;
+    if (conflict.error == Conflict::kTooEarly) continue;
     const JournalStep& step = steps[conflict.step];
     if ((times_late_[step.process] += late.insert(step.process).second) >= kTriesWhileLate)
       hopeless.push_back(step);
@@ -174,7 +175,8 @@ Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<Journ
       abandon_job("the server objects to a step that was not sent");
   }
   Remedy remedy;
-  if (may_go_without(steps[verdict.conflicts.front().step].at, remedy)) return remedy;
+  if (!verdict.was_overtaken() && may_go_without(steps[verdict.conflicts.front().step].at, remedy))
+    return remedy;
 
   const Time now = read_clock();
   if (const auto hopeless = find_hopeless(verdict, steps, now); !hopeless.empty()) {
@@ -182,6 +184,7 @@ Dates::Remedy Dates::find_remedy(const Verdict& verdict, const std::vector<Journ
     for (const JournalStep& step : hopeless) {
       if (!step.change || !step.change->is_undated) remedy.blame.wrong.push_back(step);
     }
+    remedy.goes_unguarded = verdict.was_overtaken() && remedy.blame.wrong.empty();
     remedy.blame.causes.push_back(
         {name_of(hopeless.front(), steps), "is being watched without a pause"});
   }

@@ -56,6 +56,7 @@ class Dates {
     Date date;                            // they may all have this one
     Position dated_through = UINT64_MAX;  // their steps beyond this need none
     Blame blame;                          // but this must be rolled back first
+    bool goes_unguarded = false;  // without Batch::alive_at: its makers hold up their own ends
   };
 
   // `clock` is the sequencer's. Servers of release 0.1 tell none, and cannot backdate.

@@ -307,6 +307,7 @@ void Pipeline::judge_narrow_hold(Pending& batch, const Verdict& verdict) {
 
 void Pipeline::add_date(const Pending& batch, const std::vector<JournalStep>& steps,
                         Batch& message) {
+  message.alive_at = batch.alive_at;
   if (batch.date.epoch == 0) return;
   const Position through = std::min(batch.dated_through, Dates::last_to_need_date());
   message.dated_steps =
@@ -399,12 +400,15 @@ void Pipeline::redate_late_batch(const Pending& batch) {
       batch.verdict, without_repeats(steps_in(batch.range), batch.spoiled), round_trip_);
   const JobLock lock;
   const BatchRange unconfirmed = close_unconfirmed();
+  blame_the_killed(remedy.blame);
   for (Pending& survivor : pending_) {
     if (survivor.date.epoch && remedy.date.epoch)
       survivor.date = later_of(survivor.date, remedy.date);
     if (survivor.range.after->at < job().looks.undated_through)
       survivor.dated_through = std::min(survivor.dated_through, remedy.dated_through);
+    if (survivor.dated_through != UINT64_MAX) survivor.alive_at = batch.verdict.clock;
   }
+  if (remedy.goes_unguarded) pending_.front().alive_at.reset();
   if (remedy.blame.wrong.empty()) return unsend();
   parts_.account.wrong_guesses += remedy.blame.wrong.size();
   undo(unconfirmed, std::move(remedy.blame), start);
@@ -507,6 +511,7 @@ void Pipeline::unsend() {
                 .date = survivor.date,
                 .groups_generation = survivor.groups_generation,
                 .dated_through = survivor.dated_through,
+                .alive_at = survivor.alive_at,
                 .may_be_spoiled = false,
                 .guesses = survivor.guesses};
   }

@@ -82,6 +82,7 @@ class Pipeline {
     Date date;
     uint64_t groups_generation = 0;  // none of its steps went by an earlier one
     Position dated_through = UINT64_MAX;
+    std::optional<Date> alive_at;  // for the steps beyond that: see Batch
     State state = State::unsent;
     uint64_t id = 0;  // 0 if it has no steps, or is not on its way
     bool may_be_spoiled = true;
