@@ -17,14 +17,9 @@ from test_outages_in_a_shell import start_shell
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 
 
-@pytest.mark.known_bug("outage2", controls=["control"])
 @pytest.mark.parametrize("ending", ["stop", "kill", "control"])
 def test_one_write_stays_in_one_piece_across_a_restart(lab, ending):
-    """P33, P186. A restart of about a second lets a colleague's append into the middle of one `write`, which still returns its
-    whole length.
-
-    The rejoining job has its old stream fenced. LongWrites::admit() passes over a fenced writer without marking it as
-    interrupted, and takes the rest of the write, with kContinues, from the new stream."""
+    """P33, P186."""
     size = 24 << 20
     office, centre = lab.client("office", "20ms", mbit=40), lab.client("centre")
     centre.plain(": >log")
@@ -69,14 +64,9 @@ def test_a_job_keeps_its_working_folder_and_open_files_when_its_daemon_is_killed
     assert job.finish().output == "100000\n"
 
 
-@pytest.mark.known_bug("outage4", controls=["control"])
 @pytest.mark.parametrize("case", ["waits", "was refused", "has unlocked", "control"])
 def test_a_job_that_holds_no_lock_outlasts_a_restart(lab, case):
-    """P186. A job that only waits for a lock, was refused one, or has given its own up, is ended with 125 and "the job's locks
-    have gone".
-
-    LockHolders::find() counts every description that was ever tried (`taken`), once OwnLocks is unsure, which one refusal makes
-    it for good."""
+    """P186: it may be waiting for one, have been refused one, or have given its own up."""
     office, centre = lab.client("office"), lab.client("centre")
     holder = centre.start_plain("exec 3>>lock; flock 3; echo held; read", stdin=subprocess.PIPE)
     holder.read_line()
@@ -96,16 +86,10 @@ def test_a_job_that_holds_no_lock_outlasts_a_restart(lab, case):
     assert job.finish().output == "done\n"
 
 
-@pytest.mark.known_bug("outage5", controls=["control"])
 @pytest.mark.lab(leases=False, settings=['lock_lease = "2s"'])
 @pytest.mark.parametrize("guess", ["wrong", "control"])
 def test_a_holder_that_a_rollback_has_brought_back_does_not_outlast_its_lock(lab, guess):
-    """P42, P186, P12. Two workers share a `flock`. One ends on a wrong guess, then the other ends, and the rollback brings the
-    first back with the lock. When the daemon is restarted the lock is lost, but the job goes on, overwrites what the next
-    holder has saved, and ends with 0.
-
-    The second worker's exit had journaled the unlock, which took the lock out of OwnLocks. Description::add_holder() voids that
-    unlock without forget_owner(), so may_hold_any() is false and LockHolders::find() finds nobody."""
+    """P12, P42, P186: two workers share a `flock`. One ends on a wrong guess, and then the other ends."""
     office, centre, go = lab.client("office"), lab.client("centre"), lab.scratch / "go"
     centre.plain(f"echo {'idle' if guess == 'wrong' else 'work'} >todo; echo 0 >counter; : >lock")
     office.run("cat todo counter lock")
@@ -130,16 +114,10 @@ def test_a_holder_that_a_rollback_has_brought_back_does_not_outlast_its_lock(lab
     assert (job.status, centre.plain("cat counter").output) == (125, "100\n")
 
 
-@pytest.mark.known_bug("outage6", controls=["control"])
 @pytest.mark.lab(leases=False, settings=['lock_lease = "1s"'])
 @pytest.mark.parametrize("fault", ["restart", "cut", "control"])
 def test_a_job_that_is_ended_for_a_lost_lock_leaves_no_child_to_write_without_it(lab, fault):
-    """P43, P130, P189. A script takes a lock and runs a plain program, whose child does the work. The lock is lost and the job
-    is ended with 125. The child lives on, and overwrites what the next holder has saved. In the control the job has yet to be
-    ended, and the same write gets EIO.
-
-    abandon_job() reaches only the plain program itself, and HeldLocks fences a job's descendants only while their supervisor
-    lives."""
+    """P43, P130, P189: a script takes a lock and runs a plain program, whose child does the work."""
     office, centre, go, done = lab.client("office"), lab.client("centre"), lab.scratch / "go", lab.scratch / "done"
     centre.plain("echo 0 >counter; : >lock")
     work = script_file(
@@ -186,15 +164,9 @@ pause(), server.bind(path), server.listen(), socket.socket(socket.AF_UNIX).conne
     assert job.finish().output == "connected\n"
 
 
-@pytest.mark.known_bug("vfs10", controls=["control"])
 @pytest.mark.parametrize("case", ["a restart", "control"])
 def test_an_edit_stays_newer_than_its_restamped_object_through_a_restart(lab, case):
-    """P10, P32, P1: one shell builds an object, writes a large file, and edits the source. The object is restamped, and the
-    edit must follow it.
-
-    If the server is restarted between the two, the edit keeps its first time and is seconds older than the object. Floors are
-    only in the sequencer's memory, BatchRouter sends its own copy only to another volume, and the source is private to the job,
-    so the new sequencer does not restamp it."""
+    """P1, P10, P32: the server is restarted between the object's batch and the edit's."""
     office, centre = lab.client("office", "20ms", mbit=8), lab.client("centre")
     centre.plain(f"{PROJECT}; rm source"), office.run("ls -l; cat * >/dev/null")
     upload = python_program(lab, "import os; os.write(os.open('large', os.O_WRONLY), os.urandom(3_000_000))")
@@ -234,16 +206,10 @@ def kill_and_restart(client):
     client.daemon("kill"), client.daemon("start")
 
 
-@pytest.mark.known_bug("record4", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("earlier", ["flock 9; flock -u 9", "true"], ids=["released", "control"])
 def test_a_shell_kills_only_the_holders_of_a_lost_lock(lab, earlier):
-    """P186, P189: when a lock is lost, `ahead shell` kills its holders and goes on. A process that holds none outlasts the
-    restart.
-
-    A process that gave its own lock up long ago, and still has that file open, as an idle `sqlite3` does, is killed with
-    SIGKILL too. If that is the shell itself, the whole session ends with 125. Cause: has_taken_lock() in
-    run/supervisor/lost_locks.cc goes by a flag that no unlock clears."""
+    """P186, P189: one that has unlocked and keeps the file open, as an idle `sqlite3` does, is no holder."""
     office = lab.client("office")
     terminal = start_shell(office)
     terminal.type(f"sh -c 'exec 9>>other; {earlier}; expr 6 \\* 9; exec sleep 600' & idle=$!\n", "54\r\n")

@@ -140,7 +140,7 @@ Hold& Description::add_holder(Process& holder) {
   if (closing) std::exchange(closing, nullptr)->undone = true;
   for (auto& [taken, unlock] : locks) {
     AHEAD_CHECK(!unlock || !unlock->is_saved);
-    if (unlock) unlock->undone = true;
+    if (unlock) unlock->undone = true, job().locks.forget_owner(opened_at);
     unlock = nullptr;
   }
   return hold;

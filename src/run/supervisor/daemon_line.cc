@@ -4,18 +4,19 @@
 #include <sys/socket.h>
 
 #include "run/supervisor/dying_processes.h"
-#include "run/supervisor/lost_locks.h"
 #include "run/supervisor/mappers.h"
 
 namespace ahead::run {
 namespace {
 
+constexpr char kLocksGone[] = "the client daemon has stopped, and the job's locks have gone with it";
+
 // Returns whether there were any.
-bool end_lock_holders(const std::string& why, bool spares_others) {
+bool end_lock_holders(GrantedLocks& lost, const std::string& why, bool spares_others) {
   std::string names;
   {
     const JobLock lock;
-    const LockHolders holders = LockHolders::find();
+    const LockHolders holders = LockHolders::find(std::exchange(lost, {}));
     if (holders.processes.empty()) return false;
     if (!spares_others || !holders.can_end_alone) abandon_job(why);
     for (Process* process : holders.processes) {
@@ -53,7 +54,12 @@ void DaemonLine::send(ToDaemon message) {
 }
 
 void DaemonLine::note_verdict(const Verdict& verdict) {
-  std::erase_if(unanswered_, [&](const Unanswered& one) { return one.batch().id == verdict.id; });
+  std::erase_if(unanswered_, [&](const Unanswered& one) {
+    if (one.batch().id != verdict.id) return false;
+    if (verdict.outcome == Verdict::Outcome::passed && job().journal.last_lock != 0)
+      granted_.note_passed(one.batch());
+    return true;
+  });
   if (verdict.outcome == Verdict::Outcome::passed) {
     was_just_fenced_ = false;
     last_passed_ = std::max(last_passed_, verdict.id);
@@ -76,12 +82,11 @@ std::optional<ToJob> DaemonLine::receive() {
   const Error& error = message.error();
   const bool has_gone = DaemonSocket::has_gone(error);
   if (has_gone) {
-    constexpr char kWhy[] = "the client daemon has stopped, and the job's locks have gone with it";
     // By the time the next daemon looks, the holder may have written and closed the locked file.
-    if (is_under_lock_) abandon_job(kWhy);
-    end_lock_holders(kWhy, is_shell_);
+    if (is_under_lock_) abandon_job(kLocksGone);
+    end_lock_holders(granted_, kLocksGone, is_shell_);
   } else if (error.code != ENOLCK || std::exchange(was_just_fenced_, true) ||
-             !end_lock_holders(error.message, is_shell_)) {
+             !end_lock_holders(granted_, error.message, is_shell_)) {
     abandon_job(error.message);
   } else {
     send(GuardedFolder{});  // which is not to be opened when this socket closes
@@ -113,6 +118,8 @@ bool DaemonLine::has_found_successor() {
   client_ = std::move(joined->client);
   passed_ = std::move(joined->passed);
   news_ = std::move(joined->news);
+  for (const Verdict& verdict : passed_) note_verdict(verdict);
+  end_lock_holders(granted_, kLocksGone, is_shell_);
   if (const JobLock lock; !is_same_daemon_) {
     job().daemon.is_moving_mappings = true;
     job().daemon.mounts++;
@@ -171,7 +178,6 @@ std::vector<ToJob> DaemonLine::resume(const std::function<void()>& before_sendin
     const JobLock lock;
     move_job_over();
   }
-  for (const Verdict& verdict : passed_) note_verdict(verdict);
   last_passed_before_ = last_passed_;
   if (redo_log_) redo_log_->change_stream(client_.welcome.stream, last_saved_);
   is_down_ = false;

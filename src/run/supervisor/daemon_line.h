@@ -9,6 +9,7 @@
 #include <deque>
 #include <future>
 
+#include "run/supervisor/lost_locks.h"
 #include "run/supervisor/output/worker.h"
 #include "run/supervisor/rejoin.h"
 #include "run/supervisor/start/region.h"
@@ -60,6 +61,7 @@ class DaemonLine {
   Fd former_mounts_[2];  // the first, whose device the job goes on showing, and the last
   Worker sender_;
   std::deque<Unanswered> unanswered_;
+  GrantedLocks granted_;
   bool is_down_ = false;
   bool is_under_lock_ = false;    // see LinkReport
   bool is_same_daemon_ = false;   // which has given the job a new stream in place of a fenced one

@@ -2,24 +2,38 @@
 
 #include <set>
 
-namespace ahead::run {
-namespace {
+#include "wire/protocol/steps.h"
 
-// It may have given that lock up since.
-bool has_taken_lock(const Description& description) {
-  return std::ranges::any_of(description.locks, [](const auto& lock) { return lock.taken; });
+namespace ahead::run {
+
+void GrantedLocks::note_passed(const Batch& batch) {
+  for (StepReader reader(batch.steps); const Step* step = reader.next();) {
+    const auto* change = std::get_if<Mutation>(step);
+    if (!change || change->verb != Verb::lock || change->has(Mutation::kOnlyTests)) continue;
+    std::vector<Lock>& held = by_owner_[change->owner];
+    const Lock lock = lock_of({}, {}, *change);
+    change->mode == F_UNLCK ? unlock(held, lock) : add_lock(held, lock);
+    if (held.empty()) by_owner_.erase(change->owner);
+  }
 }
 
-}  // namespace
-
-LockHolders LockHolders::find() {
+LockHolders LockHolders::find(const GrantedLocks& granted) {
+  if (granted.empty()) return {};
+  // The mount has taken over the locks of one that has been handed over.
+  const auto has_taken_lock = [&](const Description& description) {
+    return description.locked != Ino::none && granted.has_any_of(description.opened_at);
+  };
   const Journal& journal = job().journal;
-  if (!job().locks.may_hold_any() && journal.last_lock <= journal.confirmed) return {};
   std::set<const Process*> owners, writers;
   for (Record* record = &journal.oldest(); record; record = record->next) {
     if (record->undone || record->at <= journal.confirmed) continue;
-    if (const Change* change = record->as<Change>())
-      (change->mutation.verb == Verb::lock ? owners : writers).insert(change->process);
+    if (const Change* change = record->as<Change>()) {
+      if (change->mutation.verb != Verb::lock) {
+        writers.insert(change->process);
+      } else if (granted.has_any_of(change->mutation.owner)) {
+        owners.insert(change->process);
+      }
+    }
     if (const Release* release = record->as<Release>();
         release && has_taken_lock(*release->description))
       owners.insert(release->holder);

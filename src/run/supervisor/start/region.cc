@@ -3,7 +3,12 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
+
+#include <set>
+#include <sstream>
+
 #include "base/durable.h"
 #include "run/supervisor/start/dead_holder.h"
 #include "wire/local/temp_folder.h"
@@ -20,6 +25,31 @@ bool is_stopped(pid_t child) {
 void abandon_job_if_failed() {
   if (const std::string_view reason = job().failure.reason(); !reason.empty())
     abandon_job(std::string(reason));
+}
+
+// True if it has found any that were not among the `killed`.
+bool kill_children_of(pid_t parent, std::set<pid_t>& killed) {
+  bool has_found = false;
+  const std::string tasks = "/proc/" + std::to_string(parent) + "/task/";
+  const auto threads = list_folder(tasks);
+  for (const std::string& thread : threads ? *threads : std::vector<std::string>()) {
+    const Result<std::string> text = read_file(tasks + thread + "/children");
+    std::istringstream children(text ? *text : "");
+    for (pid_t child = 0; children >> child;) {
+      // One that we may not kill, such as sudo's, could fork for ever.
+      if (::kill(child, SIGKILL) < 0) continue;
+      has_found |= killed.insert(child).second;
+      has_found |= kill_children_of(child, killed);
+    }
+  }
+  return has_found;
+}
+
+// Our own end reaches only our children. Those of a plain program would go on writing, perhaps
+// under a lock that the job has lost.
+void kill_descendants() {
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  for (std::set<pid_t> killed; kill_children_of(::getpid(), killed);) continue;
 }
 
 }  // namespace
@@ -103,6 +133,7 @@ void end_supervisor(int status) {
 void abandon_job(const std::string& why, int status) {
   restore_terminal(::getpid());  // first, or the message would go with an editor's screen
   tell_user(why + ". The job has been ended; what it had not shown may not be saved.");
+  kill_descendants();
   end_supervisor(status);
 }
 
