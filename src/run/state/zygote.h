@@ -24,6 +24,7 @@ struct Zygote {
   uint32_t users = 0;
   uint64_t cost = 0;
   // What was sent to its group is meant for its users so far, so it then takes no new ones.
+  std::atomic<uint64_t> signals_heard = 0;  // as its group was sent them
   std::atomic<bool> retired = false;
 
   // A futex. The supervisor sets it, and keeps the job's lock until the zygote has made a clone for

@@ -70,6 +70,7 @@ void make_wanted_clones(Zygote& zygote, GroupSignals& signals, void (*resume)(Ha
       signals.withdraw_stops();
     } else if (signal > 0) {
       zygote.retired = true;
+      zygote.signals_heard |= bit_of(info.si_signo);
       signals.add(info);
       report_key(info);
     }
