@@ -23,7 +23,6 @@ MAPPER = """
     """
 
 
-@pytest.mark.known_bug("stress2", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize(
     "count, size, grows",
@@ -34,12 +33,7 @@ MAPPER = """
     ],
 )
 def test_a_job_can_have_three_hundred_files_mapped(lab, count, size, grows):
-    """P16, P53, P103: no job or call fails without a documented reason; unmodified programs run. No document names this limit.
-
-    All processes of a job together can have only 256 files mapped through the mount (Overlay::kMaxMapped). The 257th mmap gives
-    ENFILE ("large"). Worse, up to 1,024 small files are mapped without complaint under leases, and when those break, as at
-    mremap, the whole job is ended with 125: "the job has too many files of the share mapped" ("grown"; break_own_leases() in
-    run/runtime/mm/leases.cc). Both work on the plain mount."""
+    """P16, P53."""
     job = lab.client("me").run(program(lab, MAPPER + f"""
     mappings = list(map_files({count}, {size}))
     for mapping in mappings:
@@ -51,15 +45,10 @@ def test_a_job_can_have_three_hundred_files_mapped(lab, count, size, grows):
     assert job.output == "done\n"
 
 
-@pytest.mark.known_bug("stress2", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("count", [pytest.param(400, id="many"), pytest.param(200, id="control")])
 def test_a_colleagues_update_does_not_end_a_job_that_has_many_files_mapped_for_reading(lab, count):
-    """P16, and differences.md: a shared mapping shows other clients' writes at an open.
-
-    A job maps 400 files of 1 MiB read-only, which works. A colleague updates them, and the job is ended with 125: "cannot bring
-    a shared mapping up to date". The changed files need places among the same 256 (follow_writes() in
-    run/runtime/mm/mappings.cc)."""
+    """P16, P53."""
     colleague = lab.client("colleague")
     colleague.run(f"for i in $(seq {count}); do printf old >file$i; truncate -s 1M file$i; done")
     job = lab.client("me").start(program(lab, f"""
@@ -81,12 +70,10 @@ def test_a_colleagues_update_does_not_end_a_job_that_has_many_files_mapped_for_r
     assert job.finish(timeout=100).output == f"{count}\n"
 
 
-@pytest.mark.known_bug("stress2", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("count", [pytest.param(300, id="many"), pytest.param(250, id="control")])
 def test_three_hundred_processes_of_a_job_can_map_one_file(lab, count):
-    """P16, P53. Overlay::map() takes one of its 256 places for each process, though all map the same file: the 257th gets
-    ENFILE."""
+    """P16, P53."""
     job = lab.client("me").run("truncate -s 40M table; " + program(lab, f"""
         import mmap, os
         (stay, go), (results, result) = os.pipe(), os.pipe()
@@ -104,19 +91,11 @@ def test_three_hundred_processes_of_a_job_can_map_one_file(lab, count):
     assert job.output == f"{count}\n"
 
 
-@pytest.mark.known_bug("stress3", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("count, size", [pytest.param(60, 1 << 20, id="small_files"), pytest.param(2, 30 << 20, id="two_files"),
                                          pytest.param(1, 30 << 20, id="control")])
 def test_mapped_files_do_not_make_every_call_ten_thousand_times_slower(lab, count, size):
-    """P15, and system-calls.md: a lease is broken when "comparing it takes half of a process's time".
-
-    A process that has stored once to two mapped files of 30 MiB, or to 60 of 1 MiB, compares all 60 MiB before each of its
-    later calls, for as long as it lives: it makes about 40 calls a second. With one file the lease is given up after a few
-    seconds.
-
-    write_stores_of() in run/runtime/mm/leases.cc counts time only for a lease of over 1 MiB, and for each lease by itself, so
-    that with two or more equal ones none can ever reach half of the process's time."""
+    """P15."""
     job = lab.client("me").run(program(lab, MAPPER + f"""
     mappings = list(map_files({count}, {size}))
     for mapping in mappings:
@@ -131,18 +110,10 @@ def test_mapped_files_do_not_make_every_call_ten_thousand_times_slower(lab, coun
     assert int(job.output) > 2000, "calls a second"
 
 
-@pytest.mark.known_bug("stress4", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("flags", [pytest.param((), id="ahead"), pytest.param(("--wait",), id="control")])
 def test_thousands_of_shared_mappings_can_be_unmapped(lab, flags):
-    """P15: every job makes progress.
-
-    Mapping and unmapping N files read-only, as Lucene and numpy.memmap do, or N pages of anonymous shared memory, takes time in
-    N cubed: 2,000 take 3 s and 8,000 take minutes, where the kernel needs 0.1 s. The job's lock is held meanwhile, so its other
-    processes stand still too.
-
-    release_unmapped_files() in run/runtime/mm/mappings.cc searches all mappings for each of the process's holds, at every
-    munmap."""
+    """P15."""
     job = lab.client("me").run(program(lab, """
         import mmap
         mappings = [mmap.mmap(-1, 4096) for _ in range(12_000)]

@@ -86,7 +86,7 @@ class PageKeeper {
   std::condition_variable answered_;
   std::unordered_map<Ino, std::weak_ptr<Grip>> grips_;
   std::map<uint64_t, Ino> page_writes_;  // that have yet to be answered, by their requests' ids
-  bool is_writing_back_ = false;  // keep_writing_back() is due
+  bool is_writing_back_ = false;         // keep_writing_back() is due
 };
 
 }  // namespace ahead::client::mount

@@ -289,6 +289,11 @@ Overlay::MountFile& Overlay::put_on_mount(Ino ino) {
   return added;
 }
 
+bool Overlay::has_mappers(Ino ino) const {
+  const MountFile* const file = find_on_mount(ino);
+  return file && file->mappers > 0;
+}
+
 void Overlay::map(Ino ino) {
   put_on_mount(ino).mappers++;
   mappings_++;

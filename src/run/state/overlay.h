@@ -136,6 +136,7 @@ class Overlay {
   // Before a write that no checkpoint can take back, and Node::is_announced is to be set after it.
   // False if the file may be paged by then, so that the write may be refused.
   bool announce_write(Ino ino) REQUIRES_JOB_LOCK;
+  bool has_mappers(Ino ino) const REQUIRES_JOB_LOCK;
   bool has_mappings() const REQUIRES_JOB_LOCK { return mappings_ > 0; }  // on the mount
   void announce_writes_again() REQUIRES_JOB_LOCK;                        // to a new daemon
   void withdraw_unused_announcement(Ino ino) REQUIRES_JOB_LOCK;

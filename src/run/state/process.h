@@ -214,7 +214,7 @@ struct Process {
     uint64_t ticket = 0, first_ticket = 0;
     pid_t real_pid = 0;
     bool is_wanted = false;  // even while the command runs: it has made a change with no date
-    pid_t given_up_by = 0;  // the real process that has ended in good order during the command
+    pid_t given_up_by = 0;   // the real process that has ended in good order during the command
   } exit_hold;
   pid_t group = 0;
   bool is_in_own_group = false;  // the job has made that group, so no outsider is in it
@@ -353,8 +353,8 @@ struct Process {
   uint32_t back_off_for = 0;
   std::atomic<bool> call_failed = false;  // a Checkpoint::Kind::call was gone back to
   std::atomic<bool> asleep = false;
-  std::atomic<int> calls_on_mount = 0;    // see MayWaitOnMount
-  std::atomic<bool> reminded = false;     // by a kFreezeSignal that it has yet to take
+  std::atomic<int> calls_on_mount = 0;  // see MayWaitOnMount
+  std::atomic<bool> reminded = false;   // by a kFreezeSignal that it has yet to take
   // Which of the job's mounts it has mapped for writing: see runtime/mm/dead_mount.h.
   static constexpr uint32_t kNoMount = UINT32_MAX;
   std::atomic<uint32_t> mount_of_stores = kNoMount;

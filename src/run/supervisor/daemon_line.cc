@@ -9,7 +9,8 @@
 namespace ahead::run {
 namespace {
 
-constexpr char kLocksGone[] = "the client daemon has stopped, and the job's locks have gone with it";
+constexpr char kLocksGone[] =
+    "the client daemon has stopped, and the job's locks have gone with it";
 
 // Returns whether there were any.
 bool end_lock_holders(GrantedLocks& lost, const std::string& why, bool spares_others) {

@@ -39,7 +39,8 @@ class DaemonLine {
   std::optional<ToJob> receive();
   // True once, when that has ended. client() is then the successor's.
   bool has_found_successor();
-  // After that, and once have_mappers_moved(). Returns what is to be heard before the next receive().
+  // After that, and once have_mappers_moved(). Returns what is to be heard before the next
+  // receive().
   std::vector<ToJob> resume(const std::function<void()>& before_sending);
 
  private:

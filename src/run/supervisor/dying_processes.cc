@@ -86,7 +86,8 @@ void take_back_ended(Process& process, Blame& blame) REQUIRES_JOB_LOCK {
 bool was_killed(const Process& process) {
   if (process.state == Process::State::running) {
     // The reaper has yet to hear of it.
-    const int signal = process.real_pid && is_dead(process.real_pid) ? await_death(process.real_pid) : 0;
+    const int signal =
+        process.real_pid && is_dead(process.real_pid) ? await_death(process.real_pid) : 0;
     return signal != 0 && !is_own_doing(process, signal);
   }
   for (const Checkpoint* one = process.checkpoint; one; one = one->earlier) {

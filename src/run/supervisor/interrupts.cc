@@ -31,7 +31,8 @@ void cancel_ended_members(uint64_t signals, Blame& blame) REQUIRES_JOB_LOCK {
     if (process.state == Process::State::running || process.was_cancelled_after_end) return;
     const Checkpoint* target = process.first_in_doubt();
     if (!target) return;
-    const uint64_t got = signals & (target->zygote ? target->zygote->signals_heard.load() : pending_signals(target->pid));
+    const uint64_t got = signals & (target->zygote ? target->zygote->signals_heard.load()
+                                                   : pending_signals(target->pid));
     if (got) add_to(blame, *target, std::countr_zero(got) + 1);
     process.was_cancelled_after_end = got != 0;
   });

@@ -18,7 +18,8 @@ void remind_mappers() {
 bool have_mappers_moved(bool is_shell) {
   bool have_all = true;
   job().processes.for_each([&](Process& process) REQUIRES_JOB_LOCK {
-    if (process.state != Process::State::running || process.is_outside || process.mount_of_stores >= job().daemon.mounts)
+    if (process.state != Process::State::running || process.is_outside ||
+        process.mount_of_stores >= job().daemon.mounts)
       return;
     have_all = false;
     // It sleeps until that child has found its program, for which the child needs the daemon.

@@ -51,7 +51,8 @@ void hold_exit_of_relay(pid_t supervisor, uint64_t ticket) {
 long outlast_own_changes() {
   Process& me = process();
   if (me.exit_hold.ticket == 0 || program().borrows_memory) return 0;
-  if (const JobLock lock; is_command_running()) return me.exit_hold.given_up_by = program().real_pid, 0;
+  if (const JobLock lock; is_command_running())
+    return me.exit_hold.given_up_by = program().real_pid, 0;
   const Position confirmed = job().journal.confirmed;
   // It stays for as long as the process has a checkpoint.
   const bool leaves_relay =

@@ -1,5 +1,6 @@
 // Once the job's command has ended, `ahead run` no longer waits for the other processes' changes.
-// Each then holds up its own end, as does one whose changes have no date: see run/supervisor/dying_processes.h.
+// Each then holds up its own end, as does one whose changes have no date: see
+// run/supervisor/dying_processes.h.
 #pragma once
 
 #include "run/runtime/kernel/waiting.h"

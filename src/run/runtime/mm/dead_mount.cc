@@ -118,9 +118,9 @@ void move(const Mapping& mapping) {
   if (!mapping.may_write && (file.get() == -ENOENT || file.get() == -ESTALE)) return;
   struct stat status;
   if (sys(SYS_fstat, file.get(), &status) < 0) die(kCannotMap);
-  const long fresh = sys(SYS_mmap, 0, mapping.length,
-                         mapping.was_writable ? PROT_READ | PROT_WRITE : PROT_READ, MAP_SHARED,
-                         file.get(), mapping.offset);
+  const long fresh =
+      sys(SYS_mmap, 0, mapping.length, mapping.was_writable ? PROT_READ | PROT_WRITE : PROT_READ,
+          MAP_SHARED, file.get(), mapping.offset);
   if (fresh < 0) die(kCannotMap);
   if (mapping.was_writable) copy_stores(mapping, reinterpret_cast<char*>(fresh), status);
   if (sys(SYS_mprotect, fresh, mapping.length, mapping.protection) < 0 ||

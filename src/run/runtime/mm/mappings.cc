@@ -161,6 +161,16 @@ long save_real_mappings() {
   return 0;
 }
 
+long catch_up_mapped_file(const Inode& file) {
+  if (!file.is_file() || !job().overlay.is_mapped(file.ino)) return 0;
+  if (const JobLock lock; !job().overlay.has_mappers(file.ino)) return 0;
+  AHEAD_PASS(wait_until_files_committed("a mapped file"));
+  const MayWaitOnMount waiting;
+  // It is for the mapper's own calls to tell of lost stores.
+  const OwnedFd opened(open_through_mount(file.ino, O_RDONLY));
+  return sys(SYS_fsync, opened.get()), 0;
+}
+
 // A lock often stands for other files than its own, as SQLite's does for its index.
 long refresh_mappings() { return save_real_mappings(); }
 
@@ -243,11 +253,12 @@ long hold_real_file(Ino ino) {
   });
 }
 
-void release_unmapped_files() {
+void release_unmapped_files(const Mapping* only) {
   const JobLock lock;
   for (const Hold& hold : mapper().holds) {
     Description& held = *hold.description;
     const Ino ino = held.mapped;
+    if (only && (held.region != only->region || ino != only->ino)) continue;
     const auto maps_it = [&](const Mapping& one) {
       if (held.region) return one.region == held.region;
       return one.state == State::real && one.ino == ino;
@@ -292,8 +303,9 @@ void forget_range(char* start, size_t length, bool releases) {
     const JobLock lock;
     description->release(actor(), process());
   }
+  const Mapping first = gone[0];
   table.erase(gone);
-  if (had_holds && releases) release_unmapped_files();
+  if (had_holds && releases) release_unmapped_files(gone.size() == 1 ? &first : nullptr);
 }
 
 }  // namespace ahead::run

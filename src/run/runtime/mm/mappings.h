@@ -30,6 +30,9 @@ void mappings_after_call(const SyscallArgs& call);
 
 // Before a lock on the share is given up: stores to real mappings are saved.
 long save_real_mappings();
+// If the job has this file mapped: saves the stores, which gives it their time, and drops the pages
+// that other clients have changed.
+long catch_up_mapped_file(const Inode& file);
 // For fsync and close: the error with which stores to this file of the share were lost while the
 // descriptor was open, or 0.
 long lost_stores_of(const Descriptor& file);
@@ -48,7 +51,7 @@ void release_mappings_at_exec() REQUIRES_JOB_LOCK;
 // Before a file of the share is mapped for real. release_unmapped_files() undoes it, and lets go of
 // the regions that are no longer mapped.
 long hold_real_file(Ino ino);
-void release_unmapped_files();
+void release_unmapped_files(const Mapping* only = nullptr);
 // Before the kernel is left to rearrange the range: all that is shared there becomes its own.
 long make_real(char* start, size_t length);
 // After any mapping has become real, or writable.

@@ -49,7 +49,7 @@ struct Mapping {
   State state{};
   bool is_shared = false;
   bool may_write = false;           // its descriptor allowed that
-  bool was_writable = false;  // at any time
+  bool was_writable = false;        // at any time
   bool must_stay_open = false;      // see access.h
   bool is_being_lowered = false;    // between the two passes of lower_access()
   bool made_its_file = false;       // its descriptor came from the open() that created the file
@@ -114,7 +114,7 @@ class MappingTable {
   uint32_t mount = 0;
   size_t pages_at_standstill = 0;
   bool stands_still = false;
-  bool has_made_call = false;    // since it last took a region from another process
+  bool has_made_call = false;  // since it last took a region from another process
 
  private:
   void split_at(char* address);

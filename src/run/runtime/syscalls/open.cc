@@ -5,6 +5,7 @@
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
 #include "run/runtime/mm/access.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/fifos.h"
 #include "run/runtime/syscalls/offsets.h"
 #include "run/runtime/syscalls/pipes.h"
@@ -146,7 +147,7 @@ long open_in_share(Target& target, int flags, mode_t mode) {
   if (needs_kernel) AHEAD_PASS(check_creation_on_mount(target, flags, mode));
   // It may be the job's standard output, whose status the kernel would now bring up to date.
   if (job().overlay.is_mapped(inode.ino)) job().has_output_on_share = true;
-  if (!(flags & O_TRUNC)) return open_shared(target, flags);
+  if (!(flags & O_TRUNC)) return catch_up_mapped_file(inode) ?: open_shared(target, flags);
 
   OwnedFd placeholder(make_placeholder(flags));
   AHEAD_PASS(placeholder.get());

@@ -7,6 +7,7 @@
 
 #include "run/runtime/kernel/pointers.h"
 #include "run/runtime/kernel/spare_descriptors.h"
+#include "run/runtime/mm/mappings.h"
 #include "run/runtime/syscalls/pass.h"
 #include "run/runtime/vfs/content.h"
 #include "run/runtime/vfs/cwd.h"
@@ -38,6 +39,7 @@ long find_status(Target& target, unsigned wanted) {
   }
   if (job().overlay.is_mapped(target.inode.ino)) {
     AHEAD_PASS(wait_until_files_committed("a mapped file"));
+    if (wanted & (STATX_CTIME | STATX_MTIME)) AHEAD_PASS(catch_up_mapped_file(target.inode));
     target.use_mount();
     const MayWaitOnMount waiting;
     return sys(SYS_newfstatat, target.base, target.path, &target.status, AT_SYMLINK_NOFOLLOW);

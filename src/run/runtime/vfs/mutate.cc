@@ -1,8 +1,8 @@
 #include "run/runtime/vfs/mutate.h"
 
 #include "fs/volume.h"
-#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/kernel/exit_hold.h"
+#include "run/runtime/kernel/upcalls.h"
 #include "run/runtime/vfs/effects.h"
 #include "run/state/merge.h"
 

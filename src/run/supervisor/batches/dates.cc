@@ -20,8 +20,9 @@ constexpr int kMostDoublings = 5;
 bool has_running_or_killed_processes() REQUIRES_JOB_LOCK {
   if (job().first_process && job().first_process->state == Process::State::running) return true;
   bool any = false;
-  job().processes.for_each(
-      [&](const Process& process) REQUIRES_JOB_LOCK { any |= process.state == Process::State::running || was_killed(process); });
+  job().processes.for_each([&](const Process& process) REQUIRES_JOB_LOCK {
+    any |= process.state == Process::State::running || was_killed(process);
+  });
   return any;
 }
 

@@ -38,7 +38,8 @@ void remove_staging_folder(const std::string& path);
 
 // Removes the job's staging folders, and exits.
 [[noreturn]] void end_supervisor(int status);
-// Ends the job at once. Every process dies, with the children of its plain programs, and held output is dropped.
+// Ends the job at once. Every process dies, with the children of its plain programs, and held
+// output is dropped.
 [[noreturn]] void abandon_job(const std::string& why, int status = 125);
 // Tells the user something, ahead of any held output.
 void tell_user(const std::string& line);
