@@ -8,20 +8,11 @@ from file_rig import script_file
 from harness import PYTHON, ahead, eventually, local
 
 
-@pytest.mark.known_bug("mnt6", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("keeps_cache", [pytest.param(True, id="cache kept"), pytest.param(False, id="control")])
 def test_a_restarted_client_shows_no_access_list_that_the_servers_have_lost(lab, keeps_cache):
-    """P293: a client that has seen a change which the servers have since lost, once restarted, "shows nothing of that change".
-    P49, P38, P120.
-
-    Alice grants user 1111 the right to write, and sets an xattr. The server comes back with an earlier disk, and Bob makes
-    other changes. Alice's restarted client says that it forgets the volume, but getfacl shows the lost list and a job gets the
-    lost xattr. Her `setfacl -m` then saves the lost list on the servers: 1111 may write again, and Bob's entry is gone. In the
-    control the cache is deleted.
-
-    Lists and xattrs are cached as chunks that are named by inode and access_version, and the new history uses the same versions
-    again. Index::compact(volume) forgets the volume's inodes and names, and keeps every chunk."""
+    """Alice grants user 1111 the right to write, and sets an xattr. The server comes back with an earlier disk, and Bob makes
+    other changes. Her restarted client neither shows what was lost, nor saves it again."""
     def set_note(text):
         return f"""{PYTHON} -c 'import os; os.setxattr("file", "user.note", b"{text}")'"""
     read_note = f"""{PYTHON} -c 'import os; print(os.getxattr("file", "user.note").decode())'"""
@@ -43,16 +34,10 @@ def test_a_restarted_client_shows_no_access_list_that_the_servers_have_lost(lab,
     assert (*seen, bob.plain(named_users).output.split()) == (["user:2222:r--"], "true\n", ["user:2222:r--", "user:3333:r--"])
 
 
-@pytest.mark.known_bug("mnt7", controls=["control"])
 @pytest.mark.lab(leases=True)
 @pytest.mark.parametrize("ending", [pytest.param("stop", id="clean stop"), pytest.param("kill", id="control")])
 def test_damage_to_the_cache_after_a_clean_stop_is_never_served(lab, ending):
-    """P49: a "damaged or deleted cache costs only time".
-
-    One bit of a cached file flips on local disk while the daemon is stopped. The next daemon serves the wrong byte, and `cp`
-    saves it on the share. After an unclean stop, as in the control, it is found.
-
-    Cache::restore hashes the chunks only if the stop was unclean, and Cache::read never does."""
+    """One bit of a cached file flips on local disk while the daemon is stopped. The next daemon fetches the file again."""
     office, centre = lab.client("office"), lab.client("centre")
     centre.plain("seq 100000 >file"), office.plain("cat file >/dev/null")
     cache = office.folder / "state/cache"

@@ -125,7 +125,7 @@ void Cache::verify_chunks() {
   std::ranges::sort(chunks, {}, [](const auto& chunk) {
     return std::pair(chunk.place.segment, chunk.place.offset);
   });
-  log_info("the client did not stop cleanly: checking ", chunks.size(), " cached chunks");
+  log_info("checking ", chunks.size(), " cached chunks");
   std::string bytes;
   for (const auto& [hash, place] : chunks) {
     // The zeros after a chunk that can be mapped are served too.

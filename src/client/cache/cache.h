@@ -34,7 +34,8 @@ class Cache {
   Status name_this_run();
   const std::string& folder_for_jobs() const { return folder_for_jobs_; }
 
-  // Unless the save is `final`, the content is not synced, and restore() hashes all of it.
+  // Unless the save is `final`, the content is not synced, and restore() hashes all of it. Only
+  // an office cache's is final, since its readers check each chunk themselves.
   Status save(bool final, const std::map<VolumeId, LogPoints>& seen = {});
 
   CacheView view() const { return index_->view(); }

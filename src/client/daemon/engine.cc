@@ -455,16 +455,16 @@ void Engine::save_later() {
 
 void Engine::save_when_idle() {
   const auto due = std::min(last_change_ + kSaveWhenIdleFor, *unsaved_since_ + kSaveAtLeastEvery);
-  if (Clock::now() >= due) return save(false);
+  if (Clock::now() >= due) return save();
   save_timer_.expires_at(due);
   save_timer_.async_wait([this](std::error_code cancelled) {
     if (!cancelled && !stopped_) save_when_idle();
   });
 }
 
-void Engine::save(bool final) {
+void Engine::save() {
   unsaved_since_.reset();
-  if (const Status saved = cache_.save(final, router_.seen()); !saved) {
+  if (const Status saved = cache_.save(false, router_.seen()); !saved) {
     log_warning("the cache will not outlast a restart: ", saved.error().message);
   }
 }
@@ -474,7 +474,7 @@ void Engine::stop() {
   cache_.index().lease_table().has_stopped = true;
   read_leases_.stop();
   router_.stop({EIO, "the client is stopping"});
-  if (!owner_.empty()) save(true);
+  if (!owner_.empty()) save();
 }
 
 ClientStatus Engine::status() const {

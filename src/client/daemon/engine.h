@@ -97,7 +97,7 @@ class Engine {
   void keep_open_later();
   void save_later();
   void save_when_idle();
-  void save(bool final);
+  void save();
 
   Cache& cache_;
   const std::function<void()> on_news_;
