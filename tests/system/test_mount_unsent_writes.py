@@ -5,12 +5,14 @@ import subprocess
 import time
 
 import pytest
-from harness import eventually
+from harness import eventually, local
 from power_cut_rig import Disk
 from rights_rig import UNLISTED_OR_NOT, root  # noqa: F401
 from test_found_by_history import ASK, ask
 from test_mount_killed_callers import ends, python
-from test_mount_spool import STREAMS, as_after_a_reboot, order, restart, set_aside, spooled, start_writer
+from test_mount_spool import CONTENT, STREAMS, as_after_a_reboot, order, restart, set_aside, spooled, start_writer
+from test_mount_syncfs import needs_sync_barriers
+from test_upgrade import RELEASES
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 
@@ -33,20 +35,13 @@ def test_a_returned_write_whose_writer_was_never_told_is_sent_or_set_aside(lab, 
     assert near.plain("cat file").output == "oldnew" or set_aside(far) == {".appended": b"new"}
 
 
-@pytest.mark.known_bug("mnt13", controls=["control"])
 @pytest.mark.lab(leases=True, servers=2, groups=2)
 @pytest.mark.parametrize(
     "is_back_first", [pytest.param(False, id="group back after the daemon"), pytest.param(True, id="control")]
 )
 def test_a_restarted_daemon_shows_no_file_without_its_spooled_writes(lab, is_back_first):
-    """P292, P127, and mount.md: "the next daemon sends it before it mounts".
-
-    5 MB of writes have returned while their group is down, and the daemon is restarted. It mounts after 5 s. When the group is
-    back, `mv draft final` succeeds at once, and both this machine and a colleague find `final` without those writes. (An append
-    on this same machine has the rest of them set aside.)
-
-    SpoolReplay goes on beside the mount, which knows nothing of the inodes that it has yet to send. On a slow link it does so
-    after a minute."""
+    """5 MB of writes have returned while their group is down, and the next daemon mounts without them. Whoever finds the name
+    that `mv` then gives finds those writes."""
     lab.volume("create", "sim", group=2)
     near, far = lab.client("near"), lab.client("far", rtt="60ms", mbit=8)
     writer = far.start_plain(python(lab, """
@@ -64,14 +59,10 @@ def test_a_restarted_daemon_shows_no_file_without_its_spooled_writes(lab, is_bac
     assert (near.plain("wc -c <sim/final").output, set_aside(far)) == ("5000000\n", {})
 
 
-@pytest.mark.known_bug("mnt12", controls=["control"])
 @pytest.mark.lab(leases=False)
 @pytest.mark.parametrize("is_unsaved", [pytest.param(True, id="unsaved writes"), pytest.param(False, id="control")])
 def test_a_read_only_client_sends_no_spooled_write(lab, is_unsaved):
-    """P231: nothing changes the share through a read-only client. One that is started over an earlier daemon's spool writes it
-    to the share.
-
-    Mount::start makes its SpoolReplay whatever `read_only` says."""
+    """A read-only client that is started over an earlier daemon's spool leaves it for a later one."""
     near, far = lab.client("near"), lab.client("far")
     writer = start_writer(lab, far)
     far.link("--cut")
@@ -81,17 +72,15 @@ def test_a_read_only_client_sends_no_spooled_write(lab, is_unsaved):
     restart(far, meanwhile=lambda: config.write_text("read_only = true\n" + config.read_text()))
     assert "Read-only" in far.plain("touch other", status=1).errors
     assert near.plain("cat file").output == "old"
+    restart(far, meanwhile=lambda: config.write_text(config.read_text().removeprefix("read_only = true\n")))
+    assert near.plain("cat file").output == ("new" if is_unsaved else "old")
 
 
-@pytest.mark.known_bug("rights2", controls=["control"])
 @needs_root
 @pytest.mark.lab(leases=False)
 @UNLISTED_OR_NOT
 def test_the_next_daemon_sends_what_was_written_below_a_folder_of_mode_711(lab, root, mode):  # noqa: F811
-    """P127; mount.md sets writes aside only if the file has changed, was locked, or they were another user's. None of that is so
-    here, but the write never reaches the file, which stays empty, and the warning gives those false reasons.
-
-    The spool has only the inode's number, and neither its handle nor those above it. So replay() gets ESTALE for the file."""
+    """The new daemon has never looked up the names on the way, and still reaches the file."""
     root.plain(f"mkdir -m {mode} home; mkdir home/ann; chown 1001:1001 home/ann")
     ann = lab.client("ann", user="1001:1001", settings=["syncfs_may_miss_writes = true"])
     writer = ann.start_plain(ASK, stdin=subprocess.PIPE)
@@ -165,3 +154,31 @@ def test_a_fenced_holders_writes_are_set_aside(lab):
     near.plain("flock file sh -c 'printf new >file'"), far.link("--heal")
     eventually(lambda: not spooled(far))
     assert (near.plain("cat file").output, set_aside(far)) == ("new", {".written": b"late"})
+
+
+def test_a_spool_from_version_11_is_sent(lab):
+    client = lab.client("earlier", user="1001:1001")
+    client.daemon("stop"), lab.server(1, "wipe")
+    unpack = f"tar -xf {RELEASES}/version-11-spool.tar.xz --no-same-owner"
+    local(f"{unpack} data", lab.folder / "server-1"), local(f"{unpack} unsaved", client.folder / "state")
+    lab.server(1, "start")
+    client.daemon("start")
+    assert [(client.mount / name).read_bytes() for name in ("written", "appended", "locked")] == [
+        b"onew" + bytes(6) + b"far", b"old" + CONTENT, b"old"]
+    assert (spooled(client), set_aside(client)) == ([], {".written": b"late"})
+
+
+@pytest.mark.lab(leases=True, servers=2, groups=2)
+@pytest.mark.parametrize("way, use, size", [
+    ("plain", "printf + >>sim/d/file", 2_000_001), ("run", "printf + >>sim/d/file", 2_000_001), ("plain", ": >sim/d/file", 0),
+    ("plain", "stat sim/d/file", 2_000_000), ("plain", "mv sim/d sim/e", 2_000_000),
+    pytest.param("plain", "sync -f .", 2_000_000, marks=needs_sync_barriers)])
+def test_a_use_of_a_file_comes_after_the_writes_that_are_being_sent_again(lab, way, use, size):
+    lab.volume("create", "sim", group=2)
+    near, far = lab.client("near"), lab.client("far", mbit=8, **STREAMS)
+    writer = start_writer(lab, far, first='os.mkdir("sim/d"); file = os.open("sim/d/file", os.O_WRONLY | os.O_CREAT)')
+    lab.server(2, "kill")
+    order(writer, "os.write(file, os.urandom(2_000_000))")
+    far.daemon("kill"), far.daemon("start"), lab.server(2, "start")
+    getattr(far, way)(use)
+    assert (int(near.plain("cat sim/*/file | wc -c").output), set_aside(far)) == (size, {})

@@ -37,7 +37,8 @@ class Daemon final : public Client {
  public:
   Daemon(const ClientConfig& config, Fd folder, std::shared_ptr<Tls> tls,
          std::unique_ptr<Cache> cache)
-      : folder_(std::move(folder)),
+      : is_read_only_(config.read_only),
+        folder_(std::move(folder)),
         cache_(std::move(cache)),
         engine_(io_, config, std::move(tls), *cache_,
                 [this] {
@@ -92,6 +93,7 @@ class Daemon final : public Client {
   std::optional<Date> clock_of(Ino ino) const override { return engine_.clock_of(volume_of(ino)); }
   CacheView cache() const override { return cache_->view(); }
   std::string index_path() const override { return cache_->index().path(); }
+  bool is_read_only() const override { return is_read_only_; }
   bool has_jobs() const override { return jobs_.running() > 0; }
   void note_lost_writes(pid_t thread, int error) override {
     asio::post(io_,
@@ -109,6 +111,11 @@ class Daemon final : public Client {
 
   bool is_leased(std::span<const Guess> guesses) override { return engine_.leases().use(guesses); }
   HeldLocks& held_locks() override { return engine_.held_locks(); }
+  EarlierWrites& earlier_writes() override { return engine_.earlier_writes(); }
+  std::vector<SignedHandle> handles_for(Ino ino) override {
+    return call<std::vector<SignedHandle>>(
+        [&](auto done) { done(cache_->index().handles_for(ino)); });
+  }
   std::shared_ptr<void> keep_jobs_from(Ino file) override {
     asio::post(io_, [this, file] { jobs_.keep_from(file); });
     return {nullptr, [this, file](void*) { asio::post(io_, [this, file] { jobs_.allow(file); }); }};
@@ -407,6 +414,7 @@ class Daemon final : public Client {
     return {};
   }
 
+  const bool is_read_only_;
   Fd folder_;  // locked
   std::unique_ptr<Cache> cache_;
   // With a concurrency hint of 1, what the engine's own thread posts can be overtaken by what other

@@ -11,6 +11,7 @@
 
 #include "base/fd.h"
 #include "client/daemon/config.h"
+#include "client/daemon/earlier_writes.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/job_deadlines.h"
 #include "client/daemon/saved_changes.h"
@@ -53,6 +54,7 @@ class Client {
   // Committed state, perhaps stale. Any thread may read it, for as long as the client lives.
   virtual CacheView cache() const = 0;
   virtual std::string index_path() const = 0;
+  virtual bool is_read_only() const = 0;
   virtual bool has_jobs() const = 0;
   // A program on the mount has been told, in a way that it may not notice, that writes were lost.
   // So the jobs that it descends from must not end with 0.
@@ -66,6 +68,9 @@ class Client {
   // Whether the server is sure to confirm these guesses, so that it need not be asked.
   virtual bool is_leased(std::span<const Guess> guesses) = 0;
   virtual HeldLocks& held_locks() = 0;
+  virtual EarlierWrites& earlier_writes() = 0;
+  // Those that the cache has for the inode, and for the folders above it.
+  virtual std::vector<SignedHandle> handles_for(Ino ino) = 0;
   // While the result lasts, a job's batch that uses this file is not sent.
   virtual std::shared_ptr<void> keep_jobs_from(Ino file) = 0;
   // The result stands for writes of the mount's, until they have been judged. What jobs do with

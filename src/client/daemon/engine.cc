@@ -66,7 +66,7 @@ Engine::Engine(asio::io_context& io, const ClientConfig& config, std::shared_ptr
                    .on_timing = [this] { read_leases_.note_clock_offset(clock_offset_for_jobs()); },
                    .discover_servers = config.discover_servers,
 
-                   .handles_for = [&cache](Ino ino) { return cache.index().handles_for(ino); },
+                   .handles_for = std::bind_front(&Engine::handles_for, this),
                    .doubts_about = std::bind_front(&GroupHistory::doubts_about, &groups_),
                    .deadlines_in = std::bind_front(&Engine::deadlines_in, this),
                    .is_patient = std::bind_front(&JobDeadlines::is_patient, &job_deadlines_),
@@ -140,6 +140,12 @@ void Engine::want(Want want, DemandFetcher::Done done, StreamId job) {
   fetcher_.fetch({ReportReads{{read}, job}},
                  [one_done](Fetcher::Outcome& outcome) { one_done(outcome.error); });
   demand_fetcher_.want(std::move(want), one_done);
+}
+
+std::vector<SignedHandle> Engine::handles_for(Ino ino) const {
+  std::vector<SignedHandle> handles = cache_.index().handles_for(ino);
+  earlier_writes_.add_handles_for(ino, handles);
+  return handles;
 }
 
 Status Engine::on_welcome(const Welcome& welcome) {

@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "client/daemon/block_origins.h"
 #include "client/daemon/config.h"
+#include "client/daemon/earlier_writes.h"
 #include "client/daemon/group_history.h"
 #include "client/daemon/held_locks.h"
 #include "client/daemon/job_deadlines.h"
@@ -67,6 +68,7 @@ class Engine {
   Leases& leases() { return read_leases_; }
   WarningRelay& warnings() { return warnings_; }
   HeldLocks& held_locks() { return held_locks_; }
+  EarlierWrites& earlier_writes() { return earlier_writes_; }
   JobDeadlines& job_deadlines() { return job_deadlines_; }
   const QuotaRooms& rooms() const { return rooms_; }
   Fetcher& fetcher() { return fetcher_; }
@@ -80,6 +82,7 @@ class Engine {
   };
 
   Status on_welcome(const Welcome& welcome);
+  std::vector<SignedHandle> handles_for(Ino ino) const;
   void take_groups_from(VolumeId volume);
   void follow_a_live_link();
   void begin_checking_cache();
@@ -112,6 +115,7 @@ class Engine {
   std::set<VolumeId> ignoring_expiry_;  // whose servers are of an older release
   std::string owner_;                   // of the cache; empty until the first Welcome
   HeldLocks held_locks_;                // outlives the router, whose batches may hold up jobs
+  EarlierWrites earlier_writes_;
   JobDeadlines job_deadlines_;
   BlockOrigins origins_{cache_};
   Packer packer_;

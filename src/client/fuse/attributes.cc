@@ -82,6 +82,7 @@ void reply_attributes(Request& request, fuse_ino_t node, const struct stat& stat
 Status get_attributes(Request& request, fuse_ino_t node, fuse_file_info* file) {
   // The sequencer may yet give an unsaved write a later time, so `stat` waits for it, as on NFS.
   // The kernel names a file when it asks only on behalf of a read or a seek.
+  if (!request.is_self_access()) AHEAD_TRY(request.mount.share.await_earlier_writes(ino_of(node)));
   if (!file && node != kByInodeNode) request.mount.handles.drain(ino_of(node));
   struct stat status = by_inode_status();
   if (node != kByInodeNode) {
@@ -193,6 +194,7 @@ Status set_attributes(Request& request, fuse_ino_t node, struct stat* wanted, in
                       fuse_file_info* file) {
   const Ino ino = ino_of(node);
   Share& share = request.mount.share;
+  if (!request.is_self_access()) AHEAD_TRY(share.await_earlier_writes(ino));
   // A resize itself sets the times and drops the privilege bits, which the kernel asks for too.
   const Mutation change =
       which & FUSE_SET_ATTR_SIZE

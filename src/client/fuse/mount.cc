@@ -166,6 +166,7 @@ Result<std::unique_ptr<Mount>> Mount::start(Client& client, const ClientConfig& 
   });
   mount->state_.self_access.look_up_private_folder();
   mount->state_.sync_barriers.probe();
+  mount->replay_->hold_up_syncfs(mount->state_.sync_barriers);
   mount->state_.watchers.begin();
   mount->refresher_ = refresh_idle_readers(mount->state_);
   return mount;

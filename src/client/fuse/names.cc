@@ -200,6 +200,7 @@ Status report_own_loss(Request& request, Ino ino) {
 // A new version is often given its name while it is still open. Whoever finds the name must find
 // the bytes, and an old version must not give way to one whose writes are being lost.
 Status save_before_naming(Request& request, Ino ino) {
+  AHEAD_TRY(request.mount.share.await_earlier_writes(ino));
   const auto open = request.mount.handles.open_inode(ino);
   if (!open) return {};
   const uint64_t losses = open->losses();
@@ -215,6 +216,10 @@ Status save_before_moving(Request& request, Ino folder, const char* name) {
   if (Inode moved; ino && cache.find_inode(*ino, moved) && !moved.is_folder())
     return save_before_naming(request, *ino);
   // It is not known which files are in a folder. Another volume may be down.
+  for (const Ino file : request.mount.share.client().earlier_writes().files()) {
+    if (volume_of(file) == volume_of(folder))
+      AHEAD_TRY(request.mount.share.await_earlier_writes(file));
+  }
   for (const auto& open : request.mount.handles.open_inodes()) {
     if (volume_of(open->ino()) != volume_of(folder)) continue;
     if (request.mount.handles.may_have_stores(open->ino()) && (!ino || open->may_be_within(*ino)))

@@ -185,6 +185,7 @@ Status OpenInode::write(Request& request, Write write, const std::optional<Write
     if (const Lock locking(locking_, std::try_to_lock); locking) give_back_kept_lock();
     lock.lock();
   }
+  if (write.receipt && !unsent_.spooled) refresh_signed_handles(lock);
   if (continues_call(write, call)) {
     AHEAD_TRY(request.set_interruptible(Interruptible::if_killed));  // or the record would be torn
     // The budget may be full of writes that wait for another client's call, and that client's of

@@ -238,6 +238,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   void await_the_rest();
   void on_verdict(const Result<Verdict>& verdict, uint64_t attempt);
   void note_saved(const Parcel& parcel, const Verdict& verdict);
+  void refresh_signed_handles(Lock& lock);
   void spool(Write& write, const Guards& guards);
   // Those of these batches' returned writes that `is_lost`, before their spool files go.
   void set_aside(const std::vector<Parcel*>& parcels, std::string_view why,
@@ -291,6 +292,7 @@ class OpenInode : public std::enable_shared_from_this<OpenInode> {
   uint64_t writes_ = 0;
   uint64_t spooled_writes_ = 0;
   Time last_spooled_time_ = 0;
+  std::string signed_handles_;  // encoded, for the spool
   uint64_t parcels_sent_ = 0;
   uint64_t attempt_ = 0;                  // rises when sent_ is sent again
   std::chrono::nanoseconds life_{};       // of a batch of writes

@@ -14,6 +14,14 @@ void OpenInode::drain_if_guarded_otherwise(Lock& lock, const Guards& guards) {
   guards_ = guards;
 }
 
+// The client's thread, which has them, may be waiting for the lock.
+void OpenInode::refresh_signed_handles(Lock& lock) {
+  lock.unlock();
+  std::string handles = encode(share_.client().handles_for(ino_));
+  lock.lock();
+  signed_handles_ = std::move(handles);
+}
+
 void OpenInode::spool(Write& write, const Guards& guards) {
   SpoolReceipt* const receipt = std::exchange(write.receipt, nullptr);
   const bool follows_others =
@@ -21,6 +29,8 @@ void OpenInode::spool(Write& write, const Guards& guards) {
   if (!receipt && !follows_others && !unsent_.spooled) return;
   if (!unsent_.spooled) {
     unsent_.spooled = spool_.make_file(ino_);
+    if (unsent_.spooled)
+      unsent_.spooled->add({.kind = SpoolRecord::Kind::handles}, signed_handles_);
     // Otherwise the verdict on the batch before gives it its base.
     if (Inode saved; unsent_.spooled && !follows_others && share_.cache().find_inode(ino_, saved))
       unsent_.spooled->note_base(saved);

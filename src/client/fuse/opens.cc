@@ -51,6 +51,7 @@ Result<Inode> admit(Request& request, Ino ino, int flags) {
   const int wanted = is_reopened_by_owner(request, ino, flags) ? 0 : access_for(flags);
   const Result<Inode> presumed = presume_access(request, ino, wanted);
   AHEAD_TRY(presumed);
+  AHEAD_TRY(request.mount.share.await_earlier_writes(ino));
   AHEAD_TRY(flags & O_TRUNC ? truncate_at_open(request, ino, flags) : request.walk().settle());
   // The user may have left a group while that waited. The servers have judged a truncation.
   if (!(flags & O_TRUNC) && !request.mount.share.user().may(wanted, *presumed))

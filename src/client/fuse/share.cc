@@ -56,6 +56,15 @@ Result<std::vector<char>> Share::listing(const Inode& folder) {
   }
 }
 
+Status Share::await_earlier_writes(Ino file) {
+  while (client_.earlier_writes().has(file)) {
+    const Result<Inode> answer = inode(file, true);
+    if (!answer && answer.error().code == EIO) return answer.error();
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  return {};
+}
+
 std::future<Result<Verdict>> Share::submit(StepWriter steps, Guards guards, Expires expires) {
   auto promise = std::make_shared<std::promise<Result<Verdict>>>();
   auto future = promise->get_future();

@@ -74,6 +74,9 @@ class Share {
   // ListedNames, as of `folder` or later.
   Result<std::vector<char>> listing(const Inode& folder);
 
+  // Waits until the file is none of the EarlierWrites. EIO once `patience` is over.
+  Status await_earlier_writes(Ino file);
+
   // Of the inode's volume.
   Result<Space> space(Ino ino) { return client_.space(ino); }
 

@@ -25,6 +25,10 @@ struct Leftover {
   Ino ino{};
   files::path run;
   std::map<uint64_t, std::string> paths;  // by serial
+  // For as long as some of the writes may yet be sent, these make the mount and jobs wait.
+  std::vector<std::shared_ptr<void>> holds;
+  Clock::time_point found_at = Clock::now();
+  int trouble = 0;  // the error that was logged last
 
   // For a replay's own records. It is read last.
   std::string progress() const { return run / concat(uint64_t(ino), "-", UINT64_MAX); }
@@ -39,6 +43,12 @@ struct SpooledWrite {
   std::vector<Time> times;  // with which it has been sent
 };
 
+struct Spooled {
+  std::vector<SpooledWrite> writes;
+  Time may_arrive_until = 0;
+  std::vector<SignedHandle> handles;
+};
+
 void note_progress(std::span<SpooledWrite> writes, const SpoolRecord& note,
                    std::string_view bytes) {
   for (SpooledWrite& write : writes) {
@@ -49,8 +59,8 @@ void note_progress(std::span<SpooledWrite> writes, const SpoolRecord& note,
 }
 
 // If the machine has been restarted, no caller is left to have seen its write fail.
-Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<SpooledWrite>& writes,
-                  Time& may_arrive_until) {
+Status read_batch(const std::string& path, bool is_of_this_boot, Spooled& spooled) {
+  std::vector<SpooledWrite>& writes = spooled.writes;
   const Result<std::string> content = read_file(path);
   AHEAD_TRY(content);
   const size_t first = writes.size();
@@ -69,7 +79,10 @@ Status read_batch(const std::string& path, bool is_of_this_boot, std::vector<Spo
     } else if (record.kind == Kind::follows) {
       follows = record.time;
     } else if (record.kind == Kind::sending) {
-      may_arrive_until = std::max(may_arrive_until, record.time);
+      spooled.may_arrive_until = std::max(spooled.may_arrive_until, record.time);
+    } else if (record.kind == Kind::handles) {
+      if (auto handles = decode<std::vector<SignedHandle>>(bytes))
+        spooled.handles = std::move(*handles);
     } else if (record.kind != Kind::answer) {
       writes.push_back({.record = record,
                         .bytes = std::string(bytes),
@@ -182,19 +195,41 @@ Status set_aside(const Leftover& leftover, std::span<const SpooledWrite> writes)
   return {};
 }
 
-Status replay(Share& share, Leftover leftover) {
+Result<Spooled> read_all(Leftover& leftover) {
   if (access(leftover.progress().c_str(), F_OK) == 0)
     leftover.paths[UINT64_MAX] = leftover.progress();
   const bool is_of_this_boot =
       leftover.run.filename().string().starts_with(WriteSpool::this_boot());
-  std::vector<SpooledWrite> all;
-  Time may_arrive_until = 0;
+  Spooled all;
   for (const auto& [serial, path] : leftover.paths)
-    AHEAD_TRY(read_batch(path, is_of_this_boot, all, may_arrive_until));
-  // A killed daemon's socket goes on sending. The tenth is for the error of our clock.
-  if (share.client().now() < may_arrive_until + kSecond / 10) return Error{EAGAIN};
-  note_implied_answers(all);
-  std::span<const SpooledWrite> left = all;
+    AHEAD_TRY(read_batch(path, is_of_this_boot, all));
+  note_implied_answers(all.writes);
+  return all;
+}
+
+void hold_up_users(Client& client, Leftover& leftover) {
+  Result<Spooled> spooled = read_all(leftover);
+  // Whoever waited for a spool that cannot be read might wait for ever.
+  if (!spooled) return;
+  leftover.holds = {client.earlier_writes().add(leftover.ino, std::move(spooled->handles)),
+                    client.note_unsaved_writes(leftover.ino)};
+}
+
+// A killed daemon's socket goes on sending. The tenth is for the error of our clock. Should that
+// have been set back, no batch lived longer than from the first write to the last deadline.
+bool may_yet_arrive(const Client& client, const Leftover& leftover, const Spooled& spooled) {
+  const Time until = spooled.may_arrive_until + kSecond / 10;
+  return client.now() < until && !spooled.writes.empty() &&
+         Clock::now() <
+             leftover.found_at + std::chrono::nanoseconds(until - spooled.writes[0].record.time);
+}
+
+Status replay(Share& share, Leftover& leftover) {
+  if (leftover.holds.empty()) hold_up_users(share.client(), leftover);
+  const Result<Spooled> all = read_all(leftover);
+  if (!all) return leftover.holds.clear(), all.error();
+  if (may_yet_arrive(share.client(), leftover, *all)) return Error{EAGAIN};
+  std::span<const SpooledWrite> left = all->writes;
   const Result<Inode> file = share.inode(leftover.ino, true);
   if (!file && file.error().code == EIO) return file.error();
   const bool is_own = leftover.run.filename().string().ends_with(concat("-", share.user().uid));
@@ -217,6 +252,7 @@ Status replay(Share& share, Leftover leftover) {
       log_info("sent the writes to inode ", uint64_t(leftover.ino), " from before the restart");
     left = left.subspan(*sent);
   }
+  leftover.holds.clear();
   AHEAD_TRY(set_aside(leftover, left));
   for (const auto& [serial, path] : leftover.paths) AHEAD_TRY(remove_tree(path));
   AHEAD_TRY(remove_tree(leftover.progress()));
@@ -258,25 +294,59 @@ SpoolReplay::~SpoolReplay() {
   if (std::ranges::any_of(volumes_, goes_on)) share_.client().stop();
 }
 
-SpoolReplay::SpoolReplay(Client& client, const std::string& clients_folder) : share_(client) {
-  const auto replay_all = [&share = share_,
-                           stop = stop_.get_token()](std::vector<Leftover> leftovers) {
-    for (auto pause = 100ms;; pause = std::min<std::chrono::milliseconds>(pause * 5 / 4, 60s)) {
-      std::erase_if(leftovers, [&](const Leftover& leftover) {
-        const Status done = replay(share, leftover);
-        if (!done && done.error().code != EAGAIN)
-          log_warning("cannot yet send writes from before the restart: ", done.error().message);
-        return bool(done);
-      });
-      for (const auto end = Clock::now() + pause; Clock::now() < end;
-           std::this_thread::sleep_for(50ms)) {
-        if (leftovers.empty() || stop.stop_requested()) return;
-      }
+void SpoolReplay::replay_all(std::function<bool()> try_all) {
+  for (auto pause = 100ms; !try_all();
+       pause = std::min<std::chrono::milliseconds>(pause * 5 / 4, 5s)) {
+    for (const auto end = Clock::now() + pause; Clock::now() < end;
+         std::this_thread::sleep_for(50ms)) {
+      if (stop_.stop_requested()) return;
     }
+  }
+  const std::lock_guard lock(mutex_);
+  if (--volumes_left_ == 0) barrier_.reset();
+}
+
+void SpoolReplay::fail_syncfs() {
+  const std::lock_guard lock(mutex_);
+  if (barrier_) std::exchange(barrier_, nullptr)->error = EIO;
+}
+
+void SpoolReplay::hold_up_syncfs(SyncBarriers& barriers) {
+  std::unique_lock lock(mutex_);
+  if (volumes_left_ > 0) barrier_ = barriers.barrier_for_a_write();
+  if (!barrier_) return;
+  const uint64_t node = barrier_->node;
+  lock.unlock();
+  barriers.await(node);
+}
+
+SpoolReplay::SpoolReplay(Client& client, const std::string& clients_folder) : share_(client) {
+  const std::string folder = WriteSpool::folder_in(clients_folder);
+  std::map<VolumeId, std::vector<Leftover>> found = find_leftovers(folder);
+  if (!found.empty() && client.is_read_only()) {
+    log_warning("writes from before the restart stay in ", folder,
+                " until the client is started without `read_only`");
+    return;
+  }
+  const auto is_done = [this](Leftover& leftover) {
+    const Status done = replay(share_, leftover);
+    if (done || done.error().code == EAGAIN) return bool(done);
+    if (std::exchange(leftover.trouble, done.error().code) != done.error().code)
+      log_warning("cannot yet send writes from before the restart: ", done.error().message);
+    fail_syncfs();
+    return false;
   };
-  for (auto& [volume, leftovers] : find_leftovers(WriteSpool::folder_in(clients_folder)))
-    volumes_.push_back(std::async(std::launch::async, replay_all, std::move(leftovers)));
-  // A program that changed such a file first would have the writes set aside.
+  volumes_left_ = found.size();
+  for (auto& [volume, leftovers] : found) {
+    for (Leftover& leftover : leftovers) hold_up_users(client, leftover);
+    auto try_all = [is_done, left = std::move(leftovers)]() mutable {
+      for (auto at = left.begin(); at != left.end();) at = is_done(*at) ? left.erase(at) : at + 1;
+      return left.empty();
+    };
+    volumes_.push_back(
+        std::async(std::launch::async, &SpoolReplay::replay_all, this, std::move(try_all)));
+  }
+  client.let_jobs_know();
   for (const auto& volume : volumes_) {
     const auto least = Clock::now() + 5s;
     while (volume.wait_for(100ms) != std::future_status::ready &&

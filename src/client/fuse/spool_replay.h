@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/fuse/share.h"
+#include "client/fuse/sync_barriers.h"
 #include "client/fuse/write_spool.h"
 
 namespace ahead::client::mount {
@@ -19,14 +20,25 @@ namespace ahead::client::mount {
 class SpoolReplay {
  public:
   // Before this run's WriteSpool begins. Returns once all is sent, or after some seconds if a
-  // volume is down. The rest then follows.
+  // volume is down. The rest then follows, and calls on those files wait: see EarlierWrites.
+  // A read-only client leaves the spool alone.
   SpoolReplay(Client& client, const std::string& clients_folder);
   // If some are still being sent, this stops the client, and leaves them to the next daemon.
   ~SpoolReplay();
 
+  // Once the mount serves requests.
+  void hold_up_syncfs(SyncBarriers& barriers);
+
  private:
+  // Calls it until it gives true.
+  void replay_all(std::function<bool()> try_all);
+  void fail_syncfs();
+
   Share share_;
   std::stop_source stop_;
+  std::mutex mutex_;  // for the next two
+  size_t volumes_left_ = 0;
+  std::shared_ptr<SyncBarrier> barrier_;
   std::vector<std::future<void>> volumes_;
 };
 

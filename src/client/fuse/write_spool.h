@@ -39,6 +39,9 @@ struct SpoolRecord {
     // The write before the batch's first had that `time`. A power cut can take away a base, which
     // comes after the `sync`, and yet not bring back the file of the batch before.
     follows,
+    // The bytes are the encoded SignedHandles of the file and the folders above it. Below a folder
+    // that cannot be listed, a new connection reaches it only with those.
+    handles,
   };
   static constexpr uint32_t kAppends = 1, kAtEnd = 2;
   static constexpr uint32_t kUnderLock = 4;  // which has gone with the daemon that held it
