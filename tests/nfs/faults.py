@@ -31,18 +31,11 @@ def serving(gateway):
         gateway.stop()
 
 
-@pytest.mark.known_bug("gateway1", controls=["control"])
 @pytest.mark.lab(settings=['lock_lease = "10s"'])
 @pytest.mark.parametrize("case", ["restart", "control"])
 def test_the_holder_of_a_flock_that_a_restart_has_ended_overwrites_nobody(lab, case):
-    """P224: a lost lock's holder can no longer write that file.
-
-    A script takes `flock` on a descriptor, as usual, and its commands open the file again. The gateway is restarted, a
-    colleague takes the lock and adds three to the counter, and then the first holder's write is saved over that, with no error
-    for anybody.
-
-    After an outage the gateway fences the user (OpenFiles::locks_of), which is the control. After a restart it remembers no
-    locks, and leaves the fencing to the NFS client, which marks only the descriptor that `flock` was called on."""
+    """A script takes `flock` on a descriptor, and its commands open the file again. The gateway is restarted or cut off, and
+    a colleague takes the lock and counts on. The first holder's write fails."""
     gateway = Gateway(lab)
     with serving(gateway) as mount:
         place = mount("4")
@@ -60,17 +53,10 @@ def test_the_holder_of_a_flock_that_a_restart_has_ended_overwrites_nobody(lab, c
         assert (holder.finish(status=None).status != 0, place.by_client("cat counter").output) == (True, "3\n"), holder.errors
 
 
-@pytest.mark.known_bug("gateway2", controls=["control"])
 @pytest.mark.parametrize("case", ["restored", "control"])
 def test_a_handle_from_before_a_restore_leads_to_no_other_file(lab, case):
-    """P221: a handle names the same file after a restart. P51: a client refuses servers that come back with another share.
-
-    A program on an NFS machine has a log open. The cluster is lost, its backup is restored into a new one, and the gateway is
-    started on that. The program goes on with no error, and its line is saved in an unrelated file.
-
-    A handle is the bare inode number (ExportedNodes::entry_for), and the export is always fsid=0, so nothing in it names the
-    share. A new cluster gives the same numbers out again. In the control the backup has too few files for the number to be in
-    use, so it is stale."""
+    """A program on an NFS machine has a log open while the gateway moves to a new cluster, restored from a backup. Its next
+    line does not land in the file that has the log's number there."""
     gateway = Gateway.__new__(Gateway)
     gateway.lab, gateway.host = lab, lab.shared_host("gateway", policy="host;gateway")
     gateway.host.daemon("stop")

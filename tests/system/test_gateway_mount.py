@@ -6,7 +6,7 @@ import subprocess
 import textwrap
 
 import pytest
-from harness import PYTHON, ahead
+from harness import PYTHON, Lab, ahead, eventually
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a gateway's daemon needs root")
 ALICE, BOB = 4201, 4202
@@ -238,3 +238,28 @@ def test_many_threads_turn_handles_back_into_folders_at_once(lab, centre, gatewa
         with ThreadPoolExecutor(8, initializer=become, initargs=[ALICE]) as pool:
             print(*pool.map(names_in, [way for ways in zip({handles}, {paths}) for way in ways * 2]))
         """) == ["['end']"] * 4 * len(paths)
+
+
+@pytest.mark.parametrize("end", ["stop", "kill"])
+def test_a_user_whose_lock_ended_with_the_daemon_is_fenced_until_the_file_is_closed(centre, gateway, end):
+    centre.plain("umask 0; echo text | tee held released")
+    server = start_serving(gateway, """
+        held, released = open("held", "r+"), open("released", "r+")
+        print(lock(held), lock(released, fcntl.LOCK_EX, 1), fcntl.lockf(released, fcntl.LOCK_UN, 1)), input()""")
+    assert server.read_line() == "locked locked None\n", server.errors
+    gateway.daemon(end), gateway.daemon("start")
+    assert serve(gateway, """
+        reopened = os.open("held", os.O_RDWR)
+        print(outcome(lambda: open("held").read()), outcome(lambda: open("held", "w")), outcome(lambda: os.write(reopened, b"x")))
+        print(lock(reopened), open("released").read())
+        become(BOB), print(open("held").read())""") == ["EIO"] * 4 + ["text"] * 2
+    eventually(lambda: serve(gateway, 'print(outcome(lambda: open("held").read()))') == ["text"])
+
+
+def test_a_handle_of_another_share_is_stale(centre, gateway):
+    number = centre.plain("echo ours >file; stat -c %i file").output
+    handle, = serve(gateway, 'print(handle_of("file"))')
+    with Lab() as other:
+        assert other.client("centre", user="0:0").plain("echo theirs >file; stat -c %i file").output == number
+        successor = other.shared_host("gateway", policy="host;local-users;gateway")
+        assert serve(successor, f'print(outcome(lambda: open(path_of("{handle}", ALICE)).read()))') == ["ESTALE"]

@@ -80,6 +80,7 @@ class Daemon final : public Client {
     });
   }
 
+  ClusterId cluster() const override { return engine_.cluster(); }
   const Identity& user() const override { return engine_.user(); }
   Time now() const override { return wall_time().count() + engine_.link().timing().clock_offset(); }
   Time round_trip() const override { return engine_.link().timing().round_trip(); }

@@ -42,6 +42,7 @@ class Client {
   // first waits until the changes that are on their way have been judged or have expired.
   virtual void stop() = 0;
 
+  virtual ClusterId cluster() const = 0;
   virtual const Identity& user() const = 0;  // whose groups may change at any time
   virtual Time now() const = 0;  // corrected for clock skew: the time to put in a Mutation
   virtual Time round_trip() const = 0;

@@ -154,6 +154,7 @@ Status Engine::on_welcome(const Welcome& welcome) {
   log_info("connected to ", address_of(volume, link.sequencer()));
   const std::string cluster = encode(welcome.cluster), owner = cluster + encode(welcome.user);
   if (owner_.empty()) {
+    cluster_ = welcome.cluster;
     user_ = told_ = welcome.user;
     cache_.restore(owner_ = owner);
     begin_checking_cache();

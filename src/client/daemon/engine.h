@@ -57,6 +57,7 @@ class Engine {
   // The sequencer's clock shows at least this. Empty if it cannot backdate.
   std::optional<Date> sequencer_clock() const;
   std::optional<Date> clock_of(VolumeId volume) const;  // for any thread: see Client
+  ClusterId cluster() const { return cluster_; }
   const Identity& user() const { return user_; }
   uint64_t groups_generation() const { return groups_.generation(); }
   Router& router() { return router_; }
@@ -104,6 +105,7 @@ class Engine {
 
   Cache& cache_;
   const std::function<void()> on_news_;
+  ClusterId cluster_{};
   Identity user_;
   GroupHistory groups_;
   std::map<VolumeId, Identity> welcomed_as_;

@@ -58,7 +58,7 @@ Status run(const Arguments& arguments) {
     return {};
   };
   if (is_gateway) {
-    const auto exported = Export::start(*host, *holder->host, config->mount, stop);
+    const auto exported = Export::start(*host, *holder->host, *config, stop);
     AHEAD_TRY(exported);
     return await_end();
   }

@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 
+#include "base/log.h"
 #include "client/fuse/mount_point.h"
 #include "client/fuse/shared_host.h"
 #include "wire/local/mount_table.h"
@@ -56,10 +57,13 @@ ssize_t read_request(int device, void* buffer, size_t size, void* roots) {
 }  // namespace
 
 Result<std::unique_ptr<Export>> Export::start(SharedHost& host, const HostPolicy& policy,
-                                              const std::string& path,
+                                              const ClientConfig& config,
                                               const std::function<void()>& on_unmount) {
   MountState::is_exported = true;
+  const std::string& path = config.mount;
   std::unique_ptr<Export> made(new Export(host.roots_client(), policy, path));
+  AHEAD_TRY(made->state_.files.begin(
+      concat(config.folder, "/nfs-locks/", uint64_t(host.roots_client().cluster()))));
   fuse_session* session = made->state_.session = new_session(made->state_);
   if (is_dead_mount(path)) AHEAD_TRY(detach_mount(path));
   if (!session || fuse_session_mount(session, path.c_str()) != 0)

@@ -16,7 +16,7 @@ namespace ahead::client::mount {
 // Root's state, with what all users of the gateway share.
 struct ExportState : MountState {
   ExportState(Client& client, const HostPolicy& policy)
-      : MountState(client), decoder(client, policy, nodes) {}
+      : MountState(client), nodes(client.cluster()), decoder(client, policy, nodes) {}
 
   static ExportState& of(fuse_req_t request) { return of(fuse_req_userdata(request)); }
   static ExportState& of(Request& request) { return of(request.mount.all_users().front()); }
@@ -34,10 +34,10 @@ fuse_lowlevel_ops export_operations();
 
 class Export {
  public:
-  // `path` may be /dev/fd/N, the device of a mount that the caller has made. `on_unmount` is
+  // The mount may be /dev/fd/N, the device of a mount that the caller has made. `on_unmount` is
   // called, on another thread, if someone else unmounts it.
   static Result<std::unique_ptr<Export>> start(SharedHost& host, const HostPolicy& policy,
-                                               const std::string& path,
+                                               const ClientConfig& config,
                                                const std::function<void()>& on_unmount);
   ~Export();
 

@@ -13,13 +13,21 @@ void ExportedNodes::Known::note_shown(const Inode& inode) {
   size_and_time = shown;
 }
 
+// Another snapshot uses the same numbers again, and so does another share, as after a restore. The
+// kernel wants 0 for the root.
+uint32_t ExportedNodes::generation_of(Ino ino, uint32_t snapshot_id) const {
+  return ino == Ino::root ? 0 : uint32_t(share_) ^ snapshot_id;
+}
+
 fuse_entry_param ExportedNodes::entry_for(const Inode& inode) {
   const std::lock_guard lock(mutex_);
   Known& known = known_[inode.ino];
   known.look_ups++;
   known.note_shown(inode);
-  known.generation = snapshot_id_of(inode);
-  return {.ino = fuse_ino_t(inode.ino), .generation = known.generation, .attr = to_stat(inode, 0)};
+  known.snapshot_id = snapshot_id_of(inode);
+  return {.ino = fuse_ino_t(inode.ino),
+          .generation = generation_of(inode.ino, known.snapshot_id),
+          .attr = to_stat(inode, 0)};
 }
 
 void ExportedNodes::forget(Ino ino, uint64_t look_ups) {
@@ -30,7 +38,7 @@ void ExportedNodes::forget(Ino ino, uint64_t look_ups) {
 
 Status ExportedNodes::check_generation(const Inode& inode) {
   const std::lock_guard lock(mutex_);
-  if (known_[inode.ino].generation != snapshot_id_of(inode)) return Error{ESTALE};
+  if (known_[inode.ino].snapshot_id != snapshot_id_of(inode)) return Error{ESTALE};
   return {};
 }
 

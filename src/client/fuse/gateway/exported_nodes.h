@@ -10,14 +10,16 @@
 
 #include "base/result.h"
 #include "fs/inode.h"
+#include "wire/protocol/messages.h"
 
 namespace ahead::client::mount {
 
 // For any thread.
 class ExportedNodes {
  public:
-  // For the answer to a look-up. An NFS handle consists of its number and generation, which is the
-  // id of its snapshot, if it is in one.
+  explicit ExportedNodes(ClusterId share) : share_(share) {}
+
+  // For the answer to a look-up. An NFS handle consists of its number and generation.
   fuse_entry_param entry_for(const Inode& inode);
   void forget(Ino ino, uint64_t look_ups);
 
@@ -42,7 +44,7 @@ class ExportedNodes {
  private:
   struct Known {
     uint64_t look_ups = 0;
-    uint32_t generation = 0;
+    uint32_t snapshot_id = 0;
     std::optional<Version> expected;  // of a folder's names, if no colleague has changed them
     pid_t changer = 0;                // that has yet to ask for the second time
     Version content = 0;
@@ -53,6 +55,9 @@ class ExportedNodes {
     void note_shown(const Inode& inode);
   };
 
+  uint32_t generation_of(Ino ino, uint32_t snapshot_id) const;
+
+  const ClusterId share_;
   std::mutex mutex_;
   std::unordered_map<Ino, Known> known_;
 };

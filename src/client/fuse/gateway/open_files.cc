@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/check.h"
+#include "wire/protocol/locks.h"
 
 namespace ahead::client::mount {
 namespace {
@@ -27,10 +28,18 @@ Status UsersLocks::change(const Mutation& lock) {
   steps.add(flock_beside(lock));
   const std::lock_guard turn(turn_);
   const Result<Verdict> verdict = user_.client().submit(stream_.next(std::move(steps), {}));
+  if (lock.mode == F_UNLCK && (!verdict || passed(*verdict) || is_whole(lock)))
+    unlock(ranges_, lock_of({}, {}, lock));
   if (!verdict) return Error{EIO};
   if (!passed(*verdict)) return Error{first_error(*verdict)};
+  if (lock.mode != F_UNLCK) add_lock(ranges_, lock_of({}, {}, lock));
   has_had_any_ = true;
   return {};
+}
+
+bool UsersLocks::has_any_of(uint64_t owner) {
+  const std::lock_guard turn(turn_);
+  return std::ranges::count(ranges_, owner, &Lock::owner) > 0;
 }
 
 void OpenFiles::open(Share& opener, Ino file) {
@@ -38,6 +47,7 @@ void OpenFiles::open(Share& opener, Ino file) {
   if (File& open = files_[file]; open.opens++ == 0) {
     open.holder = &opener;
     opener.client().hold(file);
+    notes_.note_first_open(file);
   }
 }
 
@@ -47,10 +57,12 @@ void OpenFiles::close(Ino file) {
   if (open == files_.end() || --open->second.opens > 0) return;
   open->second.holder->client().release(file);
   files_.erase(open);
+  notes_.note_last_close(file);
 }
 
 void OpenFiles::close_all() {
   const std::lock_guard guard(mutex_);
+  notes_.keep_all();
   files_.clear();
 }
 
@@ -76,6 +88,8 @@ std::shared_ptr<UsersLocks> OpenFiles::locks_of_owner(const Mutation& lock) {
 }
 
 Result<std::shared_ptr<UsersLocks>> OpenFiles::add_owner(Share& user, const Mutation& lock) {
+  Result<std::shared_ptr<void>> note = notes_.add(lock.ino, user.user().uid);
+  AHEAD_TRY(note);
   const Result<Stream> stream = user.take_stream();  // which may wait
   AHEAD_TRY(stream);
   const std::lock_guard guard(mutex_);
@@ -83,7 +97,7 @@ Result<std::shared_ptr<UsersLocks>> OpenFiles::add_owner(Share& user, const Muta
   if (locks) {
     user.give_back(*stream);
   } else {
-    locks = std::make_shared<UsersLocks>(user, *stream);
+    locks = std::make_shared<UsersLocks>(user, *stream, std::move(*note));
   }
   if (!is_open(lock.ino)) return Error{EIO};
   return files_.at(lock.ino).owners[lock.owner] = locks;
@@ -97,9 +111,10 @@ void OpenFiles::remove_owner(const Mutation& lock) {
 Status OpenFiles::lock(Share* asker, const Mutation& lock) {
   const bool takes = lock.mode != F_UNLCK;
   AHEAD_CHECK(asker || !takes);
+  if (takes && is_fenced(*asker, lock.ino)) return Error{EIO};
   if (const std::shared_ptr<UsersLocks> locks = locks_of_owner(lock)) {
     Status changed = locks->change(lock);
-    if (takes || !is_whole(lock)) return changed;
+    if (takes || locks->has_any_of(lock.owner)) return changed;
     remove_owner(lock);
     return {};  // if that has failed, the stream has ended, and its locks with it
   }

@@ -6,6 +6,7 @@
 
 #include <unordered_map>
 
+#include "client/fuse/gateway/lock_notes.h"
 #include "client/fuse/share.h"
 
 namespace ahead::client::mount {
@@ -13,7 +14,8 @@ namespace ahead::client::mount {
 // One user's locks on one file. They end with it, if not before.
 class UsersLocks {
  public:
-  UsersLocks(Share& user, Stream stream) : user_(user), stream_(stream) {}
+  UsersLocks(Share& user, Stream stream, std::shared_ptr<void> note)
+      : user_(user), note_(std::move(note)), stream_(stream) {}
   UsersLocks(const UsersLocks&) = delete;
   ~UsersLocks() { user_.client().close_stream(stream_.id); }
 
@@ -23,22 +25,28 @@ class UsersLocks {
   Guards guards() const { return has_had_any_ ? Guards{stream()} : Guards{}; }
   // Never waits for another's lock: NFS clients ask again.
   Status change(const Mutation& lock);
+  bool has_any_of(uint64_t owner);
 
  private:
   Share& user_;
+  const std::shared_ptr<void> note_;  // see LockNotes
   std::mutex turn_;
   Stream stream_;
+  std::vector<Lock> ranges_;
   std::atomic<bool> has_had_any_ = false;
 };
 
 // For any thread.
 class OpenFiles {
  public:
+  Status begin(std::string notes_folder) { return notes_.begin(std::move(notes_folder)); }
   void open(Share& opener, Ino file);
   void close(Ino file);
   void close_all();
   bool is_open(Ino file);
 
+  // Whether the user may count on a lock on it that ended with an earlier daemon.
+  bool is_fenced(Share& user, Ino file) { return notes_.is_fenced(file, user.user().uid); }
   // Null if the user has none.
   std::shared_ptr<UsersLocks> locks_of(Share& user, Ino file);
   // `lock` is a Verb::lock. An unlock needs no `asker`.
@@ -57,6 +65,7 @@ class OpenFiles {
   Result<std::shared_ptr<UsersLocks>> add_owner(Share& user, const Mutation& lock);
   void remove_owner(const Mutation& lock);
 
+  LockNotes notes_;
   std::recursive_mutex mutex_;
   std::unordered_map<Ino, File> files_;
 };

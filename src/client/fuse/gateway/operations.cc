@@ -39,6 +39,7 @@ Result<Inode> current(Request& request, fuse_ino_t node) {
 
 Status check_locks_are_held(Request& request, const Inode& file) {
   Share& share = request.mount.share;
+  if (ExportState::of(request).files.is_fenced(share, file.ino)) return Error{EIO};
   const auto locks = ExportState::of(request).files.locks_of(share, file.ino);
   if (!locks) return {};
   StepWriter steps;
@@ -134,6 +135,7 @@ Status save(Request& request, Mutation change) {
   Share& share = request.mount.share;
   const auto locks = ExportState::of(request).files.locks_of(share, change.ino);
   if (ExportState::of(request).is_stopping) return Error{EIO};  // and has let go of the locks
+  if (ExportState::of(request).files.is_fenced(share, change.ino)) return Error{EIO};
   change.time = share.client().now();
   StepWriter steps;
   steps.add(change);
