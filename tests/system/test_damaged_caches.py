@@ -85,3 +85,11 @@ def test_warm_leaves_a_tree_that_fits_wholly_cached(lab, has_half):
     before = office.wire_bytes()[1]
     office.plain("cat deep/er/tree/{b,a}/* >/dev/null")
     assert office.wire_bytes()[1] - before < 1 << 20
+
+
+def test_an_access_list_that_has_left_the_cache_is_fetched_again(lab):
+    alice = lab.client("alice")
+    alice.plain("touch file; setfacl -m u:1111:r file")
+    alice.daemon("stop"), alice.daemon("start")
+    assert alice.plain("setfacl -m u:2222:r file; getfacl -n file | grep '^user:[0-9]'").output.split() == [
+        "user:1111:r--", "user:2222:r--"]

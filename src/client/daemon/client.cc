@@ -277,6 +277,7 @@ class Daemon final : public Client {
     if (auto list = cache_->read_chunk(name_of_list(inode, kind))) return list;
     const auto reply = ask(FetchInodes{{inode.ino}});
     AHEAD_TRY(reply);
+    if (!reply->facts.gone.empty()) return Error{ESTALE};
     const std::vector<ListsOf>& told = reply->facts.lists;
     return told.empty() ? std::string() : told.front().lists[kind];
   }

@@ -60,7 +60,7 @@ void Fetcher::fetch(Order order, Done done) {
     outcome.inodes += reply.facts.inodes.size();
     outcome.bytes += content + reply.facts.inodes.size() * kBytesPerInode;
     if (reply.more) return on_arrival_();
-    reply.facts = {};
+    reply.facts = {.gone = std::move(reply.facts.gone), .lists = std::move(reply.facts.lists)};
     outcome.last = std::move(reply);
     end_part(*progress);
   });

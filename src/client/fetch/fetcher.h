@@ -39,7 +39,7 @@ class Fetcher {
     uint64_t content_bytes = 0;
     uint64_t inodes = 0;
     std::optional<Inode> file;  // for a FetchContent, the version that the servers had
-    Reply last;                 // without its facts
+    Reply last;                 // of its facts, only what is gone and the access lists
   };
   using Done = std::function<void(Outcome&)>;
 
