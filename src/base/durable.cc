@@ -6,7 +6,6 @@
 #include <filesystem>
 
 #include "base/fd.h"
-#include "base/limits.h"
 
 namespace ahead::inline base {
 namespace {
@@ -43,6 +42,22 @@ Status replace_file(const std::string& path, std::string_view bytes) {
   if (written) return rename_path(draft, path);
   ::unlink(draft.c_str());
   return Error{written.error().code, path + ": " + written.error().message};
+}
+
+Status write_again(const std::string& path, uint64_t most_bytes) {
+  constexpr size_t kLargestPage = 64 << 10;
+  const auto file = open_file(path, O_RDWR);
+  AHEAD_TRY(file);
+  struct stat facts {};
+  if (::fstat(file->get(), &facts) != 0) return system_error(path);
+  std::string bytes(std::min<uint64_t>(facts.st_size, most_bytes), '\0');
+  Status done = read_exactly(file->get(), bytes);
+  bytes.resize(std::min(bytes.size(), bytes.find_last_not_of('\0') + 1 + kLargestPage));
+  if (done && ::lseek(file->get(), 0, SEEK_SET) != 0) done = system_error("lseek");
+  if (done) done = write_all(file->get(), bytes);
+  if (done && ::fsync(file->get()) != 0) done = system_error("fsync");
+  if (!done) return Error{done.error().code, path + ": " + done.error().message};
+  return sync_path(parent_of(path));
 }
 
 Status make_whole_folder(const std::string& path,
@@ -95,12 +110,6 @@ Result<FileBirth> file_birth(const std::string& path) {
     return system_error(path);
   const int64_t time = facts.stx_btime.tv_sec * 1'000'000'000 + facts.stx_btime.tv_nsec;
   return FileBirth{.inode = facts.stx_ino, .time = facts.stx_mask & STATX_BTIME ? time : 0};
-}
-
-bool is_nearly_full(const std::string& path, uint64_t more_bytes) {
-  std::error_code why;
-  const stdfs::space_info disk = stdfs::space(path, why);
-  return !why && disk.available < more_bytes + std::min(disk.capacity / 4, kDiskReserveBytes);
 }
 
 }  // namespace ahead::inline base

@@ -20,6 +20,11 @@ Status make_folder(const std::string& path);
 // A crash leaves the old bytes or the new, and perhaps a stray "`path`.new".
 Status replace_file(const std::string& path, std::string_view bytes);
 
+// After a failed fsync a file reads well from memory, and no later fsync writes those pages. This
+// writes its first `most_bytes` over themselves, and syncs them. It needs no room, and leaves out
+// the zeros that end a preallocated file.
+Status write_again(const std::string& path, uint64_t most_bytes = UINT64_MAX);
+
 // Makes a private folder, which `fill` is given under another name. It appears at `path` only once
 // it is complete, so a command that was interrupted can simply be run again. Fails with EEXIST if
 // anything but an empty folder is there.
@@ -39,9 +44,5 @@ struct FileBirth {
   int64_t time = 0;  // in nanoseconds; 0 if its file system does not say
 };
 Result<FileBirth> file_birth(const std::string& path);
-
-// The last of a server's disk is for the log, compaction and removals. `more_bytes` are about to
-// be written.
-bool is_nearly_full(const std::string& path, uint64_t more_bytes = 0);
 
 }  // namespace ahead::inline base

@@ -16,20 +16,11 @@ from small_disk_rig import start_if_it_can
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts file systems, in a namespace")
 
 
-@pytest.mark.known_bug("packs3", controls=["control"])
 @needs_root
 @pytest.mark.lab(servers=1, seconds=100)
 @pytest.mark.parametrize("disk", ["unmounted", "control"])
 def test_a_single_server_does_not_start_without_its_log(lab, disk):
-    """P2, P12, P62, P64: a saved write outlasts any crash, an unmounted disk does not pass for an empty one, and a lone server
-    stops.
-
-    A single server has its log on a disk of its own, is killed, and starts before that disk is mounted. It says nothing, makes
-    a new log under the mount point, and serves its store as of the last flush: files that were saved with fsync are gone, or
-    old.
-
-    Host::open() is content with either `store/CURRENT` or `log/saved`, and SavedMark::open() takes a missing file for position
-    0. Nothing in the store says whether it was closed cleanly, or which log it belongs to."""
+    """After a kill, the last saved writes are only in the log. A disk that is not mounted must not pass for an empty one."""
     folder, other = data(lab, 1) / "log", lab.scratch / "log-disk"
     save(lab.client("ann").mount / "ledger", b"old\n")
     lab.server(1, "stop")
@@ -42,6 +33,44 @@ def test_a_single_server_does_not_start_without_its_log(lab, disk):
     mounts.start(1) if disk == "control" else start(lab, 1)
     if is_running(lab, 1):
         assert fresh_client(lab).plain("ls; cat ledger").output == "ledger\nreport\nnew\n"
+
+
+def refuses_to_start(lab, words):
+    said = len(log(lab, 1))
+    start(lab, 1)
+    eventually(lambda: words in log(lab, 1)[said:] and not is_running(lab, 1))
+
+
+@pytest.mark.lab(servers=1)
+def test_a_log_that_was_given_up_is_never_played_onto_later_writes(lab):
+    folder, old, new = data(lab, 1) / "log", lab.scratch / "old", lab.scratch / "new"
+    fresh_client(lab).plain("for n in $(seq 20); do mkdir lost$n; done")
+    lab.server(1, "kill"), shutil.move(folder, old)
+    refuses_to_start(lab, "is its disk mounted?")
+    (data(lab, 1) / "log-is-lost").touch()
+    lab.server(1, "start")
+    listing = fresh_client(lab).plain("echo new >later; ls").output
+    assert not (data(lab, 1) / "log-is-lost").exists()
+    lab.server(1, "stop"), shutil.move(folder, new), shutil.move(old, folder)
+    refuses_to_start(lab, "is not the log of")
+    shutil.rmtree(folder), shutil.move(new, folder), lab.server(1, "start")
+    assert fresh_client(lab).plain("ls").output == listing
+
+
+@pytest.mark.lab(servers=1)
+@pytest.mark.parametrize("ending", ["stop", "kill"])
+def test_a_log_disk_that_is_mounted_late_hides_no_saved_write(lab, ending):
+    """After a clean stop the store needs no log, and so begins one beneath the mount point."""
+    folder, disk, beneath = data(lab, 1) / "log", lab.scratch / "disk", lab.scratch / "beneath"
+    fresh_client(lab).plain("echo old >ledger")
+    lab.server(1, "stop"), shutil.move(folder, disk), lab.server(1, "start")
+    fresh_client(lab).plain("echo new >ledger")
+    lab.server(1, ending), shutil.move(folder, beneath), shutil.move(disk, folder)
+    if ending == "kill":
+        refuses_to_start(lab, "is its disk mounted?")
+        shutil.rmtree(folder), shutil.move(beneath, folder)
+    lab.server(1, "start")
+    assert fresh_client(lab).plain("cat ledger").output == "new\n"
 
 
 def fail_one_write(lab, number, disk, file):
@@ -64,21 +93,11 @@ def fail_one_write(lab, number, disk, file):
     return has_logged(b"failed to save Raft") and not has_logged(b"joins as a new member")
 
 
-@pytest.mark.known_bug("review7", controls=["control"])
 @needs_root
 @pytest.mark.lab(servers=3, leases=False, seconds=115)
 @pytest.mark.parametrize("disks_had", ["one_error_each", "control"])
 def test_a_cluster_outlasts_a_power_cut_after_passing_write_errors(lab, disks_had):
-    """P65, P58, P2: a failed fsync never yields "saved", and a group whose servers are all back starts by itself and loses
-    nothing.
-
-    Each server's disk fails writes for a moment, one at a time, and the cluster is healthy in between. Files are saved. Then
-    all lose power. Every member's log now ends where its error was. The group loses the last saved files in silence, or never
-    has a sequencer again.
-
-    etcd ends at a failed sync of its log, and LocalMember::keep_member() starts it again on the same files. It reads the failed
-    record from the page cache, and appends behind it. The disk has a hole there, which etcd later takes for the end.
-    LocalLog::replay() writes its own last segment afresh for just this reason."""
+    """Each disk fails one write, at a time of its own, and later all lose power. No saved file is lost."""
     lab.server("all", "stop")
     with contextlib.ExitStack() as stack:
         disks = {}
@@ -107,17 +126,10 @@ def test_a_cluster_outlasts_a_power_cut_after_passing_write_errors(lab, disks_ha
         assert fresh_client(lab).plain("cat saved* | wc -l").output == "40\n"
 
 
-@pytest.mark.known_bug("deps5", controls=["control"])
 @pytest.mark.lab(servers=3, seconds=100)
 @pytest.mark.parametrize("harm", ["flipped_bit", "control"])
 def test_a_store_whose_manifest_has_a_flipped_bit_does_not_pass_for_an_older_one(lab, harm):
-    """P64, P63, P108: damage is never served, and a store that was stopped cleanly has all saved writes.
-
-    A group is founded again on its one surviving store, in whose MANIFEST one bit has flipped. It serves the share
-    as it was a flush earlier. If the last record happens to be a compaction's, a table is missing and the damage is seen.
-
-    RocksDB takes a record whose length reaches beyond the file for a torn tail, and ignores it and all that follows.
-    Database::open() takes success to mean that the store is as it was left."""
+    """RocksDB takes a record whose length reaches beyond the file for a torn tail. A new founding must not go on from that."""
     ann = lab.client("ann")
     ann.plain("echo old >ledger")
 

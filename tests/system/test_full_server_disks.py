@@ -25,22 +25,13 @@ def save_twice(client):
     client.plain("head -c 1M /dev/urandom >draft; cksum draft; head -c 1M /dev/urandom >draft")
 
 
-@pytest.mark.known_bug("packs6", controls=["control"])
 @needs_root
 @pytest.mark.lab(settings=["sweep_every = '1s'", "orphan_grace = '1s'"], seconds=150)
 @pytest.mark.parametrize(
     "colleague", ["downloads", "saves_a_file", pytest.param("six_download", marks=pytest.mark.lab(servers=3)), "control"]
 )
 def test_removing_files_does_not_fill_the_disk(lab, colleague):
-    """P275, P66: collecting packs stops before the disk is full, and a nearly full disk allows removals.
-
-    The disks have room. While colleagues read one large file over slow links, or within a minute after one has overwritten a
-    file, a user only removes files. Each removal *takes* room: writes get ENOSPC, the reserve goes too, and the servers end
-    on a full disk. A cluster loses its majority, and a single server may lack the room to start again.
-
-    Either holds a view, so the packs that were emptied cannot go yet (Packs::tidy). collect_packs() copies on all the same,
-    since each round may take half of what is free just then, and Copier's floor is a quarter of that. Neither counts what
-    is retired and still there, nor keeps to the reserve."""
+    """A download or an overwrite holds a view, so emptied packs cannot go yet. Collecting must leave room for writes."""
     servers = range(1, lab.servers + 1)
     lab.server("all", "stop")
     mounts = Mounts(
@@ -85,24 +76,22 @@ def test_removing_files_does_not_fill_the_disk(lab, colleague):
     save(ann.mount / "note", b"there is room\n")
 
 
-@pytest.mark.known_bug("packs7", controls=["control"])
 @pytest.mark.lab(servers=1, settings=["sweep_every = '1s'", "orphan_grace = '1s'"], seconds=115)
-@pytest.mark.parametrize("daemon", ["paused", "control"])
+@pytest.mark.parametrize("daemon", ["paused", "paused_in_a_download", "control"])
 def test_a_paused_client_does_not_keep_dead_content_for_ever(lab, daemon):
-    """P67, P110, P96: dead content is collected, and no user stalls the others.
-
-    A user overwrites a small file, and then his daemon is paused. He is downloading nothing. From then on no room returns on
-    the server, whatever anybody removes, for as long as the daemon stays paused.
-
-    The overwrite pins a view of the whole store, which is meant to lapse after kPinnedOriginSeconds (60). But
-    DuplicateRestorer::expire() is called only when that same connection sends a Ping, and nothing closes a silent one."""
+    """An overwrite or a download holds a view of the whole store, which must lapse though its client says nothing."""
     def held():
         with contextlib.suppress(FileNotFoundError):
             return sum(path.stat().st_size for path in data(lab, 1).glob("store/*.pack")) // MIB
     ann, bob = lab.client("ann"), lab.client("bob")
     save(ann.mount / "dump", os.urandom(128 * MIB))
-    save_twice(bob)
-    if daemon == "paused":
+    if daemon == "paused_in_a_download":
+        bob = lab.client("abroad", rtt="60ms", mbit=8)
+        bob.start("cksum dump")
+        eventually(lambda: bob.wire_bytes()[1] > 2 * MIB)
+    else:
+        save_twice(bob)
+    if daemon != "control":
         bob.daemon("pause")
     (ann.mount / "dump").unlink()
     assert within(85, lambda: (held() or 128) < 40 or held() == 0), f"{held()} MiB are still held\n{log(lab, 1)[-300:]}"
@@ -165,18 +154,11 @@ def fill(client, megabytes=2):
     assert "No space left" in filled.errors
 
 
-@pytest.mark.known_bug("deps1", controls=["control"])
 @needs_root
 @pytest.mark.lab(settings=["sweep_every = '3s'", "orphan_grace = '1s'", "threads = 2"], seconds=200)
 @pytest.mark.parametrize("disk", ["nearly_full", "control"])
 def test_a_nearly_full_server_outlasts_the_removal_of_small_files(lab, disk):
-    """P66, P275, P36: a nearly full disk allows removals, and collecting stops before the disk is full.
-
-    A share has many small files. Large ones fill its disk to the reserve, and get ENOSPC. A user removes a quarter of the small
-    ones. The store then uses up the whole reserve, and the server ends. It ends again after a start.
-
-    A compaction writes the chunks' tables anew, up to 1.6 GiB of them, before it removes any, and nothing asks whether they fit.
-    Store::reclaim() bounds only the blob files of a pass. A flush that meets the full disk ends the server."""
+    """Removals make RocksDB write its tables anew, which must fit in the reserve."""
     disks = SmallDisks(lab, "600m")
     ann = lab.client("ann", settings=["patience = '5s'"])
     ann.run(SMALL_FILES.format(python=PYTHON, folders=750, size=250))
@@ -192,18 +174,11 @@ def test_a_nearly_full_server_outlasts_the_removal_of_small_files(lab, disk):
         pytest.fail(f"{story}\nit ends again after a start: {ends_again}\n{log(lab, 1)[-1500:]}")
 
 
-@pytest.mark.known_bug("packs2", controls=["control"])
 @needs_root
 @pytest.mark.lab(servers=3, settings=["threads = 2"], seconds=115)
 @pytest.mark.parametrize("disk", ["volumes", "control"])
 def test_a_full_disk_of_volumes_gives_enospc(lab, disk):
-    """P66: a nearly full disk refuses growth with ENOSPC and allows removals.
-
-    `data/volumes` is a disk of its own, as in docs/operate/recovery.md. A user fills it. Nobody gets ENOSPC, `cluster status`
-    warns of nothing, and all three servers end, with every other volume. They end again at each start, so nothing can be removed.
-
-    Only the file system of `data` is ever asked for its room (Node::Parts::keep_incarnation), and a volume takes its host's word
-    (keep_following_host). In the control, the small disk is all of `data`."""
+    """`data/volumes` is a disk of its own. In the control, the small disk is all of `data`."""
     if disk == "volumes":
         lab.server("all", "stop")
         mounts = Mounts(lab, "; ".join(on_own_disk(data(lab, number) / "volumes", "400m") for number in (1, 2, 3)))
@@ -227,14 +202,11 @@ def test_a_full_disk_of_volumes_gives_enospc(lab, disk):
     ann.plain("rm work/f1")
 
 
-@pytest.mark.known_bug("known20", controls=["control"])
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts a small file system")
 @pytest.mark.lab(settings=['sweep_every = "1s"', 'orphan_grace = "1s"'], seconds=115)
 @trigger("scattered")
 def test_removing_files_makes_room_on_a_full_server(lab, case):
-    """P66, P67; "Room returns after orphan_grace and a sweep". An eighth of all files is removed, and writes still get ENOSPC,
-    for good. tolerated_garbage() (server/store/collection.cc) counts the reserve as free room, and never goes below a 32nd of
-    the store, which of 24 TB is 750 GB. The control removes as many files, but neighbours."""
+    """An eighth of all files is removed, some from each pack. The control removes as many, but neighbours."""
     lab.server(1, "wipe"), local(f"mount -t tmpfs -o size=1200m tmpfs {data(lab, 1)}; touch {data(lab, 1)}/found")
     try:
         lab.server(1, "start")
@@ -255,14 +227,10 @@ def packed_bytes(lab):
     return packed_bytes(lab)
 
 
-@pytest.mark.known_bug("known11", controls=["control"])
 @pytest.mark.lab(settings=['sweep_every = "150ms"', 'orphan_grace = "1s"'], seconds=115)
 @trigger("restarted each day")
 def test_dead_content_is_collected_though_the_server_is_restarted(lab, case):
-    """P67. It takes no restart "every quarter of a minute". A store of over 1 GiB is swept, and scrubbed, 144 periods after the
-    server's start, which by default is a day, unless a quarter of it has been written since that start
-    (server/frontend/upkeep.cc). Neither count is stored, so a server that is restarted each night does neither. Here the day is
-    22 s, and the restarts come after 16."""
+    """A large store is swept once a day. Here the day is 22 s, and the restarts come after 16."""
     office = lab.client("office")
     office.plain("head -c 1100M /dev/urandom >kept; head -c 200M /dev/urandom >large")
     lab.server(1, "stop"), lab.server(1, "start")
@@ -275,3 +243,28 @@ def test_dead_content_is_collected_though_the_server_is_restarted(lab, case):
         office.plain("date >>diary")
     assert before - packed_bytes(lab) > 100 << 20
     assert re.search(r"swept 2\d\d\.\d MiB of dead chunks", lab.logs()["server-1"])  # so it was the removed file that went
+
+
+@needs_root
+@pytest.mark.lab(servers=1)
+@pytest.mark.parametrize("part", ["store", "log"])
+def test_a_single_server_measures_the_disks_of_both_its_store_and_its_log(lab, part):
+    lab.server(1, "stop")
+    mounts = Mounts(lab, on_own_disk(data(lab, 1) / part, "400m"))
+    mounts.start(1)
+    ann = lab.client("ann")
+    ann.plain("echo old >old")
+    local(f"fallocate -l 320M {mounts.inside(data(lab, 1) / part)}/filler")
+    eventually(lambda: "No space left" in ann.plain("echo new >>new; sync new; touch $(mktemp -up .)", status=None).errors)
+    ann.plain("rm old")
+
+
+@needs_root
+@pytest.mark.lab(servers=1)
+def test_a_server_starts_on_a_disk_that_dead_packs_have_filled(lab):
+    content = save(lab.client("ann").mount / "kept", os.urandom(4 * MIB))
+    disks = SmallDisks(lab, "200m")
+    lab.leader(), lab.server(1, "stop")
+    local(f"cat /dev/zero >{disks.data(1)}/store/1.pack", status=1)
+    disks.start_servers()
+    assert (lab.client("bob").mount / "kept").read_bytes() == content

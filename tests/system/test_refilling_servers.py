@@ -26,19 +26,11 @@ def has_spare(lab):
     return "1 more may fail" in status(lab)
 
 
-@pytest.mark.known_bug("packs1", controls=["control"])
 @pytest.mark.unsanitized
 @pytest.mark.lab(servers=3, settings=["sweep_every = '500ms'"], seconds=115)
 @pytest.mark.parametrize("harm", ["bad_sector", "control"])
 def test_a_lost_disk_is_refilled_after_bad_sectors_have_been_mended(lab, harm):
-    """P206, P56, P11: a rotten pack is mended from a peer, and a server that loses its disk catches up.
-
-    Server 1 meets one unreadable sector in a pack, and mends it. Later server 2 does. The cluster calls itself healthy, and
-    `fsck` passes. Then server 3 loses its disk, and never gets a store again: every copy fails with "cannot read ID.pack".
-
-    Mending gives the chunk a new place, and leaves the pack, with the sector, in the store for good (Database::try_mending,
-    choose_packs). A store is lent as whole files, dead bytes too, and one failed read ends the loan (Lender::read).
-    The control has flipped bytes in the same sectors."""
+    """A mended chunk leaves its bad sector in the pack, which must still be lent. The control has flipped bytes there."""
     shim, sectors = lab.scratch / "bad_sector.so", lab.scratch / "sectors"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", shim, PROGRAMS / "bad_sector.c"], check=True)
     for number in 1, 2:
@@ -74,19 +66,11 @@ def keeping(log_bytes):
     return pytest.mark.lab(servers=3, settings=[f"cluster.retained_log = '{log_bytes}'", "sweep_every = '3s'"], seconds=115)
 
 
-@pytest.mark.known_bug("packs5", controls=["control"])
 @pytest.mark.parametrize(
     "share", [pytest.param("of_64_volumes", marks=keeping("8MiB")), pytest.param("control", marks=keeping("256MiB"))]
 )
 def test_a_copied_store_catches_up_while_somebody_writes(lab, share):
-    """P11, P15, P56: a server that has lost its disk catches up, while people work.
-
-    One user keeps saving a large file. The server copies the whole store, opens it, finds "the log has been trimmed past this
-    server", throws the copy away and begins again from nothing. The cluster has no spare meanwhile.
-
-    A copy counts as finished when its last round took under 5 s (copy_and_mend), but nothing keeps the log for that time:
-    trim_point() passes any server once four times a volume's share of `retained_log` is kept, which is always so during a
-    long copy. The setting here is what the default leaves to each of 64 volumes."""
+    """The log is kept for a copy, so one is enough. The setting is what the default leaves to each of 64 volumes."""
     ann = lab.client("ann")
     for number in range(9):
         save(ann.mount / f"old{number}", os.urandom(64 * MIB))
@@ -99,20 +83,13 @@ def test_a_copied_store_catches_up_while_somebody_writes(lab, share):
     assert caught_up and copies <= 2, f"it has copied the whole store {copies} times\n{status(lab)}"
 
 
-@pytest.mark.known_bug("packs4", controls=["control"])
 @needs_root
 @pytest.mark.lab(servers=3, settings=["cluster.retained_log = '1MiB'"], seconds=115)
-@pytest.mark.parametrize("away", ["long", "control"])
-def test_a_server_whose_log_is_on_another_disk_can_copy_a_store(lab, away):
-    """P11, P56, P64: a server that is behind the log, or whose store is damaged, copies a peer's store.
-
-    With `data/cluster`, which holds the log and etcd, on a disk of its own, the server works. But once it has been away for
-    longer than `retained_log` it never returns: it copies the whole store again and again, and each time says
-    "cannot copy a store yet: Invalid cross-device link".
-
-    The copy lands in `data/cluster/passing`, and supersede_store() renames between there and `data/store`."""
+@pytest.mark.parametrize("part, away", [("cluster", "long"), ("store", "long"), ("cluster", "control")])
+def test_a_server_whose_log_is_on_another_disk_can_copy_a_store(lab, part, away):
+    """No file can be renamed or linked from one disk to another."""
     lab.server(3, "stop")
-    mounts = Mounts(lab, on_own_disk(data(lab, 3) / "cluster", "2g"))
+    mounts = Mounts(lab, on_own_disk(data(lab, 3) / part, "2g"))
     mounts.start(3)
     await_spare(lab.folder, 1)
     lab.server(3, "stop")

@@ -26,6 +26,7 @@ class BlobFiles {
 
   explicit BlobFiles(std::string folder) : folder_(std::move(folder)) {}
 
+  const std::string& folder() const { return folder_; }
   // Call it once no server can go back to a release that knows no packs.
   void use_packs();
 

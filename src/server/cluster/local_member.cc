@@ -173,6 +173,10 @@ Status LocalMember::keep_member(std::stop_token stop) {
 }
 
 Status LocalMember::run_member(const std::string& members, std::stop_token stop) {
+  if (const Status durable = etcd::Process::make_durable(places_.member); !durable) {
+    log_error("its etcd member cannot start: ", durable.error().message);
+    return {};
+  }
   const auto output = etcd::Output::open();
   AHEAD_TRY(output);
   etcd::Process::Options options = member_options(members);

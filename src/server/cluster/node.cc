@@ -22,6 +22,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kUpkeepInterval = 500ms;
+constexpr auto kMeasuringInterval =
+    100ms;  // what users write in this time comes out of the reserve
 constexpr uint64_t kLeastSpareBytes = 16 * kMiB;  // that a copy leaves for etcd and the blobs
 constexpr char kFounderFile[] = "/founder";       // see Node::founded_on()
 
@@ -81,7 +83,8 @@ struct Node::Parts {
   BlobStore blobs{folder + "/parcels", peers};
   Context context{config, peers, etcd, etcd_log, blobs, host.peers};
   IncarnationFile incarnation{folder + "/memory", peers};
-  Lender lender{folder + "/passing"};
+  const std::string passing = place_near_store(options.data + "/store", folder, "passing");
+  Lender lender{passing};
   ServerId last_source = 0;
   std::optional<std::vector<ServerId>> revoked;
   std::shared_mutex log_mutex;
@@ -164,10 +167,34 @@ struct Node::Parts {
     return sum;
   }
 
+  // An operator may have given any of these a disk of its own.
+  bool has_full_disk() const {
+    return std::ranges::any_of(
+        std::array{"", "/store", "/cluster", "/cluster/parcels", "/cluster/etcd"},
+        [this](const char* part) { return is_nearly_full(options.data + part); });
+  }
+
+  bool has_full_volume() {
+    const std::shared_lock lock(volumes_mutex);
+    return std::ranges::any_of(volumes,
+                               [](const Context* one) { return one->peers.view().self.full; });
+  }
+
+  // A volume's log goes through its host's etcd member too.
+  Status keep_measuring(std::stop_token stop) {
+    do {
+      const bool full = has_full_disk() || (options.host && host.peers.view().self.full);
+      const bool of_volume = has_full_volume();
+      if (const Report was = peers.view().self;
+          was.full == full && was.has_full_volume == of_volume)
+        continue;
+      peers.publish([&](Report& self) { self.full = full, self.has_full_volume = of_volume; });
+    } while (rest(stop, kMeasuringInterval));
+    return {};
+  }
+
   Status keep_incarnation(std::stop_token stop) {
     while (rest(stop, kUpkeepInterval)) {
-      const bool full = is_nearly_full(options.data);
-      peers.publish([&](Report& self) { self.full = full; });
       AHEAD_TRY(incarnation.refresh(sum_of_heads()));
       if (peers.view().membership().was_removed(config.id)) {
         return Error{ENOENT, concat("server ", config.id, " has been removed from the cluster")};
@@ -182,16 +209,16 @@ struct Node::Parts {
     return {};
   }
 
-  // A guest has no disk or etcd member of its own to report on.
+  // A guest has no etcd member of its own to report on, and probes no disk.
   Status keep_following_host(std::stop_token stop) {
     do {
       const Report own = host.peers.view().self;
       if (!own.has_no_past) peers.join(own.founding_id);
       peers.learn(own.membership);
       peers.publish([&](Report& self) {
-        std::tie(self.trusted, self.admitted, self.member, self.votes, self.full, self.trouble,
+        std::tie(self.trusted, self.admitted, self.member, self.votes, self.trouble,
                  self.disk_probes) = std::tie(own.trusted, own.admitted, own.member, own.votes,
-                                              own.full, own.trouble, own.disk_probes);
+                                              own.trouble, own.disk_probes);
       });
     } while (rest(stop, config.failure_timeout / 12));
     return {};
@@ -307,8 +334,8 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
     return std::visit([parts](const auto& asked) { return parts->serve(asked); }, request);
   }));
   // Holding the peer port shows that no other process is this server.
-  AHEAD_TRY(remove_tree(folder + "/passing"));
-  AHEAD_TRY(make_folder(folder + "/passing"));
+  AHEAD_TRY(remove_tree(parts->passing));
+  AHEAD_TRY(make_folder(parts->passing));
   std::vector duties = {&Parts::keep_following_host, &Parts::keep_catching_up, &Parts::keep_tidy};
   if (!parts->options.host) {
     AHEAD_TRY(parts->revoke_removed_servers());
@@ -319,6 +346,7 @@ Result<std::unique_ptr<Node>> Node::start(Options options) {
     const std::lock_guard lock(parts->host.volumes_mutex);
     parts->host.volumes.push_back(&parts->context);
   }
+  duties.push_back(&Parts::keep_measuring);
   for (const auto duty : duties) {
     parts->threads.emplace_back([parts, duty](std::stop_token stop) {
       if (const Status done = (parts->*duty)(stop); !done) parts->options.failed(done.error());
@@ -407,8 +435,7 @@ Status Node::replace_store(const std::string& folder, std::stop_token stop) {
   parts_->last_source = source->id;
   log_info("copying the store of server ", source->id);
 
-  const std::string incoming = parts_->folder + "/passing/new",
-                    old = parts_->folder + "/passing/old";
+  const std::string incoming = parts_->passing + "/new", old = parts_->passing + "/old";
   std::optional<Result<std::unique_ptr<Store>>> own;  // opened if some chunk is nowhere else
   bool has_own = true;
   const auto find_chunk = [&](const Hash& hash) -> std::optional<std::string> {
@@ -436,14 +463,21 @@ Status Node::replace_store(const std::string& folder, std::stop_token stop) {
                      ? "there is no room for two, and too few others hold one to give up its own"
                      : "the disk is too small for the store of the other servers"};
   };
+  const auto ask_to_keep_log = [&] {
+    const PeerView now = parts_->peers.view();
+    if (const Report* lender = now.find(source->id))
+      parts_->peers.publish([&](Report& self) { self.copying_from = lender->applied; });
+  };
   const Loan loan{
       .lender = parts_->peers.link(source->id),
       .borrower = view.self.id,
       .is_worth_waiting = [&] { return parts_->peers.view().find(source->id) != nullptr; },
       .make_room = make_room,
-      .find_chunk = find_chunk};
+      .find_chunk = find_chunk,
+      .before_round = ask_to_keep_log};
   if (!loan.lender) return Error{EHOSTDOWN, "the server has been removed"};
   const auto borrowed = borrow_store(loan, incoming, stop);
+  if (!borrowed) parts_->peers.publish([](Report& self) { self.copying_from = 0; });
   AHEAD_TRY(borrowed);
   if (borrowed->applied < least) {
     AHEAD_TRY(remove_tree(incoming));

@@ -10,7 +10,9 @@
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/program.h"
+#include "server/cluster/own_log.h"
 #include "server/cluster/peers.h"
+#include "server/cluster/store_folder.h"
 #include "server/log/local_log.h"
 
 namespace ahead::server::cluster {
@@ -59,11 +61,12 @@ Result<Epoch> take_next_epoch(const std::string& path) {
   return Epoch{next};
 }
 
-Status serve(const Instance& instance, std::stop_token stop,
-             const std::function<Result<std::unique_ptr<Log>>(Store&)>& open_log) {
+// Returns how many entries the store has.
+Result<Position> serve(const Instance& instance, std::stop_token stop, Store::IfBehind if_behind,
+                       const std::function<Result<std::unique_ptr<Log>>(Store&)>& open_log) {
   Alarm alarm;
   const ServerConfig& config = instance.config;
-  const auto store = Store::open(store_folder(config), config.store_cache_bytes());
+  const auto store = Store::open(store_folder(config), config.store_cache_bytes(), if_behind);
   if (!store) return from_store(store.error());
   const auto log = open_log(**store);
   AHEAD_TRY(log);
@@ -81,7 +84,7 @@ Status serve(const Instance& instance, std::stop_token stop,
   server->reset();
   AHEAD_TRY((*store)->flush());
   if (!(*store)->latest().sound()) return Error{EIO, "the store is damaged, or lacks some entries"};
-  return {};
+  return (*store)->applied();
 }
 
 Result<bool> exists(const std::string& path) {
@@ -103,6 +106,7 @@ Status replay_local_log(const std::string& data) {
     std::promise<Status> done;
   } feeder;
   AHEAD_TRY(assign(feeder.store, Store::open(data + "/store")));
+  AHEAD_TRY(claim_log(data, feeder.store->applied()));
   const auto log = LocalLog::open(data + "/log");
   AHEAD_TRY(log);
   std::future<Status> replayed = feeder.done.get_future();
@@ -110,7 +114,7 @@ Status replay_local_log(const std::string& data) {
   AHEAD_TRY(replayed.get());
   (*log)->stop();
   AHEAD_TRY(feeder.store->flush());
-  return {};
+  return part_from_log(data, feeder.store->applied());
 }
 
 Status reinstate_in_store(const std::string& folder, const Membership& founders) {
@@ -147,15 +151,20 @@ bool has_descriptors_to_start(size_t volumes) {
 }
 
 Status serve_alone(const Instance& instance, std::stop_token stop) {
-  return serve(instance, stop, [&](Store& store) -> Result<std::unique_ptr<Log>> {
+  const auto open_log = [&](Store& store) -> Result<std::unique_ptr<Log>> {
+    AHEAD_TRY(claim_log(instance.config.data, store.applied()));
     const auto epoch = take_next_epoch(instance.config.data + "/epoch");
     AHEAD_TRY(epoch);
     auto log = LocalLog::open(instance.config.data + "/log", *epoch);
     AHEAD_TRY(log);
+    (*log)->needs_room_in(store.folder());
     store.share_packs_with(instance.config.data + "/log");
     AHEAD_TRY(remove_tree(instance.config.data + "/" + kFoundFile));
     return std::unique_ptr<Log>(std::move(*log));
-  });
+  };
+  const auto applied = serve(instance, stop, Store::IfBehind::leave_it_to_the_log, open_log);
+  AHEAD_TRY(applied);
+  return part_from_log(instance.config.data, *applied);
 }
 
 bool reinstate(VolumeTable& table, const Membership& founders) {
@@ -178,6 +187,7 @@ Status absorb_local_log(const std::string& data, const Membership& founders) {
   AHEAD_TRY(is_unfinished);
   if (!*is_unfinished) return {};
   AHEAD_TRY(reinstate_in_store(data + "/store", founders));
+  AHEAD_TRY(forget_log(data));
   return remove_tree(absorbed);
 }
 
@@ -186,18 +196,17 @@ Status serve_in_cluster(const Instance& instance, Node& node, std::stop_token st
     while (!has_descriptors_to_start(1) && !stop.stop_requested() &&
            has_waited_for_descriptor(EMFILE))
       continue;
-    const Status served =
-        serve(instance, stop, [&](Store& store) { return Result(node.open_log(store)); });
+    const auto served = serve(instance, stop, Store::IfBehind::refuse,
+                              [&](Store& store) { return Result(node.open_log(store)); });
     if (served) break;
     if (served.error().code == EXDEV) {
       // It may be the only copy of writes that the new founding lacks.
-      const std::string store = store_folder(instance.config);
-      const std::string aside = concat(store, ".set-aside-", wall_time() / 1ms);
-      log_warning(served.error().message, ", so it is now ", aside, ": delete that when you like");
-      AHEAD_TRY(rename_path(store, aside));
+      const auto aside = set_store_aside(store_folder(instance.config));
+      AHEAD_TRY(aside);
+      log_warning(served.error().message, ", so it is now ", *aside, ": delete that when you like");
       continue;
     }
-    if (served.error().code != ESTALE) return served;
+    if (served.error().code != ESTALE) return served.error();
     log_warning(served.error().message);
     const Status replaced = node.replace_store(store_folder(instance.config), stop);
     if (replaced) {

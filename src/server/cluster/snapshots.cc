@@ -19,6 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr uint64_t kSliceBytes = 1 * kMiB;
+constexpr size_t kSectorBytes = 4 * kKiB;
 constexpr size_t kSlicesInFlight = 8;
 constexpr auto kPatience = 60s;
 constexpr int kMaxRounds = 8;
@@ -168,6 +169,7 @@ Result<Borrowed> copy_and_mend(const Loan& loan, const std::string& folder, std:
   for (int round = 1;; round++) {
     const auto began = Clock::now();
     const auto is_fresh = [&] { return Clock::now() - began < loan.short_round; };
+    loan.before_round();
     AHEAD_TRY(copy_round(loan, held, folder, stop));
     if (!is_fresh() && round < kMaxRounds) {
       log_info("copying what has been written meanwhile into ", folder);
@@ -231,8 +233,18 @@ Result<std::string> Lender::read(const ReadSnapshot& request) {
   lock.unlock();
   AHEAD_TRY(file);
   std::string bytes(request.length, '\0');
-  if (::pread(file->get(), bytes.data(), bytes.size(), request.offset) != request.length) {
-    return Error{EIO, "cannot read " + request.path};
+  const auto read_part = [&](size_t from, size_t size) {
+    return ::pread(file->get(), &bytes[from], size, request.offset + from) == ssize_t(size);
+  };
+  if (read_part(0, bytes.size())) return bytes;
+  if (!pack_named(request.path)) return Error{EIO, "cannot read " + request.path};
+  // A bad sector may hold nothing that is live. If it does, the borrower's checksums tell, and the
+  // chunk is mended like any other.
+  log_warning("cannot read all of ", request.path, " near byte ", request.offset,
+              ", and lends the rest");
+  for (size_t from = 0; from < bytes.size(); from += kSectorBytes) {
+    const size_t size = std::min(kSectorBytes, bytes.size() - from);
+    if (!read_part(from, size)) std::fill_n(&bytes[from], size, '\0');
   }
   return bytes;
 }
@@ -269,15 +281,6 @@ Result<Borrowed> borrow_store(const Loan& loan, const std::string& folder, std::
   std::ignore = await(loan, loan.lender->ask(ReturnSnapshot{loan.borrower}), stop, 1s);
   if (!borrowed) AHEAD_TRY(remove_tree(folder));
   return borrowed;
-}
-
-Status supersede_store(const std::string& folder, const std::string& scratch,
-                       const std::string& replacement) {
-  AHEAD_TRY(remove_tree(scratch));
-  const Status moved = rename_path(folder, scratch);
-  if (!moved && moved.error().code != ENOENT) return moved;
-  if (!replacement.empty()) AHEAD_TRY(rename_path(replacement, folder));
-  return remove_tree(scratch);
 }
 
 }  // namespace ahead::server::cluster

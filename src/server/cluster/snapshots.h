@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "server/cluster/peers.h"
+#include "server/cluster/store_folder.h"
 #include "server/store/sweep.h"
 
 namespace ahead::server::cluster {
@@ -49,6 +50,7 @@ struct Loan {
   MendChunk find_chunk;
   // A round of copying that took longer is followed by another, for what was written meanwhile.
   std::chrono::seconds short_round{5};
+  std::function<void()> before_round = [] {};
 };
 
 struct Borrowed {
@@ -60,10 +62,5 @@ struct Borrowed {
 // nothing. With `find_chunk`, it has been read through and mended, but for what the lender wrote
 // during that reading.
 Result<Borrowed> borrow_store(const Loan& loan, const std::string& folder, std::stop_token stop);
-
-// Removes the store in `folder`, if there is one, by way of `scratch`, so that a crash leaves no
-// part of it there. Then moves `replacement` there, unless that is empty.
-Status supersede_store(const std::string& folder, const std::string& scratch,
-                       const std::string& replacement);
 
 }  // namespace ahead::server::cluster

@@ -1,8 +1,13 @@
 #include "server/cluster/trimming.h"
 
+#include "server/log/disk_room.h"
+
 namespace ahead::server::cluster {
 
 using namespace std::chrono_literals;
+
+// As much as the largest `retained_log` keeps for a server that is catching up.
+constexpr uint64_t kMostLogForACopyBytes = 4 * kGiB;
 
 Position trim_point(const PeerView& view, const std::map<ServerId, Position>& last_released,
                     uint64_t retained, uint64_t limit) {
@@ -22,6 +27,15 @@ Position trim_point(const PeerView& view, const std::map<ServerId, Position>& la
   return std::min(wanted, held[view.membership().majority() - 1]);
 }
 
+Position needed_from(const PeerView& view, Position trimmed) {
+  Position needed = UINT64_MAX;
+  for (const Report& peer : view.heard) {
+    const Position at = peer.store_open ? peer.applied : peer.copying_from;
+    if (peer.copying_from > 0 && at >= trimmed) needed = std::min(needed, at);
+  }
+  return needed;
+}
+
 Status Trimmer::turn(std::stop_token stop, unsigned logs) {
   context_.etcd_log.audit_home();
   const PeerView view = context_.peers.view();
@@ -35,14 +49,22 @@ Status Trimmer::turn(std::stop_token stop, unsigned logs) {
   if (!view.self.informed) context_.peers.publish([](Report& self) { self.informed = true; });
 
   // Until its own store holds them, this server may need the blobs for a peer's sake.
-  const Position sweepable = std::min(control->trimmed, view.self.released);
+  const Position held =
+      std::max(view.self.released, view.self.store_open ? 0 : view.self.copying_from);
+  const Position sweepable = std::min(control->trimmed, held);
   context_.blobs.files().sweep(sweepable);  // at every turn: a blob may arrive after its trimming
 
   if (!view.self.leading || control->trimmed == control->head.position) return {};
   const auto retained = context_.etcd_log.retained_bytes(*control);
   AHEAD_TRY(retained);
-  const Position point =
+  Position point =
       trim_point(view, last_released_, *retained, context_.config.retained_bytes / logs);
+  // The log may take half of the room that users have left. A server that moves on is not given up.
+  const bool has_room = !is_nearly_full(context_.blobs.files().folder(), *retained) &&
+                        std::ranges::none_of(view.heard, &Report::full);
+  const Position needed = needed_from(view, control->trimmed);
+  if (has_room && (*retained <= kMostLogForACopyBytes || needed > control->trimmed))
+    point = std::min(point, needed);
   for (Position trimmed = control->trimmed; trimmed < point && rest(stop, 5ms);) {
     const auto reached = context_.etcd_log.trim(view.self.epoch, trimmed, point);
     AHEAD_TRY(reached);

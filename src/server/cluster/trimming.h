@@ -11,6 +11,10 @@ namespace ahead::server::cluster {
 Position trim_point(const PeerView& view, const std::map<ServerId, Position>& last_released,
                     uint64_t retained, uint64_t limit);
 
+// How far the log may be trimmed without outrunning the copy of a store that some server is making,
+// or has made. That server would have to begin again.
+Position needed_from(const PeerView& view, Position trimmed);
+
 class Trimmer {
  public:
   explicit Trimmer(const Context& context) : context_(context) {}

@@ -256,7 +256,6 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   }
   if (const auto* ping = std::get_if<Ping>(&message)) {
     pong(*ping);
-    duplicates_.expire(Clock::now());
   } else if (const auto* hello = std::get_if<Hello>(&message)) {
     return greet(*hello, std::move(ticket));
   } else if (auto* asked = std::get_if<Request>(&message);
@@ -280,6 +279,7 @@ void ConnectionHandler::dispatch(ToServer message, Ticket ticket) {
   } else if (const auto* deduplicated = std::get_if<DeduplicatedBatch>(&message)) {
     Batch whole = duplicates_.restore(*deduplicated, services_.store.snapshot(), caller_->user,
                                       *caller_->handles, Clock::now());
+    watch_pins();
     return pass_on(std::move(whole), std::move(ticket));
   } else if (auto* batch = std::get_if<Batch>(&message)) {
     return pass_on(std::move(*batch), std::move(ticket));

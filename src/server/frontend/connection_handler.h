@@ -77,6 +77,8 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   void queue_live_backup(Request request, Ticket ticket);
   void run_fetches();
   void watch_fetches();
+  void watch_pins();
+  void watch_downloads();
   void read_reply(JobRef job);
   void subscribe(const Subscribe& wish, Ticket ticket);
   void begin_stream(SessionId session);
@@ -115,7 +117,8 @@ class ConnectionHandler : public std::enable_shared_from_this<ConnectionHandler>
   std::atomic<bool> paused_ = false;
   std::atomic<bool> awaits_reader_ = false;      // must_read_first() has said so
   std::optional<MemoryBudget::Account> memory_;  // from handlers() on
-  bool watching_overdraft_ = false, watching_fetches_ = false;
+  bool watching_overdraft_ = false, watching_fetches_ = false, watching_pins_ = false,
+       watching_downloads_ = false;
   bool holding_a_message_ = false;  // until its user has rested
   bool awaits_clock_ = false;       // with a batch, which nothing may overtake
 };

@@ -84,6 +84,38 @@ void ConnectionHandler::watch_fetches() {
   });
 }
 
+// A pin keeps all that anybody removes, so its end cannot wait for a client that may be paused.
+void ConnectionHandler::watch_pins() {
+  if (!duplicates_.has_pins() || std::exchange(watching_pins_, true)) return;
+  const auto timer =
+      std::make_shared<asio::steady_timer>(connection_->io(), std::chrono::seconds(1));
+  timer->async_wait([timer, weak = weak_from_this()](std::error_code) {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->duplicates_.expire(Clock::now());
+    self->watching_pins_ = false;
+    self->watch_pins();
+  });
+}
+
+// So does an unfinished answer. A client that wakes asks again, whereas a backup would begin anew.
+void ConnectionHandler::watch_downloads() {
+  if (caller_->backs_up || caller_->is_server || std::exchange(watching_downloads_, true)) return;
+  const auto timer = std::make_shared<asio::steady_timer>(
+      connection_->io(), std::chrono::seconds(kPinnedOriginSeconds) / 2);
+  timer->async_wait([timer, weak = weak_from_this(), began = Clock::now(),
+                     sent = connection_->bytes_sent()](std::error_code) {
+    const auto self = weak.lock();
+    if (!self || self->closed_) return;
+    self->watching_downloads_ = false;
+    if (self->jobs_[0].all.empty() && self->jobs_[1].all.empty()) return;
+    const bool is_silent =
+        self->connection_->last_heard() < began && self->connection_->bytes_sent() == sent;
+    if (is_silent && self->services_.store.packs().retired_bytes() > 0) return self->close();
+    self->watch_downloads();
+  });
+}
+
 // On a reader's thread.
 void ConnectionHandler::read_reply(JobRef job) {
   if (closed_) return;
@@ -118,6 +150,7 @@ void ConnectionHandler::read_reply(JobRef job) {
     job->with_readers_since.reset();
     if (more) {
       job->ready = true;
+      self.watch_downloads();
     } else {
       self.jobs_[bulk].all.erase(job);
     }

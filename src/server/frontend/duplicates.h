@@ -17,6 +17,7 @@ class DuplicateRestorer {
                 const Identity& user, const Handles& handles, Clock::time_point now);
   // Lets go of the snapshots that have gone unused.
   void expire(Clock::time_point now);
+  bool has_pins() const { return !pins_.empty(); }
 
  private:
   // A tool that writes a netlist again truncates it in one batch, and fills it in hundreds. Keeping

@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "base/program.h"
 #include "base/units.h"
+#include "server/frontend/last_done.h"
 #include "server/store/collection.h"
 #include "server/store/scrub.h"
 #include "server/store/sweep.h"
@@ -49,6 +50,7 @@ void Upkeep::keep_flushing(Store& store, Log& log) {
   uint64_t flushed_bytes = 0, revocations = 0;
   for (Clock::time_point flushed = Clock::now(); rest(100ms);) {
     audit_log().report_omissions();
+    store.budget_compactions();
     const uint64_t waiting = store.bytes_applied() - flushed_bytes;
     // A new founding goes on from a store without its log, and must not let that user in again.
     const uint64_t revoked = store.revocations_applied();
@@ -77,11 +79,16 @@ bool SweepSigns::call_for_a_sweep() const {
 void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
   run_in_background("sweeper");
   uint64_t swept_bytes = 0;
-  bool has_looked_for_old_content = false, is_migrating = false;
+  bool has_looked_for_old_content = false, is_migrating = false, had_retired_packs = false;
+  LastDone last(store, "swept");
   Clock::time_point strays_due, repair_due;
-  for (Clock::time_point last = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
+  for (const Clock::time_point began = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
+    had_retired_packs |= store.packs().retired_bytes() > 0;
     if (const Status tidied = store.tidy(); !tidied) log_warning(tidied.error().message);
-    if (store.packs().has_strays() && Clock::now() >= strays_due) {
+    // A collection may have stopped short, for want of the room that those held.
+    const bool has_new_room =
+        store.packs().retired_bytes() == 0 && std::exchange(had_retired_packs, false);
+    if (has_new_room || (store.packs().has_strays() && Clock::now() >= strays_due)) {
       if (!collect_packs(store, stopping_) && !store.latest().sound()) return;
       if (store.packs().has_strays()) strays_due = Clock::now() + every;
     }
@@ -93,10 +100,13 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
     }
     const bool migrates = store.uses_packs() && !std::exchange(has_looked_for_old_content, true) &&
                           store.flush() && has_chunks_to_migrate(store, stopping_);
-    const SweepSigns signs{.periods = (Clock::now() - last) / std::max(every, 1ns),
-                           .written = store.bytes_stored() - swept_bytes,
-                           .held = store.chunk_bytes(),
-                           .free = store.space().free_bytes};
+    const uint64_t stored = store.bytes_stored();
+    const bool has_just_begun = Clock::now() - began < every;
+    const SweepSigns signs{
+        .periods = has_just_begun ? 0 : last.age() / std::max(every, 1ns),
+        .written = stored - swept_bytes + (has_just_begun ? 0 : last.bytes_grown()),
+        .held = store.chunk_bytes(),
+        .free = store.space().free_bytes};
     // One lost chunk must not end a server right after each start, before its file can be removed.
     const bool is_due = signs.call_for_a_sweep() || (signs.periods > 0 && store.has_suspects());
     if (!is_due && !migrates) continue;
@@ -113,8 +123,8 @@ void Upkeep::keep_sweeping(Store& store, std::chrono::nanoseconds every) {
     if (!swept) return;
     log_info("swept ", format_size(swept->dead_bytes), " of dead chunks, and kept ",
              format_size(swept->live_bytes));
-    swept_bytes += signs.written;
-    last = Clock::now();
+    swept_bytes = stored;
+    last.note();
     is_migrating |= migrates || swept->has_chunks_to_migrate;
     sweeps_++;
   }
@@ -127,15 +137,16 @@ void Upkeep::keep_scrubbing(Store& store, std::chrono::nanoseconds every) {
   run_in_background("scrubber");
   const auto cycle = std::chrono::duration<double>(std::max(every, 1ns)) * kMostPeriods;
   uint64_t sweeps = 0;
-  for (Clock::time_point last = Clock::now(); rest(std::min<Clock::duration>(every, 1s));) {
+  for (LastDone last(store, "scrubbed"); rest(std::min<Clock::duration>(every, 1s));) {
     const uint64_t held = store.packs().bytes();
-    if ((sweeps == sweeps_ || held >= kGiB) && Clock::now() - last < cycle) continue;
+    if ((sweeps == sweeps_ || held >= kGiB) && last.age() < cycle) continue;
     sweeps = sweeps_;
-    last = Clock::now();
+    const Clock::time_point began = Clock::now();
     const double rate =
         std::max(2 * static_cast<double>(held) / cycle.count(), kLeastBytesPerSecond);
     const Result<uint64_t> checked = scrub(store, rate, stopping_);
     if (!checked) return;
+    last.note(began);
     if (*checked > 0) log_info("checked ", format_size(*checked), " in packs");
   }
 }

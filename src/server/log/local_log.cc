@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/limits.h"
+#include "server/log/disk_room.h"
 #include "server/log/segment.h"
 
 namespace ahead::server {
@@ -47,6 +48,10 @@ void LocalLog::append(Epoch epoch, std::string entry) {
   std::lock_guard lock(mutex_);
   queue_.push_back(std::move(entry));
   changed_.notify_one();
+}
+
+bool LocalLog::has_room() const {
+  return std::ranges::none_of(disks_, [](const std::string& path) { return is_nearly_full(path); });
 }
 
 void LocalLog::release(Position position) {

@@ -22,12 +22,15 @@ class LocalLog final : public Log {
   static Result<std::unique_ptr<LocalLog>> open(const std::string& folder, Epoch epoch = Epoch{1});
   ~LocalLog() override { stop(); }
 
+  // Before start(): has_room() then asks the disk of this folder too.
+  void needs_room_in(std::string folder) { disks_.push_back(std::move(folder)); }
+
   void start(Position applied, LogListener& listener) override;
   void stop() override;
   void append(Epoch epoch, std::string entry) override;
   void confirm(Epoch, std::function<void()> done) override { done(); }
   void catch_up(std::function<void(bool)> done) override { done(replayed_); }
-  bool has_room() const override { return !is_nearly_full(folder_); }
+  bool has_room() const override;
   void release(Position position) override;
 
  private:
@@ -46,6 +49,7 @@ class LocalLog final : public Log {
   std::string segment_path(Position first) const;
 
   const std::string folder_;
+  std::vector<std::string> disks_{folder_};
   const Epoch epoch_;
   std::atomic<bool> replayed_ = false;
 

@@ -30,9 +30,8 @@ std::string block_for(Position position) {
 
 }  // namespace
 
-Result<SavedMark> SavedMark::open(const std::string& path) {
-  SavedMark mark;
-  mark.path_ = path;
+Result<Position> SavedMark::read(const std::string& path) {
+  Position position = 0;
   const auto bytes = read_file(path);
   if (!bytes && bytes.error().code != ENOENT) return bytes.error();
   bool sound = !bytes;
@@ -41,10 +40,16 @@ Result<SavedMark> SavedMark::open(const std::string& path) {
     std::memcpy(&slot, bytes->data() + at, sizeof slot);
     if (!slot.sound()) continue;
     sound = true;
-    mark.position_ = std::max(mark.position_, slot.position);
+    position = std::max(position, slot.position);
   }
   if (!sound) return Error{EIO, path + " is damaged: see docs/operate/recovery.md"};
+  return position;
+}
 
+Result<SavedMark> SavedMark::open(const std::string& path) {
+  SavedMark mark;
+  mark.path_ = path;
+  AHEAD_TRY(assign(mark.position_, read(path)));
   AHEAD_TRY(replace_file(path, block_for(mark.position_) + block_for(mark.position_)));
   auto file = open_file(path, O_WRONLY | O_DSYNC);
   AHEAD_TRY(file);

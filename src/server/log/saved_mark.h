@@ -1,5 +1,6 @@
-// How far the local log had been reported saved. It is kept apart from the log, and written only
-// once the log is durable, so that damage to the last write is not taken for a torn one.
+// How far the local log had been reported saved, or a store flushed. It is kept apart from them,
+// and written only once they are durable, so that damage to their last write is not taken for a
+// torn one.
 #pragma once
 
 #include <string>
@@ -13,6 +14,8 @@ class SavedMark {
  public:
   // Creates it at 0 if it is missing.
   static Result<SavedMark> open(const std::string& path);
+  // 0 if it is missing.
+  static Result<Position> read(const std::string& path);
 
   Position position() const { return position_; }
   // Durable once it returns.

@@ -1,7 +1,9 @@
 #include "server/store/collection.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <rocksdb/utilities/debug.h>
 
+#include "base/durable.h"
 #include "base/log.h"
 #include "base/units.h"
 #include "server/store/database.h"
@@ -50,7 +52,8 @@ class Copier {
  private:
   void write() {
     if (waiting_.empty()) return;
-    if (status_ && store_.space().free_bytes < least_free_bytes_)
+    // Users may fill the disk down to its reserve meanwhile.
+    if (status_ && store_.room().is_exhausted())
       status_ = Error{ENOSPC, "the disk has filled while chunks were being copied"};
     if (status_) status_ = store_.repack(waiting_);
     waiting_.clear();
@@ -60,8 +63,6 @@ class Copier {
 
   Store& store_;
   const std::atomic<bool>& stop_;
-  // Users may fill the disk down to its reserve meanwhile, and a full one would end the server.
-  const uint64_t least_free_bytes_ = std::min(store_.space().free_bytes / 4, kDiskReserveBytes / 2);
   Pace pace_{kCopiedPerSecond, stop_};
   std::vector<std::pair<Hash, std::string>> waiting_;
   uint64_t waiting_bytes_ = 0, copied_bytes_ = 0;
@@ -113,6 +114,25 @@ Status empty_packs(Store& store, const std::set<PackId>& ids, const std::atomic<
   return {};
 }
 
+// So little of it is dead that only a lack of room makes it worth copying.
+bool is_nearly_all_live(const PackUse& pack) {
+  return pack.bytes - pack.live_bytes <= pack.bytes / 32;
+}
+
+// How much the next round may copy. The packs that it empties stay for as long as any reader has a
+// view of them, which may be hours, and until then it has only taken room.
+uint64_t budget_of_round(Store& store, const PackUse& first, const std::atomic<bool>& stop) {
+  const uint64_t ample = store.room().for_users() / 4;
+  const bool is_tight = ample < first.live_bytes;
+  const bool is_repaid = is_tight && store.outlast_views(std::chrono::milliseconds(200), stop);
+  if (is_repaid) std::ignore = store.tidy();  // the round reports that
+  const DiskRoom disk = store.room();
+  if (disk.for_users() == 0) return disk.for_collection(is_repaid);
+  // This may borrow from the reserve for a moment, or no pack would fit.
+  if (is_repaid) return std::min(first.live_bytes, disk.for_collection(true));
+  return ample - std::min(ample, store.packs().retired_bytes());
+}
+
 // Tells which blob file holds each whole chunk that is in one, and reads none of them. The hash is
 // empty for a copy that has been replaced or erased. RocksDB hides this listing's errors, so it may
 // miss some: they then stay where they are until the next time.
@@ -158,11 +178,11 @@ Status drop_blob_files(Store& store, uint64_t last, std::atomic<bool>& stop) {
 
 }  // namespace
 
-uint64_t tolerated_garbage(uint64_t live_bytes, uint64_t free_bytes) {
-  return std::clamp(free_bytes / 2, live_bytes / 32, live_bytes / 2);
+uint64_t tolerated_garbage(uint64_t live_bytes, uint64_t room) {
+  return std::min(live_bytes, room) / 2;
 }
 
-std::vector<PackUse> choose_packs(std::vector<PackUse> packs, uint64_t free_bytes) {
+std::vector<PackUse> choose_packs(std::vector<PackUse> packs, uint64_t room) {
   uint64_t live = 0, garbage = 0;
   for (PackUse& pack : packs) {
     pack.bytes = std::max(pack.bytes, pack.live_bytes);  // it may have grown while it was counted
@@ -177,8 +197,10 @@ std::vector<PackUse> choose_packs(std::vector<PackUse> packs, uint64_t free_byte
   std::vector<PackUse> chosen;
   for (const PackUse& pack : packs) {
     const uint64_t dead = pack.bytes - pack.live_bytes;
-    const bool pays = pack.live_bytes <= pack.bytes / 8 ||
-                      (garbage > tolerated_garbage(live, free_bytes) && dead > pack.bytes / 32);
+    const bool gains =
+        room < kDiskReserveBytes ? dead > pack.bytes / 512 : !is_nearly_all_live(pack);
+    const bool pays =
+        pack.live_bytes <= pack.bytes / 8 || (garbage > tolerated_garbage(live, room) && gains);
     if (!pays && !pack.has_strays && !(merges && is_small(pack))) continue;
     chosen.push_back(pack);
     garbage -= dead;
@@ -187,7 +209,7 @@ std::vector<PackUse> choose_packs(std::vector<PackUse> packs, uint64_t free_byte
 }
 
 Status collect_packs(Store& store, const std::atomic<bool>& stop) {
-  const auto chosen = choose_packs(count_live_bytes(store, stop), store.space().free_bytes);
+  const auto chosen = choose_packs(count_live_bytes(store, stop), store.room().for_users());
   AHEAD_TRY(may_go_on(store, stop));
   // A round copies before it removes, and must fit the disk.
   for (auto next = chosen.begin(); next != chosen.end();) {
@@ -197,16 +219,50 @@ Status collect_packs(Store& store, const std::atomic<bool>& stop) {
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
       AHEAD_TRY(may_go_on(store, stop));
     }
-    const uint64_t free = store.space().free_bytes;
+    uint64_t budget = next->live_bytes > 0 ? budget_of_round(store, *next, stop) : 0;
+    const bool copies = next->live_bytes > 0,
+               has_room = store.room().for_users() >= kDiskReserveBytes;
     std::set<PackId> round;
-    for (uint64_t live = 0; next != chosen.end() && live <= free / 4; ++next) {
-      if (!turn && next->live_bytes > 0) break;
-      if (live + next->live_bytes > free / 2) continue;
-      live += next->live_bytes;
+    for (; next != chosen.end(); ++next) {
+      // Earlier rounds have made the room for whose sake it was chosen.
+      if (has_room && is_nearly_all_live(*next) && !next->has_strays &&
+          next->bytes >= kSmallPackBytes)
+        continue;
+      if (next->live_bytes > budget && (!copies || !round.empty())) break;
+      if (next->live_bytes > budget) continue;
+      budget -= next->live_bytes;
       round.insert(next->id);
     }
     if (!round.empty()) AHEAD_TRY(empty_packs(store, round, stop));
   }
+  return {};
+}
+
+Status remove_unused_packs(const std::string& folder) {
+  rocksdb::FileLock* lock = nullptr;
+  if (const rocksdb::Status locked = rocksdb::Env::Default()->LockFile(folder + "/LOCK", &lock);
+      !locked.ok())
+    return Error{EBUSY, locked.ToString()};
+  const absl::Cleanup unlock = [lock] { std::ignore = rocksdb::Env::Default()->UnlockFile(lock); };
+  const auto names = list_folder(folder);
+  AHEAD_TRY(names);
+  std::set<PackId> unused;
+  for (const std::string& name : *names) {
+    if (const auto id = pack_named(name)) unused.insert(*id);
+    // A power cut must not bring back earlier rows.
+    if (name.starts_with("MANIFEST-")) AHEAD_TRY(write_again(folder + "/" + name));
+  }
+  if (unused.empty()) return {};
+  const auto store = Store::open_to_read(folder);
+  AHEAD_TRY(store);
+  (*store)->latest().scan(prefix_of(Table::chunks), {}, [&](auto, std::string_view value) {
+    if (const auto place = place_in(value)) unused.erase(place->pack);
+    if (value.empty()) unused.clear();  // a row that could not be read may refer to any
+    return !unused.empty();
+  });
+  if (!(*store)->latest().sound()) return Error{EIO, "the store is damaged"};
+  for (const PackId id : unused) AHEAD_TRY(remove_tree(folder + "/" + pack_name(id)));
+  if (!unused.empty()) log_info("removed ", unused.size(), " unused packs, to have room to start");
   return {};
 }
 

@@ -15,14 +15,17 @@ struct PackUse {
   bool has_strays = false;
 };
 
-// The packs that are worth copying, the cheapest first.
-std::vector<PackUse> choose_packs(std::vector<PackUse> packs, uint64_t free_bytes);
+// The packs that are worth copying, the cheapest first. `room` is what users may still fill.
+std::vector<PackUse> choose_packs(std::vector<PackUse> packs, uint64_t room);
 // How much garbage may stay, since removing it means copying what is live beside it.
-uint64_t tolerated_garbage(uint64_t live_bytes, uint64_t free_bytes);
+uint64_t tolerated_garbage(uint64_t live_bytes, uint64_t room);
 
-// Copies the remaining chunks out of the emptiest packs, and removes those. ECANCELED once `stop`
-// is set.
+// Copies the remaining chunks out of the emptiest packs, and removes those. It leaves those for
+// which the disk has no room yet, so call it again once retired packs have gone. ECANCELED once
+// `stop` is set.
 Status collect_packs(Store& store, const std::atomic<bool>& stop);
+// For a closed store whose disk may be too full to open it: removes the packs that no row names.
+Status remove_unused_packs(const std::string& folder);
 
 // Whether RocksDB's blob files hold whole chunks, which are from before packs.
 bool has_chunks_to_migrate(const Store& store, const std::atomic<bool>& stop);

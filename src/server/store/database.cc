@@ -57,7 +57,8 @@ class ErrorLog final : public rocksdb::Logger {
   void Logv(const char* format, va_list arguments) override {
     char line[512];
     std::vsnprintf(line, sizeof line, format, arguments);
-    log_warning("RocksDB: ", line);
+    // It asks CompactionBudget again each second.
+    if (!std::strstr(line, "Compaction too large")) log_warning("RocksDB: ", line);
   }
 };
 
@@ -264,8 +265,10 @@ Result<std::unique_ptr<Database>> Database::open(const std::string& folder, uint
   database->env_ = rocksdb::NewCompositeEnv(std::make_shared<PacksFirst>(database->packs));
   options.env = database->env_.get();
   rocksdb::DB* db = nullptr;
-  const std::vector<rocksdb::ColumnFamilyDescriptor> families = {
+  std::vector<rocksdb::ColumnFamilyDescriptor> families = {
       {rocksdb::kDefaultColumnFamilyName, row_options(cache)}, {"chunks", chunk_options(cache)}};
+  database->budget_.configure(options);
+  for (auto& family : families) database->budget_.configure(family.options);
   options.create_if_missing &= access == Access::write;
   const rocksdb::Status opened =
       access == Access::write
@@ -326,6 +329,7 @@ Status Database::write(rocksdb::WriteBatch& batch) {
 }
 
 Status Database::flush() {
+  budget_compactions();
   rocksdb::FlushOptions options;
   options.allow_write_stall = true;
   std::unique_lock lock(flushing_);

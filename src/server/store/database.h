@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "server/store/compaction_budget.h"
 #include "server/store/packs.h"
 #include "server/store/patch.h"
 #include "server/store/read_watch.h"
@@ -19,7 +20,7 @@ class Database {
   enum class Access : uint8_t { read, write };
   static Result<std::unique_ptr<Database>> open(const std::string& folder, uint64_t cache_bytes,
                                                 Access access = Access::write);
-  explicit Database(const std::string& folder) : packs(folder) {}
+  explicit Database(const std::string& folder) : packs(folder), budget_(folder) {}
   ~Database();
 
   rocksdb::DB& db() const { return *db_; }
@@ -44,6 +45,7 @@ class Database {
   Status sync_packs();
   // Use this, and nothing else of RocksDB's that flushes by the way: see its definition.
   rocksdb::Status compact_chunks(rocksdb::CompactRangeOptions options);
+  void budget_compactions() { budget_.refresh(*db_, families_); }
   uint64_t property(rocksdb::ColumnFamilyHandle* family, const std::string& name) const;
 
   // Anything but success is damage.
@@ -63,6 +65,7 @@ class Database {
   std::function<std::optional<std::string>(const Hash&)> find_copy;
 
  private:
+  CompactionBudget budget_;
   std::unique_ptr<rocksdb::Env> env_;
   std::unique_ptr<rocksdb::DB> db_;
   std::vector<rocksdb::ColumnFamilyHandle*> families_;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include "server/log/disk_room.h"
 
 namespace ahead::server {
 namespace {
@@ -26,7 +27,10 @@ uint64_t mark_of(const Hash& hash) {
 }  // namespace
 
 void Marks::add(const Hash& hash) {
-  if (buffer_.size() == marks_per_run_) spill();
+  // Only a sweep can make room on a full disk, so there the rest stay in memory.
+  if (buffer_.size() == marks_per_run_ &&
+      DiskRoom::at(folder_).for_collection(false) > marks_per_run_ * sizeof(uint64_t))
+    spill();
   buffer_.push_back(mark_of(hash));
 }
 

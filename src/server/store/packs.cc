@@ -201,6 +201,13 @@ void Packs::retire(PackId id, uint64_t sequence) {
   retired_[id] = sequence;
 }
 
+uint64_t Packs::retired_bytes() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t bytes = 0;
+  for (const auto& [id, sequence] : retired_) bytes += held_.at(id).bytes;
+  return bytes;
+}
+
 Status Packs::tidy(const std::function<uint64_t()>& oldest_snapshot) {
   const std::lock_guard removing(removing_);
   AHEAD_TRY(settle());  // it removes marks, which link_into() may have listed

@@ -71,6 +71,7 @@ class Packs {
   void condemn(PackId id);
   // No durable row refers to it, nor any snapshot from RocksDB's `sequence` on.
   void retire(PackId id, uint64_t sequence);
+  uint64_t retired_bytes() const;  // that are still on the disk
   // Removes retired packs that no snapshot needs, and notes which of the log's are finished.
   Status tidy(const std::function<uint64_t()>& oldest_snapshot);
   // Calls `make`, which puts a copy of the rows in `folder`, and links their packs there.

@@ -8,12 +8,15 @@
 #include "base/durable.h"
 #include "base/log.h"
 #include "fs/content/chunk.h"
+#include "server/store/collection.h"
 #include "server/store/database.h"
 
 namespace ahead::server {
 namespace {
 
 using Property = rocksdb::DB::Properties;
+
+constexpr char kFlushedFile[] = "/flushed";
 
 // In order, each row's place is found near the last one's; and only a row's last value counts.
 // So the further the store is behind, the less a row costs.
@@ -62,9 +65,32 @@ Store::Store(std::unique_ptr<Database> database)
 
 Store::~Store() = default;
 
-Result<std::unique_ptr<Store>> Store::open(const std::string& folder, uint64_t cache_bytes) {
+Result<std::unique_ptr<Store>> Store::open(const std::string& folder, uint64_t cache_bytes,
+                                           IfBehind if_behind) {
   AHEAD_TRY(make_folder(folder));
-  return load(Database::open(folder, cache_bytes));
+  const auto flushed = SavedMark::read(folder + kFlushedFile);
+  AHEAD_TRY(flushed);
+  const bool lacks_room = DiskRoom::at(folder).for_collection(false) == 0;
+  if (if_behind == IfBehind::refuse || lacks_room) AHEAD_TRY(check_reaches(folder, *flushed));
+  if (const Status made = lacks_room ? remove_unused_packs(folder) : Status{}; !made)
+    log_warning("cannot make room: ", made.error().message);
+  auto store = load(Database::open(folder, cache_bytes));
+  AHEAD_TRY(store);
+  auto mark = SavedMark::open(folder + kFlushedFile);
+  AHEAD_TRY(mark);
+  AHEAD_TRY(mark->raise((*store)->applied()));
+  (*store)->flushed_ = std::move(*mark);
+  return store;
+}
+
+// It only reads: opened for writing, RocksDB would delete the tables that it has forgotten.
+Status Store::check_reaches(const std::string& folder, Position flushed) {
+  if (flushed == 0) return {};
+  const auto store = open_to_read(folder);
+  AHEAD_TRY(store);
+  if ((*store)->applied() >= flushed) return {};
+  return Error{EIO, concat(folder, " is damaged: it had ", flushed, " entries, and now shows ",
+                           (*store)->applied(), ": see docs/operate/recovery.md")};
 }
 
 Result<std::unique_ptr<Store>> Store::open_to_read(const std::string& folder) {
@@ -197,6 +223,10 @@ LogPoint Store::point() const {
 Result<Position> Store::flush() {
   const Position position = applied_;
   AHEAD_TRY(database_->flush());
+  const std::lock_guard lock(flushed_mutex_);
+  const Status noted = flushed_->raise(position);
+  if (!noted) database_->report_damage(noted.error());
+  AHEAD_TRY(noted);
   return position;
 }
 
@@ -238,6 +268,8 @@ Space Store::space() const {
           .free_bytes = disk.f_bavail * disk.f_frsize,
           .inodes = database_->property(database_->rows(), Property::kEstimateNumKeys) / 2};
 }
+
+void Store::budget_compactions() { database_->budget_compactions(); }
 
 uint64_t Store::chunk_bytes() const { return table_bytes() + packs().bytes(); }
 
@@ -289,9 +321,9 @@ Status Store::verify_tables() { return database_->check(database_->db().VerifyCh
 void Store::reclaim(std::atomic<bool>& stop) {
   // A pass copies what is live in the oldest files before it removes them, and must fit the disk.
   for (double left = 1; left > 0 && !stop && database_->sound();) {
-    const double room = space().free_bytes / 4.0 / (table_bytes() + 1);
-    compact(std::min(room, left), stop);
-    left -= std::max(room, 1.0 / 64);
+    const double part = room().for_collection(true) / 4.0 / (table_bytes() + 1);
+    compact(std::min(part, left), stop);
+    left -= std::max(part, 1.0 / 64);
   }
 }
 
@@ -304,7 +336,7 @@ void Store::compact(double oldest, std::atomic<bool>& stop) {
   options.blob_garbage_collection_age_cutoff = oldest;
   options.canceled = &stop;
   const auto done = database_->compact_chunks(options);
-  if (!done.IsIncomplete()) std::ignore = database_->check(done);
+  if (!done.IsIncomplete() && !done.IsCompactionTooLarge()) std::ignore = database_->check(done);
 }
 
 bool Store::uses_packs() const { return database_->uses_packs; }

@@ -6,6 +6,8 @@
 #include <span>
 
 #include "base/clock.h"
+#include "server/log/disk_room.h"
+#include "server/log/saved_mark.h"
 #include "server/store/chunk_writer.h"
 #include "server/store/entry.h"
 #include "server/store/state.h"
@@ -19,9 +21,14 @@ class Database;
 // thread.
 class Store {
  public:
+  // For a store that opens with fewer entries than it had flushed. RocksDB takes damage to the
+  // last records of its MANIFEST for a torn write, and says nothing.
+  enum class IfBehind : uint8_t { refuse, leave_it_to_the_log };
+
   // Creates `folder` if it is missing. `cache_bytes` is for blocks read from disk.
   static Result<std::unique_ptr<Store>> open(const std::string& folder,
-                                             uint64_t cache_bytes = 64 * kMiB);
+                                             uint64_t cache_bytes = 64 * kMiB,
+                                             IfBehind if_behind = IfBehind::refuse);
   // Changes none of its files.
   static Result<std::unique_ptr<Store>> open_to_read(const std::string& folder);
   ~Store();
@@ -60,6 +67,9 @@ class Store {
 
   const std::string& folder() const;
   Space space() const;
+  DiskRoom room() const { return DiskRoom::at(folder()); }
+  // Call it often: see CompactionBudget.
+  void budget_compactions();
   uint64_t chunk_bytes() const;                                  // on disk, garbage included
   uint64_t bytes_applied() const { return bytes_; }              // since it was opened
   uint64_t revocations_applied() const { return revocations_; }  // likewise
@@ -107,6 +117,7 @@ class Store {
   explicit Store(std::unique_ptr<Database> database);
 
   static Result<std::unique_ptr<Store>> load(Result<std::unique_ptr<Database>> database);
+  static Status check_reaches(const std::string& folder, Position flushed);
   void drop_snapshot();
   Status limit_memory();
   uint64_t oldest_view() const;
@@ -115,6 +126,9 @@ class Store {
   std::unique_ptr<State> latest_;
   std::atomic<Position> applied_ = 0;
   std::atomic<uint64_t> bytes_ = 0, stored_ = 0, stored_in_tables_ = 0, revocations_ = 0;
+
+  std::mutex flushed_mutex_;
+  std::optional<SavedMark> flushed_;  // unless it was opened to be read
 
   mutable std::mutex suspects_mutex_;
   HashSet suspects_;

@@ -189,7 +189,9 @@ Result<Swept> sweep(Store& store, std::atomic<bool>& stop, AtLoss at_loss) {
   AHEAD_TRY(collect_packs(store, stop));
   // What has been written during the sweep was not counted, and is no garbage.
   const uint64_t live = swept->live_table_bytes + store.bytes_stored_in_tables() - stored_before;
-  if (store.table_bytes() > live + tolerated_garbage(live, store.space().free_bytes))
+  // That count is only an estimate, so some excess always remains.
+  if (store.table_bytes() >
+      live + std::max(live / 32, tolerated_garbage(live, store.room().for_users())))
     store.reclaim(stop);
   return swept;
 }

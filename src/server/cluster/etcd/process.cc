@@ -184,6 +184,18 @@ std::optional<std::string> Process::ending() {
   return ending_;
 }
 
+// Each of the log's earlier files was synced before the next was begun. The database's pages count
+// only once one of its first two names them, and that is written after they have been synced.
+Status Process::make_durable(const std::string& folder) {
+  if (!has_state(folder)) return {};
+  auto names = list_folder(folder + "/member/wal");
+  AHEAD_TRY(names);
+  std::erase_if(*names, [](const std::string& name) { return !name.ends_with(".wal"); });
+  if (!names->empty()) AHEAD_TRY(write_again(folder + "/member/wal/" + std::ranges::max(*names)));
+  const Status written = write_again(folder + "/member/snap/db", 2 * uint64_t(::getpagesize()));
+  return written || written.error().code == ENOENT ? Status{} : written;
+}
+
 bool Process::has_state(const std::string& folder) {
   return has_file(folder + "/member/wal", ".wal");
 }

@@ -52,6 +52,9 @@ class Process {
 
   // Whether a member has ever started in `folder`.
   static bool has_state(const std::string& folder);
+  // Before each start. A member ends at a failed fsync. The next would read that record from memory
+  // and append to it, and after a power cut the log would end at the hole.
+  static Status make_durable(const std::string& folder);
   // Whether it has one, and is not in the middle of putting another in place.
   static bool has_snapshot(const std::string& folder);
 
