@@ -70,9 +70,8 @@ TEST_F(Warned, AUserHearsNothingOfTheBatchThatShutsHimOut) {
           {{Aspect::attributes, folder}, {Aspect::name, folder, "file"}, {Aspect::content, file}});
   const Mutation shut{
       .verb = Verb::set_attributes, .flags = Mutation::kSetMode, .ino = top, .mode = 0700};
-  EXPECT_EQ(
-      run_after_warning(*ann, *bob, {shut, new_file(folder, "secret"), write_to(file, "secret")}),
-      0);
+  EXPECT_EQ(ann->run({shut, new_file(folder, "secret"), write_to(file, "secret")}), 0);
+  EXPECT_FALSE(bob->receive(500ms));
   EXPECT_FALSE(bob->has_heard("secret"));
 }
 

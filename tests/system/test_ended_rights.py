@@ -1,7 +1,6 @@
 """Rights end when their grant does."""
 import os
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -11,16 +10,14 @@ from rights_rig import root  # noqa: F401
 from test_changed_groups import USER, across_a_cut
 from test_directory import PROJECT, directory  # noqa: F401
 from test_found_by_history import ASK, ask
-from test_shared_host import ALICE, Login
+from test_shared_host import ALICE, BOB, Login
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 
 
-@pytest.mark.known_bug("known4", controls=["control"])
 @trigger("on a shared host")
 def test_a_revoked_user_reads_and_changes_nothing_more(lab, case):
-    """P92. `user revoke` returns 0 and names no exception, but she goes on through any shared host. A revocation is by the name
-    in the certificate, and a host's proxy certificate is judged by the host's."""
+    """Nor through a shared host, which signs for her by itself."""
     centre = lab.client("centre", user="0:0")
     centre.plain(f"mkdir -m 700 home; echo plans >home/file; chown -R {ALICE} home")
     own = lab.client("alice", user=f"{ALICE}:{ALICE}", settings=["patience = '2s'"])
@@ -33,11 +30,35 @@ def test_a_revoked_user_reads_and_changes_nothing_more(lab, case):
     assert (seen.output, centre.plain("cat home/file").output) == ("", "since\n"), said.output + said.errors
 
 
-@pytest.mark.known_bug("known17", controls=["control"])
+@needs_root
+@pytest.mark.parametrize("name", ["alice", f"uid:{ALICE}"])
+def test_shared_hosts_act_for_a_revoked_uid_only_once_it_is_added_again(lab, name):
+    lab.client("centre", user="0:0").plain("chmod 777 .")
+    ahead(f"user add {lab.folder} alice --ids {ALICE}:{ALICE} --out first", lab.scratch)
+    host = lab.shared_host("farm", settings=["patience = '2s'"])
+    alice, bob = Login(host, ALICE), Login(host, BOB)
+    alice.plain("touch before")
+    assert f"uid {ALICE}" in ahead(f"user revoke {lab.folder} {name}").output
+    lab.server(1, "stop"), lab.server(1, "start")
+    eventually(lambda: bob.plain("touch bobs", None).status == 0)
+    assert alice.plain("touch meanwhile", None).status != 0
+    ahead(f"user add {lab.folder} alice --ids {ALICE}:{ALICE} --out second --patience 30s", lab.scratch)
+    eventually(lambda: alice.plain("touch after", None).status == 0, 60)
+    assert bob.plain("ls").output.split() == ["after", "before", "bobs"]
+
+
+@needs_root
+def test_revoking_one_of_a_uids_two_names_says_that_hosts_may_still_act_for_it(lab):
+    for name in ("alice", "alices-laptop"):
+        ahead(f"user add {lab.folder} {name} --ids {ALICE}:{ALICE}", lab.scratch)
+    assert f"revoke uid:{ALICE}" in ahead(f"user revoke {lab.folder} alices-laptop").errors
+    Login(lab.shared_host("farm"), ALICE).plain("ls")
+
+
 @pytest.mark.unsanitized
 @trigger("the connection stays")
 def test_expired_credentials_are_refused(lab, case):
-    """P112. Expiry is checked only in the handshake, and a client's connection lasts as long as its server runs."""
+    """Even on a connection that was made before."""
     local(f"cc -shared -fPIC -o clock.so {Path(__file__).with_name('programs')}/yesterday.c", lab.scratch)
     office = lab.client("office", user="1002:1002", settings=["patience = '2s'"])
     lab.client("centre", user="0:0").plain("chmod 777 .")
@@ -46,22 +67,16 @@ def test_expired_credentials_are_refused(lab, case):
     local(f"cp new/credentials/* {office.folder}/credentials", lab.scratch)
     office.daemon("start"), office.plain("echo before >file")
     eventually(lambda: local(f"openssl x509 -checkend 0 -in {office.folder}/credentials/cert.pem", status=None).status != 0, 30)
-    time.sleep(25)  # longer than directory_refresh
     if case == "control":
         lab.server(1, "stop"), lab.server(1, "start")
     assert local(f"echo after >{office.mount}/file", status=None).status != 0
 
 
-@pytest.mark.known_bug("rights8", controls=["control"])
 @needs_root
 @pytest.mark.lab(settings=['directory_refresh = "400ms"'])
 @pytest.mark.parametrize("restarts", [False, True], ids=["running", "control"])
 def test_a_local_user_of_a_shared_host_loses_a_group_that_they_have_left(lab, root, restarts):  # noqa: F811
-    """P91, P95. With --local-users, a user gets "the groups that the host names". The host's administrator takes them out of a
-    group, and they log in again without it. They go on reading and writing that group's files, new ones too, for as long as the
-    daemon runs.
-
-    start_client() signs the groups into the proxy certificate once, at the user's first call, and nothing ever looks again."""
+    """With --local-users, a user has the groups that the host names today."""
     root.plain("mkdir -m 770 team; echo plans >team/old; chgrp 4300 team")
     (lab.scratch / "passwd").write_text("root:x:0:0::/:/bin/sh\nann:x:4201:4201::/:/bin/sh\n")
     (lab.scratch / "group").write_text("root:x:0:\nann:x:4201:\nteam:x:4300:ann\n")
@@ -85,7 +100,7 @@ def test_a_local_user_of_a_shared_host_loses_a_group_that_they_have_left(lab, ro
         (lab.scratch / "group").write_text("root:x:0:\nann:x:4201:\nteam:x:4300:\n")
         if restarts:
             host.daemon("stop"), host.daemon("start")
-        time.sleep(4)
+        eventually(lambda: "Permission denied" in log_in("cat team/old").errors)
         root.plain("echo secret >team/new")
         assert log_in("id -G; cat team/new").output == "4201\n"
     finally:

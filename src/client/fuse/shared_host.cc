@@ -9,6 +9,7 @@
 #include "base/durable.h"
 #include "base/log.h"
 #include "base/private_folder.h"
+#include "base/threads.h"
 #include "client/fuse/system_call.h"
 #include "wire/net/tls.h"
 #include "wire/trust/authority.h"
@@ -22,6 +23,7 @@ using Socket = asio::local::stream_protocol::socket;
 
 constexpr int kHandleUserShift = 44;
 constexpr auto kPause = 10ms;  // between looks at a client that is starting
+constexpr auto kBetweenLookUps = 1s;
 constexpr char kOfficeSocketName[] = "office";
 
 // The folder's own path may be longer than a socket's address.
@@ -62,8 +64,8 @@ Status make_passable_folder(const std::string& path) {
 
 // As this machine knows the user. The servers go by their own directory if they can, and take the
 // host's word only under HostPolicy::has_local_users.
-Identity local_identity(const LocalUser& caller) {
-  if (const auto account = look_up_account(caller.uid)) return account->user;
+Identity local_identity(const LocalUser& caller, const Result<Account>& account) {
+  if (account) return account->user;
   // /proc gives the NFS server's threads root's groups.
   if (MountState::is_exported || caller.groups.empty()) return {caller.uid, kNobody.gid};
   Identity user{caller.uid, caller.groups[0],
@@ -73,8 +75,7 @@ Identity local_identity(const LocalUser& caller) {
 }
 
 // A client stays for as long as the daemon, and so does its place.
-Status take_place_if_without_account(uid_t uid) {
-  if (uid == 0 || look_up_account(uid)) return {};
+Status take_place_without_account(uid_t uid) {
   static auto& mutex = *new std::mutex;  // a starting thread may outlive main()
   static auto& placed = *new std::set<uid_t>;
   const std::lock_guard lock(mutex);
@@ -88,25 +89,46 @@ std::string folder_of(const ClientConfig& host, uid_t uid) {
   return concat(host.folder, "/users/", uid);
 }
 
+// They may have been renewed since the daemon started.
+Credentials newest_of(const Credentials& host, const std::string& folder) {
+  const auto now = Credentials::load(folder);
+  const bool is_usable = now && now->servers_authority == host.servers_authority &&
+                         Tls::create(*now) && now->holder()->host;
+  return is_usable ? *now : host;
+}
+
+// Keeps the groups in a user's proxy those of their account, for as long as their client lives.
+void follow_account(const std::weak_ptr<Tls>& client, const Credentials& host,
+                    const std::string& folder, Identity signed_for, bool had_account) {
+  for (; !client.expired(); std::this_thread::sleep_for(kBetweenLookUps)) {
+    const Result<Account> account = look_up_account(signed_for.uid);
+    had_account |= bool(account);
+    const Identity user = account ? account->user : Identity{signed_for.uid, kNobody.gid};
+    if (!had_account || user == signed_for) continue;
+    const auto proxy = issue_proxy(newest_of(host, folder), user);
+    if (const auto tls = client.lock(); tls && proxy && tls->replace_proxy(*proxy))
+      signed_for = user;
+  }
+}
+
 Result<std::unique_ptr<Client>> start_client(ClientConfig config, Credentials host,
                                              const LocalUser& caller) {
   const uid_t uid = caller.uid;
-  AHEAD_TRY(take_place_if_without_account(uid));
-  // They may have been renewed since the daemon started.
-  if (const auto now = Credentials::load(config.credentials);
-      now && now->servers_authority == host.servers_authority && Tls::create(*now) &&
-      now->holder()->host)
-    host = *now;
+  const Result<Account> account = uid == 0 ? Account{} : look_up_account(uid);
+  if (!account) AHEAD_TRY(take_place_without_account(uid));
+  host = newest_of(host, config.credentials);
   const auto holder = host.holder();
   AHEAD_TRY(holder);
   AHEAD_CHECK(holder->host);
-  const Identity user = !holder->host->may_act_as(uid) ? kNobody
-                        : uid == 0                     ? Identity{}
-                                                       : local_identity(caller);
+  const Identity user = holder->host->may_act_as(uid) ? local_identity(caller, account) : kNobody;
   const auto proxy = issue_proxy(host, user);
   AHEAD_TRY(proxy);
   const auto tls = Tls::create(*proxy);
   AHEAD_TRY(tls);
+  if (holder->host->has_local_users && (*tls)->self().is_in_directory &&
+      !try_to_start_thread(std::bind_front(follow_account, std::weak_ptr(*tls), host,
+                                           config.credentials, user, bool(account))))
+    return Error{EAGAIN, "no thread can be started"};
   config.guest = {uid, *tls};
   config.folder = folder_of(config, uid);
   config.cache_bytes = config.user_cache_bytes;

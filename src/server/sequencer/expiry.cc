@@ -18,10 +18,10 @@ bool has_expired(StateCache& state, const Caller& caller, const Batch& batch,
   if (date.volume == now->volume && date.epoch == now->epoch && now->time <= date.time)
     return false;
   const InodeRow* const file = ino == Ino::none ? nullptr : state.find(ino);
-  if (!file) return true;
+  if (!file || !reach_of(caller, state).reaches(*file)) return true;
   const Version version = file->inode.content_version;
   if (caller.streams.at(batch.stream).left == std::pair(ino, version)) return false;
-  return version != expected || !reach_of(caller, state).reaches(*file);
+  return version != expected;
 }
 
 void note_version_left(Caller::Latest& latest, const Batch& batch, const Verdict& verdict) {

@@ -7,6 +7,10 @@
 namespace ahead::server {
 namespace {
 
+// What one user's deferred TestLocks may cost: about a twentieth of the sequencer's time.
+constexpr std::chrono::milliseconds kPauseForKeptLock(50);
+constexpr uint64_t kWorkPerPause = 50'000;
+
 bool is_roots_order(const Request::Question& question) {
   return std::holds_alternative<SetQuota>(question) ||
          std::holds_alternative<CorrectUsage>(question) ||
@@ -28,13 +32,35 @@ bool Sequencer::answers(const Request& request) {
 
 void Sequencer::answer_request(const std::shared_ptr<Caller>& caller, const Request& request,
                                Respond respond) {
-  Reply reply = reply_to(*caller, request);
-  if (!std::holds_alternative<TestLock>(request.question) || reply.error != LongWrites::kDeferred)
-    return void(answer(*caller, std::move(respond), std::move(reply)));
-  constexpr std::chrono::milliseconds kPauseForKeptLock(50);
-  reservations_.set_alarm(reservations_.now() + kPauseForKeptLock, [=, this] {
-    state_.reset_budget();
-    if (caller->current) answer_request(caller, request, respond);
+  const auto* const test = std::get_if<TestLock>(&request.question);
+  if (!test) return void(answer(*caller, std::move(respond), reply_to(*caller, request)));
+  const auto try_to_answer = [this, caller, id = request.id, test = *test, respond] {
+    if (!caller->current) return true;
+    Reply reply = test_lock(*caller, id, test);
+    if (reply.error == LongWrites::kDeferred) return false;
+    return answer(*caller, respond, std::move(reply)), true;
+  };
+  if (try_to_answer()) return;
+  auto& deferred = deferred_tests_[caller->user.uid];
+  if (deferred.size() == kMaxDeferredLockTestsOfUser)
+    return void(answer(*caller, std::move(respond), Reply{.id = request.id, .error = ENOLCK}));
+  if (deferred.empty()) test_locks_again_after(caller->user.uid, kPauseForKeptLock);
+  deferred.emplace_back(try_to_answer);
+}
+
+// Alarms ring outside the Scheduler, so this keeps to a budget of its own.
+void Sequencer::test_locks_again_after(uint32_t uid, Clock::duration pause) {
+  reservations_.set_alarm(reservations_.now() + pause, [this, uid] {
+    auto& deferred = deferred_tests_.at(uid);
+    uint64_t work = 0;
+    for (size_t left = deferred.size(); left > 0 && work < kWorkPerPause; left--) {
+      state_.reset_budget();
+      if (!deferred.front()()) deferred.push_back(std::move(deferred.front()));
+      deferred.pop_front();
+      work += kWorkPerStep + state_.work();
+    }
+    if (deferred.empty()) return void(deferred_tests_.erase(uid));
+    test_locks_again_after(uid, kPauseForKeptLock * std::max<uint64_t>(1, work / kWorkPerPause));
   });
 }
 
@@ -146,8 +172,11 @@ Reply Sequencer::test_lock(const Caller& caller, uint64_t id, const TestLock& te
   const LocksRow* const held = state_.find(locks_key(test.ino));
   std::optional<Lock> conflict =
       held ? find_lowest_conflict(held->locks, test.wanted) : std::nullopt;
-  if (conflict && is_kept(*conflict))
+  if (held) state_.charge(held->locks.size() / kItemsScannedPerWork);
+  if (conflict && is_kept(*conflict)) {
+    sessions_.fence_if_shut_out(test.ino, conflict->stream);
     return {.id = id, .error = lock_turns_.recall(test.ino) ? LongWrites::kDeferred : ENOLCK};
+  }
   if (conflict && keeps_file_to_its_machine(*conflict)) {
     const StreamRow* const holder = state_.find(stream_key(conflict->stream));
     conflict->exclusive |= holder && holder->session != caller.session;

@@ -210,6 +210,7 @@ class Sequencer {
                            Attempt& attempt);
   void answer_request(const std::shared_ptr<Caller>& caller, const Request& request,
                       Respond respond);
+  void test_locks_again_after(uint32_t uid, Clock::duration pause);
   Reply reply_to(const Caller& caller, const Request& request);
   // An order about quotas or snapshots. Returns 0 or an errno.
   int carry_out(const Request::Question& question);
@@ -274,6 +275,8 @@ class Sequencer {
   Timestamps timestamps_{state_, sessions_, read_leases_, options_.last > 0};
   LongWrites long_writes_{state_};
   LockTurns lock_turns_;
+  // By uid, the TestLocks that have met a kept lock. Each is false until it has been answered.
+  std::map<uint32_t, std::deque<std::function<bool()>>> deferred_tests_;
   WallTurns wall_turns_;
   Backdating backdating_{timestamps_, options_.volume,
                          epoch_for_clients(options_.generation, options_.epoch)};

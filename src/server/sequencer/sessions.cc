@@ -24,7 +24,8 @@ Sessions::Sessions(StateCache& state, Time lock_lease) : state_(state), lock_lea
     live_.insert(stream);
     stream_counts_[row->uid]++;
     // The previous sequencer was half way through this one.
-    if (row->fenced && !row->locked.empty()) retiring_.emplace_back(stream, Fate::fenced);
+    if (row->fenced && !row->locked.empty())
+      retiring_.try_emplace({row->uid, stream}, Fate::fenced);
     return true;
   });
 }
@@ -88,7 +89,8 @@ uint64_t Sessions::fence(const Caller& caller, StreamId stream) {
   if (!is_new && (!found || found->uid != caller.user.uid)) return 0;
   std::optional<StreamRow>& row = state_.change(stream_key(stream));
   if (is_new) row = StreamRow{caller.user.uid, caller.session}, add_stream(caller, stream);
-  if (!std::exchange(row->fenced, true)) retiring_.emplace_back(stream, Fate::fenced);
+  row->fenced = true;
+  if (!row->locked.empty()) retiring_.try_emplace({row->uid, stream}, Fate::fenced);
   const uint64_t applied = row->applied;
   state_.keep();
   return applied;
@@ -112,19 +114,22 @@ void Sessions::fence_if_shut_out(Ino file, StreamId stream) {
   });
   reach.assume_all_names_known();
   if (reach.reaches(*locked) || !saw_every_folder) return;
+  retiring_.try_emplace({row->uid, stream}, Fate::fenced);
   state_.change(stream_key(stream))->fenced = true;
   state_.keep();
-  retiring_.emplace_back(stream, Fate::fenced);
 }
 
 void Sessions::expire(Time now) {
   // Looking at ten thousand sessions takes milliseconds, so it is not done at every tick.
-  if (now >= next_expiry_ && retiring_.empty()) {
+  if (now >= next_expiry_) {
     next_expiry_ = now + lock_lease_ / 30;
     find_silent(now);
   }
   for (size_t budget = kLocksReleasedAtOnce; budget > 0 && !retiring_.empty();) {
-    if (retire(retiring_.front().first, retiring_.front().second, budget)) retiring_.pop_front();
+    const auto next = retiring_.lower_bound({next_to_retire_, {}});
+    const auto [id, fate] = *(next == retiring_.end() ? retiring_.begin() : next);
+    next_to_retire_ = id.first + 1;
+    if (retire(id.second, fate, budget)) retiring_.erase(id);
   }
 }
 
@@ -139,7 +144,7 @@ void Sessions::find_silent(Time now) {
     const bool lapses = silence > lock_lease_ && !std::exchange(session.lapsed, true);
     if (!forgotten && !lapses) continue;
     for (const StreamId stream : session.streams) {
-      retiring_.emplace_back(stream, forgotten ? Fate::erased : Fate::fenced);
+      retiring_[{id.first, stream}] = forgotten ? Fate::erased : Fate::fenced;
     }
   }
 }
@@ -166,8 +171,9 @@ bool Sessions::fence_waiters_for_mapping(LocksRow& row, StreamId loser, size_t& 
     if (waiters.insert(lock.stream).second) spend(budget, other->locked.size());
   }
   for (const StreamId waiter : waiters) {
-    state_.change(stream_key(waiter))->fenced = true;
-    retiring_.emplace_back(waiter, Fate::fenced);
+    StreamRow& other = *state_.change(stream_key(waiter));
+    other.fenced = true;
+    retiring_.try_emplace({other.uid, waiter}, Fate::fenced);
   }
   std::erase_if(row.locks, [&](const Lock& lock) { return waiters.contains(lock.stream); });
   return has_all;
@@ -202,6 +208,7 @@ bool Sessions::retire(StreamId stream, Fate fate, size_t& budget) {
     note_ended(state_, stream);
     AHEAD_CHECK(sessions_.at(owner).streams.erase(stream) == 1);
     live_.erase(stream);
+    retiring_.erase({owner.first, stream});
     stream_counts_[owner.first]--;
   }
   state_.keep();

@@ -123,9 +123,10 @@ class Sessions {
   Time next_expiry_ = 0;
   // Invariant: a stream has a row exactly if it is in its session's set.
   std::map<Id, Session> sessions_;
-  absl::flat_hash_set<StreamId> live_;                   // all of those
-  absl::flat_hash_map<uint32_t, size_t> stream_counts_;  // by uid
-  std::deque<std::pair<StreamId, Fate>> retiring_;
+  absl::flat_hash_set<StreamId> live_;                      // all of those
+  absl::flat_hash_map<uint32_t, size_t> stream_counts_;     // by uid
+  std::map<std::pair<uint32_t, StreamId>, Fate> retiring_;  // with the uid: users take turns
+  uint32_t next_to_retire_ = 0;
   // By uid. They are large, and few: only an administrator can give a user other groups.
   std::multimap<uint32_t, Identity> identities_;
 };

@@ -140,6 +140,20 @@ Warnings::Audience Warnings::find_audience(const Caller& writer,
   return audience;
 }
 
+// While the batch's changes are tentative. `chmod 700 .; touch name` may be one batch.
+void Warnings::leave_out_what_it_hides(Audience& audience) {
+  state_.reset_budget();
+  for (auto& [job, facts] : audience) {
+    Reach reach = reach_of(*listeners_.at(job).caller, state_);
+    std::erase_if(facts, [&](const Subject& fact) {
+      // Whether she reached it while it had a name is asked later.
+      const InodeRow* const row = state_.find_within_budget(fact.ino);
+      if (row && row->inode.links == 0) reach.note_named(fact.ino);
+      return !may_know(reach, fact);
+    });
+  }
+}
+
 // A change that is spared counts as well, or a long copy would be stopped for every other round
 // trip, and the jobs be rolled back all the same.
 bool Warnings::is_spared(const Caller& writer) {
@@ -176,6 +190,7 @@ bool Warnings::warn_of(WaiterId writer, std::span<const FactKey> changes,
   if (audience.empty() || is_spared(*writer.caller)) return false;
 
   Notice& notice = notices_[writer] = {++last_id_, reservations_.now()};
+  leave_out_what_it_hides(audience);
   if (time) notice.foretold = foretell(audience);
   state_.undo();
   state_.reset_budget();

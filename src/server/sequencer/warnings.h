@@ -95,6 +95,7 @@ class Warnings {
   bool may_know(Reach& reach, const Subject& fact);
   void settle(Listener& listener, bool all);
   Audience find_audience(const Caller& writer, std::span<const FactKey> changes) const;
+  void leave_out_what_it_hides(Audience& audience);
   bool is_spared(const Caller& writer);
   std::map<Ino, InodeRow> foretell(const Audience& audience);
   // Cuts `facts` down to what its user may know. False if that is nothing.

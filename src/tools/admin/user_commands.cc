@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <iomanip>
 #include <iostream>
+#include <set>
 #include <thread>
 
 #include "base/durable.h"
@@ -83,6 +84,36 @@ void warn_of_other_identities(const std::vector<Issued>& issued, const Revocatio
   }
 }
 
+// Both may have come back from a backup, and not know of later generations. Those were times too.
+Generation generation_after(Generation in_folder, Generation at_servers) {
+  const auto now = static_cast<Generation>(wall_time() / std::chrono::seconds(1));
+  return std::max({in_folder, at_servers, now}) + 1;
+}
+
+Status order_everywhere(const Arguments& arguments, const Revoke& order) {
+  const auto servers = reach_as_administrator(arguments);
+  AHEAD_TRY(servers);
+  AHEAD_TRY((*servers)->ask(order));
+  return revoke_in_other_volumes(arguments, **servers, {order});
+}
+
+Status readmit_to_hosts(const Arguments& arguments, const Revocations& revoked, uint32_t uid) {
+  const std::string name = name_of_uid(uid), authority = authority_of(arguments);
+  const auto here = read_generation(authority, name);
+  AHEAD_TRY(here);
+  if (!bars_hosts(*here) && !bars_hosts(revoked.generation_of(name))) return {};
+  const Generation next = generation_after(*here, revoked.generation_of(name));
+  const Revoke order{.name = name, .generation = next + bars_hosts(next)};
+  AHEAD_TRY(raise_generation(authority, name, order.generation));
+  if (revoked.are_the_servers() && order_everywhere(arguments, order)) {
+    std::cout << "Shared hosts may act for uid " << uid << " again.\n";
+  } else {
+    std::cerr << "To let shared hosts act for uid " << uid
+              << " again, run `ahead user list` once all servers are up.\n";
+  }
+  return {};
+}
+
 Status issue(const Arguments& arguments, const Grant& grant) {
   const std::string name = arguments.text("NAME"), authority = authority_of(arguments);
   AHEAD_TRY(check_user_name(name));
@@ -116,7 +147,7 @@ Status issue(const Arguments& arguments, const Grant& grant) {
             << (grant.host ? "root on that machine alone, for `ahead setup`.\n"
                            : "them alone, for `ahead setup`.\n");
   warn_of_other_identities(*issued, revoked, name, grant);
-  return {};
+  return grant.host ? Status() : readmit_to_hosts(arguments, revoked, grant.user.uid);
 }
 
 Status add_user(const Arguments& arguments) {
@@ -164,16 +195,45 @@ Result<Revoke> order_to_revoke(const std::string& word, const std::string& autho
   AHEAD_TRY(here);
   const auto revoked = Revocations::ask(servers);
   AHEAD_TRY(revoked);
-  // Both may have come back from a backup, and not know of later generations. Those were times too.
-  const auto now = static_cast<Generation>(wall_time() / std::chrono::seconds(1));
-  return Revoke{.name = word,
-                .generation = std::max({*here, revoked->generation_of(word), now}) + 1};
+  const Generation next = generation_after(*here, revoked->generation_of(word));
+  return Revoke{.name = word, .generation = next + (uid_named_by(word) && !bars_hosts(next))};
+}
+
+// A host needs root and nobody for itself.
+bool is_a_persons(uint32_t uid) { return uid != 0 && uid != kNobody.uid; }
+
+// Those that shared hosts must no longer act for, once this name is revoked.
+std::set<uint32_t> uids_to_bar(const std::string& name, const std::vector<Issued>& all) {
+  std::set<uint32_t> uids;
+  for (const Issued& one : all) {
+    if (one.name == name) uids.insert(one.grant.user.uid);
+  }
+  if (uids.empty()) {
+    if (const auto account = look_up_identity(name)) {
+      uids.insert(account->uid);
+    } else {
+      std::cerr << "The uid of " << name << " is not known here, so shared hosts may still act for "
+                << "it. To end that, revoke uid:NUMBER.\n";
+    }
+  }
+  std::erase_if(uids, std::not_fn(is_a_persons));
+  for (const Issued& one : all) {
+    const uint32_t uid = one.grant.user.uid;
+    if (one.name == name || one.revoked || one.expires < wall_time().count() || !uids.erase(uid))
+      continue;
+    std::cerr << one.name << " has uid " << uid << " too, so shared hosts may still act for it. To "
+              << "end that, revoke " << name_of_uid(uid) << ".\n";
+  }
+  return uids;
 }
 
 Status revoke(const Arguments& arguments) {
   const std::string word = arguments.text("NAME"), authority = authority_of(arguments);
   auto listed = read_register(authority);
   AHEAD_TRY(listed);
+  const std::vector<Issued> all = *listed;
+  const std::optional<uint32_t> uid = uid_named_by(word);
+  if (uid && !is_a_persons(*uid)) return Error{EINVAL, "shared hosts need " + word + " themselves"};
   std::erase_if(*listed, [&](const Issued& one) {
     return one.name != word && static_cast<uint64_t>(one.serial) != as_user_serial(word);
   });
@@ -184,7 +244,7 @@ Status revoke(const Arguments& arguments) {
                              "give the certificate's serial number"};
   }
   // A mistyped name must not look like success.
-  if (listed->empty() && !arguments.has("--unlisted")) {
+  if (listed->empty() && !uid && !arguments.has("--unlisted")) {
     return Error{ENOENT, "this folder issued no credentials to " + word +
                              "; if another copy of it did, add --unlisted"};
   }
@@ -195,9 +255,14 @@ Status revoke(const Arguments& arguments) {
   const size_t named = std::ranges::count(*listed, word, &Issued::name);
   std::vector<Revoke> orders;
   if (!serial || named > 0 || listed->empty()) {
-    const auto order = order_to_revoke(word, authority, **servers);
-    if (!order) return Error{EIO, "nothing was revoked: " + order.error().message};
-    orders.push_back(*order);
+    std::vector<std::string> names{word};
+    if (named > 0 || (!uid && !serial))
+      std::ranges::transform(uids_to_bar(word, all), std::back_inserter(names), name_of_uid);
+    for (const std::string& name : names) {
+      const auto order = order_to_revoke(name, authority, **servers);
+      if (!order) return Error{EIO, "nothing was revoked: " + order.error().message};
+      orders.push_back(*order);
+    }
   }
   if (serial && (named < listed->size() || listed->empty())) orders.push_back({.serial = *serial});
   for (const Revoke& order : orders) {
@@ -206,7 +271,9 @@ Status revoke(const Arguments& arguments) {
   }
 
   // Only now, so that no certificate is ever of a later generation than the servers know.
-  if (!orders[0].name.empty()) AHEAD_TRY(raise_generation(authority, word, orders[0].generation));
+  for (const Revoke& order : orders) {
+    if (!order.name.empty()) AHEAD_TRY(raise_generation(authority, order.name, order.generation));
+  }
   if (serial && listed->empty()) AHEAD_TRY(note_unlisted_revocation(authority, Serial{*serial}));
   for (Issued& one : *listed) {
     one.revoked = true;
@@ -221,6 +288,8 @@ Status revoke(const Arguments& arguments) {
   for (const Revoke& order : orders) {
     if (order.name.empty()) {
       std::cout << "Revoked certificate " << word << ".\n";
+    } else if (const auto barred = uid_named_by(order.name)) {
+      std::cout << "No shared host or gateway may act for uid " << *barred << " any more.\n";
     } else {
       std::cout << "Revoked every certificate of " << word << "'s, wherever it was issued.\n";
     }
@@ -315,7 +384,9 @@ std::vector<Command> user_commands() {
       {"user revoke",
        "Shut a user out of every server, and end their connections",
        {folder,
-        {"NAME", "The user, or one certificate's serial number"},
+        {"NAME",
+         "The user; or one certificate's serial number; or uid:NUMBER, for one who only uses "
+         "shared hosts"},
         // Off, so that a mistyped name is an error. Give it for a certificate that another copy of
         // the folder issued. There is no gain to measure. See journal/administration.md.
         {"--unlisted", "Revoke it even if this copy of the folder never issued it"},

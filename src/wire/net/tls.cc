@@ -6,6 +6,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "base/clock.h"
 #include "base/durable.h"
 #include "base/fd.h"
 #include "base/log.h"
@@ -97,7 +98,8 @@ std::shared_ptr<const Tls> Tls::renewed() const {
   if (credentials_folder_.empty()) return nullptr;
   const auto found = Credentials::load(credentials_folder_);
   if (!found || found->certificate == newest_certificate_) return renewed_;
-  const auto own = self_.host ? issue_proxy(*found, self_.user) : found;
+  const auto own =
+      self_.host ? issue_proxy(*found, (renewed_ ? renewed_->self_ : self_).user) : found;
   const auto tls = own ? create(*own) : own.error();
   if (!tls || (*tls)->authority_ != authority_ || (*tls)->self_.user.uid != self_.user.uid ||
       (*tls)->self_.role != self_.role) {
@@ -105,6 +107,16 @@ std::shared_ptr<const Tls> Tls::renewed() const {
   }
   newest_certificate_ = found->certificate;
   return renewed_ = *tls;
+}
+
+Status Tls::replace_proxy(const Credentials& proxy) {
+  const auto tls = create(proxy);
+  AHEAD_TRY(tls);
+  const std::lock_guard lock(renewal_mutex_);
+  newest_certificate_ = proxy.issuer;
+  renewed_ = *tls;
+  proxies_++;
+  return {};
 }
 
 void Tls::revoke(Serial serial) {
@@ -150,8 +162,19 @@ Status Tls::keep_retired_servers_in(const std::string& folder) {
 bool Tls::is_revoked(const Principal& peer) const {
   const std::lock_guard lock(mutex_);
   if (revoked_.contains(peer.serial)) return true;
+  const auto user = peer.host ? generations_.find(name_of_uid(peer.user.uid)) : generations_.end();
+  if (user != generations_.end() && bars_hosts(user->second)) return true;
   const auto current = peer.is_server() ? generations_.end() : generations_.find(peer.name);
   return current != generations_.end() && peer.generation < current->second;
+}
+
+Status Tls::check_connection(const Principal& peer, uint64_t proxies) const {
+  if (is_revoked(peer)) return Error{EACCES, "its credentials have been revoked"};
+  // An administrator's are made for one command, which may be a restore that takes days.
+  if (!peer.is_server() && peer.expires != 0 && wall_time().count() > peer.expires)
+    return Error{EACCES, "its credentials have expired"};
+  if (proxies != proxies_) return Error{ECONNRESET, "the user is now in other groups"};
+  return {};
 }
 
 }  // namespace ahead::inline wire

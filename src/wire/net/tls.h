@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -25,6 +26,8 @@ class Tls {
   // Likewise for every certificate of this user's that is older than `generation`.
   void revoke(const std::string& name, Generation generation);
   bool is_revoked(const Principal& peer) const;
+  // Whether an open connection may go on. `proxies` is what proxies() gave when it was made.
+  Status check_connection(const Principal& peer, uint64_t proxies) const;
 
   // Revokes servers that are out of the cluster. Servers pass this list on to their clients, to
   // whom a thief with such a key could otherwise pose as a server.
@@ -36,6 +39,9 @@ class Tls {
   // From now on each connection that is dialled presents what that folder then holds, if that is
   // valid and for the same user. A daemon runs for longer than its credentials last.
   void follow_renewals_in(std::string credentials_folder);
+  // For a shared host's user whose groups have changed. It ends the connections made so far.
+  Status replace_proxy(const Credentials& proxy);
+  uint64_t proxies() const { return proxies_; }
   // Null unless there has been such a renewal.
   std::shared_ptr<const Tls> renewed() const;
 
@@ -57,6 +63,7 @@ class Tls {
   std::string credentials_folder_;
   mutable std::string newest_certificate_;
   mutable std::shared_ptr<const Tls> renewed_;
+  std::atomic<uint64_t> proxies_ = 0;
 };
 
 }  // namespace ahead::inline wire

@@ -174,7 +174,8 @@ void TlsConnection::opened(Principal peer) {
 }
 
 void TlsConnection::read() {
-  if (tls_->is_revoked(peer_)) return fail({EACCES, "its credentials have been revoked"});
+  if (const Status valid = tls_->check_connection(peer_, proxies_); !valid)
+    return fail(valid.error());
   // A few compressed bytes can hold thousands of messages, so a turn is limited by time as well.
   const Clock::time_point end = Clock::now() + kTimePerTurn;
   if (auto delivered = deliver(std::exchange(unread_, {}), end); !delivered) {
@@ -237,7 +238,8 @@ size_t TlsConnection::queued_bytes() const {
 }
 
 void TlsConnection::write() {
-  if (tls_->is_revoked(peer_)) return fail({EACCES, "its credentials have been revoked"});
+  if (const Status valid = tls_->check_connection(peer_, proxies_); !valid)
+    return fail(valid.error());
   std::string record;
   while (session_.unflushed() < kSendBytes && take_record(record)) session_.write(record);
   if (auto flushed = session_.flush(); !flushed) {

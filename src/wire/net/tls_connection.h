@@ -64,6 +64,7 @@ class TlsConnection final : public Connection, public std::enable_shared_from_th
 
   asio::io_context& io_;
   std::shared_ptr<Tls> tls_;
+  const uint64_t proxies_ = tls_->proxies();
   Socket socket_;
   asio::steady_timer deadline_;
   TlsSession session_;

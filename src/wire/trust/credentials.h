@@ -21,6 +21,15 @@ enum class Serial : uint64_t {};
 // voids every certificate of an earlier generation, whether or not the revoker knows of it.
 using Generation = uint32_t;
 
+// Shared hosts sign for a uid by themselves, so no generation of a user's name is in that. Instead
+// this stands for the uid among the revoked names. While its generation is odd, no host may act for
+// it.
+inline constexpr std::string_view kUidPrefix = "uid:";
+inline std::string name_of_uid(uint32_t uid) {
+  return std::string(kUidPrefix) + std::to_string(uid);
+}
+constexpr bool bars_hosts(Generation generation) { return generation % 2 == 1; }
+
 // What a verified certificate says of its holder.
 struct Principal {
   enum class Role : uint8_t { user, server };

@@ -48,7 +48,7 @@ Result<std::vector<std::string>> notes_in(const std::string& folder) {
   for (const std::string& file : files ? *files : std::vector<std::string>()) {
     if (!file.ends_with(".txt")) continue;
     std::string name = file.substr(0, file.rfind('.'));
-    if (check_user_name(name)) names.push_back(std::move(name));
+    if (check_user_name(name) || uid_named_by(name)) names.push_back(std::move(name));
   }
   return names;
 }
@@ -67,8 +67,14 @@ Status check_user_name(const std::string& name) {
   return Error{EINVAL, "a user's name has only letters, digits and ._-@, and at most 64 of them"};
 }
 
+std::optional<uint32_t> uid_named_by(const std::string& name) {
+  if (!name.starts_with(kUidPrefix)) return std::nullopt;
+  const auto uid = static_cast<uint32_t>(std::strtoul(&name[kUidPrefix.size()], nullptr, 10));
+  return name == name_of_uid(uid) ? std::optional(uid) : std::nullopt;
+}
+
 Result<Generation> read_generation(const std::string& authority_folder, const std::string& name) {
-  AHEAD_TRY(check_user_name(name));
+  if (!uid_named_by(name)) AHEAD_TRY(check_user_name(name));
   const std::string path = generation_path(authority_folder, name);
   const auto text = read_file(path);
   if (!text && text.error().code == ENOENT) return Generation{0};

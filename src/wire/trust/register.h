@@ -41,5 +41,7 @@ Result<std::vector<Serial>> read_unlisted_revocations(const std::string& authori
 Result<std::map<std::string, Generation>> read_generations(const std::string& authority_folder);
 
 Status check_user_name(const std::string& name);
+// The reverse of name_of_uid().
+std::optional<uint32_t> uid_named_by(const std::string& name);
 
 }  // namespace ahead::inline wire

@@ -38,6 +38,7 @@ class StateCache {
   // The work done for one message, in the units of kMaxBatchWork. Using a row counts by itself.
   void reset_budget() { work_ = 0; }
   void charge(uint64_t work) { work_ += work; }
+  uint64_t work() const { return work_; }
   bool is_over_budget() const { return work_ > kMaxBatchWork; }
 
   // Only for speed: rows that are about to be used are read together, and elsewhere. Each key that
