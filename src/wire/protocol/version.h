@@ -32,4 +32,7 @@ inline constexpr FormatVersion kFenceStreamVersion = 9;
 // From this one on, the servers count the holes of sparse files.
 inline constexpr FormatVersion kHolesVersion = 10;
 
+// From this one on, the table of volumes can reserve numbers beyond its end.
+inline constexpr FormatVersion kReservedNumbersVersion = 12;
+
 }  // namespace ahead::inline wire

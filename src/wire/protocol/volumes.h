@@ -117,9 +117,12 @@ struct VolumeTable {
   // Those that the root volume has logged. They are here for the sake of a group that was down at
   // the time, or is added later.
   std::vector<Revoke> revocations;
+  // No new volume gets this number or a lower one, though `volumes` may end before it. A restore
+  // that goes volume by volume sets it, since each volume that fills a vacancy uses up a number.
+  VolumeId last_reserved{};
 
   AHEAD_FIELDS(version, groups, volumes)
-  AHEAD_ADDED_FIELDS(last_group, revocations)
+  AHEAD_ADDED_FIELDS(last_group, revocations, last_reserved)
 };
 
 // What to dial to reach a volume on the server at "host:port": see wire/net/connection.h.
