@@ -10,6 +10,7 @@ none for anything else.
 
 **Fix.** The tools pass the file's inode with each mutation, and its links are counted once for each batch, as the sequencer does. Halving a refused
 batch would have needed no counts, but a restore's batch carries the record of its own progress, and must pass whole.
+The first try counted only the copying of the row, and the test still failed: each change also searches it.
 
 **Cost.** None measured. Batches of links to files with few names are larger than before.
 

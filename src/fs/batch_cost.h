@@ -49,7 +49,8 @@ class BatchCost {
     }
   }
   // For a client that writes each file from its start. `file` is the one that gains or loses a
-  // name, or changes, with all the links that it will have. Its row is copied once for each batch.
+  // name, or changes, with all the links that it will have. Its row is copied once for each batch,
+  // and searched each time.
   void add_for(const Inode& file, const Mutation& mutation) {
     constexpr uint64_t kRow = UINT64_MAX;  // in place of a block's number
     const bool is_linked = file.links > 1 && !file.is_folder();
@@ -58,6 +59,7 @@ class BatchCost {
                    .size = mutation.offset + mutation.data.size(),
                    .links = is_linked && is_new(file.ino, kRow, file.links) ? file.links : 0,
                    .listed = has_lists});
+    if (is_linked) work_ += file.links / kItemsScannedPerWork;
   }
 
   void charge(uint64_t work) { work_ += work; }

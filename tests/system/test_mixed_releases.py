@@ -247,21 +247,11 @@ def test_the_doctor_finds_a_daemon_that_has_not_been_restarted(lab, daemon):
     assert can_start_jobs == (doctor.status == 0), doctor.output
 
 
-@pytest.mark.known_bug("upgrade7", controls=["control"])
 @needs_earlier
 @pytest.mark.skipif(os.geteuid() != 0, reason="it makes a file of another user")
 @pytest.mark.parametrize("other_file", ["unreadable", "control"])
 def test_a_folder_of_backups_from_0_2_is_still_cleared(lab, other_file):
-    """Promise (backups.md; CHANGELOG): a replaced backup goes once no incremental one needs it, but for those that 0.2.0 had
-    noted.
-
-    Symptom: 0.2.0 has left `.needed-by` in the folder of full backups, which also holds a file that the backup's account cannot
-    read, such as another user's log. 0.2.0 cleared that folder every week. This release never does: each week leaves one more
-    full backup behind, and the command exits with 0. Some of them stay even after that file has gone, since each try notes them
-    as 0.2.0's.
-
-    Cause: turn_list_into_notes() in tools/admin/backup_shelf.cc gives up at any file that it cannot open, and clear_shelf()
-    with it."""
+    """The folder also holds a file that the backup's account cannot read, such as another user's log."""
     ann = lab.client("ann")
     local("mkdir full inc; echo ok >full/drive.log; touch -d yesterday full/drive.log; chown 1700 full/drive.log", lab.scratch)
     (lab.scratch / "full/drive.log").chmod(0o600 if other_file == "unreadable" else 0o644)

@@ -10,17 +10,10 @@ from power_cut_rig import Disk
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a file system on a loop device")
 
 
-@pytest.mark.known_bug("tools11", controls=["control"])
-@pytest.mark.parametrize("fault", ["fsync:error=EIO:when=2", "rename:signal=KILL:when=2", None], ids=["disk", "kill", "control"])
+@pytest.mark.parametrize("fault", ["fsync:error=EIO:when=2", "fsync:error=EIO:when=3", "rename:signal=KILL:when=1",
+                                   "rename:signal=KILL:when=2", "link:error=EPERM", None])
 def test_a_backup_that_fails_at_its_end_leaves_the_old_one_or_the_new(lab, fault):
-    """backups.md: `backup` "replaces FILE only once that is whole". P85: it never destroys a file that is needed.
-
-    If the sync of the folder fails just after the old backup has been moved aside, or the command is killed there, FILE is
-    gone. After the failed sync the new one is removed too. The next backup into that folder, here of another volume, then
-    clears the old one away, and exits with 0.
-
-    BackupWriter::finish (src/tools/admin/backup_file.cc) renames FILE to FILE.base-HASH, syncs, and only then renames
-    FILE.partial. remove_unneeded (backup_shelf.cc) removes a FILE.base-HASH without asking whether it has a successor."""
+    """P85. Nor may the next backup into that folder clear the old one away."""
     lab.volume("create", "chip"), lab.volume("create", "board")
     lab.client("client").plain("echo design >chip/f")
     ahead(f"backup {lab.folder} chip --volume chip", lab.scratch)
@@ -30,17 +23,9 @@ def test_a_backup_that_fails_at_its_end_leaves_the_old_one_or_the_new(lab, fault
     ahead("verify-backup chip", lab.scratch)
 
 
-@pytest.mark.known_bug("tools8", controls=["control"])
 @TRIGGER_AND_CONTROL
 def test_a_weekly_rotation_needs_room_for_two_full_backups(lab, trigger):
-    """backups.md: "Names can be used again every week ... So leave room for two full backups."
-
-    Whenever one day had under half the changes of the same day a week before, last week's incremental backup is kept for good
-    as `.older-N`, and with it the whole chain below it, the full backup included. With six incremental ones a week that is
-    nearly every week, so the folder grows by a full backup a week until its disk is full and the backups fail.
-
-    put_in_place (src/tools/admin/backup_commands.cc) takes `has_shrunk` from the files' sizes. Those of incremental backups say
-    how much has changed, and not how much the share holds."""
+    """A quiet day makes a small incremental backup, though the share has not shrunk."""
     client, shelf = lab.client("client"), lab.scratch
     client.plain("head -c 8M /dev/urandom >design")
     for week in range(5):
@@ -51,15 +36,20 @@ def test_a_weekly_rotation_needs_room_for_two_full_backups(lab, trigger):
     assert len([file for file in shelf.iterdir() if file.stat().st_size > 8 << 20]) <= 2, sorted(os.listdir(shelf))
 
 
-@pytest.mark.known_bug("review6", controls=["control"])
+def test_an_incremental_backup_after_a_mistaken_removal_keeps_the_one_before(lab):
+    client = lab.client("client")
+    ahead(f"backup {lab.folder} sunday", lab.scratch)
+    for work in "touch {1..20}", "rm *":
+        client.plain(work)
+        ahead(f"backup {lab.folder} nightly --since sunday", lab.scratch)
+    assert "20 files" in ahead("verify-backup nightly.older-1", lab.scratch).output
+
+
 @needs_root
 @pytest.mark.lab(leases=False, seconds=100)
 @pytest.mark.parametrize("sectors", ["unreadable", "control"])
 def test_a_backup_with_an_unreadable_sector_is_called_damaged(lab, sectors):
-    """P84: `verify-backup` finds any damage. P16: nothing fails without a reason.
-
-    If the disk cannot read part of a backup, `verify-backup` dies of SIGBUS without a word, or any JSON, so nothing says which
-    file of the chain it is. So does `backup --since`. BackupReader::open() maps the file."""
+    """P84, P16. The message says which file of the chain it is."""
     lab.client("client").plain("head -c 40M /dev/urandom >file")
     with Disk(lab, lab.scratch / "backups") as disk:
         ahead(f"backup {lab.folder} {disk.path}/sunday")

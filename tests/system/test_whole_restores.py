@@ -10,19 +10,10 @@ from test_shared_host import EVE, Login
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="gives files away")
 
 
-@pytest.mark.known_bug("tools13", controls=["control"])
 @pytest.mark.parametrize("then", ["{ahead} snapshot schedule {site} chip daily --every 1d --keep 7", "chgrp 500 chip", ":"],
                          ids=["schedule", "chgrp", "control"])
 def test_a_resumed_restore_fills_a_volume_that_was_deleted_and_made_again(lab, then):
-    """backups.md: "If it is interrupted, run it again". P83, P85.
-
-    A restore stops in the middle of /chip. The operator deletes the half restored volume, makes it again on another group, and
-    gives it its schedule or its group. `ahead restore` then passes over it, removes its marker, and exits with 0. /chip is
-    empty, and the next backup saves it so.
-
-    The marker's record `begun-ROOT` goes by the volume's number in the backup, so it outlasts the deletion: only `volume create
-    --empty` calls tell_restore_of_loss. has_been_finished (src/tools/admin/restore.cc) then takes any open root whose version
-    is not 0 for a finished one."""
+    """P83, P85. The operator moves a half restored volume to a roomier group by deleting it, and touches the new root."""
     lab.volume("create", "chip")
     lab.client("ann").plain("echo design | tee chip/a >chip/z; head -c 150M /dev/urandom >chip/big")
     ahead(f"backup {lab.folder} file", lab.scratch)
@@ -34,8 +25,8 @@ def test_a_resumed_restore_fills_a_volume_that_was_deleted_and_made_again(lab, t
         assert (root.mount / "chip/.ahead-restore").exists(), "it was killed too late"
         new.volume("delete", "chip --destroy"), new.volume("create", "chip", group=2)
         root.plain(then.format(ahead=BIN / "ahead", site=new.folder))
-        if ahead(f"restore {new.folder} file", lab.scratch, status=None).status == 0:
-            assert root.plain("ls chip").output == "a\nbig\nz\n"
+        ahead(f"restore {new.folder} file", lab.scratch)
+        assert root.plain("ls chip").output == "a\nbig\nz\n"
 
 
 @pytest.mark.lab(seconds=170)
@@ -63,40 +54,29 @@ for suite in range(19):
         assert (new.client("ann", user="1001:1001").mount / "chip/z/z/inputs/18c").stat().st_nlink == runs + 2
 
 
-@pytest.mark.known_bug("rights6", controls=["control"])
 @needs_root
 @pytest.mark.parametrize("is_younger", [True, False], ids=["younger", "control"])
 def test_a_restore_keeps_the_lists_of_the_folders_on_the_way_to_a_young_volume(lab, root, is_younger):  # noqa: F811
-    """P122, P83; backups.md says that such folders are "made as they were when the backup ran". The nightly backup reads the
-    root volume from a snapshot, after which a folder with lists and a volume below it were made. The restore drops both of the
-    folder's lists, so the user whom they name is shut out of the volume. Neither command reports it.
-
-    BackupVolume::above holds only Inodes, so Restorer::make_missing_way() uses mode_without_list(), and warns of nothing."""
+    """P122, P83. The root volume is read from a snapshot, after which those folders were made."""
     def take_snapshot():
         ahead(f"snapshot schedule {lab.folder} / daily --every 1d --keep 7")
         eventually(lambda: "daily." in ahead(f"snapshot list {lab.folder} /").output)
     ahead(f"user add {lab.folder} tape --backup", lab.scratch)
     is_younger and take_snapshot()
-    root.plain("mkdir -m 750 teams; setfacl -m u:1002:rx,d:u:1002:rx teams")
+    root.plain("mkdir -m 750 teams; setfacl -m u:1002:rx,d:u:1002:rx teams; setfattr -n user.lead -v ann teams")
     lab.volume("create", "teams/chip")
     is_younger or take_snapshot()
-    told = ahead("backup ./tape backup", lab.scratch).errors
+    ahead("backup ./tape backup", lab.scratch)
     with Lab() as new:
-        told += ahead(f"restore {new.folder} backup", lab.scratch).errors
-        assert (
-            "access list" in told
-            or new.client("root", user="0:0").plain("getfacl -n teams").output == root.plain("getfacl -n teams").output
-        )
+        ahead(f"restore {new.folder} backup", lab.scratch)
+        describe = "getfacl -n teams; getfattr -d teams"
+        assert new.client("root", user="0:0").plain(describe).output == root.plain(describe).output
 
 
-@pytest.mark.known_bug("rights5", controls=["control"])
 @needs_root
 @pytest.mark.parametrize("later", ["setfacl -m u:1002:rwx,d:u:1002:rwx chip", "chmod 777 chip"], ids=["list", "control"])
 def test_a_restored_volume_has_only_the_lists_of_its_backup(lab, root, later):  # noqa: F811
-    """P83, P122. The root of an empty volume has a list, and the backup's root had none. The restore brings back the owner and
-    mode but leaves that list, so the user whom it names reads all that is restored, which was closed to them.
-
-    Restorer::set_lists() sets only the lists that the backup has, and fill_root() removes none from the root that was there."""
+    """P83, P122. The root of the empty volume has a list, and the backup's had none."""
     lab.volume("create", "chip")
     root.plain("umask 022; chmod 750 chip; echo secret >chip/file")
     ahead(f"backup {lab.folder} backup", lab.scratch)
@@ -107,11 +87,9 @@ def test_a_restored_volume_has_only_the_lists_of_its_backup(lab, root, later):  
     assert root.plain("getfacl -Rn chip").output == before
 
 
-@pytest.mark.known_bug("known5", controls=["control"])
 @trigger("volume by volume")
 def test_a_restored_share_gives_no_deleted_volumes_number_to_a_new_one(lab, case):
-    """P232, P95. A host that was confined to a deleted volume reads a new one, which has been given that number.
-    `retire_numbers()` is left out with --volume (tools/admin/restore.cc)."""
+    """P232, P95. A host may still be confined to that number."""
     lab.volume("create", "chip"), lab.volume("create", "gone"), lab.volume("delete", "gone")
     ahead(f"backup {lab.folder} file", lab.scratch)
     with Lab() as new:

@@ -1,6 +1,4 @@
 // `ahead backup`, `verify-backup` and `restore`. See docs/operate/backups.md.
-#include <sys/stat.h>
-
 #include <filesystem>
 #include <iostream>
 #include <list>
@@ -9,6 +7,7 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "tools/admin/backup.h"
+#include "tools/admin/backup_replacing.h"
 #include "tools/admin/backup_shelf.h"
 #include "tools/admin/cluster_folder.h"
 #include "tools/admin/commands.h"
@@ -21,69 +20,10 @@
 namespace ahead::tools {
 namespace {
 
-// Those that `old` holds and `head` does not. A number is another volume's if group 1 has gone back
-// in time, so a different path must be explained by a renaming.
-std::vector<BackupVolume> volumes_dropped(const BackupPiece& old, const BackupPiece& head,
-                                          const VolumeTable& table) {
-  const auto volumes_of = [](const BackupPiece& piece) {
-    return piece.volumes.empty() ? std::vector<BackupVolume>(1) : piece.volumes;
-  };
-  std::vector<BackupVolume> dropped = volumes_of(old);
-  std::erase_if(dropped, [&, kept = volumes_of(head)](const BackupVolume& volume) {
-    const auto same = std::ranges::find(kept, volume.root, &BackupVolume::root);
-    const VolumeEntry* const entry = table.find(volume_of(volume.root));
-    return same != kept.end() && (same->path == volume.path || (entry && entry->namings > 0));
-  });
-  return dropped;
-}
-
 Result<VolumeTable> present_table(const Arguments& arguments) {
   const auto link = reach_as_administrator(arguments);
   AHEAD_TRY(link);
   return read_volume_table(arguments, **link);
-}
-
-struct Replaced {
-  BackupReader file;
-  Time moment = 0;
-  std::optional<std::string> deleted_volume;  // that it holds, and of which it may be the last copy
-};
-
-// `backup` and `restore` take the same arguments, and after a disaster it is easy to type the first
-// for the second. So only a backup of this same cluster is replaced, and of no other volumes.
-Result<std::optional<Replaced>> check_what_would_be_replaced(const Arguments& arguments,
-                                                             const BackupPiece& head) {
-  const std::string path = arguments.text("FILE");
-  struct stat status;
-  const bool exists = ::stat(path.c_str(), &status) == 0;
-  if (!exists && errno != ENOENT) return system_error(path);
-  if (!exists || status.st_size == 0) return std::optional<Replaced>();
-  const auto old = BackupReader::open(path);
-  const auto first = old ? old->first_piece() : old.error();
-  if (first && first->cluster == head.cluster) {
-    Replaced replaced{*old, first->moment};
-    const auto table = present_table(arguments);
-    AHEAD_TRY(table);
-    for (const BackupVolume& dropped : volumes_dropped(*first, head, *table)) {
-      const VolumeEntry* const entry = table->find(volume_of(dropped.root));
-      const bool has_successor =
-          std::ranges::count(head.volumes, dropped.path, &BackupVolume::path) > 0;
-      if (!has_successor && (!entry || !entry->is_deleted())) {
-        return Error{EEXIST, path + " holds the volume /" + dropped.path +
-                                 ", which the new backup would not, and was left as it is: choose "
-                                 "another name"};
-      }
-      replaced.deleted_volume = dropped.path;
-    }
-    return std::optional(replaced);
-  }
-  const std::string what = !first ? first.error().message
-                           : first->cluster == ClusterId{}
-                               ? path + " is a backup from 0.1, perhaps of another cluster"
-                               : path + " is a backup of another cluster";
-  return Error{EEXIST, what +
-                           ", and was left as it is. Did you mean `ahead restore`? If not, "
-                           "choose another name, or remove that file first"};
 }
 
 // Opens the backup that a new one at `path` is to build on, and notes it in `head`.
@@ -217,6 +157,24 @@ class BackupSource {
   bool is_own_ = false;
 };
 
+Status note_folders_above(client::DirectLink& link, BackupVolume& volume) {
+  const auto names = names_on(volume.path);
+  AHEAD_TRY(names);
+  Ino parent = Ino::root;
+  for (const std::string& name : std::span(*names).first(names->size() - 1)) {
+    const auto found = look_up(link, parent, name);
+    AHEAD_TRY(found);
+    parent = found->ino;
+    // The reply has the inode and its lists too, all of one moment.
+    auto reply = link.ask(FetchXattrs{parent});
+    AHEAD_TRY(reply);
+    volume.above.push_back(reply->facts.inodes.at(0));
+    std::ranges::move(reply->facts.lists, std::back_inserter(volume.lists_above));
+    if (!reply->xattrs.empty()) volume.xattrs_above.push_back({parent, std::move(reply->xattrs)});
+  }
+  return {};
+}
+
 // Fills in what the root volume knows, and returns the volumes to save, each after the one above
 // it.
 Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, BackupPiece& head) {
@@ -232,6 +190,7 @@ Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, Backup
   for (const VolumeEntry& volume : table->volumes) {
     if (volume.is_deleted() || volume.is_vacant()) head.last_retired = volume.id;
   }
+  head.last_retired = std::max(head.last_retired, table->last_reserved);
   auto volumes = all_volumes(arguments, **link);
   AHEAD_TRY(volumes);
   if (arguments.has("--volume")) {
@@ -245,14 +204,7 @@ Result<std::vector<VolumeEntry>> survey_share(const Arguments& arguments, Backup
     BackupVolume& saved = head.volumes.emplace_back();
     saved = {root_of(volume.id), volume.path, volume.group};
     if (volumes->size() == 1 || volume.above.empty()) continue;
-    const auto names = names_on(volume.path);
-    AHEAD_TRY(names);
-    for (const std::string& name : std::span(*names).first(names->size() - 1)) {
-      const auto folder =
-          look_up(**link, saved.above.empty() ? Ino::root : saved.above.back().ino, name);
-      AHEAD_TRY(folder);
-      saved.above.push_back(*folder);
-    }
+    AHEAD_TRY(note_folders_above(**link, saved));
   }
   return volumes;
 }
@@ -269,45 +221,6 @@ Status add_last_piece(const Arguments& arguments, BackupWriter& writer) {
     if (volume.is_deleted()) piece.parents_of_volumes.push_back(volume.deleted_from);
   }
   return writer.add(piece);
-}
-
-// A server that cannot read its disk must not cost the operator the last good backup.
-Status check_what_was_written(const BackupWriter& writer) {
-  auto written = BackupChain::open(writer.partial_path());
-  AHEAD_TRY(written);
-  AHEAD_TRY(written->verify(BackupReader::Check::nothing));
-  return written->check_listings();
-}
-
-Status put_in_place(BackupWriter& writer, const std::string& path, Time moment,
-                    const std::optional<Replaced>& old) {
-  // The nightly backup after a mistaken `rm -rf` must not destroy the one that is now needed.
-  const bool has_shrunk = old && writer.bytes() < old->file.bytes() / 2;
-  const bool is_earlier = old && moment < old->moment;
-  // The incremental backups of an earlier release know a padded base by another fingerprint.
-  const bool is_padded =
-      old && old->file.fingerprint() != old->file.fingerprint(BackupReader::Padding::counted);
-  const bool keeps_old = has_shrunk || is_earlier || is_padded || (old && old->deleted_volume);
-  const std::string kept = !old        ? ""
-                           : keeps_old ? name_for_good(old->file)
-                                       : name_while_needed(old->file);
-  AHEAD_TRY(writer.finish(kept));
-  std::cout << "Wrote " << format_size(writer.bytes()) << " to " << path << ".\n";
-  if (const Status cleared = clear_shelf(path); !cleared)
-    std::cerr << "Replaced backups could not be cleared away: " << cleared.error().message << ".\n";
-  if (old && old->deleted_volume) {
-    std::cerr << "The backup before it holds the former volume /" << *old->deleted_volume
-              << ", and has been kept as " << kept << ".\n";
-  } else if (has_shrunk || is_earlier) {
-    std::cerr << "That is " << (has_shrunk ? "less than half of" : "of an earlier moment than")
-              << " the backup before it, which has been kept as " << kept << ".\n";
-  } else if (is_padded) {
-    std::cout << "The backup before it is padded with zeros, and has been kept as " << kept
-              << ".\n";
-  } else if (old && ::access(kept.c_str(), F_OK) == 0) {
-    std::cout << "The backup before it stays as " << kept << " while incremental ones need it.\n";
-  }
-  return {};
 }
 
 // Files that have been moved into a new volume would be in none of the snapshots, and a volume
@@ -338,7 +251,9 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   }
   auto writer = BackupWriter::create(path, base || !head.volumes.empty() ? 2 : 1);
   AHEAD_TRY(writer);
-  const auto old = check_what_would_be_replaced(arguments, head);
+  const auto table = present_table(arguments);
+  AHEAD_TRY(table);
+  const auto old = check_what_would_be_replaced(path, head, *table);
   AHEAD_TRY(old);
   auto maker = std::make_unique<BackupMaker>(*writer);
   if (base) AHEAD_TRY(maker->build_on(*base));
@@ -363,7 +278,6 @@ Result<bool> try_to_back_up(const Arguments& arguments) {
   AHEAD_TRY(has_missed_one);
   if (*has_missed_one) return false;
   AHEAD_TRY(add_last_piece(arguments, *writer));
-  AHEAD_TRY(check_what_was_written(*writer));
   AHEAD_TRY(put_in_place(*writer, path, head.moment, *old));
   return true;
 }

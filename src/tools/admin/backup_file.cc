@@ -2,11 +2,11 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include "base/durable.h"
 #include "fs/content/chunk.h"
+#include "tools/admin/backup_mapping.h"
 
 namespace ahead::tools {
 namespace {
@@ -44,6 +44,16 @@ Result<Fd> create_private_file(const std::string& path) {
   auto file = open_file(path, O_WRONLY | O_CREAT | O_EXCL | O_APPEND, 0600);
   if (file && ::flock(file->get(), LOCK_EX | LOCK_NB) != 0) return busy;
   return file;
+}
+
+// It keeps its first name until the new backup takes that, except on a disk without hard links,
+// such as a USB disk with exFAT.
+Status give_second_name(const std::string& path, const std::string& second) {
+  // An interrupted run may have given it this name, which holds its fingerprint.
+  if (::unlink(second.c_str()) != 0 && errno != ENOENT) return system_error("removing " + second);
+  if (::link(path.c_str(), second.c_str()) == 0) return sync_path(second);
+  if (errno == EPERM || errno == EOPNOTSUPP) return rename_path(path, second);
+  return system_error("linking " + second);
 }
 
 }  // namespace
@@ -94,7 +104,8 @@ Status BackupWriter::finish(const std::string& keep_old_as) {
   if (!is_at(file_, partial_path())) {
     return Error{ESTALE, "somebody has moved or replaced " + partial_path()};
   }
-  if (!keep_old_as.empty()) AHEAD_TRY(rename_path(path_, keep_old_as));
+  const Fd whole = std::move(file_);  // and so no longer removed after a failure
+  if (!keep_old_as.empty()) AHEAD_TRY(give_second_name(path_, keep_old_as));
   return rename_path(partial_path(), path_);
 }
 
@@ -106,12 +117,10 @@ Result<BackupReader> BackupReader::open(const std::string& path) {
   if (::fstat(file->get(), &status) != 0) return system_error(path);
   if (!S_ISREG(status.st_mode) || status.st_size == 0) return foreign;
   const size_t size = status.st_size;
-  void* const start = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file->get(), 0);
-  if (start == MAP_FAILED) return system_error("reading " + path);
   BackupReader reader;
   reader.path_ = path;
-  reader.mapping_.reset(start, [size](void* mapped) { ::munmap(mapped, size); });
-  reader.pieces_ = {static_cast<const char*>(start), size};
+  AHEAD_TRY(assign(reader.mapping_, map_backup(*file, size, path)));
+  reader.pieces_ = {static_cast<const char*>(reader.mapping_.get()), size};
   if (!reader.pieces_.starts_with(kHeading) && !reader.pieces_.starts_with(kSecondHeading) &&
       !reader.pieces_.starts_with(kListsHeading) && !reader.pieces_.starts_with(kDifferenceHeading))
     return foreign;

@@ -18,9 +18,11 @@ struct BackupVolume {
   // The folders on that path, from the top down, without the share's root. The volume above may be
   // read from an older snapshot, which lacks them.
   std::vector<Inode> above;
+  std::vector<ListsOf> lists_above;
+  std::vector<XattrsOf> xattrs_above;
 
   AHEAD_FIELDS(root, path, group)
-  AHEAD_ADDED_FIELDS(above)
+  AHEAD_ADDED_FIELDS(above, lists_above, xattrs_above)
 };
 
 inline const Error kInconsistentBackup = {EIO,
@@ -85,7 +87,7 @@ class BackupWriter {
   Status add(const BackupPiece& piece);
   uint64_t bytes() const { return bytes_; }
   std::string partial_path() const { return path_ + ".partial"; }
-  // Puts it at `path`. What was there is renamed to `keep_old_as`, unless that is empty.
+  // Puts it at `path`. What was there gets the name `keep_old_as`, unless that is empty.
   Status finish(const std::string& keep_old_as);
 
  private:

@@ -65,23 +65,29 @@ std::string start_of_notes_on(const std::string& label) { return ".needed-" + la
 // Nothing tells which disk was at those paths, so only the operator can remove these notes. Later
 // backups are not held by them.
 Status turn_list_into_notes(const stdfs::path& shelf, const std::string& newest) {
-  const auto text = read_file(shelf / kListOfPaths);
-  if (!text && text.error().code == ENOENT) return {};
-  AHEAD_TRY(text);
   const auto names = list_folder(shelf);
   AHEAD_TRY(names);
   for (const std::string& name : *names) {
-    if (std::error_code ignored; name == newest || !stdfs::is_regular_file(shelf / name, ignored))
+    struct stat status;
+    if (name == newest || name.starts_with(kListOfPaths) ||
+        ::stat((shelf / name).c_str(), &status) != 0 || !S_ISREG(status.st_mode))
       continue;
+    // A file that cannot be read has no label yet, and keeps a copy of the list until it has.
+    const stdfs::path own_list = shelf / concat(kListOfPaths, "-", status.st_ino);
+    auto text = read_file(shelf / kListOfPaths);
+    if (!text && text.error().code == ENOENT) text = read_file(own_list);
+    if (!text && text.error().code == ENOENT) continue;
+    AHEAD_TRY(text);
     const auto backup = BackupReader::open(shelf / name);
-    if (!backup && backup.error().code == EINVAL) continue;
-    AHEAD_TRY(backup);
+    if (!backup && backup.error().code != EINVAL) AHEAD_TRY(make_small_file(own_list, *text));
+    if (!backup) continue;
     std::istringstream lines(*text);
     for (std::string line; std::getline(lines, line);) {
       const std::string note =
           start_of_notes_on(label_of(backup->fingerprint())) + label_of(hash_chunk(line));
       AHEAD_TRY(make_small_file(shelf / note, line));
     }
+    AHEAD_TRY(remove_tree(own_list));
   }
   return remove_tree(shelf / kListOfPaths);
 }
@@ -152,6 +158,9 @@ Result<bool> remove_unneeded(const stdfs::path& shelf, std::set<std::string>& wa
     const std::string kept = shelf / name, label = label_in(name);
     struct stat status;
     if (label.empty() || ::lstat(kept.c_str(), &status) != 0) continue;
+    // A backup that was interrupted may not have given it its successor.
+    const std::string successor = kept.substr(0, kept.rfind(kWhileNeeded));
+    if (::access(successor.c_str(), F_OK) != 0) continue;
     if (!needs) needs.emplace(shelf);
     bool is_needed = !needs->has_backup() || needs->include(label, status);
     for (const std::string& note : *names) {

@@ -1,19 +1,9 @@
-// A backup and the ranges of inode numbers that were leased for it determine one sequence of
-// mutations. So a restore that was interrupted can be resumed by making the same sequence again,
-// and skipping as many as were saved. The share itself records that, as names in a folder:
-//
-//   /.ahead-restore/backup-HASH   which backup this is
-//                   lease-FIRST   each range of inode numbers that is in use
-//                   saved-COUNT   how many mutations have been made
-//
-// Each batch ends by renaming saved-COUNT. A batch passes whole or not at all, so the count is
-// exact, and a batch fails if another restore, or a late batch of an earlier one, has moved it.
-//
-// Volumes are restored one after another, each in that way. A volume that is done has no such
-// folder any more, so if there are several, the root volume's last batch makes another, which stays
-// until they are all done:
+// Volumes are restored one after another, each through a ResumableStream. A volume that is done has
+// no folder of progress any more, so if there are several, the root volume's last batch makes
+// another, which stays until they are all done:
 //
 //   /.ahead-restore-HASH/begun-ROOT   that volume, by its number in the backup, has had its folder
+//                        begun-ROOT-as-ID  the same, if it has another number here
 //                        begun-lost-ID  but this one, by its number here, has been lost since
 //
 // So a volume is done if it has begun and has no folder, unless its root shows otherwise: see
@@ -28,12 +18,12 @@
 #include "base/log.h"
 #include "base/units.h"
 #include "tools/admin/restorer.h"
+#include "tools/admin/resumable_stream.h"
 #include "tools/admin/volumes.h"
 
 namespace ahead::tools {
 namespace {
 
-constexpr char kProgressFolder[] = ".ahead-restore";
 const std::string kReservedNames[] = {kProgressFolder, std::string(kSnapshotsFolder)};
 
 Time now() { return wall_time().count(); }
@@ -55,159 +45,6 @@ Status set_record(client::DirectLink& root, Ino marker, const std::string& name,
             .mode = is_present ? S_IFREG : 0u});
   return root.save();
 }
-
-// Ino::none if there is none.
-Result<Ino> find_progress_folder(client::DirectLink& link, Ino root) {
-  const auto found = look_up(link, root, kProgressFolder);
-  AHEAD_TRY(found);
-  // Where users may write to the root, one of them could plant such a name, or give it to a folder
-  // of root's.
-  if (!found->is_folder() || found->uid != 0 || (found->mode & 0777) != 0700) return Ino::none;
-  const auto records = names_in(link, found->ino);
-  AHEAD_TRY(records);
-  const auto is_count = [](const Name& record) { return record.name.starts_with("saved-"); };
-  return std::ranges::any_of(*records, is_count) ? found->ino : Ino::none;
-}
-
-// Sends a restore's mutations, less those that an earlier run saved, and records how far it is.
-class ResumableStream final : public MutationSink {
- public:
-  explicit ResumableStream(client::DirectLink& link) : link_(link) {}
-
-  // `folder` is from find_progress_folder(). Without one, the volume is empty.
-  Status begin(const Hash& fingerprint, Ino folder) {
-    const std::string backup_name = "backup-" + to_hex(fingerprint);
-    const auto lease = link_.lease();
-    AHEAD_TRY(lease);
-    next_record_ino_ = static_cast<uint64_t>(*lease);
-    if (folder != Ino::none) return resume(folder, backup_name);
-    folder_ = in_volume(volume_of(root_), next_record_ino_++);
-    // The share stays closed to users until finish() gives the root its own owner and mode.
-    link_.add({.verb = Verb::set_attributes,
-               .flags = Mutation::kSetUid | Mutation::kSetMode,
-               .time = now(),
-               .ino = root_,
-               .mode = 0700,
-               .uid = 0});
-    link_.add({.verb = Verb::create,
-               .time = now(),
-               .ino = folder_,
-               .folder = root_,
-               .name = kProgressFolder,
-               .mode = S_IFDIR | 0700});
-    record(backup_name);
-    link_.add(creation_of(count_name(0)));
-    return link_.save();
-  }
-
-  Result<Ino> next_ino() override {
-    if (next_ino_ % kLeaseInos != 0) return in_volume(volume_of(root_), next_ino_++);
-    if (leases_.empty()) {
-      const auto lease = link_.lease();
-      AHEAD_TRY(lease);
-      leases_.push_back(static_cast<uint64_t>(*lease));
-      record(concat("lease-", leases_.back()));
-    }
-    next_ino_ = leases_.front();
-    leases_.pop_front();
-    return in_volume(volume_of(root_), next_ino_++);
-  }
-
-  Status make(const Mutation& mutation, const Inode& old) override {
-    if (++made_ <= recorded_) return {};
-    link_.add(mutation, old);
-    if (!link_.batch_is_full()) return {};
-    record_count();
-    return link_.send_batch();
-  }
-
-  Status save() {
-    record_count();
-    return link_.save();
-  }
-
-  // Removing the records changes the root's times, so `last` sets those in the same batch.
-  Status finish(const std::vector<Mutation>& last, const std::string& marker) {
-    if (!marker.empty()) {
-      Mutation creation = creation_of(marker);
-      creation.folder = root_;
-      creation.mode = S_IFDIR | 0700;
-      link_.add(creation);
-      // A user could give an empty folder of root's that name.
-      Mutation first_record = creation_of("begun-root");
-      first_record.folder = creation.ino;
-      link_.add(first_record);
-    }
-    record_count();
-    records_.push_back(count_name(recorded_));
-    for (const std::string& name : records_) {
-      link_.add({.verb = Verb::remove, .time = now(), .folder = folder_, .name = name});
-    }
-    link_.add({.verb = Verb::remove,
-               .flags = Mutation::kFolder,
-               .time = now(),
-               .folder = root_,
-               .name = kProgressFolder});
-    for (const Mutation& mutation : last) link_.add(mutation);
-    return link_.save();
-  }
-
- private:
-  static std::string count_name(uint64_t count) { return concat("saved-", count); }
-
-  Status resume(Ino folder, const std::string& backup_name) {
-    folder_ = folder;
-    const auto listing = names_in(link_, folder);
-    AHEAD_TRY(listing);
-    for (const Name& record : *listing) {
-      const uint64_t number = std::strtoull(&record.name[record.name.find('-') + 1], nullptr, 10);
-      if (record.name.starts_with("saved-")) {
-        recorded_ = number;
-        continue;
-      }
-      records_.push_back(record.name);
-      if (record.name.starts_with("lease-")) leases_.push_back(number);
-    }
-    if (!std::ranges::count(records_, backup_name)) {
-      return Error{EBUSY,
-                   "the share is half restored from another backup: finish that one, "
-                   "or restore into a new cluster"};
-    }
-    std::ranges::sort(leases_);  // later leases have higher numbers
-    std::cout << "Resuming a restore that was interrupted.\n";
-    return {};
-  }
-
-  Mutation creation_of(std::string_view name) {
-    return {.verb = Verb::create,
-            .time = now(),
-            .ino = in_volume(volume_of(root_), next_record_ino_++),
-            .folder = folder_,
-            .name = name,
-            .mode = S_IFREG};
-  }
-
-  void record(const std::string& name) { link_.add(creation_of(records_.emplace_back(name))); }
-
-  void record_count() {
-    const std::string from = count_name(std::exchange(recorded_, made_)), to = count_name(made_);
-    link_.add({.verb = Verb::rename,
-               .time = now(),
-               .folder = folder_,
-               .name = from,
-               .to_folder = folder_,
-               .to_name = to});
-  }
-
-  client::DirectLink& link_;
-  const Ino root_ = link_.welcome().root.ino;
-  Ino folder_{};
-  std::vector<std::string> records_;  // the names in it, but for the count's
-  uint64_t next_record_ino_ = 0;
-  std::deque<uint64_t> leases_;  // recorded, and not yet begun in this run
-  uint64_t next_ino_ = 0;
-  uint64_t made_ = 0, recorded_ = 0;
-};
 
 class ShareRestore {
  public:
@@ -248,7 +85,7 @@ class ShareRestore {
       std::cerr << why.message << std::endl;
       passed_over.push_back(volume.path);
     }
-    if (!arguments_.has("--volume")) AHEAD_TRY(retire_numbers());
+    AHEAD_TRY(retire_numbers(!arguments_.has("--volume")));
     // Not sooner, since a volume that holds a name is not empty, and its folders are pinned.
     AHEAD_TRY(name_volumes_in(volumes.front(), passed_over));
     if (!passed_over.empty()) {
@@ -260,15 +97,26 @@ class ShareRestore {
   }
 
  private:
-  // A shared host's credentials may still name a volume that had been deleted.
-  Status retire_numbers() const {
+  VolumeId last_in_backup() const {
+    return volume_of(std::ranges::max(backup_.volumes(), {}, &BackupVolume::root).root);
+  }
+
+  // A shared host's credentials may still name a volume that had been deleted, or that is not
+  // restored yet.
+  Status retire_numbers(bool are_all_restored) const {
     const auto head = backup_.newest().first_piece();
     AHEAD_TRY(head);
-    if (head->last_retired == VolumeId::root) return {};
+    const VolumeId last =
+        are_all_restored ? head->last_retired : std::max(head->last_retired, last_in_backup());
+    if (last == VolumeId::root) return {};
     const auto root = reach_as_administrator(arguments_);
     AHEAD_TRY(root);
     AHEAD_TRY(change_volume_table(arguments_, **root, [&](VolumeTable& now) {
-      add_vacancies(now, static_cast<size_t>(head->last_retired) + 1);
+      if (are_all_restored || (*root)->welcome().version < kReservedNumbersVersion) {
+        add_vacancies(now, static_cast<size_t>(last) + 1);
+      } else {
+        now.last_reserved = std::max(now.last_reserved, last);
+      }
       return Status();
     }));
     return {};
@@ -280,8 +128,10 @@ class ShareRestore {
     AHEAD_TRY(found);
     return found->is_folder() && found->uid == 0 ? found->ino : Ino::none;
   }
-  static std::string record_of(const BackupVolume& volume) {
-    return concat("begun-", static_cast<uint64_t>(volume.root));
+  // It says nothing of a volume that has taken the path of the one that was begun.
+  static std::string record_of(VolumeId id, const BackupVolume& volume) {
+    return concat("begun-", static_cast<uint64_t>(volume.root),
+                  id == volume_of(volume.root) ? "" : concat("-as-", static_cast<uint32_t>(id)));
   }
 
   Result<bool> has_begun(VolumeId id, const BackupVolume& volume) const {
@@ -290,7 +140,7 @@ class ShareRestore {
     const auto marker = find_marker(**root);
     AHEAD_TRY(marker);
     if (*marker == Ino::none || volume.path.empty()) return *marker != Ino::none;
-    const auto record = look_up(**root, *marker, record_of(volume));
+    const auto record = look_up(**root, *marker, record_of(id, volume));
     AHEAD_TRY(record);
     const auto loss = look_up(**root, *marker, record_of_loss(id));
     AHEAD_TRY(loss);
@@ -303,7 +153,7 @@ class ShareRestore {
     AHEAD_TRY(root);
     const auto marker = find_marker(**root);
     AHEAD_TRY(marker);
-    if (*marker != Ino::none) AHEAD_TRY(set_record(**root, *marker, record_of(volume), true));
+    if (*marker != Ino::none) AHEAD_TRY(set_record(**root, *marker, record_of(id, volume), true));
     // The marker may be another backup's.
     return id == VolumeId::root ? Status() : tell_restore_of_loss(**root, id, false);
   }
@@ -390,11 +240,9 @@ class ShareRestore {
       if (order["--group"].empty() && before->find_group(group))
         order["--group"] = {std::to_string(group)};
     }
-    const VolumeId old_id = volume_of(volume.root),
-                   last_id =
-                       volume_of(std::ranges::max(backup_.volumes(), {}, &BackupVolume::root).root);
-    const Status created = create_volume(Arguments(order), ParentTime::kept,
-                                         {old_id, static_cast<size_t>(last_id) + 1});
+    const Status created =
+        create_volume(Arguments(order), ParentTime::kept,
+                      {volume_of(volume.root), static_cast<size_t>(last_in_backup()) + 1});
     const auto after = table();
     AHEAD_TRY(after);
     const auto made = volume_at(*after, volume.path);

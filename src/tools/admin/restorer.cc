@@ -38,6 +38,8 @@ Result<Mutation> Restorer::fill_root(Ino root, const BackupVolume& volume,
   for (const BackupVolume& below : backup_.volumes()) {
     const std::string path = "/" + below.path;
     if (below.path.empty() || !path.starts_with(top + "/")) continue;
+    for (const ListsOf& of : below.lists_above) lists_above_[of.ino] = of.lists;
+    for (const XattrsOf& of : below.xattrs_above) xattrs_above_[of.ino] = of.bytes;
     size_t depth = std::ranges::count(top, '/');
     for (size_t end = top.size(); end != path.npos; depth++) {
       end = path.find('/', end + 1);
@@ -122,13 +124,15 @@ Status Restorer::make_missing_way() {
   for (auto& [path, step] : way_) {
     if (step.found != Ino::none || step.is_volume) continue;
     Inode folder = step.like;
-    folder.mode = folder.mode_without_list();  // the backup has only its inode
+    if (!lists_above_.contains(folder.ino)) folder.mode = folder.mode_without_list();
     if (!folder.is_folder()) {
       const Time now = wall_time().count();
       folder = {.mode = S_IFDIR | 0700, .links = 2, .atime = now, .mtime = now, .ctime = now};
       progress_.warn("The backup lacks the folder " + path + ", which is now root's alone.");
     }
     folder.ino = step.found = Ino{stand_in--};
+    lists_[folder.ino] = lists_above_[step.like.ino];
+    xattrs_[folder.ino] = xattrs_above_[step.like.ino];
     const size_t slash = path.rfind('/');
     AHEAD_TRY(
         make_name(made_.at(way_.at(path.substr(0, slash)).found), path.substr(slash + 1), folder));

@@ -65,6 +65,9 @@ class Restorer {
   };
   std::map<std::string, Step> way_;  // by path in the share, with a slash in front
   std::unordered_map<Ino, std::string> paths_on_way_;
+  // As they were when the backup ran. One of format version 11 or earlier has neither.
+  std::unordered_map<Ino, AccessLists> lists_above_;
+  std::unordered_map<Ino, std::string> xattrs_above_;
   Inode root_;
   std::vector<Inode> folders_;  // that it has made
   uint64_t names_ = 0;

@@ -285,7 +285,8 @@ Status add_entry(VolumeTable& table, VolumeEntry& volume, const Numbering& numbe
   const VolumeEntry* const holder = numbering.wanted ? table.find(*numbering.wanted) : nullptr;
   const size_t id = numbering.wanted && (!holder || holder->is_vacant())
                         ? static_cast<size_t>(*numbering.wanted)
-                        : std::max(table.volumes.size(), numbering.least_other);
+                        : std::max({table.volumes.size(), numbering.least_other,
+                                    static_cast<size_t>(table.last_reserved) + 1});
   const size_t size = std::max(id, table.volumes.size()) + 1;
   if (size > kMaxVolumes)
     return Error{ENOSPC, concat("a share can have only ", kMaxVolumes, " volumes")};
