@@ -1,0 +1,21 @@
+# A founding took whatever log an outside etcd already had
+
+Bug: setup4
+Found by: a tester of the operator's tools
+
+**How it showed.** With `etcd` set in `[cluster]`, two of three disks are lost, and the survivor lacks a last large write. After the four steps of a
+new founding every server logs "it is in the cluster", and `status` shows three times "follower; behind". No sequencer had come after 100 s, and
+nothing says why. Likewise a second group that is given the same etcd, with the usual prefix, takes itself for part of the first: it copies that
+group's store, and `status` says "no server answers". A second share says without end that it cannot copy a store. The first group went on serving in
+each case.
+
+**Cause.** Read; another `etcd_prefix` cures both cases. `EtcdLog::found` writes only if the prefix has no epoch, and `LocalMember::start_voting`
+joins whatever founding it then finds, since another founder may have been first. Deleting `data/cluster` empties only a member of our own.
+
+**Fix.** None yet. Have founders refuse a control record whose founding none of them proposed, with a message that names `etcd_prefix`. Give a later
+group a prefix of its own in `group add`, and add the step to the page on recovery.
+
+**Test.** `test_a_group_that_has_lost_most_disks_is_founded_again_on_the_surviving_store` and
+`test_a_second_group_does_not_take_the_first_groups_log_for_its_own` in `tests/system/test_outside_etcd.py`.
+
+**Wrong guesses.** We expected the newcomers to trim or overwrite the first group's log. They did not in 15 s.

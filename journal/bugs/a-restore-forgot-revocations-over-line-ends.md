@@ -1,0 +1,16 @@
+# A restore forgot revocations if the backup's credentials had Windows line ends
+
+Bug: setup3
+Found by: a tester of the operator's tools
+
+**How it showed.** A backup is made with a `--backup` folder that has been through Windows, which otherwise works. It is restored with the offline
+copy of the cluster's folder, from before a group was added and removed. The restore exits with 0 and no warning, and the removed server's
+certificate, which is root on the share, is admitted again. From reading, `restore --volume` drops the backup's revoked users likewise.
+
+**Cause.** Read; the line ends alone decide the outcome. `authority_fingerprint` in `src/tools/admin/cluster_folder.cc` hashes the bytes of
+`servers-ca.pem`, so `revocations_to_repeat` takes the backup for another authority's. `start_client` in `src/client/fuse/shared_host.cc` also
+compares that file's bytes, so it should ignore such renewed credentials.
+
+**Fix.** None yet. Hash the certificate after parsing it and writing it out again, which keeps the fingerprints of today's backups.
+
+**Test.** `test_a_restore_revokes_a_removed_server_whatever_line_ends_the_backups_credentials_had` in `tests/system/test_reissued_credentials.py`.

@@ -1,0 +1,14 @@
+# `ahead setup` replaced a key
+
+Bug: setup5
+Found by: a tester of the operator's tools
+
+**How it showed.** A user of two shares renames `~/.config/ahead/client.toml`, to make room, and sets up the second share's folder. That exits with 0
+and overwrites `credentials`. The guide has had them delete the only other copy of that key.
+
+**Cause.** Read. `Kit::put_in` in `src/tools/admin/setup_commands.cc` looks at the credentials only if the settings are there, and otherwise takes
+them for an interrupted run's.
+
+**Fix.** None yet. Refuse if any file of the credentials is there and differs from the one to be written. An interrupted run leaves only equal ones.
+
+**Test.** `test_setup_keeps_a_key_whose_settings_have_another_name` in `tests/system/test_clients_paths.py`.

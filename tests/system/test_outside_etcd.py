@@ -1,0 +1,67 @@
+"""Foundings on an etcd that is not the cluster's own, and that already has a log under the same prefix."""
+import shutil
+
+import pytest
+from cluster_rig import admit_users, ahead, data, fresh_client, spare_host
+from harness import BIN, Job, eventually
+from test_membership import found_again
+
+pytestmark = pytest.mark.lab(servers=3, leases=False)
+
+
+def use_an_outside_etcd(lab):
+    """Returns the setting that names it."""
+    host, keys = lab.server_config(1)["listen"].split(":")[0], lab.folder / "server-1/credentials"
+    setting = f"etcd = ['{host}:2379']"
+    found_again(lab, f"cluster.{setting}")
+    lab.adopt(Job(f"""exec etcd --data-dir=etcd --listen-peer-urls=http://{host}:2380 --listen-client-urls=https://{host}:2379 \
+                      --advertise-client-urls=https://{host}:2379 --cert-file={keys}/cert.pem --key-file={keys}/key.pem \
+                      --client-cert-auth --trusted-ca-file={keys}/servers-ca.pem --logger=zap --log-level=error""", lab.scratch))
+    lab.server("all", "start")
+    admit_users(lab)
+    return setting
+
+
+def await_service_or_refusal(lab, numbers, may_refuse):
+    """Returns whether these servers come to serve. Those that do not must say that the prefix is in use."""
+    servers = [lab.adopt(Job(f"exec {BIN}/ahead server --config server-{number}/server.toml", lab.folder)) for number in numbers]
+
+    def one_says(words):
+        return any(words in server.errors for server in servers)
+    eventually(lambda: one_says("ready: the sequencer") or may_refuse and one_says("prefix"), 20 if may_refuse else 100)
+    return one_says("ready: the sequencer")
+
+
+@pytest.mark.known_bug("setup4", controls=("new-prefix",))
+@pytest.mark.parametrize("settings", [[], ["cluster.etcd_prefix = 'new/'"]], ids=["as-documented", "new-prefix"])
+def test_a_group_that_has_lost_most_disks_is_founded_again_on_the_surviving_store(lab, settings):
+    use_an_outside_etcd(lab)
+    client = fresh_client(lab)
+    client.plain("echo kept >f")
+    eventually(lambda: len({line.split()[2] for line in ahead("cluster", "status", lab.folder).splitlines()[1:4]}) == 1)
+    lab.server(1, "stop")
+    client.plain("head -c 3000000 /dev/urandom >lost")
+    found_again(lab, *settings)
+    for number in 2, 3:
+        shutil.rmtree(data(lab, number)), data(lab, number).mkdir(), (data(lab, number) / "found").touch()
+    if await_service_or_refusal(lab, (1, 2, 3), may_refuse=not settings):
+        admit_users(lab)
+        assert fresh_client(lab).plain("cat f").output == "kept\n"
+
+
+@pytest.mark.known_bug("setup4", controls=("own-prefix",))
+@pytest.mark.parametrize("prefix", ["", "etcd_prefix = 'second/'"], ids=["usual-prefix", "own-prefix"])
+def test_a_second_group_does_not_take_the_first_groups_log_for_its_own(lab, prefix):
+    setting = use_an_outside_etcd(lab)
+    fresh_client(lab).plain("head -c 3000000 /dev/urandom >f")
+    ahead("group", "add", lab.folder, *(spare_host(lab, number) for number in (4, 5, 6)))
+    servers = []
+    for number in 4, 5, 6:
+        with open(lab.folder / f"server-{number}/server.toml", "a") as config:
+            config.write(f"{setting}\n{prefix}\n")
+        servers.append(lab.adopt(Job(f"exec {BIN}/ahead server --config server-{number}/server.toml", lab.folder)))
+
+    def serves_or_refuses():
+        refuses = not prefix and any("prefix" in server.errors for server in servers)
+        return refuses or ahead("cluster", "status", lab.folder, status=None).count("Serving") == 2
+    eventually(serves_or_refuses, 100 if prefix else 20)
