@@ -10,7 +10,9 @@ volume alone, and `ahead quota set DIR '' 1MiB` limits the root volume.
 **Cause.** Read. `NumberList::parse` in `src/wire/trust/host_policy.cc` takes the empty text for the empty list, which means all, and `add_host`
 cannot tell it from an absent option.
 
-**Fix.** None yet. Refuse an empty value for any argument, in `src/base/config/command_line.cc`, as `ahead run` does.
+**Fix.** Every command refuses an empty value: see [the option that was given twice](an-option-given-twice-was-dropped.md).
+
+**Cost.** None.
 
 **Test.** `test_an_empty_list_of_users_does_not_let_a_host_act_for_everybody` in `tests/system/test_reissued_credentials.py`.
 

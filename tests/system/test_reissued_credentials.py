@@ -38,7 +38,6 @@ def test_a_hosts_renewed_credentials_decide_whom_it_acts_for_from_its_next_conne
     assert uid_on_the_share(host, uid) == expected
 
 
-@pytest.mark.known_bug("setup2", controls=("listed",))
 @pytest.mark.parametrize("users", ["", ALICE], ids=["empty", "listed"])
 def test_an_empty_list_of_users_does_not_let_a_host_act_for_everybody(lab, users):
     """As from `--users "$UIDS"` in a script whose look-up has failed."""
